@@ -1,0 +1,28 @@
+# Defines the library spindown_<name> from the *.cc files of the current directory, and the test
+# executable <name>_test from its *_test.cc files. main.cc belongs to neither.
+#
+#   spindown_add_module(<name> [DEPENDS <target>...] [TEST_DEPENDS <target>...])
+function(spindown_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  set(test_sources ${sources})
+  list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+
+  if(sources)
+    add_library(spindown_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(spindown_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(spindown_${name} ${scope} ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(spindown_${name} ${scope} ${argument_DEPENDS})
+
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE spindown_${name} ${argument_TEST_DEPENDS}
+                                               GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endfunction()

@@ -1,0 +1,152 @@
+#pragma once
+
+// The binary encoding of messages and metadata values; see docs/formats/encoding.md.
+//
+// An aggregate is encoded as its field count followed by its fields in declaration order. A decoder
+// leaves absent trailing fields at their defaults, so a stored struct evolves by appending fields
+// and never by reordering or removing them.
+
+#include <boost/pfr/core.hpp>
+
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <ranges>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "base/check.h"
+#include "base/payload.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace spindown {
+namespace codec_internal {
+
+template <typename T>
+concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+
+template <typename T>
+concept Sequence = requires(T sequence) { sequence.emplace_back(); };
+
+}  // namespace codec_internal
+
+// Encodes values into `fields`. The contents of Payload values go to `attachment` without a copy.
+struct Encoder {
+  std::string fields;
+  Payload attachment;
+
+  template <typename T>
+  void Write(const T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      Write(std::to_underlying(value));
+    } else if constexpr (std::is_integral_v<T>) {
+      WriteVarint(static_cast<uint64_t>(value));
+    } else if constexpr (codec_internal::Optional<T>) {
+      Write(value.has_value());
+      if (value) Write(*value);
+    } else if constexpr (std::ranges::range<T>) {
+      WriteVarint(value.size());
+      for (const auto& element : value) Write(element);
+    } else {
+      WriteVarint(boost::pfr::tuple_size_v<T>);
+      boost::pfr::for_each_field(value, [&](const auto& field) { this->Write(field); });
+    }
+  }
+  // The byte swap moves the zero bits of round numbers to the end that a varint omits.
+  void Write(double value) { WriteVarint(std::byteswap(std::bit_cast<uint64_t>(value))); }
+  void Write(Duration value) { Write(value.count()); }
+  void Write(WallTime value) { Write(value.time_since_epoch()); }
+  void Write(const std::string& value);
+  void Write(const Payload& value);
+
+  void WriteVarint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7U) fields.push_back(static_cast<char>(value | 0x80U));
+    fields.push_back(static_cast<char>(value));
+  }
+};
+
+// Decodes untrusted input. After the first error, reads yield zeros and Finish reports the error.
+// The caller validates the range of enumerations.
+class Decoder {
+ public:
+  explicit Decoder(std::string_view fields, Payload attachment = {})
+      : fields_(fields), attachment_(std::move(attachment)) {}
+
+  template <typename T>
+  void Read(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(Read<std::underlying_type_t<T>>());
+    } else if constexpr (std::is_integral_v<T>) {
+      const uint64_t encoded = ReadVarint();
+      value = static_cast<T>(encoded);
+      if (static_cast<uint64_t>(value) != encoded) SetError(ErrorCode::kCorrupt);
+    } else if constexpr (codec_internal::Optional<T>) {
+      value.reset();
+      if (Read<bool>()) Read(value.emplace());
+    } else if constexpr (codec_internal::Sequence<T>) {
+      value.clear();
+      for (uint64_t count = ReadVarint(); count > 0 && !error_; --count) Read(value.emplace_back());
+    } else if constexpr (std::ranges::range<T>) {
+      if (ReadVarint() != value.size()) SetError(ErrorCode::kCorrupt);
+      for (auto& element : value) Read(element);
+    } else {
+      ReadAggregate(value);
+    }
+  }
+  void Read(double& value) { value = std::bit_cast<double>(std::byteswap(ReadVarint())); }
+  void Read(Duration& value) { value = Duration(Read<Duration::rep>()); }
+  void Read(WallTime& value) { value = WallTime(Read<Duration>()); }
+  void Read(std::string& value);
+  void Read(Payload& value);
+
+  template <typename T>
+  T Read() {
+    T value{};
+    Read(value);
+    return value;
+  }
+
+  // Fails with kCorrupt for malformed or unread input, and with kUnsupportedVersion if an
+  // aggregate has more fields than this release declares.
+  Result<> Finish() const;
+
+ private:
+  template <typename T>
+  void ReadAggregate(T& value) {
+    const uint64_t field_count = ReadVarint();
+    if (field_count > boost::pfr::tuple_size_v<T>) SetError(ErrorCode::kUnsupportedVersion);
+    boost::pfr::for_each_field(value, [&](auto& field, size_t index) {
+      if (index < field_count) this->Read(field);
+    });
+  }
+
+  uint64_t ReadVarint();
+  void SetError(ErrorCode code);
+
+  std::string_view fields_;
+  Payload attachment_;
+  uint64_t attachment_offset_ = 0;
+  std::optional<ErrorCode> error_;
+};
+
+// Requires a `value` without Payload contents.
+template <typename T>
+std::string EncodeToString(const T& value) {
+  Encoder encoder;
+  encoder.Write(value);
+  SPINDOWN_CHECK(encoder.attachment.empty());
+  return std::move(encoder.fields);
+}
+
+template <typename T>
+Result<T> DecodeFromString(std::string_view fields, Payload attachment = {}) {
+  Decoder decoder(fields, std::move(attachment));
+  T value = decoder.Read<T>();
+  if (const Result<> finished = decoder.Finish(); !finished) return ForwardError(finished);
+  return value;
+}
+
+}  // namespace spindown

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/config/setting_visitor.h"
+
+namespace spindown {
+
+struct NodeConfig {
+  uint32_t disk_count = 12;
+  uint64_t cache_size = 4 * kGiB;
+  Duration boot_time = 60s;
+  Duration shutdown_time = 7s;
+  double idle_watts = 95;
+  double boot_watts = 120;
+  double off_watts = 10;
+  Duration heartbeat_interval = 500ms;
+
+  void VisitSettings(SettingVisitor& visitor) {
+    visitor.VisitCount("node.disk_count", disk_count, {1, 64}, "Disks in a server.");
+    visitor.VisitSize("node.cache_size", cache_size, {0, kTiB},
+                      "Memory of a server for cached reads and buffered writes.");
+    visitor.VisitDuration("node.boot_seconds", boot_time, {0s, 1h}, "Boot time of a server.");
+    visitor.VisitDuration("node.shutdown_seconds", shutdown_time, {0s, 1h},
+                          "Shutdown time of a server.");
+    visitor.VisitNumber("node.idle_watts", idle_watts, {0, 1e5},
+                        "Power of a running server without its disks.");
+    visitor.VisitNumber("node.boot_watts", boot_watts, {0, 1e5},
+                        "Power of a booting server without its disks.");
+    visitor.VisitNumber("node.off_watts", off_watts, {0, 1e5}, "Power of a server that is off.");
+    visitor.VisitDuration("node.heartbeat_interval_ms", heartbeat_interval, {10ms, 1min},
+                          "Time between the reports of a node to the controller.");
+  }
+};
+
+}  // namespace spindown

@@ -1,0 +1,57 @@
+#include "base/payload.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace spindown {
+
+BufferPtr Buffer::Allocate(size_t size) {
+  return ::new (::operator new(sizeof(Buffer) + size)) Buffer(size);
+}
+
+Payload Payload::FromBytes(std::string_view bytes) {
+  BufferPtr buffer = Buffer::Allocate(bytes.size());
+  std::ranges::copy(bytes, buffer->bytes().data());
+  return FromBuffer(std::move(buffer), 0, bytes.size());
+}
+
+Payload Payload::Slice(uint64_t offset, uint64_t length) const {
+  SPINDOWN_CHECK(offset + length <= size());
+  Payload slice;
+  for (const Segment& segment : segments_) {
+    if (length == 0) break;
+    if (offset >= segment.length) {
+      offset -= segment.length;
+      continue;
+    }
+    const uint64_t part_length = std::min(length, segment.length - offset);
+    slice.Append(segment.Slice(offset, part_length));
+    offset = 0;
+    length -= part_length;
+  }
+  return slice;
+}
+
+void Payload::CopyTo(std::span<char> destination) const {
+  SPINDOWN_CHECK(destination.size() == size());
+  char* output = destination.data();
+  for (const Segment& segment : segments_) {
+    SPINDOWN_CHECK(segment.tag == 0);
+    if (segment.buffer) {
+      segment.bytes().copy(output, segment.length);
+    } else {
+      std::memset(output, 0, segment.length);
+    }
+    output += segment.length;
+  }
+}
+
+std::string Payload::ToString() const {
+  std::string bytes(size(), '\0');
+  CopyTo(bytes);
+  return bytes;
+}
+
+}  // namespace spindown

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace spindown {
+
+// Reference-counted memory. All references must stay on one thread.
+class alignas(16) Buffer {
+ public:
+  // The contents are uninitialized. Do not modify a range after a Payload refers to it.
+  static boost::intrusive_ptr<Buffer> Allocate(size_t size);
+
+  std::span<char> bytes() { return {reinterpret_cast<char*>(this + 1), size_}; }
+  bool is_shared() const { return reference_count_ > 1; }
+
+ private:
+  explicit Buffer(size_t size) : size_(size) {}
+
+  // NOLINTBEGIN(readability-identifier-naming): boost::intrusive_ptr requires these names.
+  friend void intrusive_ptr_add_ref(Buffer* buffer) { ++buffer->reference_count_; }
+  friend void intrusive_ptr_release(Buffer* buffer) {
+    if (--buffer->reference_count_ == 0) ::operator delete(buffer);
+  }
+  // NOLINTEND(readability-identifier-naming)
+
+  size_t reference_count_ = 0;
+  size_t size_;
+};
+
+using BufferPtr = boost::intrusive_ptr<Buffer>;
+
+// A contiguous part of a Payload: bytes, zeros, or a tag that represents bytes in the simulator.
+struct Segment {
+  BufferPtr buffer;       // Null for zeros and tags.
+  uint64_t tag = 0;       // Identifies one simulated write. 0 for bytes and zeros.
+  uint64_t position = 0;  // Offset in `buffer`, or in the content that `tag` represents.
+  uint64_t length = 0;
+
+  bool is_zero() const { return !buffer && tag == 0; }
+  // Requires `buffer`.
+  std::string_view bytes() const { return {buffer->bytes().data() + position, length}; }
+
+  Segment Slice(uint64_t offset, uint64_t slice_length) const {
+    return {buffer, tag, is_zero() ? 0 : position + offset, slice_length};
+  }
+  bool IsContinuedBy(const Segment& next) const {
+    return buffer == next.buffer && tag == next.tag &&
+           (is_zero() || position + length == next.position);
+  }
+};
+
+// An immutable byte sequence. Copying, slicing and appending copy no data. Protocol code treats
+// volume data as opaque, which lets the simulator substitute tags for it.
+class Payload {
+ public:
+  Payload() = default;
+  explicit Payload(Segment segment) { Append(std::move(segment)); }
+
+  static Payload FromBytes(std::string_view bytes);
+  static Payload FromBuffer(BufferPtr buffer, uint64_t offset, uint64_t length) {
+    return Payload({.buffer = std::move(buffer), .position = offset, .length = length});
+  }
+  static Payload FromZeros(uint64_t length) { return Payload({.length = length}); }
+  static Payload FromTag(uint64_t tag, uint64_t position, uint64_t length) {
+    return Payload({.tag = tag, .position = position, .length = length});
+  }
+
+  uint64_t size() const { return empty() ? 0 : size_; }
+  bool empty() const { return segments_.empty(); }
+  std::span<const Segment> segments() const { return {segments_.data(), segments_.size()}; }
+
+  void Append(Segment segment) {
+    if (segment.length == 0) return;
+    size_ = size() + segment.length;
+    if (!empty() && segments_.back().IsContinuedBy(segment)) {
+      segments_.back().length += segment.length;
+    } else {
+      segments_.push_back(std::move(segment));
+    }
+  }
+  void Append(const Payload& other) {
+    for (const Segment& segment : other.segments_) Append(segment);
+  }
+
+  // Requires offset + length <= size(). Linear in the segment count.
+  Payload Slice(uint64_t offset, uint64_t length) const;
+
+  // Both require a payload without tags. CopyTo requires destination.size() == size().
+  void CopyTo(std::span<char> destination) const;
+  std::string ToString() const;
+
+ private:
+  absl::InlinedVector<Segment, 1> segments_;
+  uint64_t size_ = 0;  // Meaningless while `segments_` is empty, such as after a move.
+};
+
+}  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(hardware DEPENDS spindown_runtime)

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// The Redfish PowerState values.
+enum class BmcPowerState : uint8_t { kOn, kOff, kPoweringOn, kPoweringOff };
+
+// The Redfish ResetType values. kForceOff is a power cut.
+enum class ResetType : uint8_t { kOn, kForceOff, kGracefulShutdown, kForceRestart };
+
+// Counters are cumulative across the server's boots.
+struct DiskMeterReading {
+  DiskState state = DiskState::kOff;
+  double watts = 0;
+  double joules = 0;
+  uint64_t spin_up_count = 0;
+};
+
+struct BmcReading {
+  BmcPowerState power_state = BmcPowerState::kOff;
+  double watts = 0;  // Of the whole server, including its disks.
+  double joules = 0;
+  // OEM extensions of the BMC simulator.
+  std::vector<DiskMeterReading> disks;
+  uint32_t process_id = 0;  // 0 while the node process is not running.
+};
+
+// Reaches the BMCs of servers. Each call completes within a few seconds, and fails with
+// kUnavailable or kTimeout if the BMC does not answer.
+class BmcClient {
+ public:
+  virtual ~BmcClient() = default;
+
+  virtual Task<Result<BmcReading>> GetReading(std::string bmc_url) = 0;
+  virtual Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) = 0;
+};
+
+}  // namespace spindown

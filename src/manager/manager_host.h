@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/config/config.h"
+#include "metadata/metadata_store.h"
+#include "rpc/control_messages.h"
+#include "rpc/rpc.h"
+#include "runtime/runtime.h"
+
+namespace spindown {
+
+// Runs the volume managers of one node, and the cache that they share.
+class ManagerHost {
+ public:
+  virtual ~ManagerHost() = default;
+
+  // Apply the views of a heartbeat response before its directives.
+  virtual void UpdateNodeViews(std::span<const NodeView> changed_nodes) = 0;
+  // Starts, updates and stops managers, so that exactly `volumes` are managed.
+  virtual void ApplyDirectives(std::span<const VolumeDirective> volumes) = 0;
+  virtual std::vector<VolumeReport> BuildReports() = 0;
+};
+
+// The referenced objects must outlive the ManagerHost.
+struct ManagerHostOptions {
+  Runtime& runtime;
+  MetadataStore& metadata;
+  RpcServer& server;
+  const Config& config;
+  NodeId node = 0;
+  BootId boot_id = 0;
+  // Requests a prompt heartbeat with a report. Must not call the ManagerHost inline.
+  std::function<void()> request_report;
+};
+
+std::unique_ptr<ManagerHost> MakeManagerHost(ManagerHostOptions options);
+
+}  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(metadata DEPENDS spindown_runtime)

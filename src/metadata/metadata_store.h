@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// The store-wide revision that last modified a key. 0 means that the key does not exist.
+using Revision = int64_t;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  Revision revision = 0;
+};
+
+// Atomically applies `puts` and `deletes` if every comparison holds. Each list has at most
+// kMaxOperationCount entries, `puts` and `deletes` together too, and they modify a key once.
+struct Transaction {
+  static constexpr size_t kMaxOperationCount = 128;
+
+  struct Comparison {
+    std::string key;
+    Revision expected_revision = 0;
+  };
+  struct Put {
+    std::string key;
+    std::string value;
+  };
+
+  std::vector<Comparison> comparisons;
+  std::vector<Put> puts;
+  std::vector<std::string> deletes;
+};
+
+// One process's client of the linearizable key-value store. Each operation completes within a few
+// seconds. A Commit that fails with kUnavailable or kTimeout, or that is cancelled, may have been
+// applied or may be applied later.
+class MetadataStore {
+ public:
+  virtual ~MetadataStore() = default;
+
+  // A missing key yields revision 0.
+  virtual Task<Result<KeyValue>> Get(std::string key) = 0;
+  // Returns a snapshot of the keys that start with `prefix`, in key order.
+  virtual Task<Result<std::vector<KeyValue>>> List(std::string prefix) = 0;
+  // Returns the revision of the modified keys, or kConflict if a comparison failed.
+  virtual Task<Result<Revision>> Commit(Transaction transaction) = 0;
+};
+
+}  // namespace spindown

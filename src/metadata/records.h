@@ -1,0 +1,75 @@
+#pragma once
+
+// Typed access to the metadata store. A record is an aggregate with a static `kKeyPrefix`.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "metadata/metadata_store.h"
+
+namespace spindown {
+
+// The first byte of every value.
+inline constexpr char kMetadataFormatVersion = 1;
+
+template <typename Record>
+struct Stored {
+  Record record;
+  Revision revision = 0;
+};
+
+template <typename Record>
+std::string MakeKey(uint32_t id) {
+  return fmt::format("{}{:010}", Record::kKeyPrefix, id);
+}
+
+template <typename Record>
+std::string MakeKey(std::string_view name) {
+  return fmt::format("{}{}", Record::kKeyPrefix, name);
+}
+
+template <typename Record>
+std::string EncodeRecord(const Record& record) {
+  return kMetadataFormatVersion + EncodeToString(record);
+}
+
+// Fails with kNotFound for a missing key.
+template <typename Record>
+Result<Stored<Record>> DecodeRecord(const KeyValue& entry) {
+  if (entry.revision == 0) return MakeError(ErrorCode::kNotFound, "no metadata key {}", entry.key);
+  if (!entry.value.starts_with(kMetadataFormatVersion)) {
+    return MakeError(ErrorCode::kUnsupportedVersion,
+                     "metadata key {} does not have format version {:d}; upgrade spindown",
+                     entry.key, kMetadataFormatVersion);
+  }
+  Result<Record> record = DecodeFromString<Record>(std::string_view(entry.value).substr(1));
+  if (!record) {
+    return MakeError(record.error().code, "metadata key {}: {}", entry.key, record.error().message);
+  }
+  return Stored<Record>{std::move(*record), entry.revision};
+}
+
+// `id` is a numeric ID or a std::string name. Fails with kNotFound for a missing record.
+template <typename Record, typename Id>
+Task<Result<Stored<Record>>> GetRecord(MetadataStore& store, Id id) {
+  const Result<KeyValue> entry = co_await store.Get(MakeKey<Record>(id));
+  if (!entry) co_return ForwardError(entry);
+  co_return DecodeRecord<Record>(*entry);
+}
+
+template <typename Record>
+Task<Result<std::vector<Stored<Record>>>> ListRecords(MetadataStore& store) {
+  const auto entries = co_await store.List(std::string(Record::kKeyPrefix));
+  if (!entries) co_return ForwardError(entries);
+  std::vector<Stored<Record>> records;
+  for (const KeyValue& entry : *entries) {
+    Result<Stored<Record>> stored = DecodeRecord<Record>(entry);
+    if (!stored) co_return ForwardError(stored);
+    records.push_back(std::move(*stored));
+  }
+  co_return records;
+}
+
+}  // namespace spindown

@@ -1,0 +1,121 @@
+#pragma once
+
+// The records that several components share in the metadata store; see docs/formats/metadata.md.
+// Append new fields at the end of a struct (base/codec.h).
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/units.h"
+
+namespace spindown {
+
+// Keyed by node ID. A starting node increments `boot_id` and sets kOn. The controller sets
+// kDraining, and kOn to cancel a drain. Only the node swaps kDraining to kOff.
+struct NodeRecord {
+  static constexpr std::string_view kKeyPrefix = "nodes/";
+
+  NodeId id = 0;
+  std::string address;
+  std::string rack;
+  std::string bmc_url;  // URL of the Redfish ComputerSystem resource. Empty: never powered off.
+  std::string data_directory;
+  uint32_t disk_count = 0;
+  uint64_t home_capacity = 0;  // Bytes for homes on each disk.
+  uint64_t log_capacity = 0;   // Bytes for the log on each disk.
+  BootId boot_id = 0;
+  NodePowerState power_state = NodePowerState::kOn;  // kOn, kDraining or kOff.
+  bool is_evacuating = false;                        // `node drain`: its homes migrate elsewhere.
+  bool is_removed = false;  // `node remove`: declared destroyed. It can never start again.
+};
+
+// A contiguous, extent-aligned part of a volume: the unit of placement, reclaim and repair. Runs
+// are never split or merged. The last one may extend past the volume's size.
+struct RunPlacement {
+  ByteRange range;
+  std::vector<DiskId> disks;  // On different nodes, in gear order.
+  bool operator==(const RunPlacement&) const = default;
+};
+
+// Keyed by volume ID and written only by the controller: the desired state of a volume.
+struct VolumeRecord {
+  static constexpr std::string_view kKeyPrefix = "volumes/";
+
+  VolumeId id = 0;
+  std::string name;
+  uint64_t size = 0;  // Never decreases.
+  VolumeClass volume_class = VolumeClass::kStandard;
+  uint32_t replica_count = 2;
+  bool is_preallocated = false;
+  std::vector<RunPlacement> runs;  // In offset order. A resize appends runs.
+};
+
+// Keyed by volume name. Created and deleted together with the other records of the volume.
+struct VolumeNameRecord {
+  static constexpr std::string_view kKeyPrefix = "volume-names/";
+
+  std::string name;
+  VolumeId id = 0;
+};
+
+// Keyed by volume ID and written only by the controller, which increments `epoch` on each write.
+// An epoch belongs to one manager instance, which never restarts within it.
+struct EpochRecord {
+  static constexpr std::string_view kKeyPrefix = "epochs/";
+
+  VolumeId id = 0;
+  Epoch epoch = 0;
+  NodeId manager = 0;
+  BootId manager_boot_id = 0;
+  std::string manager_address;
+};
+
+struct StreamMember {
+  DiskId disk;
+  BootId boot_id = 0;  // Of the member's node when the stream opened.
+};
+
+struct StreamRecord {
+  StreamId id = 0;
+  Epoch epoch = 0;
+  std::array<StreamMember, 2> members;
+  uint64_t start_index = 0;
+  std::optional<uint64_t> end_index;  // Exclusive. Set once, when the stream is sealed.
+};
+
+// One copy of one run. A disk creates it on first use, with watermark 0 and zeros as contents.
+struct HomeRecord {
+  HomeId id = 0;
+  DiskId disk;
+  Version watermark;
+  bool is_readable = true;  // False until a repair or migration has copied the run to it.
+};
+
+struct RunState {
+  std::vector<HomeRecord> homes;
+};
+
+// Keyed by volume ID: the actual state of a volume. The first manager creates it. Only a manager
+// writes it, in transactions that compare its revision and that of the EpochRecord.
+//
+// The manager converges `runs` to VolumeRecord::runs: it adds and fills each missing home, and
+// drops an undesired one once every desired home of that run is readable. A stream or home that is
+// not listed, and whose ID is below the corresponding counter, is garbage.
+struct VolumeState {
+  static constexpr std::string_view kKeyPrefix = "volume-states/";
+
+  VolumeId id = 0;
+  StreamId next_stream_id = 1;
+  HomeId next_home_id = 1;
+  std::vector<StreamRecord> streams;  // The logger view.
+  std::vector<RunState> runs;         // Parallel to VolumeRecord::runs; shorter during a resize.
+  std::vector<ByteRange> allocated;   // Sorted superset of the ranges with data in a home.
+  uint64_t attachment_generation = 0;
+  uint64_t attachment_token = 0;  // Of the AttachVolumeRequest that set the generation.
+};
+
+}  // namespace spindown

@@ -1,0 +1,54 @@
+#pragma once
+
+// The input of placement and power policies. The controller maintains it incrementally.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "metadata/schema.h"
+#include "rpc/control_messages.h"
+
+namespace spindown {
+
+struct NodeObservation {
+  NodeRecord record;
+  NodePowerState power_state = NodePowerState::kOn;
+  // One for each disk. While the node is not running, the last report with the state kOff.
+  std::vector<DiskReport> disks;
+};
+
+// The last `volume sleep` or `volume wake` command.
+struct VolumeCommand {
+  bool should_sleep = false;
+  TimePoint time;
+};
+
+struct VolumeObservation {
+  VolumeRecord record;  // A policy must not depend on `record.name`.
+  VolumeState state;    // Its streams and homes are current; its watermarks and indexes are not.
+  uint64_t change_count = 0;  // Incremented when `record` or `state` changes.
+  NodeId manager = 0;
+  // The latest report. The controller keeps its counters cumulative across epochs.
+  VolumeReport report;
+  std::optional<VolumeCommand> command;
+};
+
+struct PowerCap {
+  std::optional<uint32_t> max_machine_count;
+  std::optional<double> max_watts;
+  bool is_soft = false;
+  bool operator==(const PowerCap&) const = default;
+};
+
+struct ClusterObservation {
+  TimePoint time;  // Model time.
+  WallTime wall_time;
+  std::map<NodeId, NodeObservation> nodes;  // Includes removed nodes.
+  std::map<VolumeId, VolumeObservation> volumes;
+  std::optional<PowerCap> cap;
+  // Reclaim every logged record to every home, as at the end of a measurement.
+  bool should_reclaim_all = false;
+};
+
+}  // namespace spindown

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/config/config.h"
+#include "base/result.h"
+#include "policy/observation.h"
+
+namespace spindown {
+
+struct DiskPlan {
+  DiskDirective directive;
+  // See DiskView.
+  ReclaimMode reclaim_mode = ReclaimMode::kNone;
+  bool is_read_preferred = false;
+  bool should_drain_log = false;
+};
+
+struct NodePlan {
+  bool should_be_powered = true;
+  std::string reason;  // For the event log.
+  std::vector<DiskPlan> disks;
+};
+
+enum class VolumePowerState : uint8_t { kActive, kReduced, kSleeping };
+
+struct VolumePlan {
+  VolumePowerState power_state = VolumePowerState::kActive;
+  std::string reason;  // For the event log and `volume explain`.
+  NodeId manager = 0;  // A running node, or 0 if there is none.
+  std::vector<LogPair> log_pairs;
+};
+
+// The desired state of the cluster. The controller converges to it safely: it drains a node before
+// the node powers off, and delays a boot that would exceed a hard cap.
+struct PowerPlan {
+  std::map<NodeId, NodePlan> nodes;
+  std::map<VolumeId, VolumePlan> volumes;
+  // Powered nodes that can go off together now and leave every awake volume a powered home.
+  std::vector<NodeId> shed_reserve;
+  std::string cap_obstacle;  // What prevents meeting the cap. Empty if nothing does.
+};
+
+// Replaces one disk of RunPlacement::disks.
+struct HomeMove {
+  VolumeId volume = 0;
+  uint32_t run_index = 0;
+  DiskId source;
+  DiskId target;
+  std::string reason;
+};
+
+// Decides from observations alone: it performs no I/O and is deterministic.
+class PowerPolicy {
+ public:
+  virtual ~PowerPolicy() = default;
+
+  // Called every 5 s of model time, and promptly after an event such as a failure, a stalled read,
+  // a command or a new cap. The plan covers every node and volume, and is valid until the next
+  // call.
+  virtual const PowerPlan& UpdatePlan(const ClusterObservation& cluster) = 0;
+  // Returns the plan that `cap` would cause, without changing the policy's state.
+  virtual PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const = 0;
+
+  // Returns the runs that extend `volume.runs` to cover `volume.size`, or kNoSpace.
+  virtual Result<std::vector<RunPlacement>> PlaceRuns(const ClusterObservation& cluster,
+                                                      const VolumeRecord& volume) = 0;
+  // Returns a bounded batch of moves to start now. They replace the homes on `lost_disks` and on
+  // evacuating nodes first, and then balance load and activity. Called every minute of model time,
+  // and promptly when `lost_disks` changes or a move completes.
+  virtual std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
+                                          const std::vector<DiskId>& lost_disks) = 0;
+
+  // What the policy has learned about a volume. The controller stores it about once an hour and
+  // restores it after a failover, before the first UpdatePlan.
+  virtual std::string SaveHistory(VolumeId volume) const = 0;
+  virtual void RestoreHistory(VolumeId volume, const std::string& history) = 0;
+};
+
+// Returns the policy named by config.policy.name.
+std::unique_ptr<PowerPolicy> MakePowerPolicy(const Config& config);
+
+}  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(rpc DEPENDS spindown_runtime)

@@ -1,0 +1,182 @@
+#pragma once
+
+// The control loop. Each node reports to the leading controller, and the response carries the
+// desired state. Directives are level-triggered and affect energy and speed, never safety. Without
+// a controller a node keeps its last directives. Durations are in model time.
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/units.h"
+#include "rpc/method.h"
+
+namespace spindown {
+
+// Counters are cumulative since the node's boot.
+struct DiskReport {
+  DiskState state = DiskState::kStandby;
+  uint64_t spin_up_count = 0;
+  uint64_t client_read_count = 0;
+  // Client reads that found the disk spinning and still exceeded policy.target_latency_ms.
+  uint64_t slow_client_read_count = 0;
+  Duration client_read_busy_time{};
+  Duration busy_time{};
+  uint64_t live_log_bytes = 0;   // Of the records at or above their stream's start index.
+  double log_fill_fraction = 0;  // Of the space that client writes may use.
+};
+
+// Cumulative since the start of the manager's epoch.
+struct VolumeCounters {
+  uint64_t read_count = 0;
+  uint64_t home_read_count = 0;     // Reads that needed a home.
+  uint64_t slow_read_count = 0;     // Reads over policy.target_latency_ms, including stalled ones.
+  uint64_t stalled_read_count = 0;  // Reads that waited for a spin-up or a boot.
+  uint64_t write_count = 0;
+  uint64_t written_bytes = 0;
+};
+
+// A volume's use of one disk that holds some of its homes.
+struct HomeDiskReport {
+  DiskId disk;
+  uint64_t pending_bytes = 0;  // Logged data that these homes lack.
+  Duration pending_age{};      // Of the oldest such data.
+  uint64_t copy_bytes = 0;     // Remaining repair or migration to this disk.
+  // Requests that wait for this disk to spin up, or for its node to boot.
+  uint32_t waiting_request_count = 0;
+};
+
+enum class ManagerPhase : uint8_t {
+  kRecovering,
+  kServing,
+  kStopped,  // The manager cannot continue in this epoch and needs a new one.
+};
+
+struct VolumeReport {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  ManagerPhase phase = ManagerPhase::kRecovering;
+  int64_t record_revision = 0;  // Of the VolumeRecord that the manager has applied.
+  // Of the last VolumeState that added, sealed or removed a stream, or added, completed or dropped
+  // a home. The controller reads the VolumeState again when this increases.
+  int64_t layout_revision = 0;
+  VolumeCounters counters;
+  uint64_t offloaded_bytes = 0;  // Logged data that at least one home lacks.
+  // The highest ratio of a bounded quantity (map entries, off-loaded bytes) to its bound. Writes
+  // are delayed near 1, so the lagging homes must be made available before that.
+  double backlog_fraction = 0;
+  std::vector<HomeDiskReport> home_disks;  // Sorted by disk.
+  // Nodes that are not running and that a request or the recovery waits for.
+  std::vector<NodeId> needed_nodes;
+  std::string blocked_reason;  // Empty unless requests or the recovery are waiting.
+  std::string last_wake_reason;
+  // Cumulative. Bucket i counts reads of at most kReadLatencyBounds[i]; the last one, all others.
+  std::array<uint64_t, 12> read_latency_counts{};
+};
+
+inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,
+                                                                50ms, 100ms, 1s,   15s,  90s};
+
+// What managers may do with the homes on a disk, apart from client reads.
+enum class ReclaimMode : uint8_t {
+  kNone,   // No background I/O, unless writes would otherwise be refused.
+  kLazy,   // Batch reclaim until memory, age or log pressure requires it. Repair and scrub run.
+  kEager,  // Reclaim everything now, and spin up the disk and the source logs if necessary.
+};
+
+struct DiskView {
+  DiskState state = DiskState::kOff;  // Never kActive, which is published as kIdle.
+  ReclaimMode reclaim_mode = ReclaimMode::kNone;
+  // Client reads are balanced over the spinning homes that have this flag. Another spinning home
+  // serves them only if there is none.
+  bool is_read_preferred = false;
+  bool should_drain_log = false;  // Re-log or reclaim its live records and remove its streams.
+  bool operator==(const DiskView&) const = default;
+};
+
+struct NodeView {
+  NodeId id = 0;
+  std::string address;
+  BootId boot_id = 0;
+  NodePowerState power_state = NodePowerState::kOff;
+  bool is_removed = false;
+  uint64_t log_capacity = 0;
+  std::vector<DiskView> disks;
+  bool operator==(const NodeView&) const = default;
+};
+
+struct DiskDirective {
+  // Unset: spin the disk up and keep it spinning. Set: spin it down after this time without I/O or
+  // a WakeDisksRequest. I/O always spins a disk up.
+  std::optional<Duration> idle_timeout;
+  bool operator==(const DiskDirective&) const = default;
+};
+
+using LogPair = std::array<DiskId, 2>;
+
+struct VolumeDirective {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  int64_t record_revision = 0;  // The manager reads the VolumeRecord again when this increases.
+  // In order of preference. The manager keeps a stream open on each pair, appends to the first one
+  // that is healthy and has space, and seals its streams on other pairs. If none is usable, it
+  // chooses a pair itself.
+  std::vector<LogPair> log_pairs;
+  // `power emergency` and `cluster down`: admit no write, and seal every stream.
+  bool should_quiesce = false;
+  bool operator==(const VolumeDirective&) const = default;
+};
+
+struct NodeDirective {
+  std::vector<DiskDirective> disks;
+  // Every volume that this node manages. The node stops all other managers.
+  std::vector<VolumeDirective> volumes;
+  uint32_t max_concurrent_spin_ups = 0;  // 0: the node's own limit. A watt cap lowers it.
+  // Nonzero: the node holds no needed copy. It swaps kDraining to kOff if its NodeRecord still has
+  // this revision, and then shuts down.
+  int64_t power_off_revision = 0;
+  bool operator==(const NodeDirective&) const = default;
+};
+
+// Identifies a state of the controller's views and directives. A node ignores a lower one.
+struct ControlVersion {
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+  auto operator<=>(const ControlVersion&) const = default;
+};
+
+struct HeartbeatResponse {
+  ControlVersion version;
+  std::vector<NodeView> changed_nodes;     // Since `known_version`; all of them in a new term.
+  std::optional<NodeDirective> directive;  // Unset if unchanged since `known_version`.
+};
+
+struct NodeReport {
+  std::vector<DiskReport> disks;
+  std::vector<VolumeReport> volumes;
+};
+
+// Fails with kNotLeader on a standby controller.
+struct HeartbeatRequest {
+  static constexpr Method kMethod = Method::kHeartbeat;
+  using Response = HeartbeatResponse;
+
+  NodeId node = 0;
+  BootId boot_id = 0;
+  uint32_t process_id = 0;
+  ControlVersion known_version;
+  // Present every 5 s of model time, after a RequestHeartbeatRequest, in a new term, and promptly
+  // after a change of a disk's power state or of a manager's phase, revisions or waits.
+  std::optional<NodeReport> report;
+};
+
+// From the controller: send a heartbeat with a report now. It shortens the delivery of an urgent
+// directive and refreshes `status`.
+struct RequestHeartbeatRequest {
+  static constexpr Method kMethod = Method::kRequestHeartbeat;
+  using Response = EmptyResponse;
+};
+
+}  // namespace spindown

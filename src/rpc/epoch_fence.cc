@@ -1,0 +1,47 @@
+#include "rpc/epoch_fence.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace spindown {
+
+void EpochFence::RaiseEpoch(VolumeId volume, Epoch epoch) {
+  VolumeFence& fence = volumes_[volume];
+  fence.epoch = std::max(fence.epoch, epoch);
+}
+
+bool EpochFence::IsAdmitted(const ManagerHeader& header) const {
+  const auto entry = volumes_.find(header.volume);
+  if (header.boot_id != boot_id_ || entry == volumes_.end()) return false;
+  const VolumeFence& fence = entry->second;
+  return header.epoch == fence.epoch &&
+         (fence.write_count == 0 || fence.write_epoch == header.epoch);
+}
+
+Task<Result<>> EpochFence::Admit(ManagerHeader header) {
+  if (header.boot_id != boot_id_) {
+    co_return MakeError(ErrorCode::kWrongBoot, "boot_id={} differs from the node's boot ID {}",
+                        header.boot_id, boot_id_);
+  }
+  RaiseEpoch(header.volume, header.epoch);
+  VolumeFence& fence = volumes_[header.volume];
+  while (!IsAdmitted(header)) {
+    if (header.epoch < fence.epoch) {
+      co_return MakeError(ErrorCode::kFenced, "epoch={} of volume {} is below epoch {}",
+                          header.epoch, header.volume, fence.epoch);
+    }
+    co_await fence.drained.Wait();
+  }
+  co_return {};
+}
+
+EpochFence::WriteGuard EpochFence::BeginWrite(const ManagerHeader& header) {
+  VolumeFence& fence = volumes_[header.volume];
+  SPINDOWN_CHECK(header.epoch == fence.epoch);
+  fence.write_epoch = header.epoch;
+  ++fence.write_count;
+  return WriteGuard(&fence);
+}
+
+}  // namespace spindown

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <unordered_map>
+
+#include "base/result.h"
+#include "rpc/storage_messages.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// Enforces ManagerHeader on one node, for its logger and its extent store together.
+class EpochFence {
+  struct VolumeFence {
+    Epoch epoch = 0;
+    Epoch write_epoch = 0;  // Of the writes in progress.
+    uint64_t write_count = 0;
+    WaitQueue drained;
+  };
+  struct WriteReleaser {
+    void operator()(VolumeFence* fence) const {
+      if (--fence->write_count == 0) fence->drained.NotifyAll();
+    }
+  };
+
+ public:
+  // Delays requests of higher epochs until it is destroyed. Must not outlive the EpochFence.
+  using WriteGuard = std::unique_ptr<VolumeFence, WriteReleaser>;
+
+  explicit EpochFence(BootId boot_id) : boot_id_(boot_id) {}
+
+  // Records an epoch read from the metadata store.
+  void RaiseEpoch(VolumeId volume, Epoch epoch);
+  // True if Admit would succeed without waiting or raising the epoch: the common case.
+  bool IsAdmitted(const ManagerHeader& header) const;
+  // Raises the volume's epoch, then waits for the writes of lower epochs. Fails with kWrongBoot or
+  // kFenced. Requests of one volume are admitted in call order.
+  Task<Result<>> Admit(ManagerHeader header);
+  // Requires that `header` was admitted with no suspension since.
+  WriteGuard BeginWrite(const ManagerHeader& header);
+
+ private:
+  BootId boot_id_;
+  std::unordered_map<VolumeId, VolumeFence> volumes_;
+};
+
+}  // namespace spindown

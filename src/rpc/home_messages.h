@@ -1,0 +1,60 @@
+#pragma once
+
+// Requests from a manager to an extent store. A request for a disk in standby spins it up and
+// waits. kIoError means that the disk has failed. Offsets are volume offsets.
+
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "base/units.h"
+#include "rpc/storage_messages.h"
+#include "runtime/storage.h"
+
+namespace spindown {
+
+// Names a home. A request fails with kStaleHome if the home's durable watermark is below
+// `minimum_watermark`, which exposes an empty, swapped or rolled-back disk. A home that does not
+// exist has watermark 0; a request that accepts this creates it, filled with zeros.
+struct HomeReference {
+  uint32_t disk_index = 0;
+  HomeId id = 0;
+  ByteRange run;
+  Version minimum_watermark;
+};
+
+// Always reads the disk. Fails with kCorrupt on a checksum mismatch, and with kNotFound if the home
+// was dropped before the read completed.
+struct ReadHomeRequest {
+  static constexpr Method kMethod = Method::kReadHome;
+  using Response = DataResponse;
+
+  ManagerHeader header;
+  HomeReference home;
+  IoPriority priority = IoPriority::kClientRead;
+  absl::InlinedVector<ByteRange, 1> ranges;
+};
+
+// Writes `pieces` and zeroes `zero_ranges`, all disjoint, durably. Then raises the home's durable
+// watermark to `new_watermark`, if that is higher. The writes to one home are applied in `sequence`
+// order: one whose sequence does not exceed the last accepted one of its epoch gets kOutOfOrder.
+struct WriteHomeRequest {
+  static constexpr Method kMethod = Method::kWriteHome;
+  using Response = EmptyResponse;
+
+  ManagerHeader header;
+  HomeReference home;
+  IoPriority priority = IoPriority::kBackground;
+  uint64_t sequence = 0;  // Starts at 1.
+  std::vector<WritePiece> pieces;
+  std::vector<ByteRange> zero_ranges;
+  Version new_watermark;
+
+  uint64_t GetDataSize() const {
+    uint64_t size = 0;
+    for (const WritePiece& piece : pieces) size += piece.data.size();
+    return size;
+  }
+};
+
+}  // namespace spindown

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace spindown {
+
+// Part of the wire format: never change or reuse a value.
+enum class Method : uint8_t {
+  kTest = 0,
+
+  // Gateway to manager: rpc/volume_messages.h.
+  kOpenVolume = 1,
+  kAttachVolume = 2,
+  kReadVolume = 3,
+  kWriteVolume = 4,
+  kGetAllocation = 5,
+
+  // Manager to node: rpc/storage_messages.h.
+  kConfirmEpoch = 16,
+  kWakeDisks = 17,
+  kCollectGarbage = 18,
+
+  // Between manager and logger: rpc/log_messages.h.
+  kAppendLog = 24,
+  kFetchLogIndex = 25,
+  kReadLog = 26,
+  kTruncateLog = 27,
+  kReleaseLog = 28,
+
+  // Manager to extent store: rpc/home_messages.h.
+  kReadHome = 40,
+  kWriteHome = 41,
+
+  // Between node and controller: rpc/control_messages.h.
+  kHeartbeat = 48,
+  kRequestHeartbeat = 49,
+};
+
+inline constexpr size_t kMethodLimit = 64;
+
+struct EmptyResponse {};
+
+}  // namespace spindown

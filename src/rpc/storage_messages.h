@@ -1,0 +1,53 @@
+#pragma once
+
+// Requests from a manager to a node that concern neither one log nor one home.
+
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/payload.h"
+#include "rpc/method.h"
+
+namespace spindown {
+
+// Starts every request from a manager to a node. The node fails the request with kWrongBoot if
+// `boot_id` is not its own, and with kFenced if it knows a higher epoch. A higher `epoch` fences
+// the lower ones: the node serves it only after their accepted writes have completed.
+struct ManagerHeader {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  BootId boot_id = 0;  // Of the receiving node.
+};
+
+struct DataResponse {
+  Payload data;  // The requested pieces, concatenated.
+  uint64_t GetDataSize() const { return data.size(); }
+};
+
+// The read barrier. Answered from memory.
+struct ConfirmEpochRequest {
+  static constexpr Method kMethod = Method::kConfirmEpoch;
+  using Response = EmptyResponse;
+
+  ManagerHeader header;
+};
+
+// Starts the spin-ups and answers without waiting for them.
+struct WakeDisksRequest {
+  static constexpr Method kMethod = Method::kWakeDisks;
+  using Response = EmptyResponse;
+
+  ManagerHeader header;
+  std::vector<uint32_t> disk_indexes;
+};
+
+// A hint, from a manager or the controller, that a home was dropped or the volume was deleted. The
+// node reads the metadata store to decide what to free, as it also does periodically.
+struct CollectGarbageRequest {
+  static constexpr Method kMethod = Method::kCollectGarbage;
+  using Response = EmptyResponse;
+
+  VolumeId volume = 0;
+};
+
+}  // namespace spindown

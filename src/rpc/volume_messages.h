@@ -1,0 +1,101 @@
+#pragma once
+
+// Requests from a gateway to the manager of a volume. The gateway finds the manager and its epoch
+// in the EpochRecord. Each request fails with kNotManager unless the node manages the volume in
+// exactly that epoch, and waits while the manager recovers. Ranges are sector-aligned.
+
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/payload.h"
+#include "base/units.h"
+#include "rpc/method.h"
+
+namespace spindown {
+
+// Bounds a read and a write of data. The gateway splits larger client requests.
+inline constexpr uint64_t kMaxVolumeRequestSize = kMiB;
+
+struct OpenVolumeResponse {
+  uint64_t size = 0;
+  uint64_t attachment_generation = 0;
+};
+
+// Sent for each new client connection. Wakes no disk.
+struct OpenVolumeRequest {
+  static constexpr Method kMethod = Method::kOpenVolume;
+  using Response = OpenVolumeResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+};
+
+struct AttachVolumeResponse {
+  uint64_t attachment_generation = 0;
+};
+
+// Makes the gateway the volume's only writer by incrementing the attachment generation. Answered
+// after every accepted write of earlier generations has committed. Fails with kDetached unless the
+// generation is `expected_generation` or was set by a request with the same `token`.
+struct AttachVolumeRequest {
+  static constexpr Method kMethod = Method::kAttachVolume;
+  using Response = AttachVolumeResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  uint64_t expected_generation = 0;
+  uint64_t token = 0;  // Random and nonzero; makes a retry idempotent.
+};
+
+struct ReadVolumeResponse {
+  Payload data;
+  uint64_t GetDataSize() const { return data.size(); }
+};
+
+// Waits for spin-ups and boots. kIoError is final: no copy exists, or none became reachable within
+// manager.request_timeout_seconds.
+struct ReadVolumeRequest {
+  static constexpr Method kMethod = Method::kReadVolume;
+  using Response = ReadVolumeResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  ByteRange range;
+};
+
+// Succeeds once the write is durable on two machines. kNoSpace is final: this manager refused the
+// write before sending it to a logger. kDetached: `attachment_generation` is not current.
+//
+// Within one epoch and generation the manager applies a `write_id` at most once: a duplicate gets
+// the result of the original, and an ID below `resolved_below` of any request gets kOutOfOrder.
+struct WriteVolumeRequest {
+  static constexpr Method kMethod = Method::kWriteVolume;
+  using Response = EmptyResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  uint64_t attachment_generation = 0;
+  uint64_t write_id = 0;        // Consecutive within a generation; unchanged in a retry.
+  uint64_t resolved_below = 0;  // The gateway has the result of every lower write ID.
+  ByteRange range;
+  Payload data;  // Empty for trim and write-zeroes, whose `range` has no size limit.
+
+  uint64_t GetDataSize() const { return data.size(); }
+};
+
+struct GetAllocationResponse {
+  // Sorted, disjoint and within the requested range. Every other byte of it reads as zero.
+  std::vector<ByteRange> allocated;
+};
+
+// Passes the read barrier and wakes no disk.
+struct GetAllocationRequest {
+  static constexpr Method kMethod = Method::kGetAllocation;
+  using Response = GetAllocationResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  ByteRange range;
+};
+
+}  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(runtime DEPENDS spindown_base)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+#include "base/random.h"
+#include "runtime/clock.h"
+#include "runtime/network.h"
+#include "runtime/storage.h"
+
+namespace spindown {
+
+// Counts executions of rare branches, so that the fault simulation can prove that it reached them.
+class Probes {
+ public:
+  // `name` is a string literal of the form "component.event".
+  void RecordHit(std::string_view name) { ++hit_counts_[name]; }
+  const std::map<std::string_view, uint64_t>& hit_counts() const { return hit_counts_; }
+
+ private:
+  std::map<std::string_view, uint64_t> hit_counts_;
+};
+
+// The environment of one process. Protocol and policy code reaches the operating system only
+// through it. Nothing here is thread-safe: a component runs on one event loop.
+struct Runtime {
+  // Unscaled time, for heartbeats, retries and failure detection.
+  Clock& clock;
+  // Runs cluster.time_scale times faster than `clock`, for hardware delays, meters and policies.
+  Clock& model_clock;
+  Network& network;
+  Storage& storage;
+  Random& random;
+  Probes& probes;
+};
+
+}  // namespace spindown

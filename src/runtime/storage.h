@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/payload.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/future.h"
+
+namespace spindown {
+
+struct WritePiece {
+  uint64_t offset = 0;
+  Payload data;
+};
+
+// A sparse file of fixed size. Unwritten ranges read as zeros. Concurrent operations on overlapping
+// ranges have no defined order. An operation continues if its future or its File is destroyed.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns the concatenated contents of `ranges`, which need not outlive the call.
+  virtual Future<Result<Payload>> Read(std::span<const ByteRange> ranges) = 0;
+  // Writes disjoint `pieces` and syncs them. After an error, or a power cut before completion,
+  // each affected sector holds old, new or damaged contents.
+  virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces) = 0;
+  // Deallocates `range`, which then reads as zeros. Durable on completion.
+  virtual Future<Result<>> Discard(ByteRange range) = 0;
+};
+
+// The data directory of one process.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Opens the file `name`, and creates it durably with `size` bytes if it does not exist.
+  virtual Result<std::unique_ptr<File>> OpenFile(const std::string& name, uint64_t size) = 0;
+  // True if volume data is represented by tags, which have no bytes to checksum.
+  virtual bool HoldsTags() const = 0;
+};
+
+}  // namespace spindown
