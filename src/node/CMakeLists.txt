@@ -1,0 +1,1 @@
+spindown_add_module(node DEPENDS spindown_hardware spindown_manager spindown_metadata spindown_rpc)
