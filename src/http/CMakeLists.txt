@@ -1,0 +1,1 @@
+spindown_add_module(http DEPENDS spindown_posix)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "http/http_message.h"
+#include "runtime/posix/event_loop.h"
+#include "runtime/posix/tls_context.h"
+
+namespace spindown {
+
+// An HTTP/1.1 client with a pool of keep-alive connections. Concurrent requests use separate
+// connections. An `origin` is "http://host[:port]" or "https://host[:port]". The client must
+// outlive the tasks that it returns.
+class HttpClient {
+ public:
+  static constexpr uint64_t kMaxResponseSize = 256 * kMiB;
+
+  // An https origin requires `tls`.
+  static std::unique_ptr<HttpClient> Create(EventLoop& loop, std::optional<TlsContext> tls);
+  virtual ~HttpClient() = default;
+
+  // Sends `request` at most once, and returns the response whatever its status. After kUnavailable
+  // or kTimeout, the server may have received the request.
+  virtual Task<Result<HttpResponse>> Send(std::string origin, HttpRequest request,
+                                          Duration timeout) = 0;
+};
+
+}  // namespace spindown

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace spindown {
+
+// Received names are in lower case. The transport sets Host, Connection and Content-Length.
+using HttpHeaders = std::map<std::string, std::string, std::less<>>;
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;  // The percent-encoded path and query, such as "/v1/events?limit=10".
+  HttpHeaders headers;
+  std::string body;
+};
+
+struct HttpResponse {
+  unsigned status = 200;
+  HttpHeaders headers;
+  std::string body;
+};
+
+// A request target without its percent-encoding.
+struct HttpTarget {
+  std::string path;
+  std::map<std::string, std::string, std::less<>> query;
+};
+
+// Fails with kInvalidArgument.
+Result<HttpTarget> ParseHttpTarget(std::string_view target);
+
+// Escapes `text` for use as a path segment or a query value.
+std::string EncodeUrlComponent(std::string_view text);
+
+}  // namespace spindown

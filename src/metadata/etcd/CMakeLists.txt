@@ -1,0 +1,1 @@
+spindown_add_module(etcd DEPENDS spindown_http spindown_metadata nlohmann_json::nlohmann_json)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+#include "runtime/posix/event_loop.h"
+#include "runtime/posix/tls_context.h"
+
+namespace spindown {
+
+struct EtcdOptions {
+  std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port"
+  // Prepended to every key, so that clusters can share one etcd.
+  std::string key_prefix = "/spindown/";
+  std::optional<TlsContext> tls;  // Required for https endpoints.
+};
+
+// Returns a client of the JSON gateway of etcd 3.4 or later, without connecting. A read tries each
+// endpoint in turn. A transaction is sent at most once. Fails with kInvalidArgument if an endpoint
+// is malformed or there is none.
+Result<std::unique_ptr<MetadataStore>> CreateEtcdStore(EventLoop& loop, EtcdOptions options);
+
+}  // namespace spindown

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/payload.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/posix/tls_context.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// A buffered connection. One coroutine at a time reads; any number send and flush. The first error
+// closes the stream, and every pending and later operation fails with it. The end of the input only
+// fails reads, with kUnavailable. The stream must outlive the tasks that it returns. Cancelling a
+// read is memory-safe, but loses the bytes that it has consumed.
+class ByteStream {
+ public:
+  // Closes the connection and drops unsent bytes.
+  virtual ~ByteStream() = default;
+
+  // Reads at least one byte, and returns the count.
+  virtual Task<Result<size_t>> ReadSome(std::span<char> destination) = 0;
+  Task<Result<>> ReadExactly(std::span<char> destination);
+  // Reads into a new buffer of exactly `length` bytes. The caller bounds `length`.
+  Task<Result<Payload>> ReadPayload(uint64_t length);
+
+  // Both queue data, and drop it if the stream is closed. The data of one event loop iteration is
+  // written together. The first copies `bytes`. The caller bounds the queue with Flush.
+  virtual void Send(std::string_view bytes) = 0;
+  virtual void Send(const Payload& payload) = 0;
+  virtual uint64_t GetQueuedSize() const = 0;
+  // Completes when at most `max_queued_size` bytes are queued.
+  virtual Task<Result<>> Flush(uint64_t max_queued_size) = 0;
+
+  // Both flush, then upgrade the connection to TLS. They fail with kPermissionDenied if the
+  // handshake fails or unread plaintext is buffered. ConnectTls requires a server certificate that
+  // the CA issued for the connected host or for kMemberDnsName.
+  virtual Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication authentication) = 0;
+  virtual Task<Result<>> ConnectTls(TlsContext context) = 0;
+  // The common name of the peer's verified certificate, or empty if there is none.
+  virtual std::string GetPeerName() const = 0;
+  virtual const std::string& GetPeerAddress() const = 0;
+
+  // Closes the stream with kTimeout at `deadline` of the event loop's clock. Replaces the previous
+  // deadline; TimePoint::max() removes it.
+  virtual void SetDeadline(TimePoint deadline) = 0;
+  // Drops unsent bytes, and fails operations with kUnavailable.
+  virtual void Close() = 0;
+  // False once either end is known to have closed the connection.
+  virtual bool IsOpen() = 0;
+};
+
+// A listening socket. It must outlive the tasks that it returns.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Retries after errors, such as a lack of file descriptors.
+  virtual Task<std::unique_ptr<ByteStream>> Accept() = 0;
+  // "host:port", with the assigned port if port 0 was requested.
+  virtual const std::string& GetLocalAddress() const = 0;
+};
+
+}  // namespace spindown

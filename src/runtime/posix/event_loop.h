@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "runtime/clock.h"
+#include "runtime/task.h"
+
+namespace boost::asio {
+class io_context;  // NOLINT(readability-identifier-naming)
+}
+
+namespace spindown {
+
+// The event loop of one thread. It must outlive every object that is created with it. Constructing
+// it makes the process ignore SIGPIPE.
+class EventLoop {
+ public:
+  EventLoop();
+  ~EventLoop();
+
+  // Both run the loop until `task` completes. Other tasks stay suspended until the next call.
+  void Run(Task<> task);
+  template <typename T>
+  T Run(Task<T> task) {
+    std::optional<T> result;
+    Run(StoreResult(std::move(task), result));
+    return *std::move(result);
+  }
+
+  // Resumes when no other coroutine is ready, before the loop polls for events. Awaiting it before
+  // a system call batches the work of one iteration.
+  WaitQueue::Awaiter WaitForEndOfIteration() { return end_of_iteration_.Wait(); }
+  // Completes when `descriptor`, such as a pipe or a pidfd, is readable. Does not close it.
+  Task<> WaitUntilReadable(int descriptor);
+
+  Clock& clock();
+  boost::asio::io_context& io_context();
+
+ private:
+  class Reactor;
+
+  template <typename T>
+  static Task<> StoreResult(Task<T> task, std::optional<T>& result) {
+    result.emplace(co_await task);
+  }
+
+  std::unique_ptr<Reactor> reactor_;
+  WaitQueue end_of_iteration_;
+};
+
+}  // namespace spindown

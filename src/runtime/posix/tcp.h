@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "runtime/posix/byte_stream.h"
+#include "runtime/posix/event_loop.h"
+
+namespace spindown {
+
+// `address` is "host:port"; port 0 selects a free port. Fails with kInvalidArgument if it is
+// malformed, and with kUnavailable if it cannot be bound.
+Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address);
+
+// Fails with kInvalidArgument, kUnavailable or kTimeout.
+Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::string address,
+                                                     Duration timeout);
+
+}  // namespace spindown

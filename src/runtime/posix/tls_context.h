@@ -1,0 +1,45 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace spindown {
+
+// The DNS subject alternative name that marks the certificate of a cluster member: a node, a
+// controller, a gateway, a BMC or an etcd member. The certificate of an NBD client lacks it.
+inline constexpr std::string_view kMemberDnsName = "member.spindown.internal";
+
+// PEM files. A client that presents no certificate leaves `certificate` and `private_key` empty.
+struct TlsFiles {
+  std::filesystem::path ca_certificate;
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+// The certificate that a TLS server requires of its clients.
+enum class ClientAuthentication {
+  kNone,
+  kAnyCertificate,     // Issued by the CA.
+  kMemberCertificate,  // Issued by the CA for kMemberDnsName.
+};
+
+// The credentials of one process, for both ends of TLS connections. Copies share them.
+class TlsContext {
+ public:
+  // Fails with kInvalidArgument if a file is unreadable or the key does not match the certificate.
+  static Result<TlsContext> Load(const TlsFiles& files);
+
+  SSL_CTX* native_handle() const { return context_.get(); }
+
+ private:
+  TlsContext();
+
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+}  // namespace spindown
