@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace spindown {
+
+enum class WorkloadEventKind : uint8_t {
+  kPowerCapPercent,
+  kPowerCapClear,
+  kKillNode,
+  kPowerCut,
+  kRestartNode,
+  kFailDisk,
+};
+
+struct WorkloadEvent {
+  Duration time{};  // From the start of the run.
+  WorkloadEventKind kind = WorkloadEventKind::kPowerCapClear;
+  double shed_percent = 0;    // For kPowerCapPercent.
+  uint64_t target_index = 0;  // A node or disk, to be taken modulo the count.
+};
+
+// Reads rows of `timestamp_us,event,argument` and returns them in time order. Pass
+// WorkloadDescription::origin_timestamp_us. An error names the file, the line and the cause.
+Result<std::vector<WorkloadEvent>> ReadEventFile(const std::string& path,
+                                                 int64_t origin_timestamp_us);
+
+}  // namespace spindown

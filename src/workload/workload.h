@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace spindown {
+
+struct WorkloadVolume {
+  std::string name;
+  uint64_t size = 0;  // A multiple of 1 MiB.
+  VolumeClass volume_class = VolumeClass::kStandard;
+};
+
+struct WorkloadRequest {
+  Duration time{};            // Scheduled time, from the start of the run.
+  uint32_t volume_index = 0;  // In WorkloadDescription::volumes.
+  bool is_write = false;
+  ByteRange range;  // Not empty, sector-aligned and within the volume.
+  bool operator==(const WorkloadRequest&) const = default;
+};
+
+struct WorkloadDescription {
+  std::vector<WorkloadVolume> volumes;
+  Duration calendar_start{};  // From Monday 00:00 to the start of the run.
+  Duration duration{};        // No request is scheduled later.
+  // The start of the run on the clock of the trace and of its event file. 0 without a trace.
+  int64_t origin_timestamp_us = 0;
+};
+
+// A deterministic, open-loop stream of requests.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  virtual const WorkloadDescription& description() const = 0;
+  // Returns the next requests in time order, valid until the next call. Empty at the end.
+  virtual Result<std::span<const WorkloadRequest>> ReadBatch() = 0;
+};
+
+}  // namespace spindown
