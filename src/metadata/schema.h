@@ -31,6 +31,7 @@ struct NodeRecord {
   NodePowerState power_state = NodePowerState::kOn;  // kOn, kDraining or kOff.
   bool is_evacuating = false;                        // `node drain`: its homes migrate elsewhere.
   bool is_removed = false;  // `node remove`: declared destroyed. It can never start again.
+  std::vector<uint32_t> retired_disks;  // `disk replace`: their homes and logs migrate elsewhere.
 };
 
 // A contiguous, extent-aligned part of a volume: the unit of placement, reclaim and repair. Runs
@@ -52,6 +53,8 @@ struct VolumeRecord {
   uint32_t replica_count = 2;
   bool is_preallocated = false;
   std::vector<RunPlacement> runs;  // In offset order. A resize appends runs.
+  // Sorted TLS identities of the NBD clients that may open the volume.
+  std::vector<std::string> allowed_clients;
 };
 
 // Keyed by volume name. Created and deleted together with the other records of the volume.

@@ -179,4 +179,14 @@ struct RequestHeartbeatRequest {
   using Response = EmptyResponse;
 };
 
+// From a gateway, for `status` and NBD URIs only. Fails with kNotLeader on a standby controller.
+struct GatewayHeartbeatRequest {
+  static constexpr Method kMethod = Method::kGatewayHeartbeat;
+  using Response = EmptyResponse;
+
+  std::string nbd_address;  // "host:port"
+  uint32_t process_id = 0;
+  bool requires_tls = false;
+};
+
 }  // namespace spindown

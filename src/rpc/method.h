@@ -35,6 +35,7 @@ enum class Method : uint8_t {
   // Between node and controller: rpc/control_messages.h.
   kHeartbeat = 48,
   kRequestHeartbeat = 49,
+  kGatewayHeartbeat = 50,
 };
 
 inline constexpr size_t kMethodLimit = 64;

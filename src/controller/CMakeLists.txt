@@ -1,0 +1,1 @@
+spindown_add_module(controller DEPENDS spindown_policy)
