@@ -1,0 +1,40 @@
+#pragma once
+
+// Reads and writes a Config as text. A rejected setting yields kInvalidArgument and a message with
+// its key and the cause, after the file and line if there are any. After an error, `config` holds
+// the settings that preceded it.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/config/config.h"
+#include "base/result.h"
+
+namespace spindown {
+
+Result<> ApplySetting(Config& config, std::string_view key, std::string_view value);
+// Applies assignments of the form KEY=VALUE in order.
+Result<> ApplyAssignments(Config& config, std::span<const std::string> assignments);
+// `source_name` prefixes error messages.
+Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name);
+Result<> ApplyTomlFile(Config& config, const std::string& path);
+
+// Checks the constraints between settings. Call it after the last change.
+Result<> ValidateConfig(const Config& config);
+
+struct SettingDescription {
+  std::string key;
+  std::string value;  // In the syntax of ApplySetting.
+  bool is_quoted_in_toml = false;
+  std::string allowed_values;
+  std::string help;
+};
+
+std::vector<SettingDescription> DescribeSettings(Config config);
+
+// Returns a TOML document with every setting of `config`.
+std::string FormatToml(const Config& config);
+
+}  // namespace spindown

@@ -1,0 +1,37 @@
+#include "cli/config_options.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/config/settings.h"
+#include "base/result_macros.h"
+
+namespace spindown {
+
+void ConfigOptions::AddTo(Command command) {
+  command.AddOption("--config", config_path_, "TOML file with settings.").SetValueName("FILE");
+  command.AddOption("--set", assignments_, "Override one setting; see `spindown config list`.")
+      .SetValueName("KEY=VALUE");
+}
+
+void ConfigOptions::AddShorthand(Command command, const std::string& name, const std::string& key,
+                                 const Config& defaults) {
+  const std::vector<SettingDescription> settings = DescribeSettings(defaults);
+  const auto setting = std::ranges::find(settings, key, &SettingDescription::key);
+  SPINDOWN_CHECK(setting != settings.end());
+  const std::string help = fmt::format("{} Values: {}. Default: {}.", setting->help,
+                                       setting->allowed_values, setting->value);
+  command.AddOption(name, shorthand_values_[key], help).SetValueName("VALUE");
+}
+
+Result<Config> ConfigOptions::Apply(Config config) const {
+  if (config_path_) SPINDOWN_RETURN_IF_ERROR(ApplyTomlFile(config, *config_path_));
+  for (const auto& [key, value] : shorthand_values_) {
+    if (value) SPINDOWN_RETURN_IF_ERROR(ApplySetting(config, key, *value));
+  }
+  SPINDOWN_RETURN_IF_ERROR(ApplyAssignments(config, assignments_));
+  SPINDOWN_RETURN_IF_ERROR(ValidateConfig(config));
+  return config;
+}
+
+}  // namespace spindown
