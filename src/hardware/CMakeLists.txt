@@ -1,1 +1,2 @@
-spindown_add_module(hardware DEPENDS spindown_runtime)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
+spindown_add_module(hardware DEPENDS spindown_runtime PkgConfig::isal)

@@ -4,11 +4,30 @@
 
 namespace spindown {
 
+// Components read the device parameters from ResolveDiskProfile (hardware/disk_profile.h).
 struct DiskConfig {
+  static constexpr double kProfileValue = -1;
+
   std::string profile = "sas-10k";
   uint64_t capacity = 0;
   uint64_t log_capacity = 0;
   uint64_t extent_size = 4 * kMiB;
+
+  double rotation_rpm = kProfileValue;
+  double track_seek_ms = kProfileValue;
+  double full_seek_ms = kProfileValue;
+  double transfer_mib_per_second = kProfileValue;
+  double active_watts = kProfileValue;
+  double idle_watts = kProfileValue;
+  double standby_watts = kProfileValue;
+  double spin_up_watts = kProfileValue;
+  double spin_up_seconds = kProfileValue;
+  double spin_down_seconds = kProfileValue;
+
+  uint32_t max_concurrent_spin_ups = 12;
+  uint32_t scheduler_window = 16;
+  Duration scheduler_slice = 4ms;
+  Duration failure_timeout = 60s;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitText("disk.profile", profile,
@@ -20,6 +39,33 @@ struct DiskConfig {
                       "Size of the log of a disk. 0 selects 5% of disk.capacity.");
     visitor.VisitSize("disk.extent_size", extent_size, {4 * kKiB, kGiB},
                       "Unit of space allocation.");
+    VisitProfileOverrides(visitor);
+    visitor.VisitCount("disk.max_concurrent_spin_ups", max_concurrent_spin_ups, {1, 64},
+                       "Disks of one server that may spin up at the same time.");
+    visitor.VisitCount("disk.scheduler_window", scheduler_window, {1, 256},
+                       "Queued transfers among which a disk selects the nearest one.");
+    visitor.VisitDuration("disk.scheduler_slice_ms", scheduler_slice, {1ms, 100ms},
+                          "Disk time after which a request yields to a more urgent one.");
+    visitor.VisitDuration("disk.failure_timeout_seconds", failure_timeout, {1s, 1h},
+                          "Time after which an overdue spin-up or stalled host I/O fails a disk.");
+  }
+
+ private:
+  void VisitProfileOverrides(SettingVisitor& visitor) {
+    const auto visit = [&](std::string_view key, double& value, double maximum, std::string help) {
+      visitor.VisitNumber(key, value, {kProfileValue, maximum},
+                          help.append(" -1 selects the value of the profile."));
+    };
+    visit("disk.rotation_rpm", rotation_rpm, 1e5, "Rotation speed.");
+    visit("disk.track_seek_ms", track_seek_ms, 100, "Seek time to an adjacent track.");
+    visit("disk.full_seek_ms", full_seek_ms, 100, "Seek time across the whole disk.");
+    visit("disk.transfer_mib_per_second", transfer_mib_per_second, 1e4, "Media transfer rate.");
+    visit("disk.active_watts", active_watts, 1e3, "Power while serving a request.");
+    visit("disk.idle_watts", idle_watts, 1e3, "Power while idle or spinning down.");
+    visit("disk.standby_watts", standby_watts, 1e3, "Power in standby.");
+    visit("disk.spin_up_watts", spin_up_watts, 1e3, "Power while spinning up.");
+    visit("disk.spin_up_seconds", spin_up_seconds, 3600, "Spin-up time.");
+    visit("disk.spin_down_seconds", spin_down_seconds, 3600, "Spin-down time.");
   }
 };
 

@@ -1,0 +1,1 @@
+spindown_add_module(extent_store DEPENDS spindown_hardware spindown_metadata spindown_rpc)
