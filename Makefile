@@ -1,0 +1,42 @@
+JOBS ?= $(shell nproc)
+# Each end-to-end test runs a cluster of about a dozen processes that mostly wait.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 3 + 2 )))
+INSTALL := scripts/install-dependencies.sh
+PYTHON := /usr/bin/python3
+
+.PHONY: build demo test test-sanitize lint format clean
+.NOTPARALLEL:
+
+build:
+	$(INSTALL) build run
+	cmake --preset release
+	cmake --build build/release --parallel $(JOBS) --target spindown
+
+demo: build
+	$(PYTHON) scripts/demo.py --binary build/release/spindown
+
+test: build
+	$(INSTALL) test
+	cmake --build build/release --parallel $(JOBS)
+	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+	SPINDOWN_BINARY=build/release/spindown $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+test-sanitize:
+	$(INSTALL) build run test analysis
+	cmake --preset sanitize
+	cmake --build build/sanitize --parallel $(JOBS)
+	ctest --test-dir build/sanitize --parallel $(JOBS) --output-on-failure --label-exclude slow
+	SPINDOWN_BINARY=build/sanitize/spindown $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitize
+
+lint:
+	$(INSTALL) build analysis
+	cmake --preset release
+	scripts/lint.sh build/release $(JOBS)
+
+format:
+	$(INSTALL) analysis
+	git ls-files -z '*.cc' '*.h' | xargs -0 clang-format-22 -i
+	git ls-files -z '*.py' | xargs -0 $(PYTHON) -m black --quiet
+
+clean:
+	rm -rf build

@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Installs the missing Debian packages of the named lists in packaging/dependencies/.
+# Usage: install-dependencies.sh LIST...
+set -euo pipefail
+
+list_directory="$(dirname "$0")/../packaging/dependencies"
+
+run_as_root() {
+  if [[ $EUID -eq 0 ]]; then "$@"; else sudo "$@"; fi
+}
+
+is_installed() {
+  [[ "$(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null)" == installed* ]]
+}
+
+# The etcd-server package starts a system-wide etcd. `spindown cluster up` starts its own members.
+disable_system_etcd() {
+  if [[ -d /run/systemd/system ]]; then
+    run_as_root systemctl disable --now etcd.service
+  else
+    run_as_root /etc/init.d/etcd stop
+    run_as_root /usr/sbin/update-rc.d etcd disable
+  fi
+}
+
+if ! command -v dpkg-query >/dev/null; then
+  echo "Not a Debian system: assuming that the packages in $list_directory are installed." >&2
+  exit 0
+fi
+
+missing_packages=()
+for list_name in "$@"; do
+  packages=$(grep -v '^#' "$list_directory/$list_name.txt")
+  for package in $packages; do
+    is_installed "$package" || missing_packages+=("$package")
+  done
+done
+[[ ${#missing_packages[@]} -gt 0 ]] || exit 0
+
+if [[ $EUID -ne 0 ]] && ! command -v sudo >/dev/null; then
+  echo "sudo is not installed. Run as root: apt-get install ${missing_packages[*]}" >&2
+  exit 1
+fi
+
+echo "Installing ${missing_packages[*]}" >&2
+# An unreachable third-party repository fails the update but does not prevent the installation.
+run_as_root apt-get update --quiet || echo "apt-get update failed; using the existing index." >&2
+run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --quiet \
+  --no-install-recommends --option DPkg::Lock::Timeout=600 "${missing_packages[@]}"
+if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
+  disable_system_etcd
+fi
