@@ -24,10 +24,13 @@ class BlockDevice {
 
   // Returns the concatenated contents of `ranges`, or kCorrupt if any sector is damaged.
   virtual Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoPriority priority) = 0;
+  // Like Read, except that a damaged sector reads as zeros.
+  virtual Future<Result<Payload>> Salvage(std::span<const ByteRange> ranges,
+                                          IoPriority priority) = 0;
   // After a power cut before completion, each sector of `pieces` is old, new or damaged. No other
   // sector is affected.
   virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) = 0;
-  // Durably zeroes `range` and frees its space on the host.
+  // Durably zeroes `range` and frees its space on the host. Takes no mechanical time.
   virtual Future<Result<>> Discard(ByteRange range, IoPriority priority) = 0;
 };
 
