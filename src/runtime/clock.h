@@ -22,7 +22,9 @@ class Timer {
   virtual void Fire() = 0;
   bool is_armed() const { return queue_index != kDisarmed; }
 
-  uint32_t queue_index = kDisarmed;  // Maintained by the Clock.
+  // Both are maintained by the Clock.
+  uint32_t queue_index = kDisarmed;
+  uint32_t group = 0;  // The virtual runtime pauses the timers of a group together.
 };
 
 class Clock {

@@ -1,0 +1,1 @@
+spindown_add_module(metadata_memory DEPENDS spindown_metadata spindown_runtime_virtual)

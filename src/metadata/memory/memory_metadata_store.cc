@@ -1,0 +1,127 @@
+#include "metadata/memory/memory_metadata_store.h"
+
+#include <set>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kReadLatency = 500us;
+constexpr Duration kCommitLatency = 5ms;
+// The default of etcd's --max-request-bytes.
+constexpr uint64_t kMaxTransactionSize = 1536 * kKiB;
+
+void CheckTransactionLimits(const Transaction& transaction) {
+  std::set<std::string_view> modified_keys(transaction.deletes.begin(), transaction.deletes.end());
+  uint64_t transaction_size = 0;
+  for (const Transaction::Put& put : transaction.puts) {
+    modified_keys.insert(put.key);
+    transaction_size += put.key.size() + put.value.size();
+  }
+  SPINDOWN_CHECK(modified_keys.size() == transaction.puts.size() + transaction.deletes.size());
+  SPINDOWN_CHECK(modified_keys.size() <= Transaction::kMaxOperationCount);
+  SPINDOWN_CHECK(transaction.comparisons.size() <= Transaction::kMaxOperationCount);
+  SPINDOWN_CHECK(transaction_size <= kMaxTransactionSize);
+}
+
+}  // namespace
+
+MemoryMetadataServer::MemoryMetadataServer(VirtualWorld& world)
+    : world_(world), host_(world.fabric().ResolveHost(kAddress)), random_(world.random()()) {}
+
+KeyValue MemoryMetadataServer::Get(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? KeyValue{.key = key} : entry->second;
+}
+
+std::vector<KeyValue> MemoryMetadataServer::List(const std::string& prefix) const {
+  std::vector<KeyValue> entries;
+  for (auto entry = entries_.lower_bound(prefix);
+       entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
+    entries.push_back(entry->second);
+  }
+  return entries;
+}
+
+Result<Revision> MemoryMetadataServer::Commit(const Transaction& transaction) {
+  CheckTransactionLimits(transaction);
+  for (const auto& [key, expected_revision] : transaction.comparisons) {
+    const auto entry = entries_.find(key);
+    const Revision actual_revision = entry == entries_.end() ? 0 : entry->second.revision;
+    if (actual_revision != expected_revision) {
+      return MakeError(ErrorCode::kConflict, "metadata key {} has revision {}, expected {}", key,
+                       actual_revision, expected_revision);
+    }
+  }
+  bool is_modified = !transaction.puts.empty();
+  for (const std::string& key : transaction.deletes) is_modified |= entries_.erase(key) > 0;
+  if (is_modified) ++revision_;
+  for (const auto& [key, value] : transaction.puts) entries_[key] = {key, value, revision_};
+  return revision_;
+}
+
+MemoryMetadataServer::Treatment MemoryMetadataServer::DrawTreatment(bool is_commit) {
+  Treatment treatment{.latency = (is_commit ? kCommitLatency : kReadLatency) +
+                                 Duration(random_.DrawBelow(faults_.max_extra_latency.count()))};
+  if (!is_commit || !random_.DrawBernoulli(faults_.unknown_outcome_probability)) return treatment;
+
+  world_.probes().RecordHit("metadata.unknown_outcome");
+  treatment.should_respond = false;
+  treatment.should_execute = random_.DrawBernoulli(0.75);
+  if (random_.DrawBernoulli(0.5)) {
+    treatment.latency +=
+        Duration(random_.DrawBelow((2 * MemoryMetadataStore::kRequestTimeout).count()));
+  }
+  return treatment;
+}
+
+template <typename T, typename Operation>
+Task<> MemoryMetadataServer::ServeRequest(PeerId client, Treatment treatment, Operation operation,
+                                          Promise<Result<T>> response) {
+  VirtualFabric& fabric = world_.fabric();
+  const std::optional<TimePoint> request_time = fabric.Transmit(client, host_, 0);
+  if (!request_time || !treatment.should_execute) co_return;
+  co_await world_.clock().SleepUntil(*request_time + treatment.latency);
+
+  Result<T> result = faults_.is_unavailable
+                         ? MakeError(ErrorCode::kUnavailable, "the metadata store has no quorum")
+                         : Result<T>(operation(*this));
+
+  const std::optional<TimePoint> response_time = fabric.Transmit(host_, client, 0);
+  if (!response_time || !treatment.should_respond) co_return;
+  VirtualClock client_clock(world_.scheduler(), fabric.GetHost(client).timer_group, {});
+  co_await client_clock.SleepUntil(*response_time);
+  response.SetValue(std::move(result));
+}
+
+template <typename T, typename Operation>
+Task<Result<T>> MemoryMetadataStore::CallServer(bool is_commit, Operation operation) {
+  const Promise<Result<T>> promise;
+  const Future<Result<T>> response = promise.GetFuture();
+  server_.requests_.Spawn(server_.ServeRequest<T>(
+      process_.network().host(), server_.DrawTreatment(is_commit), std::move(operation), promise));
+  if (!co_await process_.clock().WaitFor(response.completed(), kRequestTimeout)) {
+    co_return MakeError(ErrorCode::kTimeout, "the metadata store did not respond within {} s",
+                        ToSeconds(kRequestTimeout));
+  }
+  co_return co_await response;
+}
+
+Task<Result<KeyValue>> MemoryMetadataStore::Get(std::string key) {
+  return CallServer<KeyValue>(
+      /*is_commit=*/false, [key = std::move(key)](auto& server) { return server.Get(key); });
+}
+
+Task<Result<std::vector<KeyValue>>> MemoryMetadataStore::List(std::string prefix) {
+  return CallServer<std::vector<KeyValue>>(
+      /*is_commit=*/false,
+      [prefix = std::move(prefix)](auto& server) { return server.List(prefix); });
+}
+
+Task<Result<Revision>> MemoryMetadataStore::Commit(Transaction transaction) {
+  return CallServer<Revision>(
+      /*is_commit=*/true,
+      [transaction = std::move(transaction)](auto& server) { return server.Commit(transaction); });
+}
+
+}  // namespace spindown

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+#include "runtime/virtual/virtual_process.h"
+
+namespace spindown {
+
+struct MetadataFaults {
+  // No quorum: every operation fails with kUnavailable and has no effect.
+  bool is_unavailable = false;
+  // Of a commit that fails with kTimeout and is applied at once, after the timeout, or never.
+  double unknown_outcome_probability = 0;
+  // Each operation is delayed by a random time up to this.
+  Duration max_extra_latency{};
+};
+
+// The simulator's counterpart of an etcd cluster. Its contents are durable. It is a host of the
+// world's fabric, so partitions, message loss and delays apply to it.
+class MemoryMetadataServer {
+ public:
+  static constexpr std::string_view kAddress = "metadata:2379";
+
+  explicit MemoryMetadataServer(VirtualWorld& world);
+
+  void SetFaults(const MetadataFaults& faults) { faults_ = faults; }
+
+  // Immediate access without faults, for tests and checkers. See MetadataStore.
+  KeyValue Get(const std::string& key) const;
+  std::vector<KeyValue> List(const std::string& prefix) const;
+  // Aborts on a transaction that etcd would reject: one that is too large or modifies a key twice.
+  Result<Revision> Commit(const Transaction& transaction);
+  Revision revision() const { return revision_; }
+
+ private:
+  friend class MemoryMetadataStore;
+
+  // How the server treats one request.
+  struct Treatment {
+    Duration latency{};
+    bool should_execute = true;
+    bool should_respond = true;
+  };
+
+  Treatment DrawTreatment(bool is_commit);
+  // Carries a request from `client` and its response back. It survives the death of the client.
+  template <typename T, typename Operation>
+  Task<> ServeRequest(PeerId client, Treatment treatment, Operation operation,
+                      Promise<Result<T>> response);
+
+  VirtualWorld& world_;
+  PeerId host_;
+  Random random_;
+  MetadataFaults faults_;
+  std::map<std::string, KeyValue> entries_;
+  Revision revision_ = 1;
+  TaskScope requests_;
+};
+
+// The client of one virtual process. An operation without a response fails with kTimeout after
+// kRequestTimeout. `server` and `process` must outlive it.
+class MemoryMetadataStore final : public MetadataStore {
+ public:
+  static constexpr Duration kRequestTimeout = 2s;
+
+  MemoryMetadataStore(MemoryMetadataServer& server, VirtualProcess& process)
+      : server_(server), process_(process) {}
+
+  Task<Result<KeyValue>> Get(std::string key) override;
+  Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
+  Task<Result<Revision>> Commit(Transaction transaction) override;
+
+ private:
+  template <typename T, typename Operation>
+  Task<Result<T>> CallServer(bool is_commit, Operation operation);
+
+  MemoryMetadataServer& server_;
+  VirtualProcess& process_;
+};
+
+}  // namespace spindown

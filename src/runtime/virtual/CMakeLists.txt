@@ -1,0 +1,1 @@
+spindown_add_module(runtime_virtual DEPENDS spindown_runtime TEST_DEPENDS spindown_rpc)
