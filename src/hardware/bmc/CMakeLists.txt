@@ -1,0 +1,2 @@
+spindown_add_module(bmc DEPENDS spindown_hardware spindown_http spindown_posix
+                                nlohmann_json::nlohmann_json)

@@ -1,0 +1,30 @@
+#pragma once
+
+// The BMC simulator of one host; see docs/bmc.md.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/config/config.h"
+#include "hardware/bmc/redfish.h"
+#include "runtime/posix/event_loop.h"
+#include "runtime/posix/tls_context.h"
+
+namespace spindown {
+
+struct BmcSimulatorOptions {
+  std::string listen_address;  // "host:port"
+  std::optional<TlsContext> tls;
+  BmcCredentials credentials;
+  // Holds the server definitions (server_definition.h) and the counters of the meters.
+  std::filesystem::path state_directory;
+  Config config;
+};
+
+// Starts the process of each defined server without the boot delay, or adopts it if it still runs,
+// and serves Redfish. SIGHUP does the same for definitions added since. After SIGTERM or SIGINT it
+// ends the processes, saves the counters and returns. If it is killed, the processes continue.
+Task<Result<>> RunBmcSimulator(EventLoop& loop, BmcSimulatorOptions options);
+
+}  // namespace spindown

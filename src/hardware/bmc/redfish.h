@@ -1,0 +1,29 @@
+#pragma once
+
+// The parts of Redfish (DMTF DSP0266) that the client and the simulator share.
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "hardware/bmc_client.h"
+
+namespace spindown {
+
+struct BmcCredentials {
+  std::string user_name = "admin";
+  std::string password;
+};
+
+// The BMC URL of a simulated server is the simulator's origin, this prefix and the server's name.
+inline constexpr std::string_view kRedfishSystemPrefix = "/redfish/v1/Systems/";
+
+constexpr auto GetEnumNames(BmcPowerState /*tag*/) {
+  return std::to_array<std::string_view>({"On", "Off", "PoweringOn", "PoweringOff"});
+}
+
+constexpr auto GetEnumNames(ResetType /*tag*/) {
+  return std::to_array<std::string_view>({"On", "ForceOff", "GracefulShutdown", "ForceRestart"});
+}
+
+}  // namespace spindown
