@@ -1,0 +1,109 @@
+#include "gateway/manager_channel.h"
+
+#include <algorithm>
+
+#include "metadata/records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kOverdueAge = 500ms;
+constexpr Duration kWatchdogInterval = 200ms;
+constexpr Duration kMinRefreshInterval = 50ms;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kMaxAttemptTimeout = 40s;
+
+}  // namespace
+
+Task<Result<>> ManagerChannel::LoadRoute() {
+  const auto stored = co_await GetRecord<EpochRecord>(metadata_, volume_);
+  if (HasError(stored, ErrorCode::kNotFound)) {
+    is_deleted_ = true;
+    InterruptCalls();
+  }
+  if (!stored) co_return ForwardError(stored);
+  if (stored->record.epoch < epoch_) co_return Result<>();
+  manager_ = runtime_.network.ResolvePeer(stored->record.manager_address);
+  if (std::exchange(epoch_, stored->record.epoch) != stored->record.epoch) InterruptCalls();
+  co_return Result<>();
+}
+
+void ManagerChannel::RegisterCall(CallState& call) {
+  calls_.push_back(call);
+  if (!is_linked()) watchdog_.WatchChannel(*this);
+}
+
+bool ManagerChannel::IsFinal(ErrorCode code, const CallState& call) const {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kNoSpace:
+    case ErrorCode::kDetached:
+      return true;
+    case ErrorCode::kIoError:
+      return call.policy.is_io_error_final;
+    case ErrorCode::kTimeout:
+      return runtime_.clock.GetTime() - std::max(call.start_time, route_change_time_) >=
+             call.policy.total_timeout;
+    default:
+      return false;
+  }
+}
+
+Task<> ManagerChannel::WaitBeforeRetry(ErrorCode code, CallState& call) {
+  runtime_.probes.RecordHit("gateway.retry");
+  StartRouteRefresh();
+  if (code == ErrorCode::kTimeout) {
+    call.attempt_timeout = std::min(call.attempt_timeout * 2, kMaxAttemptTimeout);
+  }
+  // A delay in proportion to the outage so far lengthens any outage by at most a quarter.
+  const Duration outage = runtime_.clock.GetTime() - std::max(call.start_time, route_change_time_);
+  co_await runtime_.clock.WaitFor(route_changed_,
+                                  std::clamp(outage / 4, kMinRetryDelay, kMaxRetryDelay));
+}
+
+void ManagerChannel::StartRouteRefresh() {
+  const TimePoint now = runtime_.clock.GetTime();
+  if (is_refreshing_ || now < next_refresh_time_) return;
+  next_refresh_time_ = now + kMinRefreshInterval;
+  scope_.Spawn(RefreshRoute());
+}
+
+Task<> ManagerChannel::RefreshRoute() {
+  is_refreshing_ = true;
+  // After a failure the last known route stays in use, and the watchdog tries again.
+  if (!co_await LoadRoute()) runtime_.probes.RecordHit("gateway.route_refresh_failed");
+  is_refreshing_ = false;
+}
+
+void ManagerChannel::InterruptCalls() {
+  route_change_time_ = runtime_.clock.GetTime();
+  route_changed_.NotifyAll();
+  for (const CallState& call : calls_) {
+    if (call.attempt_completed == nullptr) continue;
+    runtime_.probes.RecordHit("gateway.attempt_interrupted");
+    call.attempt_completed->NotifyAll();
+  }
+}
+
+FailoverWatchdog::FailoverWatchdog(Clock& clock) : clock_(clock) { scope_.Spawn(PollChannels()); }
+
+void FailoverWatchdog::WatchChannel(ManagerChannel& channel) {
+  channels_.push_back(channel);
+  channel_added_.NotifyOne();
+}
+
+Task<> FailoverWatchdog::PollChannels() {
+  while (true) {
+    while (channels_.empty()) co_await channel_added_.Wait();
+    co_await clock_.SleepFor(kWatchdogInterval);
+    channels_.remove_if([](const ManagerChannel& channel) { return channel.calls_.empty(); });
+    const TimePoint now = clock_.GetTime();
+    for (ManagerChannel& channel : channels_) {
+      if (now - channel.calls_.front().start_time >= kOverdueAge) channel.StartRouteRefresh();
+    }
+  }
+}
+
+}  // namespace spindown

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "base/identifiers.h"
+#include "metadata/metadata_store.h"
+#include "rpc/rpc.h"
+#include "runtime/runtime.h"
+
+namespace spindown {
+
+using AutoUnlinkHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+template <typename T>
+using AutoUnlinkList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+
+struct RetryPolicy {
+  // Doubles after each attempt that times out. Failover does not depend on it.
+  Duration first_attempt_timeout{};
+  // An attempt that times out this long after the call started is the last one.
+  Duration total_timeout = Duration::max();
+  bool is_io_error_final = false;
+};
+
+class FailoverWatchdog;
+
+// Delivers the requests of one volume to its current manager.
+class ManagerChannel : public AutoUnlinkHook {
+ public:
+  ManagerChannel(Runtime& runtime, MetadataStore& metadata, FailoverWatchdog& watchdog,
+                 VolumeId volume)
+      : runtime_(runtime), metadata_(metadata), watchdog_(watchdog), volume_(volume) {}
+
+  VolumeId volume() const { return volume_; }
+
+  // Reads the EpochRecord. It must succeed once before the first call.
+  Task<Result<>> LoadRoute();
+
+  // Fills in the volume and the epoch, and resends `request` until it has a final result.
+  template <typename Request>
+  Task<Result<typename Request::Response>> Call(Request request, RetryPolicy policy) {
+    CallState call(runtime_.clock.GetTime(), policy);
+    RegisterCall(call);
+    request.volume = volume_;
+    while (!is_deleted_) {
+      request.epoch = epoch_;
+      const auto attempt = CallPeer(runtime_.network, manager_, request, call.attempt_timeout);
+      if (!attempt.is_ready()) {
+        call.attempt_completed = &attempt.completed();
+        co_await attempt.completed().Wait();
+        call.attempt_completed = nullptr;
+        if (!attempt.is_ready()) continue;  // Interrupted by a new route.
+      }
+      auto response = co_await attempt;
+      if (response || IsFinal(response.error().code, call)) co_return response;
+      if (request.epoch == epoch_) co_await WaitBeforeRetry(response.error().code, call);
+    }
+    co_return MakeError(ErrorCode::kNotFound, "volume {} was deleted", volume_);
+  }
+
+ private:
+  friend class FailoverWatchdog;
+
+  struct CallState : AutoUnlinkHook {
+    CallState(TimePoint now, RetryPolicy retry_policy)
+        : start_time(now), policy(retry_policy), attempt_timeout(policy.first_attempt_timeout) {}
+
+    TimePoint start_time;
+    RetryPolicy policy;
+    Duration attempt_timeout;
+    WaitQueue* attempt_completed = nullptr;  // Set while an attempt is in flight.
+  };
+
+  void RegisterCall(CallState& call);
+  bool IsFinal(ErrorCode code, const CallState& call) const;
+  Task<> WaitBeforeRetry(ErrorCode code, CallState& call);
+  void StartRouteRefresh();
+  Task<> RefreshRoute();
+  void InterruptCalls();
+
+  Runtime& runtime_;
+  MetadataStore& metadata_;
+  FailoverWatchdog& watchdog_;
+  VolumeId volume_;
+  Epoch epoch_ = 0;
+  PeerId manager_{};
+  bool is_deleted_ = false;
+  bool is_refreshing_ = false;
+  TimePoint next_refresh_time_ = TimePoint::min();
+  TimePoint route_change_time_;
+  AutoUnlinkList<CallState> calls_;  // Oldest first.
+  WaitQueue route_changed_;
+  TaskScope scope_;
+};
+
+// Makes each channel with an overdue call reread its EpochRecord. Arms no timer while idle.
+class FailoverWatchdog {
+ public:
+  explicit FailoverWatchdog(Clock& clock);
+
+  // Watches `channel` until it has no call in progress.
+  void WatchChannel(ManagerChannel& channel);
+
+ private:
+  Task<> PollChannels();
+
+  Clock& clock_;
+  AutoUnlinkList<ManagerChannel> channels_;
+  WaitQueue channel_added_;
+  TaskScope scope_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,181 @@
+#include "gateway/volume_session.h"
+
+#include <boost/smart_ptr/make_local_shared.hpp>
+
+#include <algorithm>
+#include <vector>
+
+#include "rpc/volume_messages.h"
+
+namespace spindown {
+namespace {
+
+// For requests that the manager answers from memory.
+constexpr RetryPolicy kQueryRetryPolicy{.first_attempt_timeout = 2500ms, .is_io_error_final = true};
+
+struct ConnectionState {
+  std::shared_ptr<VolumeSession> session;
+  std::shared_ptr<Attachment> attachment;
+  bool is_closed = false;
+};
+
+template <typename T>
+Task<> StoreResult(Task<T> task, T& result) {
+  result = co_await task;
+}
+
+// Runs `make_task(part)` concurrently for each part of `range` that fits one request, and returns
+// the results in offset order.
+template <typename T, typename MakeTask>
+Task<std::vector<Result<T>>> RunForEachPart(ByteRange range, MakeTask make_task) {
+  std::vector<Result<T>> results(DivideRoundingUp(range.length, kMaxVolumeRequestSize));
+  TaskScope scope;
+  for (uint64_t offset = range.offset; Result<T>& result : results) {
+    const ByteRange part{offset, std::min(kMaxVolumeRequestSize, range.end() - offset)};
+    scope.Spawn(StoreResult(make_task(part), result));
+    offset = part.end();
+  }
+  co_await scope.Join();
+  co_return results;
+}
+
+Task<Result<ReadVolumeResponse>> SendRead(VolumeSession& session, ByteRange range) {
+  return session.channel.Call(ReadVolumeRequest{.range = range}, session.read_retry_policy);
+}
+
+Task<Result<ReadVolumeResponse>> SendSplitRead(VolumeSession& session, ByteRange range) {
+  const auto parts = co_await RunForEachPart<ReadVolumeResponse>(
+      range, [&](ByteRange part) { return SendRead(session, part); });
+  ReadVolumeResponse response;
+  for (const auto& part : parts) {
+    if (!part) co_return ForwardError(part);
+    response.data.Append(part->data);
+  }
+  co_return response;
+}
+
+Task<Result<>> SendSplitWrite(Attachment& attachment, ByteRange range, Payload data) {
+  const auto parts = co_await RunForEachPart<void>(range, [&](ByteRange part) {
+    return attachment.SendWrite(part, data.Slice(part.offset - range.offset, part.length));
+  });
+  for (const Result<>& part : parts) {
+    if (!part) co_return part;
+  }
+  co_return Result<>();
+}
+
+Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange range, Payload data,
+                Promise<Result<>> promise) {
+  VolumeSession& session = *connection->session;
+  Attachment& attachment = *connection->attachment;
+  UnresolvedWrites::Entry entry(session.unresolved_writes, range);
+  while (WaitQueue* conflict = session.unresolved_writes.FindConflict(range, entry.sequence())) {
+    co_await conflict->Wait();
+  }
+  if (!attachment.is_held() && !connection->is_closed) {
+    if (Result<> acquired = co_await attachment.Acquire(); !acquired) {
+      promise.SetValue(std::move(acquired));
+      co_return;
+    }
+  }
+  if (connection->is_closed) {
+    session.runtime.probes.RecordHit("gateway.unsent_write_dropped");
+    promise.SetValue(MakeError(ErrorCode::kUnavailable, "the connection was closed"));
+  } else if (data.size() <= kMaxVolumeRequestSize) {
+    promise.SetValue(co_await attachment.SendWrite(range, std::move(data)));
+  } else {
+    promise.SetValue(co_await SendSplitWrite(attachment, range, std::move(data)));
+  }
+}
+
+class SessionConnection final : public VolumeConnection {
+ public:
+  SessionConnection(const std::shared_ptr<VolumeSession>& session, uint64_t size)
+      : state_(boost::make_local_shared<ConnectionState>(session, session->attachment)),
+        session_(*session),
+        size_(size) {}
+  ~SessionConnection() override { state_->is_closed = true; }
+
+  VolumeId volume_id() const override { return session_.channel.volume(); }
+  uint64_t size() const override { return size_; }
+
+  Task<Result<Payload>> Read(ByteRange range) override {
+    if (!IsValidRange(range)) co_return MakeRangeError(range);
+    const uint64_t sequence = session_.unresolved_writes.next_sequence();
+    while (WaitQueue* conflict = session_.unresolved_writes.FindConflict(range, sequence)) {
+      co_await conflict->Wait();
+    }
+    const auto send = range.length <= kMaxVolumeRequestSize ? SendRead : SendSplitRead;
+    Result<ReadVolumeResponse> response = co_await send(session_, range);
+    if (!response) co_return ForwardError(response);
+    co_return std::move(response->data);
+  }
+
+  Future<Result<>> Write(uint64_t offset, Payload data) override {
+    const ByteRange range{offset, data.size()};
+    return StartWrite(range, std::move(data));
+  }
+
+  Future<Result<>> WriteZeros(ByteRange range) override { return StartWrite(range, {}); }
+
+  Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) override {
+    if (!IsValidRange(range)) co_return MakeRangeError(range);
+    const uint64_t sequence = session_.unresolved_writes.next_sequence();
+    while (WaitQueue* conflict = session_.unresolved_writes.FindConflict(range, sequence)) {
+      co_await conflict->Wait();
+    }
+    auto response =
+        co_await session_.channel.Call(GetAllocationRequest{.range = range}, kQueryRetryPolicy);
+    if (!response) co_return ForwardError(response);
+    co_return std::move(response->allocated);
+  }
+
+  Task<> WaitUntilDetached() override {
+    while (!state_->attachment->is_lost()) co_await state_->attachment->state_changed().Wait();
+  }
+
+ private:
+  bool IsValidRange(ByteRange range) const {
+    return range.length > 0 && (range.offset | range.length) % kSectorSize == 0 &&
+           ByteRange{0, size_}.Contains(range);
+  }
+
+  std::unexpected<Error> MakeRangeError(ByteRange range) const {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "offset {} and length {} are not whole sectors within the volume size {}",
+                     range.offset, range.length, size_);
+  }
+
+  Future<Result<>> StartWrite(ByteRange range, Payload&& data) {
+    if (!IsValidRange(range)) return MakeReadyFuture<Result<>>(MakeRangeError(range));
+    const Promise<Result<>> promise;
+    session_.write_scope.Spawn(RunWrite(state_, range, std::move(data), promise));
+    return promise.GetFuture();
+  }
+
+  boost::local_shared_ptr<ConnectionState> state_;
+  VolumeSession& session_;
+  uint64_t size_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<VolumeConnection>>> OpenConnection(
+    std::shared_ptr<VolumeSession> session) {
+  const auto opened = co_await session->channel.Call(OpenVolumeRequest{}, kQueryRetryPolicy);
+  if (!opened) co_return ForwardError(opened);
+
+  std::shared_ptr<Attachment>& attachment = session->attachment;
+  const uint64_t generation = opened->attachment_generation;
+  // A higher generation may be the result of this gateway's own takeover in progress.
+  while (attachment && attachment->is_acquiring() && attachment->generation() < generation) {
+    co_await attachment->state_changed().Wait();
+  }
+  if (!attachment || attachment->generation() < generation) {
+    if (attachment && attachment->is_held()) attachment->MarkLost();
+    attachment = std::make_shared<Attachment>(session->runtime, session->channel, generation);
+  }
+  co_return std::make_unique<SessionConnection>(session, opened->size);
+}
+
+}  // namespace spindown

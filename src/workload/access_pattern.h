@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/random.h"
+#include "base/units.h"
+#include "workload/distributions.h"
+
+namespace spindown {
+
+enum class AccessKind : uint8_t { kRead, kWrite, kSequentialRead, kSequentialWrite, kColdRead };
+
+inline constexpr size_t kAccessKindCount = 5;
+
+constexpr bool IsWrite(AccessKind kind) {
+  return kind == AccessKind::kWrite || kind == AccessKind::kSequentialWrite;
+}
+
+// Chooses the offsets of one volume's requests.
+class AccessPattern {
+ public:
+  // Requires `volume_size` >= `partition_offset` + 1 MiB. `seed` determines the working set.
+  AccessPattern(uint64_t volume_size, uint64_t partition_offset, uint64_t seed);
+
+  // Requires `length` <= 1 MiB.
+  uint64_t DrawOffset(Random& random, AccessKind kind, uint64_t length, Duration calendar_time);
+
+ private:
+  uint64_t DrawWorkingSetRange(Random& random, Duration calendar_time) const;
+  uint64_t DrawOffsetInRange(Random& random, uint64_t range_index, uint64_t length) const;
+
+  uint64_t volume_size_;
+  uint64_t partition_offset_;
+  uint64_t seed_;
+  uint64_t range_count_;
+  ZipfDistribution working_set_;
+  std::array<uint64_t, kAccessKindCount> run_ends_{};  // Where each kind's last request ended.
+};
+
+}  // namespace spindown
