@@ -5,6 +5,7 @@
 #include <array>
 
 #include "workload/office_week.h"
+#include "workload/stress_workloads.h"
 
 namespace spindown {
 namespace {
@@ -16,6 +17,9 @@ struct CatalogEntry {
 
 constexpr auto kCatalog = std::to_array<CatalogEntry>({
     {"office-week", MakeOfficeWeekModel},
+    {"shifting-schedule", MakeShiftingScheduleModel},
+    {"moving-hot-set", MakeMovingHotSetModel},
+    {"night-pollers", MakeNightPollersModel},
 });
 
 }  // namespace

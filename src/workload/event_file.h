@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -17,6 +18,11 @@ enum class WorkloadEventKind : uint8_t {
   kRestartNode,
   kFailDisk,
 };
+
+constexpr auto GetEnumNames(WorkloadEventKind /*tag*/) {
+  return std::to_array<std::string_view>({"power_cap_percent", "power_cap_clear", "kill_node",
+                                          "power_cut", "restart_node", "fail_disk"});
+}
 
 struct WorkloadEvent {
   Duration time{};  // From the start of the run.

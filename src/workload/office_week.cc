@@ -159,13 +159,16 @@ SyntheticModel MakeOfficeModel(const SyntheticOptions& options,
   std::vector<OfficeVolume> volumes = DrawOfficeVolumes(options);
   SyntheticModel model;
   for (const OfficeVolume& volume : volumes) model.volumes.push_back(volume.description);
-  model.get_activity = std::bind_front(std::move(get_activity), std::move(volumes));
+  model.get_activity = [volumes = std::move(volumes), get_activity = std::move(get_activity)](
+                           uint32_t index, Duration calendar_time) {
+    return get_activity(volumes[index], index, calendar_time);
+  };
   return model;
 }
 
 SyntheticModel MakeOfficeWeekModel(const SyntheticOptions& options) {
-  return MakeOfficeModel(options, [](auto volumes, uint32_t index, Duration calendar_time) {
-    return GetOfficeActivity(volumes[index], calendar_time);
+  return MakeOfficeModel(options, [](const OfficeVolume& volume, uint32_t, Duration calendar_time) {
+    return GetOfficeActivity(volume, calendar_time);
   });
 }
 

@@ -28,7 +28,7 @@ std::vector<OfficeVolume> DrawOfficeVolumes(const SyntheticOptions& options);
 VolumeActivity GetOfficeActivity(const OfficeVolume& volume, Duration calendar_time);
 
 using OfficeActivityFunction = std::function<VolumeActivity(
-    std::span<const OfficeVolume> volumes, uint32_t volume_index, Duration calendar_time)>;
+    const OfficeVolume& volume, uint32_t volume_index, Duration calendar_time)>;
 
 // The volumes of `office-week` with another schedule.
 SyntheticModel MakeOfficeModel(const SyntheticOptions& options,

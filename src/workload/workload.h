@@ -11,6 +11,8 @@
 
 namespace spindown {
 
+inline constexpr uint64_t kMaxWorkloadRequestSize = 32 * kMiB;
+
 struct WorkloadVolume {
   std::string name;
   uint64_t size = 0;  // A multiple of 1 MiB.

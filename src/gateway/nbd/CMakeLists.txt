@@ -1,0 +1,1 @@
+spindown_add_module(nbd DEPENDS spindown_gateway spindown_posix)

@@ -1,0 +1,165 @@
+#include "workload/csv_reader.h"
+
+#include <absl/strings/ascii.h>
+#include <archive.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/files.h"
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "base/units.h"
+
+namespace spindown {
+namespace {
+
+constexpr size_t kBufferSize = 64 * kKiB;
+constexpr size_t kMaxLineLength = 4 * kKiB;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+bool IsPadding(char character) { return character == ' ' || character == '\t' || character == '"'; }
+
+std::string_view TrimField(std::string_view field) {
+  while (!field.empty() && IsPadding(field.front())) field.remove_prefix(1);
+  while (!field.empty() && IsPadding(field.back())) field.remove_suffix(1);
+  return field;
+}
+
+bool IsNumber(std::string_view field) { return ParseNumber(field).has_value(); }
+
+bool EqualsIgnoringCase(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, absl::ascii_tolower, absl::ascii_tolower);
+}
+
+std::string_view GetArchiveError(archive* input) {
+  const char* message = archive_error_string(input);
+  return message == nullptr ? "the compressed data is truncated" : message;
+}
+
+}  // namespace
+
+CsvReader::CsvReader(std::string path, ArchivePtr input)
+    : path_(std::move(path)),
+      input_(std::move(input)),
+      buffer_(kBufferSize),
+      unread_(buffer_.data(), 0) {}
+
+Result<CsvReader> CsvReader::Open(const std::string& path) {
+  if (access(path.c_str(), R_OK) != 0) return MakeFileError("read", path);
+  ArchivePtr input(archive_read_new(), archive_read_free);
+  archive_read_support_filter_gzip(input.get());
+  archive_read_support_filter_xz(input.get());
+  archive_read_support_format_raw(input.get());
+  archive_read_support_format_empty(input.get());
+  archive_entry* entry = nullptr;
+  int status = archive_read_open_filename(input.get(), path.c_str(), kBufferSize);
+  if (status == ARCHIVE_OK) status = archive_read_next_header(input.get(), &entry);
+  if (status < ARCHIVE_OK) {
+    return MakeError(ErrorCode::kIoError, "cannot read {}: {}", path, GetArchiveError(input.get()));
+  }
+  if (status == ARCHIVE_EOF) input.reset();
+  return CsvReader(path, std::move(input));
+}
+
+Result<bool> CsvReader::ReadRow() {
+  while (true) {
+    std::string_view line;
+    SPINDOWN_ASSIGN_OR_RETURN(const bool has_line, ReadLine(line));
+    if (!has_line) return false;
+    if (line.contains('\0')) return MakeRowError("unexpected NUL byte; expected UTF-8 text");
+    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+    SplitLine(line);
+    if (fields_.empty() || fields_.front().starts_with('#')) continue;
+    has_data_row_ = has_data_row_ || std::ranges::any_of(fields_, IsNumber);
+    if (has_data_row_) return true;
+    header_.assign(fields_.begin(), fields_.end());
+  }
+}
+
+Result<bool> CsvReader::ReadLine(std::string_view& line) {
+  ++line_number_;
+  // The longest line and its CRLF must be in the buffer together.
+  while (input_ && unread_.size() < kMaxLineLength + 2) SPINDOWN_RETURN_IF_ERROR(RefillBuffer());
+  if (unread_.empty()) return false;
+  const auto is_line_end = [](char character) { return character == '\n' || character == '\r'; };
+  line = {unread_.begin(), std::ranges::find_if(unread_, is_line_end)};
+  if (line.size() > kMaxLineLength) {
+    return MakeRowError(fmt::format("the line is longer than {} bytes", kMaxLineLength));
+  }
+  unread_.remove_prefix(line.size());
+  if (unread_.starts_with('\r')) unread_.remove_prefix(1);
+  if (unread_.starts_with('\n')) unread_.remove_prefix(1);
+  return true;
+}
+
+Result<> CsvReader::RefillBuffer() {
+  const size_t kept_size = unread_.size();
+  std::memmove(buffer_.data(), unread_.data(), kept_size);
+  const la_ssize_t read_size =
+      archive_read_data(input_.get(), &buffer_[kept_size], buffer_.size() - kept_size);
+  if (read_size < 0) {
+    return MakeRowError(fmt::format("cannot decompress: {}", GetArchiveError(input_.get())));
+  }
+  if (read_size == 0) input_.reset();
+  unread_ = {buffer_.data(), kept_size + read_size};
+  return {};
+}
+
+void CsvReader::SplitLine(std::string_view line) {
+  const size_t separator_index = line.find_first_of(",;\t|");
+  const char separator = separator_index == std::string_view::npos ? ',' : line[separator_index];
+  fields_.clear();
+  for (size_t start = 0; start < line.size();) {
+    const size_t end = std::min(line.find(separator, start), line.size());
+    fields_.push_back(TrimField(line.substr(start, end - start)));
+    start = end + 1;
+  }
+  while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
+}
+
+Result<> CsvReader::SetColumns(std::span<const std::string_view> names) {
+  columns_ = names;
+  for (size_t column = 0; column < header_.size(); ++column) {
+    const auto name = std::ranges::find_if(names, [&](std::string_view candidate) {
+      return EqualsIgnoringCase(candidate, header_[column]);
+    });
+    if (name != names.end() && std::cmp_not_equal(name - names.begin(), column)) {
+      return MakeRowError(fmt::format("the header has the columns {}; expected the order {}",
+                                      fmt::join(header_, ","), fmt::join(names, ",")));
+    }
+  }
+  return {};
+}
+
+Result<> CsvReader::CheckFieldCount(size_t required_count) const {
+  if (fields_.size() >= required_count && fields_.size() <= columns_.size()) return {};
+  return MakeRowError(
+      fmt::format("the row has {} fields; expected {}", fields_.size(), fmt::join(columns_, ",")));
+}
+
+Result<uint64_t> CsvReader::GetUnsigned(size_t column, uint64_t maximum) const {
+  Result<uint64_t> value = ParseUnsigned(fields_[column]);
+  if (value && *value <= maximum) return value;
+  return MakeFieldError(column, fmt::format("an integer from 0 to {}", maximum));
+}
+
+Result<size_t> CsvReader::GetChoice(size_t column,
+                                    std::span<const std::string_view> choices) const {
+  for (size_t index = 0; index < choices.size(); ++index) {
+    if (EqualsIgnoringCase(fields_[column], choices[index])) return index;
+  }
+  return MakeFieldError(column, fmt::format("one of {}", fmt::join(choices, ", ")));
+}
+
+std::unexpected<Error> CsvReader::MakeRowError(std::string_view cause) const {
+  return MakeError(ErrorCode::kCorrupt, "{}:{}: {}", path_, line_number_, cause);
+}
+
+std::unexpected<Error> CsvReader::MakeFieldError(size_t column, std::string_view expected) const {
+  return MakeRowError(
+      fmt::format("{} is \"{}\"; expected {}", columns_[column], fields_[column], expected));
+}
+
+}  // namespace spindown

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+struct archive;
+
+namespace spindown {
+
+// Streams the data rows of a plain, gzip or xz file whose fields are numbers and identifiers.
+// Fields are separated by a comma, semicolon, tab or vertical bar, and may be quoted or padded.
+// Blank lines, `#` comments and leading rows without a number (titles, a header) are skipped.
+// Invalid contents yield kCorrupt with a message that starts with "path:line: ".
+class CsvReader {
+ public:
+  static Result<CsvReader> Open(const std::string& path);
+
+  // Advances to the next data row. Returns false at the end of the file.
+  Result<bool> ReadRow();
+  // Without trailing empty fields. Valid until the next ReadRow.
+  std::span<const std::string_view> fields() const { return fields_; }
+
+  // Names the columns for error messages. `names` must outlive the reader. Call it after ReadRow:
+  // it fails if the file's header has one of the names in another column.
+  Result<> SetColumns(std::span<const std::string_view> names);
+  // Fails unless the row has at least `required_count` fields, and at most one for each column.
+  Result<> CheckFieldCount(size_t required_count) const;
+  Result<uint64_t> GetUnsigned(size_t column, uint64_t maximum) const;
+  // Returns the index of the field in `choices`, ignoring letter case.
+  Result<size_t> GetChoice(size_t column, std::span<const std::string_view> choices) const;
+
+  std::unexpected<Error> MakeRowError(std::string_view cause) const;
+  std::unexpected<Error> MakeFieldError(size_t column, std::string_view expected) const;
+
+ private:
+  using ArchivePtr = std::unique_ptr<archive, int (*)(archive*)>;
+
+  CsvReader(std::string path, ArchivePtr input);
+
+  Result<bool> ReadLine(std::string_view& line);
+  Result<> RefillBuffer();
+  void SplitLine(std::string_view line);
+
+  std::string path_;
+  ArchivePtr input_;  // Null at the end of the file.
+  std::vector<char> buffer_;
+  std::string_view unread_;  // Within `buffer_`.
+  uint64_t line_number_ = 0;
+  bool has_data_row_ = false;
+  std::vector<std::string> header_;
+  std::span<const std::string_view> columns_;
+  std::vector<std::string_view> fields_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,128 @@
+#include "workload/trace_reader.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/result_macros.h"
+#include "workload/workload.h"
+
+namespace spindown {
+namespace {
+
+constexpr std::chrono::microseconds kMaxReordering = 10s;
+
+constexpr auto kOperationNames = std::to_array<std::string_view>({"R", "W", "Read", "Write"});
+constexpr auto kMsrColumns = std::to_array<std::string_view>(
+    {"timestamp", "hostname", "disknumber", "type", "offset", "size", "responsetime"});
+constexpr auto kAlibabaColumns =
+    std::to_array<std::string_view>({"device_id", "opcode", "offset", "length", "timestamp"});
+
+struct TraceFormat {
+  std::span<const std::string_view> columns;
+  size_t required_field_count;
+  size_t timestamp_column;
+  uint64_t ticks_per_microsecond;
+  size_t device_column;     // The columns from here to the operation identify the device.
+  size_t operation_column;  // Followed by the offset and the length.
+};
+
+constexpr TraceFormat kMsrFormat{.columns = kMsrColumns,
+                                 .required_field_count = 6,
+                                 .timestamp_column = 0,
+                                 .ticks_per_microsecond = 10,
+                                 .device_column = 1,
+                                 .operation_column = 3};
+constexpr TraceFormat kAlibabaFormat{.columns = kAlibabaColumns,
+                                     .required_field_count = 5,
+                                     .timestamp_column = 4,
+                                     .ticks_per_microsecond = 1,
+                                     .device_column = 0,
+                                     .operation_column = 1};
+
+Result<ByteRange> ParseRange(const CsvReader& csv, size_t offset_column) {
+  SPINDOWN_ASSIGN_OR_RETURN(const uint64_t offset, csv.GetUnsigned(offset_column, kMaxTraceOffset));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const uint64_t length,
+      csv.GetUnsigned(offset_column + 1, kMaxWorkloadRequestSize - (offset % kSectorSize)));
+  const uint64_t start = AlignDown(offset, kSectorSize);
+  return ByteRange{start, AlignUp(offset + std::max<uint64_t>(length, 1), kSectorSize) - start};
+}
+
+// `row` holds the previous row of the file on entry.
+Result<> ParseRow(const CsvReader& csv, const TraceFormat& format, TraceRow& row) {
+  SPINDOWN_RETURN_IF_ERROR(csv.CheckFieldCount(format.required_field_count));
+  SPINDOWN_ASSIGN_OR_RETURN(const size_t operation,
+                            csv.GetChoice(format.operation_column, kOperationNames));
+  row.is_write = kOperationNames[operation].starts_with('W');
+  SPINDOWN_ASSIGN_OR_RETURN(row.range, ParseRange(csv, format.operation_column + 1));
+
+  row.device_id.clear();
+  for (size_t column = format.device_column; column < format.operation_column; ++column) {
+    if (csv.fields()[column].empty()) return csv.MakeFieldError(column, "an identifier");
+    if (!row.device_id.empty()) row.device_id += '_';
+    row.device_id += csv.fields()[column];
+  }
+  absl::AsciiStrToLower(&row.device_id);
+
+  SPINDOWN_ASSIGN_OR_RETURN(const uint64_t ticks,
+                            csv.GetUnsigned(format.timestamp_column, kMaxTraceTimestamp));
+  const auto timestamp_us = static_cast<int64_t>(ticks / format.ticks_per_microsecond);
+  if (timestamp_us < row.timestamp_us - kMaxReordering.count()) {
+    return csv.MakeRowError(
+        fmt::format("timestamp {} is {:.0f} s earlier than a previous row; sort the file by time",
+                    ticks, (row.timestamp_us - timestamp_us) / 1e6));
+  }
+  row.timestamp_us = std::max(row.timestamp_us, timestamp_us);
+  return {};
+}
+
+const TraceFormat& GetFormat(bool is_msr) { return is_msr ? kMsrFormat : kAlibabaFormat; }
+
+}  // namespace
+
+Result<TraceReader> TraceReader::Open(std::span<const std::string> paths) {
+  TraceReader reader;
+  for (const std::string& path : paths) {
+    SPINDOWN_ASSIGN_OR_RETURN(CsvReader csv, CsvReader::Open(path));
+    SPINDOWN_ASSIGN_OR_RETURN(const bool has_row, csv.ReadRow());
+    if (!has_row) {
+      return MakeError(ErrorCode::kCorrupt,
+                       "{}:1: no request found; expected MSR Cambridge or Alibaba CSV rows", path);
+    }
+    const bool is_msr = csv.fields().size() >= kMsrFormat.required_field_count &&
+                        !csv.fields()[kMsrFormat.operation_column].empty() &&
+                        !absl::ascii_isdigit(csv.fields()[kMsrFormat.operation_column].front());
+    SPINDOWN_RETURN_IF_ERROR(csv.SetColumns(GetFormat(is_msr).columns));
+    SPINDOWN_RETURN_IF_ERROR(reader.EnqueueFile(
+        std::make_unique<TraceFile>(std::move(csv), reader.heap_.size(), is_msr)));
+  }
+  return reader;
+}
+
+Result<const TraceRow*> TraceReader::ReadRow() {
+  if (TraceFilePtr file = std::move(current_)) {
+    SPINDOWN_ASSIGN_OR_RETURN(const bool has_row, file->csv.ReadRow());
+    if (has_row) SPINDOWN_RETURN_IF_ERROR(EnqueueFile(std::move(file)));
+  }
+  if (heap_.empty()) return nullptr;
+  std::ranges::pop_heap(heap_, IsLater);
+  current_ = std::move(heap_.back());
+  heap_.pop_back();
+  return &current_->row;
+}
+
+bool TraceReader::IsLater(const TraceFilePtr& left, const TraceFilePtr& right) {
+  return std::pair(left->row.timestamp_us, left->index) >
+         std::pair(right->row.timestamp_us, right->index);
+}
+
+Result<> TraceReader::EnqueueFile(TraceFilePtr file) {
+  SPINDOWN_RETURN_IF_ERROR(ParseRow(file->csv, GetFormat(file->is_msr), file->row));
+  heap_.push_back(std::move(file));
+  std::ranges::push_heap(heap_, IsLater);
+  return {};
+}
+
+}  // namespace spindown
