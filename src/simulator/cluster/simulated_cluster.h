@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "controller/controller.h"
+#include "gateway/volume_client.h"
+#include "simulator/cluster/simulated_server.h"
+
+namespace spindown {
+
+struct SimulatedClusterOptions {
+  Config config;
+  uint32_t node_count = 0;
+  uint32_t controller_count = 1;
+  VirtualStorageOptions storage;
+  std::function<std::unique_ptr<PowerPolicy>(const Config&)> make_policy = MakePowerPolicy;
+};
+
+// Servers, controllers and a metadata store in one VirtualWorld, which must outlive the cluster.
+// Every process starts during construction, without the boot delay.
+class SimulatedCluster {
+ public:
+  SimulatedCluster(VirtualWorld& world, SimulatedClusterOptions options);
+  ~SimulatedCluster();
+
+  VirtualWorld& world() { return world_; }
+  const Config& config() const { return options_.config; }
+  MemoryMetadataServer& metadata() { return metadata_; }
+
+  // In the order of their node IDs, which start at 1.
+  std::deque<SimulatedServer>& servers() { return servers_; }
+  SimulatedServer& GetServer(NodeId node) { return servers_[node - 1]; }
+  // Starts a server with the next node ID.
+  SimulatedServer& AddServer();
+  void AddProcessEndObserver(ProcessEndObserver observer);
+
+  // Returns null while the controller is not running.
+  VirtualProcess* FindControllerProcess(uint32_t index);
+  void KillController(uint32_t index);
+  // No effect on a running controller.
+  void StartController(uint32_t index);
+  // Returns the leader that the metadata store names, or null. Valid until the next event.
+  Leader* FindLeader();
+  // The result is valid until the caller's next suspension.
+  Task<Leader*> WaitForLeader();
+
+  // Waits until the leader knows every server, creates `volumes` in order and waits until they
+  // serve. Call it before any fault is injected.
+  Task<Result<>> CreateVolumes(std::vector<VolumeSpecification> volumes);
+
+  // Cuts or restores the power of the servers, the controllers and the metadata store. After a
+  // restore, all of them start in node.boot_seconds.
+  void SetMainsPower(bool has_mains_power);
+
+ private:
+  struct ControllerProcess;
+
+  Task<> BootControlPlane();
+
+  VirtualWorld& world_;
+  SimulatedClusterOptions options_;
+  MemoryMetadataServer metadata_;
+  std::vector<ProcessEndObserver> process_end_observers_;
+  std::deque<SimulatedServer> servers_;
+  std::map<std::string, SimulatedServer*> servers_by_bmc_url_;
+  std::vector<std::unique_ptr<ControllerProcess>> controllers_;
+  TaskScope control_plane_boot_;
+};
+
+// A gateway process without its NBD server. To kill it, destroy its connections and then it.
+struct SimulatedGateway {
+  SimulatedGateway(SimulatedCluster& cluster, std::string address)
+      : process(cluster.world(), std::move(address)),
+        metadata(cluster.metadata(), process),
+        client(MakeVolumeClient(process.runtime(), metadata, cluster.config())) {}
+
+  VirtualProcess process;
+  MemoryMetadataStore metadata;
+  std::unique_ptr<VolumeClient> client;
+};
+
+}  // namespace spindown

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "hardware/disk.h"
+#include "hardware/server_power_model.h"
+#include "metadata/memory/memory_metadata_store.h"
+#include "runtime/virtual/virtual_process.h"
+
+namespace spindown {
+
+class SimulatedServer;
+
+enum class ProcessEndCause : uint8_t {
+  kPowerOff,  // The node swapped its state to kOff.
+  kBmcReset,  // The controller forced a shutdown or a restart through the BMC.
+  kRefusal,   // Node::Run failed.
+  kInjectedFault,
+};
+
+// Called before a node process is destroyed. It must not start or stop a process.
+using ProcessEndObserver = std::function<void(SimulatedServer&, ProcessEndCause)>;
+
+// The referenced objects must outlive the SimulatedServer.
+struct SimulatedServerOptions {
+  VirtualWorld& world;
+  MemoryMetadataServer& metadata;
+  const Config& config;
+  NodeId id = 0;
+  VirtualStorageOptions storage;
+  ProcessEndObserver observe_process_end;
+};
+
+// A storage server on virtual time: its power model, its data directory, and the real Node with its
+// disks while the process runs. It starts powered off. Its BMC URL is its address.
+class SimulatedServer final : private ServerProcess {
+ public:
+  explicit SimulatedServer(SimulatedServerOptions options);
+  ~SimulatedServer() override;
+
+  NodeId id() const { return options_.id; }
+  const std::string& address() const { return address_; }
+  VirtualStorage& storage() { return storage_; }
+  // Its resets and mains failures count as injected faults. Reset(kForceOff) is a power cut.
+  ServerPowerModel& power() { return power_; }
+  // True while the server is on or booting.
+  bool IsPowered() const;
+
+  bool is_running() const { return instance_ != nullptr; }
+  // Both require is_running().
+  VirtualProcess& GetProcess();
+  DiskArray& GetDisks();
+  // The last error of Node::Run.
+  const std::optional<Error>& refusal() const { return refusal_; }
+
+  // As SIGKILL: the server stays on. No effect unless the process is running.
+  void KillProcess();
+  // Kills the process if it is running, and starts a new one without the boot delay.
+  void RestartProcess();
+  // Unlike Disk::InjectFault, the fault survives restarts. A failed disk whose fault is replaced by
+  // an empty one recovers at the next restart.
+  void SetDiskFault(uint32_t disk_index, const DiskFault& fault);
+
+  void SetBmcResponsive(bool is_responsive) { is_bmc_responsive_ = is_responsive; }
+  bool is_bmc_responsive() const { return is_bmc_responsive_; }
+  // Applies a reset on behalf of the controller.
+  void ApplyBmcReset(ResetType type);
+
+ private:
+  struct Instance;
+
+  uint32_t Start() override;
+  void RequestShutdown() override;
+  void CutPower() override;
+  std::vector<DiskMeterReading> ReadDiskMeters() override;
+
+  Task<> SuperviseNode();
+  void DestroyProcess(ProcessEndCause cause);
+
+  SimulatedServerOptions options_;
+  std::string address_;
+  VirtualStorage storage_;
+  std::map<uint32_t, DiskFault> disk_faults_;
+  bool is_bmc_responsive_ = true;
+  ProcessEndCause reset_cause_ = ProcessEndCause::kInjectedFault;
+  uint32_t start_count_ = 0;
+  std::optional<Error> refusal_;
+  std::unique_ptr<Instance> instance_;
+  ServerPowerModel power_;
+  TaskScope supervisor_;
+};
+
+}  // namespace spindown
