@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "runtime/posix/address.h"
 
 namespace spindown {
 
@@ -33,6 +34,14 @@ struct HttpTarget {
 
 // Fails with kInvalidArgument.
 Result<HttpTarget> ParseHttpTarget(std::string_view target);
+
+struct HttpOrigin {
+  bool uses_tls = false;
+  HostPort address;
+};
+
+// Parses "http://host[:port]" or "https://host[:port]". Fails with kInvalidArgument.
+Result<HttpOrigin> ParseHttpOrigin(std::string_view origin);
 
 // Escapes `text` for use as a path segment or a query value.
 std::string EncodeUrlComponent(std::string_view text);

@@ -24,7 +24,7 @@ struct HttpServerOptions {
 
 using HttpHandler = std::function<Task<HttpResponse>(HttpRequest)>;
 
-// An HTTP/1.1 server. It answers a malformed request with 400, a header over 16 KiB with 431 and an
+// An HTTP/1.1 server. It answers a malformed request with 400, and a header over 16 KiB or an
 // oversized body with 413. A handler has no time limit, and completes even if its client
 // disconnects. Destroying the server cancels the handlers and closes the connections.
 class HttpServer {

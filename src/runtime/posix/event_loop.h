@@ -32,7 +32,8 @@ class EventLoop {
   // Resumes when no other coroutine is ready, before the loop polls for events. Awaiting it before
   // a system call batches the work of one iteration.
   WaitQueue::Awaiter WaitForEndOfIteration() { return end_of_iteration_.Wait(); }
-  // Completes when `descriptor`, such as a pipe or a pidfd, is readable. Does not close it.
+  // Completes when `descriptor`, such as a pipe or a pidfd, is readable. Does not close it. A
+  // descriptor has at most one waiter.
   Task<> WaitUntilReadable(int descriptor);
 
   Clock& clock();

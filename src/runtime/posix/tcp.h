@@ -13,8 +13,9 @@ namespace spindown {
 // malformed, and with kUnavailable if it cannot be bound.
 Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address);
 
-// Fails with kInvalidArgument, kUnavailable or kTimeout.
+// Fails with kInvalidArgument, kUnavailable or kTimeout. A nonzero `stall_timeout` resets the
+// connection if the peer accepts no sent data for that long.
 Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::string address,
-                                                     Duration timeout);
+                                                     Duration timeout, Duration stall_timeout = {});
 
 }  // namespace spindown

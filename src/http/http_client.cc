@@ -1,0 +1,76 @@
+#include "http/http_client.h"
+
+#include <map>
+#include <vector>
+
+#include "http/http_connection.h"
+#include "runtime/posix/tcp.h"
+
+namespace spindown {
+namespace {
+
+constexpr size_t kMaxIdleConnectionsPerOrigin = 8;
+// Below the timeout of HttpServer, so that a request does not race with the server's close.
+constexpr Duration kIdleTimeout = 30s;
+
+class PooledHttpClient final : public HttpClient {
+ public:
+  PooledHttpClient(EventLoop& loop, std::optional<TlsContext> tls)
+      : loop_(loop), tls_(std::move(tls)) {}
+
+  Task<Result<HttpResponse>> Send(std::string origin, HttpRequest request,
+                                  Duration timeout) override {
+    const TimePoint deadline = loop_.clock().GetTime() + timeout;
+    Result<HttpConnection> connection = co_await AcquireConnection(origin, deadline);
+    if (!connection) co_return ForwardError(connection);
+    connection->stream().SetDeadline(deadline);
+    connection->SendRequest(std::move(request));
+    Result<HttpResponse> response = co_await connection->ReadResponse(kMaxResponseSize);
+    ReleaseConnection(origin, *std::move(connection));
+    co_return std::move(response);
+  }
+
+ private:
+  Task<Result<HttpConnection>> AcquireConnection(const std::string& origin, TimePoint deadline) {
+    for (std::vector<HttpConnection>& pool = idle_connections_[origin]; !pool.empty();) {
+      HttpConnection connection = std::move(pool.back());
+      pool.pop_back();
+      if (connection.stream().IsOpen()) co_return std::move(connection);
+    }
+
+    const Result<HttpOrigin> server = ParseHttpOrigin(origin);
+    if (!server) co_return ForwardError(server);
+    if (server->uses_tls && !tls_) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "{} requires a CA certificate", origin);
+    }
+    auto stream = co_await ConnectTcp(loop_, FormatHostPort(server->address),
+                                      deadline - loop_.clock().GetTime());
+    if (!stream) co_return ForwardError(stream);
+    HttpConnection connection(*std::move(stream));
+    if (server->uses_tls) {
+      connection.stream().SetDeadline(deadline);
+      const Result<> secured = co_await connection.stream().ConnectTls(*tls_);
+      if (!secured) co_return ForwardError(secured);
+    }
+    co_return std::move(connection);
+  }
+
+  void ReleaseConnection(const std::string& origin, HttpConnection connection) {
+    std::vector<HttpConnection>& pool = idle_connections_[origin];
+    if (!connection.is_persistent() || pool.size() >= kMaxIdleConnectionsPerOrigin) return;
+    connection.stream().SetDeadline(loop_.clock().GetTime() + kIdleTimeout);
+    pool.push_back(std::move(connection));
+  }
+
+  EventLoop& loop_;
+  std::optional<TlsContext> tls_;
+  std::map<std::string, std::vector<HttpConnection>> idle_connections_;
+};
+
+}  // namespace
+
+std::unique_ptr<HttpClient> HttpClient::Create(EventLoop& loop, std::optional<TlsContext> tls) {
+  return std::make_unique<PooledHttpClient>(loop, std::move(tls));
+}
+
+}  // namespace spindown

@@ -1,0 +1,87 @@
+#include "http/http_server.h"
+
+#include <array>
+
+#include "base/result_macros.h"
+#include "http/http_connection.h"
+#include "runtime/posix/tcp.h"
+#include "runtime/semaphore.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kLingerTimeout = 1s;
+
+class TcpHttpServer final : public HttpServer {
+ public:
+  TcpHttpServer(Clock& clock, std::unique_ptr<Listener> listener, HttpServerOptions options,
+                HttpHandler handler)
+      : clock_(clock),
+        listener_(std::move(listener)),
+        options_(std::move(options)),
+        handler_(std::move(handler)),
+        connection_slots_(options_.max_connection_count) {
+    tasks_.Spawn(AcceptConnections());
+  }
+
+  const std::string& GetLocalAddress() const override { return listener_->GetLocalAddress(); }
+
+ private:
+  Task<> AcceptConnections() {
+    while (true) {
+      Semaphore::Permit permit = co_await connection_slots_.Acquire();
+      HttpConnection connection(co_await listener_->Accept());
+      tasks_.Spawn(ServeConnection(std::move(connection), std::move(permit)));
+    }
+  }
+
+  Task<> ServeConnection(HttpConnection connection, [[maybe_unused]] Semaphore::Permit permit) {
+    ByteStream& stream = connection.stream();
+    RestartTimeout(stream);
+    if (options_.tls) {
+      if (!co_await stream.AcceptTls(*options_.tls, options_.client_authentication)) co_return;
+    }
+    do {
+      RestartTimeout(stream);
+      Result<HttpRequest> request = co_await connection.ReadRequest(options_.max_body_size);
+      if (!request) co_return co_await RejectRequest(connection, request.error());
+      stream.SetDeadline(TimePoint::max());
+      connection.SendResponse(co_await handler_(*std::move(request)));
+      RestartTimeout(stream);
+    } while (co_await stream.Flush(0) && connection.is_persistent());
+  }
+
+  Task<> RejectRequest(HttpConnection& connection, const Error& error) {
+    if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kLimitExceeded) co_return;
+    connection.SendResponse({.status = error.code == ErrorCode::kCorrupt ? 400U : 413U,
+                             .headers = {{"Content-Type", "text/plain"}},
+                             .body = error.message + "\n"});
+    // Closing with unread input would reset the connection before the client reads the response.
+    connection.stream().SetDeadline(clock_.GetTime() + kLingerTimeout);
+    std::array<char, 4 * kKiB> discarded;
+    while (co_await connection.stream().ReadSome(discarded)) {
+    }
+  }
+
+  void RestartTimeout(ByteStream& stream) const {
+    stream.SetDeadline(clock_.GetTime() + options_.io_timeout);
+  }
+
+  Clock& clock_;
+  std::unique_ptr<Listener> listener_;
+  HttpServerOptions options_;
+  HttpHandler handler_;
+  Semaphore connection_slots_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, HttpServerOptions options,
+                                                      HttpHandler handler) {
+  SPINDOWN_ASSIGN_OR_RETURN(auto listener, ListenTcp(loop, options.listen_address));
+  return std::make_unique<TcpHttpServer>(loop.clock(), std::move(listener), std::move(options),
+                                         std::move(handler));
+}
+
+}  // namespace spindown

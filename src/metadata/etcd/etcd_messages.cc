@@ -1,0 +1,95 @@
+#include "metadata/etcd/etcd_messages.h"
+
+#include <absl/strings/escaping.h>
+#include <nlohmann/json.hpp>
+
+#include <stdexcept>
+
+namespace spindown {
+namespace {
+
+using absl::Base64Escape;
+using nlohmann::json;
+
+// The three functions below throw std::exception on malformed input.
+
+std::string DecodeBytes(const json& object, const char* name) {
+  std::string bytes;
+  if (!absl::Base64Unescape(object.value(name, ""), &bytes)) {
+    throw std::invalid_argument(fmt::format("field '{}' is not base64", name));
+  }
+  return bytes;
+}
+
+Revision DecodeRevision(const json& object, const char* name) {
+  return std::stoll(object.at(name).get<std::string>());
+}
+
+Revision DecodeStoreRevision(const json& response) {
+  return DecodeRevision(response.at("header"), "revision");
+}
+
+std::unexpected<Error> MakeDecodeError(const std::exception& cause) {
+  return MakeError(ErrorCode::kUnavailable, "malformed response from etcd: {}", cause.what());
+}
+
+}  // namespace
+
+std::string GetPrefixRangeEnd(std::string prefix) {
+  while (prefix.ends_with('\xFF')) prefix.pop_back();
+  if (prefix.empty()) return {'\0'};  // etcd's notation for no upper bound.
+  ++prefix.back();
+  return prefix;
+}
+
+std::string EncodeEtcdRange(const EtcdRangeRequest& request) {
+  return json{{"key", Base64Escape(request.key)},
+              {"range_end", Base64Escape(request.range_end)},
+              {"limit", request.limit},
+              {"revision", std::to_string(request.revision)}}
+      .dump();
+}
+
+std::string EncodeEtcdTransaction(const Transaction& transaction, const std::string& key_prefix) {
+  json comparisons = json::array();
+  for (const auto& [key, expected_revision] : transaction.comparisons) {
+    comparisons.push_back({{"key", Base64Escape(key_prefix + key)},
+                           {"target", "MOD"},
+                           {"result", "EQUAL"},
+                           {"mod_revision", std::to_string(expected_revision)}});
+  }
+  json operations = json::array();
+  for (const auto& [key, value] : transaction.puts) {
+    operations.emplace_back()["request_put"] = {{"key", Base64Escape(key_prefix + key)},
+                                                {"value", Base64Escape(value)}};
+  }
+  for (const std::string& key : transaction.deletes) {
+    operations.emplace_back()["request_delete_range"]["key"] = Base64Escape(key_prefix + key);
+  }
+  return json{{"compare", std::move(comparisons)}, {"success", std::move(operations)}}.dump();
+}
+
+Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body) try {
+  json response = json::parse(body);
+  EtcdRangeResponse range{.store_revision = DecodeStoreRevision(response),
+                          .has_more = response.value("more", false)};
+  for (const json& entry : response["kvs"]) {
+    range.entries.push_back({.key = DecodeBytes(entry, "key"),
+                             .value = DecodeBytes(entry, "value"),
+                             .revision = DecodeRevision(entry, "mod_revision")});
+  }
+  return range;
+} catch (const std::exception& cause) {
+  return MakeDecodeError(cause);
+}
+
+Result<Revision> DecodeEtcdTransaction(std::string_view body) try {
+  const json response = json::parse(body);
+  const Revision revision = DecodeStoreRevision(response);
+  if (response.value("succeeded", false)) return revision;
+  return MakeError(ErrorCode::kConflict, "a compared metadata key was modified concurrently");
+} catch (const std::exception& cause) {
+  return MakeDecodeError(cause);
+}
+
+}  // namespace spindown

@@ -1,0 +1,38 @@
+#pragma once
+
+// The bodies of /v3/kv/range and /v3/kv/txn in the JSON mapping of etcd's gRPC API: bytes are
+// base64, 64-bit integers are strings, and fields with default values are absent.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+
+namespace spindown {
+
+struct EtcdRangeRequest {
+  std::string key;
+  std::string range_end;  // Exclusive. Empty selects only `key`.
+  uint32_t limit = 0;     // 0 means no limit.
+  Revision revision = 0;  // 0 means the latest.
+};
+
+struct EtcdRangeResponse {
+  Revision store_revision = 0;
+  std::vector<KeyValue> entries;
+  bool has_more = false;
+};
+
+// Returns the range end that selects all keys with `prefix`.
+std::string GetPrefixRangeEnd(std::string prefix);
+
+std::string EncodeEtcdRange(const EtcdRangeRequest& request);
+std::string EncodeEtcdTransaction(const Transaction& transaction, const std::string& key_prefix);
+
+// Both fail with kUnavailable if `body` is malformed. The second fails with kConflict if a
+// comparison failed.
+Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body);
+Result<Revision> DecodeEtcdTransaction(std::string_view body);
+
+}  // namespace spindown

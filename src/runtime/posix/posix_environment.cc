@@ -1,0 +1,66 @@
+#include "runtime/posix/posix_environment.h"
+
+#include <sys/resource.h>
+
+#include <random>
+
+#include "runtime/posix/posix_storage.h"
+#include "runtime/posix/tcp_network.h"
+#include "runtime/scaled_clock.h"
+
+namespace spindown {
+namespace {
+
+uint64_t DrawSeed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+// The usual soft limit of 1,024 is too low for a controller or a gateway of a large cluster.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class ProcessEnvironment final : public PosixEnvironment {
+ public:
+  ProcessEnvironment(EventLoop& loop, const PosixOptions& options)
+      : model_clock_(loop.clock(), options.time_scale),
+        storage_(loop),
+        network_(loop, options.tls),
+        runtime_{loop.clock(), model_clock_, network_, storage_, random_, probes_} {}
+
+  Result<> AcquireResources(const PosixOptions& options) {
+    if (!options.data_directory.empty()) {
+      if (Result<> opened = storage_.OpenDirectory(options.data_directory); !opened) return opened;
+    }
+    if (options.listen_address.empty()) return {};
+    return network_.Listen(options.listen_address, options.advertised_address);
+  }
+
+  Runtime& runtime() override { return runtime_; }
+
+ private:
+  ScaledClock model_clock_;
+  PosixStorage storage_;
+  TcpNetwork network_;
+  Random random_{DrawSeed()};
+  Probes probes_;
+  Runtime runtime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PosixEnvironment>> PosixEnvironment::Create(EventLoop& loop,
+                                                                   const PosixOptions& options) {
+  RaiseDescriptorLimit();
+  auto environment = std::make_unique<ProcessEnvironment>(loop, options);
+  if (const Result<> acquired = environment->AcquireResources(options); !acquired) {
+    return ForwardError(acquired);
+  }
+  return environment;
+}
+
+}  // namespace spindown

@@ -1,0 +1,171 @@
+#include "runtime/posix/rpc_channel.h"
+
+#include "runtime/posix/rpc_listener.h"
+#include "runtime/posix/tcp.h"
+
+namespace spindown {
+namespace {
+
+// Both are short, so that a new connection replaces TCP's exponential backoff after a partition.
+constexpr Duration kConnectTimeout = 1500ms;
+constexpr Duration kStallTimeout = 3s;
+constexpr Duration kIdleTimeout = 60s;
+constexpr uint64_t kMaxQueuedRequestSize = 256 * kMiB;
+
+}  // namespace
+
+class RpcChannel::CallState final : public Timer, public Pooled {
+ public:
+  CallState(RpcChannel& channel, CallId call_id, MessageDecoder decoder, Duration timeout)
+      : channel_(channel), call_id_(call_id), decoder_(decoder) {
+    channel_.clock_.Arm(*this, channel_.clock_.GetTime() + timeout);
+  }
+  ~CallState() override {
+    if (is_armed()) channel_.clock_.Disarm(*this);
+  }
+
+  MessageDecoder decoder() const { return decoder_; }
+  const Promise<Result<MessagePtr>>& promise() const { return promise_; }
+
+ private:
+  void Fire() override {
+    channel_.CompleteCall(call_id_, MakeError(ErrorCode::kTimeout, "RPC timed out"));
+  }
+
+  RpcChannel& channel_;
+  CallId call_id_;
+  MessageDecoder decoder_;
+  Promise<Result<MessagePtr>> promise_;
+};
+
+RpcChannel::RpcChannel(Clock& clock) : clock_(clock) {}
+
+RpcChannel::~RpcChannel() = default;
+
+Future<Result<MessagePtr>> RpcChannel::Call(MethodId method, MessagePtr request,
+                                            MessageDecoder response_decoder, Duration timeout) {
+  if (calls_.size() >= kMaxCallsPerConnection) {
+    return MakeReadyFuture<Result<MessagePtr>>(
+        MakeError(ErrorCode::kUnavailable, "{} calls to the peer are pending", calls_.size()));
+  }
+  const CallId call_id = ++last_call_id_;
+  auto call = std::make_unique<CallState>(*this, call_id, response_decoder, timeout);
+  Future<Result<MessagePtr>> response = call->promise().GetFuture();
+  calls_.emplace(call_id, std::move(call));
+  SendRequest({call_id, method, std::move(request)});
+  return response;
+}
+
+void RpcChannel::CompleteCall(CallId call_id, Result<MessagePtr> result) {
+  if (auto entry = calls_.extract(call_id)) entry.mapped()->promise().SetValue(std::move(result));
+}
+
+void RpcChannel::CompleteCall(Frame& response) {
+  if (auto entry = calls_.extract(response.call_id)) {
+    entry.mapped()->promise().SetValue(DecodeResponse(response, entry.mapped()->decoder()));
+  }
+}
+
+void RpcChannel::FailAllCalls(const Error& error) {
+  for (const auto& [call_id, call] : std::exchange(calls_, {})) {
+    call->promise().SetValue(std::unexpected(error));
+  }
+}
+
+class LocalChannel::LocalResponder final : public Responder {
+ public:
+  LocalResponder(LocalChannel& channel, CallId call_id) : channel_(channel), call_id_(call_id) {}
+  ~LocalResponder() override {
+    if (channel_.IsPending(call_id_)) Respond(MakeDroppedRequestError());
+  }
+
+  void Respond(Result<MessagePtr> response) override {
+    channel_.CompleteCall(call_id_, std::move(response));
+  }
+
+ private:
+  LocalChannel& channel_;
+  CallId call_id_;
+};
+
+LocalChannel::LocalChannel(Clock& clock, RequestHandler* const& handler)
+    : RpcChannel(clock), handler_(handler) {}
+
+void LocalChannel::SendRequest(Request request) {
+  deliveries_.Spawn(DeliverRequest(std::move(request)));
+}
+
+Task<> LocalChannel::DeliverRequest(Request request) {
+  co_await Yield();
+  if (const Result<MessageDecoder> found = FindRequestDecoder(handler_, request.method); !found) {
+    CompleteCall(request.call_id, ForwardError(found));
+    co_return;
+  }
+  handler_->HandleRequest(request.method, std::move(request.message),
+                          std::make_unique<LocalResponder>(*this, request.call_id));
+}
+
+RemoteChannel::RemoteChannel(EventLoop& loop, std::string address, std::optional<TlsContext> tls)
+    : RpcChannel(loop.clock()), loop_(loop), address_(std::move(address)), tls_(std::move(tls)) {}
+
+void RemoteChannel::SendRequest(Request request) {
+  if (!stream_) {
+    unsent_requests_.push_back(std::move(request));
+    if (connection_.empty()) connection_.Spawn(RunConnection());
+    return;
+  }
+  const Result<> sent =
+      stream_->GetQueuedSize() < kMaxQueuedRequestSize
+          ? SendRequestFrame(*stream_, request.call_id, request.method, *request.message)
+          : MakeError(ErrorCode::kUnavailable, "the send queue to {} is full", address_);
+  if (!sent) CompleteCall(request.call_id, ForwardError(sent));
+}
+
+Task<> RemoteChannel::RunConnection() {
+  Result<std::unique_ptr<ByteStream>> stream = co_await Connect();
+  if (!stream) {
+    unsent_requests_.clear();
+    FailAllCalls({ErrorCode::kUnavailable, stream.error().message});
+    co_return;
+  }
+  stream_ = *std::move(stream);
+  for (Request& request : std::exchange(unsent_requests_, {})) {
+    if (IsPending(request.call_id)) SendRequest(std::move(request));
+  }
+  idle_timer_.Spawn(CloseWhenIdle());
+  const Error error = co_await ReadResponses();
+  idle_timer_.CancelAll();
+  stream_.reset();
+  FailAllCalls({ErrorCode::kUnavailable, error.message});
+}
+
+Task<Result<std::unique_ptr<ByteStream>>> RemoteChannel::Connect() {
+  auto connected = co_await ConnectTcp(loop_, address_, kConnectTimeout, kStallTimeout);
+  if (!connected || !tls_) co_return std::move(connected);
+  ByteStream& stream = **connected;
+  stream.SetDeadline(loop_.clock().GetTime() + kRpcHandshakeTimeout);
+  const Result<> secured = co_await stream.ConnectTls(*tls_);
+  if (!secured) co_return ForwardError(secured);
+  stream.SetDeadline(TimePoint::max());
+  co_return std::move(connected);
+}
+
+Task<Error> RemoteChannel::ReadResponses() {
+  Frame frame;
+  while (true) {
+    const Result<> received = co_await ReadFrame(*stream_, frame);
+    if (!received) co_return received.error();
+    CompleteCall(frame);
+  }
+}
+
+Task<> RemoteChannel::CloseWhenIdle() {
+  for (CallId previous_id = 0; has_pending_calls() || last_call_id() != previous_id;) {
+    previous_id = last_call_id();
+    co_await loop_.clock().SleepFor(kIdleTimeout);
+  }
+  connection_.CancelAll();
+  stream_.reset();
+}
+
+}  // namespace spindown

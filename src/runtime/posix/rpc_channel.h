@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/posix/event_loop.h"
+#include "runtime/posix/rpc_frame.h"
+
+namespace spindown {
+
+// The calls of this process to one peer.
+class RpcChannel {
+ public:
+  virtual ~RpcChannel();
+
+  // See Network::Call.
+  Future<Result<MessagePtr>> Call(MethodId method, MessagePtr request,
+                                  MessageDecoder response_decoder, Duration timeout);
+
+ protected:
+  struct Request {
+    CallId call_id = 0;
+    MethodId method = 0;
+    MessagePtr message;
+  };
+
+  explicit RpcChannel(Clock& clock);
+
+  virtual void SendRequest(Request request) = 0;
+
+  // These ignore a call that has already completed.
+  void CompleteCall(CallId call_id, Result<MessagePtr> result);
+  void CompleteCall(Frame& response);
+  void FailAllCalls(const Error& error);
+
+  bool IsPending(CallId call_id) const { return calls_.contains(call_id); }
+  bool has_pending_calls() const { return !calls_.empty(); }
+  CallId last_call_id() const { return last_call_id_; }
+
+ private:
+  class CallState;
+
+  Clock& clock_;
+  CallId last_call_id_ = 0;
+  absl::flat_hash_map<CallId, std::unique_ptr<CallState>> calls_;
+};
+
+// Passes message objects to the handler of the same process, without encoding them.
+class LocalChannel final : public RpcChannel {
+ public:
+  // `handler` is read for each request, and may be null.
+  LocalChannel(Clock& clock, RequestHandler* const& handler);
+
+ private:
+  class LocalResponder;
+
+  void SendRequest(Request request) override;
+  Task<> DeliverRequest(Request request);
+
+  RequestHandler* const& handler_;
+  TaskScope deliveries_;
+};
+
+// Sends calls over one TCP connection. A call opens it if necessary, and it closes when idle. Its
+// failure fails the pending calls with kUnavailable.
+class RemoteChannel final : public RpcChannel {
+ public:
+  RemoteChannel(EventLoop& loop, std::string address, std::optional<TlsContext> tls);
+
+ private:
+  void SendRequest(Request request) override;
+  Task<> RunConnection();
+  Task<Result<std::unique_ptr<ByteStream>>> Connect();
+  Task<Error> ReadResponses();
+  Task<> CloseWhenIdle();
+
+  EventLoop& loop_;
+  std::string address_;
+  std::optional<TlsContext> tls_;
+  std::unique_ptr<ByteStream> stream_;  // Null unless connected.
+  std::vector<Request> unsent_requests_;
+  TaskScope connection_;
+  TaskScope idle_timer_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,137 @@
+#include "runtime/posix/rpc_frame.h"
+
+#include <boost/endian/arithmetic.hpp>
+
+#include <cstddef>
+
+#include "base/checksum.h"
+#include "base/result_macros.h"
+#include "runtime/posix/io_vectors.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint32_t kMagic = 0x4E445053;  // "SPDN"
+constexpr uint8_t kWireVersion = 1;
+constexpr size_t kMaxRetainedFieldsCapacity = 16 * kKiB;
+
+struct FrameHeader {
+  boost::endian::little_uint32_t magic = kMagic;
+  uint8_t version = kWireVersion;
+  FrameKind kind = FrameKind::kRequest;
+  boost::endian::little_uint16_t method = 0;
+  boost::endian::little_uint64_t call_id = 0;
+  boost::endian::little_uint32_t fields_size = 0;
+  boost::endian::little_uint32_t attachment_size = 0;
+  boost::endian::little_uint32_t body_checksum = 0;
+  boost::endian::little_uint32_t header_checksum = 0;
+
+  std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof(*this)}; }
+};
+static_assert(sizeof(FrameHeader) == 32);
+
+uint32_t ComputeHeaderChecksum(const FrameHeader& header) {
+  return ComputeCrc32c(header.bytes().substr(0, offsetof(FrameHeader, header_checksum)));
+}
+
+uint32_t ComputeBodyChecksum(std::string_view fields, const Payload& attachment) {
+  absl::InlinedVector<iovec, 8> vectors;
+  for (const Segment& segment : attachment.segments()) AppendIoVectors(segment, vectors);
+  uint32_t checksum = ComputeCrc32c(fields);
+  for (const auto& [data, size] : vectors) {
+    checksum = ComputeCrc32c({static_cast<const char*>(data), size}, checksum);
+  }
+  return checksum;
+}
+
+Result<> CheckMessageSize(uint64_t size) {
+  if (size <= kMaxMessageSize) return {};
+  return MakeError(ErrorCode::kLimitExceeded, "RPC message of {} bytes exceeds the limit of {}",
+                   size, kMaxMessageSize);
+}
+
+Result<> ValidateHeader(const FrameHeader& header) {
+  if (header.magic != kMagic) {
+    return MakeError(ErrorCode::kCorrupt, "input is not an RPC frame; check the port and TLS");
+  }
+  if (header.version != kWireVersion) {
+    return MakeError(ErrorCode::kUnsupportedVersion,
+                     "the peer uses wire format version {}; this release supports version {}",
+                     header.version, kWireVersion);
+  }
+  if (header.header_checksum != ComputeHeaderChecksum(header) || header.kind > FrameKind::kError) {
+    return MakeError(ErrorCode::kCorrupt, "RPC frame header is corrupt");
+  }
+  return CheckMessageSize(uint64_t{header.fields_size} + header.attachment_size);
+}
+
+Result<> SendFrame(ByteStream& stream, FrameHeader header, const Encoder& body) {
+  SPINDOWN_RETURN_IF_ERROR(CheckMessageSize(body.fields.size() + body.attachment.size()));
+  header.fields_size = body.fields.size();
+  header.attachment_size = body.attachment.size();
+  header.body_checksum = ComputeBodyChecksum(body.fields, body.attachment);
+  header.header_checksum = ComputeHeaderChecksum(header);
+  stream.Send(header.bytes());
+  stream.Send(body.fields);
+  stream.Send(body.attachment);
+  return {};
+}
+
+Result<> SendMessage(ByteStream& stream, const FrameHeader& header, const Message& message) {
+  Encoder body;
+  message.Encode(body);
+  return SendFrame(stream, header, body);
+}
+
+}  // namespace
+
+Result<> SendRequestFrame(ByteStream& stream, CallId call_id, MethodId method,
+                          const Message& request) {
+  return SendMessage(stream, {.method = method, .call_id = call_id}, request);
+}
+
+void SendResponseFrame(ByteStream& stream, CallId call_id, const Result<MessagePtr>& response) {
+  const Result<> sent =
+      response ? SendMessage(stream, {.kind = FrameKind::kResponse, .call_id = call_id}, **response)
+               : ForwardError(response);
+  if (sent) return;
+  Encoder body;
+  body.Write(sent.error());
+  if (!SendFrame(stream, {.kind = FrameKind::kError, .call_id = call_id}, body)) stream.Close();
+}
+
+Task<Result<>> ReadFrame(ByteStream& stream, Frame& frame) {
+  frame.attachment = {};
+  if (frame.fields.capacity() > kMaxRetainedFieldsCapacity) std::string().swap(frame.fields);
+
+  FrameHeader header;
+  Result<> status = co_await stream.ReadExactly({reinterpret_cast<char*>(&header), sizeof(header)});
+  if (status) status = ValidateHeader(header);
+  if (!status) co_return status;
+
+  frame.fields.resize(header.fields_size);
+  status = co_await stream.ReadExactly(frame.fields);
+  if (!status) co_return status;
+  Result<Payload> attachment = co_await stream.ReadPayload(header.attachment_size);
+  if (!attachment) co_return ForwardError(attachment);
+  if (header.body_checksum != ComputeBodyChecksum(frame.fields, *attachment)) {
+    co_return MakeError(ErrorCode::kCorrupt, "RPC frame body is corrupt");
+  }
+
+  frame.kind = header.kind;
+  frame.method = header.method;
+  frame.call_id = header.call_id;
+  frame.attachment = *std::move(attachment);
+  co_return {};
+}
+
+Result<MessagePtr> DecodeResponse(Frame& frame, MessageDecoder decoder) {
+  if (frame.kind == FrameKind::kResponse) return decoder(frame.fields, std::move(frame.attachment));
+  if (frame.kind == FrameKind::kRequest) {
+    return MakeError(ErrorCode::kCorrupt, "expected a response frame, received a request");
+  }
+  Result<Error> error = DecodeFromString<Error>(frame.fields);
+  return error ? std::unexpected(*std::move(error)) : ForwardError(error);
+}
+
+}  // namespace spindown

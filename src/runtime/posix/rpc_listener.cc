@@ -1,0 +1,119 @@
+#include "runtime/posix/rpc_listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/posix/rpc_frame.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kMaxConnectionCount = 8192;
+constexpr uint64_t kMaxQueuedResponseSize = 64 * kMiB;
+
+// Referenced by its reader and by each unanswered request.
+struct Connection : boost::intrusive_ref_counter<Connection, boost::thread_unsafe_counter> {
+  explicit Connection(std::unique_ptr<ByteStream> accepted) : stream(std::move(accepted)) {}
+
+  std::unique_ptr<ByteStream> stream;
+};
+
+using ConnectionPtr = boost::intrusive_ptr<Connection>;
+
+class RemoteResponder final : public Responder {
+ public:
+  RemoteResponder(ConnectionPtr connection, CallId call_id)
+      : connection_(std::move(connection)), call_id_(call_id) {}
+  ~RemoteResponder() override {
+    if (connection_) Respond(MakeDroppedRequestError());
+  }
+
+  void Respond(Result<MessagePtr> response) override {
+    SendResponseFrame(*connection_->stream, call_id_, response);
+    connection_.reset();
+  }
+
+ private:
+  ConnectionPtr connection_;
+  CallId call_id_;
+};
+
+Result<MessagePtr> DecodeRequest(const RequestHandler* handler, Frame& frame) {
+  if (frame.kind != FrameKind::kRequest) {
+    return MakeError(ErrorCode::kCorrupt, "expected a request frame, received a response");
+  }
+  const Result<MessageDecoder> decoder = FindRequestDecoder(handler, frame.method);
+  if (!decoder) return ForwardError(decoder);
+  return (*decoder)(frame.fields, std::move(frame.attachment));
+}
+
+void DispatchRequest(RequestHandler* handler, const ConnectionPtr& connection, Frame& frame) {
+  Result<MessagePtr> request = connection->use_count() <= kMaxCallsPerConnection
+                                   ? DecodeRequest(handler, frame)
+                                   : MakeError(ErrorCode::kUnavailable, "the peer is overloaded");
+  auto responder = std::make_unique<RemoteResponder>(connection, frame.call_id);
+  if (request) {
+    handler->HandleRequest(frame.method, *std::move(request), std::move(responder));
+  } else {
+    responder->Respond(std::move(request));
+  }
+}
+
+}  // namespace
+
+Result<MessageDecoder> FindRequestDecoder(const RequestHandler* handler, MethodId method) {
+  const MessageDecoder decoder = handler != nullptr ? handler->FindDecoder(method) : nullptr;
+  if (decoder != nullptr) return decoder;
+  return MakeError(ErrorCode::kUnavailable, "the peer does not serve method {}", method);
+}
+
+std::unexpected<Error> MakeDroppedRequestError() {
+  return MakeError(ErrorCode::kUnavailable, "the peer dropped the request");
+}
+
+RpcListener::RpcListener(Clock& clock, std::unique_ptr<Listener> listener,
+                         std::optional<TlsContext> tls, RequestHandler* const& handler)
+    : clock_(clock),
+      listener_(std::move(listener)),
+      tls_(std::move(tls)),
+      handler_(handler),
+      connection_slots_(kMaxConnectionCount) {
+  tasks_.Spawn(AcceptConnections());
+}
+
+Task<> RpcListener::AcceptConnections() {
+  while (true) {
+    Semaphore::Permit permit = co_await connection_slots_.Acquire();
+    std::unique_ptr<ByteStream> stream = co_await listener_->Accept();
+    tasks_.Spawn(ServeConnection(std::move(stream), std::move(permit)));
+  }
+}
+
+Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
+                                    [[maybe_unused]] Semaphore::Permit permit) {
+  ByteStream& peer = *stream;
+  const ConnectionPtr connection(new Connection(std::move(stream)));
+  Frame frame;
+  Result<> status = co_await AuthenticatePeer(peer);
+  while (status) {
+    status = co_await ReadFrame(peer, frame);
+    if (!status) break;
+    DispatchRequest(handler_, connection, frame);
+    status = co_await peer.Flush(kMaxQueuedResponseSize);
+  }
+  if (!HasError(status, ErrorCode::kUnavailable)) {
+    spdlog::warn("closing the RPC connection from {}: {}", peer.GetPeerAddress(),
+                 status.error().message);
+  }
+  peer.Close();
+}
+
+Task<Result<>> RpcListener::AuthenticatePeer(ByteStream& stream) {
+  if (!tls_) co_return {};
+  stream.SetDeadline(clock_.GetTime() + kRpcHandshakeTimeout);
+  const Result<> status =
+      co_await stream.AcceptTls(*tls_, ClientAuthentication::kMemberCertificate);
+  stream.SetDeadline(TimePoint::max());
+  co_return status;
+}
+
+}  // namespace spindown

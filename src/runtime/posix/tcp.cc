@@ -1,0 +1,158 @@
+#include "runtime/posix/tcp.h"
+
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "runtime/posix/asio_completion.h"
+#include "runtime/posix/tcp_stream.h"
+
+namespace spindown {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+void SetOption(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof(value));
+}
+
+// Keepalive probes release the connection a minute after its peer's host has disappeared.
+void ConfigureConnection(int socket) {
+  fcntl(socket, F_SETFD, FD_CLOEXEC);
+  SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 10);
+}
+
+HostPort ToHostPort(const tcp::endpoint& endpoint) {
+  return {endpoint.address().to_string(), endpoint.port()};
+}
+
+class TcpListener final : public Listener {
+ public:
+  // Throws boost::system::system_error.
+  TcpListener(EventLoop& loop, const HostPort& address)
+      : loop_(loop),
+        acceptor_(loop.io_context(), *tcp::resolver(loop.io_context())
+                                          .resolve(address.host, std::to_string(address.port))
+                                          .begin()),
+        local_address_(FormatHostPort({address.host, acceptor_.local_endpoint().port()})) {
+    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor_.non_blocking(true);
+  }
+
+  Task<std::unique_ptr<ByteStream>> Accept() override {
+    while (true) {
+      TcpSocket socket(loop_.io_context());
+      tcp::endpoint peer;
+      error_code error;
+      acceptor_.accept(socket, peer, error);
+      if (!error) {
+        ConfigureConnection(socket.native_handle());
+        co_return std::make_unique<TcpStream>(loop_, std::move(socket), ToHostPort(peer));
+      }
+      if (error != boost::asio::error::would_block) {
+        spdlog::warn("cannot accept a connection on {}: {}", local_address_, error.message());
+        co_await loop_.clock().SleepFor(kAcceptRetryDelay);
+      }
+      co_await acceptor_.async_wait(tcp::acceptor::wait_read, kUseFuture);
+    }
+  }
+
+  const std::string& GetLocalAddress() const override { return local_address_; }
+
+ private:
+  EventLoop& loop_;
+  tcp::acceptor acceptor_;
+  std::string local_address_;
+};
+
+// One attempt to connect, which tries each IP address of the host in turn.
+class Connector {
+ public:
+  Connector(EventLoop& loop, Duration timeout)
+      : loop_(loop), deadline_(loop.clock().GetTime() + timeout), socket_(loop.io_context()) {}
+
+  Task<error_code> ConnectToHost(const HostPort& address) {
+    // Parsing a numeric address first avoids starting Asio's resolver thread.
+    error_code error;
+    const auto ip_address = boost::asio::ip::make_address(address.host, error);
+    if (!error) co_return co_await ConnectToEndpoint({ip_address, address.port});
+
+    tcp::resolver resolver(loop_.io_context());
+    const auto resolution =
+        resolver.async_resolve(address.host, std::to_string(address.port), kUseFuture);
+    co_await loop_.clock().WaitUntil(resolution.completed(), deadline_);
+    if (!resolution.is_ready()) co_return boost::asio::error::timed_out;
+    tcp::resolver::results_type entries;
+    std::tie(error, entries) = co_await resolution;
+    for (const auto& entry : entries) {
+      error = co_await ConnectToEndpoint(entry.endpoint());
+      if (!error) break;
+    }
+    co_return error;
+  }
+
+  TcpSocket TakeSocket() { return std::move(socket_); }
+
+ private:
+  Task<error_code> ConnectToEndpoint(tcp::endpoint endpoint) {
+    error_code error;
+    socket_ = TcpSocket(loop_.io_context());
+    socket_.open(endpoint.protocol(), error);
+    if (error) co_return error;
+    ConfigureConnection(socket_.native_handle());
+    // Lets a restarting server bind its port even if this socket got it as its ephemeral port.
+    SetOption(socket_.native_handle(), SOL_SOCKET, SO_REUSEADDR, 1);
+
+    const auto connection = socket_.async_connect(endpoint, kUseFuture);
+    co_await loop_.clock().WaitUntil(connection.completed(), deadline_);
+    if (!connection.is_ready()) co_return boost::asio::error::timed_out;
+    std::tie(error) = co_await connection;
+    // Without a listener, a socket whose ephemeral port equals the target's connects to itself.
+    if (!error && socket_.local_endpoint(error) == endpoint) {
+      co_return boost::asio::error::connection_refused;
+    }
+    co_return error;
+  }
+
+  EventLoop& loop_;
+  TimePoint deadline_;
+  TcpSocket socket_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address) {
+  const Result<HostPort> local = ParseHostPort(address);
+  if (!local) return ForwardError(local);
+  try {
+    return std::make_unique<TcpListener>(loop, *local);
+  } catch (const boost::system::system_error& error) {
+    return MakeError(ErrorCode::kUnavailable, "cannot listen on {}: {}", address,
+                     error.code().message());
+  }
+}
+
+Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::string address,
+                                                     Duration timeout, Duration stall_timeout) {
+  Result<HostPort> peer = ParseHostPort(address);
+  if (!peer) co_return ForwardError(peer);
+  Connector connector(loop, timeout);
+  if (const error_code error = co_await connector.ConnectToHost(*peer)) {
+    const bool is_timeout = error == boost::asio::error::timed_out;
+    co_return MakeError(is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+                        "cannot connect to {}: {}", address, error.message());
+  }
+  TcpSocket socket = connector.TakeSocket();
+  SetOption(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, stall_timeout / 1ms);
+  co_return std::make_unique<TcpStream>(loop, std::move(socket), *std::move(peer));
+}
+
+}  // namespace spindown

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/posix/rpc_channel.h"
+#include "runtime/posix/rpc_listener.h"
+
+namespace spindown {
+
+// The Network of a real process. With `tls`, both ends must present member certificates.
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(EventLoop& loop, std::optional<TlsContext> tls) : loop_(loop), tls_(std::move(tls)) {}
+
+  // Call at most once, before ResolvePeer. An empty `advertised_address` means the bound one.
+  Result<> Listen(std::string_view listen_address, std::string_view advertised_address);
+
+  const std::string& GetLocalAddress() const override { return local_address_; }
+  PeerId ResolvePeer(std::string_view address) override;
+  void SetHandler(RequestHandler* handler) override { handler_ = handler; }
+  Future<Result<MessagePtr>> Call(PeerId peer, MethodId method, MessagePtr request,
+                                  MessageDecoder response_decoder, Duration timeout) override;
+
+ private:
+  std::unique_ptr<RpcChannel> CreateChannel(const std::string& address);
+
+  EventLoop& loop_;
+  std::optional<TlsContext> tls_;
+  std::string local_address_;
+  RequestHandler* handler_ = nullptr;
+  absl::flat_hash_map<std::string, PeerId> peer_ids_;
+  std::vector<std::unique_ptr<RpcChannel>> channels_;  // Indexed by PeerId.
+  std::optional<RpcListener> listener_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,181 @@
+#include "runtime/posix/tcp_stream.h"
+
+#include <poll.h>
+
+#include <array>
+
+#include "runtime/posix/asio_completion.h"
+
+namespace spindown {
+namespace {
+
+constexpr size_t kReceiveBufferSize = 192 * kKiB;
+// Longer reads bypass the receive buffer.
+constexpr size_t kMinDirectReadSize = 64 * kKiB;
+
+// Converts the return value of a non-blocking system call.
+Result<size_t> CheckTransfer(ssize_t size) {
+  if (size >= 0) return size;
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return MakeError(ErrorCode::kUnavailable, "{}", std::generic_category().message(errno));
+}
+
+}  // namespace
+
+TcpStream::TcpStream(EventLoop& loop, TcpSocket socket, HostPort peer)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      peer_address_(FormatHostPort(peer)),
+      peer_host_(std::move(peer.host)) {
+  socket_.non_blocking(true);
+  writer_.Spawn(WriteQueuedData());
+}
+
+TcpStream::~TcpStream() { Close(); }
+
+Task<Result<size_t>> TcpStream::ReadSome(std::span<char> destination) {
+  if (!status_) co_return ForwardError(status_);
+  if (!buffered_input_.empty()) co_return TakeBufferedInput(destination);
+  // Waiting before each system call keeps a fast peer from starving the other connections.
+  for (bool must_wait = !tls_ || !tls_->HasBufferedInput();; must_wait = true) {
+    if (must_wait) co_await socket_.async_wait(TcpSocket::wait_read, kUseFuture);
+    if (!status_) co_return ForwardError(status_);
+    const Result<size_t> size = destination.size() < kMinDirectReadSize
+                                    ? TryReadBuffered(destination)
+                                    : TryRead(destination);
+    if (!size) co_return AddPeerAddress(size.error());
+    if (*size > 0) co_return *size;
+  }
+}
+
+Result<size_t> TcpStream::TryReadBuffered(std::span<char> destination) {
+  BufferPtr buffer = Buffer::Allocate(kReceiveBufferSize);
+  Result<size_t> size = TryRead(buffer->bytes());
+  if (!size) return size;
+  buffered_input_ = buffer->bytes().first(*size);
+  receive_buffer_ = std::move(buffer);
+  return TakeBufferedInput(destination);
+}
+
+size_t TcpStream::TakeBufferedInput(std::span<char> destination) {
+  const size_t size = std::min(destination.size(), buffered_input_.size());
+  std::ranges::copy(buffered_input_.first(size), destination.begin());
+  buffered_input_ = buffered_input_.subspan(size);
+  if (buffered_input_.empty()) receive_buffer_.reset();
+  return size;
+}
+
+Result<size_t> TcpStream::TryRead(std::span<char> destination) {
+  if (tls_) return tls_->TryRead(destination);
+  const ssize_t size = recv(socket_.native_handle(), destination.data(), destination.size(), 0);
+  if (size == 0) return MakeError(ErrorCode::kUnavailable, "connection closed by the peer");
+  return CheckTransfer(size);
+}
+
+void TcpStream::Send(std::string_view bytes) {
+  if (!status_) return;
+  send_queue_.Append(bytes);
+  data_queued_.NotifyOne();
+}
+
+void TcpStream::Send(const Payload& payload) {
+  if (!status_) return;
+  send_queue_.Append(payload);
+  data_queued_.NotifyOne();
+}
+
+Task<Result<>> TcpStream::Flush(uint64_t max_queued_size) {
+  while (send_queue_.size() > max_queued_size) co_await data_sent_.Wait();
+  co_return status_;
+}
+
+Task<> TcpStream::WriteQueuedData() {
+  while (true) {
+    co_await data_queued_.Wait();
+    co_await loop_.WaitForEndOfIteration();
+    while (!send_queue_.empty()) {
+      const Result<size_t> size = TryWrite();
+      if (!size) {
+        CloseWithError(size.error());
+      } else if (*size == 0) {
+        co_await socket_.async_wait(TcpSocket::wait_write, kUseFuture);
+      } else {
+        send_queue_.Consume(*size);
+        data_sent_.NotifyAll();
+      }
+    }
+  }
+}
+
+Result<size_t> TcpStream::TryWrite() {
+  if (tls_) {
+    std::array<char, TlsSession::kMaxRecordSize> record;
+    return tls_->TryWrite(send_queue_.CopyPrefix(record));
+  }
+  SendQueue::IoVectors vectors = send_queue_.GetPrefix();
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return CheckTransfer(sendmsg(socket_.native_handle(), &message, 0));
+}
+
+Task<Result<>> TcpStream::AcceptTls(TlsContext context, ClientAuthentication authentication) {
+  return RunHandshake(TlsSession::CreateServer(context, socket_.native_handle(), authentication));
+}
+
+Task<Result<>> TcpStream::ConnectTls(TlsContext context) {
+  return RunHandshake(TlsSession::CreateClient(context, socket_.native_handle(), peer_host_));
+}
+
+Task<Result<>> TcpStream::RunHandshake(TlsSession session) {
+  if (tls_ || !buffered_input_.empty()) {
+    CloseWithError({ErrorCode::kPermissionDenied, "unexpected data before the TLS handshake"});
+  }
+  while (co_await Flush(0)) {
+    const Result<TlsSession::HandshakeState> state = session.ContinueHandshake();
+    if (!state) {
+      CloseWithError(state.error());
+    } else if (*state == TlsSession::HandshakeState::kComplete) {
+      tls_ = std::move(session);
+      break;
+    } else {
+      const bool needs_input = *state == TlsSession::HandshakeState::kNeedsInput;
+      co_await socket_.async_wait(needs_input ? TcpSocket::wait_read : TcpSocket::wait_write,
+                                  kUseFuture);
+    }
+  }
+  co_return status_;
+}
+
+std::string TcpStream::GetPeerName() const { return tls_ ? tls_->GetPeerName() : ""; }
+
+void TcpStream::SetDeadline(TimePoint deadline) {
+  if (is_armed()) loop_.clock().Disarm(*this);
+  if (status_ && deadline != TimePoint::max()) loop_.clock().Arm(*this, deadline);
+}
+
+void TcpStream::Fire() { CloseWithError({ErrorCode::kTimeout, "connection timed out"}); }
+
+void TcpStream::Close() {
+  if (status_ && tls_) tls_->SendCloseNotify();
+  CloseWithError({ErrorCode::kUnavailable, "connection closed"});
+}
+
+void TcpStream::CloseWithError(const Error& error) {
+  if (!status_) return;
+  status_ = AddPeerAddress(error);
+  SetDeadline(TimePoint::max());
+  boost::system::error_code ignored;
+  socket_.close(ignored);  // Completes the waits for readiness.
+  send_queue_.Consume(send_queue_.size());
+  data_sent_.NotifyAll();
+}
+
+std::unexpected<Error> TcpStream::AddPeerAddress(const Error& error) const {
+  return MakeError(error.code, "{}: {}", peer_address_, error.message);
+}
+
+bool TcpStream::IsOpen() {
+  pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
+  return status_ && poll(&descriptor, 1, 0) != 1;
+}
+
+}  // namespace spindown

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include <memory>
+#include <optional>
+
+#include "runtime/posix/address.h"
+#include "runtime/posix/byte_stream.h"
+#include "runtime/posix/event_loop.h"
+#include "runtime/posix/send_queue.h"
+#include "runtime/posix/tls_session.h"
+
+namespace spindown {
+
+using TcpSocket =
+    boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
+
+// Asio only reports readiness. Each transfer is a non-blocking system call, so no buffer is in use
+// while a coroutine is suspended, and cancellation needs no cleanup.
+class TcpStream final : public ByteStream, private Timer {
+ public:
+  // Requires a connected `socket`.
+  TcpStream(EventLoop& loop, TcpSocket socket, HostPort peer);
+  ~TcpStream() override;
+
+  Task<Result<size_t>> ReadSome(std::span<char> destination) override;
+
+  void Send(std::string_view bytes) override;
+  void Send(const Payload& payload) override;
+  uint64_t GetQueuedSize() const override { return send_queue_.size(); }
+  Task<Result<>> Flush(uint64_t max_queued_size) override;
+
+  Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication authentication) override;
+  Task<Result<>> ConnectTls(TlsContext context) override;
+  std::string GetPeerName() const override;
+  const std::string& GetPeerAddress() const override { return peer_address_; }
+
+  void SetDeadline(TimePoint deadline) override;
+  void Close() override;
+  bool IsOpen() override;
+
+ private:
+  void Fire() override;
+  void CloseWithError(const Error& error);
+  std::unexpected<Error> AddPeerAddress(const Error& error) const;
+
+  // These return 0 if the socket would block.
+  Result<size_t> TryReadBuffered(std::span<char> destination);
+  Result<size_t> TryRead(std::span<char> destination);
+  Result<size_t> TryWrite();
+
+  size_t TakeBufferedInput(std::span<char> destination);
+  Task<> WriteQueuedData();
+  Task<Result<>> RunHandshake(TlsSession session);
+
+  EventLoop& loop_;
+  TcpSocket socket_;
+  std::string peer_address_;
+  std::string peer_host_;
+  std::optional<TlsSession> tls_;
+  Result<> status_;
+
+  BufferPtr receive_buffer_;  // Null while no input is buffered: idle connections hold no memory.
+  std::span<const char> buffered_input_;
+
+  SendQueue send_queue_;
+  WaitQueue data_queued_;
+  WaitQueue data_sent_;
+  TaskScope writer_;
+};
+
+}  // namespace spindown
