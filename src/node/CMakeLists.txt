@@ -1,1 +1,2 @@
-spindown_add_module(node DEPENDS spindown_hardware spindown_manager spindown_metadata spindown_rpc)
+spindown_add_module(node DEPENDS spindown_extent_store spindown_hardware spindown_logger
+                                 spindown_manager spindown_metadata spindown_rpc)

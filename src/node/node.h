@@ -5,6 +5,7 @@
 
 #include "base/config/config.h"
 #include "base/identifiers.h"
+#include "hardware/disk.h"
 #include "metadata/metadata_store.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -16,6 +17,7 @@ struct NodeOptions {
   Runtime& runtime;
   MetadataStore& metadata;
   const Config& config;
+  DiskArray& disks;
   // 0: the ID in the data directory, or a newly allocated one if the directory is empty.
   NodeId id = 0;
   // Published in the NodeRecord.

@@ -10,7 +10,7 @@
 
 namespace spindown {
 
-// Enforces ManagerHeader on one node, for its logger and its extent store together.
+// Enforces ManagerHeader for the logs or for the homes of one node.
 class EpochFence {
   struct VolumeFence {
     Epoch epoch = 0;

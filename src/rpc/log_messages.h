@@ -33,7 +33,9 @@ struct AppendLogResponse {
 
 // Succeeds once these records and all earlier ones of the stream are durable. Appends may be
 // pipelined. The append at index 0 creates the stream, and a duplicate is idempotent. kOutOfOrder
-// (an index gap) and kNoSpace accept none of the records.
+// (an index gap) and kNoSpace accept none of the records. A stream with records from an earlier
+// boot of the node always gets kOutOfOrder. A request without records only reads the fill fraction:
+// it ignores the stream, waits for no earlier append and wakes no disk.
 struct AppendLogRequest {
   static constexpr Method kMethod = Method::kAppendLog;
   using Response = AppendLogResponse;
@@ -119,6 +121,7 @@ struct ReleaseLogRequest {
   VolumeId volume = 0;
   StreamId stream = 0;
   uint64_t end_index = 0;
+  double fill_fraction = 0;  // As in AppendLogResponse.
 };
 
 }  // namespace spindown

@@ -13,6 +13,7 @@ struct NodeConfig {
   double boot_watts = 120;
   double off_watts = 10;
   Duration heartbeat_interval = 500ms;
+  Duration garbage_collection_interval = 10min;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitCount("node.disk_count", disk_count, {1, 64}, "Disks in a server.");
@@ -28,6 +29,9 @@ struct NodeConfig {
     visitor.VisitNumber("node.off_watts", off_watts, {0, 1e5}, "Power of a server that is off.");
     visitor.VisitDuration("node.heartbeat_interval_ms", heartbeat_interval, {10ms, 1min},
                           "Time between the reports of a node to the controller.");
+    visitor.VisitDuration(
+        "node.garbage_collection_interval_seconds", garbage_collection_interval, {1s, 24h},
+        "Mean time between the checks of a node for unlisted log records and homes.");
   }
 };
 

@@ -1,0 +1,1 @@
+spindown_add_module(logger DEPENDS spindown_hardware spindown_rpc)

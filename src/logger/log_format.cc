@@ -1,0 +1,97 @@
+#include "logger/log_format.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <string>
+
+#include "base/check.h"
+#include "base/random.h"
+#include "hardware/checksum.h"
+#include "rpc/log_messages.h"
+
+namespace spindown {
+namespace {
+
+// The index stores sector numbers in 32 bits.
+constexpr uint64_t kMaxUsedCapacity = 2 * kTiB;
+constexpr uint64_t kMaxSegmentSize = 32 * kMiB;
+constexpr uint64_t kPreferredSegmentCount = 256;
+constexpr uint64_t kMinRecordCountPerSegment = 4;
+constexpr uint64_t kMaxTableHeaderSize = 48;
+constexpr uint64_t kMaxSegmentDescriptorSize = 28;
+constexpr uint64_t kFrameBufferSize = 16 * kKiB;
+
+struct FramePrefix {
+  uint64_t nonce;
+  uint32_t body_size;
+  uint32_t body_checksum;
+};
+static_assert(sizeof(FramePrefix) == 16 && std::endian::native == std::endian::little);
+
+}  // namespace
+
+LogGeometry::LogGeometry(uint64_t capacity) : max_record_size_(GetMaxAppendSize(capacity)) {
+  SPINDOWN_CHECK(capacity >= kMinCapacity);
+  const uint64_t used_capacity = std::min(capacity, kMaxUsedCapacity);
+  const uint64_t preferred_segment_size =
+      std::clamp(used_capacity / kPreferredSegmentCount,
+                 kMinRecordCountPerSegment * max_record_size_, kMaxSegmentSize);
+  segment_count_ = used_capacity / preferred_segment_size;
+  table_size_ =
+      AlignUp(kMaxTableHeaderSize + (segment_count_ * kMaxSegmentDescriptorSize), kSectorSize);
+  segment_size_ = AlignDown((used_capacity - GetTableAreaSize()) / segment_count_, kSectorSize);
+}
+
+uint32_t ComputeDataChecksum(const Payload& data) {
+  uint32_t byte_checksum = 0;
+  uint64_t tag_checksum = 0;
+  uint64_t offset = 0;
+  for (const Segment& segment : data.segments()) {
+    if (segment.buffer) {
+      byte_checksum = ComputeCrc32c(segment.bytes(), byte_checksum);
+    } else if (segment.is_zero()) {
+      byte_checksum = ComputeCrc32c(std::string(segment.length, '\0'), byte_checksum);
+    } else {
+      const uint64_t hash = Random(Random(segment.tag)() + segment.position - offset)();
+      tag_checksum += hash * segment.length;
+    }
+    offset += segment.length;
+  }
+  return byte_checksum ^ static_cast<uint32_t>(tag_checksum >> 32U);
+}
+
+Payload FrameEncoder::StoreFrame(uint64_t nonce, std::string_view body) {
+  const FramePrefix prefix{.nonce = nonce,
+                           .body_size = static_cast<uint32_t>(body.size()),
+                           .body_checksum = ComputeCrc32c(body)};
+  const uint64_t size = sizeof(prefix) + body.size();
+  if (!buffer_ || buffer_->bytes().size() - buffer_offset_ < size) {
+    buffer_ = Buffer::Allocate(std::max(size, kFrameBufferSize));
+    buffer_offset_ = 0;
+  }
+  char* const destination = buffer_->bytes().data() + buffer_offset_;
+  std::memcpy(destination, &prefix, sizeof(prefix));
+  std::ranges::copy(body, destination + sizeof(prefix));
+  buffer_offset_ += size;
+  return Payload::FromBuffer(buffer_, buffer_offset_ - size, size);
+}
+
+std::optional<Frame> ParseFrame(std::string_view bytes, uint64_t nonce) {
+  FramePrefix prefix{};
+  if (bytes.size() < sizeof(prefix)) return std::nullopt;
+  std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+  if (prefix.nonce != nonce) return std::nullopt;
+  const std::string_view body = bytes.substr(sizeof(prefix), prefix.body_size);
+  if (body.size() != prefix.body_size || ComputeCrc32c(body) != prefix.body_checksum) {
+    return std::nullopt;
+  }
+  return Frame{.body = body, .size = sizeof(prefix) + body.size()};
+}
+
+Payload PadToSector(Payload payload) {
+  payload.Append(Segment{.length = AlignUp(payload.size(), kSectorSize) - payload.size()});
+  return payload;
+}
+
+}  // namespace spindown

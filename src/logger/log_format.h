@@ -1,0 +1,132 @@
+#pragma once
+
+// The stored format of a log; see docs/formats/log.md.
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/identifiers.h"
+#include "base/payload.h"
+#include "base/units.h"
+
+namespace spindown {
+
+inline constexpr uint32_t kLogFormatVersion = 1;
+// "SPDNLOG\0" in little-endian byte order.
+inline constexpr uint64_t kSegmentTableNonce = 0x00474F4C4E445053;
+// Bounds the distance between two group trailers of a segment.
+inline constexpr uint64_t kMaxGroupSize = 4 * kMiB;
+// Bounds the encoded size of a frame that holds a GroupTrailer, per record of the group.
+inline constexpr uint64_t kMaxRecordDescriptorSize = 112;
+
+// Divides a log into copies of the segment table, followed by segments of equal size.
+class LogGeometry {
+ public:
+  static constexpr uint64_t kMinCapacity = 64 * kKiB;
+  // Successive tables alternate between two slots, so that a torn write leaves the previous table.
+  // Each slot holds two copies, so that one damaged sector loses nothing.
+  static constexpr uint32_t kTableSlotCount = 2;
+  static constexpr uint32_t kTableCopyCount = 2;
+
+  // Requires capacity >= kMinCapacity.
+  explicit LogGeometry(uint64_t capacity);
+
+  uint64_t max_record_size() const { return max_record_size_; }
+  uint64_t segment_size() const { return segment_size_; }
+  uint32_t segment_count() const { return segment_count_; }
+
+  ByteRange GetTableRange(uint64_t table_sequence, uint32_t copy_index) const {
+    const uint64_t slot_index = table_sequence % kTableSlotCount;
+    return {((slot_index * kTableCopyCount) + copy_index) * table_size_, table_size_};
+  }
+  ByteRange GetSegmentRange(uint32_t segment_index) const {
+    return {GetTableAreaSize() + (segment_index * segment_size_), segment_size_};
+  }
+
+ private:
+  uint64_t GetTableAreaSize() const { return table_size_ * kTableSlotCount * kTableCopyCount; }
+
+  uint64_t max_record_size_;
+  uint64_t table_size_;
+  uint64_t segment_size_;
+  uint32_t segment_count_;
+};
+
+struct SegmentDescriptor {
+  uint32_t index = 0;
+  uint64_t nonce = 0;  // Drawn for each use of the segment. It starts each frame in the segment.
+  ByteRange summary;   // In the log. Empty while the segment is open.
+};
+
+struct SegmentTable {
+  uint32_t format_version = kLogFormatVersion;
+  uint64_t sequence = 0;
+  uint64_t capacity = 0;
+  std::vector<SegmentDescriptor> segments;  // In use, oldest first. The last one is open.
+};
+
+struct StreamKey {
+  VolumeId volume = 0;
+  StreamId stream = 0;
+  auto operator<=>(const StreamKey&) const = default;
+};
+
+struct RecordDescriptor {
+  StreamKey key;
+  uint64_t index = 0;
+  uint64_t start_index = 0;  // Of the stream when the record was written.
+  uint64_t committed_end_index = 0;
+  Version version;
+  ByteRange range;
+  uint32_t data_sector = 0;  // In the log. 0 if the record zeroes `range`.
+  uint32_t data_checksum = 0;
+};
+
+// A group is the data of `records` followed by one frame with this body, padded to a sector. The
+// summary of a segment is the concatenation of the frames of its groups.
+struct GroupTrailer {
+  uint64_t log_sector = 0;  // Of the group's frame.
+  std::vector<RecordDescriptor> records;
+};
+
+// An upper bound of the segment space that a record takes, including its part of the summary.
+constexpr uint64_t GetMaxStoredSize(uint64_t data_size) {
+  return data_size + kSectorSize + kMaxRecordDescriptorSize;
+}
+
+// CRC32C for bytes. Tags contribute a hash that does not depend on how they are split.
+uint32_t ComputeDataChecksum(const Payload& data);
+
+// Builds frames: a nonce, the size and the CRC32C of a body, and the body. Consecutive frames share
+// buffers, so that their concatenation has few segments.
+class FrameEncoder {
+ public:
+  template <typename Body>
+  Payload EncodeFrame(uint64_t nonce, const Body& body) {
+    encoder_.fields.clear();
+    encoder_.Write(body);
+    return StoreFrame(nonce, encoder_.fields);
+  }
+
+ private:
+  Payload StoreFrame(uint64_t nonce, std::string_view body);
+
+  Encoder encoder_;
+  BufferPtr buffer_;
+  uint64_t buffer_offset_ = 0;
+};
+
+struct Frame {
+  std::string_view body;
+  uint64_t size = 0;  // Including the prefix.
+};
+
+// Returns the frame at the start of `bytes`, unless it is damaged, incomplete or of another nonce.
+std::optional<Frame> ParseFrame(std::string_view bytes, uint64_t nonce);
+
+Payload PadToSector(Payload payload);
+
+}  // namespace spindown

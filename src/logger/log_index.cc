@@ -1,0 +1,73 @@
+#include "logger/log_index.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kMaxFetchedEntryCount = 65536;
+
+}  // namespace
+
+void StreamIndex::AddRecord(const RecordDescriptor& record, SegmentAllocator& segments) {
+  committed_end_index_ = std::max(committed_end_index_, record.committed_end_index);
+  TruncateRecords(record.start_index, segments);
+  if (record.index < GetEndIndex()) return;
+  if (record.index > GetEndIndex()) entries_.resize(record.index - start_index_);
+  entries_.push_back({.version = record.version,
+                      .volume_offset = record.range.offset,
+                      .sector_count = static_cast<uint32_t>(record.range.length / kSectorSize),
+                      .log_sector = record.data_sector});
+  live_bytes_ += entries_.back().GetLiveSize();
+
+  if (spans_.empty() || spans_.back().sequence != segments.last_sequence()) {
+    spans_.push_back({.sequence = segments.last_sequence()});
+    segments.PinSegment(segments.last_sequence());
+  }
+  spans_.back().end_index = record.index + 1;
+}
+
+void StreamIndex::TruncateRecords(uint64_t start_index, SegmentAllocator& segments) {
+  if (start_index <= start_index_) return;
+  for (; start_index_ < start_index && !entries_.empty(); ++start_index_) {
+    live_bytes_ -= entries_.front().GetLiveSize();
+    entries_.pop_front();
+  }
+  start_index_ = start_index;
+  while (!spans_.empty() && spans_.front().end_index <= start_index) {
+    segments.UnpinSegment(spans_.front().sequence);
+    spans_.pop_front();
+  }
+}
+
+std::optional<ByteRange> StreamIndex::LocatePiece(const LogPiece& piece) const {
+  if (piece.index < start_index_ || piece.index >= GetEndIndex()) return std::nullopt;
+  const Entry& entry = entries_[piece.index - start_index_];
+  if (entry.log_sector == 0 || !entry.GetRange().Contains(piece.range)) return std::nullopt;
+  return ByteRange{(entry.log_sector * kSectorSize) + (piece.range.offset - entry.volume_offset),
+                   piece.range.length};
+}
+
+FetchLogIndexResponse StreamIndex::ListEntries(uint64_t first_index) const {
+  FetchLogIndexResponse response{.committed_end_index = committed_end_index_};
+  uint64_t index = std::clamp(first_index, start_index_, GetEndIndex());
+  response.entries.reserve(std::min(GetEndIndex() - index, kMaxFetchedEntryCount));
+  for (; index < GetEndIndex() && response.entries.size() < kMaxFetchedEntryCount; ++index) {
+    const Entry& entry = entries_[index - start_index_];
+    if (entry.sector_count == 0) continue;
+    response.entries.push_back({.index = index,
+                                .version = entry.version,
+                                .range = entry.GetRange(),
+                                .is_zero = entry.log_sector == 0});
+  }
+  response.has_more = index < GetEndIndex();
+  return response;
+}
+
+std::optional<uint64_t> StreamIndex::FindEndIndex(SegmentSequence sequence) const {
+  const auto next = std::ranges::upper_bound(spans_, sequence, {}, &SegmentSpan::sequence);
+  if (next == spans_.begin()) return std::nullopt;
+  return std::prev(next)->end_index;
+}
+
+}  // namespace spindown

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "logger/log_format.h"
+#include "logger/segment_allocator.h"
+#include "rpc/log_messages.h"
+
+namespace spindown {
+
+// The durable records of one stream in one log, at 24 bytes a record. It pins their segments.
+class StreamIndex {
+ public:
+  uint64_t start_index() const { return start_index_; }
+  uint64_t live_bytes() const { return live_bytes_; }
+
+  // Adds a record of the open segment. Records arrive in index order, possibly with gaps. One below
+  // the start index is ignored.
+  void AddRecord(const RecordDescriptor& record, SegmentAllocator& segments);
+  void TruncateRecords(uint64_t start_index, SegmentAllocator& segments);
+
+  // Returns the range of the log that holds `piece`, unless no record with data contains it.
+  std::optional<ByteRange> LocatePiece(const LogPiece& piece) const;
+  FetchLogIndexResponse ListEntries(uint64_t first_index) const;
+  // Returns the index after the last live record in the segments up to `sequence`, if there is one.
+  std::optional<uint64_t> FindEndIndex(SegmentSequence sequence) const;
+
+ private:
+  struct Entry {
+    Version version;
+    uint64_t volume_offset = 0;
+    uint32_t sector_count = 0;  // 0: the record is missing.
+    uint32_t log_sector = 0;    // 0: the record has no data.
+
+    ByteRange GetRange() const { return {volume_offset, sector_count * kSectorSize}; }
+    // A record without data counts as one sector, so that a log with live records is never empty.
+    uint64_t GetLiveSize() const {
+      return (log_sector == 0 ? std::min(sector_count, 1U) : sector_count) * kSectorSize;
+    }
+  };
+  struct SegmentSpan {
+    SegmentSequence sequence = 0;
+    uint64_t end_index = 0;
+  };
+
+  uint64_t GetEndIndex() const { return start_index_ + entries_.size(); }
+
+  std::deque<Entry> entries_;  // Consecutive from `start_index_`.
+  std::deque<SegmentSpan> spans_;
+  uint64_t start_index_ = 0;
+  uint64_t committed_end_index_ = 0;
+  uint64_t live_bytes_ = 0;
+};
+
+struct LogStream {
+  StreamIndex index;
+  // Of the next record to accept. Unset for a stream of an earlier boot, which may have gaps and
+  // therefore accepts no append.
+  std::optional<uint64_t> next_index;
+  // Distinguishes a removed stream from one that a late duplicate of its first append created.
+  uint64_t generation = 0;
+};
+
+// The in-memory state of one log.
+struct LogIndex {
+  explicit LogIndex(const LogGeometry& geometry) : segments(geometry.segment_count()) {}
+
+  LogStream* FindStream(StreamKey key) {
+    const auto entry = streams.find(key);
+    return entry == streams.end() ? nullptr : &entry->second;
+  }
+
+  SegmentAllocator segments;
+  std::map<StreamKey, LogStream> streams;
+};
+
+}  // namespace spindown

@@ -1,0 +1,247 @@
+#include "logger/log_recovery.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace spindown {
+namespace {
+
+constexpr IoPriority kRecoveryPriority = IoPriority::kLogAppend;
+constexpr size_t kSummaryBatchSize = 64;
+constexpr uint64_t kScanPageSize = 64 * kKiB;
+
+using GroupList = std::vector<GroupTrailer>;
+
+// Tags, which are never part of a frame, become zeros.
+void AppendBytes(const Payload& payload, std::string& bytes) {
+  for (const Segment& segment : payload.segments()) {
+    if (segment.buffer) {
+      bytes.append(segment.bytes());
+    } else {
+      bytes.append(segment.length, '\0');
+    }
+  }
+}
+
+Task<Result<std::string>> SalvageBytes(BlockDevice& device, std::vector<ByteRange> ranges) {
+  const Result<Payload> contents = co_await device.Salvage(ranges, kRecoveryPriority);
+  if (!contents) co_return ForwardError(contents);
+  std::string bytes;
+  AppendBytes(*contents, bytes);
+  co_return bytes;
+}
+
+// Returns nothing if any frame of `summary` is damaged.
+std::optional<GroupList> ParseSummary(std::string_view summary, uint64_t nonce) {
+  GroupList groups;
+  while (!summary.empty()) {
+    const std::optional<Frame> frame = ParseFrame(summary, nonce);
+    if (!frame) return std::nullopt;
+    Result<GroupTrailer> group = DecodeFromString<GroupTrailer>(frame->body);
+    if (!group) return std::nullopt;
+    groups.push_back(*std::move(group));
+    summary.remove_prefix(frame->size);
+  }
+  return groups;
+}
+
+// Finds the groups of a segment that has no summary, in contents that arrive in order.
+class SegmentScanner {
+ public:
+  SegmentScanner(ByteRange segment, uint64_t nonce) : segment_(segment), nonce_(nonce) {}
+
+  const GroupList& groups() const { return groups_; }
+  bool has_dropped_record() const { return has_dropped_record_; }
+  uint64_t GetEndOffset() const { return segment_.offset + groups_end_; }
+
+  // Empty once no further trailer can follow, even after one damaged trailer.
+  ByteRange GetNextRange() const {
+    const uint64_t limit = std::min(segment_.length, groups_end_ + (2 * kMaxGroupSize));
+    if (bytes_.size() >= limit) return {};
+    return {segment_.offset + bytes_.size(),
+            std::min(kMaxGroupSize, segment_.length - bytes_.size())};
+  }
+
+  // `contents` are those of GetNextRange().
+  void AddContents(const Payload& contents) {
+    AppendBytes(contents, bytes_);
+    for (uint64_t offset = 0; offset < contents.size(); offset += kScanPageSize) {
+      pages_.push_back(contents.Slice(offset, std::min(kScanPageSize, contents.size() - offset)));
+    }
+    for (uint64_t offset = groups_end_; offset < bytes_.size(); offset += kSectorSize) {
+      ParseGroup(offset);
+    }
+  }
+
+ private:
+  void ParseGroup(uint64_t offset) {
+    const std::optional<Frame> frame = ParseFrame(std::string_view(bytes_).substr(offset), nonce_);
+    if (!frame) return;
+    Result<GroupTrailer> group = DecodeFromString<GroupTrailer>(frame->body);
+    // The frames of a summary name other sectors.
+    if (!group || group->log_sector * kSectorSize != segment_.offset + offset) return;
+    const auto is_damaged = [this](const RecordDescriptor& record) { return !IsIntact(record); };
+    if (std::erase_if(group->records, is_damaged) > 0) has_dropped_record_ = true;
+    groups_.push_back(*std::move(group));
+    groups_end_ = AlignUp(offset + frame->size, kSectorSize);
+  }
+
+  bool IsIntact(const RecordDescriptor& record) const {
+    if (record.data_sector == 0) return true;
+    const ByteRange range{record.data_sector * kSectorSize, record.range.length};
+    if (!ByteRange{segment_.offset, bytes_.size()}.Contains(range)) return false;
+    Payload data;
+    while (data.size() < range.length) {
+      const uint64_t offset = range.offset - segment_.offset + data.size();
+      const uint64_t page_offset = offset % kScanPageSize;
+      const uint64_t length = std::min(kScanPageSize - page_offset, range.length - data.size());
+      data.Append(pages_[offset / kScanPageSize].Slice(page_offset, length));
+    }
+    return ComputeDataChecksum(data) == record.data_checksum;
+  }
+
+  ByteRange segment_;
+  uint64_t nonce_;
+  std::string bytes_;
+  std::vector<Payload> pages_;  // The contents again, split because Payload::Slice is linear.
+  GroupList groups_;
+  uint64_t groups_end_ = 0;
+  bool has_dropped_record_ = false;
+};
+
+class LogRecovery {
+ public:
+  LogRecovery(BlockDevice& device, LogIndex& index, Probes& probes)
+      : device_(device), geometry_(device.GetSize()), index_(index), probes_(probes) {}
+
+  Task<Result<LogHead>> Run() {
+    const Result<SegmentTable> table = co_await ReadNewestTable();
+    if (!table) co_return ForwardError(table);
+    if (table->segments.empty()) co_return LogHead{.table_sequence = table->sequence};
+
+    auto sealed = std::span(table->segments).first(table->segments.size() - 1);
+    while (!sealed.empty()) {
+      const auto batch = sealed.first(std::min(sealed.size(), kSummaryBatchSize));
+      const Result<> restored = co_await RestoreSealedSegments(batch);
+      if (!restored) co_return ForwardError(restored);
+      sealed = sealed.subspan(batch.size());
+    }
+
+    const SegmentDescriptor& open_segment = table->segments.back();
+    const Result<SegmentScanner> scanner = co_await ScanSegment(open_segment);
+    if (!scanner) co_return ForwardError(scanner);
+    RestoreSegment(open_segment, scanner->groups());
+    LogHead head{.table_sequence = table->sequence, .offset = scanner->GetEndOffset()};
+    FrameEncoder encoder;
+    for (const GroupTrailer& group : scanner->groups()) {
+      head.summary.Append(encoder.EncodeFrame(open_segment.nonce, group));
+    }
+    co_return head;
+  }
+
+ private:
+  Task<Result<SegmentTable>> ReadNewestTable() {
+    const ByteRange area{0, geometry_.GetSegmentRange(0).offset};
+    const Result<std::string> bytes = co_await SalvageBytes(device_, {area});
+    if (!bytes) co_return ForwardError(bytes);
+    SegmentTable newest;
+    const uint64_t table_size = geometry_.GetTableRange(0, 0).length;
+    for (uint64_t offset = 0; offset < area.length; offset += table_size) {
+      const auto frame = ParseFrame(std::string_view(*bytes).substr(offset), kSegmentTableNonce);
+      if (!frame) continue;
+      Result<SegmentTable> table = DecodeTable(frame->body);
+      if (!table) co_return table;
+      if (table->sequence > newest.sequence) newest = *std::move(table);
+    }
+    co_return newest;
+  }
+
+  Result<SegmentTable> DecodeTable(std::string_view body) const {
+    Decoder decoder(body);
+    SegmentTable table = decoder.Read<SegmentTable>();
+    if (table.format_version != kLogFormatVersion) {
+      return MakeError(ErrorCode::kUnsupportedVersion,
+                       "the log has format version {}, but this release reads version {}; upgrade "
+                       "spindown",
+                       table.format_version, kLogFormatVersion);
+    }
+    if (const Result<> finished = decoder.Finish(); !finished) return ForwardError(finished);
+    if (table.capacity != device_.GetSize()) {
+      return MakeError(ErrorCode::kCorrupt, "the log was written with disk.log_capacity={}, not {}",
+                       table.capacity, device_.GetSize());
+    }
+    std::set<uint32_t> indexes;
+    for (const SegmentDescriptor& segment : table.segments) {
+      if (segment.index >= geometry_.segment_count() || !indexes.insert(segment.index).second ||
+          (segment.summary.length > 0 &&
+           !geometry_.GetSegmentRange(segment.index).Contains(segment.summary))) {
+        return MakeError(ErrorCode::kCorrupt, "the segment table has an invalid entry for index={}",
+                         segment.index);
+      }
+    }
+    return table;
+  }
+
+  Task<Result<>> RestoreSealedSegments(std::span<const SegmentDescriptor> segments) {
+    std::vector<ByteRange> ranges;
+    for (const SegmentDescriptor& segment : segments) {
+      ranges.push_back({segment.summary.offset, AlignUp(segment.summary.length, kSectorSize)});
+    }
+    const Result<std::string> bytes = co_await SalvageBytes(device_, std::move(ranges));
+    if (!bytes) co_return ForwardError(bytes);
+    std::string_view summaries = *bytes;
+    for (const SegmentDescriptor& segment : segments) {
+      if (const auto groups =
+              ParseSummary(summaries.substr(0, segment.summary.length), segment.nonce)) {
+        RestoreSegment(segment, *groups);
+      } else {
+        probes_.RecordHit("logger.damaged_summary");
+        const Result<SegmentScanner> scanner = co_await ScanSegment(segment);
+        if (!scanner) co_return ForwardError(scanner);
+        RestoreSegment(segment, scanner->groups());
+      }
+      index_.segments.SealSegment(segment.summary);
+      summaries.remove_prefix(AlignUp(segment.summary.length, kSectorSize));
+    }
+    co_return {};
+  }
+
+  Task<Result<SegmentScanner>> ScanSegment(SegmentDescriptor segment) {
+    SegmentScanner scanner(geometry_.GetSegmentRange(segment.index), segment.nonce);
+    while (scanner.GetNextRange().length > 0) {
+      const std::array ranges = {scanner.GetNextRange()};
+      const Result<Payload> contents = co_await device_.Salvage(ranges, kRecoveryPriority);
+      if (!contents) co_return ForwardError(contents);
+      scanner.AddContents(*contents);
+    }
+    if (scanner.has_dropped_record()) probes_.RecordHit("logger.torn_record");
+    co_return scanner;
+  }
+
+  void RestoreSegment(const SegmentDescriptor& segment, const GroupList& groups) {
+    index_.segments.RestoreSegment(segment);
+    for (const GroupTrailer& group : groups) {
+      for (const RecordDescriptor& record : group.records) {
+        index_.streams[record.key].index.AddRecord(record, index_.segments);
+      }
+    }
+  }
+
+  BlockDevice& device_;
+  LogGeometry geometry_;
+  LogIndex& index_;
+  Probes& probes_;
+};
+
+}  // namespace
+
+Task<Result<LogHead>> RecoverLog(BlockDevice& device, LogIndex& index, Probes& probes) {
+  LogRecovery recovery(device, index, probes);
+  co_return co_await recovery.Run();
+}
+
+}  // namespace spindown

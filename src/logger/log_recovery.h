@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "hardware/block_device.h"
+#include "logger/log_index.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// The position at which a log is appended to.
+struct LogHead {
+  uint64_t table_sequence = 0;  // Of the last segment table.
+  uint64_t offset = 0;          // Of the next group, in the open segment.
+  Payload summary;              // Of the open segment so far.
+};
+
+// Rebuilds the empty `index` from the segment table, the summaries of the sealed segments and a
+// scan of the open segment. Writes nothing. A torn or damaged record is omitted, and a log without
+// an intact table is empty. Records that were truncated shortly before the boot can reappear.
+//
+// Fails with kIoError if the disk has failed, with kUnsupportedVersion for a newer format, and with
+// kCorrupt if the log was written with another capacity.
+Task<Result<LogHead>> RecoverLog(BlockDevice& device, LogIndex& index, Probes& probes);
+
+}  // namespace spindown

@@ -1,0 +1,133 @@
+#include "logger/log_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint32_t kMinReservedSegmentCount = 2;
+constexpr uint32_t kRecoveryReserveDivisor = 64;
+constexpr uint32_t kRelocationReserveDivisor = 16;
+constexpr uint64_t kMaxFreedSegmentCountInTable = 8;
+
+}  // namespace
+
+LogWriter::LogWriter(uint64_t capacity, uint64_t max_group_size, LogIndex& index, Runtime& runtime)
+    : capacity_(capacity),
+      geometry_(capacity),
+      max_group_size_(std::min(max_group_size, kMaxGroupSize)),
+      max_stored_record_size_(GetMaxStoredSize(geometry_.max_record_size())),
+      index_(index),
+      runtime_(runtime) {}
+
+uint64_t LogWriter::GetAvailableSize(AppendClass append_class) const {
+  const uint64_t free_count = index_.segments.GetFreeCount();
+  const uint64_t reserved_count = GetReservedSegmentCount(append_class);
+  if (free_count < reserved_count) return 0;
+  return ((free_count - reserved_count) * (geometry_.segment_size() - max_stored_record_size_)) +
+         (std::max(GetOpenSegmentSpace(), max_stored_record_size_) - max_stored_record_size_);
+}
+
+uint64_t LogWriter::GetTotalSize(AppendClass append_class) const {
+  return (geometry_.segment_count() - GetReservedSegmentCount(append_class)) *
+         (geometry_.segment_size() - max_stored_record_size_);
+}
+
+bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
+  const uint64_t stored_size = group_stored_size_ + GetMaxStoredSize(data.size());
+  if (group_.records.empty()) {
+    if (stored_size > GetOpenSegmentSpace()) SwitchSegment();
+  } else if (stored_size > std::min(GetOpenSegmentSpace(), max_group_size_)) {
+    return false;
+  }
+  if (!data.empty()) {
+    descriptor.data_sector = (head_.offset + group_data_.size()) / kSectorSize;
+    descriptor.data_checksum = ComputeDataChecksum(data);
+    group_data_.Append(data);
+  }
+  group_.records.push_back(descriptor);
+  group_stored_size_ = stored_size;
+  return true;
+}
+
+std::vector<WritePiece> LogWriter::FinishGroup() {
+  group_.log_sector = (head_.offset + group_data_.size()) / kSectorSize;
+  const Payload frame = encoder_.EncodeFrame(index_.segments.FindOpenSegment()->nonce, group_);
+  SPINDOWN_CHECK(frame.size() <= group_.records.size() * kMaxRecordDescriptorSize);
+  head_.summary.Append(frame);
+  group_data_.Append(frame);
+  group_pieces_.push_back({head_.offset, PadToSector(std::exchange(group_data_, {}))});
+  head_.offset += group_pieces_.back().data.size();
+  return std::exchange(group_pieces_, {});
+}
+
+void LogWriter::CommitGroup() {
+  for (const RecordDescriptor& record : group_.records) {
+    if (LogStream* stream = index_.FindStream(record.key)) {
+      stream->index.AddRecord(record, index_.segments);
+    }
+  }
+  group_.records.clear();
+  group_stored_size_ = 0;
+}
+
+bool LogWriter::IsTableStale() const {
+  return index_.segments.freed_count() - freed_count_in_table_ > kMaxFreedSegmentCountInTable;
+}
+
+std::vector<WritePiece> LogWriter::EncodeTable() {
+  freed_count_in_table_ = index_.segments.freed_count();
+  const SegmentTable table{.sequence = ++head_.table_sequence,
+                           .capacity = capacity_,
+                           .segments = index_.segments.ListSegments()};
+  const Payload frame = PadToSector(FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
+  std::vector<WritePiece> pieces;
+  for (uint32_t copy_index = 0; copy_index < LogGeometry::kTableCopyCount; ++copy_index) {
+    const ByteRange range = geometry_.GetTableRange(table.sequence, copy_index);
+    SPINDOWN_CHECK(frame.size() <= range.length);
+    pieces.push_back({range.offset, frame});
+  }
+  return pieces;
+}
+
+uint64_t LogWriter::GetOpenSegmentSpace() const {
+  const SegmentDescriptor* segment = index_.segments.FindOpenSegment();
+  if (segment == nullptr) return 0;
+  return geometry_.GetSegmentRange(segment->index).end() - head_.offset - head_.summary.size();
+}
+
+uint64_t LogWriter::GetReservedSegmentCount(AppendClass append_class) const {
+  const auto get_reserve = [this](uint32_t divisor) {
+    return std::max(kMinReservedSegmentCount, geometry_.segment_count() / divisor);
+  };
+  if (append_class == AppendClass::kRecovery) return 0;
+  if (append_class == AppendClass::kRelocation) return get_reserve(kRecoveryReserveDivisor);
+  return get_reserve(kRecoveryReserveDivisor) + get_reserve(kRelocationReserveDivisor);
+}
+
+// The summary, the table and the first group of the new segment form one disk write. If it tears,
+// recovery either uses the previous table or scans the segment whose summary is damaged.
+void LogWriter::SwitchSegment() {
+  const WritePiece summary{head_.offset, PadToSector(head_.summary)};
+  if (index_.segments.FindOpenSegment() != nullptr) {
+    index_.segments.SealSegment({head_.offset, head_.summary.size()});
+    if (++sealed_count_ % geometry_.segment_count() == 0) {
+      runtime_.probes.RecordHit("logger.log_wrap");
+    }
+  }
+  // A nonzero nonce differs from unwritten sectors.
+  index_.segments.OpenSegment(runtime_.random() | 1U);
+  head_.offset = geometry_.GetSegmentRange(index_.segments.FindOpenSegment()->index).offset;
+  head_.summary = {};
+  group_pieces_ = EncodeTable();
+  const ByteRange new_segment{head_.offset, geometry_.segment_size()};
+  // A segment without live records is freed when it is sealed, and may be the new one.
+  if (!summary.data.empty() && !new_segment.Contains({summary.offset, summary.data.size()})) {
+    group_pieces_.push_back(summary);
+  }
+}
+
+}  // namespace spindown

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "logger/log_index.h"
+#include "logger/log_recovery.h"
+#include "rpc/log_messages.h"
+#include "runtime/runtime.h"
+
+namespace spindown {
+
+// Lays records out in groups and segments, and accounts for the free space. It performs no I/O: the
+// caller makes the pieces of each group or table durable before it starts the next one.
+class LogWriter {
+ public:
+  LogWriter(uint64_t capacity, uint64_t max_group_size, LogIndex& index, Runtime& runtime);
+
+  void SetHead(LogHead head) { head_ = std::move(head); }
+  const LogGeometry& geometry() const { return geometry_; }
+
+  // Records whose GetMaxStoredSize adds up to at most this always fit, and leave the reserves of
+  // the classes after `append_class` free.
+  uint64_t GetAvailableSize(AppendClass append_class) const;
+  // The available size of an empty log.
+  uint64_t GetTotalSize(AppendClass append_class) const;
+
+  // Adds a record to the current group and completes its descriptor. Returns false if the group is
+  // full, which an empty one never is. Requires that the record is within the available size.
+  bool TryAddRecord(RecordDescriptor descriptor, const Payload& data);
+  bool HasGroup() const { return !group_.records.empty(); }
+  // Returns the writes of the current group. Requires HasGroup().
+  std::vector<WritePiece> FinishGroup();
+  // Adds the finished group, now durable, to the index. Records of removed streams are skipped.
+  void CommitGroup();
+
+  // True if the stored table lists so many freed segments that they would slow down a recovery.
+  bool IsTableStale() const;
+  std::vector<WritePiece> EncodeTable();
+
+ private:
+  uint64_t GetOpenSegmentSpace() const;
+  uint64_t GetReservedSegmentCount(AppendClass append_class) const;
+  void SwitchSegment();
+
+  uint64_t capacity_;
+  LogGeometry geometry_;
+  uint64_t max_group_size_;
+  uint64_t max_stored_record_size_;  // Bounds the unused space at the end of a segment.
+  LogIndex& index_;
+  Runtime& runtime_;
+  LogHead head_;
+  uint64_t sealed_count_ = 0;
+  uint64_t freed_count_in_table_ = 0;
+
+  FrameEncoder encoder_;
+  GroupTrailer group_;
+  Payload group_data_;
+  uint64_t group_stored_size_ = 0;
+  std::vector<WritePiece> group_pieces_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,337 @@
+#include "logger/logger.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+constexpr size_t kMaxQueuedAppendCount = 65536;
+// How far below logger.release_fill_fraction one round of release requests aims.
+constexpr double kReleaseHysteresis = 0.1;
+
+bool IsValidRange(ByteRange range) {
+  return range.offset % kSectorSize == 0 && range.length % kSectorSize == 0 && range.length > 0 &&
+         range.length / kSectorSize <= UINT32_MAX;
+}
+
+Result<> ValidateRecord(const LogRecord& record, uint64_t max_data_size) {
+  if (IsValidRange(record.range) && record.data.size() <= max_data_size &&
+      (record.data.empty() || record.data.size() == record.range.length)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "invalid log record: offset={} length={} data_size={} max_data_size={}",
+                   record.range.offset, record.range.length, record.data.size(), max_data_size);
+}
+
+std::unexpected<Error> MakeMissingRecordError(StreamKey key, uint64_t index) {
+  return MakeError(ErrorCode::kNotFound, "the log has no data for volume={} stream={} index={}",
+                   key.volume, key.stream, index);
+}
+
+}  // namespace
+
+Logger::Logger(LoggerOptions options)
+    : options_(std::move(options)),
+      index_(LogGeometry(options_.device.GetSize())),
+      writer_(options_.device.GetSize(), options_.config.max_group_commit_size, index_,
+              options_.runtime) {}
+
+void Logger::AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
+  if (request.records.empty()) {
+    tasks_.Spawn(ReportFill(request.header, std::move(reply)));
+  } else if (CanServe(request.header)) {
+    EnqueueAppend(std::move(request), std::move(reply));
+  } else {
+    tasks_.Spawn(AppendWhenServable(std::move(request), std::move(reply)));
+  }
+}
+
+Task<Result<FetchLogIndexResponse>> Logger::FetchIndex(FetchLogIndexRequest request) {
+  const Result<> servable = co_await WaitUntilServable(request.header);
+  if (!servable) co_return ForwardError(servable);
+  const LogStream* stream = index_.FindStream({request.header.volume, request.stream});
+  if (stream == nullptr) co_return FetchLogIndexResponse{};
+  co_return stream->index.ListEntries(request.first_index);
+}
+
+Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
+  const Result<> servable = co_await WaitUntilServable(request.header);
+  if (!servable) co_return ForwardError(servable);
+  if (request.pieces.empty()) co_return DataResponse{};
+
+  const StreamKey key{request.header.volume, request.stream};
+  const uint64_t lowest_index = std::ranges::min(request.pieces, {}, &LogPiece::index).index;
+  const LogStream* stream = index_.FindStream(key);
+  if (stream == nullptr) co_return MakeMissingRecordError(key, lowest_index);
+  absl::InlinedVector<ByteRange, 1> ranges;
+  ranges.reserve(request.pieces.size());
+  for (const LogPiece& piece : request.pieces) {
+    const std::optional<ByteRange> range = stream->index.LocatePiece(piece);
+    if (!range || !IsValidRange(*range)) co_return MakeMissingRecordError(key, piece.index);
+    ranges.push_back(*range);
+  }
+
+  const uint64_t generation = stream->generation;
+  Result<Payload> data = co_await options_.device.Read(ranges, request.priority);
+  stream = index_.FindStream(key);
+  if (stream == nullptr || stream->generation != generation ||
+      stream->index.start_index() > lowest_index) {
+    options_.runtime.probes.RecordHit("logger.truncated_during_read");
+    co_return MakeMissingRecordError(key, lowest_index);
+  }
+  if (!data) co_return ForwardError(data);
+  co_return DataResponse{*std::move(data)};
+}
+
+Task<Result<EmptyResponse>> Logger::TruncateRecords(TruncateLogRequest request) {
+  const Result<> admitted = co_await options_.fence.Admit(request.header);
+  if (!admitted) co_return ForwardError(admitted);
+  TruncateStream({request.header.volume, request.stream}, request.start_index);
+  co_return EmptyResponse{};
+}
+
+void Logger::ResumeDeferredWork() {
+  if (!IsSpinning(options_.device.GetState())) return;
+  StartWriter();
+  work_available_.NotifyOne();
+}
+
+void Logger::TruncateStream(StreamKey key, uint64_t start_index) {
+  // The node collects garbage after the index has been rebuilt, which repeats a skipped truncation.
+  LogStream* stream = is_loaded() ? index_.FindStream(key) : nullptr;
+  if (stream == nullptr) return;
+  stream->index.TruncateRecords(start_index, index_.segments);
+  if (start_index == TruncateLogRequest::kRemoveStream) index_.streams.erase(key);
+  work_available_.NotifyOne();
+}
+
+std::vector<StreamKey> Logger::ListStreams() const {
+  std::vector<StreamKey> keys;
+  if (!is_loaded()) return keys;
+  for (const auto& [key, stream] : index_.streams) keys.push_back(key);
+  return keys;
+}
+
+uint64_t Logger::GetLiveBytes() const {
+  if (!is_loaded()) return 0;
+  uint64_t live_bytes = 0;
+  for (const auto& [key, stream] : index_.streams) live_bytes += stream.index.live_bytes();
+  return live_bytes;
+}
+
+double Logger::GetFillFraction() const {
+  if (!is_loaded()) return 0;
+  const uint64_t available_size = writer_.GetAvailableSize(AppendClass::kClient);
+  return 1 - (static_cast<double>(available_size - std::min(available_size, queued_size_)) /
+              static_cast<double>(writer_.GetTotalSize(AppendClass::kClient)));
+}
+
+std::vector<ReleaseLogRequest> Logger::ListReleaseRequests() const {
+  std::vector<ReleaseLogRequest> requests;
+  const double fill_fraction = GetFillFraction();
+  const double excess = fill_fraction - options_.config.release_fill_fraction;
+  if (excess < 0) return requests;
+  const double segment_count = (excess + kReleaseHysteresis) * writer_.geometry().segment_count();
+  const SegmentSequence newest = index_.segments.FindOldestSealed(std::ceil(segment_count));
+  for (const auto& [key, stream] : index_.streams) {
+    if (const std::optional<uint64_t> end_index = stream.index.FindEndIndex(newest)) {
+      requests.push_back({.volume = key.volume,
+                          .stream = key.stream,
+                          .end_index = *end_index,
+                          .fill_fraction = fill_fraction});
+    }
+  }
+  return requests;
+}
+
+Task<Result<>> Logger::WaitUntilServable(ManagerHeader header) {
+  while (!CanServe(header)) {
+    // The fence comes first, so that a rejected request wakes no disk.
+    const Result<> admitted = co_await options_.fence.Admit(header);
+    if (!admitted) co_return admitted;
+    if (failure_) co_return std::unexpected(*failure_);
+    StartWriter();
+    if (state_ == State::kLoading) co_await loaded_.Wait();
+  }
+  co_return {};
+}
+
+Task<> Logger::ReportFill(ManagerHeader header, Reply<AppendLogResponse> reply) {
+  const Result<> admitted = co_await options_.fence.Admit(header);
+  if (!admitted) co_return reply.Send(ForwardError(admitted));
+  if (failure_) co_return reply.Send(std::unexpected(*failure_));
+  reply.Send(AppendLogResponse{.fill_fraction = GetFillFraction()});
+}
+
+Task<> Logger::AppendWhenServable(AppendLogRequest request, Reply<AppendLogResponse> reply) {
+  const Result<> servable = co_await WaitUntilServable(request.header);
+  if (servable) {
+    EnqueueAppend(std::move(request), std::move(reply));
+  } else {
+    reply.Send(ForwardError(servable));
+  }
+}
+
+void Logger::EnqueueAppend(AppendLogRequest&& request, Reply<AppendLogResponse>&& reply) {
+  if (const Result<> accepted = AcceptRecords(request); !accepted) {
+    reply.Send(ForwardError(accepted));
+    return;
+  }
+  // A duplicate is queued too, which delays its reply until the original is durable.
+  EpochFence::WriteGuard guard = options_.fence.BeginWrite(request.header);
+  queued_appends_.emplace_back(std::move(request), std::move(reply), std::move(guard));
+  work_available_.NotifyOne();
+}
+
+// Removes the duplicate records from `request`, and reserves space for the others.
+Result<> Logger::AcceptRecords(AppendLogRequest& request) {
+  const StreamKey key{request.header.volume, request.stream};
+  LogStream* stream = index_.FindStream(key);
+  const std::optional<uint64_t> next_index = stream == nullptr ? 0 : stream->next_index;
+  if (!next_index || request.first_index > *next_index) {
+    options_.runtime.probes.RecordHit("logger.append_out_of_order");
+    return MakeError(ErrorCode::kOutOfOrder, "first_index={} does not continue volume={} stream={}",
+                     request.first_index, key.volume, key.stream);
+  }
+  if (request.first_index < *next_index) {
+    options_.runtime.probes.RecordHit("logger.duplicate_append");
+    const uint64_t duplicate_count =
+        std::min(*next_index - request.first_index, request.records.size());
+    request.records.erase(request.records.begin(), request.records.begin() + duplicate_count);
+    request.first_index = *next_index;
+  }
+
+  uint64_t queued_size = queued_size_;
+  for (const LogRecord& record : request.records) {
+    Result<> valid = ValidateRecord(record, writer_.geometry().max_record_size());
+    if (!valid) return valid;
+    queued_size += GetMaxStoredSize(record.data.size());
+  }
+  const uint64_t size_limit =
+      std::min(writer_.GetAvailableSize(request.append_class), options_.config.max_queued_size);
+  if ((!request.records.empty() && queued_size > size_limit) ||
+      queued_appends_.size() >= kMaxQueuedAppendCount) {
+    options_.runtime.probes.RecordHit("logger.no_space");
+    return MakeError(ErrorCode::kNoSpace, "the log is full: queued_size={} size_limit={}",
+                     queued_size, size_limit);
+  }
+
+  if (stream == nullptr) {
+    stream = &index_.streams[key];
+    stream->generation = ++last_generation_;
+  }
+  stream->next_index = *next_index + request.records.size();
+  queued_size_ = queued_size;
+  return {};
+}
+
+void Logger::StartWriter() {
+  if (state_ != State::kUnloaded) return;
+  state_ = State::kLoading;
+  tasks_.Spawn(RunWriter());
+}
+
+// The only task that modifies the disk, so no two modifications overlap.
+Task<> Logger::RunWriter() {
+  Result<LogHead> head = co_await RecoverLog(options_.device, index_, options_.runtime.probes);
+  if (!head) co_return FailLog(head.error());
+  writer_.SetHead(*std::move(head));
+  state_ = State::kLoaded;
+  loaded_.NotifyAll();
+  options_.handle_state_change();
+
+  Result<> result;
+  while (result) {
+    if (IsShortOfSpace()) options_.log_filled.NotifyAll();
+    if (released_segment_count_ != index_.segments.freed_count() &&
+        IsSpinning(options_.device.GetState())) {
+      result = co_await ReleaseFreedSegments();
+    } else if (!queued_appends_.empty()) {
+      result = co_await WriteQueuedAppends();
+    } else {
+      co_await work_available_.Wait();
+    }
+  }
+  FailLog(result.error());
+}
+
+Task<Result<>> Logger::WriteQueuedAppends() {
+  std::swap(queued_appends_, writing_appends_);
+  size_t record_index = 0;
+  for (size_t append_index = 0; append_index < writing_appends_.size();) {
+    const size_t end_append_index = FillGroup(append_index, record_index);
+    if (writer_.HasGroup()) {
+      const Result<> written =
+          co_await options_.device.WriteDurably(writer_.FinishGroup(), IoPriority::kLogAppend);
+      if (!written) {
+        writing_appends_.erase(writing_appends_.begin(), writing_appends_.begin() + append_index);
+        co_return written;
+      }
+      writer_.CommitGroup();
+    }
+    const AppendLogResponse response{.fill_fraction = GetFillFraction()};
+    for (; append_index < end_append_index; ++append_index) {
+      writing_appends_[append_index].reply.Send(response);
+      writing_appends_[append_index].guard.reset();
+    }
+  }
+  writing_appends_.clear();
+  co_return {};
+}
+
+// Adds records to the group, from `record_index` of the append at `append_index`. Returns the index
+// of the first append with records left, and sets `record_index` to the first of them.
+size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
+  for (; append_index < writing_appends_.size(); ++append_index, record_index = 0) {
+    const AppendLogRequest& request = writing_appends_[append_index].request;
+    const StreamKey key{request.header.volume, request.stream};
+    const LogStream* stream = index_.FindStream(key);
+    for (; record_index < request.records.size(); ++record_index) {
+      const LogRecord& record = request.records[record_index];
+      const RecordDescriptor descriptor{
+          .key = key,
+          .index = request.first_index + record_index,
+          .start_index = stream == nullptr ? 0 : stream->index.start_index(),
+          .committed_end_index = request.committed_end_index,
+          .version = record.version,
+          .range = record.range};
+      if (!writer_.TryAddRecord(descriptor, record.data)) return append_index;
+      queued_size_ -= GetMaxStoredSize(record.data.size());
+    }
+  }
+  return append_index;
+}
+
+Task<Result<>> Logger::ReleaseFreedSegments() {
+  released_segment_count_ = index_.segments.freed_count();
+  // Discarding frees the simulator's memory. A real file syncs faster if it keeps its blocks.
+  while (options_.runtime.storage.HoldsTags()) {
+    const std::optional<uint32_t> segment_index = index_.segments.TakeFreedSegment();
+    if (!segment_index) break;
+    const Result<> discarded = co_await options_.device.Discard(
+        writer_.geometry().GetSegmentRange(*segment_index), IoPriority::kLogAppend);
+    if (!discarded) co_return discarded;
+  }
+  if (!writer_.IsTableStale()) co_return {};
+  co_return co_await options_.device.WriteDurably(writer_.EncodeTable(), IoPriority::kLogAppend);
+}
+
+void Logger::FailLog(const Error& error) {
+  options_.runtime.probes.RecordHit("logger.failed");
+  state_ = State::kFailed;
+  failure_ = Error{.code = ErrorCode::kIoError, .message = error.message};
+  for (std::vector<PendingAppend>* appends : {&writing_appends_, &queued_appends_}) {
+    for (PendingAppend& append : *appends) append.reply.Send(std::unexpected(*failure_));
+    appends->clear();
+  }
+  index_ = LogIndex(writer_.geometry());
+  loaded_.NotifyAll();
+  options_.handle_state_change();
+}
+
+}  // namespace spindown

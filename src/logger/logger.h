@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/config/logger_config.h"
+#include "hardware/block_device.h"
+#include "logger/log_index.h"
+#include "logger/log_writer.h"
+#include "rpc/epoch_fence.h"
+#include "rpc/log_messages.h"
+#include "rpc/rpc.h"
+#include "runtime/runtime.h"
+
+namespace spindown {
+
+// The referenced objects must outlive the Logger.
+struct LoggerOptions {
+  Runtime& runtime;
+  const LoggerConfig& config;
+  BlockDevice& device;  // Of at least LogGeometry::kMinCapacity bytes.
+  EpochFence& fence;
+  WaitQueue& log_filled;  // Notified when Logger::IsShortOfSpace becomes true.
+  // Called once the index has been rebuilt, and when the log fails.
+  std::function<void()> handle_state_change;
+};
+
+// Serves rpc/log_messages.h from the log of one disk. The first request after a boot rebuilds the
+// index. After an I/O error the logger fails every request until the node restarts: recovery trusts
+// a member that has not restarted, so a logger never serves after it has lost records.
+class Logger {
+ public:
+  explicit Logger(LoggerOptions options);
+
+  void AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> reply);
+  Task<Result<FetchLogIndexResponse>> FetchIndex(FetchLogIndexRequest request);
+  Task<Result<DataResponse>> ReadRecords(ReadLogRequest request);
+  Task<Result<EmptyResponse>> TruncateRecords(TruncateLogRequest request);
+
+  // The functions below never wake the disk.
+
+  // Call when the disk has spun up. Rebuilds the index and releases freed segments.
+  void ResumeDeferredWork();
+  // Like TruncateRecords, for a `start_index` that was read from the metadata store.
+  void TruncateStream(StreamKey key, uint64_t start_index);
+
+  bool is_loaded() const { return state_ == State::kLoaded; }
+  const std::optional<Error>& failure() const { return failure_; }
+  // Until the index has been rebuilt, these describe an empty log.
+  std::vector<StreamKey> ListStreams() const;
+  uint64_t GetLiveBytes() const;
+  double GetFillFraction() const;
+  bool IsShortOfSpace() const { return GetFillFraction() >= options_.config.release_fill_fraction; }
+  // If the log is short of space, returns the requests that would free its oldest segments.
+  std::vector<ReleaseLogRequest> ListReleaseRequests() const;
+
+ private:
+  enum class State : uint8_t { kUnloaded, kLoading, kLoaded, kFailed };
+
+  struct PendingAppend {
+    AppendLogRequest request;  // Without the records that were accepted earlier.
+    Reply<AppendLogResponse> reply;
+    EpochFence::WriteGuard guard;
+  };
+
+  bool CanServe(const ManagerHeader& header) const {
+    return is_loaded() && options_.fence.IsAdmitted(header);
+  }
+  // On success, CanServe(header) holds.
+  Task<Result<>> WaitUntilServable(ManagerHeader header);
+  Task<> ReportFill(ManagerHeader header, Reply<AppendLogResponse> reply);
+  Task<> AppendWhenServable(AppendLogRequest request, Reply<AppendLogResponse> reply);
+  void EnqueueAppend(AppendLogRequest&& request, Reply<AppendLogResponse>&& reply);
+  Result<> AcceptRecords(AppendLogRequest& request);
+
+  void StartWriter();
+  Task<> RunWriter();
+  Task<Result<>> WriteQueuedAppends();
+  size_t FillGroup(size_t append_index, size_t& record_index);
+  Task<Result<>> ReleaseFreedSegments();
+  void FailLog(const Error& error);
+
+  LoggerOptions options_;
+  LogIndex index_;
+  LogWriter writer_;
+  State state_ = State::kUnloaded;
+  std::optional<Error> failure_;
+  uint64_t last_generation_ = 0;
+
+  std::vector<PendingAppend> queued_appends_;
+  std::vector<PendingAppend> writing_appends_;
+  uint64_t queued_size_ = 0;  // GetMaxStoredSize of the accepted records that are in no group yet.
+  uint64_t released_segment_count_ = 0;
+  WaitQueue loaded_;
+  WaitQueue work_available_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,86 @@
+#include "node/garbage_collector.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "metadata/records.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kMinRoundSpacing = 200ms;
+constexpr Duration kRetryDelay = 2s;
+
+// A stream that was added after `state` was read keeps all its records.
+uint64_t GetStartIndex(const VolumeState& state, StreamId stream) {
+  if (stream >= state.next_stream_id) return 0;
+  const auto record = std::ranges::find(state.streams, stream, &StreamRecord::id);
+  return record == state.streams.end() ? TruncateLogRequest::kRemoveStream : record->start_index;
+}
+
+void TruncateStreams(const CollectedStorage& storage, const VolumeState& state) {
+  for (const std::unique_ptr<Logger>& logger : storage.loggers) {
+    for (const StreamKey key : logger->ListStreams()) {
+      if (key.volume == state.id) logger->TruncateStream(key, GetStartIndex(state, key.stream));
+    }
+  }
+}
+
+void DropDeletedVolume(const CollectedStorage& storage, VolumeId volume) {
+  // Without the fence, a paused manager would read the dropped homes as zeros.
+  storage.log_fence.RaiseEpoch(volume, std::numeric_limits<Epoch>::max());
+  storage.home_fence.RaiseEpoch(volume, std::numeric_limits<Epoch>::max());
+  TruncateStreams(storage, {.id = volume, .next_stream_id = std::numeric_limits<StreamId>::max()});
+  storage.extent_store.DropVolume(volume);
+}
+
+void AddStoredVolumes(const CollectedStorage& storage, std::set<VolumeId>& volumes) {
+  for (const VolumeId volume : storage.extent_store.ListVolumes()) volumes.insert(volume);
+  for (const std::unique_ptr<Logger>& logger : storage.loggers) {
+    for (const StreamKey key : logger->ListStreams()) volumes.insert(key.volume);
+  }
+}
+
+}  // namespace
+
+Task<> GarbageCollector::CollectGarbage(CollectedStorage storage, Duration interval) {
+  Clock& model_clock = runtime_.model_clock;
+  TimePoint next_check_time = model_clock.GetTime();
+  for (;;) {
+    if (std::exchange(should_check_all_, false) || model_clock.GetTime() >= next_check_time) {
+      AddStoredVolumes(storage, pending_volumes_);
+      next_check_time = model_clock.GetTime() + (interval / 2) +
+                        Duration(runtime_.random.DrawBelow(interval.count()));
+    }
+    for (const VolumeId volume : std::exchange(pending_volumes_, {})) {
+      if (co_await CollectVolume(storage, volume)) continue;
+      pending_volumes_.insert(volume);
+      co_await runtime_.clock.SleepFor(kRetryDelay);
+    }
+    co_await runtime_.clock.SleepFor(kMinRoundSpacing);
+    if (pending_volumes_.empty() && !should_check_all_) {
+      co_await model_clock.WaitUntil(requested_, next_check_time);
+    }
+  }
+}
+
+Task<Result<>> GarbageCollector::CollectVolume(const CollectedStorage& storage, VolumeId volume) {
+  const auto state = co_await GetRecord<VolumeState>(metadata_, volume);
+  if (state) {
+    TruncateStreams(storage, state->record);
+    storage.extent_store.DropUnlistedHomes(state->record);
+    co_return {};
+  }
+  if (!HasError(state, ErrorCode::kNotFound)) co_return ForwardError(state);
+
+  // A new volume has no state until its first manager has started. Its EpochRecord exists before
+  // any node learns its ID, and IDs are never reused.
+  const auto epoch = co_await GetRecord<EpochRecord>(metadata_, volume);
+  if (epoch) co_return {};
+  if (!HasError(epoch, ErrorCode::kNotFound)) co_return ForwardError(epoch);
+  runtime_.probes.RecordHit("node.deleted_volume_collected");
+  DropDeletedVolume(storage, volume);
+  co_return {};
+}
+
+}  // namespace spindown

@@ -1,0 +1,71 @@
+#include "node/heartbeat_sender.h"
+
+#include <algorithm>
+
+#include "metadata/leader_record.h"
+#include "metadata/records.h"
+#include "rpc/rpc.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kReportInterval = 5s;
+constexpr Duration kMinHeartbeatSpacing = 20ms;
+constexpr Duration kMinCallTimeout = 500ms;
+
+}  // namespace
+
+Task<> HeartbeatSender::SendHeartbeats() {
+  Clock& clock = options_.runtime.clock;
+  TaskScope leader_lookup;
+  for (;;) {
+    const TimePoint start_time = clock.GetTime();
+    Result<HeartbeatResponse> response = std::unexpected(Error{});
+    if (leader_) {
+      response = co_await CallPeer(options_.runtime.network, *leader_, BuildRequest(),
+                                   std::max(options_.interval, kMinCallTimeout));
+    }
+    if (response) {
+      HandleResponse(*response);
+    } else {
+      next_report_time_ = TimePoint::min();
+      if (leader_lookup.empty()) leader_lookup.Spawn(FindLeader());
+    }
+
+    if ((response && is_report_requested_) ||
+        co_await clock.WaitUntil(heartbeat_due_, start_time + options_.interval)) {
+      co_await clock.SleepUntil(start_time + kMinHeartbeatSpacing);
+    }
+  }
+}
+
+HeartbeatRequest HeartbeatSender::BuildRequest() {
+  HeartbeatRequest request = options_.identity;
+  request.known_version = known_version_;
+  const TimePoint now = options_.runtime.model_clock.GetTime();
+  if (std::exchange(is_report_requested_, false) || now >= next_report_time_) {
+    next_report_time_ = now + kReportInterval;
+    request.report = options_.build_report();
+  }
+  return request;
+}
+
+void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
+  if (response.version < known_version_) {
+    options_.runtime.probes.RecordHit("node.outdated_heartbeat_response");
+    leader_.reset();
+    return;
+  }
+  if (response.version.term != known_version_.term) RequestReport();
+  known_version_ = response.version;
+  options_.apply_response(response);
+}
+
+Task<> HeartbeatSender::FindLeader() {
+  const auto stored = co_await GetRecord<LeaderRecord>(options_.metadata, std::string());
+  if (!stored) co_return;
+  const PeerId leader = options_.runtime.network.ResolvePeer(stored->record.address);
+  if (std::exchange(leader_, leader) != leader) RequestReport();
+}
+
+}  // namespace spindown

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "metadata/metadata_store.h"
+#include "rpc/control_messages.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// The referenced objects must outlive the HeartbeatSender.
+struct HeartbeatSenderOptions {
+  Runtime& runtime;
+  MetadataStore& metadata;
+  Duration interval{};
+  HeartbeatRequest identity;  // With `node`, `boot_id` and `process_id` set.
+  std::function<NodeReport()> build_report;
+  // Receives the responses in version order.
+  std::function<void(const HeartbeatResponse&)> apply_response;
+};
+
+// The node's side of rpc/control_messages.h. It keeps calling the last known leader while the
+// metadata store is unavailable, and looks the leader up again after each failed call.
+class HeartbeatSender {
+ public:
+  explicit HeartbeatSender(HeartbeatSenderOptions options) : options_(std::move(options)) {}
+
+  // Never completes.
+  Task<> SendHeartbeats();
+  // Sends a heartbeat with a report soon. Never calls back inline.
+  void RequestReport() {
+    is_report_requested_ = true;
+    heartbeat_due_.NotifyAll();
+  }
+
+ private:
+  HeartbeatRequest BuildRequest();
+  void HandleResponse(const HeartbeatResponse& response);
+  Task<> FindLeader();
+
+  HeartbeatSenderOptions options_;
+  std::optional<PeerId> leader_;
+  ControlVersion known_version_;
+  bool is_report_requested_ = false;
+  TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
+  WaitQueue heartbeat_due_;
+};
+
+}  // namespace spindown

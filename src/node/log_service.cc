@@ -1,0 +1,115 @@
+#include "node/log_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kReleaseInterval = 1s;
+constexpr Duration kManagerCacheLifetime = 15s;
+
+template <typename T>
+Task<Result<T>> MakeFailedTask(Error error) {
+  co_return std::unexpected(std::move(error));
+}
+
+}  // namespace
+
+LogService::LogService(LogServiceOptions options) : options_(std::move(options)) {
+  const NodeOptions& node = options_.node;
+  for (uint32_t disk_index = 0; disk_index < node.disks.GetDiskCount(); ++disk_index) {
+    loggers_.push_back(std::make_unique<Logger>(LoggerOptions{
+        .runtime = node.runtime,
+        .config = node.config.logger,
+        .device = node.disks.GetDisk(disk_index).GetLogRegion(),
+        .fence = options_.fence,
+        .log_filled = log_filled_,
+        .handle_state_change = [this, disk_index] { HandleStateChange(disk_index); }}));
+  }
+  options_.server.RegisterCallback<AppendLogRequest>(
+      [this](AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
+        const Result<Logger*> logger = FindLogger(request.disk_index);
+        if (!logger) return reply.Send(ForwardError(logger));
+        (*logger)->AppendRecords(std::move(request), std::move(reply));
+      });
+  RegisterMethod(&Logger::FetchIndex);
+  RegisterMethod(&Logger::ReadRecords);
+  RegisterMethod(&Logger::TruncateRecords);
+  tasks_.Spawn(RelieveFullLogs());
+}
+
+template <typename Request>
+void LogService::RegisterMethod(
+    Task<Result<typename Request::Response>> (Logger::*method)(Request)) {
+  options_.server.RegisterTask<Request>(tasks_, [this, method](Request request) {
+    const Result<Logger*> logger = FindLogger(request.disk_index);
+    if (!logger) return MakeFailedTask<typename Request::Response>(logger.error());
+    return ((*logger)->*method)(std::move(request));
+  });
+}
+
+Result<Logger*> LogService::FindLogger(uint32_t disk_index) const {
+  if (disk_index < loggers_.size()) return loggers_[disk_index].get();
+  return MakeError(ErrorCode::kInvalidArgument, "disk_index={} is not below disk_count={}",
+                   disk_index, loggers_.size());
+}
+
+void LogService::HandleStateChange(uint32_t disk_index) {
+  const Logger& logger = *loggers_[disk_index];
+  if (logger.failure()) {
+    spdlog::error("the log of disk {} failed: {}", disk_index, logger.failure()->message);
+    options_.request_report();
+  }
+  for (const StreamKey key : logger.ListStreams()) options_.request_garbage_collection(key.volume);
+}
+
+Task<> LogService::RelieveFullLogs() {
+  Clock& clock = options_.node.runtime.clock;
+  TimePoint cache_expiry_time;
+  for (;;) {
+    std::map<VolumeId, std::vector<ReleaseLogRequest>> requests_by_volume;
+    for (const std::unique_ptr<Logger>& logger : loggers_) {
+      for (const ReleaseLogRequest& request : logger->ListReleaseRequests()) {
+        requests_by_volume[request.volume].push_back(request);
+      }
+    }
+    if (clock.GetTime() >= cache_expiry_time) {
+      managers_.clear();
+      cache_expiry_time = clock.GetTime() + kManagerCacheLifetime;
+    }
+    TaskScope calls;
+    for (auto& [volume, requests] : requests_by_volume) {
+      calls.Spawn(SendReleaseRequests(std::move(requests)));
+    }
+    co_await clock.SleepFor(kReleaseInterval);
+    co_await calls.Join();
+    if (std::ranges::none_of(loggers_, &Logger::IsShortOfSpace)) co_await log_filled_.Wait();
+  }
+}
+
+// `requests` are of one volume.
+Task<> LogService::SendReleaseRequests(std::vector<ReleaseLogRequest> requests) {
+  Runtime& runtime = options_.node.runtime;
+  const VolumeId volume = requests.front().volume;
+  if (!managers_.contains(volume)) {
+    // The records may be pinned only because a TruncateLogRequest was lost.
+    options_.request_garbage_collection(volume);
+    const auto stored = co_await GetRecord<EpochRecord>(options_.node.metadata, volume);
+    if (!stored) co_return;
+    managers_[volume] = runtime.network.ResolvePeer(stored->record.manager_address);
+  }
+  runtime.probes.RecordHit("logger.release_requested");
+  std::vector<PendingCall<EmptyResponse>> calls;
+  calls.reserve(requests.size());
+  for (const ReleaseLogRequest& request : requests) {
+    calls.push_back(CallPeer(runtime.network, managers_[volume], request, kReleaseInterval));
+  }
+  for (const PendingCall<EmptyResponse>& call : calls) {
+    if (!co_await call) managers_.erase(volume);
+  }
+}
+
+}  // namespace spindown

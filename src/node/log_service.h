@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "logger/logger.h"
+#include "node/node.h"
+
+namespace spindown {
+
+// The referenced objects must outlive the LogService. The functions must not call it inline.
+struct LogServiceOptions {
+  const NodeOptions& node;
+  RpcServer& server;
+  EpochFence& fence;
+  std::function<void(VolumeId)> request_garbage_collection;
+  std::function<void()> request_report;
+};
+
+// Runs the loggers of one node: dispatches their requests, and asks the managers that pin a nearly
+// full log to release it.
+class LogService {
+ public:
+  explicit LogService(LogServiceOptions options);
+
+  // Indexed by disk.
+  std::span<const std::unique_ptr<Logger>> loggers() const { return loggers_; }
+
+ private:
+  template <typename Request>
+  void RegisterMethod(Task<Result<typename Request::Response>> (Logger::*method)(Request));
+  Result<Logger*> FindLogger(uint32_t disk_index) const;
+  void HandleStateChange(uint32_t disk_index);
+  Task<> RelieveFullLogs();
+  Task<> SendReleaseRequests(std::vector<ReleaseLogRequest> requests);
+
+  LogServiceOptions options_;
+  WaitQueue log_filled_;
+  std::vector<std::unique_ptr<Logger>> loggers_;
+  std::map<VolumeId, PeerId> managers_;  // A cache of EpochRecords.
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,202 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "extent_store/extent_store.h"
+#include "manager/manager_host.h"
+#include "node/garbage_collector.h"
+#include "node/heartbeat_sender.h"
+#include "node/log_service.h"
+#include "node/registration.h"
+
+namespace spindown {
+namespace {
+
+std::vector<BlockDevice*> ListHomeRegions(DiskArray& disks) {
+  std::vector<BlockDevice*> regions(disks.GetDiskCount());
+  for (uint32_t index = 0; index < regions.size(); ++index) {
+    regions[index] = &disks.GetDisk(index).GetHomeRegion();
+  }
+  return regions;
+}
+
+// The components of a registered node. They serve from construction to destruction.
+class NodeServices {
+ public:
+  NodeServices(const NodeOptions& options, const Registration& registration)
+      : options_(options),
+        node_(registration.node),
+        boot_id_(registration.boot_id),
+        server_(options.runtime.network),
+        log_fence_(boot_id_),
+        home_fence_(boot_id_),
+        heartbeats_(
+            {.runtime = options.runtime,
+             .metadata = options.metadata,
+             .interval = options.config.node.heartbeat_interval,
+             .identity = {.node = node_, .boot_id = boot_id_, .process_id = options.process_id},
+             .build_report = [this] { return BuildReport(); },
+             .apply_response = [this](const auto& response) { ApplyResponse(response); }}),
+        garbage_collector_(options.runtime, options.metadata),
+        log_service_({.node = options,
+                      .server = server_,
+                      .fence = log_fence_,
+                      .request_garbage_collection =
+                          [this](VolumeId volume) { garbage_collector_.RequestVolume(volume); },
+                      .request_report = [this] { heartbeats_.RequestReport(); }}),
+        extent_store_(MakeExtentStore(
+            {.runtime = options.runtime,
+             .server = server_,
+             .fence = home_fence_,
+             .config = options.config,
+             .devices = ListHomeRegions(options.disks),
+             .request_garbage_collection = [this] { garbage_collector_.RequestAllVolumes(); }})),
+        managers_(MakeManagerHost({.runtime = options.runtime,
+                                   .metadata = options.metadata,
+                                   .server = server_,
+                                   .config = options.config,
+                                   .node = node_,
+                                   .boot_id = boot_id_,
+                                   .request_report = [this] { heartbeats_.RequestReport(); }})) {
+    options.disks.SetOwner(registration.cluster_id, node_);
+    for (const auto& [record, revision] : registration.epochs) {
+      log_fence_.RaiseEpoch(record.id, record.epoch);
+      home_fence_.RaiseEpoch(record.id, record.epoch);
+    }
+    RegisterHandlers();
+    tasks_.Spawn(WatchDisks());
+    tasks_.Spawn(heartbeats_.SendHeartbeats());
+    tasks_.Spawn(garbage_collector_.CollectGarbage(
+        {log_service_.loggers(), *extent_store_, log_fence_, home_fence_},
+        options.config.node.garbage_collection_interval));
+  }
+
+  // Completes with the result of Node::Run.
+  Future<Result<>> GetOutcome() const { return outcome_.GetFuture(); }
+
+ private:
+  void RegisterHandlers() {
+    server_.RegisterCallback<ConfirmEpochRequest>(
+        [this](const ConfirmEpochRequest& request, Reply<EmptyResponse> reply) {
+          if (log_fence_.IsAdmitted(request.header)) return reply.Send(EmptyResponse{});
+          tasks_.Spawn(ConfirmEpoch(request.header, std::move(reply)));
+        });
+    server_.RegisterTask<WakeDisksRequest>(
+        tasks_, [this](WakeDisksRequest request) { return WakeDisks(std::move(request)); });
+    server_.RegisterCallback<CollectGarbageRequest>(
+        [this](const CollectGarbageRequest& request, Reply<EmptyResponse> reply) {
+          garbage_collector_.RequestVolume(request.volume);
+          reply.Send(EmptyResponse{});
+        });
+    server_.RegisterCallback<RequestHeartbeatRequest>(
+        [this](const RequestHeartbeatRequest& /*request*/, Reply<EmptyResponse> reply) {
+          heartbeats_.RequestReport();
+          reply.Send(EmptyResponse{});
+        });
+  }
+
+  Task<> ConfirmEpoch(ManagerHeader header, Reply<EmptyResponse> reply) {
+    const Result<> admitted = co_await log_fence_.Admit(header);
+    if (!admitted) co_return reply.Send(ForwardError(admitted));
+    reply.Send(EmptyResponse{});
+  }
+
+  Task<Result<EmptyResponse>> WakeDisks(WakeDisksRequest request) {
+    const Result<> admitted = co_await log_fence_.Admit(request.header);
+    if (!admitted) co_return ForwardError(admitted);
+    for (const uint32_t index : request.disk_indexes) {
+      if (index < options_.disks.GetDiskCount()) options_.disks.GetDisk(index).Wake();
+    }
+    co_return EmptyResponse{};
+  }
+
+  Task<> WatchDisks() {
+    for (;;) {
+      co_await options_.disks.GetStateChangeQueue().Wait();
+      heartbeats_.RequestReport();
+      for (const std::unique_ptr<Logger>& logger : log_service_.loggers()) {
+        logger->ResumeDeferredWork();
+      }
+    }
+  }
+
+  NodeReport BuildReport() {
+    NodeReport report{.volumes = managers_->BuildReports()};
+    report.disks.reserve(options_.disks.GetDiskCount());
+    for (uint32_t index = 0; index < options_.disks.GetDiskCount(); ++index) {
+      const Logger& logger = *log_service_.loggers()[index];
+      DiskReport& disk = report.disks.emplace_back(options_.disks.GetDisk(index).BuildReport());
+      disk.live_log_bytes = logger.GetLiveBytes();
+      disk.log_fill_fraction = logger.GetFillFraction();
+      if (logger.failure()) disk.state = DiskState::kFailed;
+    }
+    return report;
+  }
+
+  void ApplyResponse(const HeartbeatResponse& response) {
+    for (const NodeView& view : response.changed_nodes) {
+      if (view.id != node_ || (!view.is_removed && view.boot_id <= boot_id_)) continue;
+      return outcome_.SetValue(
+          MakeError(ErrorCode::kPermissionDenied, "node {} was {}", FormatNodeName(node_),
+                    view.is_removed ? "removed" : "started again by another process"));
+    }
+    if (!response.changed_nodes.empty()) managers_->UpdateNodeViews(response.changed_nodes);
+    if (!response.directive) return;
+    options_.disks.ApplyDirective(*response.directive);
+    managers_->ApplyDirectives(response.directive->volumes);
+    if (response.directive->power_off_revision > power_off_revision_) {
+      power_off_revision_ = response.directive->power_off_revision;
+      tasks_.Spawn(PowerOff(power_off_revision_));
+    }
+  }
+
+  Task<> PowerOff(Revision revision) {
+    if (co_await SwapToPoweredOff(options_, node_, boot_id_, revision)) {
+      outcome_.SetValue({});
+    } else {
+      options_.runtime.probes.RecordHit("node.power_off_cancelled");
+    }
+  }
+
+  const NodeOptions& options_;
+  NodeId node_;
+  BootId boot_id_;
+  Revision power_off_revision_ = 0;
+  Promise<Result<>> outcome_;
+  RpcServer server_;
+  // Logs and homes are fenced separately, as if they were on different machines, so that a
+  // manager's recovery never waits for a background write to a home.
+  EpochFence log_fence_;
+  EpochFence home_fence_;
+  HeartbeatSender heartbeats_;
+  GarbageCollector garbage_collector_;
+  LogService log_service_;
+  std::unique_ptr<ExtentStore> extent_store_;
+  std::unique_ptr<ManagerHost> managers_;
+  TaskScope tasks_;
+};
+
+class StorageNode final : public Node {
+ public:
+  explicit StorageNode(NodeOptions options) : options_(std::move(options)) {}
+
+  Task<Result<>> Run() override {
+    const Result<Registration> registration = co_await RegisterNode(options_);
+    if (!registration) co_return ForwardError(registration);
+    spdlog::info("node {} serves on {} with boot_id={}", FormatNodeName(registration->node),
+                 options_.runtime.network.GetLocalAddress(), registration->boot_id);
+    const auto services = std::make_unique<NodeServices>(options_, *registration);
+    co_return co_await services->GetOutcome();
+  }
+
+ private:
+  NodeOptions options_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> MakeNode(NodeOptions options) {
+  return std::make_unique<StorageNode>(std::move(options));
+}
+
+}  // namespace spindown

@@ -1,0 +1,180 @@
+#include "node/registration.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "extent_store/extent_store.h"
+#include "metadata/cluster_record.h"
+#include "node/directory_identity.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+// Repeats `attempt`, a function that returns Task<Result<T>>, while it fails transiently.
+template <typename Attempt>
+auto RetryTransientErrors(Runtime& runtime, Attempt attempt) -> decltype(attempt()) {
+  bool has_logged = false;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    auto result = co_await attempt();
+    if (!HasError(result, ErrorCode::kUnavailable) && !HasError(result, ErrorCode::kTimeout) &&
+        !HasError(result, ErrorCode::kConflict)) {
+      co_return result;
+    }
+    if (delay == kMaxRetryDelay && !std::exchange(has_logged, true)) {
+      spdlog::warn("waiting for the metadata store: {}", result.error().message);
+    }
+    co_await runtime.clock.SleepFor(Duration(runtime.random.DrawBelow(delay.count())));
+  }
+}
+
+template <typename Record, typename Id>
+Task<Result<Revision>> SwapRecord(MetadataStore& metadata, Id id, const Stored<Record>& stored) {
+  const std::string key = MakeKey<Record>(id);
+  return metadata.Commit(
+      {.comparisons = {{key, stored.revision}}, .puts = {{key, EncodeRecord(stored.record)}}});
+}
+
+Task<Result<uint64_t>> JoinCluster(const NodeOptions& options,
+                                   std::optional<DirectoryIdentity> identity) {
+  const auto cluster = co_await GetRecord<ClusterRecord>(options.metadata, std::string());
+  if (!cluster && !HasError(cluster, ErrorCode::kNotFound)) co_return ForwardError(cluster);
+  const uint64_t cluster_id = cluster ? cluster->record.id : 0;
+  if (identity && identity->cluster_id != cluster_id) {
+    co_return MakeError(ErrorCode::kPermissionDenied,
+                        "data_directory={} belongs to cluster {:016x}, but the metadata store {}",
+                        options.data_directory, identity->cluster_id,
+                        cluster ? fmt::format("belongs to cluster {:016x}", cluster_id)
+                                : "is empty; restore it from a backup");
+  }
+  if (cluster) co_return cluster_id;
+
+  const Stored<ClusterRecord> created{{.id = options.runtime.random() | 1U}};
+  const Result<Revision> committed = co_await SwapRecord(options.metadata, "", created);
+  if (!committed) co_return ForwardError(committed);
+  co_return created.record.id;
+}
+
+// A node that lost its directory, or whose first commit had an unknown outcome, keeps its ID.
+Task<Result<Stored<NodeRecord>>> AllocateNodeRecord(const NodeOptions& options) {
+  const auto nodes = co_await ListRecords<NodeRecord>(options.metadata);
+  if (!nodes) co_return ForwardError(nodes);
+  for (const Stored<NodeRecord>& node : *nodes) {
+    if (!node.record.is_removed && node.record.data_directory == options.data_directory &&
+        node.record.address == options.runtime.network.GetLocalAddress()) {
+      co_return node;
+    }
+  }
+  co_return Stored<NodeRecord>{{.id = nodes->empty() ? 1 : nodes->back().record.id + 1}};
+}
+
+Task<Result<Stored<NodeRecord>>> LoadNodeRecord(const NodeOptions& options, NodeId node) {
+  if (node == 0) co_return co_await AllocateNodeRecord(options);
+  auto stored = co_await GetRecord<NodeRecord>(options.metadata, node);
+  if (HasError(stored, ErrorCode::kNotFound)) co_return Stored<NodeRecord>{{.id = node}};
+  co_return stored;
+}
+
+Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord& previous) {
+  if (previous.is_removed) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "node {} was removed; join it again as a new node with an empty directory",
+                     FormatNodeName(previous.id));
+  }
+  NodeRecord record = previous;
+  record.address = options.runtime.network.GetLocalAddress();
+  record.rack = options.rack;
+  record.bmc_url = options.bmc_url;
+  record.data_directory = options.data_directory;
+  record.disk_count = options.disks.GetDiskCount();
+  record.home_capacity = GetHomeCapacity(options.config.disk);
+  record.log_capacity = options.disks.GetDisk(0).GetLogRegion().GetSize();
+  record.power_state = NodePowerState::kOn;
+  ++record.boot_id;
+  if (previous.boot_id > 0 &&
+      (record.disk_count < previous.disk_count || record.home_capacity != previous.home_capacity ||
+       record.log_capacity != previous.log_capacity)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {} has disk_count={} home_capacity={} log_capacity={}, but the settings "
+                     "give {}, {} and {}",
+                     FormatNodeName(previous.id), previous.disk_count, previous.home_capacity,
+                     previous.log_capacity, record.disk_count, record.home_capacity,
+                     record.log_capacity);
+  }
+  return record;
+}
+
+Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node) {
+  const Result<Stored<NodeRecord>> previous = co_await LoadNodeRecord(options, node);
+  if (!previous) co_return ForwardError(previous);
+  Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
+  if (!record) co_return record;
+  const Result<Revision> committed = co_await SwapRecord(
+      options.metadata, record->id, Stored<NodeRecord>{*record, previous->revision});
+  if (!committed) co_return ForwardError(committed);
+  co_return record;
+}
+
+Task<Result<bool>> TrySwapToPoweredOff(MetadataStore& metadata, NodeId node, BootId boot_id,
+                                       Revision revision) {
+  Result<Stored<NodeRecord>> stored = co_await GetRecord<NodeRecord>(metadata, node);
+  if (!stored) co_return ForwardError(stored);
+  NodePowerState& state = stored->record.power_state;
+  if (stored->record.boot_id != boot_id) co_return false;
+  if (state != NodePowerState::kDraining) co_return state == NodePowerState::kOff;
+  if (stored->revision != revision) co_return false;
+  state = NodePowerState::kOff;
+  const Result<Revision> committed = co_await SwapRecord(metadata, node, *stored);
+  if (!committed) co_return ForwardError(committed);
+  co_return true;
+}
+
+}  // namespace
+
+Task<Result<Registration>> RegisterNode(const NodeOptions& options) {
+  Runtime& runtime = options.runtime;
+  const auto stored_identity = co_await ReadDirectoryIdentity(runtime.storage);
+  if (!stored_identity) co_return ForwardError(stored_identity);
+  const std::optional<DirectoryIdentity>& identity = *stored_identity;
+  const NodeId node = identity ? identity->node : options.id;
+  if (options.id != 0 && options.id != node) {
+    co_return MakeError(ErrorCode::kPermissionDenied,
+                        "data_directory={} belongs to node {}, not to node {}",
+                        options.data_directory, FormatNodeName(node), FormatNodeName(options.id));
+  }
+
+  const Result<uint64_t> cluster_id =
+      co_await RetryTransientErrors(runtime, [&] { return JoinCluster(options, identity); });
+  if (!cluster_id) co_return ForwardError(cluster_id);
+  const Result<NodeRecord> record =
+      co_await RetryTransientErrors(runtime, [&] { return IncrementBootId(options, node); });
+  if (!record) co_return ForwardError(record);
+  if (!identity) {
+    const Result<> written = co_await WriteDirectoryIdentity(
+        runtime.storage, {.cluster_id = *cluster_id, .node = record->id});
+    if (!written) co_return ForwardError(written);
+  }
+  auto epochs = co_await RetryTransientErrors(
+      runtime, [&] { return ListRecords<EpochRecord>(options.metadata); });
+  if (!epochs) co_return ForwardError(epochs);
+  co_return Registration{.cluster_id = *cluster_id,
+                         .node = record->id,
+                         .boot_id = record->boot_id,
+                         .epochs = *std::move(epochs)};
+}
+
+Task<bool> SwapToPoweredOff(const NodeOptions& options, NodeId node, BootId boot_id,
+                            Revision revision) {
+  const Result<bool> is_off = co_await RetryTransientErrors(options.runtime, [&] {
+    return TrySwapToPoweredOff(options.metadata, node, boot_id, revision);
+  });
+  if (!is_off) spdlog::error("cannot power off: {}", is_off.error().message);
+  co_return is_off.value_or(false);
+}
+
+}  // namespace spindown
