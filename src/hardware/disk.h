@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -18,6 +19,13 @@ struct DiskFault {
   bool is_failed = false;
   bool is_spin_up_stuck = false;  // The next spin-up never ends, which fails the disk.
   Duration access_delay{};        // Added to each access. From 500 ms it soon fails the disk.
+};
+
+// Cumulative since the construction of the disk.
+struct DiskUsage {
+  std::array<Duration, 7> state_times{};    // Indexed by DiskState.
+  std::array<Duration, 4> busy_times{};     // Indexed by IoPriority.
+  std::array<uint64_t, 4> access_counts{};  // Ranges read or written, indexed by IoPriority.
 };
 
 // A simulated disk; see docs/disks.md. It starts in standby and opens its files on first use.
@@ -41,6 +49,7 @@ class Disk {
   virtual void Wake() = 0;
   // Sets every field except those that describe the log.
   virtual DiskReport BuildReport() const = 0;
+  virtual DiskUsage GetUsage() const = 0;
   virtual void InjectFault(const DiskFault& fault) = 0;
 };
 

@@ -1,0 +1,280 @@
+#include "extent_store/extent_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "extent_store/home_disk.h"
+#include "hardware/disk_profile.h"
+
+namespace spindown {
+namespace {
+
+// Pieces in one device write. A fenced request stops at the next batch.
+constexpr size_t kBatchPieceCount = 1024;
+
+ByteRange GetRange(const WritePiece& piece) { return {piece.offset, piece.data.size()}; }
+ByteRange GetRange(ByteRange range) { return range; }
+
+bool IsValidRange(ByteRange range, ByteRange bounds) {
+  return range.offset % kSectorSize == 0 && range.length % kSectorSize == 0 &&
+         bounds.Contains(range);
+}
+
+template <typename Elements>
+Result<> ValidateRanges(const Elements& elements, ByteRange run) {
+  for (const auto& element : elements) {
+    const ByteRange range = GetRange(element);
+    if (IsValidRange(range, run)) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "range {}+{} is unaligned or outside run {}+{}",
+                     range.offset, range.length, run.offset, run.length);
+  }
+  return {};
+}
+
+// Awaits a device `write` within the volume range `range`, which delays reads of higher epochs.
+Task<Result<>> TrackWrite(Home& home, Epoch epoch, ByteRange range, Future<Result<>> write) {
+  home.active_write_epoch = epoch;
+  home.active_write_range = range;
+  const Result<> result = co_await write;
+  home.active_write_range = {};
+  home.active_write_completed.NotifyAll();
+  co_return result;
+}
+
+// Requests of a new epoch are ordered after the accepted writes of lower epochs for each home
+// separately, without an EpochFence::WriteGuard: that would delay the volume's log recovery and
+// read barriers by the seconds that a background write can take.
+class DiskExtentStore final : public ExtentStore {
+ public:
+  explicit DiskExtentStore(const ExtentStoreOptions& options)
+      : fence_(options.fence), probes_(options.runtime.probes) {
+    for (BlockDevice* device : options.devices) {
+      disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size, probes_,
+                                                  options.request_garbage_collection));
+    }
+    options.server.RegisterTask<ReadHomeRequest>(
+        requests_, [this](ReadHomeRequest request) { return ReadHome(std::move(request)); });
+    options.server.RegisterTask<WriteHomeRequest>(
+        requests_, [this](WriteHomeRequest request) { return WriteHome(std::move(request)); });
+  }
+
+  std::vector<VolumeId> ListVolumes() override {
+    absl::btree_set<VolumeId> volumes;
+    for (const auto& disk : disks_) disk->ListVolumes(volumes);
+    RequestMaintenance();
+    return {volumes.begin(), volumes.end()};
+  }
+
+  void DropUnlistedHomes(const VolumeState& state) override {
+    absl::btree_set<HomeId> listed;
+    for (const RunState& run : state.runs) {
+      for (const HomeRecord& home : run.homes) listed.insert(home.id);
+    }
+    DropHomes(state.id, [&](HomeId id) { return id < state.next_home_id && !listed.contains(id); });
+  }
+
+  void DropVolume(VolumeId volume) override {
+    DropHomes(volume, [](HomeId /*id*/) { return true; });
+  }
+
+ private:
+  void DropHomes(VolumeId volume, const std::function<bool(HomeId)>& is_garbage) {
+    for (const auto& disk : disks_) disk->DropHomes(volume, is_garbage);
+    RequestMaintenance();
+  }
+
+  void RequestMaintenance() {
+    is_maintenance_requested_ = true;
+    if (maintenance_.empty()) maintenance_.Spawn(MaintainSpinningDisks());
+  }
+
+  Task<> MaintainSpinningDisks() {
+    co_await Yield();
+    while (std::exchange(is_maintenance_requested_, false)) {
+      for (const auto& disk : disks_) {
+        if (!IsSpinning(disk->device().GetState())) continue;
+        const Result<> result =
+            co_await (disk->is_mounted() ? disk->FreeDroppedHomes() : disk->Mount());
+        if (!result) spdlog::warn("cannot free dropped homes: {}", result.error().message);
+      }
+    }
+  }
+
+  Result<> ValidateReference(const HomeReference& home) const {
+    if (home.disk_index < disks_.size() && home.run.length > 0 &&
+        IsValidRange(home.run, {0, UINT64_MAX})) {
+      return {};
+    }
+    return MakeError(ErrorCode::kInvalidArgument, "invalid home with disk_index={} and run {}+{}",
+                     home.disk_index, home.run.offset, home.run.length);
+  }
+
+  Task<Result<>> MountAndAdmit(HomeDisk& disk, ManagerHeader header) {
+    if (!disk.is_mounted()) {
+      // A request that is rejected anyway wakes no disk.
+      if (const Result<> admitted = co_await fence_.Admit(header); !admitted) co_return admitted;
+      if (const Result<> mounted = co_await disk.Mount(); !mounted) co_return mounted;
+    }
+    co_return co_await fence_.Admit(header);
+  }
+
+  Task<Result<DataResponse>> ReadHome(ReadHomeRequest request) {
+    Result<> status = ValidateReference(request.home);
+    if (status) status = ValidateRanges(request.ranges, request.home.run);
+    if (!status) co_return ForwardError(status);
+    HomeDisk& disk = *disks_[request.home.disk_index];
+    if (!disk.is_mounted() || !fence_.IsAdmitted(request.header)) {
+      status = co_await MountAndAdmit(disk, request.header);
+      if (!status) co_return ForwardError(status);
+    }
+    const Result<HomePtr> opened = disk.OpenHome(request.header.volume, request.home);
+    // A home without space has never been written.
+    if (HasError(opened, ErrorCode::kNoSpace)) co_return MakeZeroResponse(request);
+    if (!opened) co_return ForwardError(opened);
+    if (request.ranges.empty()) co_return DataResponse();
+    co_return co_await ReadRanges(disk.device(), **opened, request);
+  }
+
+  static DataResponse MakeZeroResponse(const ReadHomeRequest& request) {
+    DataResponse response;
+    for (const ByteRange range : request.ranges) response.data.Append({.length = range.length});
+    return response;
+  }
+
+  Task<Result<DataResponse>> ReadRanges(BlockDevice& device, Home& home,
+                                        const ReadHomeRequest& request) {
+    absl::InlinedVector<ByteRange, 1> device_ranges;
+    uint64_t size = 0;
+    for (const ByteRange range : request.ranges) {
+      while (home.active_write_epoch < request.header.epoch &&
+             home.active_write_range.Overlaps(range)) {
+        probes_.RecordHit("extent_store.read_waits_for_lower_epoch");
+        co_await home.active_write_completed.Wait();
+      }
+      home.MapRange(range, [&](ByteRange part) { device_ranges.push_back(part); });
+      size += range.length;
+    }
+    if (size > kMaxMessageSize) {
+      co_return MakeError(ErrorCode::kLimitExceeded, "a read of {} bytes exceeds the limit of {}",
+                          size, kMaxMessageSize);
+    }
+    // A reserved home is read too, because a preallocated volume must pay the disk's delays.
+    const bool is_reserved = home.stage == Home::Stage::kReserved;
+    Result<Payload> data = co_await (is_reserved ? device.Salvage(device_ranges, request.priority)
+                                                 : device.Read(device_ranges, request.priority));
+    if (home.is_dropped) co_return MakeDroppedError(home);
+    if (!data) co_return ForwardError(data);
+    co_return is_reserved ? MakeZeroResponse(request) : DataResponse{*std::move(data)};
+  }
+
+  static std::unexpected<Error> MakeDroppedError(const Home& home) {
+    return MakeError(ErrorCode::kNotFound, "home {} of volume {} was dropped during the request",
+                     home.entry.id, home.entry.volume);
+  }
+
+  Task<Result<EmptyResponse>> WriteHome(WriteHomeRequest request) {
+    Result<> status = ValidateReference(request.home);
+    if (status) status = ValidateRanges(request.pieces, request.home.run);
+    if (status) status = ValidateRanges(request.zero_ranges, request.home.run);
+    if (!status) co_return ForwardError(status);
+    HomeDisk& disk = *disks_[request.home.disk_index];
+    if (disk.has_dropped_homes()) status = co_await disk.FreeDroppedHomes();
+    if (status) status = co_await MountAndAdmit(disk, request.header);
+    if (!status) co_return ForwardError(status);
+
+    const Result<HomePtr> home = disk.OpenHome(request.header.volume, request.home);
+    if (!home) co_return ForwardError(home);
+    const std::pair position(request.header.epoch, request.sequence);
+    if (position <= (*home)->last_accepted_write) {
+      probes_.RecordHit("extent_store.write_out_of_order");
+      co_return MakeError(ErrorCode::kOutOfOrder, "sequence={} does not exceed {}",
+                          request.sequence, (*home)->last_accepted_write.second);
+    }
+    (*home)->last_accepted_write = position;
+    status = co_await ApplyWrite(disk, **home, request);
+    if ((*home)->is_dropped) co_return MakeDroppedError(**home);
+    if (!status) co_return ForwardError(status);
+    co_return EmptyResponse();
+  }
+
+  Task<Result<>> ApplyWrite(HomeDisk& disk, Home& home, WriteHomeRequest& request) {
+    const Semaphore::Permit permit = co_await home.write_lock.Acquire();
+    Result<> status;
+    if (home.stage == Home::Stage::kReserved) {
+      status = co_await disk.ZeroHome(home, request.priority);
+    }
+    if (status) status = co_await WritePieces(disk.device(), home, request);
+    if (status) status = co_await ZeroRanges(disk.device(), home, request);
+    if (status) status = co_await fence_.Admit(request.header);
+    if (status) status = co_await disk.StoreHome(home, request.new_watermark);
+    co_return status;
+  }
+
+  Task<Result<>> WritePieces(BlockDevice& device, Home& home, WriteHomeRequest& request) {
+    if (!std::ranges::is_sorted(request.pieces, {}, &WritePiece::offset)) {
+      std::ranges::sort(request.pieces, {}, &WritePiece::offset);
+    }
+    for (std::span<const WritePiece> remaining = request.pieces; !remaining.empty();) {
+      const auto batch = remaining.first(std::min(remaining.size(), kBatchPieceCount));
+      remaining = remaining.subspan(batch.size());
+      const ByteRange range{batch.front().offset,
+                            GetRange(batch.back()).end() - batch.front().offset};
+      Result<> status = co_await fence_.Admit(request.header);
+      if (!status) co_return status;
+      status = co_await TrackWrite(home, request.header.epoch, range,
+                                   device.WriteDurably(MapPieces(home, batch), request.priority));
+      if (!status) co_return status;
+    }
+    co_return {};
+  }
+
+  static std::vector<WritePiece> MapPieces(const Home& home, std::span<const WritePiece> pieces) {
+    std::vector<WritePiece> device_pieces;
+    device_pieces.reserve(pieces.size());
+    for (const WritePiece& piece : pieces) {
+      uint64_t offset = 0;
+      home.MapRange(GetRange(piece), [&](ByteRange part) {
+        device_pieces.push_back({part.offset, piece.data.Slice(offset, part.length)});
+        offset += part.length;
+      });
+    }
+    return device_pieces;
+  }
+
+  Task<Result<>> ZeroRanges(BlockDevice& device, Home& home, const WriteHomeRequest& request) {
+    for (const ByteRange range : request.zero_ranges) {
+      absl::InlinedVector<ByteRange, 1> parts;
+      home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });
+      for (const ByteRange part : parts) {
+        Result<> status = co_await fence_.Admit(request.header);
+        if (!status) co_return status;
+        status = co_await TrackWrite(home, request.header.epoch, range,
+                                     device.Discard(part, request.priority));
+        if (!status) co_return status;
+      }
+    }
+    co_return {};
+  }
+
+  EpochFence& fence_;
+  Probes& probes_;
+  std::vector<std::unique_ptr<HomeDisk>> disks_;
+  bool is_maintenance_requested_ = false;
+  TaskScope maintenance_;
+  TaskScope requests_;
+};
+
+}  // namespace
+
+std::unique_ptr<ExtentStore> MakeExtentStore(ExtentStoreOptions options) {
+  return std::make_unique<DiskExtentStore>(options);
+}
+
+uint64_t GetHomeCapacity(const DiskConfig& config) {
+  const DiskProfile profile = ResolveDiskProfile(config);
+  return HomeTable::GetDataRange(profile.capacity - profile.log_capacity, config.extent_size)
+      .length;
+}
+
+}  // namespace spindown

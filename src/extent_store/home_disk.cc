@@ -1,0 +1,155 @@
+#include "extent_store/home_disk.h"
+
+namespace spindown {
+
+HomeDisk::HomeDisk(BlockDevice& device, uint64_t extent_size, Probes& probes,
+                   std::function<void()> request_garbage_collection)
+    : device_(device),
+      probes_(probes),
+      request_garbage_collection_(std::move(request_garbage_collection)),
+      table_(device),
+      allocator_(HomeTable::GetDataRange(device.GetSize(), extent_size)) {}
+
+Task<Result<>> HomeDisk::Mount() {
+  const Semaphore::Permit permit = co_await table_lock_.Acquire();
+  if (is_mounted_) co_return {};
+  Result<std::vector<HomeEntry>> entries = co_await table_.Load();
+  if (!entries) co_return ForwardError(entries);
+
+  SpaceAllocator allocator = allocator_;
+  for (const HomeEntry& entry : *entries) {
+    if (!std::ranges::all_of(entry.fragments,
+                             [&](ByteRange fragment) { return allocator.Reserve(fragment); })) {
+      co_return MakeError(ErrorCode::kIoError,
+                          "home {} of volume {} is outside the data area of disk.extent_size",
+                          entry.id, entry.volume);
+    }
+  }
+  allocator_ = std::move(allocator);
+  for (HomeEntry& entry : *entries) AddHome(std::move(entry), Home::Stage::kStored);
+  is_mounted_ = true;
+  if (!homes_.empty()) request_garbage_collection_();
+  co_return {};
+}
+
+Result<HomePtr> HomeDisk::OpenHome(VolumeId volume, const HomeReference& reference) {
+  const HomeKey key{volume, reference.id};
+  const auto entry = homes_.find(key);
+  const HomePtr home = entry == homes_.end() ? nullptr : entry->second;
+  if (!home && dropped_keys_.contains(key)) {
+    return MakeError(ErrorCode::kNotFound, "home {} of volume {} was dropped", reference.id,
+                     volume);
+  }
+  const Version watermark = home ? home->durable_watermark : Version();
+  if (watermark < reference.minimum_watermark) {
+    probes_.RecordHit("extent_store.stale_home");
+    return MakeError(ErrorCode::kStaleHome,
+                     "home {} of volume {} has watermark {}.{}, below minimum_watermark={}.{}",
+                     reference.id, volume, watermark.epoch(), watermark.sequence(),
+                     reference.minimum_watermark.epoch(), reference.minimum_watermark.sequence());
+  }
+  if (!home) return ReserveHome(key, reference.run);
+  if (home->entry.run != reference.run) {
+    return MakeError(ErrorCode::kInvalidArgument, "home {} of volume {} has run {}+{}, not {}+{}",
+                     reference.id, volume, home->entry.run.offset, home->entry.run.length,
+                     reference.run.offset, reference.run.length);
+  }
+  return home;
+}
+
+Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
+  for (const ByteRange fragment : home.entry.fragments) {
+    const Result<> discarded = co_await device_.Discard(fragment, priority);
+    if (!discarded) co_return discarded;
+  }
+  home.stage = Home::Stage::kZeroed;
+  co_return {};
+}
+
+Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
+  if (home.stage == Home::Stage::kStored && watermark <= home.durable_watermark) co_return {};
+  home.entry.watermark = std::max(home.entry.watermark, watermark);
+  const uint64_t change_count = ++change_count_;
+  const Semaphore::Permit permit = co_await table_lock_.Acquire();
+  if (stored_change_count_ < change_count) {
+    if (const Result<> stored = co_await StoreTable(); !stored) co_return stored;
+  }
+  home.stage = Home::Stage::kStored;
+  home.durable_watermark = std::max(home.durable_watermark, watermark);
+  co_return {};
+}
+
+void HomeDisk::ListVolumes(absl::btree_set<VolumeId>& volumes) const {
+  for (const auto& [key, home] : homes_) volumes.insert(home->entry.volume);
+}
+
+void HomeDisk::DropHomes(VolumeId volume, const std::function<bool(HomeId)>& is_garbage) {
+  auto entry = homes_.lower_bound({volume, 0});
+  while (entry != homes_.end() && entry->second->entry.volume == volume) {
+    const HomePtr home = entry->second;
+    if (!is_garbage(home->entry.id)) {
+      ++entry;
+      continue;
+    }
+    probes_.RecordHit("extent_store.home_dropped");
+    home->is_dropped = true;
+    table_size_ -= home->entry.GetMaxEncodedSize();
+    dropped_homes_.push_back(home);
+    dropped_keys_.insert(entry->first);
+    entry = homes_.erase(entry);
+  }
+}
+
+Task<Result<>> HomeDisk::FreeDroppedHomes() {
+  const Semaphore::Permit permit = co_await table_lock_.Acquire();
+  std::vector<HomePtr> unused_homes;
+  std::ranges::copy_if(dropped_homes_, std::back_inserter(unused_homes),
+                       [](const HomePtr& home) { return home->use_count() == 1; });
+  if (unused_homes.empty()) co_return {};
+  if (const Result<> stored = co_await StoreTable(); !stored) co_return stored;
+  for (const HomePtr& home : unused_homes) {
+    const Result<> zeroed = co_await ZeroHome(*home, IoPriority::kBackground);
+    if (!zeroed) co_return zeroed;
+    for (const ByteRange fragment : home->entry.fragments) allocator_.Free(fragment);
+    std::erase(dropped_homes_, home);
+  }
+  co_return {};
+}
+
+Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, ByteRange run) {
+  HomeEntry entry{.volume = key.first,
+                  .id = key.second,
+                  .run = run,
+                  .fragments = allocator_.Allocate(run.length)};
+  if (!entry.fragments.empty() && table_size_ + entry.GetMaxEncodedSize() <= table_.GetCapacity()) {
+    return AddHome(std::move(entry), Home::Stage::kReserved);
+  }
+  for (const ByteRange fragment : entry.fragments) allocator_.Free(fragment);
+  probes_.RecordHit("extent_store.no_space");
+  request_garbage_collection_();
+  return MakeError(ErrorCode::kNoSpace, "no space for the {} bytes of home {} of volume {}",
+                   run.length, entry.id, entry.volume);
+}
+
+HomePtr HomeDisk::AddHome(HomeEntry entry, Home::Stage stage) {
+  HomePtr home(new Home);
+  table_size_ += entry.GetMaxEncodedSize();
+  homes_[{entry.volume, entry.id}] = home;
+  home->durable_watermark = entry.watermark;
+  home->entry = std::move(entry);
+  home->stage = stage;
+  return home;
+}
+
+Task<Result<>> HomeDisk::StoreTable() {
+  const uint64_t change_count = change_count_;
+  std::vector<HomeEntry> entries;
+  for (const auto& [key, home] : homes_) {
+    if (home->stage != Home::Stage::kReserved) entries.push_back(home->entry);
+  }
+  const Result<> stored = co_await table_.Store(std::move(entries));
+  if (stored) stored_change_count_ = change_count;
+  co_return stored;
+}
+
+}  // namespace spindown

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "extent_store/home_table.h"
+#include "extent_store/space_allocator.h"
+#include "rpc/home_messages.h"
+#include "runtime/runtime.h"
+#include "runtime/semaphore.h"
+
+namespace spindown {
+
+// A home in memory. Its space is not reused while a reference to it exists.
+struct Home : boost::intrusive_ref_counter<Home, boost::thread_unsafe_counter> {
+  enum class Stage : uint8_t {
+    kReserved,  // In memory only. It reads as zeros, but its fragments may hold old data.
+    kZeroed,
+    kStored,  // In the stored table.
+  };
+
+  // Calls `visit(device_range)` for the consecutive parts of `range`, which is within the run.
+  template <typename Visitor>
+  void MapRange(ByteRange range, Visitor visit) const {
+    uint64_t offset = range.offset - entry.run.offset;
+    for (auto fragment = entry.fragments.begin(); range.length > 0; ++fragment) {
+      if (offset >= fragment->length) {
+        offset -= fragment->length;
+        continue;
+      }
+      const uint64_t length = std::min(range.length, fragment->length - offset);
+      visit(ByteRange{fragment->offset + std::exchange(offset, 0), length});
+      range.length -= length;
+    }
+  }
+
+  HomeEntry entry;
+  Version durable_watermark;
+  Stage stage = Stage::kReserved;
+  bool is_dropped = false;
+
+  std::pair<Epoch, uint64_t> last_accepted_write;  // Its epoch and sequence.
+  Semaphore write_lock{1};
+  // The device write in progress: its epoch, and a volume range that contains it.
+  Epoch active_write_epoch = 0;
+  ByteRange active_write_range;
+  WaitQueue active_write_completed;
+};
+
+using HomePtr = boost::intrusive_ptr<Home>;
+
+// The homes of one disk: their space and their table.
+class HomeDisk {
+ public:
+  // See ExtentStoreOptions for `request_garbage_collection`.
+  HomeDisk(BlockDevice& device, uint64_t extent_size, Probes& probes,
+           std::function<void()> request_garbage_collection);
+
+  BlockDevice& device() { return device_; }
+  bool is_mounted() const { return is_mounted_; }
+  // Loads the table, unless that is done. Until then the disk has no homes.
+  Task<Result<>> Mount();
+
+  // Requires a mounted disk. Reserves space for a new home, without I/O. Fails with kStaleHome,
+  // kNoSpace, kInvalidArgument, or kNotFound for a dropped home.
+  Result<HomePtr> OpenHome(VolumeId volume, const HomeReference& reference);
+  // Erases the previous contents of a reserved home's fragments.
+  Task<Result<>> ZeroHome(Home& home, IoPriority priority);
+  // Durably records a zeroed `home`, with at least `watermark`.
+  Task<Result<>> StoreHome(Home& home, Version watermark);
+
+  void ListVolumes(absl::btree_set<VolumeId>& volumes) const;
+  void DropHomes(VolumeId volume, const std::function<bool(HomeId)>& is_garbage);
+  bool has_dropped_homes() const { return !dropped_homes_.empty(); }
+  // Removes the dropped homes from the stored table, and frees those that no request uses.
+  Task<Result<>> FreeDroppedHomes();
+
+ private:
+  using HomeKey = std::pair<VolumeId, HomeId>;
+
+  Result<HomePtr> ReserveHome(HomeKey key, ByteRange run);
+  HomePtr AddHome(HomeEntry entry, Home::Stage stage);
+  // Requires `table_lock_`.
+  Task<Result<>> StoreTable();
+
+  BlockDevice& device_;
+  Probes& probes_;
+  std::function<void()> request_garbage_collection_;
+  HomeTable table_;
+  SpaceAllocator allocator_;
+  bool is_mounted_ = false;
+  Semaphore table_lock_{1};
+  uint64_t table_size_ = 0;  // The sum of HomeEntry::GetMaxEncodedSize.
+  uint64_t change_count_ = 0;
+  uint64_t stored_change_count_ = 0;
+  absl::btree_map<HomeKey, HomePtr> homes_;
+  std::vector<HomePtr> dropped_homes_;  // Their space is still allocated.
+  // Since the boot. A delayed request must not create a dropped home again and read zeros.
+  absl::btree_set<HomeKey> dropped_keys_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "hardware/block_device.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// Describes one home on a disk. Part of the stored format: append new fields at the end.
+struct HomeEntry {
+  VolumeId volume = 0;
+  HomeId id = 0;
+  ByteRange run;
+  Version watermark;
+  std::vector<ByteRange> fragments;  // Device ranges whose concatenation holds `run`.
+
+  // An upper bound for any watermark.
+  uint64_t GetMaxEncodedSize() const { return 48 + (21 * fragments.size()); }
+};
+
+// The stored list of a disk's homes; see docs/formats/homes.md. Updates alternate between two
+// copies, so a torn or damaged copy yields the previous list.
+class HomeTable {
+ public:
+  // Returns the part of a home region that follows the table.
+  static ByteRange GetDataRange(uint64_t region_size, uint64_t extent_size);
+
+  explicit HomeTable(BlockDevice& device);
+
+  // The bound on the sum of HomeEntry::GetMaxEncodedSize.
+  uint64_t GetCapacity() const;
+  // Returns the newest intact list, or an empty one.
+  Task<Result<std::vector<HomeEntry>>> Load();
+  // Requires a successful Load, and no concurrent call.
+  Task<Result<>> Store(std::vector<HomeEntry> entries);
+
+ private:
+  struct Contents {
+    uint64_t generation = 0;
+    std::vector<HomeEntry> entries;
+  };
+
+  // Fails with kCorrupt if the copy is absent or damaged.
+  Task<Result<Contents>> LoadCopy(uint64_t offset);
+
+  BlockDevice& device_;
+  uint64_t copy_size_;
+  uint64_t generation_ = 0;
+};
+
+}  // namespace spindown

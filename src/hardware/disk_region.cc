@@ -1,0 +1,225 @@
+#include "hardware/disk_region.h"
+
+#include <algorithm>
+
+#include "hardware/superblock.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kStallCheckInterval = 1s;
+
+}  // namespace
+
+DiskRegion::Operation::Operation(DiskRegion& owner, FileRanges file_ranges)
+    : region(owner), ranges(std::move(file_ranges)) {
+  region.operations_.push_back(*this);
+  region.mechanism_.BeginOperation();
+}
+
+DiskRegion::Operation::~Operation() {
+  region.operations_.erase(region.operations_.iterator_to(*this));
+  region.mechanism_.EndOperation();
+}
+
+template <typename T>
+struct DiskRegion::TypedOperation final : Operation {
+  TypedOperation(DiskRegion& owner, FileRanges file_ranges, Promise<Result<T>> result_promise)
+      : Operation(owner, std::move(file_ranges)), promise(std::move(result_promise)) {}
+
+  void Abort(const Error& error) override { promise.SetValue(std::unexpected(error)); }
+
+  // An error of the host fails the disk: after a failed sync, the file's contents are unknown.
+  void Complete(Result<T> host_result) {
+    if (!host_result) region.mechanism_.Fail(host_result.error().message);
+    if (region.mechanism_.failure()) Abort(*region.mechanism_.failure());
+    promise.SetValue(std::move(host_result));
+  }
+
+  Promise<Result<T>> promise;
+};
+
+DiskRegion::DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, std::string name,
+                       ByteRange platter_range)
+    : enclosure_(enclosure),
+      mechanism_(mechanism),
+      name_(std::move(name)),
+      platter_range_(platter_range),
+      format_(!enclosure.runtime.storage.HoldsTags()) {
+  monitor_tasks_.Spawn(DetectStalledHostIo());
+  monitor_tasks_.Spawn(AbortOperationsOnFailure());
+}
+
+template <typename T, typename Start>
+Future<Result<T>> DiskRegion::StartOperation(Start start) {
+  const Promise<Result<T>> promise;
+  if (mechanism_.failure()) {
+    promise.SetValue(std::unexpected(*mechanism_.failure()));
+  } else if (has_power_) {
+    operation_tasks_.Spawn(start(promise));
+  }
+  return promise.GetFuture();
+}
+
+Future<Result<Payload>> DiskRegion::Read(std::span<const ByteRange> ranges, IoPriority priority) {
+  return StartRead(ranges, priority, /*should_salvage=*/false);
+}
+
+Future<Result<Payload>> DiskRegion::Salvage(std::span<const ByteRange> ranges,
+                                            IoPriority priority) {
+  return StartRead(ranges, priority, /*should_salvage=*/true);
+}
+
+Future<Result<>> DiskRegion::WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) {
+  return StartOperation<void>(
+      [&](const auto& promise) { return RunWrite(promise, std::move(pieces), priority); });
+}
+
+Future<Result<>> DiskRegion::Discard(ByteRange range, IoPriority priority) {
+  return StartOperation<void>(
+      [&](const auto& promise) { return RunDiscard(promise, ToFileRange(range), priority); });
+}
+
+Task<> DiskRegion::CutPower() {
+  has_power_ = false;
+  mechanism_.Halt();
+  Random& random = enclosure_.runtime.random;
+  std::vector<Future<Result<>>> host_writes;
+  std::vector<WritePiece> damage;
+  for (const Operation& operation : operations_) {
+    if (!operation.host_write) continue;
+    host_writes.push_back(*operation.host_write);
+    for (const ByteRange range : operation.ranges) {
+      // The sectors of a random prefix have reached the platter.
+      const uint64_t written_size = AlignDown(random.DrawBelow(range.length), kSectorSize);
+      const ByteRange torn =
+          format_.GetStoredRange({range.offset + written_size, range.length - written_size});
+      damage.push_back({torn.offset, Payload::FromBytes(std::string(torn.length, '?'))});
+    }
+  }
+  operation_tasks_.CancelAll();
+  for (const Future<Result<>>& host_write : host_writes) std::ignore = co_await host_write;
+  if (!damage.empty()) std::ignore = co_await file_->WriteDurably(std::move(damage));
+}
+
+ByteRange DiskRegion::ToFileRange(ByteRange range) const {
+  SPINDOWN_CHECK(range.offset % kSectorSize == 0 && range.length % kSectorSize == 0);
+  SPINDOWN_CHECK(ByteRange{0, GetSize()}.Contains(range));
+  return {Superblock::kAreaSize + range.offset, range.length};
+}
+
+Future<Result<Payload>> DiskRegion::StartRead(std::span<const ByteRange> ranges,
+                                              IoPriority priority, bool should_salvage) {
+  FileRanges file_ranges;
+  file_ranges.reserve(ranges.size());
+  for (const ByteRange range : ranges) file_ranges.push_back(ToFileRange(range));
+  return StartOperation<Payload>([&](const auto& promise) {
+    return RunRead(promise, std::move(file_ranges), priority, should_salvage);
+  });
+}
+
+Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, FileRanges ranges, IoPriority priority,
+                           bool should_salvage) {
+  TypedOperation<Payload> operation(*this, std::move(ranges), std::move(promise));
+  const Clock& clock = enclosure_.runtime.model_clock;
+  const TimePoint target_time = IsSpinning(GetState())
+                                    ? clock.GetTime() + enclosure_.config.policy.target_latency
+                                    : TimePoint::max();
+  if (!IsReady()) co_await WaitUntilReady(operation, priority);
+  if (operation.ranges.empty()) co_return operation.Complete(Payload());
+
+  const Future<Result<Payload>> host_read = format_.ReadStored(*file_, operation.ranges);
+  co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
+  if (!host_read.is_ready()) BeginHostWait(operation);
+  Result<Payload> stored = co_await host_read;
+  if (!stored) co_return operation.Complete(std::move(stored));
+
+  if (priority == IoPriority::kClientRead)
+    mechanism_.CountClientRead(clock.GetTime() > target_time);
+  auto [data, damaged_sector_count] = format_.Decode(operation.ranges, *std::move(stored));
+  if (damaged_sector_count == 0 || should_salvage) co_return operation.Complete(std::move(data));
+  enclosure_.runtime.probes.RecordHit("disk.checksum_mismatch");
+  const DiskId disk = mechanism_.GetId();
+  operation.promise.SetValue(MakeError(
+      ErrorCode::kCorrupt, "checksum mismatch in {} sectors of region {} on disk {} of node {}",
+      damaged_sector_count, name_, disk.index, FormatNodeName(disk.node)));
+}
+
+Task<> DiskRegion::RunWrite(Promise<Result<>> promise, std::vector<WritePiece> pieces,
+                            IoPriority priority) {
+  TypedOperation<void> operation(*this, {}, std::move(promise));
+  operation.ranges.reserve(pieces.size());
+  for (WritePiece& piece : pieces) {
+    operation.ranges.push_back(ToFileRange({piece.offset, piece.data.size()}));
+    piece.offset = operation.ranges.back().offset;
+  }
+  if (!IsReady()) co_await WaitUntilReady(operation, priority);
+
+  operation.host_write = file_->WriteDurably(format_.Encode(std::move(pieces)));
+  co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
+  if (!operation.host_write->is_ready()) BeginHostWait(operation);
+  operation.Complete(co_await *operation.host_write);
+}
+
+Task<> DiskRegion::RunDiscard(Promise<Result<>> promise, ByteRange range, IoPriority priority) {
+  TypedOperation<void> operation(*this, {}, std::move(promise));
+  if (!IsReady()) co_await WaitUntilReady(operation, priority);
+
+  const Future<Result<>> host_discard = file_->Discard(format_.GetStoredRange(range));
+  if (!host_discard.is_ready()) BeginHostWait(operation);
+  operation.Complete(co_await host_discard);
+}
+
+Task<> DiskRegion::WaitUntilReady(Operation& operation, IoPriority priority) {
+  mechanism_.Wake(priority);
+  // The mount overlaps the spin-up and takes no mechanical time of its own.
+  if (!file_) operation_tasks_.Spawn(Mount());
+  if (!is_mounted_) BeginHostWait(operation);
+  while (!is_mounted_) co_await mounted_.Wait();
+  operation.host_wait_time.reset();
+  while (!IsSpinning(GetState())) co_await mechanism_.state_changed().Wait();
+}
+
+Task<> DiskRegion::Mount() {
+  const DiskId disk = mechanism_.GetId();
+  const std::string file_name = fmt::format("disk{:02}.{}", disk.index, name_);
+  Result<std::unique_ptr<File>> file = enclosure_.runtime.storage.OpenFile(
+      file_name, format_.GetStoredRange(ToFileRange({0, GetSize()})).end());
+  if (!file) co_return mechanism_.Fail(file.error().message);
+  file_ = *std::move(file);
+  const Result<> mounted =
+      co_await MountRegionFile(*file_, format_, {enclosure_.cluster_id, disk, name_, GetSize()});
+  if (!mounted)
+    co_return mechanism_.Fail(fmt::format("{}: {}", file_name, mounted.error().message));
+  is_mounted_ = true;
+  mounted_.NotifyAll();
+}
+
+void DiskRegion::BeginHostWait(Operation& operation) {
+  operation.host_wait_time = Duration::zero();
+  host_wait_started_.NotifyAll();
+}
+
+// Counts intervals instead of reading the clock, so that a pause of the process fails no disk.
+Task<> DiskRegion::DetectStalledHostIo() {
+  const auto is_waiting = [](const Operation& entry) { return entry.host_wait_time.has_value(); };
+  while (true) {
+    if (std::ranges::none_of(operations_, is_waiting)) co_await host_wait_started_.Wait();
+    co_await enclosure_.runtime.clock.SleepFor(kStallCheckInterval);
+    for (Operation& operation : operations_) {
+      if (!is_waiting(operation)) continue;
+      *operation.host_wait_time += kStallCheckInterval;
+      if (*operation.host_wait_time > enclosure_.config.disk.failure_timeout) {
+        mechanism_.Fail("host I/O has exceeded disk.failure_timeout_seconds");
+      }
+    }
+  }
+}
+
+Task<> DiskRegion::AbortOperationsOnFailure() {
+  while (!mechanism_.failure()) co_await mechanism_.state_changed().Wait();
+  for (Operation& operation : operations_) operation.Abort(*mechanism_.failure());
+  operation_tasks_.CancelAll();
+}
+
+}  // namespace spindown

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <boost/intrusive/list.hpp>
+
+#include <memory>
+#include <string>
+
+#include "hardware/block_device.h"
+#include "hardware/disk_mechanism.h"
+#include "hardware/sector_format.h"
+
+namespace spindown {
+
+// One region of a disk, stored in its own file. An operation starts its host I/O once the disk
+// spins, and completes when both that I/O and its mechanical time have ended.
+class DiskRegion final : public BlockDevice {
+ public:
+  // `platter_range` is the region's position on the disk.
+  DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, std::string name,
+             ByteRange platter_range);
+
+  uint64_t GetSize() const override { return platter_range_.length; }
+  DiskState GetState() const override { return mechanism_.GetState(); }
+  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoPriority priority) override;
+  Future<Result<Payload>> Salvage(std::span<const ByteRange> ranges, IoPriority priority) override;
+  Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) override;
+  Future<Result<>> Discard(ByteRange range, IoPriority priority) override;
+
+  // See DiskArray::CutPower. The operations are abandoned before the task's first suspension.
+  Task<> CutPower();
+
+ private:
+  // Relative to the start of the file's superblock area.
+  using FileRanges = absl::InlinedVector<ByteRange, 1>;
+
+  // The state of an operation in progress. It prevents the spin-down of the disk.
+  struct Operation : boost::intrusive::list_base_hook<> {
+    Operation(DiskRegion& owner, FileRanges file_ranges);
+    Operation(const Operation&) = delete;
+    Operation& operator=(const Operation&) = delete;
+    virtual ~Operation();
+    virtual void Abort(const Error& error) = 0;
+
+    DiskRegion& region;
+    FileRanges ranges;
+    std::optional<Future<Result<>>> host_write;
+    std::optional<Duration> host_wait_time;  // Set while only host I/O is outstanding.
+  };
+  template <typename T>
+  struct TypedOperation;
+
+  ByteRange ToFileRange(ByteRange range) const;
+  // Runs `start(promise)`, unless the disk has failed or lost power.
+  template <typename T, typename Start>
+  Future<Result<T>> StartOperation(Start start);
+  Future<Result<Payload>> StartRead(std::span<const ByteRange> ranges, IoPriority priority,
+                                    bool should_salvage);
+
+  Task<> RunRead(Promise<Result<Payload>> promise, FileRanges ranges, IoPriority priority,
+                 bool should_salvage);
+  Task<> RunWrite(Promise<Result<>> promise, std::vector<WritePiece> pieces, IoPriority priority);
+  Task<> RunDiscard(Promise<Result<>> promise, ByteRange range, IoPriority priority);
+
+  bool IsReady() const { return is_mounted_ && IsSpinning(GetState()); }
+  // Spins the disk up and mounts the file. Never completes if the disk fails.
+  Task<> WaitUntilReady(Operation& operation, IoPriority priority);
+  Task<> Mount();
+  void BeginHostWait(Operation& operation);
+  Task<> DetectStalledHostIo();
+  Task<> AbortOperationsOnFailure();
+
+  DiskEnclosure& enclosure_;
+  DiskMechanism& mechanism_;
+  std::string name_;
+  ByteRange platter_range_;
+  SectorFormat format_;
+  std::unique_ptr<File> file_;  // Set when the mount starts.
+  bool is_mounted_ = false;
+  bool has_power_ = true;
+  WaitQueue mounted_;
+  WaitQueue host_wait_started_;
+  boost::intrusive::list<Operation> operations_;
+  TaskScope operation_tasks_;
+  TaskScope monitor_tasks_;
+};
+
+}  // namespace spindown

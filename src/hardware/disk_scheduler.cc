@@ -1,0 +1,136 @@
+#include "hardware/disk_scheduler.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+// The longest time that a priority gets no service, indexed by IoPriority.
+constexpr std::array<Duration, 4> kStarvationLimits = {Duration::max(), 50ms, 100ms, 500ms};
+constexpr uint32_t kMaxBypassCount = 64;
+
+DiskRequest& GetRequest(Waiter& waiter) { return static_cast<DiskRequest&>(waiter); }
+
+}  // namespace
+
+DiskScheduler::DiskScheduler(const DiskConfig& config, double initial_angle)
+    : geometry_(ResolveDiskProfile(config)),
+      window_size_(config.scheduler_window),
+      slice_duration_(config.scheduler_slice),
+      initial_angle_(FromSeconds(ToSeconds(geometry_.rotation_time()) * initial_angle)) {}
+
+bool DiskScheduler::empty() const {
+  return std::ranges::all_of(queues_, [](const Queue& queue) { return queue.requests.empty(); });
+}
+
+void DiskScheduler::Enqueue(DiskRequest& request, std::span<const ByteRange> ranges,
+                            uint64_t base_offset, IoPriority priority) {
+  request.transfers.reserve(ranges.size());
+  for (const ByteRange range : ranges) {
+    if (range.length == 0) continue;
+    const auto sector = static_cast<int64_t>((base_offset + range.offset) / kSectorSize);
+    request.transfers.push_back(
+        {sector, static_cast<int64_t>(range.length / kSectorSize), geometry_.LocateSector(sector)});
+  }
+  std::ranges::sort(request.transfers, std::greater(), &DiskRequest::Transfer::sector);
+  Queue& queue = queues_[std::to_underlying(priority)];
+  if (queue.requests.empty()) queue.waiting_since = request.arrival_time;
+  queue.requests.push_back(request);
+}
+
+DiskSlice DiskScheduler::PlanSlice(Duration added_delay) {
+  const size_t queue_index = SelectQueue();
+  Queue& queue = queues_[queue_index];
+  time_ = std::max(time_, GetRequest(queue.requests.front()).arrival_time);
+  DiskSlice slice{.priority = static_cast<IoPriority>(queue_index), .start_time = time_};
+  const bool should_yield = slice.priority >= IoPriority::kUrgentReclaim && !IsStarved(queue_index);
+  time_ += added_delay;
+  slice.completed_request =
+      should_yield ? ServeUntil(queue, time_ + slice_duration_) : ServeUninterrupted(queue);
+  slice.end_time = time_;
+  return slice;
+}
+
+bool DiskScheduler::IsStarved(size_t queue_index) const {
+  return time_ - queues_[queue_index].waiting_since >= kStarvationLimits[queue_index];
+}
+
+size_t DiskScheduler::SelectQueue() const {
+  size_t most_urgent = queues_.size();
+  for (size_t index = 0; index < queues_.size(); ++index) {
+    if (queues_[index].requests.empty()) continue;
+    if (IsStarved(index)) return index;
+    most_urgent = std::min(most_urgent, index);
+  }
+  return most_urgent;
+}
+
+DiskScheduler::Candidate DiskScheduler::FindNearest(Queue& queue) const {
+  const Duration rotation_time = geometry_.rotation_time();
+  const Duration head_angle = (time_.time_since_epoch() + initial_angle_) % rotation_time;
+  uint32_t remaining_count = queue.bypass_count < kMaxBypassCount ? window_size_ : 1;
+  Candidate nearest;
+  for (Waiter& waiter : queue.requests) {
+    DiskRequest& request = GetRequest(waiter);
+    if (request.arrival_time > time_) break;
+    for (size_t index = request.transfers.size(); index-- > 0;) {
+      DiskRequest::Transfer& transfer = request.transfers[index];
+      const Duration seek_time = geometry_.GetSeekTime(head_track_, transfer.position.track);
+      Duration positioning_time = transfer.position.angle - head_angle;
+      while (positioning_time < seek_time) positioning_time += rotation_time;
+      if (positioning_time < nearest.positioning_time) {
+        nearest = {&request, &transfer, seek_time, positioning_time};
+      }
+      if (--remaining_count == 0 || positioning_time == Duration::zero()) return nearest;
+    }
+  }
+  return nearest;
+}
+
+DiskRequest* DiskScheduler::ServeUninterrupted(Queue& queue) {
+  return TransferSectors(queue, FindNearest(queue), slice_duration_);
+}
+
+DiskRequest* DiskScheduler::ServeUntil(Queue& queue, TimePoint deadline) {
+  const TimePoint start_time = time_;
+  while (time_ < deadline) {
+    const Candidate candidate = FindNearest(queue);
+    const Duration remaining_time = deadline - time_;
+    if (candidate.seek_time > remaining_time && time_ > start_time) break;
+    if (candidate.positioning_time >= remaining_time) {
+      // Only seek. The next slice finds this transfer nearest, unless another request intervenes.
+      head_track_ = candidate.transfer->position.track;
+      time_ += std::max(candidate.seek_time, remaining_time);
+      break;
+    }
+    DiskRequest* completed =
+        TransferSectors(queue, candidate, remaining_time - candidate.positioning_time);
+    if (completed != nullptr) return completed;
+  }
+  return nullptr;
+}
+
+DiskRequest* DiskScheduler::TransferSectors(Queue& queue, const Candidate& candidate,
+                                            Duration max_duration) {
+  DiskRequest& request = *candidate.request;
+  DiskRequest::Transfer& transfer = *candidate.transfer;
+  const bool is_oldest = &transfer == &GetRequest(queue.requests.front()).transfers.back();
+  const int64_t sector_count =
+      std::min(transfer.sector_count, geometry_.CountSectors(max_duration));
+  const PlatterPosition end = geometry_.LocateSector(transfer.sector + sector_count);
+
+  time_ += candidate.positioning_time + geometry_.GetTransferTime(transfer.position, end);
+  head_track_ = end.track;
+  queue.waiting_since = time_;
+  queue.bypass_count = is_oldest ? 0 : queue.bypass_count + 1;
+
+  transfer = {transfer.sector + sector_count, transfer.sector_count - sector_count, end};
+  if (transfer.sector_count == 0) request.transfers.erase(&transfer);
+  if (!request.transfers.empty()) return nullptr;
+  request.unlink();
+  return &request;
+}
+
+}  // namespace spindown

@@ -1,0 +1,68 @@
+#include "hardware/envelope.h"
+
+#include <boost/endian/arithmetic.hpp>
+
+#include <array>
+#include <cstring>
+
+#include "base/units.h"
+#include "hardware/checksum.h"
+
+namespace spindown {
+namespace {
+
+struct Header {
+  std::array<char, 8> magic;
+  boost::endian::little_uint32_t version;
+  boost::endian::little_uint32_t body_size;
+  boost::endian::little_uint32_t body_checksum;
+};
+static_assert(sizeof(Header) == EnvelopeFormat::kHeaderSize);
+
+Header ParseHeader(const Payload& stored) {
+  Header header{};
+  if (stored.size() >= sizeof(header)) {
+    stored.Slice(0, sizeof(header)).CopyTo({reinterpret_cast<char*>(&header), sizeof(header)});
+  }
+  return header;
+}
+
+}  // namespace
+
+Payload EnvelopeFormat::Wrap(std::string_view body) const {
+  Header header{.version = version,
+                .body_size = static_cast<uint32_t>(body.size()),
+                .body_checksum = ComputeCrc32c(body)};
+  magic.copy(header.magic.data(), header.magic.size());
+  std::string stored(reinterpret_cast<const char*>(&header), sizeof(header));
+  stored.append(body);
+  stored.resize(AlignUp(stored.size(), kSectorSize));
+  return Payload::FromBytes(stored);
+}
+
+uint64_t EnvelopeFormat::GetStoredSize(const Payload& prefix) const {
+  const Header header = ParseHeader(prefix);
+  if (std::string_view(header.magic.data(), header.magic.size()) != magic) return 0;
+  return AlignUp(kHeaderSize + header.body_size, kSectorSize);
+}
+
+Result<std::string> EnvelopeFormat::Unwrap(const Payload& stored) const {
+  const uint64_t stored_size = GetStoredSize(stored);
+  if (stored_size == 0 || stored_size > stored.size()) {
+    return MakeError(ErrorCode::kCorrupt, "no complete {} structure", magic);
+  }
+  const Header header = ParseHeader(stored);
+  if (header.version != version) {
+    return MakeError(ErrorCode::kUnsupportedVersion,
+                     "{} has format version {}, but this release supports version {}; upgrade "
+                     "spindown",
+                     magic, header.version.value(), version);
+  }
+  std::string body = stored.Slice(kHeaderSize, header.body_size).ToString();
+  if (ComputeCrc32c(body) != header.body_checksum) {
+    return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a {} structure", magic);
+  }
+  return body;
+}
+
+}  // namespace spindown

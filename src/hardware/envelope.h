@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/payload.h"
+#include "base/result.h"
+
+namespace spindown {
+
+// Frames a stored structure with a magic number, a format version, its size and a checksum of the
+// whole, which exposes a write that completed for only some sectors; see docs/formats/disk.md.
+struct EnvelopeFormat {
+  static constexpr uint64_t kHeaderSize = 20;
+
+  std::string_view magic;  // 8 characters.
+  uint32_t version = 0;
+
+  // Returns the envelope of `body`, padded to whole sectors.
+  Payload Wrap(std::string_view body) const;
+  // Returns the padded size of the envelope that starts with `prefix`, or 0 if there is none.
+  uint64_t GetStoredSize(const Payload& prefix) const;
+  // Returns the body. Fails with kCorrupt, or with kUnsupportedVersion for another format version.
+  Result<std::string> Unwrap(const Payload& stored) const;
+};
+
+}  // namespace spindown
