@@ -1,0 +1,110 @@
+#include "gateway/nbd/nbd_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/nbd/handshake.h"
+#include "gateway/nbd/transmission.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kGrantCheckInterval = 30s;
+
+template <typename T>
+Task<> SetPromise(Task<T> task, Promise<T> promise) {
+  promise.SetValue(co_await task);
+}
+
+Task<Result<>> FailWhenDetached(VolumeConnection& volume) {
+  co_await volume.WaitUntilDetached();
+  co_return MakeError(ErrorCode::kDetached, "this gateway is no longer the writer of volume {}",
+                      volume.volume_id());
+}
+
+class NbdServer {
+ public:
+  explicit NbdServer(const NbdServerOptions& options)
+      : options_(options),
+        clock_(options.runtime.clock),
+        config_(options.config.gateway),
+        volumes_(MakeVolumeClient(options.runtime, options.metadata, options.config)),
+        exports_(options.metadata, *volumes_),
+        shared_buffer_(config_.buffer_size) {}
+
+  Task<> AcceptConnections() {
+    while (true) {
+      std::unique_ptr<ByteStream> stream = co_await options_.listener.Accept();
+      if (connection_count_ < config_.max_connection_count) {
+        scope_.Spawn(ServeConnection(std::move(stream)));
+      } else {
+        spdlog::warn("refused NBD client {}: gateway.max_connection_count is {}",
+                     stream->GetPeerAddress(), config_.max_connection_count);
+      }
+    }
+  }
+
+ private:
+  Task<> ServeConnection(std::unique_ptr<ByteStream> stream) {
+    ++connection_count_;
+    const Result<> result = co_await RunSession(*stream);
+    if (!result && !HasError(result, ErrorCode::kUnavailable)) {
+      spdlog::warn("disconnected NBD client {}: {:?}", stream->GetPeerAddress(),
+                   result.error().message);
+    }
+    --connection_count_;
+  }
+
+  Task<Result<>> RunSession(ByteStream& stream) {
+    Result<nbd::NegotiatedExport> negotiated = co_await NegotiateWithinTimeout(stream);
+    if (!negotiated) co_return ForwardError(negotiated);
+
+    const Promise<Result<>> first_result;
+    TaskScope scope;
+    scope.Spawn(SetPromise(FailWhenDetached(*negotiated->volume), first_result));
+    if (negotiated->client) scope.Spawn(SetPromise(FailWhenRevoked(*negotiated), first_result));
+    scope.Spawn(SetPromise(nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_,
+                                                 config_.connection_buffer_size}),
+                           first_result));
+    co_return co_await first_result.GetFuture();
+  }
+
+  Task<Result<nbd::NegotiatedExport>> NegotiateWithinTimeout(ByteStream& stream) {
+    const Promise<Result<nbd::NegotiatedExport>> promise;
+    const auto negotiated = promise.GetFuture();
+    TaskScope scope;
+    scope.Spawn(SetPromise(nbd::RunHandshake(stream, exports_, options_.tls), promise));
+    if (!negotiated.is_ready()) {
+      co_await clock_.WaitFor(negotiated.completed(), config_.handshake_timeout);
+    }
+    if (negotiated.is_ready()) co_return co_await negotiated;
+    co_return MakeError(ErrorCode::kTimeout, "the handshake took longer than {} s",
+                        ToSeconds(config_.handshake_timeout));
+  }
+
+  Task<Result<>> FailWhenRevoked(const nbd::NegotiatedExport& negotiated) {
+    while (true) {
+      co_await clock_.SleepFor(kGrantCheckInterval);
+      const Result<> granted =
+          co_await exports_.CheckGrant(negotiated.volume->volume_id(), negotiated.client);
+      if (HasError(granted, ErrorCode::kNotFound)) co_return granted;
+    }
+  }
+
+  const NbdServerOptions& options_;
+  Clock& clock_;
+  const GatewayConfig& config_;
+  std::unique_ptr<VolumeClient> volumes_;
+  nbd::ExportDirectory exports_;
+  Semaphore shared_buffer_;
+  uint32_t connection_count_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<> ServeNbd(NbdServerOptions options) {
+  NbdServer server(options);
+  co_await server.AcceptConnections();
+}
+
+}  // namespace spindown

@@ -1,0 +1,64 @@
+#include "gateway/nbd/reply_writer.h"
+
+namespace spindown::nbd {
+namespace {
+
+// QEMU rejects an error chunk of more than 1,000 bytes.
+constexpr size_t kMaxMessageSize = 512;
+constexpr size_t kMaxDescriptorCount = 4096;
+
+}  // namespace
+
+void ReplyWriter::SendSuccess(const Request& request) {
+  stream_.Send(ViewBytes(SimpleReply{.cookie = request.cookie}));
+}
+
+void ReplyWriter::SendError(const Request& request, ErrorValue error, std::string_view message) {
+  if (has_structured_replies_) {
+    message = message.substr(0, kMaxMessageSize);
+    SendChunk(request, kChunkError,
+              ConcatenateBytes(Uint32(error), Uint16(message.size())).append(message));
+  } else {
+    stream_.Send(ViewBytes(SimpleReply{.error = error, .cookie = request.cookie}));
+  }
+}
+
+void ReplyWriter::SendData(const Request& request, const Payload& data) {
+  if (!has_structured_replies_) {
+    SendSuccess(request);
+  } else if (data.segments().size() == 1 && data.segments().front().is_zero() &&
+             !request.HasFlag(kDontFragmentFlag)) {
+    SendChunk(request, kChunkHole, ConcatenateBytes(request.offset, request.length));
+    return;
+  } else {
+    SendChunk(request, kChunkData, ViewBytes(request.offset), request.length);
+  }
+  stream_.Send(data);
+}
+
+void ReplyWriter::SendBlockStatus(const Request& request, std::span<const ByteRange> allocated) {
+  std::string fields = ConcatenateBytes(Uint32(kAllocationContextId));
+  size_t remaining_count = request.HasFlag(kRequestOneFlag) ? 1 : kMaxDescriptorCount;
+  uint64_t offset = request.offset;
+  const auto describe_until = [&](uint64_t end, uint32_t state) {
+    if (end == offset || remaining_count == 0) return;
+    fields += ConcatenateBytes(Uint32(end - offset), Uint32(state));
+    offset = end;
+    --remaining_count;
+  };
+  for (const ByteRange range : allocated) {
+    describe_until(range.offset, kStateHole | kStateZero);
+    describe_until(range.end(), 0);
+  }
+  describe_until(request.range().end(), kStateHole | kStateZero);
+  SendChunk(request, kChunkBlockStatus, fields);
+}
+
+void ReplyWriter::SendChunk(const Request& request, ChunkType type, std::string_view fields,
+                            uint32_t data_size) {
+  stream_.Send(ViewBytes(
+      ChunkHeader{.type = type, .cookie = request.cookie, .length = fields.size() + data_size}));
+  stream_.Send(fields);
+}
+
+}  // namespace spindown::nbd

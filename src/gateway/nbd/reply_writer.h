@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "gateway/nbd/protocol.h"
+#include "runtime/posix/byte_stream.h"
+
+namespace spindown::nbd {
+
+// Encodes the replies of the transmission phase. Each method queues one complete reply.
+class ReplyWriter {
+ public:
+  ReplyWriter(ByteStream& stream, bool has_structured_replies)
+      : stream_(stream), has_structured_replies_(has_structured_replies) {}
+
+  void SendSuccess(const Request& request);
+  void SendError(const Request& request, ErrorValue error, std::string_view message);
+  void SendData(const Request& request, const Payload& data);
+  // `allocated` is sorted, disjoint and within the range of `request`.
+  void SendBlockStatus(const Request& request, std::span<const ByteRange> allocated);
+
+ private:
+  // Sends the header and `fields`. The caller sends `data_size` further bytes.
+  void SendChunk(const Request& request, ChunkType type, std::string_view fields,
+                 uint32_t data_size = 0);
+
+  ByteStream& stream_;
+  bool has_structured_replies_;
+};
+
+}  // namespace spindown::nbd

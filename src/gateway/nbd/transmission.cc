@@ -1,0 +1,219 @@
+#include "gateway/nbd/transmission.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "gateway/nbd/protocol.h"
+#include "gateway/nbd/reply_writer.h"
+
+namespace spindown::nbd {
+namespace {
+
+// Each connection has this much memory outside the shared buffer, so that its small requests
+// proceed whatever the other connections do.
+constexpr uint64_t kPrivateBufferSize = 256 * kKiB;
+constexpr uint64_t kMaxQueuedReplySize = 256 * kKiB;
+constexpr uint64_t kMaxConcurrentRequestCount = 1024;
+// A client that transfers nothing for this long is disconnected if the shared buffer is exhausted.
+constexpr Duration kStallTimeout = 5s;
+
+struct Rejection {
+  ErrorValue error;
+  std::string_view message;
+};
+
+// Returns nothing for a command that was not negotiated.
+std::optional<uint16_t> GetAllowedFlags(uint16_t command, const NegotiatedExport& negotiated) {
+  switch (command) {
+    case kCommandRead:
+      return kFuaFlag | (negotiated.has_structured_replies ? kDontFragmentFlag : 0);
+    case kCommandWrite:
+    case kCommandFlush:
+    case kCommandTrim:
+      return kFuaFlag;
+    case kCommandWriteZeroes:
+      return kFuaFlag | kNoHoleFlag | kFastZeroFlag;
+    case kCommandBlockStatus:
+      if (negotiated.has_allocation_context) return kFuaFlag | kRequestOneFlag;
+      return std::nullopt;
+    default:
+      return std::nullopt;
+  }
+}
+
+uint64_t GetPayloadSize(const Request& request) {
+  return request.type == kCommandRead || request.type == kCommandWrite ? request.length.value() : 0;
+}
+
+// The VolumeConnection checks the remaining constraints on the range.
+std::optional<Rejection> ValidateRequest(const Request& request,
+                                         const NegotiatedExport& negotiated) {
+  const std::optional<uint16_t> allowed_flags = GetAllowedFlags(request.type, negotiated);
+  if (!allowed_flags) return Rejection{kErrorInvalid, "the command was not negotiated"};
+  if ((request.flags & ~*allowed_flags) != 0) {
+    return Rejection{kErrorInvalid, "a flag is invalid for the command"};
+  }
+  if (request.type == kCommandFlush && request.range() != ByteRange{}) {
+    return Rejection{kErrorInvalid, "the offset and length of a flush must be 0"};
+  }
+  if (GetPayloadSize(request) > kMaxPayloadSize) {
+    return Rejection{request.HasFlag(kDontFragmentFlag) ? kErrorOverflow : kErrorInvalid,
+                     "the length exceeds the maximum payload size"};
+  }
+  if ((request.type == kCommandWrite || request.type == kCommandWriteZeroes) &&
+      !ByteRange{0, negotiated.volume->size()}.Contains(request.range())) {
+    return Rejection{kErrorNoSpace, "the write extends beyond the end of the volume"};
+  }
+  return std::nullopt;
+}
+
+ErrorValue ToErrorValue(ErrorCode code) {
+  if (code == ErrorCode::kInvalidArgument) return kErrorInvalid;
+  return code == ErrorCode::kNoSpace ? kErrorNoSpace : kErrorIo;
+}
+
+class Transmission {
+ public:
+  explicit Transmission(const TransmissionOptions& options)
+      : options_(options),
+        stream_(options.stream),
+        volume_(*options.negotiated.volume),
+        replies_(stream_, options.negotiated.has_structured_replies),
+        connection_buffer_(options.connection_buffer_size) {}
+
+  Task<Result<>> ServeRequests() {
+    TaskScope monitor_scope;
+    monitor_scope.Spawn(CloseOnStall());
+    while (true) {
+      Request request;
+      Result<> result = co_await stream_.ReadExactly(ViewWritableBytes(request));
+      if (!result) co_return result;
+      if (request.magic != kRequestMagic) {
+        co_return MakeError(ErrorCode::kCorrupt, "invalid request magic {:#x}",
+                            request.magic.value());
+      }
+      if (request.type == kCommandDisconnect) break;
+      const std::optional<Rejection> rejection = ValidateRequest(request, options_.negotiated);
+      result = co_await (rejection ? RejectRequest(request, *rejection) : StartRequest(request));
+      if (!result) co_return result;
+    }
+    co_await request_scope_.Join();
+    co_return co_await WaitForClient(stream_.Flush(0));
+  }
+
+ private:
+  struct Reservation {
+    Semaphore::Permit connection_bytes;
+    Semaphore::Permit memory;
+  };
+
+  Task<Result<>> RejectRequest(Request request, Rejection rejection) {
+    for (uint64_t remaining = request.type == kCommandWrite ? request.length.value() : 0;
+         remaining > 0;) {
+      const auto discarded = co_await stream_.ReadPayload(std::min(remaining, kPrivateBufferSize));
+      if (!discarded) co_return ForwardError(discarded);
+      remaining -= discarded->size();
+    }
+    replies_.SendError(request, rejection.error, rejection.message);
+    co_return co_await stream_.Flush(kMaxQueuedReplySize);
+  }
+
+  Task<Result<>> StartRequest(Request request) {
+    const uint64_t size = GetPayloadSize(request);
+    const uint64_t cost =
+        std::max(size, options_.connection_buffer_size / kMaxConcurrentRequestCount);
+    const bool may_wait = connection_buffer_.available() < cost || IsSharedBufferExhausted();
+    Reservation reservation;
+    reservation.connection_bytes = co_await connection_buffer_.Acquire(cost);
+    Semaphore& memory =
+        size <= private_buffer_.available() ? private_buffer_ : options_.shared_buffer;
+    reservation.memory = co_await memory.Acquire(size);
+    // The client may have reconnected and written newer data while this request was delayed.
+    if (may_wait && !stream_.IsOpen()) {
+      co_return MakeError(ErrorCode::kUnavailable, "the client closed the connection");
+    }
+
+    Result<Payload> data;
+    if (request.type == kCommandWrite) data = co_await WaitForClient(stream_.ReadPayload(size));
+    if (!data) co_return ForwardError(data);
+    request_scope_.Spawn(ServeRequest(request, *std::move(data), std::move(reservation)));
+    co_return Result<>();
+  }
+
+  Task<> ServeRequest(Request request, Payload data, Reservation /*reservation*/) {
+    const Result<> result = co_await ExecuteRequest(request, std::move(data));
+    if (!result) {
+      replies_.SendError(request, ToErrorValue(result.error().code), result.error().message);
+    }
+    if (stream_.GetQueuedSize() > kMaxQueuedReplySize) {
+      // ServeRequests gets any error of the stream too.
+      std::ignore = co_await WaitForClient(stream_.Flush(kMaxQueuedReplySize));
+    }
+  }
+
+  // Sends the reply only on success.
+  Task<Result<>> ExecuteRequest(Request request, Payload data) {
+    if (request.type == kCommandRead) {
+      const Result<Payload> read = co_await volume_.Read(request.range());
+      if (!read) co_return ForwardError(read);
+      replies_.SendData(request, *read);
+    } else if (request.type == kCommandBlockStatus) {
+      const auto allocated = co_await volume_.GetAllocation(request.range());
+      if (!allocated) co_return ForwardError(allocated);
+      replies_.SendBlockStatus(request, *allocated);
+    } else if (request.type == kCommandFlush) {
+      replies_.SendSuccess(request);  // Every acknowledged write is already durable.
+    } else {
+      const Result<> written =
+          co_await (request.type == kCommandWrite ? volume_.Write(request.offset, std::move(data))
+                                                  : volume_.WriteZeros(request.range()));
+      if (!written) co_return written;
+      replies_.SendSuccess(request);
+    }
+    co_return Result<>();
+  }
+
+  // Awaits a transfer that holds memory for as long as the client delays it.
+  template <typename T>
+  Task<T> WaitForClient(Task<T> transfer) {
+    if (pending_transfer_count_++ == 0) transfer_started_.NotifyOne();
+    T result = co_await transfer;
+    --pending_transfer_count_;
+    ++completed_transfer_count_;
+    co_return result;
+  }
+
+  Task<> CloseOnStall() {
+    uint64_t previous_count = 0;
+    do {
+      if (pending_transfer_count_ == 0) co_await transfer_started_.Wait();
+      previous_count = pending_transfer_count_ > 0 ? completed_transfer_count_ : UINT64_MAX;
+      co_await options_.clock.SleepFor(kStallTimeout);
+    } while (completed_transfer_count_ != previous_count || !IsSharedBufferExhausted());
+    stream_.SetDeadline(options_.clock.GetTime());
+  }
+
+  bool IsSharedBufferExhausted() const {
+    return options_.shared_buffer.available() < kMaxPayloadSize;
+  }
+
+  TransmissionOptions options_;
+  ByteStream& stream_;
+  VolumeConnection& volume_;
+  ReplyWriter replies_;
+  Semaphore connection_buffer_;
+  Semaphore private_buffer_{kPrivateBufferSize};
+  uint64_t pending_transfer_count_ = 0;
+  uint64_t completed_transfer_count_ = 0;
+  WaitQueue transfer_started_;
+  TaskScope request_scope_;
+};
+
+}  // namespace
+
+Task<Result<>> RunTransmission(TransmissionOptions options) {
+  Transmission transmission(options);
+  co_return co_await transmission.ServeRequests();
+}
+
+}  // namespace spindown::nbd

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "gateway/nbd/handshake.h"
+#include "runtime/clock.h"
+#include "runtime/semaphore.h"
+
+namespace spindown::nbd {
+
+// The referenced objects must outlive the task.
+struct TransmissionOptions {
+  Clock& clock;
+  ByteStream& stream;
+  NegotiatedExport& negotiated;
+  Semaphore& shared_buffer;  // Counts the bytes of request data over all connections.
+  uint64_t connection_buffer_size = 0;
+};
+
+// Serves requests concurrently. Succeeds once every request before NBD_CMD_DISC is answered. Stops
+// reading requests while a buffer limit is reached. After an error the caller closes the stream.
+Task<Result<>> RunTransmission(TransmissionOptions options);
+
+}  // namespace spindown::nbd
