@@ -8,6 +8,17 @@ struct PolicyConfig {
   std::string name = "adaptive";
   double target_percentile = 99;
   Duration target_latency = 20ms;
+  double max_disk_cycles_per_day = 12;
+  Duration reclaim_interval = 150min;
+  uint32_t shed_reserve_percent = 30;
+  double shed_reserve_start_hour = 0;
+  double shed_reserve_end_hour = 24;
+  bool can_sleep_volumes = true;
+  bool can_power_off_servers = true;
+  bool uses_forecast = true;
+  bool rebalances_homes = true;
+  bool separates_archives = true;
+  uint32_t stripe_width = 1;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitText("policy.name", name, {"always-on", "idle-timeout", "offload", "adaptive"},
@@ -16,6 +27,29 @@ struct PolicyConfig {
                         "Percentage of reads that must complete within policy.target_latency_ms.");
     visitor.VisitDuration("policy.target_latency_ms", target_latency, {1ms, 10min},
                           "Read latency target.");
+    visitor.VisitNumber("policy.max_disk_cycles_per_day", max_disk_cycles_per_day, {4, 1e6},
+                        "Start/stop budget of a disk under the adaptive policy.");
+    visitor.VisitDuration("policy.reclaim_interval_seconds", reclaim_interval, {1s, 168h},
+                          "Time between the reclaim turns of a sleeping home with many off-loaded "
+                          "writes. A home with few waits five times as long.");
+    visitor.VisitCount("policy.shed_reserve_percent", shed_reserve_percent, {0, 50},
+                       "Percentage of the powered servers that are kept ready to power off.");
+    visitor.VisitNumber("policy.shed_reserve_start_hour", shed_reserve_start_hour, {0, 24},
+                        "Hour of the day, in UTC, from which the shed reserve is held.");
+    visitor.VisitNumber("policy.shed_reserve_end_hour", shed_reserve_end_hour, {0, 24},
+                        "Hour of the day, in UTC, until which the shed reserve is held.");
+    visitor.VisitFlag("policy.sleep_volumes", can_sleep_volumes,
+                      "Lets the adaptive policy spin down the last home of an idle volume.");
+    visitor.VisitFlag("policy.power_off_servers", can_power_off_servers,
+                      "Lets the adaptive policy power off servers without a cap.");
+    visitor.VisitFlag("policy.use_forecast", uses_forecast,
+                      "Lets the adaptive policy wake volumes ahead of their learned schedules.");
+    visitor.VisitFlag("policy.rebalance_homes", rebalances_homes,
+                      "Migrates homes according to their read load.");
+    visitor.VisitFlag("policy.separate_archives", separates_archives,
+                      "Places volumes of class archive on their own servers.");
+    visitor.VisitCount("policy.stripe_width", stripe_width, {1, 64},
+                       "Disks of one server over which each copy of a new volume is striped.");
   }
 };
 

@@ -1,0 +1,150 @@
+#include "policy/cap_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace spindown {
+namespace {
+
+// A write needs logs on two machines.
+constexpr size_t kMinMachineCount = 2;
+// A volume that was read within this time is being read.
+constexpr Duration kRecentReadTime = 1min;
+// The planned utilization of a spinning disk under a watt cap.
+constexpr double kPlannedUtilization = 0.5;
+
+// What powering off one node costs, from least to most.
+enum class Loss : uint8_t {
+  kNothing,
+  kIdleVolume,      // The last home of an awake volume that is not being read.
+  kBootForRequest,  // A node that a request waits for, and that is not powered yet.
+  kBusyVolume,
+  kLatencyVolume,
+};
+
+class CapPlanner {
+ public:
+  explicit CapPlanner(ClusterModel& model) : model_(model), homes_(model.nodes.size()) {
+    for (auto& [id, volume] : model.volumes) {
+      if (!volume.is_awake()) continue;
+      for (const HomeGroup& group : volume.layout.groups) {
+        for (const DiskId disk : group.readable_disks) {
+          if (model.GetDisk(disk).is_usable) homes_[disk.node].push_back({&volume, &group});
+        }
+      }
+    }
+    for (const NodeModel& node : model.nodes) {
+      if (node.is_planned_on()) ++machine_count_;
+      if (node.is_usable) watts_ += EstimateWatts(node);
+    }
+  }
+
+  std::string MeetCap() {
+    const Loss max_loss = model_.cap->is_soft ? Loss::kIdleVolume : Loss::kBusyVolume;
+    const std::vector<NodeModel*> candidates = ListCandidates();
+    for (const Loss loss :
+         {Loss::kNothing, Loss::kIdleVolume, Loss::kBootForRequest, Loss::kBusyVolume}) {
+      for (NodeModel* node : candidates) {
+        if (IsCapMet()) return {};
+        if (machine_count_ <= kMinMachineCount) return "writes need logs on two powered machines";
+        if (loss <= max_loss && !node->is_capped && GetLoss(*node) <= loss) PowerOff(*node);
+      }
+    }
+    return IsCapMet() ? std::string() : DescribeObstacle();
+  }
+
+ private:
+  struct Home {
+    VolumeModel* volume;
+    const HomeGroup* group;
+  };
+
+  double EstimateWatts(const NodeModel& node) const {
+    if (!node.is_planned_on()) return model_.config.node.off_watts;
+    const DiskProfile& profile = model_.profile;
+    double watts = model_.config.node.idle_watts + profile.spin_up_watts - profile.standby_watts;
+    for (const DiskModel& disk : node.disks) {
+      const bool can_spin = disk.has_homes || IsSpinning(disk.report.state);
+      watts += can_spin ? std::lerp(profile.idle_watts, profile.active_watts, kPlannedUtilization)
+                        : profile.standby_watts;
+    }
+    return node.is_running() ? watts : std::max(watts, model_.config.node.boot_watts);
+  }
+
+  bool IsCapMet() const {
+    return machine_count_ <= model_.cap->max_machine_count.value_or(machine_count_) &&
+           watts_ <= model_.cap->max_watts.value_or(watts_);
+  }
+
+  // Nodes with nothing to drain go first, and among equals those that would have to boot.
+  std::vector<NodeModel*> ListCandidates() const {
+    std::vector<NodeModel*> candidates;
+    for (NodeModel& node : model_.nodes) {
+      if (node.is_planned_on() && node.can_power_off) candidates.push_back(&node);
+    }
+    std::ranges::stable_sort(candidates, {}, [](const NodeModel* node) {
+      double read_rate = 0;
+      for (const DiskModel& disk : node->disks) read_rate += disk.read_rate;
+      return std::tuple(node->has_streams, node->demand, node->is_starting_or_running(), read_rate,
+                        node->is_core);
+    });
+    return candidates;
+  }
+
+  bool IsLastHome(const NodeModel& node, const HomeGroup& group) const {
+    return std::ranges::none_of(group.readable_disks, [&](DiskId disk) {
+      const NodeModel& other = model_.nodes[disk.node];
+      // A running home is never exchanged for one that would have to boot.
+      return other.id != node.id && model_.GetDisk(disk).is_usable && other.is_planned_on() &&
+             (other.is_running() || !node.is_running());
+    });
+  }
+
+  Loss GetLoss(const NodeModel& node) const {
+    const Loss request_loss =
+        node.is_starting_or_running() ? Loss::kBusyVolume : Loss::kBootForRequest;
+    Loss loss = node.demand == NodeDemand::kRequest ? request_loss : Loss::kNothing;
+    for (const auto& [volume, group] : homes_[node.id]) {
+      if (!IsLastHome(node, *group)) continue;
+      if (volume->volume_class() == VolumeClass::kLatency) return Loss::kLatencyVolume;
+      const bool is_being_read =
+          volume->history.has_been_read() && volume->history.idle_time() < kRecentReadTime;
+      loss = std::max(loss, is_being_read ? request_loss : Loss::kIdleVolume);
+    }
+    return loss;
+  }
+
+  void PowerOff(NodeModel& node) {
+    watts_ += model_.config.node.off_watts - EstimateWatts(node);
+    --machine_count_;
+    node.is_capped = true;
+    for (const auto& [volume, group] : homes_[node.id]) {
+      if (IsLastHome(node, *group)) volume->is_capped = true;
+    }
+  }
+
+  std::string DescribeObstacle() const {
+    for (const NodeModel& node : model_.nodes) {
+      if (!node.is_planned_on()) continue;
+      if (!node.can_power_off) return fmt::format("{} has no BMC", FormatNodeName(node.id));
+      if (GetLoss(node) == Loss::kLatencyVolume) {
+        return fmt::format("{} holds the last powered home of a volume of class latency",
+                           FormatNodeName(node.id));
+      }
+    }
+    return "the cap is soft, and the remaining machines serve volumes that are being read";
+  }
+
+  ClusterModel& model_;
+  std::vector<std::vector<Home>> homes_;  // Of awake volumes, indexed by node ID.
+  size_t machine_count_ = 0;
+  double watts_ = 0;
+};
+
+}  // namespace
+
+std::string ApplyPowerCap(ClusterModel& model) {
+  return model.cap ? CapPlanner(model).MeetCap() : std::string();
+}
+
+}  // namespace spindown

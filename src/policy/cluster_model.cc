@@ -1,0 +1,184 @@
+#include "policy/cluster_model.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "policy/queue_model.h"
+
+namespace spindown {
+namespace {
+
+// The share of a day's start/stop budget that a disk starts with. The rest accrues during the day.
+constexpr double kInitialCycleShare = 0.25;
+constexpr double kUrgentBacklogFraction = 0.6;
+
+PolicyKind GetPolicyKind(std::string_view name) {
+  if (name == "always-on") return PolicyKind::kAlwaysOn;
+  if (name == "idle-timeout") return PolicyKind::kIdleTimeout;
+  return name == "offload" ? PolicyKind::kOffload : PolicyKind::kAdaptive;
+}
+
+void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, NodeModel& node) {
+  const NodeRecord& record = observed.record;
+  node.id = record.id;
+  node.power_state = observed.power_state;
+  node.can_power_off = !record.bmc_url.empty();
+  node.is_usable = !record.is_removed && observed.power_state != NodePowerState::kFailed &&
+                   (node.can_power_off || observed.power_state != NodePowerState::kOff);
+  node.is_evacuating = record.is_evacuating;
+  node.disks.resize(record.disk_count,
+                    {.cycle_credit = kInitialCycleShare * policy.max_disk_cycles_per_day});
+  for (uint32_t index = 0; index < record.disk_count; ++index) {
+    DiskModel& disk = node.disks[index];
+    disk.id = {record.id, index};
+    disk.report = observed.disks.at(index);
+    disk.is_usable = node.is_usable && disk.report.state != DiskState::kFailed;
+    disk.is_retired = absl::c_linear_search(record.retired_disks, index);
+  }
+}
+
+// After a change of controller, a volume that was sleeping keeps sleeping.
+void InitializeVolume(const ClusterModel& model, VolumeModel& volume) {
+  volume.counters = volume.observation->report.counters;
+  if (!volume.history.is_restored() || model.CountSpinningDisks(volume) > 0) return;
+  volume.power_state = VolumePowerState::kSleeping;
+  volume.is_within_stall_budget = true;
+}
+
+void ResetNode(const ClusterModel& model, NodeModel& node) {
+  node.age += model.elapsed;
+  node.has_streams = false;
+  node.manager_count = 0;
+  node.demand = NodeDemand::kNone;
+  node.is_capped = false;
+  const double daily_cycles = model.config.policy.max_disk_cycles_per_day;
+  const double accrued_cycles =
+      (1 - kInitialCycleShare) * daily_cycles * ToSeconds(model.elapsed) / ToSeconds(24h);
+  for (DiskModel& disk : node.disks) {
+    const auto cycle_count =
+        static_cast<double>(disk.spin_up_counter.TakeIncrement(disk.report.spin_up_count));
+    disk.cycle_credit = std::min(daily_cycles, disk.cycle_credit + accrued_cycles - cycle_count);
+    disk.has_homes = false;
+    disk.pending_bytes = 0;
+    disk.pending_age = {};
+    disk.is_backlog_urgent = false;
+    disk.has_busy_volume = false;
+    disk.idle_group_count = 0;
+    disk.read_rate = 0;
+    disk.is_read_preferred = false;
+    disk.was_needed_for_homes = std::exchange(disk.is_needed_for_homes, false);
+    disk.is_needed_for_log = false;
+    disk.has_steady_volume = false;
+    disk.is_commanded_asleep = false;
+    disk.should_reclaim_eagerly = false;
+  }
+}
+
+void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget::Sample& total) {
+  const VolumeCounters previous =
+      std::exchange(volume.counters, volume.observation->report.counters);
+  const auto get_increment = [&](uint64_t VolumeCounters::* counter) {
+    return GetCounterIncrement(previous.*counter, volume.counters.*counter);
+  };
+  const uint64_t read_count = get_increment(&VolumeCounters::read_count);
+  const uint64_t home_read_count = get_increment(&VolumeCounters::home_read_count);
+  const uint64_t slow_count = get_increment(&VolumeCounters::slow_read_count);
+  const uint64_t stalled_count = get_increment(&VolumeCounters::stalled_read_count);
+
+  volume.age += model.elapsed;
+  volume.history.Observe({model.wall_time, model.elapsed, read_count, home_read_count});
+  volume.read_rate.AddSample(read_count, model.elapsed);
+  volume.home_read_rate.AddSample(home_read_count, model.elapsed);
+  volume.write_rate.AddSample(get_increment(&VolumeCounters::write_count), model.elapsed);
+  volume.written_byte_rate.AddSample(get_increment(&VolumeCounters::written_bytes), model.elapsed);
+  volume.queued_slow_read_rate.AddSample(slow_count - std::min(slow_count, stalled_count),
+                                         model.elapsed);
+  if (stalled_count > 0) volume.last_stall_time = model.time;
+
+  total.read_count += read_count;
+  total.slow_read_count += slow_count;
+  total.stalled_read_count += stalled_count;
+}
+
+void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
+  const VolumeObservation& observed = *volume.observation;
+  if (observed.manager != 0) ++model.nodes.at(observed.manager).manager_count;
+  for (const StreamRecord& stream : observed.state.streams) {
+    for (const StreamMember& member : stream.members)
+      model.nodes.at(member.disk.node).has_streams = true;
+  }
+  for (const auto& [disk, footprint] : volume.layout.footprints)
+    model.GetDisk(disk).has_homes = true;
+  for (const HomeDiskReport& report : observed.report.home_disks) {
+    DiskModel& disk = model.GetDisk(report.disk);
+    if (report.waiting_request_count > 0) volume.last_stall_time = model.time;
+    if (report.pending_bytes == 0) continue;
+    disk.pending_bytes += report.pending_bytes;
+    disk.pending_age = std::max(disk.pending_age, report.pending_age);
+    if (observed.report.backlog_fraction > kUrgentBacklogFraction) disk.is_backlog_urgent = true;
+  }
+}
+
+}  // namespace
+
+ClusterModel::ClusterModel(const Config& cluster_config)
+    : config(cluster_config),
+      kind(GetPolicyKind(config.policy.name)),
+      profile(ResolveDiskProfile(config.disk)),
+      max_disk_read_rate(GetMaxReadRate(profile, config.policy)),
+      stall_budget(config.policy.target_percentile) {}
+
+void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
+  if (!cluster.nodes.empty()) nodes.resize(cluster.nodes.rbegin()->first + 1);
+  for (const auto& [id, observed] : cluster.nodes) UpdateNode(observed, config.policy, nodes[id]);
+
+  std::erase_if(volumes, [&](const auto& entry) { return !cluster.volumes.contains(entry.first); });
+  for (const auto& [id, observed] : cluster.volumes) {
+    VolumeModel& volume = volumes.try_emplace(id, profile.spin_up_time).first->second;
+    volume.observation = &observed;
+    const std::optional<uint64_t> change_count =
+        std::exchange(volume.change_count, observed.change_count);
+    if (change_count != observed.change_count) volume.layout = BuildVolumeLayout(observed);
+    if (!change_count) InitializeVolume(*this, volume);
+  }
+}
+
+void ClusterModel::Observe(const ClusterObservation& cluster) {
+  UpdateMembership(cluster);
+  elapsed = std::exchange(has_observed, true) ? cluster.time - time : Duration::zero();
+  time = cluster.time;
+  wall_time = cluster.wall_time;
+
+  should_reclaim_all = cluster.should_reclaim_all;
+
+  for (NodeModel& node : nodes) ResetNode(*this, node);
+  StallBudget::Sample total{.elapsed = elapsed};
+  for (auto& [id, volume] : volumes) {
+    volume.is_capped = false;
+    ObserveCounters(*this, volume, total);
+    ObserveDiskUse(*this, volume);
+  }
+  stall_budget.Observe(total);
+}
+
+size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {
+  return std::ranges::count_if(volume.layout.footprints, [&](const auto& entry) {
+    return IsSpinning(GetDisk(entry.first).report.state);
+  });
+}
+
+bool ClusterModel::CanHostLog(const DiskModel& disk) const {
+  const NodeModel& node = nodes[disk.id.node];
+  return !disk.is_retired && !node.is_evacuating &&
+         (node.is_core || kind == PolicyKind::kIdleTimeout);
+}
+
+std::optional<DiskId> ClusterModel::FindServingDisk(const HomeGroup& group) const {
+  for (const DiskId disk : group.readable_disks) {
+    if (GetDisk(disk).is_usable) return disk;
+  }
+  return std::nullopt;
+}
+
+}  // namespace spindown

@@ -1,0 +1,157 @@
+#pragma once
+
+// The state that the planning steps share: what follows from the observations so far, and what
+// earlier steps of the current plan have decided. It is copyable, for previews.
+
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "hardware/disk_profile.h"
+#include "policy/power_policy.h"
+#include "policy/read_history.h"
+#include "policy/stall_budget.h"
+#include "policy/volume_layout.h"
+
+namespace spindown {
+
+enum class PolicyKind : uint8_t { kAlwaysOn, kIdleTimeout, kOffload, kAdaptive };
+
+// Why a node is powered, in ascending importance.
+enum class NodeDemand : uint8_t {
+  kNone,
+  kReserve,
+  kReclaim,
+  kSecondHome,
+  kStandbyHome,
+  kRepair,
+  kUrgentReclaim,
+  kCore,
+  kServing,
+  kRequest,
+};
+
+struct DiskModel {
+  DiskId id;
+  DiskReport report;
+  bool is_usable = true;  // Neither it nor its node has failed.
+  bool is_retired = false;
+  bool has_homes = false;
+  double cycle_credit = 0;  // The spin-ups that its start/stop budget allows now.
+  CounterTracker spin_up_counter;
+
+  // What its homes lack.
+  uint64_t pending_bytes = 0;
+  Duration pending_age{};
+  bool is_backlog_urgent = false;
+  std::optional<TimePoint> turn_start;  // Set during a reclaim turn.
+
+  bool has_busy_volume = false;  // It serves a volume that is awake regardless of the stall budget.
+  uint32_t idle_group_count = 0;  // The home groups of idle volumes that it serves.
+  double read_rate = 0;           // Expected client reads per second if no second home shares them.
+  bool is_read_preferred = false;
+  bool is_needed_for_homes = false;
+  bool was_needed_for_homes = false;
+  bool is_needed_for_log = false;
+  bool has_steady_volume = false;  // It serves a volume that is likely to stay awake.
+  bool is_commanded_asleep = false;
+  bool should_reclaim_eagerly = false;
+  std::optional<TimePoint> last_log_time;  // When it was last a member of a planned log pair.
+
+  void StartTurn(TimePoint now) {
+    if (!turn_start && is_usable && pending_bytes > 0) turn_start = now;
+  }
+};
+
+struct NodeModel {
+  NodeId id = 0;
+  NodePowerState power_state = NodePowerState::kFailed;
+  bool is_usable = false;  // It is running, or can be powered on.
+  bool can_power_off = false;
+  bool is_evacuating = false;
+  bool has_streams = false;
+  uint32_t manager_count = 0;
+  std::vector<DiskModel> disks;
+
+  Duration age{};             // Since the first observation.
+  bool is_permanent = false;  // Only a cap powers it off.
+  // Core nodes host the managers and logs, and are never part of the shed reserve.
+  bool is_core = false;
+  double serving_share = 0;  // Moving average of the time in which it serves an awake volume.
+  NodeDemand demand = NodeDemand::kNone;
+  bool is_capped = false;  // It is in demand, but a cap keeps it off.
+
+  bool is_running() const { return is_usable && power_state == NodePowerState::kOn; }
+  bool is_planned_on() const { return is_usable && demand != NodeDemand::kNone && !is_capped; }
+  bool is_available() const { return is_running() && is_planned_on(); }
+  bool is_starting_or_running() const {
+    return is_running() || power_state == NodePowerState::kBooting;
+  }
+  void RaiseDemand(NodeDemand minimum) { demand = std::max(demand, minimum); }
+};
+
+struct VolumeModel {
+  explicit VolumeModel(Duration spin_up_time) : history(spin_up_time) {}
+
+  const VolumeObservation* observation = nullptr;  // Valid during one call of the policy.
+  std::optional<uint64_t> change_count;
+  VolumeLayout layout;
+
+  Duration age{};  // Since the first observation.
+  VolumeCounters counters;
+  ReadHistory history;
+  RateEstimator read_rate{10min};
+  RateEstimator home_read_rate{30s};
+  RateEstimator queued_slow_read_rate{1min};
+  RateEstimator write_rate{5min};
+  RateEstimator written_byte_rate{5min};
+  std::optional<TimePoint> last_stall_time;
+  std::optional<TimePoint> last_overload_time;
+
+  VolumePowerState power_state = VolumePowerState::kActive;
+  std::string_view reason;
+  bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
+  bool is_within_stall_budget = false;
+  bool is_capped = false;  // It is in demand, but a cap leaves a run without a powered home.
+  bool should_reclaim_eagerly = false;
+
+  bool is_awake() const { return power_state != VolumePowerState::kSleeping; }
+  VolumeClass volume_class() const { return observation->record.volume_class; }
+};
+
+struct ClusterModel {
+  explicit ClusterModel(const Config& cluster_config);
+
+  // Takes the current set of nodes and volumes, and their layouts.
+  void UpdateMembership(const ClusterObservation& cluster);
+  // Also advances the time, takes the counters, and clears the decisions of the previous plan.
+  void Observe(const ClusterObservation& cluster);
+
+  DiskModel& GetDisk(DiskId id) { return nodes.at(id.node).disks.at(id.index); }
+  const DiskModel& GetDisk(DiskId id) const { return nodes.at(id.node).disks.at(id.index); }
+  // Returns the first home of `group` that has not failed.
+  std::optional<DiskId> FindServingDisk(const HomeGroup& group) const;
+  size_t CountSpinningDisks(const VolumeModel& volume) const;
+  bool CanHostLog(const DiskModel& disk) const;
+  bool IsWithin(std::optional<TimePoint> event_time, Duration duration) const {
+    return event_time && time - *event_time < duration;
+  }
+
+  Config config;
+  PolicyKind kind;
+  DiskProfile profile;
+  double max_disk_read_rate;
+
+  TimePoint time;
+  Duration elapsed{};  // Since the previous plan.
+  bool has_observed = false;
+  WallTime wall_time;
+  std::optional<PowerCap> cap;
+  bool should_reclaim_all = false;
+  std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.
+  std::map<VolumeId, VolumeModel> volumes;
+  StallBudget stall_budget;
+};
+
+}  // namespace spindown

@@ -1,0 +1,107 @@
+#include "policy/disk_planner.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kFixedIdleTimeout = 60s;
+// Longer than the delay between a read miss and the plan that keeps its disk spinning.
+constexpr Duration kReleasedIdleTimeout = 5s;
+// Covers the time for which a manager can keep appending to a pair that is no longer planned.
+constexpr Duration kLogSwitchTime = 30s;
+
+// Until this age, little is known about the read load of a volume.
+constexpr Duration kSteadyAge = 30min;
+
+void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
+  const bool is_copying = !group.copy_targets.empty();
+  for (const DiskId id : group.copy_targets) model.GetDisk(id).is_needed_for_homes = true;
+  // Under `idle-timeout` only I/O keeps a disk spinning.
+  const bool holds_disks =
+      volume.is_awake() &&
+      (model.kind != PolicyKind::kIdleTimeout || volume.is_commanded ||
+       volume.age < model.profile.spin_up_time || volume.volume_class() == VolumeClass::kLatency);
+  const bool is_steady = holds_disks && !volume.is_within_stall_budget && !volume.is_commanded &&
+                         volume.age > kSteadyAge;
+  bool has_home = false;
+  bool has_spinning_home = false;
+  for (const DiskId id : group.readable_disks) {
+    DiskModel& disk = model.GetDisk(id);
+    if (!disk.is_usable || !model.nodes[id.node].is_planned_on()) continue;
+    const bool is_spinning = IsSpinning(disk.report.state);
+    // A spinning home serves until a preferred one spins.
+    const bool serves = !has_home || (is_spinning && !has_spinning_home) ||
+                        volume.power_state == VolumePowerState::kActive;
+    has_home = true;
+    has_spinning_home = has_spinning_home || is_spinning;
+    if (serves && (holds_disks || is_copying)) disk.is_needed_for_homes = true;
+    if (serves) disk.is_read_preferred = true;
+    if (serves && is_steady) disk.has_steady_volume = true;
+    if (volume.should_reclaim_eagerly) disk.should_reclaim_eagerly = true;
+    if (volume.is_commanded && !volume.is_awake()) disk.is_commanded_asleep = true;
+  }
+}
+
+// Reads of data that the serving homes still lack go to the logs, which must then spin too.
+void MarkUnreclaimedLogs(ClusterModel& model, const VolumeObservation& volume) {
+  std::optional<Duration> pending_age;
+  for (const HomeDiskReport& report : volume.report.home_disks) {
+    if (report.pending_bytes > 0 && model.GetDisk(report.disk).is_needed_for_homes) {
+      pending_age = std::max(pending_age.value_or(0s), report.pending_age);
+    }
+  }
+  if (!pending_age) return;
+  for (const StreamRecord& stream : volume.state.streams) {
+    for (const StreamMember& member : stream.members) {
+      DiskModel& disk = model.GetDisk(member.disk);
+      if (model.IsWithin(disk.last_log_time, *pending_age + kLogSwitchTime))
+        disk.is_needed_for_log = true;
+    }
+  }
+}
+
+bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
+  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.turn_start) return true;
+  if (disk.is_commanded_asleep) return false;
+  if (model.kind == PolicyKind::kAlwaysOn) return true;
+  return model.kind == PolicyKind::kAdaptive && disk.cycle_credit < 1 &&
+         (IsSpinning(disk.report.state) || disk.report.state == DiskState::kSpinningUp);
+}
+
+}  // namespace
+
+void MarkNeededHomeDisks(ClusterModel& model) {
+  for (const auto& [id, volume] : model.volumes) {
+    for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group);
+  }
+  for (const auto& [id, volume] : model.volumes) {
+    if (volume.is_awake()) MarkUnreclaimedLogs(model, *volume.observation);
+  }
+  // A home that wakes catches up at once.
+  for (NodeModel& node : model.nodes) {
+    for (DiskModel& disk : node.disks) {
+      if (disk.is_needed_for_homes && !disk.was_needed_for_homes) disk.StartTurn(model.time);
+    }
+  }
+}
+
+DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
+  const NodeModel& node = model.nodes[disk.id.node];
+  const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
+  DiskPlan plan = {.directive = {.idle_timeout = logs_on_homes && !disk.is_commanded_asleep
+                                                     ? kFixedIdleTimeout
+                                                     : kReleasedIdleTimeout},
+                   .is_read_preferred = disk.is_read_preferred,
+                   .should_drain_log = disk.last_log_time != model.time &&
+                                       !(node.is_planned_on() && model.CanHostLog(disk))};
+  if (!node.is_planned_on() || !disk.is_usable) return plan;
+  if (ShouldSpin(model, disk)) {
+    plan.directive.idle_timeout.reset();
+    plan.reclaim_mode = ReclaimMode::kLazy;
+  }
+  if (disk.turn_start || disk.should_reclaim_eagerly) plan.reclaim_mode = ReclaimMode::kEager;
+  return plan;
+}
+
+}  // namespace spindown

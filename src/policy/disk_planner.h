@@ -1,0 +1,13 @@
+#pragma once
+
+#include "policy/cluster_model.h"
+
+namespace spindown {
+
+// Marks the disks that must spin for reads and repairs, on the nodes that are planned to be on.
+void MarkNeededHomeDisks(ClusterModel& model);
+
+// Requires that the home disks, the reclaim turns and the log pairs have been planned.
+DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk);
+
+}  // namespace spindown

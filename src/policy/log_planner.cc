@@ -1,0 +1,197 @@
+#include "policy/log_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace spindown {
+namespace {
+
+constexpr size_t kGroupSize = 4;
+// What one group should take: a share of the disks' transfer rate, and a rate of writes.
+constexpr double kGroupTransferShare = 0.25;
+constexpr double kGroupWritesPerSecond = 5000;
+// Balances idle volumes by count, and bounds the volumes that one change of a group affects.
+constexpr double kMinVolumeLoad = 1.0 / 400;
+constexpr double kShrinkLoad = 0.6;
+
+// Costs of logging on a disk. 1 is the cost of keeping an empty disk spinning.
+constexpr double kEmptyDiskCost = 1;
+constexpr double kSharedDiskCost = 1.75;
+constexpr double kReplacementMargin = 0.5;
+constexpr double kFullLogCost = 100;
+constexpr double kFullLogFraction = 0.75;
+// A read rate of this share of a disk's limit costs 1, because appends delay those reads.
+constexpr double kUnitCostReadShare = 0.04;
+
+double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) {
+  const double transfer_load =
+      model.profile.has_mechanics
+          ? volume.written_byte_rate.per_second() /
+                (kGroupTransferShare * model.profile.transfer_bytes_per_second)
+          : 0;
+  return std::max(
+      {kMinVolumeLoad, transfer_load, volume.write_rate.per_second() / kGroupWritesPerSecond});
+}
+
+bool IsEligible(const ClusterModel& model, DiskId id) {
+  return model.GetDisk(id).is_usable && model.nodes[id.node].is_available();
+}
+
+double GetCost(const ClusterModel& model, const DiskModel& disk) {
+  double cost = disk.has_homes ? kSharedDiskCost : kEmptyDiskCost;
+  // Only the adaptive policy can predict that a disk keeps spinning for its homes.
+  if (model.kind == PolicyKind::kAdaptive && disk.has_steady_volume) cost = 0;
+  cost += disk.read_rate / (kUnitCostReadShare * model.max_disk_read_rate);
+  if (disk.is_commanded_asleep ||
+      (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby))
+    cost += kSharedDiskCost;
+  if (!model.CanHostLog(disk)) cost += 2 * kFullLogCost;
+  const double fill = disk.report.log_fill_fraction;
+  return cost + (fill * (fill > kFullLogFraction ? kFullLogCost : kReplacementMargin / 2));
+}
+
+// Returns the cheapest disk that is in no group, on a node that `members` do not use.
+std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members) {
+  std::optional<DiskId> best;
+  double best_cost = std::numeric_limits<double>::infinity();
+  for (const NodeModel& node : model.nodes) {
+    if (!node.is_available() || std::ranges::count(members, node.id, &DiskId::node) > 0) continue;
+    const auto is_in_group = [&](const DiskModel& disk) {
+      return disk.last_log_time == model.time;
+    };
+    const auto group_count = static_cast<double>(std::ranges::count_if(node.disks, is_in_group));
+    for (const DiskModel& disk : node.disks) {
+      // A disk outside the core only completes a first pair.
+      if (!disk.is_usable || is_in_group(disk) || (members.size() >= 2 && !model.CanHostLog(disk)))
+        continue;
+      const double cost = GetCost(model, disk) + (group_count * kReplacementMargin / 4);
+      if (cost >= best_cost) continue;
+      best = disk.id;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+// Drops the most expensive member if a clearly cheaper disk exists. New members join at the end,
+// so they spin up while they are spares.
+void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
+  const auto get_cost = [&](DiskId id) { return GetCost(model, model.GetDisk(id)); };
+  const auto is_spinning = [&](DiskId id) { return IsSpinning(model.GetDisk(id).report.state); };
+  if (!members.empty() && std::ranges::all_of(members, is_spinning)) {
+    const DiskId worst = std::ranges::max(members, {}, get_cost);
+    std::vector<DiskId> others = members;
+    std::erase(others, worst);
+    const std::optional<DiskId> best =
+        get_cost(worst) > kReplacementMargin ? FindBestDisk(model, others) : std::nullopt;
+    const bool is_surplus = others.size() >= 2 && !model.CanHostLog(model.GetDisk(worst));
+    if (is_surplus || (best && get_cost(*best) + kReplacementMargin < get_cost(worst)))
+      members = std::move(others);
+  }
+  while (members.size() < kGroupSize) {
+    const std::optional<DiskId> best = FindBestDisk(model, members);
+    if (!best) break;
+    members.push_back(*best);
+    model.GetDisk(*best).last_log_time = model.time;
+  }
+}
+
+// Any one failure leaves one of the pairs intact, given at least three disks.
+std::vector<LogPair> BuildPairs(const std::vector<DiskId>& disks) {
+  std::vector<LogPair> pairs;
+  const auto add_pair = [&](size_t first, size_t second) {
+    pairs.push_back({std::min(disks[first], disks[second]), std::max(disks[first], disks[second])});
+  };
+  if (disks.size() >= 2) add_pair(0, 1);
+  if (disks.size() == 3) {
+    add_pair(1, 2);
+    add_pair(0, 2);
+  }
+  if (disks.size() == kGroupSize) add_pair(2, 3);
+  return pairs;
+}
+
+// Under `idle-timeout` a volume logs on its own homes.
+std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel& volume) {
+  for (const HomeGroup& group : volume.layout.groups) {
+    std::vector<DiskId> disks = group.readable_disks;
+    std::erase_if(disks, [&](DiskId id) {
+      return !IsEligible(model, id) || !model.CanHostLog(model.GetDisk(id));
+    });
+    if (disks.size() >= 2) return BuildPairs(disks);
+  }
+  return {};
+}
+
+}  // namespace
+
+void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
+  ResizeGroups(model);
+  AssignVolumes(model);
+  for (LogGroup& group : groups_) {
+    std::erase_if(group.disks, [&](DiskId id) { return !IsEligible(model, id); });
+    for (const DiskId id : group.disks) model.GetDisk(id).last_log_time = model.time;
+  }
+  std::vector<std::vector<LogPair>> group_pairs;
+  for (LogGroup& group : groups_) {
+    UpdateMembers(model, group.disks);
+    group_pairs.push_back(BuildPairs(group.disks));
+  }
+
+  const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
+  // The first group spins without volumes too, so that the first write to a new one need not wait.
+  std::vector<bool> is_group_used(groups_.size());
+  is_group_used[0] = !logs_on_homes;
+  for (const auto& [id, volume] : model.volumes) {
+    std::vector<LogPair>& pairs = plan.volumes[id].log_pairs;
+    if (logs_on_homes) pairs = BuildHomePairs(model, volume);
+    if (logs_on_homes && !pairs.empty()) continue;
+    const size_t index = group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
+    pairs = group_pairs[index];
+    is_group_used[index] = true;
+  }
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    if (!is_group_used[index]) continue;
+    for (const DiskId id : groups_[index].disks) model.GetDisk(id).is_needed_for_log = true;
+  }
+}
+
+void LogPlanner::ResizeGroups(const ClusterModel& model) {
+  double load = 0;
+  for (const auto& [id, volume] : model.volumes) load += GetVolumeLoad(model, volume);
+  size_t disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_core && node.is_available()) disk_count += node.disks.size();
+  }
+  const auto minimum = static_cast<size_t>(std::ceil(load));
+  const auto maximum = static_cast<size_t>(std::ceil(load / kShrinkLoad));
+  const size_t count =
+      std::min(std::clamp(groups_.size(), minimum, maximum), disk_count / (2 * kGroupSize));
+  groups_.resize(std::max<size_t>(1, count));
+}
+
+void LogPlanner::AssignVolumes(const ClusterModel& model) {
+  std::erase_if(group_indexes_, [&](const auto& entry) {
+    return !model.volumes.contains(entry.first) || entry.second >= groups_.size();
+  });
+  for (LogGroup& group : groups_) group.load = 0;
+  for (const auto& [id, index] : group_indexes_)
+    groups_[index].load += GetVolumeLoad(model, model.volumes.at(id));
+
+  for (const auto& [id, volume] : model.volumes) {
+    const auto assigned = group_indexes_.find(id);
+    if (assigned != group_indexes_.end() && groups_[assigned->second].load <= 1) continue;
+    const double load = GetVolumeLoad(model, volume);
+    const auto lightest = std::ranges::min_element(groups_, {}, &LogGroup::load);
+    if (assigned != group_indexes_.end()) {
+      LogGroup& current = groups_[assigned->second];
+      if (lightest->load + load > (current.load - load) * kShrinkLoad) continue;
+      current.load -= load;
+    }
+    lightest->load += load;
+    group_indexes_[id] = lightest - groups_.begin();
+  }
+}
+
+}  // namespace spindown

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "policy/cluster_model.h"
+
+namespace spindown {
+
+// Chooses the log pairs. A disk that takes appends is busy nearly all the time, whatever their
+// rate, so many volumes share a few log groups. A group has up to four disks on different core
+// nodes: an active pair, and spares that take over when it fails or fills.
+class LogPlanner {
+ public:
+  // Sets the log pairs of every volume in `plan`, and marks their disks.
+  void PlanLogPairs(ClusterModel& model, PowerPlan& plan);
+
+ private:
+  struct LogGroup {
+    std::vector<DiskId> disks;
+    double load = 0;  // As a share of what one group should take.
+  };
+
+  void ResizeGroups(const ClusterModel& model);
+  void AssignVolumes(const ClusterModel& model);
+
+  std::vector<LogGroup> groups_;
+  std::map<VolumeId, size_t> group_indexes_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "policy/cluster_model.h"
+
+namespace spindown {
+
+// Places managers on core nodes and balances their request rates, since the managers of one node
+// share its cache and CPU. A handover empties a volume's cache, so handovers are infrequent.
+class ManagerPlanner {
+ public:
+  // Sets the manager of every volume in `plan`, which holds the previous choices.
+  void PlanManagers(const ClusterModel& model, PowerPlan& plan);
+
+ private:
+  std::optional<TimePoint> last_rebalance_time_;
+};
+
+}  // namespace spindown

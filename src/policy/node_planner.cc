@@ -1,0 +1,171 @@
+#include "policy/node_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace spindown {
+namespace {
+
+// With three core nodes, any one failure leaves a log pair.
+constexpr size_t kMinCoreCount = 3;
+// A new node stays powered for this long, since its first volumes usually follow.
+constexpr Duration kInitialPowerTime = 10min;
+constexpr Duration kServingShareTimeConstant = 48h;
+// A node replaces a core node only if its serving share is higher by this much.
+constexpr double kCoreHysteresis = 0.03;
+
+void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
+  for (const DiskId disk : group.copy_targets)
+    model.nodes[disk.node].RaiseDemand(NodeDemand::kRepair);
+  const std::optional<DiskId> serving_disk = model.FindServingDisk(group);
+  if (!serving_disk) return;
+  NodeModel& server = model.nodes[serving_disk->node];
+  if (volume.is_awake()) server.RaiseDemand(NodeDemand::kServing);
+  if (!group.copy_targets.empty()) server.RaiseDemand(NodeDemand::kRepair);
+  if (volume.volume_class() != VolumeClass::kArchive) {
+    server.RaiseDemand(NodeDemand::kStandbyHome);
+    server.is_permanent = true;
+  }
+
+  for (const DiskId disk : group.readable_disks) {
+    NodeModel& node = model.nodes[disk.node];
+    if (volume.power_state == VolumePowerState::kActive ||
+        volume.volume_class() == VolumeClass::kLatency) {
+      node.RaiseDemand(NodeDemand::kSecondHome);
+    }
+    // Another home stays powered until the serving node has booted.
+    if (volume.is_awake() && node.is_running() && !server.is_running())
+      node.RaiseDemand(NodeDemand::kServing);
+  }
+}
+
+void DemandWaitedNodes(ClusterModel& model, const VolumeReport& report) {
+  for (const NodeId node : report.needed_nodes)
+    model.nodes.at(node).RaiseDemand(NodeDemand::kRequest);
+  for (const HomeDiskReport& disk : report.home_disks) {
+    if (disk.waiting_request_count > 0)
+      model.nodes[disk.disk.node].RaiseDemand(NodeDemand::kRequest);
+  }
+}
+
+size_t GetShedCount(const ClusterModel& model, size_t powered_count) {
+  return DivideRoundingUp(powered_count * model.config.policy.shed_reserve_percent, 100);
+}
+
+// The core is the part of the permanently powered nodes that serves awake volumes most often. The
+// others are free of logs and managers, so they join the shed reserve when their volumes sleep.
+void SelectCoreNodes(ClusterModel& model) {
+  std::vector<NodeModel*> candidates;
+  size_t permanent_count = 0;
+  const double decay = GetDecayFactor(model.elapsed, kServingShareTimeConstant);
+  const bool has_core = std::ranges::any_of(model.nodes, &NodeModel::is_core);
+  for (NodeModel& node : model.nodes) {
+    node.serving_share =
+        std::lerp(node.demand >= NodeDemand::kServing ? 1 : 0, node.serving_share, decay);
+    // A new controller infers the core from the managers.
+    node.is_core =
+        node.is_usable && !node.is_evacuating && (has_core ? node.is_core : node.manager_count > 0);
+    if (!node.is_usable || node.is_evacuating) continue;
+    candidates.push_back(&node);
+    if (node.is_permanent && (!model.cap || node.is_running())) ++permanent_count;
+  }
+  std::ranges::stable_sort(candidates, std::greater(), [&](const NodeModel* node) {
+    return std::tuple(std::ranges::any_of(node->disks, &DiskModel::is_usable),
+                      !model.cap || node->is_running(), node->is_permanent, node->is_running(),
+                      node->serving_share + (node->is_core ? kCoreHysteresis : 0));
+  });
+  const size_t core_count = std::max(
+      kMinCoreCount, permanent_count - GetShedCount(model, model.cap ? 0 : permanent_count));
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    NodeModel& node = *candidates[index];
+    // Under a cap the core does not grow, so that the reserve is intact when the cap ends.
+    node.is_core = index < core_count && (!model.cap || node.is_core || index < kMinCoreCount);
+    if (node.is_core) node.RaiseDemand(NodeDemand::kCore);
+  }
+}
+
+bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
+  const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
+  const bool has_started = hour >= policy.shed_reserve_start_hour;
+  const bool has_ended = hour >= policy.shed_reserve_end_hour;
+  return policy.shed_reserve_start_hour <= policy.shed_reserve_end_hour ? has_started && !has_ended
+                                                                        : has_started || !has_ended;
+}
+
+bool CanShed(const NodeModel& node) {
+  return node.can_power_off && !node.is_core && node.demand < NodeDemand::kCore &&
+         !node.has_streams && node.manager_count == 0;
+}
+
+// Prefers a node that is already powered, and then the one whose reclaim turn comes first.
+std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
+  std::vector<NodeModel*> candidates;
+  for (NodeModel& node : model.nodes) {
+    if (node.is_usable && node.demand == NodeDemand::kNone && CanShed(node))
+      candidates.push_back(&node);
+  }
+  std::ranges::stable_sort(candidates, std::greater(), [](const NodeModel* node) {
+    return std::tuple(
+        node->is_starting_or_running(), node->is_running(),
+        std::ranges::max_element(node->disks, {}, &DiskModel::pending_age)->pending_age);
+  });
+  return candidates;
+}
+
+void FillReserve(ClusterModel& model) {
+  size_t powered_count = 0;
+  size_t sheddable_count = 0;
+  size_t standby_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    // A node that is not in demand stays powered while it drains.
+    if (!node.is_planned_on() &&
+        (!node.is_usable || node.power_state == NodePowerState::kOff || CanShed(node)))
+      continue;
+    ++powered_count;
+    if (!CanShed(node)) continue;
+    ++sheddable_count;
+    if (node.is_permanent) ++standby_count;
+  }
+  // A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
+  sheddable_count -= DivideRoundingUp(standby_count, 8);
+  for (NodeModel* node : ListReserveCandidates(model)) {
+    if (sheddable_count >= GetShedCount(model, powered_count)) break;
+    node->RaiseDemand(NodeDemand::kReserve);
+    ++powered_count;
+    ++sheddable_count;
+  }
+}
+
+}  // namespace
+
+void PlanNodeDemands(ClusterModel& model) {
+  const bool powers_off =
+      model.kind == PolicyKind::kAdaptive && model.config.policy.can_power_off_servers;
+  for (NodeModel& node : model.nodes) {
+    node.is_permanent = !powers_off || !node.can_power_off;
+    const bool is_new = node.is_running() && node.age < kInitialPowerTime;
+    if (node.is_permanent || is_new) node.RaiseDemand(NodeDemand::kReserve);
+  }
+  for (const auto& [id, volume] : model.volumes) {
+    for (const HomeGroup& group : volume.layout.groups) DemandHomes(model, volume, group);
+    DemandWaitedNodes(model, volume.observation->report);
+  }
+  SelectCoreNodes(model);
+}
+
+std::vector<NodeId> PlanShedReserve(ClusterModel& model) {
+  const PolicyConfig& policy = model.config.policy;
+  if (!model.cap &&
+      (IsReserveScheduled(policy, model.wall_time) ||
+       IsReserveScheduled(policy, model.wall_time + 2 * model.config.node.boot_time))) {
+    FillReserve(model);
+  }
+  std::vector<NodeId> reserve;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_usable && node.power_state != NodePowerState::kOff && CanShed(node))
+      reserve.push_back(node.id);
+  }
+  return reserve;
+}
+
+}  // namespace spindown

@@ -1,0 +1,129 @@
+#include "policy/power_policy.h"
+
+#include "policy/cap_planner.h"
+#include "policy/cluster_model.h"
+#include "policy/disk_planner.h"
+#include "policy/load_balancer.h"
+#include "policy/log_planner.h"
+#include "policy/manager_planner.h"
+#include "policy/node_planner.h"
+#include "policy/placement.h"
+#include "policy/reclaim_planner.h"
+#include "policy/volume_planner.h"
+
+namespace spindown {
+namespace {
+
+std::string_view DescribeDemand(const NodeModel& node) {
+  if (node.is_capped) return "power cap";
+  switch (node.demand) {
+    case NodeDemand::kNone:
+      return "no volume needs it";
+    case NodeDemand::kReserve:
+      return "shed reserve";
+    case NodeDemand::kReclaim:
+      return "reclaim turn";
+    case NodeDemand::kSecondHome:
+      return "second home of an active or latency volume";
+    case NodeDemand::kStandbyHome:
+      return "last home of a sleeping standard volume";
+    case NodeDemand::kRepair:
+      return "repair or migration";
+    case NodeDemand::kUrgentReclaim:
+      return "logs are filling";
+    case NodeDemand::kCore:
+      return "hosts managers and logs";
+    case NodeDemand::kServing:
+      return "serves an awake volume";
+    case NodeDemand::kRequest:
+      return "a request waits for it";
+  }
+}
+
+// The four policies share every planning step. They differ in the rules that the steps apply.
+class PlanningPolicy final : public PowerPolicy {
+ public:
+  explicit PlanningPolicy(const Config& config) : model_(config) {}
+
+  const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override {
+    return BuildPlan(cluster, cluster.cap);
+  }
+
+  PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
+    return PlanningPolicy(*this).BuildPlan(cluster, cap);
+  }
+
+  Result<std::vector<RunPlacement>> PlaceRuns(const ClusterObservation& cluster,
+                                              const VolumeRecord& volume) override {
+    model_.UpdateMembership(cluster);
+    SpaceMap space(model_, cluster, {});
+    return PlaceNewRuns(model_, volume, space);
+  }
+
+  std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
+                                  const std::vector<DiskId>& lost_disks) override {
+    model_.UpdateMembership(cluster);
+    SpaceMap space(model_, cluster, lost_disks);
+    std::vector<HomeMove> moves = PlanReplacements(model_, lost_disks, space);
+    if (moves.empty() && model_.config.policy.rebalances_homes && !cluster.should_reclaim_all)
+      return PlanLoadMoves(model_, space);
+    return moves;
+  }
+
+  std::string SaveHistory(VolumeId volume) const override {
+    const auto entry = model_.volumes.find(volume);
+    return entry == model_.volumes.end() ? std::string() : entry->second.history.Save();
+  }
+
+  void RestoreHistory(VolumeId volume, const std::string& history) override {
+    model_.volumes.try_emplace(volume, model_.profile.spin_up_time)
+        .first->second.history.Restore(history);
+  }
+
+ private:
+  const PowerPlan& BuildPlan(const ClusterObservation& cluster,
+                             const std::optional<PowerCap>& cap) {
+    model_.Observe(cluster);
+    model_.cap = cap;
+    std::erase_if(plan_.volumes,
+                  [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
+
+    PlanVolumeStates(model_);
+    PlanNodeDemands(model_);
+    PlanReclaimTurns(model_);
+    plan_.shed_reserve = PlanShedReserve(model_);
+    plan_.cap_obstacle = ApplyPowerCap(model_);
+    MarkNeededHomeDisks(model_);
+    log_planner_.PlanLogPairs(model_, plan_);
+    manager_planner_.PlanManagers(model_, plan_);
+
+    for (const auto& [id, observed] : cluster.nodes) CopyNodePlan(model_.nodes[id]);
+    for (const auto& [id, volume] : model_.volumes) {
+      VolumePlan& plan = plan_.volumes[id];
+      plan.power_state = volume.is_capped ? VolumePowerState::kSleeping : volume.power_state;
+      plan.reason = volume.is_capped ? "a power cap keeps its servers off" : volume.reason;
+    }
+    return plan_;
+  }
+
+  void CopyNodePlan(const NodeModel& node) {
+    NodePlan& plan = plan_.nodes[node.id];
+    plan.should_be_powered = node.is_planned_on();
+    plan.reason = DescribeDemand(node);
+    plan.disks.clear();
+    for (const DiskModel& disk : node.disks) plan.disks.push_back(BuildDiskPlan(model_, disk));
+  }
+
+  ClusterModel model_;
+  LogPlanner log_planner_;
+  ManagerPlanner manager_planner_;
+  PowerPlan plan_;
+};
+
+}  // namespace
+
+std::unique_ptr<PowerPolicy> MakePowerPolicy(const Config& config) {
+  return std::make_unique<PlanningPolicy>(config);
+}
+
+}  // namespace spindown

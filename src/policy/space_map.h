@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "policy/cluster_model.h"
+
+namespace spindown {
+
+// The requirements of one new home.
+struct HomeRequest {
+  VolumeId volume = 0;
+  bool is_archive = false;
+  bool is_first_gear = false;
+  uint64_t min_size = 0;
+  std::span<const DiskId> other_homes;  // Of the same run.
+};
+
+// The space of all disks during one placement decision. It fills servers one after another, each
+// with one gear of either archives or other volumes, and mirrors a server to one partner: then the
+// fewest servers hold a full copy, and one boot replaces a failed server.
+class SpaceMap {
+ public:
+  SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
+           std::span<const DiskId> lost_disks);
+
+  // The largest run. Each disk keeps this much free for moves, while the cluster has other space.
+  uint64_t max_run_size() const { return max_run_size_; }
+  bool AcceptsHomes(DiskId disk) const { return nodes_[disk.node].disks[disk.index].accepts_homes; }
+  // 0 for a disk that accepts no homes.
+  uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
+
+  std::optional<DiskId> FindDisk(const HomeRequest& request) const;
+  void Reserve(const HomeRequest& request, DiskId disk, uint64_t size);
+
+ private:
+  struct DiskSpace {
+    bool accepts_homes = false;
+    uint64_t free_size = 0;
+    std::map<VolumeId, uint64_t> volume_sizes;
+  };
+  struct NodeSpace {
+    std::string_view rack;
+    std::vector<DiskSpace> disks;
+    uint64_t used_size = 0;
+    uint64_t first_gear_size = 0;
+    uint64_t archive_size = 0;
+    std::map<NodeId, uint64_t> mirrored_sizes;
+  };
+  // How well a disk fits a request, from best to worst.
+  enum class Fit : uint8_t { kGood, kCrowded, kUsesHeadroom, kFull };
+
+  void AddUsage(const HomeRequest& request, DiskId disk, uint64_t size);
+  Fit GetFit(const DiskSpace& disk, const HomeRequest& request) const;
+  int GetRoleMismatch(const NodeSpace& node, const HomeRequest& request, bool has_partner) const;
+  NodeId FindPartner(const HomeRequest& request) const;
+  uint32_t SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const;
+
+  const ClusterModel& model_;
+  uint64_t max_run_size_;
+  std::vector<NodeSpace> nodes_;  // Indexed by node ID.
+};
+
+}  // namespace spindown

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "policy/read_history.h"
+
+namespace spindown {
+
+// An idle volume that may sleep.
+struct SleepCandidate {
+  VolumeId volume = 0;
+  bool is_sleeping = false;
+  double saved_watts = 0;
+  WakeRisk bursts;
+  WakeRisk unscheduled_starts;
+};
+
+// Spends the slow reads that the latency target allows on the sleeps that save the most energy. The
+// target must hold in nearly every 15-minute window, so the budget bounds the probability that a
+// window's stalls exceed its allowance, not their mean.
+class StallBudget {
+ public:
+  struct Sample {
+    Duration elapsed{};
+    uint64_t read_count = 0;
+    uint64_t slow_read_count = 0;
+    uint64_t stalled_read_count = 0;
+  };
+
+  explicit StallBudget(double target_percentile) : slow_share_(1 - (target_percentile / 100)) {}
+
+  // Takes the reads of the whole cluster.
+  void Observe(const Sample& sample);
+  // Returns the volumes that sleep: those with the fewest expected stalls for each joule saved.
+  std::vector<VolumeId> SelectSleepers(std::vector<SleepCandidate> candidates) const;
+  // The slow reads per second that the target allows at the current read rate.
+  double GetAllowedSlowRate() const { return slow_share_ * read_rate_.per_second(); }
+
+ private:
+  double GetStallAllowance() const;
+  void FinishWindow();
+
+  double slow_share_;
+  RateEstimator read_rate_{5min};
+  Sample window_;
+  std::deque<double> recent_allowances_;
+  // Windows that stalls were allowed to violate, minus those that they did violate.
+  double violation_credit_ = 0;
+};
+
+}  // namespace spindown

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "policy/observation.h"
+
+namespace spindown {
+
+// The runs of one volume that have their homes on the same disks.
+struct HomeGroup {
+  std::vector<DiskId> readable_disks;  // In gear order.
+  std::vector<DiskId> copy_targets;    // Desired homes that are not readable yet.
+  double share = 0;                    // Of the volume's bytes.
+};
+
+// The space that one volume occupies or has reserved on one disk.
+struct DiskFootprint {
+  uint64_t first_gear_bytes = 0;
+  uint64_t other_gear_bytes = 0;
+  uint64_t departing_bytes = 0;  // Of homes that the manager drops when their move completes.
+};
+
+// A summary of a volume's placement whose size does not grow with its run count.
+struct VolumeLayout {
+  std::vector<HomeGroup> groups;
+  std::map<DiskId, DiskFootprint> footprints;
+};
+
+VolumeLayout BuildVolumeLayout(const VolumeObservation& volume);
+
+}  // namespace spindown

@@ -1,0 +1,220 @@
+#include "policy/volume_planner.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+using enum VolumePowerState;
+
+constexpr Duration kOffloadIdleTime = 60s;
+constexpr Duration kWakeCommandHoldTime = 10min;
+constexpr Duration kSleepCommandHoldTime = 1h;
+constexpr Duration kInitialActiveTime = 2min;
+constexpr Duration kUnreadHoldTime = 20min;
+constexpr Duration kBurstHoldTime = 30s;
+constexpr Duration kOverloadHoldTime = 30min;
+// Converts a forecast 15-minute mean to the rate of its busier minutes.
+constexpr double kForecastPeakFactor = 1.5;
+// The share of a disk's load limit, or of the cluster's slow reads, that makes a volume a cause.
+constexpr double kSignificantShare = 0.25;
+
+struct Decision {
+  VolumePowerState state;
+  std::string_view reason;
+  bool should_reclaim_eagerly = false;
+};
+
+void Apply(const Decision& decision, VolumeModel& volume) {
+  volume.power_state = decision.state;
+  volume.reason = decision.reason;
+  volume.should_reclaim_eagerly = decision.should_reclaim_eagerly;
+}
+
+// A `volume sleep` command holds until a read needs a home.
+std::optional<Decision> DecideByCommand(const ClusterModel& model, const VolumeModel& volume) {
+  const std::optional<VolumeCommand>& command = volume.observation->command;
+  if (!command) return std::nullopt;
+  if (!command->should_sleep) {
+    if (!model.IsWithin(command->time, kWakeCommandHoldTime)) return std::nullopt;
+    return Decision{kActive, "woken by command", true};
+  }
+  if (!model.IsWithin(command->time, kSleepCommandHoldTime) ||
+      volume.last_stall_time > command->time || volume.volume_class() == VolumeClass::kLatency) {
+    return std::nullopt;
+  }
+  return Decision{kSleeping, "put to sleep by command"};
+}
+
+// Under `idle-timeout` each disk decides for itself, so the state only describes the disks.
+Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
+  const size_t spinning_count = model.CountSpinningDisks(volume);
+  if (spinning_count == volume.layout.footprints.size()) return {kActive, "recent I/O", true};
+  if (spinning_count > 0 || model.IsWithin(volume.last_stall_time, kBurstHoldTime) ||
+      volume.age < kOffloadIdleTime || volume.volume_class() == VolumeClass::kLatency) {
+    return {kReduced, "recent I/O", true};
+  }
+  return {kSleeping, "no I/O for 60 s", true};
+}
+
+Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
+  if (volume.volume_class() == VolumeClass::kLatency) return {kActive, "class latency"};
+  if (model.IsWithin(volume.last_stall_time, kOffloadIdleTime)) return {kActive, "read miss"};
+  const Decision sleep = {kSleeping, "no read for 60 s"};
+  if (!volume.is_awake()) return sleep;
+  const Duration overdue_time = volume.history.idle_time() - kOffloadIdleTime;
+  if (overdue_time < 0s) return {kActive, "recent reads"};
+  const bool is_reclaiming =
+      std::ranges::any_of(volume.observation->report.home_disks, [&](const HomeDiskReport& report) {
+        return report.pending_bytes > 0 && report.pending_age >= overdue_time &&
+               IsSpinning(model.GetDisk(report.disk).report.state);
+      });
+  return is_reclaiming ? Decision{kActive, "reclaiming before it sleeps", true} : sleep;
+}
+
+// Returns nullopt for an idle volume, for which the stall budget decides.
+std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeModel& volume) {
+  const ReadHistory& history = volume.history;
+  if (volume.age < kInitialActiveTime && !history.is_restored())
+    return Decision{kActive, "new volume"};
+  if (volume.volume_class() == VolumeClass::kLatency) return Decision{kReduced, "class latency"};
+  if (history.is_in_use()) return Decision{kReduced, "recent reads"};
+  if (model.config.policy.uses_forecast && history.schedule().GetForecast()) {
+    return Decision{kReduced, "its schedule forecasts reads"};
+  }
+  const Duration hold_time = history.has_been_read() ? ReadHistory::kEpisodeGap : kUnreadHoldTime;
+  if (volume.age < hold_time && volume.is_awake())
+    return Decision{kReduced, "not observed for long enough"};
+  if (!model.config.policy.can_sleep_volumes)
+    return Decision{kReduced, "policy.sleep_volumes is false"};
+  return std::nullopt;
+}
+
+std::optional<Decision> Decide(const ClusterModel& model, const VolumeModel& volume) {
+  switch (model.kind) {
+    case PolicyKind::kAlwaysOn:
+      return Decision{kActive, "policy always-on"};
+    case PolicyKind::kIdleTimeout:
+      return DescribeDisks(model, volume);
+    case PolicyKind::kOffload:
+      return DecideOffload(model, volume);
+    case PolicyKind::kAdaptive:
+      return DecideAdaptive(model, volume);
+  }
+}
+
+// Calls visit(disk, share) for the serving disk of each home group.
+template <typename Visitor>
+void VisitServingDisks(ClusterModel& model, const VolumeModel& volume, Visitor visit) {
+  for (const HomeGroup& group : volume.layout.groups) {
+    if (const auto disk = model.FindServingDisk(group)) visit(model.GetDisk(*disk), group.share);
+  }
+}
+
+// A disk that spins for another reason neither saves energy nor stalls a read.
+SleepCandidate BuildCandidate(ClusterModel& model, const VolumeModel& volume,
+                              const WakeStatistics& population) {
+  const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
+  const double disk_watts =
+      model.profile.idle_watts - (is_archive ? 0 : model.profile.standby_watts);
+  SleepCandidate candidate = {.volume = volume.observation->record.id,
+                              .is_sleeping = volume.is_within_stall_budget,
+                              .bursts = volume.history.EstimateBurstRisk(population),
+                              .unscheduled_starts = volume.history.EstimateUnscheduledRisk()};
+  double exposed_share = 0;
+  VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
+    if (disk.has_busy_volume) return;
+    exposed_share += share;
+    candidate.saved_watts += disk_watts / disk.idle_group_count;
+  });
+  if (model.profile.spin_up_time < model.config.policy.target_latency) exposed_share = 0;
+  candidate.bursts.stalls_per_wake *= exposed_share;
+  candidate.unscheduled_starts.stalls_per_wake *= exposed_share;
+  return candidate;
+}
+
+void SpendStallBudget(ClusterModel& model, const std::vector<VolumeModel*>& idle_volumes) {
+  std::map<VolumeClass, WakeStatistics> populations;
+  for (const auto& [id, volume] : model.volumes)
+    populations[volume.volume_class()] += volume.history.bursts();
+
+  std::vector<SleepCandidate> candidates;
+  for (VolumeModel* volume : idle_volumes) {
+    candidates.push_back(BuildCandidate(model, *volume, populations[volume->volume_class()]));
+    volume->is_within_stall_budget = false;
+    Apply({kReduced, "idle, but its expected stalls exceed the stall budget"}, *volume);
+  }
+  for (const VolumeId id : model.stall_budget.SelectSleepers(std::move(candidates))) {
+    VolumeModel& volume = model.volumes.at(id);
+    volume.is_within_stall_budget = true;
+    const bool is_in_burst = model.IsWithin(volume.last_stall_time, kBurstHoldTime) ||
+                             (volume.history.idle_time() < kBurstHoldTime &&
+                              model.IsWithin(volume.last_stall_time, 2min));
+    Apply(is_in_burst ? Decision{kReduced, "read miss"}
+                      : Decision{kSleeping, "idle, and its expected stalls fit the stall budget"},
+          volume);
+  }
+}
+
+double GetExpectedHomeReadRate(const ClusterModel& model, const VolumeModel& volume) {
+  const double forecast =
+      model.config.policy.uses_forecast ? volume.history.schedule().GetForecast().value_or(0) : 0;
+  return std::max(volume.home_read_rate.per_second(), kForecastPeakFactor * forecast);
+}
+
+// The queue model detects overload before reads are slow. The feedback covers what it cannot see,
+// such as skew within a volume.
+bool IsOverloaded(ClusterModel& model, const VolumeModel& volume) {
+  const double read_rate = GetExpectedHomeReadRate(model, volume);
+  const double significant_rate = kSignificantShare * model.max_disk_read_rate;
+  if (read_rate <= significant_rate) return false;
+  bool is_overloaded =
+      volume.queued_slow_read_rate.per_second() > model.stall_budget.GetAllowedSlowRate();
+  VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
+    if (disk.read_rate > model.max_disk_read_rate && read_rate * share > significant_rate)
+      is_overloaded = true;
+  });
+  return is_overloaded;
+}
+
+void ActivateSecondHomes(ClusterModel& model) {
+  for (const auto& [id, volume] : model.volumes) {
+    const double read_rate = GetExpectedHomeReadRate(model, volume);
+    VisitServingDisks(model, volume,
+                      [&](DiskModel& disk, double share) { disk.read_rate += read_rate * share; });
+  }
+  if (model.kind != PolicyKind::kAdaptive) return;
+  for (auto& [id, volume] : model.volumes) {
+    if (IsOverloaded(model, volume)) volume.last_overload_time = model.time;
+    if (volume.is_awake() && model.IsWithin(volume.last_overload_time, kOverloadHoldTime)) {
+      volume.power_state = kActive;
+      volume.reason = "its read load needs every home";
+    }
+  }
+}
+
+}  // namespace
+
+void PlanVolumeStates(ClusterModel& model) {
+  std::vector<VolumeModel*> idle_volumes;
+  for (auto& [id, volume] : model.volumes) {
+    std::optional<Decision> decision = DecideByCommand(model, volume);
+    volume.is_commanded = decision.has_value();
+    if (!decision) decision = Decide(model, volume);
+    if (!decision) {
+      idle_volumes.push_back(&volume);
+      VisitServingDisks(model, volume,
+                        [](DiskModel& disk, double /*share*/) { ++disk.idle_group_count; });
+      continue;
+    }
+    Apply(*decision, volume);
+    volume.is_within_stall_budget = false;
+    if (volume.is_awake())
+      VisitServingDisks(model, volume,
+                        [](DiskModel& disk, double /*share*/) { disk.has_busy_volume = true; });
+  }
+  SpendStallBudget(model, idle_volumes);
+  ActivateSecondHomes(model);
+}
+
+}  // namespace spindown

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "policy/cluster_model.h"
+
+namespace spindown {
+
+// Decides the power state of each volume, and estimates the read rate of each disk.
+void PlanVolumeStates(ClusterModel& model);
+
+}  // namespace spindown

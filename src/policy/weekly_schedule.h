@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/units.h"
+
+namespace spindown {
+
+// Learns when a volume is busy, in 15-minute slots of one week. A slot is forecast busy if the
+// volume was busy at that time on any of the last seven days. A forecast that has been wrong for 45
+// minutes is suspended, and is not repeated a week later, so days off need no calendar.
+class WeeklySchedule {
+ public:
+  static constexpr int64_t kSlotsPerDay = 96;
+  static constexpr int64_t kSlotCount = 7 * kSlotsPerDay;
+  using Levels = std::array<uint8_t, kSlotCount>;
+
+  // Records `home_read_count` reads since the last call. `is_busy`: the volume is read steadily.
+  void Observe(WallTime now, bool is_busy, uint64_t home_read_count);
+  // Marks the slot of `time` busy, once reads that started then have proved to be steady.
+  void MarkBusy(WallTime time);
+
+  // Returns the home reads per second expected now or within minutes, or nullopt if the volume is
+  // expected to be idle.
+  std::optional<double> GetForecast() const;
+  // True if this time of day has been observed before.
+  bool is_time_known() const { return is_time_known_; }
+
+  const Levels& levels() const { return levels_; }
+  void set_levels(const Levels& levels) { levels_ = levels; }
+
+ private:
+  uint8_t& GetLevel(int64_t slot);
+  uint8_t GetDailyMaximum(int64_t slot);
+  void FinishSlot();
+
+  Levels levels_{};
+  std::optional<int64_t> slot_;
+  bool is_slot_busy_ = false;
+  uint64_t slot_home_read_count_ = 0;
+  WallTime last_correct_time_;
+  bool is_suspended_ = false;
+  bool is_time_known_ = false;
+  uint8_t forecast_level_ = 0;
+};
+
+}  // namespace spindown
