@@ -4,6 +4,12 @@
 
 namespace spindown {
 
+uint64_t GetNearestRank(double percentile, uint64_t sample_count) {
+  // Integer arithmetic keeps the rank exact for percentiles such as 99.9.
+  const uint64_t parts_per_million = std::llround(percentile * 10'000);
+  return DivideRoundingUp(sample_count * parts_per_million, 1'000'000);
+}
+
 void LatencyHistogram::Merge(const LatencyHistogram& other) {
   bucket_counts_.resize(std::max(bucket_counts_.size(), other.bucket_counts_.size()));
   for (size_t index = 0; index < other.bucket_counts_.size(); ++index) {
@@ -14,10 +20,7 @@ void LatencyHistogram::Merge(const LatencyHistogram& other) {
 }
 
 Duration LatencyHistogram::GetPercentile(double percentile) const {
-  // Integer arithmetic keeps the rank exact for percentiles such as 99.9.
-  const uint64_t parts_per_million = std::llround(percentile * 10'000);
-  const uint64_t rank =
-      std::max<uint64_t>(1, DivideRoundingUp(count_ * parts_per_million, 1'000'000));
+  const uint64_t rank = std::max<uint64_t>(1, GetNearestRank(percentile, count_));
   uint64_t cumulative_count = 0;
   for (size_t index = 0; index < bucket_counts_.size(); ++index) {
     cumulative_count += bucket_counts_[index];

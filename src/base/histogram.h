@@ -9,6 +9,9 @@
 
 namespace spindown {
 
+// Returns the 1-based rank of the sample that is the `percentile` (0 to 100) of `sample_count`.
+uint64_t GetNearestRank(double percentile, uint64_t sample_count);
+
 // A log-linear histogram of latencies. A bucket is at most 1.024 microseconds or 0.4% wide.
 class LatencyHistogram {
  public:

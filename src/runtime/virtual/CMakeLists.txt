@@ -1,1 +1,2 @@
-spindown_add_module(runtime_virtual DEPENDS spindown_runtime TEST_DEPENDS spindown_rpc)
+spindown_add_module(runtime_virtual DEPENDS spindown_contents spindown_runtime
+                                    TEST_DEPENDS spindown_rpc)

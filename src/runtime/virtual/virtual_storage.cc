@@ -116,7 +116,12 @@ Result<> VirtualStorage::WriteNow(const PendingWrite& write) {
     return is_full_ ? MakeError(ErrorCode::kNoSpace, "the file system is full")
                     : MakeError(ErrorCode::kIoError, "injected sync error");
   }
-  for (const WritePiece& piece : write.pieces) write.file->contents.Write(piece.offset, piece.data);
+  SparseContents& contents = write.file->contents;
+  for (const WritePiece& piece : write.pieces) contents.PrefetchPage(piece.offset);
+  for (const WritePiece& piece : write.pieces) contents.Write(piece.offset, piece.data);
+  for (const WritePiece& piece : write.pieces) {
+    contents.SharePage(piece.offset, options_.reference_contents);
+  }
   return {};
 }
 
@@ -158,8 +163,7 @@ void VirtualStorage::TearWrite(const PendingWrite& write) {
 }
 
 void VirtualStorage::FlipStoredBit(SparseContents& contents, uint64_t offset) {
-  Payload stored;
-  contents.Read({offset, 1}, stored);
+  const Payload stored = contents.Read({offset, 1});
   const Segment& segment = stored.segments().front();
   const uint8_t old_byte = segment.buffer ? segment.bytes().front() : 0;
   const auto new_byte = static_cast<char>(old_byte ^ (1U << random_.DrawBelow(8)));

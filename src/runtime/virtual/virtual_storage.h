@@ -3,14 +3,14 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "base/contents/sparse_contents.h"
 #include "base/random.h"
 #include "runtime/storage.h"
 #include "runtime/task.h"
-#include "runtime/virtual/sparse_contents.h"
 #include "runtime/virtual/virtual_world.h"
 
 namespace spindown {
@@ -19,6 +19,8 @@ struct VirtualStorageOptions {
   bool holds_tags = false;
   // Each operation takes a random time up to this. With 0 it completes within the call.
   Duration max_latency = 100us;
+  // See SparseContents::SharePage. They must outlive the storage.
+  std::span<const SparseContents> reference_contents;
 };
 
 struct FileFaults {

@@ -1,0 +1,1 @@
+spindown_add_module(contents DEPENDS absl::flat_hash_map spindown_base)

@@ -1,0 +1,132 @@
+#include "base/contents/sparse_contents.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+// Calls `visit(page_index, range_in_page)` for each page that `range` overlaps.
+template <typename Visitor>
+void VisitPages(ByteRange range, Visitor visit) {
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    const uint64_t offset_in_page = offset % kContentsPageSize;
+    const uint64_t length = std::min(kContentsPageSize - offset_in_page, range.end() - offset);
+    visit(offset / kContentsPageSize, ByteRange{offset_in_page, length});
+    offset += length;
+  }
+}
+
+}  // namespace
+
+void SparseContents::Write(uint64_t offset, const Payload& data) {
+  for (const Segment& segment : data.segments()) {
+    Write(offset, segment);
+    offset += segment.length;
+  }
+}
+
+void SparseContents::Write(uint64_t offset, const Segment& segment) {
+  uint64_t written_size = 0;
+  VisitPages({offset, segment.length}, [&](uint64_t page_index, ByteRange part) {
+    WriteInPage(page_index, part.offset, segment.Slice(written_size, part.length));
+    written_size += part.length;
+  });
+}
+
+void SparseContents::Read(ByteRange range, Payload& output) const {
+  VisitPages(range, [&](uint64_t page_index, ByteRange part) {
+    if (const TagPage* tag_page = FindTagPage(page_index)) {
+      tag_page->Read(part, output);
+    } else if (const auto page = mixed_pages_.find(page_index); page != mixed_pages_.end()) {
+      page->second.Read(part, output);
+    } else {
+      output.Append(Segment{.length = part.length});
+    }
+  });
+}
+
+Payload SparseContents::Read(ByteRange range) const {
+  Payload data;
+  Read(range, data);
+  return data;
+}
+
+std::vector<ByteRange> SparseContents::ListStoredRanges() const {
+  std::vector<uint64_t> page_indexes;
+  page_indexes.reserve(tag_pages_.size() + mixed_pages_.size());
+  for (const auto& [page_index, page] : tag_pages_) page_indexes.push_back(page_index);
+  for (const auto& [page_index, page] : mixed_pages_) page_indexes.push_back(page_index);
+  std::ranges::sort(page_indexes);
+
+  std::vector<ByteRange> ranges;
+  for (const uint64_t page_index : page_indexes) {
+    uint64_t offset = page_index * kContentsPageSize;
+    const Payload data = Read({offset, kContentsPageSize});
+    for (const Segment& segment : data.segments()) {
+      if (!segment.is_zero()) ranges.push_back({offset, segment.length});
+      offset += segment.length;
+    }
+  }
+  return ranges;
+}
+
+void SparseContents::SharePage(uint64_t offset, std::span<const SparseContents> references) {
+  const auto entry = tag_pages_.find(offset / kContentsPageSize);
+  if (entry == tag_pages_.end() || entry->second->tag_prefix() >= references.size()) return;
+  const TagPage& page = *entry->second;
+  const TagPage* const reference =
+      references[page.tag_prefix()].FindTagPage(page.origin() / kContentsPageSize);
+  if (reference != nullptr && reference != &page && *reference == page) entry->second = reference;
+}
+
+void SparseContents::PrefetchPage(uint64_t offset) const {
+  __builtin_prefetch(FindTagPage(offset / kContentsPageSize));
+}
+
+const TagPage* SparseContents::FindTagPage(uint64_t page_index) const {
+  const auto entry = tag_pages_.find(page_index);
+  return entry == tag_pages_.end() ? nullptr : entry->second.get();
+}
+
+void SparseContents::WriteInPage(uint64_t page_index, uint64_t offset, const Segment& segment) {
+  auto page = mixed_pages_.find(page_index);
+  if (page == mixed_pages_.end()) {
+    if (TryWriteInTagPage(page_index, offset, segment)) return;
+    page = mixed_pages_.emplace(page_index, ExtractTagPage(page_index)).first;
+  }
+  page->second.Write(offset, segment);
+  if (page->second.empty()) {
+    mixed_pages_.erase(page);
+  } else if (offset + segment.length == kContentsPageSize) {
+    page->second.ShrinkToFit();  // A log does not return to this page soon.
+  }
+}
+
+bool SparseContents::TryWriteInTagPage(uint64_t page_index, uint64_t offset,
+                                       const Segment& segment) {
+  const auto entry = tag_pages_.find(page_index);
+  const TagPage* const old_page = entry == tag_pages_.end() ? nullptr : entry->second.get();
+  if (!TagPage::CanStore(old_page, offset, segment)) return false;
+  TagPagePtr new_page = TagPage::Overwrite(old_page, offset, segment);
+  if (old_page == nullptr) {
+    if (new_page) tag_pages_.emplace(page_index, std::move(new_page));
+  } else if (new_page) {
+    entry->second = std::move(new_page);
+  } else {
+    tag_pages_.erase(entry);
+  }
+  return true;
+}
+
+MixedPage SparseContents::ExtractTagPage(uint64_t page_index) {
+  const Payload data = Read({page_index * kContentsPageSize, kContentsPageSize});
+  tag_pages_.erase(page_index);
+  MixedPage page;
+  for (uint64_t offset = 0; const Segment& segment : data.segments()) {
+    page.Write(offset, segment);
+    offset += segment.length;
+  }
+  return page;
+}
+
+}  // namespace spindown

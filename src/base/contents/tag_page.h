@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+
+#include <cstdint>
+#include <span>
+
+#include "base/check.h"
+#include "base/payload.h"
+#include "base/units.h"
+
+namespace spindown {
+
+inline constexpr uint64_t kContentsPageSize = 4 * kMiB;
+
+// The bits of a tag above these are its prefix.
+inline constexpr unsigned kTagSuffixBits = 36;
+
+class TagPage;
+using TagPagePtr = boost::intrusive_ptr<const TagPage>;
+
+// An immutable page of SparseContents that takes 8 bytes for each run of sectors with one tag. All
+// its tags have one prefix, and their positions are at one distance from their offsets, as in a
+// home. Offsets are relative to the page.
+class TagPage {
+ public:
+  // In both functions, a null `page` is a page of zeros.
+  static bool CanStore(const TagPage* page, uint64_t offset, const Segment& segment);
+  // Returns `page` with `segment` written at `offset`. Requires CanStore.
+  static TagPagePtr Overwrite(const TagPage* page, uint64_t offset, const Segment& segment);
+
+  // Appends the contents of `range` to `output`.
+  void Read(ByteRange range, Payload& output) const;
+
+  uint32_t tag_prefix() const { return tag_prefix_; }
+  // The position that corresponds to offset 0, modulo 2^64.
+  uint64_t origin() const { return origin_; }
+  bool operator==(const TagPage& other) const;
+
+ private:
+  struct Run {
+    uint64_t tag_suffix : kTagSuffixBits;
+    uint64_t first_sector : 14;
+    uint64_t end_sector : 14;
+  };
+
+  TagPage(uint64_t origin, uint32_t tag_prefix, uint16_t run_count)
+      : origin_(origin), tag_prefix_(tag_prefix), run_count_(run_count) {}
+
+  // Sorted and disjoint. They follow the page in memory.
+  std::span<const Run> runs() const { return {reinterpret_cast<const Run*>(this + 1), run_count_}; }
+
+  // NOLINTBEGIN(readability-identifier-naming): boost::intrusive_ptr requires these names.
+  friend void intrusive_ptr_add_ref(const TagPage* page) {
+    ++page->reference_count_;
+    SPINDOWN_CHECK(page->reference_count_ != 0);
+  }
+  friend void intrusive_ptr_release(const TagPage* page) {
+    if (--page->reference_count_ == 0) ::operator delete(const_cast<TagPage*>(page));
+  }
+  // NOLINTEND(readability-identifier-naming)
+
+  uint64_t origin_;
+  uint32_t tag_prefix_;
+  uint16_t run_count_;
+  mutable uint16_t reference_count_ = 0;
+};
+
+}  // namespace spindown

@@ -1,0 +1,159 @@
+#include "simulator/measurement/latency_recorder.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double ToMilliseconds(Duration latency) {
+  return static_cast<double>(std::chrono::ceil<std::chrono::microseconds>(latency).count()) / 1000;
+}
+
+Json ConvertCountsToJson(const RequestStatistics& requests) {
+  return {{"read_count", requests.read_latencies.count()},
+          {"write_count", requests.write_latencies.count()},
+          {"failed_read_count", requests.failed_read_count},
+          {"refused_write_count", requests.refused_write_count}};
+}
+
+Json ConvertWindowsToJson(const WindowSummary& windows) {
+  Json json = ConvertToJson(windows.requests);
+  json["window_count"] = windows.window_count;
+  json["violated_window_count"] = windows.violated_window_count;
+  return json;
+}
+
+}  // namespace
+
+bool RequestStatistics::RecordRequest(bool is_write, Duration latency, bool has_succeeded,
+                                      Duration target_latency) {
+  if (is_write) {
+    write_latencies.Record(latency);
+    if (!has_succeeded) ++refused_write_count;
+    return false;
+  }
+  if (!has_succeeded) {
+    ++failed_read_count;
+    latency = std::max(latency, target_latency);
+  }
+  read_latencies.Record(latency);
+  if (latency > 1s) ++reads_over_1s_count;
+  if (latency < target_latency) return false;
+  ++slow_read_count;
+  return true;
+}
+
+void RequestStatistics::Merge(const RequestStatistics& other) {
+  read_latencies.Merge(other.read_latencies);
+  write_latencies.Merge(other.write_latencies);
+  slow_read_count += other.slow_read_count;
+  reads_over_1s_count += other.reads_over_1s_count;
+  failed_read_count += other.failed_read_count;
+  refused_write_count += other.refused_write_count;
+}
+
+Json ConvertToJson(const RequestStatistics& requests) {
+  const LatencyHistogram& reads = requests.read_latencies;
+  const LatencyHistogram& writes = requests.write_latencies;
+  Json json = ConvertCountsToJson(requests);
+  json.update({{"read_p50_ms", ToMilliseconds(reads.GetPercentile(50))},
+               {"read_p99_ms", ToMilliseconds(reads.GetPercentile(99))},
+               {"read_p999_ms", ToMilliseconds(reads.GetPercentile(99.9))},
+               {"read_max_ms", ToMilliseconds(reads.max())},
+               {"write_p50_ms", ToMilliseconds(writes.GetPercentile(50))},
+               {"write_p99_ms", ToMilliseconds(writes.GetPercentile(99))},
+               {"write_max_ms", ToMilliseconds(writes.max())},
+               {"slow_read_count", requests.slow_read_count},
+               {"reads_over_1s_count", requests.reads_over_1s_count}});
+  return json;
+}
+
+Json ConvertToJson(const LatencyReport& report) {
+  Json json = ConvertWindowsToJson(report.undisturbed_windows);
+  json.update(ConvertCountsToJson(report.total));
+  json["volume_miss_fraction"] = report.volume_miss_fraction;
+  const auto add_if_used = [&](const char* key, const WindowSummary& windows) {
+    if (windows.requests.read_latencies.count() + windows.requests.write_latencies.count() > 0) {
+      json[key] = ConvertWindowsToJson(windows);
+    }
+  };
+  add_if_used("cap_windows", report.cap_windows);
+  add_if_used("fault_windows", report.fault_windows);
+  return json;
+}
+
+void LatencyRecorder::MarkDisturbance(Duration start, Duration end, Disturbance disturbance) {
+  for (Duration time = start - (start % kWindowDuration); time < end; time += kWindowDuration) {
+    Window& window = GetWindow(time);
+    window.disturbance = std::max(window.disturbance, disturbance);
+  }
+}
+
+void LatencyRecorder::RecordRequest(const WorkloadRequest& request, Duration completion_time,
+                                    bool has_succeeded) {
+  Window& window = GetWindow(request.time);
+  const bool is_slow = window.requests.RecordRequest(
+      request.is_write, completion_time - request.time, has_succeeded, target_.latency);
+  if (request.is_write || window.disturbance != Disturbance::kNone) return;
+  VolumeReads& volume = volumes_[request.volume_index];
+  ++volume.read_count;
+  if (is_slow) ++volume.slow_read_count;
+}
+
+LatencyReport LatencyRecorder::BuildReport() const {
+  const auto miss_count = std::ranges::count_if(volumes_, [&](const VolumeReads& volume) {
+    return MissesTarget(volume.slow_read_count, volume.read_count);
+  });
+  return {.total = SummarizeInterval(0s, Duration::max()),
+          .undisturbed_windows = SummarizeWindows(Disturbance::kNone),
+          .cap_windows = SummarizeWindows(Disturbance::kCap),
+          .fault_windows = SummarizeWindows(Disturbance::kFault),
+          .volume_miss_fraction = miss_count / std::max<double>(volumes_.size(), 1)};
+}
+
+RequestStatistics LatencyRecorder::SummarizeInterval(Duration start, Duration end) const {
+  RequestStatistics requests;
+  for (int64_t index = start / kWindowDuration;
+       index < std::ssize(windows_) && index * kWindowDuration < end; ++index) {
+    requests.Merge(windows_[index].requests);
+  }
+  return requests;
+}
+
+LatencyRecorder::Window& LatencyRecorder::GetWindow(Duration time) {
+  const size_t index = time / kWindowDuration;
+  if (index >= windows_.size()) windows_.resize(index + 1);
+  return windows_[index];
+}
+
+WindowSummary LatencyRecorder::SummarizeWindows(Disturbance disturbance) const {
+  WindowSummary summary;
+  for (const Window& window : windows_) {
+    if (window.disturbance == disturbance) summary.requests.Merge(window.requests);
+  }
+  uint64_t remaining_read_count = summary.requests.read_latencies.count();
+  uint64_t read_count = 0;
+  uint64_t slow_read_count = 0;
+  for (const Window& window : windows_) {
+    if (window.disturbance != disturbance || remaining_read_count == 0) continue;
+    remaining_read_count -= window.requests.read_latencies.count();
+    read_count += window.requests.read_latencies.count();
+    slow_read_count += window.requests.slow_read_count;
+    const bool is_too_small = std::min(read_count, remaining_read_count) < kMinWindowReadCount;
+    if (is_too_small && remaining_read_count > 0) continue;
+    ++summary.window_count;
+    if (MissesTarget(slow_read_count, read_count)) ++summary.violated_window_count;
+    read_count = slow_read_count = 0;
+  }
+  return summary;
+}
+
+bool LatencyRecorder::MissesTarget(uint64_t slow_read_count, uint64_t read_count) const {
+  return read_count - slow_read_count < GetNearestRank(target_.percentile, read_count);
+}
+
+}  // namespace spindown

@@ -1,0 +1,93 @@
+#pragma once
+
+// Request statistics by 15-minute window; see "Measurement" in docs/simulator.md. All times count
+// from the start of the run.
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/histogram.h"
+#include "workload/workload.h"
+
+namespace spindown {
+
+struct LatencyTarget {
+  double percentile = 99;
+  Duration latency = 20ms;
+};
+
+// A window with both a cap and a fault counts as a fault window.
+enum class Disturbance : uint8_t { kNone, kCap, kFault };
+
+struct RequestStatistics {
+  LatencyHistogram read_latencies;
+  LatencyHistogram write_latencies;
+  uint64_t slow_read_count = 0;  // Reads that failed or were not under the target latency.
+  uint64_t reads_over_1s_count = 0;
+  uint64_t failed_read_count = 0;
+  uint64_t refused_write_count = 0;
+
+  // Returns true for a slow read.
+  bool RecordRequest(bool is_write, Duration latency, bool has_succeeded, Duration target_latency);
+  void Merge(const RequestStatistics& other);
+};
+
+struct WindowSummary {
+  RequestStatistics requests;
+  uint64_t window_count = 0;
+  uint64_t violated_window_count = 0;
+};
+
+struct LatencyReport {
+  RequestStatistics total;
+  WindowSummary undisturbed_windows;
+  WindowSummary cap_windows;
+  WindowSummary fault_windows;
+  // The share of all volumes whose own reads in undisturbed windows miss the target.
+  double volume_miss_fraction = 0;
+};
+
+// Returns the request counts and latency fields of `simulate --json`.
+nlohmann::ordered_json ConvertToJson(const LatencyReport& report);
+nlohmann::ordered_json ConvertToJson(const RequestStatistics& requests);
+
+class LatencyRecorder {
+ public:
+  static constexpr Duration kWindowDuration = 15min;
+  // A window with fewer reads joins the next one. A last such window joins the previous one.
+  static constexpr uint64_t kMinWindowReadCount = 1000;
+
+  LatencyRecorder(size_t volume_count, LatencyTarget target)
+      : target_(target), volumes_(volume_count) {}
+
+  // Marks the windows that overlap [start, end). Call it before the first request.
+  void MarkDisturbance(Duration start, Duration end, Disturbance disturbance);
+  // The request counts in the window of its scheduled time, from which its latency runs.
+  void RecordRequest(const WorkloadRequest& request, Duration completion_time, bool has_succeeded);
+
+  LatencyReport BuildReport() const;
+  // Returns the statistics of the windows that overlap [start, end).
+  RequestStatistics SummarizeInterval(Duration start, Duration end) const;
+
+ private:
+  struct Window {
+    Disturbance disturbance = Disturbance::kNone;
+    RequestStatistics requests;
+  };
+  struct VolumeReads {
+    uint64_t read_count = 0;
+    uint64_t slow_read_count = 0;
+  };
+
+  Window& GetWindow(Duration time);
+  WindowSummary SummarizeWindows(Disturbance disturbance) const;
+  bool MissesTarget(uint64_t slow_read_count, uint64_t read_count) const;
+
+  LatencyTarget target_;
+  std::vector<Window> windows_;
+  std::vector<VolumeReads> volumes_;
+};
+
+}  // namespace spindown
