@@ -2,13 +2,9 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
-#include "hardware/envelope.h"
-
 namespace spindown {
 namespace {
 
-constexpr EnvelopeFormat kFormat{.magic = "SPINHOME", .version = 1};
 constexpr uint64_t kCopyCount = 2;
 // Bounds the envelope's header and the encoding of an empty list.
 constexpr uint64_t kMaxOverhead = EnvelopeFormat::kHeaderSize + 32;
@@ -43,7 +39,7 @@ Task<Result<std::vector<HomeEntry>>> HomeTable::Load() {
 
 Task<Result<>> HomeTable::Store(std::vector<HomeEntry> entries) {
   ++generation_;
-  Payload stored = kFormat.Wrap(EncodeToString(Contents{generation_, std::move(entries)}));
+  Payload stored = WrapRecord(Contents{generation_, std::move(entries)});
   SPINDOWN_CHECK(stored.size() <= copy_size_);
   co_return co_await device_.WriteDurably(
       {{generation_ % kCopyCount * copy_size_, std::move(stored)}}, IoPriority::kUrgentReclaim);
@@ -55,12 +51,10 @@ Task<Result<HomeTable::Contents>> HomeTable::LoadCopy(uint64_t offset) {
   ByteRange range{offset, kSectorSize};
   Result<Payload> stored = co_await device_.Read({&range, 1}, kPriority);
   if (!stored) co_return ForwardError(stored);
-  range.length = std::min(kFormat.GetStoredSize(*stored), copy_size_);
+  range.length = std::min(Contents::kFormat.GetStoredSize(*stored), copy_size_);
   if (range.length > kSectorSize) stored = co_await device_.Read({&range, 1}, kPriority);
   if (!stored) co_return ForwardError(stored);
-  const Result<std::string> body = kFormat.Unwrap(*stored);
-  if (!body) co_return ForwardError(body);
-  co_return DecodeFromString<Contents>(*body);
+  co_return UnwrapRecord<Contents>(*stored);
 }
 
 }  // namespace spindown

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "hardware/block_device.h"
+#include "hardware/envelope.h"
 #include "runtime/task.h"
 
 namespace spindown {
@@ -37,6 +38,8 @@ class HomeTable {
 
  private:
   struct Contents {
+    static constexpr EnvelopeFormat kFormat{.magic = "SPINHOME", .version = 1};
+
     uint64_t generation = 0;
     std::vector<HomeEntry> entries;
   };

@@ -5,8 +5,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/checksum.h"
 #include "base/units.h"
-#include "hardware/checksum.h"
 
 namespace spindown {
 namespace {

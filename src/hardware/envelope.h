@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/codec.h"
 #include "base/payload.h"
 #include "base/result.h"
 
@@ -24,5 +25,18 @@ struct EnvelopeFormat {
   // Returns the body. Fails with kCorrupt, or with kUnsupportedVersion for another format version.
   Result<std::string> Unwrap(const Payload& stored) const;
 };
+
+// A `Record` is an aggregate with a static EnvelopeFormat `kFormat`.
+template <typename Record>
+Payload WrapRecord(const Record& record) {
+  return Record::kFormat.Wrap(EncodeToString(record));
+}
+
+template <typename Record>
+Result<Record> UnwrapRecord(const Payload& stored) {
+  const Result<std::string> body = Record::kFormat.Unwrap(stored);
+  if (!body) return ForwardError(body);
+  return DecodeFromString<Record>(*body);
+}
 
 }  // namespace spindown

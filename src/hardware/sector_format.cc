@@ -7,7 +7,7 @@
 #include <array>
 #include <cstring>
 
-#include "hardware/checksum.h"
+#include "base/checksum.h"
 
 namespace spindown {
 namespace {

@@ -2,8 +2,6 @@
 
 #include <array>
 
-#include "base/codec.h"
-
 namespace spindown {
 namespace {
 
@@ -17,9 +15,7 @@ std::string FormatSuperblock(const Superblock& superblock) {
 }
 
 Result<> VerifyCopy(const Payload& copy, const Superblock& expected) {
-  const Result<std::string> body = Superblock::kFormat.Unwrap(copy);
-  if (!body) return ForwardError(body);
-  const Result<Superblock> actual = DecodeFromString<Superblock>(*body);
+  const Result<Superblock> actual = UnwrapRecord<Superblock>(copy);
   if (!actual) return ForwardError(actual);
   if (*actual == expected) return {};
   return MakeError(ErrorCode::kConflict, "the superblock has {}, expected {}",
@@ -38,8 +34,7 @@ Task<Result<>> MountRegionFile(File& file, SectorFormat format, Superblock expec
     const Result<> verified = VerifyCopy(copies.Slice(index * kSectorSize, kSectorSize), expected);
     if (verified) continue;
     if (!HasError(verified, ErrorCode::kCorrupt)) co_return verified;
-    missing_copies.push_back(
-        {kCopyRanges[index].offset, Superblock::kFormat.Wrap(EncodeToString(expected))});
+    missing_copies.push_back({kCopyRanges[index].offset, WrapRecord(expected)});
   }
   if (missing_copies.empty()) co_return {};
   if (missing_copies.size() == kCopyRanges.size() && damaged_count > 0) {

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/random.h"
-#include "hardware/checksum.h"
 #include "rpc/log_messages.h"
 
 namespace spindown {

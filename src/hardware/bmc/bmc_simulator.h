@@ -23,8 +23,11 @@ struct BmcSimulatorOptions {
 };
 
 // Starts the process of each defined server without the boot delay, or adopts it if it still runs,
-// and serves Redfish. SIGHUP does the same for definitions added since. After SIGTERM or SIGINT it
-// ends the processes, saves the counters and returns. If it is killed, the processes continue.
+// and serves Redfish. If it adopts any process, the servers that had shut down stay off.
+//
+// SIGHUP reloads the definitions, and starts new and crashed servers without the boot delay. After
+// SIGTERM or SIGINT it ends the processes, saves the counters and returns. If it is killed, the
+// processes continue.
 Task<Result<>> RunBmcSimulator(EventLoop& loop, BmcSimulatorOptions options);
 
 }  // namespace spindown

@@ -19,6 +19,13 @@ struct ServerDefinition {
 Result<> SaveServerDefinition(const std::filesystem::path& state_directory,
                               const ServerDefinition& definition);
 
+Result<> RemoveServerDefinition(const std::filesystem::path& state_directory,
+                                const std::string& name);
+
+// The PID file of the server's process, for DetachedProcess::Find.
+std::filesystem::path GetServerPidPath(const std::filesystem::path& state_directory,
+                                       const std::string& name);
+
 // Returns the definitions in name order.
 Result<std::vector<ServerDefinition>> LoadServerDefinitions(
     const std::filesystem::path& state_directory);
