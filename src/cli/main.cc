@@ -1,9 +1,10 @@
 #include "cli/command.h"
+#include "cli/stress_command.h"
 
 namespace spindown {
 namespace {
 
-void AddCommands([[maybe_unused]] Command root) {}
+void AddCommands(Command root) { AddStressCommand(root); }
 
 }  // namespace
 }  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(load DEPENDS spindown_http spindown_nbd spindown_workload)
