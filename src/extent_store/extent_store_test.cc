@@ -1,0 +1,204 @@
+#include "extent_store/extent_store.h"
+
+#include <gtest/gtest.h>
+
+#include "hardware/disk.h"
+#include "rpc/home_messages.h"
+#include "runtime/virtual/virtual_process.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kExtentSize = 64 * kKiB;
+
+std::string MakeSector(char fill) { return std::string(kSectorSize, fill); }
+
+class ExtentStoreTest : public testing::Test {
+ protected:
+  struct Server {
+    explicit Server(ExtentStoreTest& test)
+        : process(test.world_, "n01:1", &test.storage_),
+          disks(MakeDiskArray(process.runtime(), test.config_)),
+          store(MakeExtentStore({process.runtime(),
+                                 rpc,
+                                 fence,
+                                 test.config_,
+                                 {&disks->GetDisk(0).GetHomeRegion()},
+                                 [this] { ++collection_request_count; }})) {}
+
+    VirtualProcess process;
+    RpcServer rpc{process.network()};
+    EpochFence fence{1};
+    int collection_request_count = 0;
+    std::unique_ptr<DiskArray> disks;
+    std::unique_ptr<ExtentStore> store;
+  };
+
+  static HomeReference MakeHome(HomeId id, uint64_t extent_count = 1, uint64_t watermark = 0) {
+    return {.id = id, .run = {kGiB, extent_count * kExtentSize}, .minimum_watermark = {watermark}};
+  }
+
+  template <typename Request>
+  PendingCall<typename Request::Response> Call(Request request) {
+    return CallPeer(client_.network(), client_.network().ResolvePeer("n01:1"), request, 1min);
+  }
+  WriteHomeRequest MakeWrite(HomeReference home, const std::string& data, uint64_t watermark = 0) {
+    return {.header = header_,
+            .home = home,
+            .sequence = ++sequence_,
+            .pieces = {{kGiB, Payload::FromBytes(data)}},
+            .new_watermark = {watermark}};
+  }
+  Result<EmptyResponse> Write(HomeReference home, const std::string& data, uint64_t watermark = 0) {
+    return world_.RunToCompletion(Call(MakeWrite(home, data, watermark)));
+  }
+  Result<std::string> Read(HomeReference home, ByteRange range = {kGiB, kSectorSize}) {
+    const auto response = world_.RunToCompletion(
+        Call(ReadHomeRequest{.header = header_, .home = home, .ranges = {range}}));
+    if (!response) return ForwardError(response);
+    return response->data.ToString();
+  }
+  void KeepOnlyHome(HomeId id, HomeId next_home_id) {
+    server_->store->DropUnlistedHomes(
+        {.id = 1, .next_home_id = next_home_id, .runs = {{.homes = {{.id = id}}}}});
+  }
+
+  VirtualWorld world_;
+  VirtualStorage storage_{world_};
+  VirtualProcess client_{world_, "manager:1"};
+  // The table takes one extent and leaves four.
+  Config config_{.disk = {.capacity = 6 * kExtentSize,
+                          .log_capacity = kExtentSize,
+                          .extent_size = kExtentSize},
+                 .node = {.disk_count = 1}};
+  std::optional<Server> server_{*this};
+  ManagerHeader header_{.volume = 1, .epoch = 1, .boot_id = 1};
+  uint64_t sequence_ = 0;
+};
+
+TEST_F(ExtentStoreTest, FirstReadReachesTheDiskAndWritesNoTable) {
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('\0'));
+  const DiskUsage usage = server_->disks->GetDisk(0).GetUsage();
+  EXPECT_EQ(usage.access_counts[std::to_underlying(IoPriority::kClientRead)], 1);
+  EXPECT_EQ(usage.access_counts[std::to_underlying(IoPriority::kUrgentReclaim)], 0);
+}
+
+TEST_F(ExtentStoreTest, DataZerosAndWatermarkSurviveARestart) {
+  ASSERT_TRUE(Write(MakeHome(1), std::string(1536, 'a'), 5));
+  WriteHomeRequest request = MakeWrite(MakeHome(1), MakeSector('b'), 3);
+  request.zero_ranges = {{kGiB + 512, 512}};
+  ASSERT_TRUE(world_.RunToCompletion(Call(request)));
+  server_.emplace(*this);
+  EXPECT_EQ(Read(MakeHome(1, 1, 5), {kGiB, 1536}).value(),
+            MakeSector('b') + MakeSector('\0') + MakeSector('a'));
+  EXPECT_EQ(server_->collection_request_count, 1);
+  EXPECT_EQ(server_->store->ListVolumes(), std::vector<VolumeId>{1});
+}
+
+TEST_F(ExtentStoreTest, RolledBackAndEmptyDisksAreStale) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 1));
+  const VirtualStorage::Snapshot snapshot = storage_.TakeSnapshot();
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('b'), 2));
+  storage_.RestoreSnapshot(snapshot);
+  server_.emplace(*this);
+  EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 2)), ErrorCode::kStaleHome));
+  EXPECT_TRUE(HasError(Write(MakeHome(1, 1, 2), MakeSector('c'), 3), ErrorCode::kStaleHome));
+  storage_.EraseAllFiles();
+  server_.emplace(*this);
+  EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 1)), ErrorCode::kStaleHome));
+}
+
+TEST_F(ExtentStoreTest, PowerCutNeverLeavesAWatermarkAheadOfItsData) {
+  for (uint64_t step = 1; step < 40; ++step) {
+    ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 2 * step));
+    Call(MakeWrite(MakeHome(1), MakeSector('b'), (2 * step) + 1));
+    world_.RunFor(step * 400us);
+    world_.RunToCompletion(server_->disks->CutPower());
+    server_.emplace(*this);
+    EXPECT_TRUE(Read(MakeHome(1, 1, 2 * step), {kGiB + 512, 512}));
+    const Result<std::string> data = Read(MakeHome(1, 1, (2 * step) + 1));
+    if (!HasError(data, ErrorCode::kStaleHome)) EXPECT_EQ(data.value(), MakeSector('b'));
+  }
+}
+
+TEST_F(ExtentStoreTest, OvertakenAndFencedWritesAreRejected) {
+  const WriteHomeRequest overtaken = MakeWrite(MakeHome(1), MakeSector('a'));
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('b')));
+  EXPECT_TRUE(HasError(world_.RunToCompletion(Call(overtaken)), ErrorCode::kOutOfOrder));
+  const WriteHomeRequest fenced = MakeWrite(MakeHome(1), MakeSector('c'));
+  header_.epoch = 2;
+  sequence_ = 0;
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('d')));
+  EXPECT_TRUE(HasError(world_.RunToCompletion(Call(fenced)), ErrorCode::kFenced));
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('d'));
+}
+
+TEST_F(ExtentStoreTest, ReadOfANewEpochWaitsForAnOverlappingAcceptedWrite) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a')));
+  Call(MakeWrite(MakeHome(1), MakeSector('b')));
+  header_.epoch = 2;
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('b'));
+  EXPECT_TRUE(world_.probes().hit_counts().contains("extent_store.read_waits_for_lower_epoch"));
+}
+
+TEST_F(ExtentStoreTest, ReusedFragmentsFillTheDiskAndShowNoOldData) {
+  ASSERT_EQ(GetHomeCapacity(config_.disk), 4 * kExtentSize);
+  for (HomeId id = 1; id <= 4; ++id)
+    ASSERT_TRUE(Write(MakeHome(id), std::string(kExtentSize, 'a')));
+  const HomeReference home = MakeHome(5, 3);
+  EXPECT_TRUE(HasError(Write(home, MakeSector('b')), ErrorCode::kNoSpace));
+  EXPECT_EQ(server_->collection_request_count, 1);
+
+  KeepOnlyHome(2, /*next_home_id=*/5);
+  std::string expected(home.run.length, '\0');
+  EXPECT_EQ(Read(home, home.run).value(), expected);
+  std::ranges::generate(expected, std::ref(world_.random()));
+  ASSERT_TRUE(Write(home, expected));
+  EXPECT_EQ(Read(home, home.run).value(), expected);
+  EXPECT_EQ(Read(MakeHome(2)).value(), MakeSector('a'));
+  EXPECT_TRUE(HasError(Read(MakeHome(1)), ErrorCode::kNotFound));
+}
+
+TEST_F(ExtentStoreTest, DataOfAHomeThatWasNeverStoredStaysHidden) {
+  ASSERT_TRUE(world_.RunToCompletion(server_->disks->GetDisk(0).GetHomeRegion().WriteDurably(
+      {{kExtentSize, Payload::FromBytes(std::string(1024, 'a'))}}, IoPriority::kBackground)));
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('\0'));
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('b')));
+  EXPECT_EQ(Read(MakeHome(1), {kGiB, 1024}).value(), MakeSector('b') + MakeSector('\0'));
+}
+
+TEST_F(ExtentStoreTest, HomeDroppedDuringAReadIsNotFound) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a')));
+  const auto read = Call(
+      ReadHomeRequest{.header = header_, .home = MakeHome(1), .ranges = {{kGiB, kExtentSize}}});
+  world_.RunFor(300us);
+  server_->store->DropVolume(1);
+  EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kNotFound));
+}
+
+TEST_F(ExtentStoreTest, ProbesAndGarbageCollectionWakeNoDisk) {
+  Disk& disk = server_->disks->GetDisk(0);
+  disk.ApplyDirective({.idle_timeout = 1s});
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a')));
+  ASSERT_TRUE(Write(MakeHome(3), MakeSector('a'), 7));
+  world_.RunFor(1min);
+  KeepOnlyHome(2, /*next_home_id=*/3);
+  EXPECT_TRUE(world_.RunToCompletion(Call(ReadHomeRequest{header_, MakeHome(3, 1, 7)})));
+  EXPECT_TRUE(HasError(world_.RunToCompletion(Call(ReadHomeRequest{header_, MakeHome(3, 1, 8)})),
+                       ErrorCode::kStaleHome));
+  EXPECT_EQ(disk.GetState(), DiskState::kStandby);
+}
+
+TEST_F(ExtentStoreTest, MalformedRequestsAreRejected) {
+  for (const ByteRange range : {ByteRange{0, 512}, ByteRange{kGiB + 1, 512},
+                                ByteRange{kGiB, kExtentSize + 512}, ByteRange{kGiB, 0 - kGiB}}) {
+    EXPECT_TRUE(HasError(Read(MakeHome(1), range), ErrorCode::kInvalidArgument));
+  }
+  EXPECT_TRUE(HasError(Read({.disk_index = 1, .run = {kGiB, 512}}), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(HasError(Write(MakeHome(1), "unaligned"), ErrorCode::kInvalidArgument));
+  ASSERT_TRUE(Read(MakeHome(1)));
+  EXPECT_TRUE(HasError(Read(MakeHome(1, 2)), ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace spindown
