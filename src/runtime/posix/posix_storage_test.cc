@@ -1,0 +1,119 @@
+#include "runtime/posix/posix_storage.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "runtime/posix/posix_file.h"
+#include "runtime/posix/testing/fixtures.h"
+
+namespace spindown {
+namespace {
+
+class PosixStorageTest : public testing::Test {
+ protected:
+  void SetUp() override { OpenStorage(); }
+
+  void OpenStorage() {
+    file.reset();
+    storage.emplace(loop);
+    ASSERT_TRUE(storage->OpenDirectory(directory.path() / "node"));
+    file = storage->OpenFile("disk", kTiB).value();
+  }
+
+  Result<> WriteBytes(File& target, uint64_t offset, std::string_view bytes) {
+    return WaitForResult(loop, target.WriteDurably({{offset, Payload::FromBytes(bytes)}}));
+  }
+  Result<Payload> ReadRanges(const std::vector<ByteRange>& ranges) {
+    return WaitForResult(loop, file->Read(ranges));
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path file_path = directory.path() / "node" / "disk";
+  EventLoop loop;
+  std::optional<PosixStorage> storage;
+  std::unique_ptr<File> file;
+};
+
+TEST_F(PosixStorageTest, FileIsSparseAndPrivate) {
+  ASSERT_TRUE(WriteBytes(*file, kTiB - 3, "end"));
+  EXPECT_EQ(ReadRanges({{kTiB - 3, 3}, {kGiB, 2}})->ToString(), std::string("end\0\0", 5));
+  struct stat status{};
+  ASSERT_EQ(stat(file_path.c_str(), &status), 0);
+  EXPECT_LT(status.st_blocks * kSectorSize, kMiB);
+  EXPECT_EQ(status.st_mode & 0777U, 0600U);
+}
+
+TEST_F(PosixStorageTest, DirectoryIsLocked) {
+  EXPECT_TRUE(
+      HasError(PosixStorage(loop).OpenDirectory(file_path.parent_path()), ErrorCode::kConflict));
+}
+
+TEST_F(PosixStorageTest, DiscardIsByteGranular) {
+  ASSERT_TRUE(WriteBytes(*file, 0, std::string(20000, 'x')));
+  ASSERT_TRUE(WaitForResult(loop, file->Discard({1, 19998})));
+  EXPECT_EQ(ReadRanges({{0, 20000}})->ToString(), 'x' + std::string(19998, '\0') + 'x');
+}
+
+TEST_F(PosixStorageTest, OperationsExceedRingSize) {
+  constexpr uint64_t kPieceSize = 520;
+  const Payload data = Payload::FromBytes(GenerateRandomBytes(1000 * kPieceSize));
+  std::vector<ByteRange> ranges;
+  std::vector<Future<Result<>>> writes;
+  for (uint64_t offset = 0; offset < data.size(); offset += kPieceSize) {
+    ranges.push_back({3 * offset, kPieceSize});
+    writes.push_back(file->WriteDurably({{3 * offset, data.Slice(offset, kPieceSize)}}));
+  }
+  for (const auto& write : writes) ASSERT_TRUE(WaitForResult(loop, write));
+  std::vector<Future<Result<Payload>>> reads;
+  std::generate_n(std::back_inserter(reads), 10, [&] { return file->Read(ranges); });
+  for (const auto& read : reads) EXPECT_EQ(WaitForResult(loop, read)->ToString(), data.ToString());
+}
+
+TEST_F(PosixStorageTest, SegmentsExceedVectorLimit) {
+  Payload data = Payload::FromZeros(kMiB + 1);
+  for (int index = 0; index < 3000; ++index) data.Append(Payload::FromBytes(std::to_string(index)));
+  ASSERT_TRUE(WriteBytes(*file, 7, "overwritten"));
+  ASSERT_TRUE(WaitForResult(loop, file->WriteDurably({{7, data}})));
+  EXPECT_EQ(ReadRanges({{7, data.size()}})->ToString(), data.ToString());
+}
+
+TEST_F(PosixStorageTest, WriteContinuesAfterFileIsDestroyed) {
+  const Future<Result<>> write = file->WriteDurably({{0, Payload::FromBytes("data")}});
+  file.reset();
+  ASSERT_TRUE(WaitForResult(loop, write));
+  OpenStorage();
+  EXPECT_EQ(ReadRanges({{0, 4}})->ToString(), "data");
+}
+
+TEST_F(PosixStorageTest, DestructionWaitsForSubmittedWrites) {
+  const std::string bytes = GenerateRandomBytes(4 * kMiB);
+  file->WriteDurably({{0, Payload::FromBytes(bytes)}});
+  RunLoopFor(loop, 0s);
+  OpenStorage();
+  EXPECT_TRUE(ReadRanges({{0, bytes.size()}})->ToString() == bytes);
+}
+
+TEST_F(PosixStorageTest, ReadOfTruncatedFileFails) {
+  std::filesystem::resize_file(file_path, 100);
+  EXPECT_TRUE(HasError(ReadRanges({{0, 512}}), ErrorCode::kIoError));
+}
+
+TEST_F(PosixStorageTest, FullDeviceIsReported) {
+  IoRing ring(loop);
+  const auto full_file = CreatePosixFile(ring, FileDescriptor(open("/dev/full", O_RDWR)), "full");
+  EXPECT_TRUE(HasError(WriteBytes(*full_file, 0, "data"), ErrorCode::kNoSpace));
+}
+
+TEST_F(PosixStorageTest, FailedSyncFailsLaterReads) {
+  IoRing ring(loop);
+  // This device supports reads and writes, but no sync.
+  file = CreatePosixFile(ring, FileDescriptor(open("/dev/zero", O_RDWR)), "zero");
+  EXPECT_TRUE(ReadRanges({{0, 512}}));
+  EXPECT_TRUE(HasError(WriteBytes(*file, 0, "data"), ErrorCode::kIoError));
+  EXPECT_TRUE(HasError(ReadRanges({{0, 512}}), ErrorCode::kIoError));
+  file.reset();
+}
+
+}  // namespace
+}  // namespace spindown

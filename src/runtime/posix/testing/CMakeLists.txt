@@ -1,0 +1,1 @@
+spindown_add_module(posix_testing DEPENDS spindown_posix)
