@@ -1,5 +1,7 @@
 #include "gateway/nbd/transmission.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -190,7 +192,9 @@ class Transmission {
       previous_count = pending_transfer_count_ > 0 ? completed_transfer_count_ : UINT64_MAX;
       co_await options_.clock.SleepFor(kStallTimeout);
     } while (completed_transfer_count_ != previous_count || !IsSharedBufferExhausted());
-    stream_.SetDeadline(options_.clock.GetTime());
+    spdlog::warn("disconnected NBD client {}: it is stalled and gateway.buffer_size is exhausted",
+ stream_.GetPeerAddress());
+    stream_.Close();
   }
 
   bool IsSharedBufferExhausted() const {

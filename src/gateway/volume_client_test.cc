@@ -1,0 +1,214 @@
+#include "gateway/volume_client.h"
+
+#include <gtest/gtest.h>
+
+#include "gateway/testing/fake_cluster.h"
+
+namespace spindown {
+namespace {
+
+constexpr ByteRange kFirstSector{0, kSectorSize};
+
+Payload MakeData(char value, size_t size = kSectorSize) {
+  return Payload::FromBytes(std::string(size, value));
+}
+
+class VolumeClientTest : public testing::Test, public FakeCluster {
+ protected:
+  struct Gateway {
+    Gateway(FakeCluster& cluster, std::string address)
+        : process(cluster.world, std::move(address)), store(cluster.metadata, process) {}
+
+    Config config;
+    VirtualProcess process;
+    MemoryMetadataStore store;
+    std::unique_ptr<VolumeClient> client = MakeVolumeClient(process.runtime(), store, config);
+  };
+
+  auto Await(auto awaitable, Duration timeout = 1h) {
+    return world.RunToCompletion(std::move(awaitable), timeout);
+  }
+  std::unique_ptr<VolumeConnection> OpenVolume(Gateway& target) {
+    return Await(target.client->Open(kVolumeName)).value();
+  }
+  char ReadFirstByte(VolumeConnection& source) {
+    return Await(source.Read(kFirstSector)).value().ToString().front();
+  }
+
+  Gateway gateway{*this, "gateway:1"};
+  Gateway other_gateway{*this, "gateway:2"};
+  std::unique_ptr<VolumeConnection> connection = OpenVolume(gateway);
+};
+
+TEST_F(VolumeClientTest, UnknownNameIsNotFound) {
+  EXPECT_TRUE(HasError(Await(gateway.client->Open("missing")), ErrorCode::kNotFound));
+}
+
+TEST_F(VolumeClientTest, InvalidRangesAreRejectedLocally) {
+  for (const ByteRange range : std::vector<ByteRange>{
+           {0, 0}, {1, 512}, {0, 511}, {kVolumeSize, 512}, {UINT64_MAX - 511, 1024}}) {
+    EXPECT_TRUE(HasError(Await(connection->Read(range)), ErrorCode::kInvalidArgument));
+    EXPECT_TRUE(HasError(Await(connection->WriteZeros(range)), ErrorCode::kInvalidArgument));
+  }
+  EXPECT_TRUE(received_reads.empty() && received_writes.empty());
+}
+
+TEST_F(VolumeClientTest, LargeRequestsAreSplitAndReassembled) {
+  Payload data = MakeData('a', kMiB + kSectorSize);
+  data.Append(MakeData('b', kMiB));
+  ASSERT_TRUE(Await(connection->Write(kSectorSize, data)));
+  EXPECT_TRUE(Await(connection->Read({kSectorSize, data.size()}))->ToString() == data.ToString());
+  EXPECT_EQ(received_writes.size(), 3);
+  EXPECT_EQ(received_reads.size(), 3);
+}
+
+TEST_F(VolumeClientTest, OnlyOverlappingRequestsWaitForAnUnresolvedWrite) {
+  write_delay = 1s;
+  const auto slow = connection->Write(0, MakeData('a', 2 * kSectorSize));
+  world.RunFor(100ms);
+  write_delay = 0s;
+  connection->Write(0, MakeData('b'));
+  ASSERT_TRUE(Await(connection->Write(2 * kSectorSize, MakeData('c'))));
+  EXPECT_FALSE(slow.is_ready());
+  EXPECT_EQ(received_writes.size(), 2);
+  EXPECT_EQ(received_writes.back().resolved_below, 0);
+  EXPECT_EQ(ReadFirstByte(*connection), 'b');
+  EXPECT_EQ(received_writes.back().resolved_below, 2);
+}
+
+TEST_F(VolumeClientTest, RequestsToPausedManagerFollowTheNewEpoch) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  manager().Pause();
+  const auto write = connection->Write(0, MakeData('b'));
+  world.RunFor(1s);
+  StartManager();
+  EXPECT_TRUE(Await(write, 300ms));
+}
+
+TEST_F(VolumeClientTest, RequestsToKilledManagerFollowTheNewEpoch) {
+  KillManager();
+  const auto write = connection->Write(0, MakeData('a'));
+  world.RunFor(1h);
+  StartManager();
+  EXPECT_TRUE(Await(write, 300ms));
+}
+
+TEST_F(VolumeClientTest, RetryAfterLostResponseKeepsItsWriteId) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  world.fabric().PartitionOneWay("manager1:1", "gateway:1");
+  const auto write = connection->Write(0, MakeData('b'));
+  world.RunFor(1s);
+  world.fabric().HealPartitions();
+  ASSERT_TRUE(Await(write));
+  ASSERT_EQ(received_writes.size(), 3);
+  EXPECT_EQ(received_writes[1].write_id, received_writes[2].write_id);
+}
+
+TEST_F(VolumeClientTest, ReadDuringSpinUpIsSentOnce) {
+  read_delay = 14s;
+  EXPECT_TRUE(Await(connection->Read(kFirstSector)));
+  EXPECT_EQ(received_reads.size(), 1);
+}
+
+TEST_F(VolumeClientTest, UnansweredReadFailsAfterTheRequestTimeout) {
+  read_delay = 1h;
+  const TimePoint start_time = world.clock().GetTime();
+  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 11min), ErrorCode::kTimeout));
+  EXPECT_GE(world.clock().GetTime() - start_time, gateway.config.manager.request_timeout);
+}
+
+TEST_F(VolumeClientTest, OpenVolumeWorksWithoutMetadataStore) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  metadata.SetFaults({.is_unavailable = true});
+  read_delay = 10s;
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('b'))));
+  EXPECT_EQ(ReadFirstByte(*OpenVolume(gateway)), 'b');
+}
+
+TEST_F(VolumeClientTest, DeletedVolumeFailsRequests) {
+  DeleteVolume();
+  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector)), ErrorCode::kNotFound));
+  EXPECT_TRUE(HasError(Await(connection->WriteZeros(kFirstSector)), ErrorCode::kNotFound));
+}
+
+TEST_F(VolumeClientTest, ConnectionsOfOneGatewayShareTheAttachment) {
+  const auto earlier = OpenVolume(gateway);
+  const auto write = connection->Write(0, MakeData('a'));
+  const auto concurrent = OpenVolume(gateway);
+  EXPECT_TRUE(Await(earlier->Write(kSectorSize, MakeData('b'))));
+  EXPECT_TRUE(Await(concurrent->Write(kSectorSize, MakeData('c'))));
+  EXPECT_TRUE(Await(write));
+  EXPECT_EQ(received_writes.back().attachment_generation, 1);
+}
+
+TEST_F(VolumeClientTest, OwnTakeoverWithLostResponseDetachesNoConnection) {
+  world.fabric().PartitionOneWay("manager1:1", "gateway:1");
+  const auto write = connection->Write(0, MakeData('a'));
+  world.RunFor(100ms);
+  world.fabric().HealPartitions();
+  EXPECT_TRUE(Await(OpenVolume(gateway)->Write(kSectorSize, MakeData('b'))));
+  EXPECT_TRUE(Await(write));
+}
+
+TEST_F(VolumeClientTest, ReaderOnAnotherGatewayDoesNotTakeOver) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  EXPECT_EQ(ReadFirstByte(*OpenVolume(other_gateway)), 'a');
+  EXPECT_TRUE(Await(connection->Write(0, MakeData('b'))));
+}
+
+TEST_F(VolumeClientTest, PartitionedGatewayCannotReplayAfterTakeover) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  world.fabric().Isolate("gateway:1");
+  const auto old_write = connection->Write(0, MakeData('b'));
+  ASSERT_TRUE(Await(OpenVolume(other_gateway)->Write(0, MakeData('c'))));
+  world.fabric().Reconnect("gateway:1");
+  EXPECT_TRUE(HasError(Await(old_write), ErrorCode::kDetached));
+  Await(connection->WaitUntilDetached());
+
+  const auto reopened = OpenVolume(gateway);
+  EXPECT_EQ(ReadFirstByte(*reopened), 'c');
+  EXPECT_TRUE(Await(reopened->Write(0, MakeData('d'))));
+}
+
+TEST_F(VolumeClientTest, StaleConnectionCannotWriteAfterItsGatewayTakesTheVolumeBack) {
+  ASSERT_TRUE(Await(OpenVolume(other_gateway)->Write(0, MakeData('a'))));
+  const auto reopened = OpenVolume(gateway);
+  ASSERT_TRUE(Await(reopened->Write(0, MakeData('b'))));
+  EXPECT_TRUE(HasError(Await(connection->Write(0, MakeData('c'))), ErrorCode::kDetached));
+  EXPECT_TRUE(Await(reopened->Write(0, MakeData('d'))));
+}
+
+TEST_F(VolumeClientTest, ClosingDropsUnsentWritesAndResolvesSentOnes) {
+  write_delay = 1s;
+  const auto sent = connection->Write(0, MakeData('a'));
+  const auto unsent = connection->Write(0, MakeData('b'));
+  world.RunFor(100ms);
+  connection.reset();
+  EXPECT_EQ(ReadFirstByte(*OpenVolume(gateway)), 'a');
+  EXPECT_TRUE(Await(sent));
+  EXPECT_TRUE(HasError(Await(unsent), ErrorCode::kUnavailable));
+}
+
+TEST_F(VolumeClientTest, OnlyNoSpaceEndsTheRetriesOfWrite) {
+  write_error = ErrorCode::kIoError;
+  const auto write = connection->Write(0, MakeData('a'));
+  world.RunFor(1min);
+  EXPECT_FALSE(write.is_ready());
+  write_error = ErrorCode::kNoSpace;
+  EXPECT_TRUE(HasError(Await(write), ErrorCode::kNoSpace));
+}
+
+TEST_F(VolumeClientTest, ClientCanBeDestroyedWithRequestsInFlight) {
+  manager().Pause();
+  const auto write = connection->Write(0, MakeData('a', 3 * kMiB));
+  connection->WriteZeros(kFirstSector);
+  world.RunFor(1s);
+  connection.reset();
+  gateway.client.reset();
+  manager().Resume();
+  world.RunFor(1min);
+  EXPECT_FALSE(write.is_ready());
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(replay DEPENDS spindown_load spindown_measurement)
