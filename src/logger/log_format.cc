@@ -77,7 +77,7 @@ Payload FrameEncoder::StoreFrame(uint64_t nonce, std::string_view body) {
   return Payload::FromBuffer(buffer_, buffer_offset_ - size, size);
 }
 
-std::optional<Frame> ParseFrame(std::string_view bytes, uint64_t nonce) {
+std::optional<LogFrame> ParseFrame(std::string_view bytes, uint64_t nonce) {
   FramePrefix prefix{};
   if (bytes.size() < sizeof(prefix)) return std::nullopt;
   std::memcpy(&prefix, bytes.data(), sizeof(prefix));
@@ -86,7 +86,7 @@ std::optional<Frame> ParseFrame(std::string_view bytes, uint64_t nonce) {
   if (body.size() != prefix.body_size || ComputeCrc32c(body) != prefix.body_checksum) {
     return std::nullopt;
   }
-  return Frame{.body = body, .size = sizeof(prefix) + body.size()};
+  return LogFrame{.body = body, .size = sizeof(prefix) + body.size()};
 }
 
 Payload PadToSector(Payload payload) {

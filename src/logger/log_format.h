@@ -92,6 +92,11 @@ struct GroupTrailer {
   std::vector<RecordDescriptor> records;
 };
 
+constexpr bool IsValidRecordRange(ByteRange range) {
+  return range.offset % kSectorSize == 0 && range.length % kSectorSize == 0 && range.length > 0 &&
+         range.length / kSectorSize <= UINT32_MAX;
+}
+
 // An upper bound of the segment space that a record takes, including its part of the summary.
 constexpr uint64_t GetMaxStoredSize(uint64_t data_size) {
   return data_size + kSectorSize + kMaxRecordDescriptorSize;
@@ -119,13 +124,13 @@ class FrameEncoder {
   uint64_t buffer_offset_ = 0;
 };
 
-struct Frame {
+struct LogFrame {
   std::string_view body;
   uint64_t size = 0;  // Including the prefix.
 };
 
 // Returns the frame at the start of `bytes`, unless it is damaged, incomplete or of another nonce.
-std::optional<Frame> ParseFrame(std::string_view bytes, uint64_t nonce);
+std::optional<LogFrame> ParseFrame(std::string_view bytes, uint64_t nonce);
 
 Payload PadToSector(Payload payload);
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr IoPriority kRecoveryPriority = IoPriority::kLogAppend;
 constexpr size_t kSummaryBatchSize = 64;
+constexpr uint64_t kMinStoredRecordSize = 24;
 constexpr uint64_t kScanPageSize = 64 * kKiB;
 
 using GroupList = std::vector<GroupTrailer>;
@@ -39,7 +40,7 @@ Task<Result<std::string>> SalvageBytes(BlockDevice& device, std::vector<ByteRang
 std::optional<GroupList> ParseSummary(std::string_view summary, uint64_t nonce) {
   GroupList groups;
   while (!summary.empty()) {
-    const std::optional<Frame> frame = ParseFrame(summary, nonce);
+    const std::optional<LogFrame> frame = ParseFrame(summary, nonce);
     if (!frame) return std::nullopt;
     Result<GroupTrailer> group = DecodeFromString<GroupTrailer>(frame->body);
     if (!group) return std::nullopt;
@@ -79,7 +80,8 @@ class SegmentScanner {
 
  private:
   void ParseGroup(uint64_t offset) {
-    const std::optional<Frame> frame = ParseFrame(std::string_view(bytes_).substr(offset), nonce_);
+    const std::optional<LogFrame> frame =
+        ParseFrame(std::string_view(bytes_).substr(offset), nonce_);
     if (!frame) return;
     Result<GroupTrailer> group = DecodeFromString<GroupTrailer>(frame->body);
     // The frames of a summary name other sectors.
@@ -176,9 +178,11 @@ class LogRecovery {
     }
     std::set<uint32_t> indexes;
     for (const SegmentDescriptor& segment : table.segments) {
+      const bool is_open = &segment == &table.segments.back();
+      const bool has_summary = segment.summary.offset % kSectorSize == 0 &&
+                               geometry_.GetSegmentRange(segment.index).Contains(segment.summary);
       if (segment.index >= geometry_.segment_count() || !indexes.insert(segment.index).second ||
-          (segment.summary.length > 0 &&
-           !geometry_.GetSegmentRange(segment.index).Contains(segment.summary))) {
+          (!is_open && !has_summary)) {
         return MakeError(ErrorCode::kCorrupt, "the segment table has an invalid entry for index={}",
                          segment.index);
       }
@@ -189,6 +193,7 @@ class LogRecovery {
   Task<Result<>> RestoreSealedSegments(std::span<const SegmentDescriptor> segments) {
     std::vector<ByteRange> ranges;
     for (const SegmentDescriptor& segment : segments) {
+      if (segment.summary.length == 0) continue;
       ranges.push_back({segment.summary.offset, AlignUp(segment.summary.length, kSectorSize)});
     }
     const Result<std::string> bytes = co_await SalvageBytes(device_, std::move(ranges));
@@ -226,9 +231,18 @@ class LogRecovery {
     index_.segments.RestoreSegment(segment);
     for (const GroupTrailer& group : groups) {
       for (const RecordDescriptor& record : group.records) {
+        if (!IsPlausible(record, segment.index)) continue;
         index_.streams[record.key].index.AddRecord(record, index_.segments);
       }
     }
+  }
+
+  // Guards memory and the device against a frame that has a valid checksum and invalid contents.
+  bool IsPlausible(const RecordDescriptor& record, uint32_t segment_index) const {
+    const ByteRange data{record.data_sector * kSectorSize, record.range.length};
+    return IsValidRecordRange(record.range) && record.index >= record.start_index &&
+           record.index - record.start_index < device_.GetSize() / kMinStoredRecordSize &&
+           (record.data_sector == 0 || geometry_.GetSegmentRange(segment_index).Contains(data));
   }
 
   BlockDevice& device_;

@@ -13,13 +13,8 @@ constexpr size_t kMaxQueuedAppendCount = 65536;
 // How far below logger.release_fill_fraction one round of release requests aims.
 constexpr double kReleaseHysteresis = 0.1;
 
-bool IsValidRange(ByteRange range) {
-  return range.offset % kSectorSize == 0 && range.length % kSectorSize == 0 && range.length > 0 &&
-         range.length / kSectorSize <= UINT32_MAX;
-}
-
 Result<> ValidateRecord(const LogRecord& record, uint64_t max_data_size) {
-  if (IsValidRange(record.range) && record.data.size() <= max_data_size &&
+  if (IsValidRecordRange(record.range) && record.data.size() <= max_data_size &&
       (record.data.empty() || record.data.size() == record.range.length)) {
     return {};
   }
@@ -72,7 +67,7 @@ Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
   ranges.reserve(request.pieces.size());
   for (const LogPiece& piece : request.pieces) {
     const std::optional<ByteRange> range = stream->index.LocatePiece(piece);
-    if (!range || !IsValidRange(*range)) co_return MakeMissingRecordError(key, piece.index);
+    if (!range || !IsValidRecordRange(*range)) co_return MakeMissingRecordError(key, piece.index);
     ranges.push_back(*range);
   }
 

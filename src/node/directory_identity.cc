@@ -25,7 +25,7 @@ Task<Result<std::optional<DirectoryIdentity>>> ReadDirectoryIdentity(Storage& st
   if (!contents) co_return ForwardError(contents);
 
   const std::string bytes = contents->ToString();
-  const std::optional<Frame> frame = ParseFrame(bytes, kIdentityNonce);
+  const std::optional<LogFrame> frame = ParseFrame(bytes, kIdentityNonce);
   if (!frame) co_return std::nullopt;
   Decoder decoder(frame->body);
   const auto identity = decoder.Read<DirectoryIdentity>();
