@@ -3,6 +3,7 @@ spindown_add_module(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   spindown_config
+  spindown_deployment
   spindown_load
 )
 set_source_files_properties(command.cc PROPERTIES

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/config/settings.h"
 #include "base/result_macros.h"
+#include "hardware/disk_profile.h"
 
 namespace spindown {
 
@@ -31,6 +32,7 @@ Result<Config> ConfigOptions::Apply(Config config) const {
   }
   SPINDOWN_RETURN_IF_ERROR(ApplyAssignments(config, assignments_));
   SPINDOWN_RETURN_IF_ERROR(ValidateConfig(config));
+  SPINDOWN_RETURN_IF_ERROR(ValidateDiskConfig(config.disk));
   return config;
 }
 

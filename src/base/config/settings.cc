@@ -141,24 +141,6 @@ Result<> ApplyTomlTable(Config& config, const toml::table& table, const std::str
   return {};
 }
 
-Result<> ValidateDiskSizes(const DiskConfig& disk) {
-  for (const auto& [key, size] : {std::pair("disk.capacity", disk.capacity),
-                                  std::pair("disk.log_capacity", disk.log_capacity),
-                                  std::pair("disk.extent_size", disk.extent_size)}) {
-    if (size % kSectorSize != 0) {
-      return MakeError(ErrorCode::kInvalidArgument, "{}: {} is not a multiple of {} bytes", key,
-                       size, kSectorSize);
-    }
-  }
-  if (disk.capacity != 0 && disk.capacity <= disk.log_capacity + disk.extent_size) {
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        "disk.capacity ({}) must exceed disk.log_capacity ({}) plus disk.extent_size ({})",
-        FormatSize(disk.capacity), FormatSize(disk.log_capacity), FormatSize(disk.extent_size));
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<> ApplySetting(Config& config, std::string_view key, std::string_view value) {
@@ -207,7 +189,7 @@ Result<> ValidateConfig(const Config& config) {
         "controller.failure_timeout_ms ({}) must be at least twice node.heartbeat_interval_ms ({})",
         config.controller.failure_timeout / 1ms, config.node.heartbeat_interval / 1ms);
   }
-  return ValidateDiskSizes(config.disk);
+  return {};
 }
 
 std::vector<SettingDescription> DescribeSettings(Config config) {

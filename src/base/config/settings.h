@@ -21,7 +21,7 @@ Result<> ApplyAssignments(Config& config, std::span<const std::string> assignmen
 Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name);
 Result<> ApplyTomlFile(Config& config, const std::string& path);
 
-// Checks the constraints between settings. Call it after the last change.
+// Checks the constraints between settings, except for those of ValidateDiskConfig.
 Result<> ValidateConfig(const Config& config);
 
 struct SettingDescription {

@@ -69,13 +69,6 @@ TEST(SettingsTest, KeysAreUniqueAndDefaultsAreValid) {
   EXPECT_TRUE(ValidateConfig({}));
 }
 
-TEST(SettingsTest, LogThatFillsTheDiskIsRejected) {
-  Config config;
-  config.disk.capacity = kGiB;
-  config.disk.log_capacity = kGiB;
-  EXPECT_THAT(ValidateConfig(config).error().message, HasSubstr("disk.log_capacity (1G)"));
-}
-
 TEST(SettingsTest, FailureTimeoutMustOutlastOneLostHeartbeat) {
   Config config;
   config.controller.failure_timeout = config.node.heartbeat_interval;

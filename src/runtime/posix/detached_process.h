@@ -9,8 +9,12 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "runtime/posix/file_descriptor.h"
 
 namespace spindown {
+
+// Returns the null-terminated array that exec(3) takes. It points into `arguments`.
+std::vector<char*> MakeArgumentPointers(std::vector<std::string>& arguments);
 
 struct ProcessSpecification {
   std::vector<std::string> arguments;  // The first is the program, searched in PATH.
@@ -29,8 +33,8 @@ class DetachedProcess {
   // Returns the running process that holds `pid_path`, or null.
   static std::unique_ptr<DetachedProcess> Find(const std::filesystem::path& pid_path);
 
-  DetachedProcess(pid_t process_id, int descriptor)
-      : process_id_(process_id), descriptor_(descriptor) {}
+  DetachedProcess(pid_t process_id, FileDescriptor descriptor)
+      : process_id_(process_id), descriptor_(std::move(descriptor)) {}
   DetachedProcess(const DetachedProcess&) = delete;
   DetachedProcess& operator=(const DetachedProcess&) = delete;
   // Reaps the process if it is a child that has exited.
@@ -38,7 +42,7 @@ class DetachedProcess {
 
   pid_t process_id() const { return process_id_; }
   // A pidfd, which becomes readable when the process exits.
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return descriptor_.value(); }
 
   // Has no effect after the process has exited.
   void SendSignal(int signal_number) const;
@@ -48,7 +52,7 @@ class DetachedProcess {
 
  private:
   pid_t process_id_;
-  int descriptor_;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace spindown

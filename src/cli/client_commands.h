@@ -1,0 +1,16 @@
+#pragma once
+
+// The command groups that call the HTTP API. Each is defined in the file of its name.
+
+#include "cli/command.h"
+
+namespace spindown {
+
+void AddStatusCommand(Command root);
+void AddEventsCommand(Command root);
+void AddVolumeCommand(Command root);
+void AddNodeCommand(Command root);
+void AddDiskCommand(Command root);
+void AddPowerCommand(Command root);
+
+}  // namespace spindown

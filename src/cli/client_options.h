@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
+#include "deployment/api_client.h"
+
+namespace spindown {
+
+using ResponsePrinter = std::function<void(const ApiJson& response)>;
+
+// The options that every command of the HTTP API shares.
+struct ClientOptions {
+  std::string directory;
+  std::string endpoints;
+  std::string token_file;
+  std::string ca_file;
+  bool should_print_json = false;
+
+  void AddTo(Command command);
+
+  Result<std::unique_ptr<ApiClient>> Connect() const;
+  Result<ApiJson> Call(const ApiRequest& request) const;
+  // Prints `response` as JSON with --json, and through `print` otherwise.
+  void Print(const ApiJson& response, const ResponsePrinter& print) const;
+  Result<> CallAndPrint(const ApiRequest& request, const ResponsePrinter& print) const;
+};
+
+template <typename Options>
+struct ClientCommand {
+  Command command;
+  Options& options;
+};
+
+// Adds a subcommand whose Options derive from ClientOptions.
+template <typename Options>
+ClientCommand<Options> AddClientCommand(Command parent, const std::string& name,
+                                        Result<> (*action)(const Options&),
+                                        const std::string& help) {
+  Command command = parent.AddSubcommand(name, help);
+  Options& options = command.BindAction(action);
+  options.AddTo(command);
+  return {command, options};
+}
+
+}  // namespace spindown

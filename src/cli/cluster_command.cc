@@ -1,0 +1,191 @@
+#include "cli/cluster_command.h"
+
+#include <numeric>
+
+#include "base/config/settings.h"
+#include "base/files.h"
+#include "base/result_macros.h"
+#include "cli/config_options.h"
+#include "deployment/cluster_launcher.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint32_t kDefaultNodeCount = 10;
+constexpr uint32_t kMaxNodeCount = 2000;
+constexpr uint32_t kMaxGatewayCount = 64;
+constexpr uint32_t kMaxPort = 65535;
+
+struct UpOptions {
+  std::string directory;
+  std::optional<uint32_t> node_count;
+  std::optional<uint32_t> gateway_count;
+  std::optional<uint32_t> base_port;
+  std::optional<uint32_t> internal_base_port;
+  bool uses_tls = false;
+  ConfigOptions config;
+
+  ClusterTopology OverrideTopology(const ClusterTopology& topology) const {
+    return {.gateway_count = gateway_count.value_or(topology.gateway_count),
+            .base_port = base_port.value_or(topology.base_port),
+            .internal_base_port = internal_base_port.value_or(topology.internal_base_port),
+            .uses_tls = uses_tls || topology.uses_tls};
+  }
+};
+
+struct DownOptions {
+  std::string directory;
+};
+
+// All nodes share the memory and the file system of one host.
+Config MakeSingleHostDefaults() {
+  Config config;
+  config.node.disk_count = 4;
+  config.node.cache_size = 256 * kMiB;
+  return config;
+}
+
+// A restarted cluster stays up without a damaged node or volume, because repairs need the API.
+Result<> TolerateTimeout(Result<> outcome, bool is_new_cluster) {
+  if (is_new_cluster || !HasError(outcome, ErrorCode::kTimeout)) return outcome;
+  fmt::print(stderr, "Warning: {}\n", outcome.error().message);
+  return {};
+}
+
+Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
+                       const std::vector<NodeId>& nodes) {
+  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(directory.GetConfigPath(), FormatToml(config)));
+  // Existing definitions are rewritten, because the directory or the binary may have moved.
+  for (const NodeId node : nodes) SPINDOWN_RETURN_IF_ERROR(DefineNode(directory, node));
+  const bool is_new_cluster = exists(directory.GetBootstrapMarkerPath());
+  if (!is_new_cluster && !HasEtcdQuorumData(directory)) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "a majority of the etcd members has lost its data; recover with "
+                     "`spindown metadata restore --dir {}`",
+                     directory.path().string());
+  }
+
+  fmt::print(stderr, "Starting {} nodes with {} disks each in {}\n", nodes.size(),
+             config.node.disk_count, directory.path().string());
+  ClusterLauncher launcher(directory);
+  SPINDOWN_RETURN_IF_ERROR(launcher.StartEtcd(is_new_cluster));
+  remove(directory.GetBootstrapMarkerPath());
+  SPINDOWN_RETURN_IF_ERROR(launcher.StartServices());
+  SPINDOWN_RETURN_IF_ERROR(TolerateTimeout(launcher.WaitForNodes(nodes), is_new_cluster));
+  SPINDOWN_RETURN_IF_ERROR(TolerateTimeout(launcher.WaitForVolumes(), is_new_cluster));
+  launcher.KeepRunning();
+  fmt::print("The cluster serves NBD on {}. Dashboard and API: {}\n",
+             directory.GetGatewayAddress(0), directory.MakeUrl(directory.GetApiAddress(0)));
+  return {};
+}
+
+Result<> CreateCluster(const UpOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const Config config, options.config.Apply(MakeSingleHostDefaults()));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const auto directory,
+      ClusterDirectory::Create(options.directory, options.OverrideTopology({})));
+  std::vector<NodeId> nodes(options.node_count.value_or(kDefaultNodeCount));
+  std::iota(nodes.begin(), nodes.end(), 1);
+  Result<> launched = LaunchCluster(directory, config, nodes);
+  if (!launched) directory.Delete();
+  return launched;
+}
+
+Result<> CheckConfigChange(const ClusterDirectory& directory, const Config& saved,
+                           const Config& changed) {
+  const auto get_layout = [](const Config& config) {
+    return std::tie(config.node.disk_count, config.disk.profile, config.disk.capacity,
+                    config.disk.log_capacity, config.disk.extent_size);
+  };
+  if (get_layout(changed) != get_layout(saved)) {
+    return MakeError(ErrorCode::kConflict,
+                     "the count, profile and sizes of an existing cluster's disks cannot change");
+  }
+  if (FormatToml(changed) != FormatToml(saved) && IsClusterRunning(directory)) {
+    return MakeError(ErrorCode::kConflict,
+                     "the cluster is running with other settings; run `spindown cluster down`");
+  }
+  return {};
+}
+
+Result<> RestartCluster(const UpOptions& options, const ClusterDirectory& directory) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, ListDefinedNodes(directory));
+  const ClusterTopology& topology = directory.topology();
+  if (options.OverrideTopology(topology) != topology ||
+      options.node_count.value_or(nodes.size()) != nodes.size()) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} holds a cluster with --nodes {} --gateways {} --base-port {} "
+                     "--internal-base-port {}{}; restart it with only --dir",
+                     options.directory, nodes.size(), topology.gateway_count, topology.base_port,
+                     topology.internal_base_port, topology.uses_tls ? " --tls" : "");
+  }
+  Config saved;
+  SPINDOWN_RETURN_IF_ERROR(ApplyTomlFile(saved, directory.GetConfigPath()));
+  SPINDOWN_ASSIGN_OR_RETURN(const Config config, options.config.Apply(saved));
+  SPINDOWN_RETURN_IF_ERROR(CheckConfigChange(directory, saved, config));
+  SPINDOWN_RETURN_IF_ERROR(LaunchCluster(directory, config, nodes));
+  if (config.policy.name == saved.policy.name) return {};
+  // A policy that was set through the API would otherwise take precedence.
+  SPINDOWN_ASSIGN_OR_RETURN(const auto client_options, LoadApiClientOptions(directory));
+  SPINDOWN_RETURN_IF_ERROR(
+      ApiClient(client_options).Call({"PUT", "/v1/policy", {{"name", config.policy.name}}}));
+  return {};
+}
+
+Result<> RunClusterUp(const UpOptions& options) {
+  SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.directory));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto lock, LockCluster(options.directory));
+  const Result<ClusterDirectory> directory = ClusterDirectory::Open(options.directory);
+  if (HasError(directory, ErrorCode::kNotFound)) return CreateCluster(options);
+  return directory ? RestartCluster(options, *directory) : ForwardError(directory);
+}
+
+Result<> RunClusterDown(const DownOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto lock, LockCluster(options.directory));
+  SPINDOWN_RETURN_IF_ERROR(StopCluster(directory));
+  fmt::print("The cluster is stopped. Its data remains in {}\n", directory.path().string());
+  return {};
+}
+
+void AddDirectoryOption(Command command, std::string& directory) {
+  command.AddOption("--dir", directory, "Directory of the cluster's data, logs and credentials.")
+      .SetValueName("DIR")
+      .SetEnvironmentVariable("SPINDOWN_DIR")
+      .Require();
+}
+
+}  // namespace
+
+void AddClusterCommand(Command root) {
+  Command group = root.AddSubcommand("cluster", "Run a whole cluster on this host.");
+  Command up = group.AddSubcommand(
+      "up", "Create or restart a cluster on loopback, and return when it serves.");
+  UpOptions& options = up.BindAction(RunClusterUp);
+  const ClusterTopology topology;
+  AddDirectoryOption(up, options.directory);
+  up.AddOption("--nodes", options.node_count,
+               fmt::format("Storage servers. Default: {}.", kDefaultNodeCount))
+      .RequireRange(2, kMaxNodeCount);
+  up.AddOption("--gateways", options.gateway_count,
+               fmt::format("NBD gateways. Default: {}.", topology.gateway_count))
+      .RequireRange(1, kMaxGatewayCount);
+  up.AddOption("--base-port", options.base_port,
+               fmt::format("Port of the first gateway. Default: {}.", topology.base_port))
+      .RequireRange(1, kMaxPort - kMaxGatewayCount);
+  up.AddOption("--internal-base-port", options.internal_base_port,
+               fmt::format("First port on the cluster's own loopback address. Default: {}.",
+                           topology.internal_base_port))
+      .RequireRange(1, kMaxPort - (2 * kMaxNodeCount));
+  up.AddFlag("--tls", options.uses_tls, "Require TLS on every connection, as between hosts.");
+  options.config.AddShorthand(up, "--disks-per-node", "node.disk_count", MakeSingleHostDefaults());
+  options.config.AddShorthand(up, "--disk-profile", "disk.profile");
+  options.config.AddShorthand(up, "--policy", "policy.name");
+  options.config.AddShorthand(up, "--time-scale", "cluster.time_scale");
+  options.config.AddTo(up);
+
+  Command down = group.AddSubcommand("down", "Stop every process of a cluster, and keep its data.");
+  AddDirectoryOption(down, down.BindAction(RunClusterDown).directory);
+}
+
+}  // namespace spindown

@@ -1,0 +1,70 @@
+#include "base/result_macros.h"
+#include "cli/client_commands.h"
+#include "cli/client_options.h"
+#include "cli/evacuation.h"
+#include "cli/table.h"
+
+namespace spindown {
+namespace {
+
+struct ReplaceOptions : ClientOptions {
+  std::string node_name;
+  uint32_t disk_index = 0;
+  bool is_done = false;
+};
+
+std::string FormatPercentage(const ApiJson& fraction) {
+  return fmt::format("{:.0f}%", 100 * fraction.get<double>());
+}
+
+void PrintDiskTable(const ApiJson& response) {
+  fmt::print("{}",
+             FormatTable(response.at("disks"), {{"NODE", "node"},
+                                                {"DISK", "index"},
+                                                {"STATE", "state"},
+                                                {"WATTS", "watts"},
+                                                {"SPIN-UPS", "spin_up_count"},
+                                                {"HOMES", "home_count"},
+                                                {"PLACED", "placed_bytes", FormatSizeValue},
+                                                {"CAPACITY", "capacity_bytes", FormatSizeValue},
+                                                {"LOG", "live_log_bytes", FormatSizeValue},
+                                                {"LOG FILL", "log_fill_fraction", FormatPercentage},
+                                                {"REPLACEMENT", "replacement"}}));
+}
+
+Result<> ListDisks(const ClientOptions& options) {
+  return options.CallAndPrint({.target = "/v1/disks"}, PrintDiskTable);
+}
+
+Result<> ReplaceDisk(const ReplaceOptions& options) {
+  const std::string target = fmt::format("/v1/nodes/{}/disks/{}/replacement",
+                                         EncodeUrlComponent(options.node_name), options.disk_index);
+  if (options.is_done) {
+    return options.CallAndPrint({"DELETE", target}, [&](const ApiJson&) {
+      fmt::print("Disk {} of {} is in service.\n", options.disk_index, options.node_name);
+    });
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson disk, WaitUntilEvacuated(options, {"PUT", target}));
+  options.Print(disk, [&](const ApiJson&) {
+    fmt::print(
+        "Disk {1} of {0} holds no data. Exchange it, and then run:\n"
+        "  spindown node restart {0}\n"
+        "  spindown disk replace {0} {1} --done\n",
+        options.node_name, options.disk_index);
+  });
+  return {};
+}
+
+}  // namespace
+
+void AddDiskCommand(Command root) {
+  const Command group = root.AddSubcommand("disk", "List and replace disks.");
+  AddClientCommand(group, "list", ListDisks, "List the disks.");
+  auto [command, options] = AddClientCommand(
+      group, "replace", ReplaceDisk, "Move a disk's data away, so that it can be exchanged.");
+  command.AddOption("NODE", options.node_name, "Name of the node.").Require();
+  command.AddOption("DISK", options.disk_index, "Index of the disk in `disk list`.").Require();
+  command.AddFlag("--done", options.is_done, "Return the exchanged disk to service.");
+}
+
+}  // namespace spindown

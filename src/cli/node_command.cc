@@ -1,0 +1,140 @@
+#include <algorithm>
+#include <thread>
+
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "cli/client_commands.h"
+#include "cli/client_options.h"
+#include "cli/evacuation.h"
+#include "cli/status_output.h"
+#include "deployment/cluster_launcher.h"
+
+namespace spindown {
+namespace {
+
+struct NodeCommandOptions : ClientOptions {
+  std::string name;
+  bool should_return_immediately = false;
+};
+
+std::string GetNodeTarget(const std::string& name) {
+  return "/v1/nodes/" + EncodeUrlComponent(name);
+}
+
+void PrintNode(const ApiJson& node) { PrintNodeTable({{"nodes", ApiJson::array({node})}}); }
+
+Result<> ListNodes(const ClientOptions& options) {
+  return options.CallAndPrint({.target = "/v1/nodes"}, PrintNodeTable);
+}
+
+Result<> AddNode(const ClientOptions& options) {
+  if (!options.endpoints.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "`node add` requires --dir; on another host, run `spindown daemon node`");
+  }
+  SPINDOWN_RETURN_IF_ERROR(options.Call({.target = "/v1/health"}));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto lock, LockCluster(options.directory));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
+  SPINDOWN_ASSIGN_OR_RETURN(const NodeId node, FindUnusedNodeId(directory));
+  SPINDOWN_RETURN_IF_ERROR(DefineNode(directory, node));
+  ClusterLauncher launcher(directory);
+  SPINDOWN_RETURN_IF_ERROR(launcher.StartServices());
+  launcher.KeepRunning();
+  SPINDOWN_RETURN_IF_ERROR(launcher.WaitForNodes({node}));
+  return options.CallAndPrint({.target = GetNodeTarget(FormatNodeName(node))}, PrintNode);
+}
+
+Result<> DrainNode(const NodeCommandOptions& options) {
+  const std::string target = GetNodeTarget(options.name);
+  SPINDOWN_ASSIGN_OR_RETURN(ApiJson node, options.Call({"POST", target + "/drain"}));
+  if (!options.should_return_immediately) {
+    SPINDOWN_ASSIGN_OR_RETURN(node, WaitUntilEvacuated(options, {.target = target}));
+  }
+  options.Print(node, PrintNode);
+  return {};
+}
+
+Result<> UndrainNode(const NodeCommandOptions& options) {
+  return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/undrain"}, PrintNode);
+}
+
+Result<> RemoveNode(const NodeCommandOptions& options) {
+  SPINDOWN_RETURN_IF_ERROR(options.CallAndPrint(
+      {.method = "DELETE", .target = GetNodeTarget(options.name), .is_idempotent = false},
+      [&](const ApiJson&) { fmt::print("Removed node {}.\n", options.name); }));
+  if (!options.endpoints.empty()) return {};
+  SPINDOWN_ASSIGN_OR_RETURN(const NodeId node, ParseNodeName(options.name));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
+  return UndefineNode(directory, node);
+}
+
+Result<> RestartNode(const NodeCommandOptions& options) {
+  return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/restart"}, PrintNode);
+}
+
+Result<> CutNodePower(const NodeCommandOptions& options) {
+  return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/power-cut"}, PrintNode);
+}
+
+Result<> WaitForFullRedundancy(ApiClient& client) {
+  constexpr Duration kTimeout = 10min;
+  const TimePoint deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (true) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, client.Call({.target = "/v1/volumes"}));
+    const ApiJson& volumes = response.at("volumes");
+    const auto degraded = std::ranges::find_if(volumes, [](const ApiJson& volume) {
+      return volume.at("state") == "recovering" || volume.at("redundancy") < volume.at("replicas");
+    });
+    if (degraded == volumes.end()) return {};
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return MakeError(ErrorCode::kTimeout, "volume {} is still degraded after {} minutes",
+                       degraded->at("name").dump(), kTimeout / 1min);
+    }
+    std::this_thread::sleep_for(250ms);
+  }
+}
+
+Result<> RestartNodesInTurn(const ClientOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, client->Call({.target = "/v1/nodes"}));
+  for (const ApiJson& listed_node : response.at("nodes")) {
+    const std::string name = listed_node.at("name");
+    SPINDOWN_RETURN_IF_ERROR(WaitForFullRedundancy(*client));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson node, client->Call({.target = GetNodeTarget(name)}));
+    if (node.at("power_state") == "off") continue;
+    fmt::print(stderr, "Restarting {}\n", name);
+    SPINDOWN_RETURN_IF_ERROR(client->Call({"POST", GetNodeTarget(name) + "/restart"}));
+  }
+  SPINDOWN_RETURN_IF_ERROR(WaitForFullRedundancy(*client));
+  return ListNodes(options);
+}
+
+ClientCommand<NodeCommandOptions> AddNamedCommand(Command group, const std::string& name,
+                                                  Result<> (*action)(const NodeCommandOptions&),
+                                                  const std::string& help) {
+  auto added = AddClientCommand(group, name, action, help);
+  added.command.AddOption("NAME", added.options.name, "Name of the node, such as n01.").Require();
+  return added;
+}
+
+}  // namespace
+
+void AddNodeCommand(Command root) {
+  const Command group = root.AddSubcommand("node", "Manage storage servers.");
+  AddClientCommand(group, "list", ListNodes, "List the nodes.");
+  AddClientCommand(group, "add", AddNode,
+                   "Start one more node (--dir), or reserve a name for one (--endpoint).");
+  auto drain = AddNamedCommand(group, "drain", DrainNode, "Migrate all data away from a node.");
+  drain.command.AddFlag("--no-wait", drain.options.should_return_immediately,
+                        "Return before the migration has finished.");
+  AddNamedCommand(group, "undrain", UndrainNode, "Let a drained node hold data again.");
+  AddNamedCommand(group, "remove", RemoveNode,
+                  "Declare a drained or failed node destroyed. It can never rejoin.");
+  AddNamedCommand(group, "restart", RestartNode, "Power-cycle a node and wait until it rejoins.");
+  AddClientCommand(group, "rolling-restart", RestartNodesInTurn,
+                   "Restart each powered node, once every volume has all its copies.");
+  AddNamedCommand(group, "power-cut", CutNodePower,
+                  "Inject a power cut, which loses or tears the node's unsynced writes.");
+}
+
+}  // namespace spindown

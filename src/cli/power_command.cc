@@ -1,0 +1,185 @@
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "cli/client_commands.h"
+#include "cli/client_options.h"
+#include "cli/status_output.h"
+#include "cli/table.h"
+
+namespace spindown {
+namespace {
+
+struct CapOptions : ClientOptions {
+  std::string shed_share;
+  std::optional<uint32_t> max_machines;
+  std::optional<double> max_watts;
+  std::optional<double> expiry_seconds;
+  bool is_soft = false;
+  bool is_dry_run = false;
+};
+
+struct EmergencyOptions : ClientOptions {
+  double deadline_seconds = 0;
+};
+
+struct ReportOptions : ClientOptions {
+  std::string first_date;
+  std::string last_date;
+  bool should_print_csv = false;
+};
+
+struct PolicyOptions : ClientOptions {
+  std::string name;
+};
+
+void PrintCapOutcome(const ApiJson& outcome) {
+  fmt::print("{}", FormatFields(outcome, {{"Machine cap", "max_machines"},
+                                          {"Watt cap", "max_watts"},
+                                          {"Powered before", "powered_before"},
+                                          {"Powered after", "powered_after"},
+                                          {"Watts before", "watts_before"},
+                                          {"Watts after", "watts_after"},
+                                          {"Seconds", "seconds"},
+                                          {"Nodes off", "powered_off_nodes"},
+                                          {"Volumes asleep", "slept_volumes"}}));
+}
+
+Result<> ApplyCap(const CapOptions& options, ApiJson body) {
+  body["soft"] = options.is_soft;
+  body["dry_run"] = options.is_dry_run;
+  if (options.expiry_seconds) body["expires_in_seconds"] = *options.expiry_seconds;
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome, options.Call({"PUT", "/v1/power/cap", body}));
+  if (options.is_dry_run) fmt::print(stderr, "Dry run: this plan was not applied.\n");
+  options.Print(outcome, PrintCapOutcome);
+  if (outcome.at("is_met") == true) return {};
+  return MakeError(ErrorCode::kConflict, "the cap cannot be met: {}",
+                   FormatValue(outcome.at("obstacle")));
+}
+
+Result<> ShedPower(const CapOptions& options) {
+  std::string_view digits = options.shed_share;
+  if (digits.ends_with('%')) digits.remove_suffix(1);
+  const Result<double> percent = ParseNumber(digits);
+  if (!percent || *percent <= 0 || *percent > 100) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "'{}' is not a percentage above 0 and up to 100, such as 30%",
+                     options.shed_share);
+  }
+  return ApplyCap(options, {{"shed_percent", *percent}});
+}
+
+Result<> CapPower(const CapOptions& options) {
+  ApiJson body;
+  if (options.max_machines) body["max_machines"] = *options.max_machines;
+  if (options.max_watts) body["max_watts"] = *options.max_watts;
+  if (body.is_null()) {
+    return MakeError(ErrorCode::kInvalidArgument, "--machines or --watts is required");
+  }
+  return ApplyCap(options, body);
+}
+
+Result<> RestorePower(const ClientOptions& options) {
+  return options.CallAndPrint({"DELETE", "/v1/power/cap"}, PrintPowerSummary);
+}
+
+void PrintEmergencyOutcome(const ApiJson& outcome) {
+  fmt::print("{}", FormatFields(outcome, {{"Shut down", "is_complete"},
+                                          {"Seconds", "seconds"},
+                                          {"Sealed in logs", "offloaded_bytes", FormatSizeValue}}));
+}
+
+Result<> DeclareEmergency(const EmergencyOptions& options) {
+  const ApiJson body = {{"deadline_seconds", options.deadline_seconds}};
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome,
+                            options.Call({"POST", "/v1/power/emergency", body}));
+  options.Print(outcome, PrintEmergencyOutcome);
+  if (outcome.at("is_complete") == true) return {};
+  return MakeError(ErrorCode::kTimeout, "the shutdown is incomplete: {}",
+                   FormatValue(outcome.at("obstacle")));
+}
+
+std::string FormatEnergy(const ApiJson& kwh) { return fmt::format("{:.4f}", kwh.get<double>()); }
+
+std::string FormatEnergyTable(const char* heading, const ApiJson& rows) {
+  return FormatTable(rows, {{heading, "name"},
+                            {"KWH", "kwh", FormatEnergy},
+                            {"ESTIMATED BASELINE KWH", "estimated_baseline_kwh", FormatEnergy},
+                            {"ESTIMATED SAVING %", "estimated_saving_percent"}});
+}
+
+void PrintEnergyReport(const ApiJson& report) {
+  fmt::print("Energy from {} to {}\n\n{}\n{}\n{}\n{}\n", FormatValue(report.at("from")),
+             FormatValue(report.at("to")),
+             FormatEnergyTable("TOTAL", ApiJson::array({report.at("cluster"), report.at("disks")})),
+             FormatEnergyTable("SERVER", report.at("servers")),
+             FormatEnergyTable("VOLUME", report.at("volumes")),
+             FormatValue(report.at("baseline_note")));
+}
+
+Result<> ReportEnergy(const ReportOptions& options) {
+  std::string target = "/v1/power/report?format=";
+  target += options.should_print_csv ? "csv" : "json";
+  if (!options.first_date.empty()) target += "&from=" + EncodeUrlComponent(options.first_date);
+  if (!options.last_date.empty()) target += "&to=" + EncodeUrlComponent(options.last_date);
+  if (!options.should_print_csv) return options.CallAndPrint({.target = target}, PrintEnergyReport);
+  if (options.should_print_json) {
+    return MakeError(ErrorCode::kInvalidArgument, "--csv excludes --json");
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string csv, client->CallForText({.target = target}));
+  fmt::print("{}", csv);
+  return {};
+}
+
+Result<> SetPolicy(const PolicyOptions& options) {
+  return options.CallAndPrint({"PUT", "/v1/policy", {{"name", options.name}}}, [&](const ApiJson&) {
+    fmt::print("The power policy is {}.\n", options.name);
+  });
+}
+
+ClientCommand<CapOptions> AddCapCommand(Command group, const std::string& name,
+                                        Result<> (*action)(const CapOptions&),
+                                        const std::string& help) {
+  auto [command, options] = AddClientCommand(group, name, action, help);
+  command.AddOption("--expires-in", options.expiry_seconds, "Remove the cap after this time.")
+      .SetValueName("SECONDS");
+  command.AddFlag("--soft", options.is_soft, "Exceed the cap rather than delay a request.");
+  command.AddFlag("--dry-run", options.is_dry_run, "Print the plan and change nothing.");
+  return {command, options};
+}
+
+}  // namespace
+
+void AddPowerCommand(Command root) {
+  const Command group = root.AddSubcommand("power", "Cap power, set the policy, report energy.");
+  auto shed = AddCapCommand(group, "shed", ShedPower,
+                            "Power off a share of the powered servers, and hold that cap.");
+  shed.command.AddOption("PERCENT", shed.options.shed_share, "Such as 30%; rounds up.").Require();
+
+  auto cap = AddCapCommand(group, "cap", CapPower, "Limit the powered servers or their watts.");
+  cap.command.AddOption("--machines", cap.options.max_machines, "Most powered servers.");
+  cap.command.AddOption("--watts", cap.options.max_watts, "Most watts of all servers.");
+
+  AddClientCommand(group, "restore", RestorePower, "Remove the cap, and end an emergency.");
+
+  auto emergency = AddClientCommand(group, "emergency", DeclareEmergency,
+                                    "Stop writes, seal the logs and power off every server.");
+  emergency.command
+      .AddOption("--deadline", emergency.options.deadline_seconds, "Time until power is lost.")
+      .SetValueName("SECONDS")
+      .Require();
+
+  auto report = AddClientCommand(group, "report", ReportEnergy,
+                                 "Show energy and the estimated saving by server and by volume.");
+  report.command.AddOption("--from", report.options.first_date, "First day, in UTC.")
+      .SetValueName("YYYY-MM-DD");
+  report.command.AddOption("--to", report.options.last_date, "Last day, in UTC.")
+      .SetValueName("YYYY-MM-DD");
+  report.command.AddFlag("--csv", report.options.should_print_csv, "Print CSV.");
+
+  auto policy = AddClientCommand(group, "policy", SetPolicy, "Change the power policy online.");
+  policy.command
+      .AddOption("NAME", policy.options.name, "always-on, idle-timeout, offload or adaptive.")
+      .Require();
+}
+
+}  // namespace spindown

@@ -1,0 +1,16 @@
+#pragma once
+
+// The parts of `status` that other commands print too.
+
+#include "deployment/api_client.h"
+
+namespace spindown {
+
+// Each takes an object with the field "nodes", "volumes" or "events".
+void PrintNodeTable(const ApiJson& response);
+void PrintVolumeTable(const ApiJson& response);
+void PrintEventTable(const ApiJson& response);
+
+void PrintPowerSummary(const ApiJson& power);
+
+}  // namespace spindown

@@ -1,0 +1,173 @@
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "cli/client_commands.h"
+#include "cli/client_options.h"
+#include "cli/status_output.h"
+#include "cli/table.h"
+
+namespace spindown {
+namespace {
+
+struct VolumeOptions : ClientOptions {
+  std::string name;
+  std::string size;
+  std::string volume_class = "standard";
+  uint32_t replica_count = 2;
+  bool should_preallocate = false;
+  std::string client_name;
+
+  std::string GetTarget() const { return "/v1/volumes/" + EncodeUrlComponent(name); }
+  std::string GetClientTarget() const {
+    return GetTarget() + "/clients/" + EncodeUrlComponent(client_name);
+  }
+};
+
+void PrintVolume(const ApiJson& volume) {
+  fmt::print("{}", FormatFields(volume, {{"Name", "name"},
+                                         {"NBD URI", "nbd_uri"},
+                                         {"Size", "size_bytes", FormatSizeValue},
+                                         {"Class", "class"},
+                                         {"State", "state"},
+                                         {"Manager", "manager"},
+                                         {"Homes", "homes"},
+                                         {"Loggers", "loggers"},
+                                         {"Off-loaded", "offloaded_bytes", FormatSizeValue},
+                                         {"Replicas", "replicas"},
+                                         {"Intact copies", "redundancy"},
+                                         {"Left to copy", "repair_bytes", FormatSizeValue},
+                                         {"Waits for", "blocked_reason"},
+                                         {"TLS clients", "allowed_clients"}}));
+}
+
+void PrintExplanation(const ApiJson& explanation) {
+  fmt::print("{}\n{}\n",
+             FormatFields(explanation, {{"State", "state"},
+                                        {"Reason", "reason"},
+                                        {"Last woken by", "last_wake_reason"},
+                                        {"Waits for", "blocked_reason"},
+                                        {"Watts", "watts"},
+                                        {"Watts if always on", "always_on_watts"},
+                                        {"Reads", "read_count"},
+                                        {"Slow reads", "slow_read_count"},
+                                        {"Stalled reads", "stalled_read_count"}}),
+             FormatTable(explanation.at("disks"), {{"NODE", "node"},
+                                                   {"DISK", "index"},
+                                                   {"STATE", "state"},
+                                                   {"TO RECLAIM", "pending_bytes", FormatSizeValue},
+                                                   {"AWAKE FOR", "awake_volumes"}}));
+  PrintEventTable(explanation);
+}
+
+Result<> CreateVolume(const VolumeOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
+  return options.CallAndPrint(
+      {.method = "POST",
+       .target = "/v1/volumes",
+       .body = {{"name", options.name},
+                {"size_bytes", size},
+                {"class", options.volume_class},
+                {"replicas", options.replica_count},
+                {"preallocate", options.should_preallocate}},
+       .is_idempotent = false},
+      [](const ApiJson& volume) { fmt::print("{}\n", FormatValue(volume.at("nbd_uri"))); });
+}
+
+Result<> ListVolumes(const ClientOptions& options) {
+  return options.CallAndPrint({.target = "/v1/volumes"}, PrintVolumeTable);
+}
+
+Result<> ShowVolume(const VolumeOptions& options) {
+  return options.CallAndPrint({.target = options.GetTarget()}, PrintVolume);
+}
+
+Result<> ExplainVolume(const VolumeOptions& options) {
+  return options.CallAndPrint({.target = options.GetTarget() + "/explanation"}, PrintExplanation);
+}
+
+Result<> ResizeVolume(const VolumeOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
+  return options.CallAndPrint({"PATCH", options.GetTarget(), {{"size_bytes", size}}}, PrintVolume);
+}
+
+Result<> SetVolumeClass(const VolumeOptions& options) {
+  return options.CallAndPrint({"PATCH", options.GetTarget(), {{"class", options.volume_class}}},
+                              PrintVolume);
+}
+
+Result<> DeleteVolume(const VolumeOptions& options) {
+  return options.CallAndPrint(
+      {.method = "DELETE", .target = options.GetTarget(), .is_idempotent = false},
+      [&](const ApiJson&) { fmt::print("Deleted volume {}.\n", options.name); });
+}
+
+Result<> SleepVolume(const VolumeOptions& options) {
+  return options.CallAndPrint({"POST", options.GetTarget() + "/sleep"}, PrintVolume);
+}
+
+Result<> WakeVolume(const VolumeOptions& options) {
+  return options.CallAndPrint({"POST", options.GetTarget() + "/wake"}, PrintVolume);
+}
+
+Result<> GrantAccess(const VolumeOptions& options) {
+  return options.CallAndPrint({"PUT", options.GetClientTarget()}, PrintVolume);
+}
+
+Result<> RevokeAccess(const VolumeOptions& options) {
+  return options.CallAndPrint({"DELETE", options.GetClientTarget()}, PrintVolume);
+}
+
+ClientCommand<VolumeOptions> AddNamedCommand(Command group, const std::string& name,
+                                             Result<> (*action)(const VolumeOptions&),
+                                             const std::string& help) {
+  auto added = AddClientCommand(group, name, action, help);
+  added.command.AddOption("NAME", added.options.name, "Name of the volume.").Require();
+  return added;
+}
+
+void AddSizeOption(ClientCommand<VolumeOptions> added) {
+  added.command.AddOption("--size", added.options.size, "Bytes, or a size such as 10G.")
+      .SetValueName("SIZE")
+      .Require();
+}
+
+Option AddClassOption(ClientCommand<VolumeOptions> added, const std::string& name) {
+  constexpr auto kClassNames = GetEnumNames(VolumeClass{});
+  return added.command.AddOption(name, added.options.volume_class, "How deeply it may sleep.")
+      .RequireChoice({kClassNames.begin(), kClassNames.end()});
+}
+
+void AddClientArgument(ClientCommand<VolumeOptions> added) {
+  added.command.AddOption("CLIENT", added.options.client_name, "Common name of its certificate.")
+      .Require();
+}
+
+}  // namespace
+
+void AddVolumeCommand(Command root) {
+  const Command group = root.AddSubcommand("volume", "Manage volumes.");
+  auto create = AddNamedCommand(group, "create", CreateVolume,
+                                "Create a thin-provisioned volume and print its NBD URI.");
+  AddSizeOption(create);
+  AddClassOption(create, "--class");
+  create.command.AddOption("--replicas", create.options.replica_count, "Homes of each extent.")
+      .RequireRange(2, 3);
+  create.command.AddFlag("--preallocate", create.options.should_preallocate,
+                         "Allocate every extent, so that every read reaches a disk.");
+  AddClientCommand(group, "list", ListVolumes, "List the volumes.");
+  AddNamedCommand(group, "show", ShowVolume, "Show a volume.");
+  AddNamedCommand(group, "explain", ExplainVolume,
+                  "Show why a volume is awake or asleep, and what it costs.");
+  AddSizeOption(AddNamedCommand(group, "resize", ResizeVolume, "Grow a volume."));
+  AddClassOption(AddNamedCommand(group, "set-class", SetVolumeClass, "Change a volume's class."),
+                 "CLASS")
+      .Require();
+  AddNamedCommand(group, "delete", DeleteVolume, "Delete a volume and its data.");
+  AddNamedCommand(group, "sleep", SleepVolume, "Put a volume to sleep.");
+  AddNamedCommand(group, "wake", WakeVolume, "Spin up a volume's homes.");
+  AddClientArgument(
+      AddNamedCommand(group, "grant", GrantAccess, "Allow a TLS client to open a volume."));
+  AddClientArgument(
+      AddNamedCommand(group, "revoke", RevokeAccess, "Withdraw a TLS client's access."));
+}
+
+}  // namespace spindown

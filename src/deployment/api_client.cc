@@ -1,0 +1,121 @@
+#include "deployment/api_client.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/result_macros.h"
+#include "deployment/credentials.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kHealthTimeout = 1s;
+constexpr Duration kRetryInterval = 50ms;
+constexpr size_t kMaxEndpointCount = 16;
+
+Result<ApiJson> ParseObject(const std::string& text) {
+  ApiJson parsed = ApiJson::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (parsed.is_object()) return parsed;
+  return MakeError(ErrorCode::kCorrupt, "the server's response is not a JSON object");
+}
+
+ErrorCode GetErrorCode(unsigned status) {
+  switch (status) {
+    case 307:
+      return ErrorCode::kNotLeader;
+    case 400:
+      return ErrorCode::kInvalidArgument;
+    case 401:
+    case 403:
+      return ErrorCode::kPermissionDenied;
+    case 404:
+      return ErrorCode::kNotFound;
+    case 503:
+      return ErrorCode::kUnavailable;
+    default:
+      return ErrorCode::kConflict;
+  }
+}
+
+std::unexpected<Error> DecodeError(const HttpResponse& response) {
+  const ApiJson::json_pointer message_pointer("/error/message");
+  const ApiJson body = ParseObject(response.body).value_or(ApiJson::object());
+  return MakeError(GetErrorCode(response.status), "{}",
+                   body.value(message_pointer, fmt::format("HTTP status {}", response.status)));
+}
+
+}  // namespace
+
+ApiClient::ApiClient(ApiClientOptions options)
+    : options_(std::move(options)), http_(HttpClient::Create(loop_, options_.tls)) {}
+
+Result<HttpResponse> ApiClient::Send(const std::string& origin, HttpRequest request,
+                                     Duration timeout) {
+  SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(origin));
+  return loop_.Run(http_->Send(origin, std::move(request), timeout));
+}
+
+// Probing with a short timeout keeps a paused controller from holding a request for its whole
+// response timeout. Fails with kNotLeader if a later attempt may succeed.
+Result<std::string> ApiClient::FindLeader() {
+  std::vector<std::string> endpoints = options_.endpoints;
+  bool is_any_running = false;
+  Error last_error;
+  for (size_t index = 0; index < std::min(endpoints.size(), kMaxEndpointCount); ++index) {
+    const auto response = Send(endpoints[index], {.target = "/v1/health"}, kHealthTimeout);
+    is_any_running |= response || HasError(response, ErrorCode::kTimeout);
+    if (!response) {
+      last_error = response.error();
+      continue;
+    }
+    SPINDOWN_ASSIGN_OR_RETURN(ApiJson health, ParseObject(response->body));
+    if (health["is_leader"] == true) return endpoints[index];
+    if (!health["leader_url"].is_string()) continue;
+    const std::string leader = health["leader_url"];
+    if (!leader.empty() && std::ranges::count(endpoints, leader) == 0) endpoints.push_back(leader);
+  }
+  if (is_any_running) {
+    return MakeError(ErrorCode::kNotLeader,
+                     "no controller answers as the leader; check that etcd has a quorum");
+  }
+  return MakeError(last_error.code, "cannot reach a controller: {}", last_error.message);
+}
+
+Result<std::string> ApiClient::CallLeader(const std::string& leader, const ApiRequest& request) {
+  HttpRequest message = {.method = request.method,
+                         .target = request.target,
+                         .headers = {{"authorization", "Bearer " + options_.token}}};
+  if (!request.body.is_null()) {
+    message.headers["content-type"] = "application/json";
+    message.body = request.body.dump(-1, ' ', false, ApiJson::error_handler_t::replace);
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(HttpResponse response,
+                            Send(leader, std::move(message), options_.response_timeout));
+  if (response.status / 100 != 2) return DecodeError(response);
+  return std::move(response.body);
+}
+
+Result<std::string> ApiClient::CallForText(const ApiRequest& request) {
+  std::optional<TimePoint> deadline;
+  while (true) {
+    const Result<std::string> leader = FindLeader();
+    Result<std::string> body = leader ? CallLeader(*leader, request) : leader;
+    const bool is_outcome_unknown = leader && HasError(body, ErrorCode::kUnavailable);
+    if (is_outcome_unknown && !request.is_idempotent) {
+      body.error().message += " (the operation may have taken effect)";
+      return body;
+    }
+    if (!is_outcome_unknown && !HasError(body, ErrorCode::kNotLeader)) return body;
+    const TimePoint now = std::chrono::steady_clock::now();
+    deadline = deadline.value_or(now + options_.retry_timeout);
+    if (now >= *deadline) return body;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+Result<ApiJson> ApiClient::Call(const ApiRequest& request) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string body, CallForText(request));
+  return ParseObject(body);
+}
+
+}  // namespace spindown

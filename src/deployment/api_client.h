@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "http/http_client.h"
+
+namespace spindown {
+
+// Keeps the server's field order.
+using ApiJson = nlohmann::ordered_json;
+
+struct ApiClientOptions {
+  std::vector<std::string> endpoints;  // The origins of one or more controllers.
+  std::string token;
+  std::optional<TlsContext> tls;
+  // How long a request is retried while the reachable controllers have no leader.
+  Duration retry_timeout = 30s;
+  // An operation can wait for servers to boot and for data to migrate.
+  Duration response_timeout = 1h;
+};
+
+struct ApiRequest {
+  std::string method = "GET";
+  std::string target;
+  ApiJson body;  // Null: no body.
+  // False if repeating the request after an unknown outcome could change its result.
+  bool is_idempotent = true;
+};
+
+// A blocking client of the HTTP API (docs/api.md). It finds the leader for each request, and never
+// sends the token beyond loopback without TLS.
+class ApiClient {
+ public:
+  explicit ApiClient(ApiClientOptions options);
+
+  // Both fail with the server's error message unless the response is successful.
+  Result<std::string> CallForText(const ApiRequest& request);
+  Result<ApiJson> Call(const ApiRequest& request);
+
+ private:
+  Result<HttpResponse> Send(const std::string& origin, HttpRequest request, Duration timeout);
+  Result<std::string> FindLeader();
+  Result<std::string> CallLeader(const std::string& leader, const ApiRequest& request);
+
+  ApiClientOptions options_;
+  EventLoop loop_;
+  std::unique_ptr<HttpClient> http_;
+};
+
+}  // namespace spindown

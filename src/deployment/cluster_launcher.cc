@@ -1,0 +1,263 @@
+#include "deployment/cluster_launcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/files.h"
+#include "base/result_macros.h"
+#include "deployment/credentials.h"
+#include "deployment/etcd_member.h"
+#include "metadata/etcd/etcd_store.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+#include "runtime/posix/tcp.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kStartTimeout = 120s;
+constexpr Duration kNodeSpawnTimeout = 15s;
+constexpr Duration kQuiesceTimeout = 5s;
+constexpr Duration kExitTimeout = 20s;
+
+TimePoint GetTime() { return std::chrono::steady_clock::now(); }
+
+std::string DescribeExit(const ClusterProcess& process) {
+  std::ifstream log(process.specification.log_path);
+  std::string last_line = "no output";
+  for (std::string line; std::getline(log, line);) last_line = line;
+  return fmt::format("{} exited: {} (see {})", process.name, last_line,
+                     process.specification.log_path.string());
+}
+
+Result<> StopProcesses(const std::vector<ClusterProcess>& processes, int signal_number) {
+  std::vector<std::unique_ptr<DetachedProcess>> handles;
+  for (const ClusterProcess& process : processes) {
+    if (auto handle = process.Find()) {
+      handle->SendSignal(signal_number);
+      handle->SendSignal(SIGCONT);
+      handles.push_back(std::move(handle));
+    }
+  }
+  const TimePoint deadline = GetTime() + kExitTimeout;
+  for (const auto& handle : handles) {
+    if (!handle->WaitForExit(deadline - GetTime())) handle->SendSignal(SIGKILL);
+  }
+  for (const auto& handle : handles) {
+    if (!handle->WaitForExit(kExitTimeout)) {
+      return MakeError(ErrorCode::kTimeout, "process {} did not exit after SIGKILL",
+                       handle->process_id());
+    }
+  }
+  return {};
+}
+
+// Shortens the next recovery. No promise depends on its success.
+Result<> QuiesceCluster(const ClusterDirectory& directory) {
+  SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions options, LoadApiClientOptions(directory));
+  options.retry_timeout = 0s;
+  options.response_timeout = kQuiesceTimeout;
+  SPINDOWN_RETURN_IF_ERROR(
+      ApiClient(options).Call({.method = "POST", .target = "/v1/cluster/quiesce"}));
+  return {};
+}
+
+const ApiJson* FindByField(const ApiJson& objects, const char* field, const ApiJson& value) {
+  const auto found = std::ranges::find_if(
+      objects, [&](const ApiJson& object) { return object.at(field) == value; });
+  return found == objects.end() ? nullptr : &*found;
+}
+
+// Fails with kNotFound if the process is not running and should be.
+Result<> CheckNode(const ClusterProcess& process, const ApiJson& status) {
+  const ApiJson* node = FindByField(status.at("nodes"), "name", process.name);
+  const std::string state = node != nullptr ? node->at("power_state") : "unregistered";
+  const auto handle = process.Find();
+  if (!handle) {
+    if (state == "off") return {};
+    return MakeError(ErrorCode::kNotFound, "{}", DescribeExit(process));
+  }
+  if ((state == "on" || state == "draining") && node->at("pid") == handle->process_id()) return {};
+  return MakeError(ErrorCode::kUnavailable, "{} is {}", process.name, state);
+}
+
+Result<std::unique_ptr<MetadataStore>> ConnectToEtcd(EventLoop& loop,
+                                                     const ClusterDirectory& directory,
+                                                     const std::vector<std::string>& urls) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
+                            DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
+  return CreateEtcdStore(loop, {.endpoints = urls, .tls = credentials.tls()});
+}
+
+}  // namespace
+
+Result<NodeId> FindUnusedNodeId(const ClusterDirectory& directory) {
+  EventLoop loop;
+  SPINDOWN_ASSIGN_OR_RETURN(const auto store,
+                            ConnectToEtcd(loop, directory, directory.GetEtcdUrls()));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto nodes, loop.Run(ListRecords<NodeRecord>(*store)));
+  return nodes.empty() ? 1 : nodes.back().record.id + 1;
+}
+
+bool HasEtcdQuorumData(const ClusterDirectory& directory) {
+  uint32_t intact_count = 0;
+  for (uint32_t index = 0; index < kEtcdMemberCount; ++index) {
+    intact_count += HasEtcdData(directory.GetEtcdDirectory(index)) ? 1 : 0;
+  }
+  return intact_count > kEtcdMemberCount / 2 && !exists(directory.GetRestoreMarkerPath());
+}
+
+Result<ApiClientOptions> LoadApiClientOptions(const ClusterDirectory& directory) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
+                            DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
+  ApiClientOptions options = {.tls = credentials.tls()};
+  SPINDOWN_ASSIGN_OR_RETURN(options.token, credentials.GetSecret(kAdministratorTokenFile));
+  for (uint32_t index = 0; index < kControllerCount; ++index) {
+    options.endpoints.push_back(directory.MakeUrl(directory.GetApiAddress(index)));
+  }
+  return options;
+}
+
+ClusterLauncher::ClusterLauncher(const ClusterDirectory& directory) : directory_(directory) {
+  sigemptyset(&interrupt_signals_);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&interrupt_signals_, number);
+  sigprocmask(SIG_BLOCK, &interrupt_signals_, &previous_signal_mask_);
+}
+
+ClusterLauncher::~ClusterLauncher() {
+  for (; !started_.empty(); started_.pop_back()) {
+    const ClusterProcess& process = started_.back().description;
+    // The BMC simulator needs an orderly exit to end its nodes.
+    const bool is_bmc = process.name == GetBmcProcess(directory_).name;
+    const Result<> stopped = StopProcesses({process}, is_bmc ? SIGTERM : SIGKILL);
+    if (!stopped) spdlog::error("{}", stopped.error().message);
+  }
+  sigprocmask(SIG_SETMASK, &previous_signal_mask_, nullptr);
+}
+
+Result<> ClusterLauncher::StartProcesses(const std::vector<ClusterProcess>& processes) {
+  EventLoop loop;
+  for (const ClusterProcess& process : processes) {
+    const ProcessSpecification& specification = process.specification;
+    if (process.Find()) continue;
+    // Otherwise the process of another cluster could answer the readiness checks.
+    if (const auto listener = ListenTcp(loop, process.listen_address); !listener) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "cannot start {}: {}; each cluster needs its own free --base-port",
+                       process.name, listener.error().message);
+    }
+    SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(specification.log_path.parent_path()));
+    SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(specification.pid_path.parent_path()));
+    SPINDOWN_ASSIGN_OR_RETURN(auto handle, DetachedProcess::Start(specification));
+    started_.push_back({process, std::move(handle)});
+  }
+  return {};
+}
+
+Result<> ClusterLauncher::WaitUntil(Duration timeout, const std::function<Result<>()>& check) {
+  const TimePoint deadline = GetTime() + timeout;
+  while (true) {
+    const Result<> checked = check();
+    for (const auto& [description, handle] : started_) {
+      if (!handle->HasExited()) continue;
+      return MakeError(ErrorCode::kUnavailable, "{}", DescribeExit(description));
+    }
+    if (checked) return {};
+    if (GetTime() >= deadline) {
+      return MakeError(ErrorCode::kTimeout, "not ready after {} s: {}", timeout / 1s,
+                       checked.error().message);
+    }
+    const timespec interval = {.tv_nsec = kPollInterval.count()};
+    if (sigtimedwait(&interrupt_signals_, nullptr, &interval) > 0) {
+      return MakeError(ErrorCode::kUnavailable, "interrupted by a signal");
+    }
+  }
+}
+
+Result<> ClusterLauncher::WaitForStatus(Duration timeout,
+                                        const std::function<Result<>(const ApiJson&)>& check) {
+  SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions options, LoadApiClientOptions(directory_));
+  options.retry_timeout = 0s;
+  options.response_timeout = 10s;
+  ApiClient client(options);
+  return WaitUntil(timeout, [&]() -> Result<> {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson status, client.Call({.target = "/v1/status"}));
+    return check(status);
+  });
+}
+
+Result<> ClusterLauncher::StartEtcd(bool should_bootstrap) {
+  SPINDOWN_RETURN_IF_ERROR(StartProcesses(ListEtcdProcesses(directory_, should_bootstrap)));
+  EventLoop loop;
+  for (const std::string& url : directory_.GetEtcdUrls()) {
+    SPINDOWN_ASSIGN_OR_RETURN(const auto store, ConnectToEtcd(loop, directory_, {url}));
+    SPINDOWN_RETURN_IF_ERROR(WaitUntil(kStartTimeout, [&]() -> Result<> {
+      const Result<KeyValue> read = loop.Run(store->Get("readiness-probe"));
+      return read ? Result<>() : ForwardError(read);
+    }));
+  }
+  return {};
+}
+
+Result<> ClusterLauncher::StartServices() {
+  SPINDOWN_RETURN_IF_ERROR(StartProcesses(ListControllerProcesses(directory_)));
+  const std::vector<ClusterProcess> gateways = ListGatewayProcesses(directory_);
+  SPINDOWN_RETURN_IF_ERROR(StartProcesses(gateways));
+  const ClusterProcess bmc = GetBmcProcess(directory_);
+  // SIGHUP makes a running BMC simulator start its new and crashed nodes.
+  if (auto handle = bmc.Find()) handle->SendSignal(SIGHUP);
+  SPINDOWN_RETURN_IF_ERROR(StartProcesses({bmc}));
+  return WaitForStatus(kStartTimeout, [&gateways](const ApiJson& status) -> Result<> {
+    for (const ClusterProcess& gateway : gateways) {
+      const auto handle = gateway.Find();
+      if (!handle || FindByField(status.at("gateways"), "pid", handle->process_id()) == nullptr) {
+        return MakeError(ErrorCode::kUnavailable, "{} has not registered", gateway.name);
+      }
+    }
+    return {};
+  });
+}
+
+Result<> ClusterLauncher::WaitForNodes(const std::vector<NodeId>& nodes) {
+  const TimePoint spawn_deadline = GetTime() + kNodeSpawnTimeout + (nodes.size() * 100ms);
+  Result<> outcome;
+  SPINDOWN_RETURN_IF_ERROR(WaitForStatus(kStartTimeout, [&](const ApiJson& status) -> Result<> {
+    outcome = {};
+    for (const NodeId node : nodes) {
+      Result<> checked = CheckNode(GetNodeProcess(directory_, node), status);
+      if (checked) continue;
+      if (!HasError(checked, ErrorCode::kNotFound) || GetTime() < spawn_deadline) return checked;
+      outcome = MakeError(ErrorCode::kTimeout, "{}", checked.error().message);
+    }
+    return {};
+  }));
+  return outcome;
+}
+
+Result<> ClusterLauncher::WaitForVolumes() {
+  return WaitForStatus(kStartTimeout, [](const ApiJson& status) -> Result<> {
+    const ApiJson* volume = FindByField(status.at("volumes"), "state", "recovering");
+    if (volume == nullptr) return {};
+    return MakeError(ErrorCode::kUnavailable, "volume {} is recovering; see `spindown status`",
+                     volume->at("name").dump());
+  });
+}
+
+Result<> StopCluster(const ClusterDirectory& directory) {
+  std::ignore = QuiesceCluster(directory);
+  // Controllers stop before nodes, so that they start no failover. The BMC simulator ends its nodes
+  // unless it has crashed. etcd loses nothing to SIGKILL, whereas SIGTERM makes it wait for a
+  // leadership transfer.
+  const std::array outcomes = {StopProcesses(ListGatewayProcesses(directory), SIGTERM),
+                               StopProcesses(ListControllerProcesses(directory), SIGTERM),
+                               StopProcesses({GetBmcProcess(directory)}, SIGTERM),
+                               StopProcesses(ListNodeProcesses(directory), SIGTERM),
+                               StopProcesses(ListEtcdProcesses(directory), SIGKILL)};
+  for (const Result<>& outcome : outcomes) SPINDOWN_RETURN_IF_ERROR(outcome);
+  return {};
+}
+
+}  // namespace spindown

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "metadata/journal/metadata_journal.h"
+#include "metadata/metadata_store.h"
+#include "runtime/future.h"
+
+namespace spindown {
+
+// The metadata store as a node uses it. Get and Commit return only after their values are in the
+// node's journal, so every value that the node has acted on survives the loss of the store. List
+// and deletions are not journaled.
+class JournaledStore final : public MetadataStore {
+ public:
+  // `store` must outlive this object.
+  JournaledStore(MetadataStore& store, MetadataJournal journal);
+
+  // Writes the journal, and must run for as long as the store is used. Completes only if a write
+  // fails. The pending operations then never complete, and the node must exit.
+  Task<Result<>> Run();
+
+  Task<Result<KeyValue>> Get(std::string key) override;
+  Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
+  Task<Result<Revision>> Commit(Transaction transaction) override;
+
+ private:
+  Task<Result<>> LoadGeneration();
+  Task<> WaitUntilJournaled(MetadataSnapshot changes);
+
+  MetadataStore& store_;
+  MetadataJournal journal_;
+  std::optional<uint64_t> generation_;  // Constant, because a restore requires stopped nodes.
+  MetadataSnapshot pending_changes_;    // At most one transaction for each waiting caller.
+  Promise<bool> pending_append_;
+  WaitQueue changes_added_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,83 @@
+#include "metadata/journal/metadata_journal.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kFileSize = 256 * kMiB;  // Sparse.
+constexpr uint64_t kMinCompactionThreshold = kMiB;
+// The first aligned range of this size that holds only zeros ends a file.
+constexpr uint64_t kReadSize = 256 * kKiB;
+
+}  // namespace
+
+Task<Result<MetadataJournal>> MetadataJournal::Open(Storage& storage) {
+  MetadataJournal journal;
+  auto& files = journal.files_;
+  for (size_t index = 0; index < files.size(); ++index) {
+    auto file = storage.OpenFile(fmt::format("metadata{}.journal", index), kFileSize);
+    if (!file) co_return ForwardError(file);
+    files[index].file = *std::move(file);
+    const Result<> loaded = co_await journal.LoadFile(files[index]);
+    if (!loaded) co_return ForwardError(loaded);
+  }
+  std::ranges::sort(files, {}, &JournalFile::used_size);
+  co_return journal;
+}
+
+Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
+  std::string contents;
+  while (contents.size() < kFileSize) {
+    const ByteRange range = {contents.size(), kReadSize};
+    const Result<Payload> data = co_await journal_file.file->Read({&range, 1});
+    if (!data) co_return ForwardError(data);
+    const std::string bytes = data->ToString();
+    if (bytes.find_first_not_of('\0') == std::string::npos) break;
+    contents += bytes;
+  }
+  // The last frame can end in a sector of zeros.
+  contents.append(kSectorSize, '\0');
+
+  for (std::string_view unread = contents; !unread.empty();) {
+    const uint64_t offset = contents.size() - unread.size();
+    const Result<SnapshotFrame> frame = ConsumeSnapshotFrame(unread);
+    if (HasError(frame, ErrorCode::kUnsupportedVersion)) co_return ForwardError(frame);
+    if (!frame) {
+      unread.remove_prefix(kSectorSize);
+      continue;
+    }
+    is_damaged_ |= offset != journal_file.used_size;
+    snapshot_.Merge(frame->snapshot);
+    journal_file.used_size = contents.size() - unread.size();
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> MetadataJournal::AppendFrame(std::string frame) {
+  JournalFile& active = files_.front();
+  if (active.used_size + frame.size() > kFileSize) {
+    co_return MakeError(ErrorCode::kNoSpace, "the metadata journal exceeds {} bytes", kFileSize);
+  }
+  const uint64_t offset = std::exchange(active.used_size, active.used_size + frame.size());
+  co_return co_await active.file->WriteDurably({{offset, Payload::FromBytes(frame)}});
+}
+
+Task<Result<>> MetadataJournal::Append(MetadataSnapshot changes) {
+  Result<> written = co_await AppendFrame(EncodeSnapshotFrame(changes));
+  if (!written) co_return written;
+  snapshot_.Merge(changes);
+  if (files_.front().used_size < kMinCompactionThreshold + (2 * compacted_size_)) co_return written;
+
+  // Once the active file holds the whole snapshot, the other one is redundant.
+  snapshot_.DropDeletedVolumes();
+  std::string frame = EncodeSnapshotFrame(snapshot_);
+  compacted_size_ = frame.size();
+  written = co_await AppendFrame(std::move(frame));
+  if (!written) co_return written;
+  std::swap(files_.front(), files_.back());
+  files_.front().used_size = 0;
+  co_return co_await files_.front().file->Discard({0, kFileSize});
+}
+
+}  // namespace spindown

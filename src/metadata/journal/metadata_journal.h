@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "metadata/journal/metadata_snapshot.h"
+#include "runtime/storage.h"
+
+namespace spindown {
+
+// A MetadataSnapshot that is durable in a node's data directory. It is the merge of the frames in
+// two append-only files, which take turns so that their size stays bounded.
+class MetadataJournal {
+ public:
+  // Skips torn and damaged frames.
+  static Task<Result<MetadataJournal>> Open(Storage& storage);
+
+  const MetadataSnapshot& snapshot() const { return snapshot_; }
+  // True if a frame other than the last one of a file was unreadable, which a crash cannot cause.
+  bool is_damaged() const { return is_damaged_; }
+
+  // Calls must not overlap. Do not call it again after an error.
+  Task<Result<>> Append(MetadataSnapshot changes);
+
+ private:
+  struct JournalFile {
+    std::unique_ptr<File> file;
+    uint64_t used_size = 0;
+  };
+
+  Task<Result<>> LoadFile(JournalFile& journal_file);
+  Task<Result<>> AppendFrame(std::string frame);
+
+  std::array<JournalFile, 2> files_;  // The first one receives appends.
+  MetadataSnapshot snapshot_;
+  uint64_t compacted_size_ = 0;
+  bool is_damaged_ = false;
+};
+
+}  // namespace spindown
