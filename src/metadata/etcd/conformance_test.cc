@@ -1,0 +1,156 @@
+// Runs the same cases against a real etcd and the simulator's in-memory store.
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "metadata/etcd/etcd_store.h"
+#include "metadata/memory/memory_metadata_store.h"
+#include "runtime/posix/detached_process.h"
+#include "runtime/posix/testing/fixtures.h"
+
+namespace spindown {
+namespace {
+
+using namespace std::string_literals;  // NOLINT(google-build-using-namespace)
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+struct MemoryBackend {
+  template <typename T>
+  T RunTask(Task<T> task) {
+    return world.RunToCompletion(std::move(task));
+  }
+
+  VirtualWorld world;
+  VirtualProcess process{world, "client:1"};
+  MemoryMetadataServer server{world};
+  std::unique_ptr<MetadataStore> store = std::make_unique<MemoryMetadataStore>(server, process);
+};
+
+// One etcd member that requires client certificates.
+struct EtcdBackend {
+  EtcdBackend() {
+    auto client_port = ListenTcp(loop, "127.0.0.1:0").value();
+    auto peer_port = ListenTcp(loop, "127.0.0.1:0").value();
+    endpoint = "https://" + std::exchange(client_port, nullptr)->GetLocalAddress();
+    const std::string peer_url = "http://" + std::exchange(peer_port, nullptr)->GetLocalAddress();
+    const TlsFiles files = authority.IssueMemberCertificate("member");
+    const ProcessSpecification specification{
+        .arguments = {"etcd", "--data-dir=" + (directory.path() / "data").string(),
+                      "--listen-client-urls=" + endpoint, "--advertise-client-urls=" + endpoint,
+                      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+                      "--initial-cluster=default=" + peer_url, "--heartbeat-interval=10",
+                      "--election-timeout=100", "--cert-file=" + files.certificate.string(),
+                      "--key-file=" + files.private_key.string(),
+                      "--trusted-ca-file=" + files.ca_certificate.string(), "--client-cert-auth"},
+        .log_path = directory.path() / "log",
+        .pid_path = directory.path() / "pid"};
+    process = DetachedProcess::Start(specification).value();
+    store = CreateClient(files, "/first/");
+    const TimePoint deadline = loop.clock().GetTime() + 30s;
+    while (!RunTask(store->Get("ready")) && loop.clock().GetTime() < deadline) {
+      SPINDOWN_CHECK(!process->WaitForExit(20ms));
+    }
+  }
+  ~EtcdBackend() {
+    process->SendSignal(SIGKILL);
+    EXPECT_TRUE(process->WaitForExit(1min));
+  }
+
+  std::unique_ptr<MetadataStore> CreateClient(const TlsFiles& files, std::string key_prefix) {
+    return CreateEtcdStore(loop, {{endpoint}, key_prefix, TlsContext::Load(files).value()}).value();
+  }
+  template <typename T>
+  T RunTask(Task<T> task) {
+    return loop.Run(std::move(task));
+  }
+
+  TemporaryDirectory directory;
+  TestCertificateAuthority authority;
+  EventLoop loop;
+  std::string endpoint;
+  std::unique_ptr<DetachedProcess> process;
+  std::unique_ptr<MetadataStore> store;
+};
+
+template <typename Backend>
+class MetadataConformanceTest : public testing::Test {
+ protected:
+  KeyValue GetEntry(std::string key) { return backend.RunTask(backend.store->Get(key)).value(); }
+  std::vector<KeyValue> ListEntries(std::string prefix) {
+    return backend.RunTask(backend.store->List(prefix)).value();
+  }
+  Result<Revision> CommitTransaction(Transaction transaction) {
+    return backend.RunTask(backend.store->Commit(std::move(transaction)));
+  }
+
+  Backend backend;
+};
+
+using Backends = testing::Types<MemoryBackend, EtcdBackend>;
+TYPED_TEST_SUITE(MetadataConformanceTest, Backends);
+
+TYPED_TEST(MetadataConformanceTest, EmptyValueDiffersFromMissingKey) {
+  EXPECT_THAT(this->GetEntry("key"), FieldsAre("key", "", 0));
+  const Revision revision = this->CommitTransaction({.puts = {{"key", ""}}}).value();
+  EXPECT_THAT(this->GetEntry("key"), FieldsAre("key", "", revision));
+  EXPECT_EQ(this->CommitTransaction({.deletes = {"missing"}}).value(), revision);
+  EXPECT_GT(this->CommitTransaction({.deletes = {"key"}}).value(), revision);
+  EXPECT_THAT(this->GetEntry("key"), FieldsAre("key", "", 0));
+}
+
+TYPED_TEST(MetadataConformanceTest, FailedComparisonChangesNothing) {
+  const Transaction creation{.comparisons = {{"a", 0}}, .puts = {{"a", "1"}}};
+  const Revision revision = this->CommitTransaction(creation).value();
+  EXPECT_TRUE(HasError(this->CommitTransaction(creation), ErrorCode::kConflict));
+
+  Transaction update{{{"a", revision}, {"b", revision}}, {{"b", "2"}}, {"a"}};
+  EXPECT_TRUE(HasError(this->CommitTransaction(update), ErrorCode::kConflict));
+  EXPECT_THAT(this->ListEntries(""), ElementsAre(FieldsAre("a", "1", revision)));
+  update.comparisons[1].expected_revision = 0;
+  EXPECT_TRUE(this->CommitTransaction(update));
+  EXPECT_THAT(this->ListEntries(""), ElementsAre(FieldsAre("b", "2", revision + 1)));
+}
+
+TYPED_TEST(MetadataConformanceTest, BinaryPrefixSelectsExactlyItsKeys) {
+  const std::string value = GenerateRandomBytes(kKiB);
+  const Transaction transaction{
+      .puts = {{"a\xFF\xFF", value}, {"a\xFF\0"s, ""}, {"a\xFE", ""}, {"b", ""}}};
+  const Revision revision = this->CommitTransaction(transaction).value();
+  EXPECT_THAT(this->ListEntries("a\xFF"), ElementsAre(FieldsAre("a\xFF\0"s, "", revision),
+                                                      FieldsAre("a\xFF\xFF", value, revision)));
+}
+
+TYPED_TEST(MetadataConformanceTest, ListSpansPagesOfLargestTransactions) {
+  constexpr size_t kKeyCount = 20 * Transaction::kMaxOperationCount;
+  Transaction transaction;
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    transaction.comparisons.push_back({fmt::format("key/{:04}", index), 0});
+    transaction.puts.push_back({transaction.comparisons.back().key, std::to_string(index)});
+    if (transaction.puts.size() < Transaction::kMaxOperationCount) continue;
+    ASSERT_TRUE(this->CommitTransaction(std::exchange(transaction, {})));
+  }
+  const std::vector<KeyValue> entries = this->ListEntries("key/");
+  ASSERT_EQ(entries.size(), kKeyCount);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    EXPECT_EQ(entries[index].value, std::to_string(index));
+  }
+}
+
+using EtcdIsolationTest = MetadataConformanceTest<EtcdBackend>;
+
+TEST_F(EtcdIsolationTest, OtherPrefixesAndClientCertificatesSeeNoKeys) {
+  ASSERT_TRUE(CommitTransaction({.puts = {{"key", "value"}}}));
+  const TlsFiles member_files = backend.authority.IssueMemberCertificate("n02");
+  auto client = backend.CreateClient(member_files, "/second/");
+  EXPECT_TRUE(backend.RunTask(client->List("")).value().empty());
+  TestCertificateAuthority nbd_authority;
+  TlsFiles tenant_files = nbd_authority.IssueCertificate("tenant");
+  tenant_files.ca_certificate = member_files.ca_certificate;
+  client = backend.CreateClient(tenant_files, "/first/");
+  EXPECT_FALSE(backend.RunTask(client->Get("key")));
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,85 @@
+#include "metadata/etcd/etcd_store.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "http/http_server.h"
+
+namespace spindown {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const HttpResponse kSuccess{.body = R"({"header": {"revision": "5"}, "succeeded": true})"};
+const HttpResponse kNoLeader{.status = 503, .body = "etcdserver: no leader"};
+
+// Three mock members that answer from one list of responses.
+class EtcdStoreTest : public testing::Test {
+ protected:
+  EtcdStoreTest() {
+    EtcdOptions options;
+    for (auto& member : members) {
+      member = HttpServer::Start(loop, {.listen_address = "127.0.0.1:0"},
+                                 std::bind_front(&EtcdStoreTest::HandleRequest, this))
+                   .value();
+      options.endpoints.push_back("http://" + member->GetLocalAddress());
+    }
+    store = CreateEtcdStore(loop, options).value();
+  }
+
+  Task<HttpResponse> HandleRequest(HttpRequest request) {
+    targets.push_back(request.target);
+    hosts.push_back(request.headers["host"]);
+    last_body = request.body;
+    co_return responses.at(targets.size() - 1);
+  }
+
+  EventLoop loop;
+  std::array<std::unique_ptr<HttpServer>, 3> members;
+  std::unique_ptr<MetadataStore> store;
+  std::vector<HttpResponse> responses;
+  std::vector<std::string> targets;
+  std::vector<std::string> hosts;
+  std::string last_body;
+};
+
+TEST_F(EtcdStoreTest, TransactionGoesToMemberThatAnsweredRead) {
+  responses = {kNoLeader, kNoLeader, kSuccess, kSuccess};
+  EXPECT_EQ(loop.Run(store->Commit({})).value(), 5);
+  EXPECT_THAT(hosts, ElementsAre(testing::Ne(hosts[2]), testing::Ne(hosts[2]), hosts[2], hosts[2]));
+}
+
+TEST_F(EtcdStoreTest, FailedTransactionIsNotRepeated) {
+  responses = {kSuccess, kNoLeader};
+  const Result<Revision> revision = loop.Run(store->Commit({}));
+  ASSERT_TRUE(HasError(revision, ErrorCode::kUnavailable));
+  EXPECT_THAT(revision.error().message, HasSubstr("no leader"));
+  EXPECT_THAT(targets, ElementsAre("/v3/kv/range", "/v3/kv/txn"));
+}
+
+TEST_F(EtcdStoreTest, MalformedResponseIsNeitherConflictNorMissingKey) {
+  responses = {kSuccess, {.body = "{}"}, {.body = "{}"}};
+  EXPECT_TRUE(HasError(loop.Run(store->Commit({})), ErrorCode::kUnavailable));
+  EXPECT_TRUE(HasError(loop.Run(store->Get("key")), ErrorCode::kUnavailable));
+}
+
+TEST_F(EtcdStoreTest, PagesShareOneRevisionAcrossFailover) {
+  responses = {{.body = R"({"header": {"revision": "3"}, "more": true})"},
+               kNoLeader,
+               {.body = R"({"header": {"revision": "4"}, "more": true})"},
+               kSuccess};
+  EXPECT_TRUE(loop.Run(store->List("")));
+  EXPECT_THAT(last_body, HasSubstr(R"("revision":"3")"));
+}
+
+TEST_F(EtcdStoreTest, InvalidOptionsAreRejected) {
+  const std::string address = members[0]->GetLocalAddress();
+  EXPECT_FALSE(CreateEtcdStore(loop, {}));
+  EXPECT_FALSE(CreateEtcdStore(loop, {.endpoints = {address}}));
+  EXPECT_FALSE(CreateEtcdStore(loop, {.endpoints = {"https://" + address}}));
+}
+
+}  // namespace
+}  // namespace spindown
