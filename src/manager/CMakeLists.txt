@@ -1,1 +1,2 @@
-spindown_add_module(manager DEPENDS spindown_metadata spindown_rpc)
+spindown_add_module(manager DEPENDS spindown_metadata spindown_rpc absl::flat_hash_map
+                                    absl::flat_hash_set)

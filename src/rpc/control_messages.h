@@ -93,6 +93,7 @@ struct DiskView {
   // serves them only if there is none.
   bool is_read_preferred = false;
   bool should_drain_log = false;  // Re-log or reclaim its live records and remove its streams.
+  bool is_kept_spinning = false;  // Its DiskDirective has no idle timeout.
   bool operator==(const DiskView&) const = default;
 };
 

@@ -6,11 +6,38 @@ namespace spindown {
 
 struct ManagerConfig {
   Duration request_timeout = 10min;
+  Duration hedge_delay = 70ms;
+  uint32_t max_map_entry_count = 8'000'000;
+  uint64_t max_offloaded_size = 256 * kGiB;
+  Duration lazy_reclaim_age = 15min;
+  Duration commit_interval = 20s;
+  Duration scrub_interval = 30s;
+  double write_buffer_fraction = 0.25;
+  uint64_t cache_block_size = 64 * kKiB;
+  uint64_t read_ahead_size = 64 * kKiB;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitDuration(
         "manager.request_timeout_seconds", request_timeout, {1s, 24h},
         "Longest wait of a request for a server or for log space before it fails.");
+    visitor.VisitDuration("manager.hedge_delay_ms", hedge_delay, {1ms, 1s},
+                          "Time after which an append is repeated on another log pair.");
+    visitor.VisitCount("manager.max_map_entry_count", max_map_entry_count, {16, 1'000'000'000},
+                       "Logged ranges of a volume at which its writes wait for reclaim.");
+    visitor.VisitSize("manager.max_offloaded_size", max_offloaded_size, {64 * kKiB, 1024 * kTiB},
+                      "Logged data of a volume at which its writes wait for reclaim.");
+    visitor.VisitDuration("manager.lazy_reclaim_age_seconds", lazy_reclaim_age, {1s, 24h},
+                          "Longest time for which writes to a spinning home are batched.");
+    visitor.VisitDuration("manager.commit_interval_seconds", commit_interval, {1s, 1h},
+                          "Delay of log truncation after reclaim, unless a log needs the space.");
+    visitor.VisitDuration("manager.scrub_interval_seconds", scrub_interval, {0s, 24h},
+                          "Time between scrub reads of 1 MiB of a volume. 0 disables scrubbing.");
+    visitor.VisitNumber("manager.write_buffer_fraction", write_buffer_fraction, {0, 1},
+                        "Largest share of node.cache_size that holds writes awaiting reclaim.");
+    visitor.VisitSize("manager.cache_block_size", cache_block_size, {4 * kKiB, kMiB},
+                      "Unit of the read cache for rotating disks, rounded down to a power of two.");
+    visitor.VisitSize("manager.read_ahead_size", read_ahead_size, {0, kMiB},
+                      "Data read past a cache miss on a rotating disk; more if it is sequential.");
   }
 };
 

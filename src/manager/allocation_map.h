@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/units.h"
+
+namespace spindown::manager {
+
+// A superset of the ranges of a volume that do not read as zeros. Its granularity starts at one
+// extent and becomes coarser as needed to bound the size of the VolumeState.
+class AllocationMap {
+ public:
+  static constexpr size_t kMaxRangeCount = 2048;
+
+  // `ranges` are sorted and disjoint.
+  explicit AllocationMap(uint64_t extent_size, std::vector<ByteRange> ranges = {})
+      : granularity_(extent_size), ranges_(std::move(ranges)) {}
+
+  const std::vector<ByteRange>& ranges() const { return ranges_; }
+
+  void MarkWritten(ByteRange range);
+  void MarkZeroed(ByteRange range);
+  // Returns the allocated parts of `range` in offset order.
+  absl::InlinedVector<ByteRange, 1> FindAllocated(ByteRange range) const;
+
+ private:
+  void BoundRangeCount();
+
+  uint64_t granularity_;
+  std::vector<ByteRange> ranges_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,97 @@
+#include "manager/block_cache.h"
+
+#include "manager/byte_ranges.h"
+#include "manager/payload_compaction.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr uint64_t kBlockOverhead = 192;  // Bytes of table and queue entries for each block.
+constexpr uint64_t kProbationPercent = 10;
+constexpr uint8_t kMaxFrequency = 3;
+constexpr uint8_t kPromotionFrequency = 2;
+
+}  // namespace
+
+void BlockCache::SetCapacity(uint64_t capacity) {
+  capacity_ = capacity;
+  EvictExcessBlocks();
+}
+
+std::optional<Payload> BlockCache::Read(OwnerId owner, ByteRange range) {
+  Payload data;
+  for (uint64_t start = GetBlockOffset(range.offset); start < range.end(); start += block_size_) {
+    const auto entry = blocks_.find(Key(owner, start));
+    if (entry == blocks_.end()) return std::nullopt;
+    Block& block = entry->second;
+    if (block.frequency < kMaxFrequency) ++block.frequency;
+    const ByteRange part = IntersectRanges(range, {start, block_size_});
+    data.Append(block.data.Slice(part.offset - start, part.length));
+  }
+  return data;
+}
+
+void BlockCache::Insert(OwnerId owner, uint64_t offset, const Payload& data) {
+  for (uint64_t position = 0; position + block_size_ <= data.size(); position += block_size_) {
+    const Key key(owner, offset + position);
+    const auto [entry, is_new] = blocks_.try_emplace(key);
+    if (!is_new) continue;
+    entry->second.data = CompactPayload(data.Slice(position, block_size_));
+    (ghosts_.contains(key) ? main_queue_ : probation_queue_).push_back(key);
+  }
+  EvictExcessBlocks();
+}
+
+void BlockCache::Update(OwnerId owner, uint64_t offset, const Payload& data) {
+  const ByteRange range{offset, data.size()};
+  for (uint64_t start = GetBlockOffset(offset); start < range.end(); start += block_size_) {
+    const auto entry = blocks_.find(Key(owner, start));
+    if (entry == blocks_.end()) continue;
+    Payload& cached = entry->second.data;
+    const ByteRange part = IntersectRanges(range, {start, block_size_});
+    Payload updated = cached.Slice(0, part.offset - start);
+    updated.Append(data.Slice(part.offset - offset, part.length));
+    updated.Append(cached.Slice(updated.size(), block_size_ - updated.size()));
+    cached = CompactPayload(std::move(updated));
+  }
+}
+
+void BlockCache::EvictExcessBlocks() {
+  while (blocks_.size() * (block_size_ + kBlockOverhead) > capacity_) {
+    if (probation_queue_.size() * 100 >= blocks_.size() * kProbationPercent) {
+      AdvanceProbationQueue();
+    } else {
+      AdvanceMainQueue();
+    }
+  }
+}
+
+void BlockCache::AdvanceProbationQueue() {
+  const Key key = probation_queue_.front();
+  probation_queue_.pop_front();
+  const auto entry = blocks_.find(key);
+  if (std::exchange(entry->second.frequency, 0) >= kPromotionFrequency) {
+    main_queue_.push_back(key);
+    return;
+  }
+  blocks_.erase(entry);
+  if (ghosts_.insert(key).second) ghost_queue_.push_back(key);
+  while (ghost_queue_.size() > blocks_.size()) {
+    ghosts_.erase(ghost_queue_.front());
+    ghost_queue_.pop_front();
+  }
+}
+
+void BlockCache::AdvanceMainQueue() {
+  const Key key = main_queue_.front();
+  main_queue_.pop_front();
+  const auto entry = blocks_.find(key);
+  if (entry->second.frequency == 0) {
+    blocks_.erase(entry);
+  } else {
+    --entry->second.frequency;
+    main_queue_.push_back(key);
+  }
+}
+
+}  // namespace spindown::manager

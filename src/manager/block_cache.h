@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <utility>
+
+#include "base/payload.h"
+#include "base/units.h"
+
+namespace spindown::manager {
+
+// The read cache of one node: whole aligned blocks, replaced by S3-FIFO (Yang et al., SOSP 2023).
+// A new block enters a small probationary queue, and moves to the main queue if it is read again
+// there or soon after its eviction. A scan therefore evicts no frequently read block.
+class BlockCache {
+ public:
+  // Separates the blocks of manager instances. Those of a stopped manager are evicted in time.
+  using OwnerId = uint64_t;
+
+  // `block_size` is a power of two.
+  explicit BlockCache(uint64_t block_size) : block_size_(block_size) {}
+
+  uint64_t block_size() const { return block_size_; }
+  OwnerId AllocateOwnerId() { return next_owner_id_++; }
+  // Evicts blocks until they occupy at most `capacity` bytes.
+  void SetCapacity(uint64_t capacity);
+
+  // Returns the contents of `range` if all of its blocks are cached.
+  std::optional<Payload> Read(OwnerId owner, ByteRange range);
+  // Caches the whole blocks of `data`, which starts at the block boundary `offset`.
+  void Insert(OwnerId owner, uint64_t offset, const Payload& data);
+  // Applies a write to the cached blocks that it overlaps.
+  void Update(OwnerId owner, uint64_t offset, const Payload& data);
+
+ private:
+  using Key = std::pair<OwnerId, uint64_t>;  // The second element is the block's offset.
+  struct Block {
+    Payload data;
+    uint8_t frequency = 0;
+  };
+
+  uint64_t GetBlockOffset(uint64_t offset) const { return offset & ~(block_size_ - 1); }
+  void EvictExcessBlocks();
+  void AdvanceProbationQueue();
+  void AdvanceMainQueue();
+
+  uint64_t block_size_;
+  uint64_t capacity_ = 0;
+  OwnerId next_owner_id_ = 0;
+  absl::flat_hash_map<Key, Block> blocks_;
+  std::deque<Key> probation_queue_;
+  std::deque<Key> main_queue_;
+  // Keys recently evicted from the probationary queue.
+  absl::flat_hash_set<Key> ghosts_;
+  std::deque<Key> ghost_queue_;
+};
+
+}  // namespace spindown::manager

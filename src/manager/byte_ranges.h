@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace spindown::manager {
+
+constexpr ByteRange MakeRange(uint64_t begin_offset, uint64_t end_offset) {
+  return {begin_offset, end_offset - begin_offset};
+}
+
+// Requires overlapping ranges.
+constexpr ByteRange IntersectRanges(ByteRange first, ByteRange second) {
+  return MakeRange(std::max(first.offset, second.offset), std::min(first.end(), second.end()));
+}
+
+constexpr ByteRange AlignOutward(ByteRange range, uint64_t alignment) {
+  return MakeRange(AlignDown(range.offset, alignment), AlignUp(range.end(), alignment));
+}
+
+// Appends `range` to `ranges`, which are sorted by offset, and merges it with the last element if
+// they overlap or are adjacent.
+template <typename Container>
+void AppendMerged(Container& ranges, ByteRange range) {
+  if (ranges.empty() || ranges.back().end() < range.offset) {
+    ranges.push_back(range);
+  } else {
+    ranges.back() = MakeRange(ranges.back().offset, std::max(ranges.back().end(), range.end()));
+  }
+}
+
+}  // namespace spindown::manager

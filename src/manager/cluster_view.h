@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+
+#include "rpc/control_messages.h"
+#include "runtime/runtime.h"
+
+namespace spindown::manager {
+
+// In model time: a spin-down, the spin-ups of other disks of the server, and the disk's own.
+inline constexpr Duration kMaxSpinUpWait = 45s;
+
+// What a node knows about one disk of the cluster: the controller's view and its own observations.
+// Both can be out of date, so they guide choices and never decide safety, except for `is_removed`.
+struct DiskStatus {
+  // How long other disks are preferred after a slow or failed request.
+  static constexpr Duration kPenaltyDuration = 5s;
+
+  DiskId id;
+  DiskView view;
+  NodePowerState power_state = NodePowerState::kOff;
+  bool is_removed = false;
+  BootId boot_id = 0;
+  PeerId peer{};  // Valid if IsNodeRunning() has ever been true.
+  TimePoint spinning_since;
+
+  uint32_t outstanding_read_count = 0;
+  TimePoint slow_until;         // A read was overdue.
+  TimePoint unreachable_until;  // A request failed.
+
+  bool IsNodeRunning() const {
+    return !is_removed &&
+           (power_state == NodePowerState::kOn || power_state == NodePowerState::kDraining);
+  }
+  bool IsAvailable() const { return IsNodeRunning() && view.state != DiskState::kFailed; }
+  bool IsDestroyed() const { return is_removed || (IsNodeRunning() && !IsAvailable()); }
+  bool IsSpinning() const { return IsNodeRunning() && spindown::IsSpinning(view.state); }
+  bool AllowsBackgroundIo() const {
+    return IsAvailable() && view.reclaim_mode != ReclaimMode::kNone;
+  }
+  bool AllowsLogRecords() const {
+    return IsAvailable() && power_state == NodePowerState::kOn && !view.should_drain_log;
+  }
+};
+
+class ClusterView {
+ public:
+  explicit ClusterView(Runtime& runtime) : runtime_(runtime) {}
+
+  void UpdateNodes(std::span<const NodeView> nodes);
+
+  // The reference stays valid and current. An unknown disk is reported as off.
+  DiskStatus& GetDisk(DiskId id);
+  const std::map<DiskId, DiskStatus>& disks() const { return disks_; }
+  // The capacity of the smallest log. Records are sized for it, so that they fit in every log.
+  uint64_t min_log_capacity() const { return min_log_capacity_; }
+
+ private:
+  Runtime& runtime_;
+  std::map<DiskId, DiskStatus> disks_;
+  uint64_t min_log_capacity_ = UINT64_MAX;
+};
+
+}  // namespace spindown::manager

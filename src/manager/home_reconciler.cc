@@ -1,0 +1,158 @@
+#include "manager/home_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "manager/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr size_t kMaxCopiesPerVolume = 4;
+constexpr uint64_t kCopyBatchSize = 4 * kMiB;
+constexpr Duration kMinRetryDelay = 2s;
+constexpr Duration kMaxRetryDelay = 1min;
+
+size_t CountReadableHomes(const Run& run) {
+  return std::ranges::count_if(run.homes(), [](const Home& home) {
+    return home.is_readable && !home.status->IsDestroyed();
+  });
+}
+
+// Removes the homes of `run` that have no writer and satisfy `is_obsolete`.
+template <typename Predicate>
+void RemoveHomes(Run& run, Predicate is_obsolete) {
+  for (size_t index = run.homes().size(); index-- > 0;) {
+    const Home& home = run.homes()[index];
+    if (!home.has_writer && is_obsolete(home)) run.RemoveHome(home.id);
+  }
+}
+
+}  // namespace
+
+Task<> HomeReconciler::RunLoop() {
+  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  while (true) {
+    bool is_converged = true;
+    for (size_t index = 0; index < volume_.runs.size(); ++index) {
+      DropObsoleteHomes(index);
+      is_converged &= volume_.runs[index].homes().size() == volume_.record.runs[index].disks.size();
+    }
+    is_converged &= !StartCopies();
+    committer_.CommitChangedHomes();
+    co_await (is_converged ? changes.Wait() : changes.WaitFor(kMinRetryDelay));
+  }
+}
+
+void HomeReconciler::DropObsoleteHomes(size_t run_index) {
+  Run& run = volume_.runs[run_index];
+  for (Home& home : run.homes()) {
+    if (home.is_readable && home.status->is_removed) volume_.InvalidateHome(run, home);
+  }
+  const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
+  const bool is_complete = std::ranges::all_of(disks, [&](DiskId disk) {
+    const Home* const home = run.FindReadableHome(disk);
+    return home != nullptr && !home->status->IsDestroyed();
+  });
+  // While a run lacks copies, an unreadable home keeps its new writes in two logs.
+  RemoveHomes(run, [&](const Home& home) {
+    return home.is_readable ? is_complete && std::ranges::count(disks, home.disk) == 0
+                            : CountReadableHomes(run) >= disks.size();
+  });
+  run.SortHomes(disks);
+}
+
+bool HomeReconciler::StartCopies() {
+  // Runs with the fewest copies come first.
+  std::vector<std::tuple<size_t, size_t, DiskId>> missing_homes;
+  for (size_t index = 0; index < volume_.runs.size(); ++index) {
+    for (const DiskId disk : volume_.record.runs[index].disks) {
+      if (volume_.runs[index].FindReadableHome(disk) != nullptr) continue;
+      missing_homes.emplace_back(CountReadableHomes(volume_.runs[index]), index, disk);
+    }
+  }
+  std::ranges::sort(missing_homes);
+  for (const auto& [readable_count, index, disk] : missing_homes) {
+    if (active_targets_.size() == kMaxCopiesPerVolume) break;
+    DiskStatus& target = volume_.host.cluster.GetDisk(disk);
+    const CopyState& copy = copies_[index];
+    if (!copy.is_active && volume_.clock.GetTime() >= copy.retry_time &&
+        CanStartCopy(volume_.runs[index], target)) {
+      tasks_.Spawn(BuildHome(index, target));
+    }
+  }
+  return !missing_homes.empty();
+}
+
+bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) const {
+  if (!target.IsAvailable() || active_targets_.contains(target.id)) return false;
+  const bool is_forced = std::ranges::any_of(run.homes(), [&](const Home& home) {
+    return (!home.is_readable || !home.status->IsAvailable()) && volume_.IsReclaimForced(run, home);
+  });
+  if (!target.AllowsBackgroundIo() && !is_forced) return false;
+  const bool has_source = std::ranges::any_of(
+      run.homes(), [](const Home& home) { return home.is_readable && home.status->IsAvailable(); });
+  // A run without a home can still be rebuilt if all of its allocated data is in logs.
+  return has_source || CountReadableHomes(run) == 0 ||
+         volume_.allocation.FindAllocated(run.range()).empty();
+}
+
+Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
+  Run& run = volume_.runs[run_index];
+  CopyState& copy = copies_[run_index];
+  copy.is_active = true;
+  active_targets_.insert(target.id);
+  const Semaphore::Permit permit = co_await volume_.host.copy_slots.Acquire();
+
+  HomeWriter writer(
+      volume_, run,
+      run.AddUnreadableHome(volume_.next_home_id++, target, volume_.model_clock.GetTime()),
+      IoPriority::kBackground);
+  RemoveHomes(run, [](const Home& home) { return !home.is_readable; });
+  // A home ID must be stored before its first use, or a later manager could reuse it.
+  co_await committer_.Commit();
+
+  if (const Result<> copied = co_await CopyRun(run_index, writer)) {
+    volume_.RecordProbe("manager.home_copied");
+    copies_.erase(run_index);
+  } else {
+    volume_.RecordProbe("manager.home_copy_failed");
+    spdlog::warn("volume {}: the copy of run {} to disk {} of {} failed: {}", volume_.id(),
+                 run_index, target.id.index, FormatNodeName(target.id.node),
+                 copied.error().message);
+    const Duration delay = std::clamp(copy.retry_delay * 2, kMinRetryDelay, kMaxRetryDelay);
+    copy = {.retry_delay = delay, .retry_time = volume_.clock.GetTime() + delay};
+  }
+  active_targets_.erase(target.id);
+  volume_.conditions_changed.Notify();
+  volume_.reclaim_requested.Notify();
+}
+
+Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
+  Run& run = volume_.runs[run_index];
+  const Version new_watermark = volume_.committed_version;
+  Run::BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
+  // A range that is allocated later holds only versions above `new_watermark`, and zeros.
+  for (const ByteRange allocated : volume_.allocation.FindAllocated(run.range())) {
+    for (uint64_t offset = allocated.offset; offset < allocated.end(); offset += kCopyBatchSize) {
+      if (std::ranges::count(volume_.record.runs[run_index].disks, writer.GetHome().disk) == 0) {
+        co_return MakeError(ErrorCode::kConflict, "the placement has changed");
+      }
+      HomeBatch batch;
+      batch.AddRange(IntersectRanges(allocated, {offset, kCopyBatchSize}));
+      writer.GetHome().copied_size += batch.data_size;
+      if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
+    }
+  }
+  const Result<> written = co_await writer.WriteLastBatch({}, new_watermark);
+  if (!written) co_return written;
+  writer.GetHome().is_readable = true;
+  run.CompletePass(writer.GetHome());
+  co_return {};
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+
+#include "manager/home_writer.h"
+#include "manager/state_committer.h"
+
+namespace spindown::manager {
+
+// Converges the homes of each run to the disks of the VolumeRecord: repair, migration and drain.
+//
+// Each attempt to fill a home gets a new HomeId, so that it starts from zeros. The home is stored
+// as unreadable before the copy, which holds back truncation. The copy covers the allocated ranges,
+// and reclaim then adds the writes that arrived meanwhile. An undesired home is dropped once every
+// desired home of its run is readable.
+class HomeReconciler {
+ public:
+  HomeReconciler(Volume& volume, StateCommitter& committer)
+      : volume_(volume), committer_(committer) {}
+
+  // Never completes. Requires a recovered volume.
+  Task<> RunLoop();
+
+ private:
+  struct CopyState {
+    bool is_active = false;
+    Duration retry_delay{};
+    TimePoint retry_time;
+  };
+
+  void DropObsoleteHomes(size_t run_index);
+  // Returns true if a desired home is missing.
+  bool StartCopies();
+  bool CanStartCopy(const Run& run, const DiskStatus& target) const;
+  Task<> BuildHome(size_t run_index, DiskStatus& target);
+  Task<Result<>> CopyRun(size_t run_index, HomeWriter& writer);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  std::map<size_t, CopyState> copies_;  // By run index.
+  std::set<DiskId> active_targets_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

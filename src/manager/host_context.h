@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "manager/block_cache.h"
+#include "manager/cluster_view.h"
+#include "manager/manager_host.h"
+#include "manager/write_buffer.h"
+#include "runtime/semaphore.h"
+
+namespace spindown::manager {
+
+// What the managers of one node share.
+struct HostContext : ManagerHostOptions {
+  explicit HostContext(ManagerHostOptions options);
+
+  // Converts a hardware delay to the time of Runtime::clock.
+  Duration ToRealDuration(Duration model_duration) const {
+    return FromSeconds(ToSeconds(model_duration) / config.time_scale);
+  }
+
+  ClusterView cluster;
+  uint64_t read_ahead_size;
+  BlockCache cache;
+  MemoryBudget memory;
+
+  // These bound the node's concurrent background operations, and thereby their memory.
+  Semaphore reclaim_slots{48};
+  Semaphore copy_slots{8};
+  Semaphore index_fetch_slots{128};
+};
+
+}  // namespace spindown::manager

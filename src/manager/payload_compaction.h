@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "base/payload.h"
+
+namespace spindown::manager {
+
+// Returns `data` for long-term storage: a copy, if it keeps much more memory alive than its size,
+// as a slice of a receive buffer does.
+inline Payload CompactPayload(Payload data) {
+  uint64_t retained_size = 0;
+  for (const Segment& segment : data.segments()) {
+    if (segment.tag != 0) return data;
+    if (segment.buffer) retained_size += segment.buffer->bytes().size();
+  }
+  if (retained_size <= data.size() + (data.size() / 8)) return data;
+  BufferPtr buffer = Buffer::Allocate(data.size());
+  data.CopyTo(buffer->bytes());
+  return Payload::FromBuffer(std::move(buffer), 0, data.size());
+}
+
+}  // namespace spindown::manager

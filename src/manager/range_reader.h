@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+
+#include "manager/read_planner.h"
+
+namespace spindown::manager {
+
+// One read of a volume's contents, for a client or for a background copy. Each sector of the result
+// is committed, and at least as new as every version that was committed when the read began.
+//
+// It reads all needed sources in parallel, and resolves a range again if its source fails or is
+// overdue. It reports damaged copies to the Volume, which has them repaired.
+class RangeReader {
+ public:
+  RangeReader(Volume& volume, IoPriority priority)
+      : volume_(volume), priority_(priority), planner_(volume, priority) {}
+
+  void ExcludeSource(const Source& source) { planner_.ExcludeSource(source); }
+
+  // Returns the concatenated contents of `ranges`, which must outlive the task. Fails with kIoError
+  // if a sector has no intact copy. If no copy is reachable, a client read waits until `deadline`,
+  // in model time, and then fails with kIoError; any other read fails with kUnavailable. Call it
+  // once.
+  Task<Result<Payload>> Read(std::span<const ByteRange> ranges, TimePoint deadline = {});
+
+  bool has_read_home() const { return has_read_home_; }
+  // True if the read waited for a spin-up or a boot.
+  bool has_stalled() const { return has_stalled_; }
+
+ private:
+  struct SourceRead {
+    Source source;
+    BootId boot_id = 0;
+    TimePoint send_time;
+    absl::InlinedVector<ByteRange, 1> ranges;
+    uint64_t size = 0;
+    uint64_t min_log_index = UINT64_MAX;
+    std::optional<PendingCall<DataResponse>> call;
+    ScopedCount outstanding_count;
+    ScopedCount spin_up_wait;
+  };
+  using SourceReads = absl::InlinedVector<SourceRead, 1>;
+
+  bool IsClientRead() const { return priority_ == IoPriority::kClientRead; }
+  // Returns the worst rank of the sources of the pieces without data, if there is such a piece.
+  std::optional<SourceRank> FindWorstRank() const;
+  void PlanMissingPieces();
+
+  SourceReads SendReads();
+  SourceRead SendRead(const Source& source);
+  void RecordSpinUp(SourceRead& read);
+  void RecordWakeReason(ByteRange range, DiskId disk);
+  bool ShouldAbandon(SourceRead& read);
+  void HandleResponse(const SourceRead& read, const Result<DataResponse>& response);
+  void HandleError(const SourceRead& read, const Error& error);
+
+  Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);
+  Task<Result<>> ReadDamagedPieces(TimePoint deadline);
+
+  Volume& volume_;
+  IoPriority priority_;
+  ReadPlanner planner_;
+  ReadPlan plan_;
+  Version start_version_;
+  std::vector<ScopedCount> node_waits_;
+  uint32_t failure_count_ = 0;
+  bool has_read_home_ = false;
+  bool has_stalled_ = false;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,82 @@
+#include "manager/read_barrier.h"
+
+#include <algorithm>
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kMinRoundTimeout = 100ms;
+constexpr Duration kMaxRoundTimeout = 2s;
+
+}  // namespace
+
+ReadBarrier::ReadBarrier(Volume& volume, StateCommitter& committer)
+    : volume_(volume), committer_(committer) {
+  tasks_.Spawn(RunRounds());
+}
+
+ReadBarrier::Ticket ReadBarrier::TakeTicket() {
+  round_requested_.NotifyOne();
+  return requested_round_ = started_round_ + 1;
+}
+
+Task<> ReadBarrier::Pass() {
+  const Ticket ticket = TakeTicket();
+  while (!HasPassed(ticket)) co_await round_passed_.Wait();
+}
+
+Task<> ReadBarrier::RunRounds() {
+  Duration timeout = kMinRoundTimeout;
+  while (true) {
+    while (HasPassed(requested_round_)) co_await round_requested_.Wait();
+    const uint64_t round = ++started_round_;
+    if (const Stream* const stream = SelectStream()) {
+      const StreamId stream_id = stream->id;
+      const auto first_call = SendConfirmation(*stream, 0, timeout);
+      const auto second_call = SendConfirmation(*stream, 1, timeout);
+      Result<EmptyResponse> confirmed = co_await first_call;
+      if (confirmed) confirmed = co_await second_call;
+      if (confirmed) {
+        CompleteRound(round);
+        timeout = kMinRoundTimeout;
+        continue;
+      }
+      if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
+      failed_stream_id_ = stream_id;
+      timeout = std::min(timeout * 2, kMaxRoundTimeout);
+    }
+    if (metadata_round_.empty()) metadata_round_.Spawn(RunMetadataRound(++started_round_));
+    if (!HasPassed(round)) co_await volume_.clock.WaitFor(round_passed_, timeout / 8);
+  }
+}
+
+Task<> ReadBarrier::RunMetadataRound(uint64_t round) {
+  volume_.RecordProbe("manager.barrier_in_metadata_store");
+  if (co_await committer_.ConfirmEpoch()) CompleteRound(round);
+}
+
+void ReadBarrier::CompleteRound(uint64_t round) {
+  passed_round_ = std::max(passed_round_, round);
+  round_passed_.NotifyAll();
+}
+
+// Returns the first open stream after the one that failed last, cyclically. The removal of a sealed
+// stream may have committed, in which case a recovery does not fence its members.
+const Stream* ReadBarrier::SelectStream() const {
+  const Stream* first = nullptr;
+  for (const auto& [stream_id, stream] : volume_.streams) {
+    if (!stream.IsOpen() || !std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning))
+      continue;
+    if (stream_id > failed_stream_id_) return &stream;
+    if (first == nullptr) first = &stream;
+  }
+  return first;
+}
+
+PendingCall<EmptyResponse> ReadBarrier::SendConfirmation(const Stream& stream, size_t member,
+                                                         Duration timeout) const {
+  return volume_.CallNode(*stream.disks[member], stream.members[member].boot_id,
+                          ConfirmEpochRequest{}, timeout);
+}
+
+}  // namespace spindown::manager

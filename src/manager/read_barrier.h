@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+
+#include "manager/state_committer.h"
+
+namespace spindown::manager {
+
+// Proves that no later manager was serving when a request arrived. A recovery fences at least one
+// member of every open stream before it serves, so it suffices that both members of one open stream
+// confirm the epoch, in a round that began after the arrival. If no pair answers, the metadata
+// store confirms it. One round serves all requests that arrived before it.
+class ReadBarrier {
+ public:
+  using Ticket = uint64_t;
+
+  ReadBarrier(Volume& volume, StateCommitter& committer);
+
+  // Starts the barrier for a request that has arrived. Requires a recovered volume.
+  Ticket TakeTicket();
+  bool HasPassed(Ticket ticket) const { return ticket <= passed_round_; }
+  // Notified whenever more tickets have passed.
+  WaitQueue& round_passed() { return round_passed_; }
+  // Takes a ticket and waits until it has passed.
+  Task<> Pass();
+
+ private:
+  Task<> RunRounds();
+  Task<> RunMetadataRound(uint64_t round);
+  void CompleteRound(uint64_t round);
+  const Stream* SelectStream() const;
+  PendingCall<EmptyResponse> SendConfirmation(const Stream& stream, size_t member,
+                                              Duration timeout) const;
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  uint64_t requested_round_ = 0;
+  uint64_t started_round_ = 0;
+  uint64_t passed_round_ = 0;
+  StreamId failed_stream_id_ = 0;
+  WaitQueue round_requested_;
+  WaitQueue round_passed_;
+  TaskScope metadata_round_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

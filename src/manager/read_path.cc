@@ -1,0 +1,126 @@
+#include "manager/read_path.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "manager/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr uint64_t kMaxReadAheadFactor = 8;
+
+}  // namespace
+
+void ReadPath::Read(ByteRange range, Reply<ReadVolumeResponse> reply) {
+  if (const Result<> valid = volume_.ValidateRange(range, kMaxVolumeRequestSize); !valid) {
+    reply.Send(ForwardError(valid));
+  } else if (read_count_ >= kMaxQueuedRequestCount) {
+    reply.Send(
+        MakeError(ErrorCode::kUnavailable, "the read queue of volume {} is full", volume_.id()));
+  } else {
+    tasks_.Spawn(ServeRead(range, std::move(reply)));
+  }
+}
+
+Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
+  const ScopedCount count = IncrementScoped(read_count_);
+  const TimePoint arrival_time = volume_.model_clock.GetTime();
+  const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
+  const uint64_t sequential_length = TrackSequence(range);
+  std::optional<Payload> cached = volume_.host.cache.Read(volume_.cache_owner, range);
+  ReadResult result;
+  if (cached) {
+    result.data = *std::move(cached);
+  } else {
+    result = co_await ServeMiss(range, sequential_length,
+                                arrival_time + volume_.config().request_timeout);
+  }
+  while (!barrier_.HasPassed(ticket)) co_await barrier_.round_passed().Wait();
+
+  CountRead(result, volume_.model_clock.GetTime() - arrival_time);
+  if (result.data) {
+    reply.Send(ReadVolumeResponse{*std::move(result.data)});
+  } else {
+    reply.Send(ForwardError(result.data));
+  }
+}
+
+Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequential_length,
+                                               TimePoint deadline) {
+  BlockCache& cache = volume_.host.cache;
+  const auto covering_fill = std::ranges::find_if(
+      fills_, [&](const CacheFill& fill) { return fill.range.Contains(range); });
+  if (covering_fill != fills_.end()) {
+    const bool has_stalled = covering_fill->reader->has_stalled();
+    co_await covering_fill->completed.Wait();
+    if (std::optional<Payload> cached = cache.Read(volume_.cache_owner, range)) {
+      co_return {.data = *std::move(cached), .has_stalled = has_stalled};
+    }
+  }
+
+  if (const std::optional<ByteRange> fill_range = SelectFillRange(range, sequential_length)) {
+    RangeReader reader(volume_, IoPriority::kClientRead);
+    CacheFill fill{.range = *fill_range, .reader = &reader};
+    fills_.push_front(fill);
+    const Version start_version = volume_.committed_version;
+    const Result<Payload> data = co_await reader.Read({&fill.range, 1}, deadline);
+    fill.completed.NotifyAll();
+    if (data) {
+      if (!volume_.FindRun(range.offset).MayHaveChanged(fill.range, start_version)) {
+        cache.Insert(volume_.cache_owner, fill.range.offset, *data);
+      }
+      co_return {data->Slice(range.offset - fill.range.offset, range.length), true,
+                 reader.has_stalled()};
+    }
+  }
+
+  // This also follows a failed fill, whose destroyed sector may be outside of `range`.
+  RangeReader reader(volume_, IoPriority::kClientRead);
+  Result<Payload> data = co_await reader.Read({&range, 1}, deadline);
+  co_return {std::move(data), reader.has_read_home(), reader.has_stalled()};
+}
+
+uint64_t ReadPath::TrackSequence(ByteRange range) {
+  auto* const sequence = std::ranges::find(recent_sequences_.begin(), recent_sequences_.end() - 1,
+                                           range.offset, &ByteRange::end);
+  const uint64_t length = sequence->end() == range.offset ? sequence->length : 0;
+  std::shift_right(recent_sequences_.begin(), sequence + 1, 1);
+  recent_sequences_.front() = MakeRange(range.offset - length, range.end());
+  return length;
+}
+
+std::optional<ByteRange> ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
+  const HostContext& host = volume_.host;
+  const ByteRange run = volume_.FindRun(range.offset).range();
+  const uint64_t read_ahead = std::clamp(sequential_length, host.read_ahead_size,
+                                         host.read_ahead_size * kMaxReadAheadFactor);
+  const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
+  const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), host.cache.block_size());
+  if (!run.Contains(fill) || fill.length > host.config.node.cache_size) return std::nullopt;
+
+  ReadPlan plan;
+  ReadPlanner(volume_, IoPriority::kClientRead).PlanRange(fill, plan);
+  const auto needed = std::ranges::find_if(plan, [&](const ReadPiece& piece) {
+    return piece.source.home != 0 && piece.range.Overlaps(range);
+  });
+  const bool needs_one_home =
+      needed != plan.end() && std::ranges::all_of(plan, [&](const ReadPiece& piece) {
+        return !piece.data.empty() || piece.source == needed->source;
+      });
+  return needs_one_home ? std::optional(fill) : std::nullopt;
+}
+
+void ReadPath::CountRead(const ReadResult& result, Duration latency) {
+  VolumeCounters& counters = volume_.counters;
+  ++counters.read_count;
+  if (result.has_read_home) ++counters.home_read_count;
+  if (latency > volume_.host.config.policy.target_latency) {
+    ++counters.slow_read_count;
+    if (result.has_stalled) ++counters.stalled_read_count;
+  }
+  const auto* const bound = std::ranges::lower_bound(kReadLatencyBounds, latency);
+  ++volume_.read_latency_counts[bound - kReadLatencyBounds.begin()];
+}
+
+}  // namespace spindown::manager

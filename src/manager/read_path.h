@@ -1,0 +1,54 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "manager/range_reader.h"
+#include "manager/read_barrier.h"
+#include "rpc/volume_messages.h"
+
+namespace spindown::manager {
+
+// Serves the reads of one volume from the cache, or else from the best copy. A miss that needs a
+// home also reads the rest of its cache blocks and some read-ahead, if that needs no other disk.
+// The read barrier overlaps the disk read. Requires a recovered volume.
+class ReadPath {
+ public:
+  ReadPath(Volume& volume, ReadBarrier& barrier) : volume_(volume), barrier_(barrier) {}
+
+  void Read(ByteRange range, Reply<ReadVolumeResponse> reply);
+
+ private:
+  struct ReadResult {
+    Result<Payload> data;
+    bool has_read_home = false;
+    bool has_stalled = false;
+  };
+
+  // A read in progress whose result will be cached.
+  struct CacheFill : boost::intrusive::list_base_hook<
+                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    ByteRange range;
+    const RangeReader* reader = nullptr;
+    WaitQueue completed;
+  };
+
+  Task<> ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply);
+  Task<ReadResult> ServeMiss(ByteRange range, uint64_t sequential_length, TimePoint deadline);
+  // Returns the length of the sequence of recent reads that `range` continues.
+  uint64_t TrackSequence(ByteRange range);
+  std::optional<ByteRange> SelectFillRange(ByteRange range, uint64_t sequential_length);
+  void CountRead(const ReadResult& result, Duration latency);
+
+  Volume& volume_;
+  ReadBarrier& barrier_;
+  uint32_t read_count_ = 0;
+  std::array<ByteRange, 8> recent_sequences_{};  // Most recently extended first.
+  boost::intrusive::list<CacheFill, boost::intrusive::constant_time_size<false>> fills_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,113 @@
+#include "manager/read_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "manager/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index) {
+  if (source.home != 0 && !plan.empty() && plan.back().source == source &&
+      plan.back().data.empty() && plan.back().range.end() == range.offset) {
+    plan.back().range.length += range.length;
+  } else {
+    plan.push_back({.range = range, .source = source, .log_index = log_index});
+  }
+}
+
+SourceRank RankStoppedNode(NodePowerState power_state) {
+  if (power_state == NodePowerState::kBooting) return SourceRank::kNodeBooting;
+  return power_state == NodePowerState::kOff ? SourceRank::kNodeOff : SourceRank::kNodeFailed;
+}
+
+}  // namespace
+
+void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan) const {
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    Run& run = volume_.FindRun(offset);
+    const ByteRange part = IntersectRanges(range, run.range());
+    run.redirects().VisitRange(part, [&](const Redirect& entry) {
+      PlanUnloggedRange(run, MakeRange(offset, entry.offset), plan);
+      PlanLoggedRange(run, entry, plan);
+      offset = entry.end();
+      return true;
+    });
+    PlanUnloggedRange(run, MakeRange(offset, part.end()), plan);
+    offset = part.end();
+  }
+}
+
+void ReadPlanner::PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) const {
+  if (range.length == 0) return;
+  uint64_t offset = range.offset;
+  const auto append_zeros_until = [&](uint64_t end_offset) {
+    if (offset == end_offset) return;
+    const ByteRange zeros = MakeRange(offset, end_offset);
+    plan.push_back({.range = zeros, .data = Payload::FromZeros(zeros.length)});
+  };
+  for (const ByteRange allocated : volume_.allocation.FindAllocated(range)) {
+    append_zeros_until(allocated.offset);
+    AppendDiskPiece(plan, allocated, SelectSource(run, Version{}, 0), 0);
+    offset = allocated.end();
+  }
+  append_zeros_until(range.end());
+}
+
+void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const {
+  if (entry.is_zero) {
+    plan.push_back({.range = entry.range(), .data = Payload::FromZeros(entry.length)});
+  } else if (auto data = volume_.write_buffer.Read(entry.version, entry.range())) {
+    plan.push_back({.range = entry.range(), .data = *std::move(data)});
+  } else {
+    AppendDiskPiece(plan, entry.range(), SelectSource(run, entry.version, entry.stream),
+                    entry.index);
+  }
+}
+
+Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream) const {
+  Source best;
+  std::pair<SourceRank, uint32_t> best_cost(SourceRank::kDestroyed, 0);
+  const auto consider_source = [&](const Source& source) {
+    const std::pair cost(RankSource(source), source.disk->outstanding_read_count);
+    if (cost < best_cost && std::ranges::count(excluded_sources_, source) == 0) {
+      best = source;
+      best_cost = cost;
+    }
+  };
+  for (const Home& home : run.homes()) {
+    if (home.is_readable && home.watermark >= version) {
+      consider_source({.disk = home.status, .run = &run, .home = home.id});
+    }
+  }
+  if (stream != 0 && best_cost.first > SourceRank::kSpinningLog) {
+    for (DiskStatus* const disk : volume_.streams.at(stream).disks) {
+      consider_source({.disk = disk, .stream = stream});
+    }
+  }
+  return best;
+}
+
+SourceRank ReadPlanner::RankSource(const Source& source) const {
+  if (source.disk == nullptr || source.disk->IsDestroyed()) return SourceRank::kDestroyed;
+  const DiskStatus& disk = *source.disk;
+  if (!disk.IsNodeRunning()) return RankStoppedNode(disk.power_state);
+  const TimePoint now = volume_.clock.GetTime();
+  const bool is_log = source.home == 0;
+  if (now < disk.unreachable_until) return SourceRank::kUnreachable;
+  if (disk.view.state == DiskState::kSpinningUp) return SourceRank::kSpinningUp;
+  if (!disk.IsSpinning()) {
+    // An outstanding read has started a spin-up that the view does not show yet.
+    if (disk.outstanding_read_count > 0) return SourceRank::kSpinningUp;
+    return is_log ? SourceRank::kStandbyLog : SourceRank::kStandbyHome;
+  }
+  if (now < disk.slow_until) return SourceRank::kSlow;
+  if (is_log) return SourceRank::kSpinningLog;
+  if (priority_ != IoPriority::kClientRead) {
+    return disk.AllowsBackgroundIo() ? SourceRank::kSpinningHome : SourceRank::kIdleHome;
+  }
+  return disk.view.is_read_preferred ? SourceRank::kPreferredHome : SourceRank::kSpinningHome;
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,153 @@
+#include "manager/reclaimer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "manager/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+// With two, a disk writes one home while the data for the next one is read.
+constexpr uint32_t kMaxWorkersPerDisk = 2;
+constexpr double kLazyBacklogFraction = 0.5;
+constexpr Duration kRetryDelay = 2s;
+// In model time.
+constexpr Duration kEagerBatchAge = 1s;
+constexpr Duration kLazyCheckInterval = 10s;
+
+bool IsRepairDue(const Home& home) {
+  return !home.damaged_ranges.empty() &&
+         (home.status->IsSpinning() || home.status->AllowsBackgroundIo());
+}
+
+}  // namespace
+
+Task<> Reclaimer::RunLoop() {
+  ChangeSignal::Subscription requests(volume_.reclaim_requested, volume_.model_clock);
+  while (true) {
+    DropReclaimedBuffers();
+    const std::optional<Duration> interval = StartDueWorkers();
+    co_await (interval ? requests.WaitFor(*interval) : requests.Wait());
+  }
+}
+
+std::optional<Duration> Reclaimer::StartDueWorkers() {
+  bool has_work = volume_.backlog.entry_count > 0;
+  Duration interval = std::min(kLazyCheckInterval, volume_.config().lazy_reclaim_age);
+  const TimePoint now = volume_.clock.GetTime();
+  for (const Run& run : volume_.runs) {
+    for (const Home& home : run.homes()) {
+      has_work |= !home.damaged_ranges.empty();
+      if (home.status->view.reclaim_mode == ReclaimMode::kEager || now < home.retry_time) {
+        interval = kEagerBatchAge;
+      }
+      if (!HasDueWork(run, home)) continue;
+      uint32_t& worker_count = worker_counts_[home.disk];
+      if (worker_count < kMaxWorkersPerDisk) {
+        workers_.Spawn(SweepDisk(home.status, IncrementScoped(worker_count)));
+      }
+    }
+  }
+  return has_work ? std::optional(interval) : std::nullopt;
+}
+
+// Drops the records that every home has, and the flushed ones that only sleeping homes lack.
+void Reclaimer::DropReclaimedBuffers() {
+  Version reclaimed = volume_.committed_version;
+  Version flushed = volume_.write_buffer.flush_version();
+  for (const Run& run : volume_.runs) {
+    for (const Home& home : run.homes()) {
+      if (!run.HasPendingData(home)) continue;
+      reclaimed = std::min(reclaimed, home.pending_after);
+      if (volume_.CanReclaim(home)) flushed = std::min(flushed, home.pending_after);
+    }
+  }
+  volume_.write_buffer.DropThrough(std::max(reclaimed, flushed));
+}
+
+bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
+  if (!run.HasPendingData(home)) return false;
+  if (volume_.IsReclaimForced(run, home)) return true;
+  const ReclaimMode mode = home.status->view.reclaim_mode;
+  if (mode == ReclaimMode::kNone) return false;
+  const Duration max_age =
+      mode == ReclaimMode::kEager ? kEagerBatchAge : volume_.config().lazy_reclaim_age;
+  return volume_.model_clock.GetTime() - home.pending_since >= max_age ||
+         home.watermark < run.urgent_version ||
+         home.pending_after < volume_.write_buffer.flush_version() ||
+         (volume_.GetBacklogFraction() >= kLazyBacklogFraction && volume_.CanReclaim(run));
+}
+
+bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
+  return home.is_readable && !home.has_writer && home.status->IsAvailable() &&
+         (IsPassDue(run, home) || IsRepairDue(home)) && volume_.clock.GetTime() >= home.retry_time;
+}
+
+Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount worker_count) {
+  for (size_t index = 0; index < volume_.runs.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    Run& run = volume_.runs[index];
+    const auto is_due = [&](const Home& home) {
+      return home.status == disk && HasDueWork(run, home);
+    };
+    if (std::ranges::none_of(run.homes(), is_due)) continue;
+    const Semaphore::Permit permit = co_await volume_.host.reclaim_slots.Acquire();
+    const auto home = std::ranges::find_if(run.homes(), is_due);
+    if (home != run.homes().end()) co_await UpdateHome(run, *home);
+  }
+  volume_.reclaim_requested.Notify();
+}
+
+Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
+  const bool is_urgent = home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
+  HomeWriter writer(volume_, run, home,
+                    is_urgent ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
+  const Result<> result =
+      co_await (IsRepairDue(home) ? RepairDamage(writer) : RunPass(run, writer));
+  if (!result) {
+    volume_.RecordProbe("manager.reclaim_failed");
+    writer.GetHome().retry_time = volume_.clock.GetTime() + kRetryDelay;
+  }
+}
+
+Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
+  const Version watermark = writer.GetHome().watermark;
+  const Version new_watermark = volume_.committed_version;
+  Run::BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
+
+  ByteRange remaining = run.range();
+  const auto collect_batch = [&] {
+    HomeBatch batch;
+    run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
+      if (entry.version <= watermark || entry.version > new_watermark) return true;
+      batch.AddRange(entry.range(), entry.is_zero);
+      remaining = MakeRange(entry.end(), remaining.end());
+      return !batch.IsFull();
+    });
+    return batch;
+  };
+  HomeBatch batch = collect_batch();
+  for (; batch.IsFull(); batch = collect_batch()) {
+    if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
+  }
+  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
+  if (!written || !writer.GetHome().is_readable) co_return written;
+  run.CompletePass(writer.GetHome());
+  committer_.ScheduleCommit();
+  co_return {};
+}
+
+// Damage that this fails to repair is reported again by the next read or scrub of it.
+Task<Result<>> Reclaimer::RepairDamage(HomeWriter& writer) {
+  std::vector<ByteRange>& damaged_ranges = writer.GetHome().damaged_ranges;
+  std::ranges::sort(damaged_ranges, std::greater());
+  HomeBatch batch;
+  for (; !damaged_ranges.empty() && !batch.IsFull(); damaged_ranges.pop_back()) {
+    batch.AddRange(damaged_ranges.back());
+  }
+  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), {});
+  if (written) volume_.RecordProbe("manager.home_repaired");
+  co_return written;
+}
+
+}  // namespace spindown::manager

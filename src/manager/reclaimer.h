@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "manager/home_writer.h"
+#include "manager/state_committer.h"
+
+namespace spindown::manager {
+
+// Writes pending data to the readable homes of a volume, and rewrites their damaged ranges. A pass
+// covers all pending data of one home in offset order. Different disks work in parallel.
+//
+// DiskView::reclaim_mode decides when a pass is due. kEager: at once. kLazy: when the data is old,
+// or when its memory, its log space or its share of the backlog bound is needed. kNone: only if
+// Volume::IsReclaimForced.
+class Reclaimer {
+ public:
+  Reclaimer(Volume& volume, StateCommitter& committer) : volume_(volume), committer_(committer) {}
+
+  // Never completes. Requires a recovered volume.
+  Task<> RunLoop();
+
+ private:
+  // Returns the model time until the next check, or nothing if no data is pending or damaged.
+  std::optional<Duration> StartDueWorkers();
+  void DropReclaimedBuffers();
+  bool IsPassDue(const Run& run, const Home& home) const;
+  bool HasDueWork(const Run& run, const Home& home) const;
+
+  Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
+  Task<> UpdateHome(Run& run, Home& home);
+  Task<Result<>> RunPass(Run& run, HomeWriter& writer);
+  Task<Result<>> RepairDamage(HomeWriter& writer);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  std::map<DiskId, uint32_t> worker_counts_;
+  TaskScope workers_;
+};
+
+}  // namespace spindown::manager

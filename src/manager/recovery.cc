@@ -1,0 +1,79 @@
+#include "manager/recovery.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "manager/stream_recovery.h"
+
+namespace spindown::manager {
+namespace {
+
+// The event loop serves heartbeats and other volumes after this many records.
+constexpr size_t kRecordsPerTimeSlice = 65536;
+
+}  // namespace
+
+Task<> Recovery::RecoverVolume() {
+  std::vector<Stream*> old_streams;
+  for (auto& [stream_id, stream] : volume_.streams) {
+    if (stream.epoch < volume_.epoch()) old_streams.push_back(&stream);
+  }
+  TaskScope recoveries;
+  for (Stream* const stream : old_streams) recoveries.Spawn(RecoverStream(*stream));
+  co_await recoveries.Join();
+  co_await writer_.AwaitCommits();
+  co_await RebuildRedirectMaps();
+
+  for (Stream* const stream : old_streams) stream->end_index = stream->committed_end_index;
+  committer_.EnableTruncation();
+  co_await committer_.Commit();
+}
+
+Task<> Recovery::RecoverStream(Stream& stream) {
+  StreamRecovery recovery(volume_, stream);
+  const RecoveredStream recovered = co_await recovery.Recover();
+  std::vector<Redirect>& records = records_[stream.id];
+  for (const LogIndexEntry& entry : recovered.committed_entries) {
+    if (IsReclaimed(entry.range, entry.version)) continue;
+    records.push_back(
+        Redirect::Make(entry.range, entry.is_zero, entry.version, {stream.id, entry.index}));
+  }
+  for (const LogRecord& record : recovered.tail) {
+    if (IsReclaimed(record.range, record.version)) continue;
+    volume_.RecordProbe("manager.recovery_relogged");
+    writer_.AppendCopy(record, AppendClass::kRecovery, *this);
+  }
+}
+
+void Recovery::HandleCommit(const LogRecord& record, LogLocation location) {
+  records_[location.stream].push_back(
+      Redirect::Make(record.range, record.data.empty(), record.version, location));
+}
+
+// The record that superseded such a record may have been truncated, so it must be ignored.
+bool Recovery::IsReclaimed(ByteRange range, Version version) const {
+  return version <= volume_.FindRun(range.offset).min_watermark();
+}
+
+Task<> Recovery::RebuildRedirectMaps() {
+  // Of the copies of one version the last is kept: that in the newest stream with intact members.
+  std::vector<Redirect> records;
+  for (const bool needs_evacuation : {true, false}) {
+    for (auto& [stream_id, stream_records] : records_) {
+      if (volume_.streams.at(stream_id).NeedsEvacuation() != needs_evacuation) continue;
+      records.insert(records.end(), stream_records.begin(), stream_records.end());
+      stream_records = std::vector<Redirect>();
+    }
+  }
+  if (!std::ranges::is_sorted(records, {}, &Redirect::version)) {
+    std::ranges::stable_sort(records, {}, &Redirect::version);
+  }
+  const TimePoint model_time = volume_.model_clock.GetTime();
+  size_t applied_count = 0;
+  for (const Redirect& record : records) {
+    volume_.FindRun(record.offset).ApplyRecord(record, model_time);
+    if (++applied_count % kRecordsPerTimeSlice == 0) co_await volume_.clock.SleepFor(1us);
+  }
+}
+
+}  // namespace spindown::manager

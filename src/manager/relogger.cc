@@ -1,0 +1,184 @@
+#include "manager/relogger.h"
+
+#include <algorithm>
+
+#include "manager/byte_ranges.h"
+#include "manager/payload_cursor.h"
+#include "manager/range_reader.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kProgressCheckInterval = 100ms;
+constexpr Duration kReleaseValidity = 5s;  // A logger repeats its request every second.
+constexpr Duration kForcedReclaimDelay = 5s;
+constexpr size_t kMaxStreamCount = 256;  // Bounds the fan-out of a recovery.
+constexpr size_t kMaxBatchEntryCount = 1024;
+constexpr uint64_t kBatchSizeInRecords = 4;
+// Client writes queue behind this much re-logged data at most, plus one record.
+constexpr uint64_t kMaxUncommittedSize = 512 * kKiB;
+
+}  // namespace
+
+void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
+  Stream* const stream = volume_.FindStream(request.stream);
+  if (stream == nullptr) return;
+  volume_.RecordProbe("manager.log_release_requested");
+  committer_.ResendTruncation(request.stream);
+  const TimePoint now = volume_.clock.GetTime();
+  stream->release_end_index = std::max(stream->release_end_index, request.end_index);
+  stream->release_expiry = now + kReleaseValidity;
+  if (request.fill_fraction >= kThrottleThreshold)
+    stream->forced_release_expiry = now + kReleaseValidity;
+  volume_.conditions_changed.Notify();
+}
+
+Task<> Relogger::RunLoop() {
+  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  while (true) {
+    const Releases releases = PlanReleases();
+    if (releases.empty()) {
+      co_await changes.Wait();
+      continue;
+    }
+    for (Run* const run : RequestReclaim(releases)) co_await RelogRun(*run);
+    if (CanTruncate(releases)) committer_.RequestCommit();
+    co_await volume_.clock.SleepFor(kProgressCheckInterval);
+  }
+}
+
+Relogger::Releases Relogger::PlanReleases() {
+  const TimePoint now = volume_.clock.GetTime();
+  Releases releases;
+  bool is_blocked = false;
+  size_t newer_stream_count = volume_.streams.size();
+  for (const auto& [stream_id, stream] : volume_.streams) {
+    const bool is_excess = --newer_stream_count >= kMaxStreamCount && stream.end_index;
+    if (stream.start_index == stream.committed_end_index) continue;
+    if ((stream.NeedsEvacuation() || is_excess) && !volume_.directive.should_quiesce) {
+      const bool can_relog = CanRelog(stream, true);
+      is_blocked |= !can_relog;
+      releases[stream_id] = {UINT64_MAX, can_relog, !can_relog && now >= forced_reclaim_time_};
+    } else if (now < stream.release_expiry && stream.start_index < stream.release_end_index) {
+      releases[stream_id] = {stream.release_end_index, CanRelog(stream, false),
+                             now < stream.forced_release_expiry};
+    }
+  }
+  forced_reclaim_time_ =
+      is_blocked ? std::min(forced_reclaim_time_, now + kForcedReclaimDelay) : TimePoint::max();
+  return releases;
+}
+
+bool Relogger::CanRelog(const Stream& stream, bool is_evacuation) const {
+  const StreamAppender* const target = writer_.SelectStream(volume_.clock.GetTime());
+  if (target == nullptr || target->stream().NeedsEvacuation() || volume_.directive.should_quiesce) {
+    return false;
+  }
+  if (is_evacuation) return target->fill_fraction() < 1;
+  return (&target->stream() != &stream && target->fill_fraction() < kRelocationLimit) ||
+         IsCompactionUseful();
+}
+
+// True if most of the volume's records are dead, so that re-logging shrinks its use of the logs.
+bool Relogger::IsCompactionUseful() const {
+  uint64_t record_count = 0;
+  for (const auto& [stream_id, stream] : volume_.streams) {
+    record_count += stream.committed_end_index - stream.start_index;
+  }
+  // A few records can pin a tail behind which the records of other volumes are dead.
+  return volume_.backlog.entry_count * 2 < record_count ||
+         volume_.backlog.data_size <= writer_.GetMaxRecordSize();
+}
+
+std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
+  std::vector<Run*> runs_to_relog;
+  for (Run& run : volume_.runs) {
+    const auto request_reclaim = [&](Version& requested_version) {
+      if (requested_version > run.min_watermark()) return;
+      requested_version = run.last_version();
+      volume_.reclaim_requested.Notify();
+    };
+    bool should_relog = false;
+    for (const LogLocation& pin : run.pins()) {
+      const auto release = releases.find(pin.stream);
+      if (release == releases.end() || pin.index >= release->second.end_index) continue;
+      if (volume_.CanReclaim(run)) {
+        request_reclaim(run.urgent_version);
+        continue;
+      }
+      if (release->second.is_forced) request_reclaim(run.forced_version);
+      should_relog |= release->second.can_relog;
+    }
+    if (should_relog) runs_to_relog.push_back(&run);
+  }
+  return runs_to_relog;
+}
+
+bool Relogger::CanTruncate(const Releases& releases) const {
+  return std::ranges::any_of(volume_.ComputeStartIndexes(), [&](const auto& entry) {
+    const auto& [stream_id, start_index] = entry;
+    return releases.contains(stream_id) && start_index > volume_.streams.at(stream_id).start_index;
+  });
+}
+
+Task<> Relogger::RelogRun(Run& run) {
+  for (ByteRange remaining = run.range(); remaining.length > 0;) {
+    const Releases releases = PlanReleases();
+    std::vector<Redirect> entries;
+    std::vector<ByteRange> data_ranges;
+    uint64_t data_size = 0;
+    run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
+      const auto release = releases.find(entry.stream);
+      if (release != releases.end() && release->second.can_relog &&
+          entry.index < release->second.end_index) {
+        entries.push_back(entry);
+        if (!entry.is_zero) data_ranges.push_back(entry.range());
+        data_size += entry.data_size();
+      }
+      return entries.size() < kMaxBatchEntryCount &&
+             data_size < kBatchSizeInRecords * writer_.GetMaxRecordSize();
+    });
+    if (entries.empty()) break;
+    remaining = MakeRange(entries.back().end(), remaining.end());
+
+    RangeReader reader(volume_, IoPriority::kUrgentReclaim);
+    const Result<Payload> data = co_await reader.Read(data_ranges);
+    if (data) {
+      co_await AppendCopies(run, entries, *data);
+    } else {
+      volume_.RecordProbe("manager.relog_read_failed");
+      co_await volume_.clock.SleepFor(kProgressCheckInterval);
+    }
+  }
+  run.RecomputePins();
+}
+
+Task<> Relogger::AppendCopies(Run& run, const std::vector<Redirect>& entries, const Payload& data) {
+  volume_.RecordProbe("manager.relogged");
+  PayloadCursor cursor(data);
+  uint64_t uncommitted_size = 0;
+  for (const Redirect& entry : entries) {
+    if (uncommitted_size >= kMaxUncommittedSize || writer_.IsWindowFull()) {
+      co_await writer_.AwaitCommits();
+      uncommitted_size = 0;
+    }
+    // Where the entry has been superseded, the reader may have returned the newer data.
+    const Payload entry_data = cursor.Take(entry.data_size());
+    run.redirects().VisitRange(entry.range(), [&](const Redirect& live) {
+      if (live.version != entry.version) return true;
+      LogRecord copy{.version = live.version, .range = live.range()};
+      if (!live.is_zero) copy.data = entry_data.Slice(live.offset - entry.offset, live.length);
+      writer_.AppendCopy(copy, AppendClass::kRelocation, *this);
+      return true;
+    });
+    uncommitted_size += entry.data_size();
+  }
+  co_await writer_.AwaitCommits();
+}
+
+void Relogger::HandleCommit(const LogRecord& record, LogLocation location) {
+  volume_.FindRun(record.range.offset)
+      .RelocateRecord(Redirect::Make(record.range, record.data.empty(), record.version, location));
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "manager/cluster_view.h"
+#include "metadata/metadata_store.h"
+#include "metadata/schema.h"
+
+namespace spindown::manager {
+
+// Thresholds of a log's fill fraction and of a volume's backlog fraction.
+inline constexpr double kRelocationLimit = 0.7;    // Above it, a log relieves no other log.
+inline constexpr double kThrottleThreshold = 0.9;  // Writes slow down, and reclaim is forced.
+inline constexpr double kFullThreshold = 0.98;     // Writes wait.
+
+// A stream of the logger view. Its seal and start index can be ahead of the metadata store.
+struct Stream : StreamRecord {
+  std::array<DiskStatus*, 2> disks{};
+  // The boot ID in which each member is known to hold every committed record.
+  std::array<BootId, 2> verified_boot_ids{};
+  uint64_t committed_end_index = 0;
+  // Set until the metadata store has the stream: the revisions of the members' NodeRecords.
+  std::optional<std::array<Revision, 2>> opening_node_revisions;
+  // A member lacks a committed record, or holds it with a wrong checksum.
+  bool is_damaged = false;
+
+  // From the last ReleaseLogRequests.
+  uint64_t release_end_index = 0;
+  TimePoint release_expiry;
+  TimePoint forced_release_expiry;  // Of a request from a log above kThrottleThreshold.
+
+  bool IsOpen() const { return !opening_node_revisions && !end_index; }
+  bool NeedsEvacuation() const {
+    return is_damaged || !std::ranges::all_of(disks, &DiskStatus::AllowsLogRecords);
+  }
+  bool HasRestarted(size_t member) const {
+    return disks[member]->boot_id > verified_boot_ids[member];
+  }
+  bool IsOnPair(const LogPair& pair) const {
+    return std::ranges::is_permutation(pair, LogPair{members[0].disk, members[1].disk});
+  }
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "manager/volume.h"
+#include "rpc/log_messages.h"
+
+namespace spindown::manager {
+
+// From best to worst.
+enum class StreamHealth : uint8_t {
+  kReady,
+  kDelayed,  // An append is overdue, or waits for a spin-up.
+  kStandby,  // An append would spin a disk up.
+  kFailing,
+};
+
+// Pipelines appends to both members of one open stream, and retries each until it commits. An
+// index is never reused for a different record. Destruction abandons the uncommitted appends.
+class StreamAppender {
+ public:
+  class Observer {
+   public:
+    // The records at `count` consecutive queue positions are durable on both members.
+    virtual void HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) = 0;
+    // The health or the fill fraction has changed without a commit.
+    virtual void HandleStreamChange() = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  using Records = decltype(AppendLogRequest::records);
+
+  StreamAppender(Volume& volume, Stream& stream, Observer& observer);
+
+  Stream& stream() const { return stream_; }
+  // The queue position after the last record that was sent to this stream.
+  uint64_t end_position() const { return end_position_; }
+  double fill_fraction() const { return std::max(fill_fractions_[0], fill_fractions_[1]); }
+  // True if a member has restarted or its disk has failed, so that no append can commit.
+  bool IsBroken() const { return is_broken_ || stream_.HasRestarted(0) || stream_.HasRestarted(1); }
+  bool WasRecentlySlow(TimePoint now) const { return now < slow_until_; }
+  StreamHealth GetHealth(TimePoint now) const;
+  // The time at which the oldest uncommitted append is overdue, or TimePoint::max().
+  TimePoint GetHedgeTime() const;
+
+  // Sends `records`, which are at consecutive positions of the LogWriter's queue.
+  void Append(uint64_t first_position, Records records, AppendClass append_class, TimePoint now);
+
+ private:
+  struct Batch {
+    uint64_t first_position = 0;
+    uint64_t first_index = 0;
+    AppendClass append_class = AppendClass::kClient;
+    TimePoint send_time;
+    Records records;
+    std::array<std::optional<PendingCall<AppendLogResponse>>, 2> calls;
+  };
+
+  PendingCall<AppendLogResponse> SendBatch(const Batch& batch, size_t member) const;
+  Task<> AwaitAcknowledgements();
+  void CommitOldestBatch();
+  void HandleAppendError(size_t member, const Error& error);
+  Task<> RefreshFillFractions();
+
+  Volume& volume_;
+  Stream& stream_;
+  Observer& observer_;
+  std::deque<Batch> batches_;
+  uint64_t next_index_ = 0;
+  uint64_t end_position_ = 0;
+  std::array<double, 2> fill_fractions_{};
+  uint32_t failure_count_ = 0;  // Since the last commit.
+  bool is_broken_ = false;
+  TimePoint slow_until_;
+  WaitQueue batch_sent_;
+  WaitQueue log_filled_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "manager/allocation_map.h"
+#include "manager/change_signal.h"
+#include "manager/host_context.h"
+#include "manager/run.h"
+#include "manager/stream.h"
+#include "manager/wait_registry.h"
+
+namespace spindown::manager {
+
+// Bounds the reads, the writes and the other requests that one manager holds.
+inline constexpr size_t kMaxQueuedRequestCount = 65536;
+
+// The state of one volume in one epoch, shared by the components of its manager. It is the source
+// of truth: the VolumeState in the metadata store is an earlier snapshot of it.
+struct Volume {
+  // Notifies `stopped` when the phase becomes kStopped.
+  Volume(HostContext& host_context, VolumeDirective first_directive, ChangeSignal& stopped);
+
+  VolumeId id() const { return directive.volume; }
+  Epoch epoch() const { return directive.epoch; }
+  const ManagerConfig& config() const { return host.config.manager; }
+  void RecordProbe(std::string_view name) const { host.runtime.probes.RecordHit(name); }
+
+  // Fails with kInvalidArgument unless `range` is nonempty, sector-aligned, within the volume and
+  // at most `max_length` bytes long.
+  Result<> ValidateRange(ByteRange range, uint64_t max_length) const;
+
+  // Appends the runs of `record` that are missing. Their homes come from `stored_runs`; a run that
+  // has never had a home gets its desired homes, which are readable at once.
+  void AppendRuns(std::span<const RunState> stored_runs);
+  // Requires an `offset` within a run.
+  Run& FindRun(uint64_t offset);
+
+  Stream& AddStream(const StreamRecord& stream_record);
+  Stream* FindStream(StreamId stream_id);
+  // Returns, for each stream, the index below which the volume needs none of its records.
+  std::map<StreamId, uint64_t> ComputeStartIndexes() const;
+
+  double GetBacklogFraction() const;
+  // True if writes are delayed, so that reclaim overrides the power policy.
+  bool IsUnderWritePressure() const {
+    return is_short_of_log_space || GetBacklogFraction() >= kThrottleThreshold;
+  }
+  // True if the power policy allows reclaim to `home` now, and the last attempt did not just fail.
+  bool CanReclaim(const Home& home) const;
+  // Likewise for every home of `run` that has pending data.
+  bool CanReclaim(const Run& run) const;
+  // True if `home` must be brought up to date even if that wakes its disk or boots its node.
+  bool IsReclaimForced(const Run& run, const Home& home) const {
+    return run.HasPendingData(home) &&
+           (home.watermark < run.forced_version || IsUnderWritePressure());
+  }
+
+  // Sends `request` to the node of `disk`, which must have been running, in its boot `boot_id`.
+  template <typename Request>
+  auto CallNode(const DiskStatus& disk, BootId boot_id, Request request, Duration timeout) const {
+    request.header = {.volume = id(), .epoch = epoch(), .boot_id = boot_id};
+    return CallPeer(host.runtime.network, disk.peer, std::move(request), timeout);
+  }
+  // Records what the failure of a request to `disk` reveals. kFenced stops the manager.
+  void HandleDiskError(DiskStatus& disk, const Error& error);
+  // Likewise for a request to a home, which may have been dropped since. kStaleHome schedules a
+  // rebuild, and kCorrupt a repair of `read_ranges`.
+  void HandleHomeError(Run& run, HomeId home_id, const Error& error,
+                       std::span<const ByteRange> read_ranges = {});
+  void InvalidateHome(Run& run, Home& home);
+  // Has the live records of `stream` copied elsewhere.
+  void MarkStreamDamaged(Stream& stream);
+  // The host destroys the manager soon afterwards, never inline.
+  void Stop(std::string_view reason);
+
+  HostContext& host;
+  Clock& clock;
+  Clock& model_clock;
+  VolumeDirective directive;
+  ManagerPhase phase = ManagerPhase::kRecovering;
+
+  VolumeRecord record;
+  Revision record_revision = 0;
+  uint64_t size = 0;  // Follows record.size once the homes of new runs are in the metadata store.
+  std::deque<Run> runs;                // References stay valid.
+  std::map<StreamId, Stream> streams;  // A sealed stream can be erased at any suspension point.
+  StreamId next_stream_id = 1;
+  HomeId next_home_id = 1;
+  AllocationMap allocation;
+  uint64_t attachment_generation = 0;
+  uint64_t attachment_token = 0;
+
+  // Every version up to this one is committed and applied, and no higher one is applied.
+  Version committed_version;
+  Backlog backlog;
+  bool is_short_of_log_space = false;
+
+  // A view, the directive, the record or the condition of a stream or home has changed.
+  ChangeSignal conditions_changed;
+  ChangeSignal reclaim_requested;
+  BlockCache::OwnerId cache_owner;
+  WriteBuffer write_buffer;
+
+  WaitRegistry waits;
+  VolumeCounters counters;
+  decltype(VolumeReport::read_latency_counts) read_latency_counts{};
+  std::string last_wake_reason;
+
+ private:
+  ChangeSignal& stopped_;
+  std::vector<uint64_t> run_end_offsets_;
+};
+
+}  // namespace spindown::manager

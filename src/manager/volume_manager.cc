@@ -1,0 +1,103 @@
+#include "manager/volume_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/recovery.h"
+#include "manager/volume_report.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kRecoveryPollInterval = 1s;
+
+}  // namespace
+
+VolumeManager::VolumeManager(HostContext& host, VolumeDirective directive, ChangeSignal& stopped)
+    : volume_(host, std::move(directive), stopped) {
+  tasks_.Spawn(RecoverAndServe());
+}
+
+VolumeReport VolumeManager::BuildReport() const {
+  VolumeReport report = BuildVolumeReport(volume_);
+  report.layout_revision = committer_.layout_revision();
+  return report;
+}
+
+void VolumeManager::ApplyDirective(const VolumeDirective& directive) {
+  if (directive == volume_.directive) return;
+  volume_.directive = directive;
+  volume_.conditions_changed.Notify();
+}
+
+void VolumeManager::HandleViewChange() {
+  volume_.conditions_changed.Notify();
+  volume_.reclaim_requested.Notify();
+}
+
+Task<> VolumeManager::RecoverAndServe() {
+  const TimePoint start_time = volume_.clock.GetTime();
+  co_await committer_.LoadVolume();
+  tasks_.Spawn(stream_reconciler_.RunLoop());
+  Recovery recovery(volume_, committer_, writer_);
+  co_await recovery.RecoverVolume();
+  if (IsStopped()) co_return;
+
+  spdlog::info("volume {}: recovered {} ranges for epoch {} in {:.3f} s", volume_.id(),
+               volume_.backlog.entry_count, volume_.epoch(),
+               ToSeconds(volume_.clock.GetTime() - start_time));
+  volume_.phase = ManagerPhase::kServing;
+  recovered_.NotifyAll();
+  volume_.host.request_report();
+  tasks_.Spawn(FollowVolumeRecord());
+  tasks_.Spawn(reclaimer_.RunLoop());
+  tasks_.Spawn(relogger_.RunLoop());
+  tasks_.Spawn(home_reconciler_.RunLoop());
+  tasks_.Spawn(verifier_.VerifyStreams());
+  tasks_.Spawn(verifier_.VerifyHomes());
+  if (volume_.config().scrub_interval > 0s) tasks_.Spawn(verifier_.ScrubHomes());
+}
+
+Task<> VolumeManager::FollowVolumeRecord() {
+  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  while (true) {
+    if (volume_.record_revision < volume_.directive.record_revision) {
+      co_await committer_.ReloadRecord();
+    }
+    co_await changes.Wait();
+  }
+}
+
+Task<Result<>> VolumeManager::AwaitRecovery() {
+  const ScopedCount count = IncrementScoped(request_count_);
+  const TimePoint deadline = volume_.model_clock.GetTime() + volume_.config().request_timeout;
+  while (volume_.phase != ManagerPhase::kServing) {
+    if (volume_.waits.HasWait(WaitReason::kLostRecords)) {
+      co_return MakeError(ErrorCode::kIoError,
+                          "every copy of some log records of volume {} is destroyed", volume_.id());
+    }
+    if (request_count_ > kMaxQueuedRequestCount || volume_.model_clock.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "volume {} is recovering", volume_.id());
+    }
+    co_await volume_.clock.WaitFor(recovered_, kRecoveryPollInterval);
+  }
+  co_return {};
+}
+
+Task<Result<OpenVolumeResponse>> VolumeManager::BuildResponse(OpenVolumeRequest /*request*/) {
+  co_await barrier_.Pass();
+  co_return OpenVolumeResponse{volume_.size, committer_.stored_state().attachment_generation};
+}
+
+Task<Result<AttachVolumeResponse>> VolumeManager::BuildResponse(AttachVolumeRequest request) {
+  return write_path_.Attach(request);
+}
+
+Task<Result<GetAllocationResponse>> VolumeManager::BuildResponse(GetAllocationRequest request) {
+  const Result<> valid = volume_.ValidateRange(request.range, volume_.size);
+  if (!valid) co_return ForwardError(valid);
+  co_await barrier_.Pass();
+  const auto allocated = volume_.allocation.FindAllocated(request.range);
+  co_return GetAllocationResponse{{allocated.begin(), allocated.end()}};
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "manager/copy_verifier.h"
+#include "manager/home_reconciler.h"
+#include "manager/read_path.h"
+#include "manager/reclaimer.h"
+#include "manager/relogger.h"
+#include "manager/stream_reconciler.h"
+#include "manager/write_path.h"
+
+namespace spindown::manager {
+
+// The manager of one volume in one epoch; see docs/protocol.md. It starts to recover on
+// construction. Destruction fails its unanswered requests with kUnavailable.
+class VolumeManager {
+ public:
+  // Notifies `stopped` when the manager can no longer continue in its epoch.
+  VolumeManager(HostContext& host, VolumeDirective directive, ChangeSignal& stopped);
+
+  bool IsStopped() const { return volume_.phase == ManagerPhase::kStopped; }
+  VolumeReport BuildReport() const;
+
+  // Requires the same volume and epoch.
+  void ApplyDirective(const VolumeDirective& directive);
+  void HandleViewChange();
+  void ReleaseLog(const ReleaseLogRequest& request) { relogger_.ReleaseLog(request); }
+
+  // Serves a request of rpc/volume_messages.h, once the volume is recovered.
+  template <typename Request>
+  void HandleRequest(Request request, Reply<typename Request::Response> reply) {
+    if (volume_.phase == ManagerPhase::kServing) {
+      ServeRequest(std::move(request), std::move(reply));
+    } else {
+      tasks_.Spawn(ServeAfterRecovery(std::move(request), std::move(reply)));
+    }
+  }
+
+ private:
+  Task<> RecoverAndServe();
+  Task<> FollowVolumeRecord();
+  Task<Result<>> AwaitRecovery();
+
+  template <typename Request>
+  Task<> ServeAfterRecovery(Request request, Reply<typename Request::Response> reply) {
+    if (const Result<> recovered = co_await AwaitRecovery()) {
+      ServeRequest(std::move(request), std::move(reply));
+    } else {
+      reply.Send(ForwardError(recovered));
+    }
+  }
+
+  void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {
+    read_path_.Read(request.range, std::move(reply));
+  }
+  void ServeRequest(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
+    write_path_.Write(std::move(request), std::move(reply));
+  }
+  // Dropping `reply` fails a request above the bound with kUnavailable.
+  template <typename Request>
+  void ServeRequest(Request&& request, Reply<typename Request::Response> reply) {
+    if (request_count_ >= kMaxQueuedRequestCount) return;
+    tasks_.Spawn(SendResponse(BuildResponse(request), std::move(reply)));
+  }
+
+  template <typename Response>
+  Task<> SendResponse(Task<Result<Response>> response, Reply<Response> reply) {
+    const ScopedCount count = IncrementScoped(request_count_);
+    reply.Send(co_await response);
+  }
+  Task<Result<OpenVolumeResponse>> BuildResponse(OpenVolumeRequest request);
+  Task<Result<AttachVolumeResponse>> BuildResponse(AttachVolumeRequest request);
+  Task<Result<GetAllocationResponse>> BuildResponse(GetAllocationRequest request);
+
+  Volume volume_;
+  StateCommitter committer_{volume_};
+  LogWriter writer_{volume_};
+  StreamReconciler stream_reconciler_{volume_, committer_, writer_};
+  WritePath write_path_{volume_, committer_, writer_};
+  ReadBarrier barrier_{volume_, committer_};
+  ReadPath read_path_{volume_, barrier_};
+  Reclaimer reclaimer_{volume_, committer_};
+  Relogger relogger_{volume_, committer_, writer_};
+  HomeReconciler home_reconciler_{volume_, committer_};
+  CopyVerifier verifier_{volume_};
+
+  uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
+  WaitQueue recovered_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

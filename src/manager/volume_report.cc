@@ -1,0 +1,69 @@
+#include "manager/volume_report.h"
+
+#include <algorithm>
+
+namespace spindown::manager {
+namespace {
+
+HomeDiskReport& GetHomeDisk(VolumeReport& report, DiskId disk) {
+  const auto position =
+      std::ranges::lower_bound(report.home_disks, disk, {}, &HomeDiskReport::disk);
+  if (position != report.home_disks.end() && position->disk == disk) return *position;
+  return *report.home_disks.insert(position, {.disk = disk});
+}
+
+// Work without data, such as a pending trim, counts as one sector, so that it is not overlooked.
+uint64_t GetWorkSize(uint64_t data_size) { return std::max(data_size, kSectorSize); }
+
+void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeReport& report) {
+  for (const Home& home : run.homes()) {
+    HomeDiskReport& disk = GetHomeDisk(report, home.disk);
+    if (!home.is_readable || !run.HasPendingData(home)) continue;
+    disk.pending_bytes += GetWorkSize(home.pending_size);
+    disk.pending_age = std::max(disk.pending_age, now - home.pending_since);
+    if (!home.status->IsNodeRunning() && volume.IsReclaimForced(run, home)) {
+      report.needed_nodes.push_back(home.disk.node);
+    }
+  }
+}
+
+void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeReport& report) {
+  uint64_t remaining_size = 0;
+  for (const ByteRange range : volume.allocation.FindAllocated(run.range())) {
+    remaining_size += range.length;
+  }
+  for (const Home& home : run.homes()) {
+    if (home.disk == disk) remaining_size -= std::min(remaining_size, home.copied_size);
+  }
+  GetHomeDisk(report, disk).copy_bytes += GetWorkSize(remaining_size);
+}
+
+}  // namespace
+
+VolumeReport BuildVolumeReport(const Volume& volume) {
+  VolumeReport report{
+      .volume = volume.id(),
+      .epoch = volume.epoch(),
+      .phase = volume.phase,
+      .record_revision = volume.record_revision,
+      .counters = volume.counters,
+      .offloaded_bytes = volume.backlog.entry_count > 0 ? GetWorkSize(volume.backlog.data_size) : 0,
+      .backlog_fraction = volume.GetBacklogFraction(),
+      .last_wake_reason = volume.last_wake_reason,
+      .read_latency_counts = volume.read_latency_counts};
+  const TimePoint now = volume.model_clock.GetTime();
+  auto placement = volume.record.runs.begin();
+  for (const Run& run : volume.runs) {
+    AddPendingData(volume, run, now, report);
+    for (const DiskId disk : (placement++)->disks) {
+      if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
+    }
+  }
+  volume.waits.AddToReport(report);
+  std::ranges::sort(report.needed_nodes);
+  report.needed_nodes.erase(std::unique(report.needed_nodes.begin(), report.needed_nodes.end()),
+                            report.needed_nodes.end());
+  return report;
+}
+
+}  // namespace spindown::manager

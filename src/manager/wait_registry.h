@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "rpc/control_messages.h"
+
+namespace spindown::manager {
+
+struct CountDecrementer {
+  void operator()(uint32_t* count) const { --*count; }
+};
+// One unit of a counter, subtracted on destruction.
+using ScopedCount = std::unique_ptr<uint32_t, CountDecrementer>;
+
+inline ScopedCount IncrementScoped(uint32_t& count) { return ScopedCount(&++count); }
+
+enum class WaitReason : uint8_t {
+  kSpinUp,       // A read waits for a disk.
+  kReadSource,   // A read waits for the node of a disk.
+  kLogIndex,     // The recovery waits for the log on a disk.
+  kLogNode,      // The recovery waits for the node of a disk.
+  kLostRecords,  // Neither member of a stream has some of its committed records.
+  kLogPair,
+  kLogSpace,
+  kReclaim,
+  kQuiesce,
+  kMetadata,
+};
+
+// Counts what the requests and the recovery of one volume wait for, for its report.
+class WaitRegistry {
+ public:
+  explicit WaitRegistry(const std::function<void()>& request_report)
+      : request_report_(request_report) {}
+
+  // The wait lasts until the result is destroyed. The first wait of its kind requests a report.
+  ScopedCount BeginWait(WaitReason reason, DiskId disk = {});
+  bool HasWait(WaitReason reason) const;
+  // Fills `blocked_reason`, `needed_nodes` and the waiting counts of the existing `home_disks`.
+  void AddToReport(VolumeReport& report) const;
+
+ private:
+  const std::function<void()>& request_report_;
+  std::map<std::pair<WaitReason, DiskId>, uint32_t> wait_counts_;
+};
+
+}  // namespace spindown::manager

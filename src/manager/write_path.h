@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "manager/log_writer.h"
+#include "manager/state_committer.h"
+#include "rpc/volume_messages.h"
+
+namespace spindown::manager {
+
+// Serves the writes of one volume in arrival order: enforces the attachment, removes duplicates,
+// applies backpressure, splits writes into versioned records, and applies the committed ones. See
+// rpc/volume_messages.h for the results. Requires a recovered volume.
+class WritePath final : private CommitListener {
+ public:
+  WritePath(Volume& volume, StateCommitter& committer, LogWriter& writer);
+
+  Task<Result<AttachVolumeResponse>> Attach(AttachVolumeRequest request);
+  void Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply);
+
+ private:
+  enum class WriteStatus : uint8_t { kUnknown, kInProgress, kCommitted, kRefused };
+
+  struct AcceptedWrite {
+    uint64_t generation = 0;
+    uint64_t id = 0;
+    ByteRange range;
+    Payload data;
+    TimePoint arrival_time;  // Model time.
+    Reply<EmptyResponse> reply;
+    std::optional<Reply<EmptyResponse>> duplicate_reply;  // Of the latest duplicate.
+    uint64_t sent_length = 0;
+  };
+
+  Result<> ValidateWrite(const WriteVolumeRequest& request) const;
+  void ForgetResolvedWrites(uint64_t resolved_below);
+  void AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<EmptyResponse> reply);
+  void CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>& result);
+  // Fails the writes that arrived by `arrival_time` and of which no record was sent.
+  void RefuseUnsentWrites(TimePoint arrival_time, const Error& error);
+
+  void SendWaitingWrites();
+  bool AdmitWrite(const AcceptedWrite& write);
+  void SendNextRecord(AcceptedWrite& write);
+  Task<> RunBackpressureLoop();
+  void HandleCommit(const LogRecord& record, LogLocation location) override;
+  void ApplyRecord(const LogRecord& record, LogLocation location);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  LogWriter& writer_;
+
+  // The status of each write ID of the current generation, from `first_write_id_`.
+  std::deque<WriteStatus> statuses_;
+  uint64_t first_write_id_ = 0;
+
+  // All records of the first `sent_write_count_` writes are in the LogWriter.
+  std::deque<AcceptedWrite> writes_;
+  size_t sent_write_count_ = 0;
+  uint64_t last_sequence_ = 0;
+
+  TimePoint next_admission_time_;
+  ScopedCount admission_wait_;
+  WaitQueue backpressure_started_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager
