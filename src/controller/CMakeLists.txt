@@ -1,1 +1,1 @@
-spindown_add_module(controller DEPENDS spindown_policy)
+spindown_add_module(controller DEPENDS absl::cleanup spindown_config spindown_policy)

@@ -1,24 +1,13 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
-#include "base/config/config.h"
+#include "controller/election.h"
 #include "controller/leader.h"
-#include "hardware/bmc_client.h"
-#include "metadata/metadata_store.h"
-#include "runtime/runtime.h"
+#include "controller/leader_context.h"
+#include "rpc/rpc.h"
 
 namespace spindown {
-
-// The referenced objects must outlive the Controller.
-struct ControllerOptions {
-  Runtime& runtime;
-  MetadataStore& metadata;
-  BmcClient& bmc;
-  const Config& config;
-  std::string api_url;  // Published in the LeaderRecord.
-};
 
 // One controller process. From construction it serves RPCs on `runtime.network` and takes part in
 // the election. It can be destroyed at any time.
@@ -26,11 +15,26 @@ class Controller {
  public:
   explicit Controller(ControllerOptions options);
 
-  // Null on a standby. Valid until the caller's next suspension.
-  Leader* leader() { return leader_.get(); }
+  // Null on a standby, and until a new leader has its first plan. Valid until the caller's next
+  // suspension.
+  Leader* leader() { return is_leader_ready_ ? leader_.get() : nullptr; }
+  // The API of the last known leader, which can be this controller. Empty if there is none.
+  const std::string& leader_api_url() const { return election_.leader().record.api_url; }
+  const std::string& api_url() const { return options_.api_url; }
 
  private:
+  template <typename Request>
+  void RegisterHeartbeatHandler();
+  Task<> RunTerms();
+  Task<> StartLeader();
+
+  ControllerOptions options_;
+  WallTime start_time_;
+  Election election_;
+  RpcServer server_;
   std::unique_ptr<Leader> leader_;
+  bool is_leader_ready_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace spindown

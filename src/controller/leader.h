@@ -3,27 +3,52 @@
 #include <deque>
 #include <string>
 
-#include "controller/event.h"
+#include "controller/boot_sequencer.h"
+#include "controller/cap_service.h"
+#include "controller/directive_publisher.h"
+#include "controller/energy_ledger.h"
+#include "controller/failure_detector.h"
+#include "controller/gateway_registry.h"
+#include "controller/heartbeat_service.h"
+#include "controller/leader_context.h"
+#include "controller/manager_assigner.h"
+#include "controller/node_service.h"
 #include "controller/operations.h"
-#include "policy/power_policy.h"
+#include "controller/power_meter.h"
+#include "controller/power_off_sequencer.h"
+#include "controller/repair_scheduler.h"
+#include "controller/shutdown_service.h"
+#include "controller/timeline.h"
+#include "controller/volume_service.h"
 #include "runtime/future.h"
 
 namespace spindown {
 
-// One term of the elected controller.
+// One term of the elected controller. It observes the cluster, asks the policy for a plan, and
+// converges the cluster to that plan.
 //
 // An operation starts immediately, and any number can run concurrently. Its future may be dropped,
 // and may outlive the Leader: it then fails with kNotLeader. After kNotLeader, kUnavailable or
 // kTimeout, the operation may have taken effect.
 class Leader {
  public:
+  Leader(const ControllerOptions& options, const Election& election)
+      : context_(options, election) {}
+
+  // Loads the metadata, waits for the nodes' first reports, and starts the control loop. Fails if
+  // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
+  Task<Result<>> Start(WallTime process_start_time);
+  void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
+  void HandleHeartbeat(GatewayHeartbeatRequest request, Reply<EmptyResponse> reply);
+
   // Completes when the volume serves requests.
   Future<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
+  // A resize completes when the manager has applied it.
   Future<Result<>> UpdateVolume(VolumeId volume, VolumeUpdate update);
   Future<Result<>> DeleteVolume(VolumeId volume);
+  // Completes when the volume's disks have followed the resulting plan.
   Future<Result<>> SetVolumeSleeping(VolumeId volume, bool should_sleep);
 
-  Future<Result<NodeId>> AllocateNodeId();
   Future<Result<>> ApplyNodeAction(NodeId node, NodeAction action);
   Future<Result<>> SetDiskRetired(DiskId disk, bool is_retired);
 
@@ -31,7 +56,8 @@ class Leader {
   Future<Result<CapOutcome>> SetCap(CapRequest request);
   // Clears the cap and ends an emergency. Does not wait for boots.
   Future<Result<>> RestorePower();
-  // Completes when every server is off, or at `deadline` (model time from now).
+  // Completes when every server is off, or at `deadline` (model time from now). It is the only
+  // operation that does not need the metadata store.
   Future<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
   // Stops writes and seals every stream. Writes resume after a minute or in the next term.
   Future<Result<ShutdownOutcome>> Quiesce();
@@ -41,9 +67,49 @@ class Leader {
 
   // Collects new node reports and meter readings for at most 0.5 s. Wakes no disk.
   Future<Result<>> RefreshReports();
-  const ClusterObservation& observation() const;
-  const PowerPlan& plan() const;
-  const std::deque<Event>& events() const;
+  // Both days are inclusive.
+  Future<Result<EnergyReport>> BuildEnergyReport(EnergyLedger::Day first, EnergyLedger::Day last);
+
+  const ClusterObservation& observation() const { return context_.cluster.observation(); }
+  const PowerPlan& plan() const { return context_.planner.plan(); }
+  const std::deque<Event>& events() const { return context_.events.events(); }
+  const LeaderContext& context() const { return context_; }
+  const PowerMeter& meter() const { return meter_; }
+  const CapService& caps() const { return caps_; }
+  const GatewayRegistry& gateways() const { return gateways_; }
+  const Timeline& timeline() const { return timeline_; }
+  bool is_emergency() const { return shutdown_.is_emergency(); }
+
+ private:
+  template <typename T>
+  Future<Result<T>> StartOperation(Task<Result<T>> operation);
+  // Fails the operation, instead of blocking it, if the metadata store is unreachable.
+  template <typename T>
+  Future<Result<T>> StartStoreOperation(Task<Result<T>> operation);
+
+  Task<Result<>> Load(WallTime process_start_time);
+  Task<> RunControlLoop();
+  Task<Result<>> CollectReports();
+  Task<Result<>> EndPowerLimits();
+
+  LeaderContext context_;
+  DirectivePublisher publisher_{context_};
+  HeartbeatService heartbeats_{context_, publisher_};
+  FailureDetector failure_detector_{context_};
+  GatewayRegistry gateways_{context_};
+  EnergyLedger ledger_{context_};
+  PowerMeter meter_{context_, ledger_};
+  Timeline timeline_{context_, meter_};
+  ManagerAssigner assigner_{context_};
+  PowerOffSequencer power_offs_{context_};
+  BootSequencer boots_{context_, meter_};
+  RepairScheduler repairs_{context_};
+  CapService caps_{context_, meter_};
+  ShutdownService shutdown_{context_, ledger_};
+  VolumeService volumes_{context_, assigner_};
+  NodeService nodes_{context_, boots_};
+  bool is_loaded_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace spindown

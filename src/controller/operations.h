@@ -29,7 +29,7 @@ struct VolumeUpdate {
 enum class NodeAction : uint8_t {
   kDrain,     // Starts migrating the node's homes elsewhere.
   kUndrain,   // Cancels kDrain.
-  kRemove,    // Declares the node destroyed. Refused while it runs and holds data.
+  kRemove,    // Declares the node destroyed. A node that has not failed is drained first.
   kRestart,   // Power-cycles the node, and completes when it has rejoined.
   kPowerCut,  // Forces the node off.
 };

@@ -188,6 +188,7 @@ struct GatewayHeartbeatRequest {
   std::string nbd_address;  // "host:port"
   uint32_t process_id = 0;
   bool requires_tls = false;
+  bool operator==(const GatewayHeartbeatRequest&) const = default;
 };
 
 }  // namespace spindown

@@ -6,10 +6,29 @@ namespace spindown {
 
 struct ControllerConfig {
   Duration failure_timeout = 1750ms;
+  Duration election_timeout = 2s;
+  Duration reset_delay = 30s;
+  Duration repair_delay = 15min;
+  Duration boot_interval = 200ms;
+  uint32_t max_concurrent_recoveries = 256;
+  uint32_t handovers_per_second = 16;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitDuration("controller.failure_timeout_ms", failure_timeout, {100ms, 10min},
                           "Time without a heartbeat after which a node is marked failed.");
+    visitor.VisitDuration("controller.election_timeout_ms", election_timeout, {100ms, 10min},
+                          "Time without a renewal after which a standby controller takes over.");
+    visitor.VisitDuration("controller.reset_delay_seconds", reset_delay, {1s, 8760h},
+                          "Time from the failure of a node to its reset through the BMC. "
+                          "Not divided by cluster.time_scale.");
+    visitor.VisitDuration("controller.repair_delay_seconds", repair_delay, {0s, 8760h},
+                          "Time from the failure of a node to the rebuild of its homes elsewhere.");
+    visitor.VisitDuration("controller.boot_interval_ms", boot_interval, {0ms, 10min},
+                          "Shortest time between the power-on commands for two servers.");
+    visitor.VisitCount("controller.max_concurrent_recoveries", max_concurrent_recoveries,
+                       {1, 100000}, "Volume managers that may recover at the same time.");
+    visitor.VisitCount("controller.handovers_per_second", handovers_per_second, {1, 100000},
+                       "Rate limit of manager moves that no failure or power-off requires.");
   }
 };
 

@@ -1,0 +1,269 @@
+#include "controller/boot_sequencer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+#include "controller/directive_publisher.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint32_t kMaxBackoffExponent = 3;
+constexpr int kPowerOnAttemptCount = 3;
+constexpr Duration kCommandRetryDelay = 1s;
+
+// Keeps `node` in `nodes` until the returned object is destroyed.
+auto InsertScoped(std::set<NodeId>& nodes, NodeId node) {
+  nodes.insert(node);
+  return absl::Cleanup([&nodes, node] { nodes.erase(node); });
+}
+
+std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, volume] : cluster.volumes()) {
+    const std::vector<NodeId>& needed = volume.observation.report.needed_nodes;
+    nodes.insert(needed.begin(), needed.end());
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void BootSequencer::ApplyPlan() {
+  for (auto& [id, node] : context_.cluster.nodes()) {
+    if (node.is_running() || node.record().is_removed) {
+      backoffs_.erase(id);
+    } else if (commanded_nodes_.contains(id)) {
+      continue;
+    } else if (node.pending_boot) {
+      SuperviseBoot(node);
+    } else {
+      SuperviseStoppedNode(node);
+    }
+  }
+  if (boot_loop_.empty()) boot_loop_.Spawn(StartBoots());
+}
+
+Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
+  while (commanded_nodes_.contains(node.id())) {
+    co_await context_.runtime.clock.SleepFor(kCommandRetryDelay);
+  }
+  if (!context_.cluster.IsPowered(node) && !IsBootAdmitted(node)) {
+    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap",
+                        FormatNodeName(node.id()));
+  }
+  const auto command = InsertScoped(commanded_nodes_, node.id());
+  BeginBoot(node);
+  co_return co_await SendBootCommand(node, ResetType::kForceRestart, "restarted by the operator");
+}
+
+void BootSequencer::SuperviseBoot(NodeEntry& node) {
+  const PendingBoot& boot = *node.pending_boot;
+  if (node.reading_time > boot.start_time && node.GetBmcPowerState() == BmcPowerState::kOff) {
+    FailBoot(node, "the server did not stay powered on");
+  } else if (context_.GetTime() - boot.start_time >= GetBootTimeout(context_.config)) {
+    FailBoot(node, "the server did not boot in time");
+  } else if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) {
+    if (boot.is_commanded) commands_.Spawn(ForceOff(node, "power emergency"));
+  } else if (IsCapExcluding(node)) {
+    commands_.Spawn(ForceOff(node, "boot aborted for the power cap"));
+  }
+}
+
+void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
+  const std::optional<BmcPowerState> state = node.GetBmcPowerState();
+  // Many BMCs report kOn during a boot.
+  const bool is_on_after_shutdown =
+      state == BmcPowerState::kOn && node.power_state() == NodePowerState::kOff &&
+      node.reading_time - node.state_change_time > GetShutdownTimeout(context_.config);
+  if ((state == BmcPowerState::kPoweringOn && !backoffs_.contains(node.id())) ||
+      is_on_after_shutdown) {
+    BeginBoot(node);
+    context_.cluster.SetNodeState(node, NodePowerState::kBooting, "the BMC reports a boot");
+  } else if (state == BmcPowerState::kOn && node.power_state() == NodePowerState::kFailed &&
+             IsCapExcluding(node) && !IsBackingOff(node)) {
+    commands_.Spawn(ForceOff(node, "a failed server counts against the power cap"));
+  }
+}
+
+void BootSequencer::BeginBoot(NodeEntry& node) {
+  node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
+}
+
+void BootSequencer::FailBoot(NodeEntry& node, const std::string& reason) {
+  context_.runtime.probes.RecordHit("controller.boot_failed");
+  context_.events.RecordEvent("boot_failed", FormatNodeName(node.id()), reason);
+  node.pending_boot.reset();
+  PostponeReset(node);
+  if (!node.is_running()) context_.cluster.SetNodeState(node, NodePowerState::kFailed, reason);
+}
+
+void BootSequencer::PostponeReset(const NodeEntry& node) {
+  ResetBackoff& backoff = backoffs_[node.id()];
+  const uint32_t factor = 1U << std::min(backoff.attempt_count++, kMaxBackoffExponent);
+  backoff.next_attempt_time = context_.GetTime() + context_.config.controller.reset_delay * factor;
+}
+
+bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
+  const auto found = backoffs_.find(node.id());
+  return found != backoffs_.end() && context_.GetTime() < found->second.next_attempt_time;
+}
+
+// Only an emergency leaves streams on a node that is off.
+bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
+  return node.power_state() == NodePowerState::kOff && !context_.cluster.IsPowered(node) &&
+         (context_.planner.ShouldBePowered(node.id()) || node.SumDiskUsage().stream_count > 0);
+}
+
+bool BootSequencer::ShouldReset(const NodeEntry& node) const {
+  if (node.power_state() != NodePowerState::kFailed || IsCapExcluding(node) || IsBackingOff(node)) {
+    return false;
+  }
+  // A server that was already off at the election lost its power together with the controller.
+  if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
+  return context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+}
+
+bool BootSequencer::WouldExceedCap(const NodeEntry& node) const {
+  const std::optional<PowerCap>& cap = context_.cluster.observation().cap;
+  if (!cap) return false;
+  const uint32_t added_count = context_.cluster.IsPowered(node) ? 0 : 1;
+  const double added_watts = meter_.GetBootWatts(node) - meter_.GetNodeWatts(node);
+  return !IsWithinCap(*cap, context_.cluster.CountPoweredNodes() + added_count,
+                      meter_.GetClusterWatts() + added_watts);
+}
+
+bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
+  return !WouldExceedCap(node) || context_.cluster.observation().cap->is_soft;
+}
+
+bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
+  return context_.cluster.observation().cap && !context_.planner.ShouldBePowered(node.id()) &&
+         node.SumDiskUsage().stream_count == 0;
+}
+
+// Prefers servers that requests wait for, and then those that are off to those that have failed.
+NodeEntry* BootSequencer::SelectNextBoot() const {
+  std::vector<NodeEntry*> candidates;
+  for (auto& [id, node] : context_.cluster.nodes()) {
+    if (node.is_running() || node.pending_boot || node.record().is_removed ||
+        node.record().bmc_url.empty() || commanded_nodes_.contains(id)) {
+      continue;
+    }
+    if (ShouldBoot(node) || ShouldReset(node)) candidates.push_back(&node);
+  }
+  if (candidates.empty()) return nullptr;
+  const std::set<NodeId> awaited = FindAwaitedNodes(context_.cluster);
+  std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* node) {
+    return std::pair(node->power_state() == NodePowerState::kFailed, !awaited.contains(node->id()));
+  });
+  // If the cap refuses the first candidate, it admits only the reset of a powered server.
+  const auto admitted = std::ranges::find_if(candidates, [&](const NodeEntry* node) {
+    return (node == candidates.front() || context_.cluster.IsPowered(*node)) &&
+           IsBootAdmitted(*node);
+  });
+  return admitted == candidates.end() ? nullptr : *admitted;
+}
+
+Task<> BootSequencer::StartBoots() {
+  while (co_await context_.store.ConfirmTerm() && !context_.is_shutting_down()) {
+    NodeEntry* const node = SelectNextBoot();
+    if (node == nullptr) co_return;
+    if (WouldExceedCap(*node)) {
+      context_.events.RecordEvent("cap_exceeded", FormatNodeName(node->id()),
+                                  "the boot exceeds the soft power cap");
+    }
+    commands_.Spawn(node->power_state() == NodePowerState::kOff ? BootNode(*node)
+                                                                : ResetFailedNode(*node));
+    co_await context_.runtime.model_clock.SleepFor(context_.config.controller.boot_interval);
+  }
+}
+
+Task<> BootSequencer::BootNode(NodeEntry& node) {
+  const auto command = InsertScoped(commanded_nodes_, node.id());
+  const NodePlan* const plan = context_.planner.FindNodePlan(node.id());
+  const bool is_planned = plan != nullptr && plan->should_be_powered;
+  BeginBoot(node);
+  std::ignore = co_await SendBootCommand(
+      node, ResetType::kOn, is_planned ? plan->reason : "the server holds live log records");
+}
+
+// The node stays kFailed until it sends a heartbeat, so that no plan relies on the reset.
+Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
+  const auto command = InsertScoped(commanded_nodes_, node.id());
+  const bool is_powered = context_.cluster.IsPowered(node);
+  if (is_powered && !(co_await IsProcessLost(node) && IsBootAdmitted(node))) {
+    PostponeReset(node);
+    co_return;
+  }
+  context_.runtime.probes.RecordHit("controller.failed_node_reset");
+  context_.events.RecordEvent("node_reset", FormatNodeName(node.id()), node.state_reason);
+  BeginBoot(node);
+  std::ignore = co_await SendBootCommand(
+      node, is_powered ? ResetType::kForceRestart : ResetType::kOn, std::nullopt);
+}
+
+// If most nodes are silent, the fault is more likely in the network of this controller.
+Task<bool> BootSequencer::IsProcessLost(const NodeEntry& node) {
+  const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
+  if (response || !co_await context_.store.ConfirmTerm() || node.is_running()) co_return false;
+  if (response.error().code == ErrorCode::kUnavailable) co_return true;
+  int running_surplus = 0;
+  for (const auto& [id, other] : context_.cluster.nodes()) {
+    if (other.is_running()) ++running_surplus;
+    if (other.power_state() == NodePowerState::kFailed) --running_surplus;
+  }
+  co_return running_surplus >= 0;
+}
+
+Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
+                                              std::optional<std::string> booting_reason) {
+  const BootId boot_id = node.record().boot_id;
+  Result<> sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+  // Only kOn is idempotent.
+  for (int attempt = 1; !sent && type == ResetType::kOn && attempt < kPowerOnAttemptCount;
+       ++attempt) {
+    co_await context_.runtime.clock.SleepFor(kCommandRetryDelay);
+    sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+  }
+  if (!node.pending_boot || node.heartbeat_boot_id > boot_id) {
+    node.pending_boot.reset();  // The node has already rejoined, or has been removed.
+  } else if (!sent) {
+    FailBoot(node, fmt::format("the BMC did not accept the command: {}", sent.error().message));
+  } else {
+    node.pending_boot = PendingBoot{.start_time = context_.GetTime(),
+                                    .is_commanded = true,
+                                    .ignored_boot_id = type == ResetType::kOn ? 0 : boot_id};
+    if (booting_reason) {
+      context_.cluster.SetNodeState(node, NodePowerState::kBooting, *std::move(booting_reason));
+    }
+  }
+  co_return sent;
+}
+
+Task<> BootSequencer::ForceOff(NodeEntry& node, std::string reason) {
+  const auto command = InsertScoped(commanded_nodes_, node.id());
+  if (!co_await IsProcessLost(node)) {
+    PostponeReset(node);
+    co_return;
+  }
+  // No manager may learn that a booting node is running before it is off.
+  if (node.pending_boot) node.pending_boot->ignored_boot_id = std::numeric_limits<BootId>::max();
+  if (!co_await context_.bmc.ResetSystem(node.record().bmc_url, ResetType::kForceOff)) {
+    if (node.pending_boot) node.pending_boot->ignored_boot_id = 0;
+    PostponeReset(node);
+    co_return;
+  }
+  context_.runtime.probes.RecordHit("controller.stopped_node_forced_off");
+  context_.events.RecordEvent("node_forced_off", FormatNodeName(node.id()), reason);
+  node.pending_boot.reset();
+  if (node.power_state() == NodePowerState::kBooting) {
+    context_.cluster.SetNodeState(node, NodePowerState::kOff, std::move(reason));
+  }
+  co_await meter_.ReadNode(node);
+}
+
+}  // namespace spindown

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "controller/leader_context.h"
+#include "controller/power_meter.h"
+
+namespace spindown {
+
+// Boots the servers that the plan needs, staggered and within a hard cap. Resets failed servers,
+// with exponential backoff. It forces off only servers whose node process is not serving.
+class BootSequencer {
+ public:
+  BootSequencer(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
+
+  void ApplyPlan();
+  // Power-cycles `node` in any state, unless that would exceed a hard cap. Does not wait for it.
+  Task<Result<>> RestartNode(NodeEntry& node);
+
+ private:
+  void SuperviseBoot(NodeEntry& node);
+  void SuperviseStoppedNode(NodeEntry& node);
+  void BeginBoot(NodeEntry& node);
+  void FailBoot(NodeEntry& node, const std::string& reason);
+  void PostponeReset(const NodeEntry& node);
+
+  bool IsBackingOff(const NodeEntry& node) const;
+  bool ShouldBoot(const NodeEntry& node) const;
+  bool ShouldReset(const NodeEntry& node) const;
+  bool WouldExceedCap(const NodeEntry& node) const;
+  bool IsBootAdmitted(const NodeEntry& node) const;
+  bool IsCapExcluding(const NodeEntry& node) const;
+  NodeEntry* SelectNextBoot() const;
+
+  Task<> StartBoots();
+  Task<> BootNode(NodeEntry& node);
+  Task<> ResetFailedNode(NodeEntry& node);
+  Task<bool> IsProcessLost(const NodeEntry& node);
+  // Requires BeginBoot. Sets kBooting on success if there is a `booting_reason`.
+  Task<Result<>> SendBootCommand(NodeEntry& node, ResetType type,
+                                 std::optional<std::string> booting_reason);
+  Task<> ForceOff(NodeEntry& node, std::string reason);
+
+  struct ResetBackoff {
+    uint32_t attempt_count = 0;
+    TimePoint next_attempt_time;
+  };
+
+  LeaderContext& context_;
+  PowerMeter& meter_;
+  std::map<NodeId, ResetBackoff> backoffs_;
+  std::set<NodeId> commanded_nodes_;  // A BMC command for each is in progress.
+  TaskScope commands_;
+  TaskScope boot_loop_;
+};
+
+}  // namespace spindown

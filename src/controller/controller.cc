@@ -1,0 +1,55 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace spindown {
+
+template <typename Request>
+void Controller::RegisterHeartbeatHandler() {
+  server_.RegisterCallback<Request>([this](Request&& request, auto reply) {
+    if (leader_ != nullptr) {
+      leader_->HandleHeartbeat(std::move(request), std::move(reply));
+    } else {
+      reply.Send(MakeError(ErrorCode::kNotLeader, "the controller is a standby"));
+    }
+  });
+}
+
+Controller::Controller(ControllerOptions options)
+    : options_(std::move(options)),
+      start_time_(options_.runtime.clock.GetWallTime()),
+      election_(options_.runtime, options_.metadata, options_.config.controller.election_timeout,
+                options_.api_url),
+      server_(options_.runtime.network) {
+  RegisterHeartbeatHandler<HeartbeatRequest>();
+  RegisterHeartbeatHandler<GatewayHeartbeatRequest>();
+  tasks_.Spawn(RunTerms());
+}
+
+Task<> Controller::RunTerms() {
+  for (;;) {
+    co_await election_.Campaign();
+    TaskScope startup;
+    startup.Spawn(StartLeader());
+    co_await election_.HoldTerm();
+    startup.CancelAll();
+    is_leader_ready_ = false;
+    leader_.reset();
+  }
+}
+
+Task<> Controller::StartLeader() {
+  constexpr Duration kRetryDelay = 5s;
+  for (;; co_await options_.runtime.clock.SleepFor(kRetryDelay)) {
+    leader_ = std::make_unique<Leader>(options_, election_);
+    const Result<> started = co_await leader_->Start(start_time_);
+    if (started) break;
+    spdlog::error("cannot load the cluster's metadata: {}", started.error().message);
+    leader_.reset();
+  }
+  is_leader_ready_ = true;
+}
+
+}  // namespace spindown

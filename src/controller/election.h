@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "metadata/leader_record.h"
+#include "metadata/records.h"
+#include "runtime/runtime.h"
+
+namespace spindown {
+
+// Elects a controller by compare-and-swap. The leader rewrites a renewal key, and a standby that
+// sees it unchanged for `timeout` replaces the LeaderRecord. A deposed leader can run on for a
+// while, but none of its transactions commits.
+class Election {
+ public:
+  Election(Runtime& runtime, MetadataStore& metadata, Duration timeout, std::string api_url);
+
+  // Completes when this process has won a new term.
+  Task<> Campaign();
+  // Renews the term until another controller takes over. An outage of the store does not end it.
+  Task<> HoldTerm();
+
+  // The latest known leader. Its term is 0 if there is none.
+  const Stored<LeaderRecord>& leader() const { return leader_; }
+  // False while the store is unreachable, and after a pause of this process.
+  bool IsRecentlyRenewed() const;
+
+ private:
+  Duration GetPollInterval() const { return timeout_ / 4; }
+  Task<bool> ReadLeader();
+  Task<bool> ClaimTerm(Revision renewal_revision);
+
+  Runtime& runtime_;
+  MetadataStore& metadata_;
+  Duration timeout_;
+  std::string api_url_;
+  Stored<LeaderRecord> leader_;
+  TimePoint renewal_time_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+
+#include "controller/directive_publisher.h"
+#include "controller/leader_context.h"
+#include "rpc/rpc.h"
+
+namespace spindown {
+
+// Answers heartbeats and merges their reports into the ClusterState. Only the first heartbeat of a
+// boot needs the metadata store.
+class HeartbeatService {
+ public:
+  HeartbeatService(LeaderContext& context, DirectivePublisher& publisher)
+      : context_(context), publisher_(publisher) {}
+
+  void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
+  // Requests a report from every running node, and waits for them until `deadline`.
+  Task<> CollectReports(TimePoint deadline);
+
+ private:
+  Task<> RegisterBoot(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
+  Result<HeartbeatResponse> AcceptHeartbeat(NodeEntry& node, HeartbeatRequest& request);
+  void ApplyDiskReports(NodeEntry& node, std::vector<DiskReport> disks);
+  void ApplyVolumeReport(VolumeReport report);
+  Task<> RefreshLayout(VolumeId id);
+
+  LeaderContext& context_;
+  DirectivePublisher& publisher_;
+  std::set<NodeId> registering_nodes_;
+  std::set<VolumeId> refreshing_volumes_;
+  WaitQueue reported_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,170 @@
+#include "controller/leader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kPlanInterval = 5s;  // Model time.
+// The shortest time between plans grows with the cluster, as the cost of a plan does.
+constexpr Duration kMinPlanInterval = 10ms;
+constexpr Duration kMinPlanIntervalPerNode = 250us;
+constexpr Duration kRefreshTimeout = 500ms;
+
+template <typename T>
+Task<> CompleteOperation(Task<Result<T>> operation, Promise<Result<T>> promise) {
+  const absl::Cleanup fail_if_cancelled = [&] {
+    promise.SetValue(MakeError(ErrorCode::kNotLeader, "the controller is no longer the leader"));
+  };
+  promise.SetValue(co_await operation);
+}
+
+template <typename T>
+Task<Result<T>> RunInConfirmedTerm(LeaderStore& store, Task<Result<T>> operation) {
+  if (const Result<> confirmed = co_await store.ConfirmTerm(); !confirmed) {
+    co_return ForwardError(confirmed);
+  }
+  co_return co_await operation;
+}
+
+}  // namespace
+
+template <typename T>
+Future<Result<T>> Leader::StartOperation(Task<Result<T>> operation) {
+  const Promise<Result<T>> promise;
+  tasks_.Spawn(CompleteOperation(std::move(operation), promise));
+  return promise.GetFuture();
+}
+
+template <typename T>
+Future<Result<T>> Leader::StartStoreOperation(Task<Result<T>> operation) {
+  return StartOperation(RunInConfirmedTerm(context_.store, std::move(operation)));
+}
+
+Task<Result<>> Leader::Start(WallTime process_start_time) {
+  if (Result<> loaded = co_await Load(process_start_time); !loaded) co_return loaded;
+  is_loaded_ = true;
+  context_.events.RecordEvent(
+      "leader_elected", kClusterSubject,
+      fmt::format("{} leads term {}", context_.runtime.network.GetLocalAddress(), context_.term));
+  co_await failure_detector_.Start();
+  co_await meter_.CollectReadings(context_.GetTime() + kRefreshTimeout);
+  meter_.StartPolling();
+  tasks_.Spawn(RunControlLoop());
+  co_return {};
+}
+
+void Leader::HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply) {
+  if (is_loaded_) {
+    heartbeats_.HandleHeartbeat(std::move(request), std::move(reply));
+  } else {
+    reply.Send(MakeError(ErrorCode::kUnavailable, "the controller is loading the metadata"));
+  }
+}
+
+void Leader::HandleHeartbeat(GatewayHeartbeatRequest request, Reply<EmptyResponse> reply) {
+  reply.Send(gateways_.HandleHeartbeat(std::move(request)));
+}
+
+Future<Result<VolumeId>> Leader::CreateVolume(VolumeSpecification specification) {
+  return StartStoreOperation(volumes_.CreateVolume(std::move(specification)));
+}
+
+Future<Result<>> Leader::UpdateVolume(VolumeId volume, VolumeUpdate update) {
+  return StartStoreOperation(volumes_.UpdateVolume(volume, std::move(update)));
+}
+
+Future<Result<>> Leader::DeleteVolume(VolumeId volume) {
+  return StartStoreOperation(volumes_.DeleteVolume(volume));
+}
+
+Future<Result<>> Leader::SetVolumeSleeping(VolumeId volume, bool should_sleep) {
+  return StartStoreOperation(should_sleep ? volumes_.SleepVolume(volume)
+                                          : volumes_.WakeVolume(volume));
+}
+
+Future<Result<>> Leader::ApplyNodeAction(NodeId node, NodeAction action) {
+  return StartStoreOperation(nodes_.ApplyAction(node, action));
+}
+
+Future<Result<>> Leader::SetDiskRetired(DiskId disk, bool is_retired) {
+  return StartStoreOperation(nodes_.SetDiskRetired(disk, is_retired));
+}
+
+Future<Result<CapOutcome>> Leader::SetCap(CapRequest request) {
+  return StartStoreOperation(caps_.SetCap(request));
+}
+
+Future<Result<>> Leader::RestorePower() { return StartStoreOperation(EndPowerLimits()); }
+
+Future<Result<ShutdownOutcome>> Leader::StartEmergency(Duration deadline) {
+  return StartOperation(shutdown_.StartEmergency(deadline));
+}
+
+Future<Result<ShutdownOutcome>> Leader::Quiesce() {
+  return StartStoreOperation(shutdown_.Quiesce());
+}
+
+Future<Result<>> Leader::SetPolicy(std::string name) {
+  return StartStoreOperation(context_.planner.SetPolicy(std::move(name)));
+}
+
+void Leader::SetReclaimAll(bool should_reclaim_all) {
+  context_.cluster.observation().should_reclaim_all = should_reclaim_all;
+  context_.cluster.changed().Set();
+}
+
+Future<Result<>> Leader::RefreshReports() { return StartOperation(CollectReports()); }
+
+Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
+                                                       EnergyLedger::Day last) {
+  return StartStoreOperation(ledger_.BuildReport(first, last));
+}
+
+Task<Result<>> Leader::Load(WallTime process_start_time) {
+  std::array steps = {context_.events.Load(),  context_.cluster.Load(),
+                      context_.planner.Load(), gateways_.Load(),
+                      ledger_.Load(),          caps_.Load(),
+                      volumes_.Load(),         shutdown_.Load(process_start_time)};
+  for (Task<Result<>>& step : steps) {
+    if (Result<> loaded = co_await step; !loaded) co_return loaded;
+  }
+  co_return {};
+}
+
+Task<> Leader::RunControlLoop() {
+  Clock& clock = context_.runtime.clock;
+  for (;;) {
+    const TimePoint next_plan_time = clock.GetTime() + context_.ToClockDuration(kPlanInterval);
+    context_.planner.UpdatePlan();
+    shutdown_.ApplyPlan();
+    assigner_.ApplyPlan();
+    power_offs_.ApplyPlan();
+    boots_.ApplyPlan();
+    publisher_.PublishPlan();
+    repairs_.ApplyPlan();
+    timeline_.Update();
+    co_await clock.SleepFor(kMinPlanInterval +
+                            kMinPlanIntervalPerNode * std::ssize(context_.cluster.nodes()));
+    co_await context_.cluster.changed().WaitUntil(clock, next_plan_time);
+  }
+}
+
+Task<Result<>> Leader::CollectReports() {
+  const TimePoint deadline = context_.GetTime() + kRefreshTimeout;
+  TaskScope collections;
+  collections.Spawn(heartbeats_.CollectReports(deadline));
+  collections.Spawn(meter_.CollectReadings(deadline));
+  co_await collections.Join();
+  co_return {};
+}
+
+Task<Result<>> Leader::EndPowerLimits() {
+  if (Result<> cleared = co_await caps_.ClearCap(); !cleared) co_return cleared;
+  co_return co_await shutdown_.EndEmergency("restored by request");
+}
+
+}  // namespace spindown

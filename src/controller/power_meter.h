@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "controller/energy_ledger.h"
+#include "controller/leader_context.h"
+
+namespace spindown {
+
+inline bool IsWithinCap(const PowerCap& cap, uint32_t machine_count, double watts) {
+  return machine_count <= cap.max_machine_count.value_or(machine_count) &&
+         watts <= cap.max_watts.value_or(watts);
+}
+
+// Polls the BMCs, and stores their readings in the ClusterState and the EnergyLedger.
+class PowerMeter {
+ public:
+  PowerMeter(LeaderContext& context, EnergyLedger& ledger) : context_(context), ledger_(ledger) {}
+
+  void StartPolling() { tasks_.Spawn(PollPeriodically()); }
+  // Requests a reading from every BMC, and waits for them until `deadline`.
+  Task<> CollectReadings(TimePoint deadline);
+  // Does nothing if a reading of `node` is in progress. Keeps the last reading on failure.
+  Task<> ReadNode(NodeEntry& node);
+
+  // These fall back on the configured values without a reading. A pending boot counts in full.
+  double GetNodeWatts(const NodeEntry& node) const;
+  double GetClusterWatts() const;
+  double GetBootWatts(const NodeEntry& node) const;
+
+ private:
+  Duration GetPollInterval(const NodeEntry& node) const;
+  Task<> PollPeriodically();
+
+  LeaderContext& context_;
+  EnergyLedger& ledger_;
+  std::map<NodeId, TimePoint> poll_times_;
+  std::set<NodeId> pending_nodes_;
+  WaitQueue completed_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,194 @@
+#include "controller/shutdown_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kQuiesceTimeout = 15s;
+constexpr Duration kQuiesceDuration = 1min;
+// What each step of an emergency leaves before the latest start of the servers' shutdown.
+constexpr Duration kReclaimMargin = 10s;
+constexpr Duration kSealMargin = 5s;
+constexpr Duration kPowerOffTimeout = 2s;
+constexpr Duration kMinSealTime = 1s;
+
+Task<> RequestGracefulShutdown(BmcClient& bmc, std::string bmc_url) {
+  const Result<> sent = co_await bmc.ResetSystem(bmc_url, ResetType::kGracefulShutdown);
+  if (!sent) spdlog::error("cannot shut down {}: {}", bmc_url, sent.error().message);
+}
+
+}  // namespace
+
+Task<Result<>> ShutdownService::Load(WallTime process_start_time) {
+  if (Result<> loaded = co_await context_.store.LoadSingleton(emergency_); !loaded || !emergency_) {
+    co_return loaded;
+  }
+  if (process_start_time > emergency_->start_time &&
+      context_.runtime.clock.GetWallTime() >= emergency_->deadline) {
+    co_return co_await EndEmergency("a controller has started after the shutdown");
+  }
+  procedure_.Spawn(RunEmergency());
+  co_return {};
+}
+
+void ShutdownService::ApplyPlan() {
+  if (context_.shutdown_phase != ShutdownPhase::kPoweringOff) return;
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (!context_.cluster.IsPowered(node)) {
+      unpowered_nodes_.insert(id);
+    } else if (unpowered_nodes_.contains(id)) {
+      tasks_.Spawn(HandlePowerReturn());
+      return;
+    }
+  }
+}
+
+Task<Result<ShutdownOutcome>> ShutdownService::Quiesce() {
+  const TimePoint start_time = context_.runtime.model_clock.GetTime();
+  if (!emergency_) {
+    context_.events.RecordEvent("quiesce", kClusterSubject, "planned shutdown");
+    procedure_.CancelAll();
+    procedure_.Spawn(ResumeAfterQuiesce());
+    SetPhase(ShutdownPhase::kQuiescing);
+    co_await context_.planner.WaitUntil([&] { return FindUnsealedVolume().empty(); },
+                                        kQuiesceTimeout);
+  }
+  co_await SaveState();
+  co_return MakeOutcome(start_time, FindUnsealedVolume());
+}
+
+Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline) {
+  const TimePoint start_time = context_.runtime.model_clock.GetTime();
+  const WallTime now = context_.runtime.clock.GetWallTime();
+  const Duration timeout = context_.ToClockDuration(deadline);
+  if (!emergency_ || now + timeout < emergency_->deadline) {
+    context_.events.RecordEvent("emergency_started", kClusterSubject,
+                                fmt::format("the deadline is in {} s", ToSeconds(deadline)));
+    emergency_ = {.start_time = now, .deadline = now + timeout};
+    tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
+    procedure_.CancelAll();
+    procedure_.Spawn(RunEmergency());
+  }
+  co_await context_.planner.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
+                                      std::max(timeout, deadline));
+  const std::string obstacle = FindPoweredNode();
+  co_return MakeOutcome(start_time, obstacle.empty() ? FindUnsealedVolume() : obstacle);
+}
+
+Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
+  procedure_.CancelAll();
+  SetPhase(ShutdownPhase::kNone);
+  if (!std::exchange(emergency_, std::nullopt)) co_return {};
+  context_.cluster.observation().should_reclaim_all = false;
+  context_.events.RecordEvent("emergency_ended", kClusterSubject, std::move(reason));
+  co_return co_await SaveEmergency();
+}
+
+void ShutdownService::SetPhase(ShutdownPhase phase) {
+  context_.shutdown_phase = phase;
+  unpowered_nodes_.clear();
+  context_.cluster.changed().Set();
+}
+
+Task<> ShutdownService::RunEmergency() {
+  Planner& planner = context_.planner;
+  const TimePoint shutdown_time = context_.GetTime() +
+                                  (emergency_->deadline - context_.runtime.clock.GetWallTime()) -
+                                  context_.ToClockDuration(context_.config.node.shutdown_time);
+  const auto get_time_left = [&] { return shutdown_time - context_.GetTime(); };
+
+  if (context_.shutdown_phase != ShutdownPhase::kPoweringOff) {
+    SetPhase(ShutdownPhase::kQuiescing);
+    context_.cluster.observation().should_reclaim_all = get_time_left() > kReclaimMargin;
+    co_await planner.WaitUntil(
+        [&] { return FindUnsealedVolume().empty() && !HasReclaimableData(); },
+        get_time_left() - kReclaimMargin);
+    context_.cluster.observation().should_reclaim_all = false;
+    co_await planner.WaitUntil([&] { return FindUnsealedVolume().empty(); },
+                               std::max(get_time_left() - kSealMargin, kMinSealTime));
+    SetPhase(ShutdownPhase::kPoweringOff);
+  }
+
+  // A node cannot commit kOff while the metadata store is unreachable.
+  co_await context_.runtime.clock.SleepFor(kPowerOffTimeout);
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (context_.cluster.IsPowered(node) && node.power_state() != NodePowerState::kOff &&
+        !node.record().bmc_url.empty()) {
+      tasks_.Spawn(RequestGracefulShutdown(context_.bmc, node.record().bmc_url));
+    }
+  }
+  if (co_await planner.WaitUntil([&] { return FindPoweredNode().empty(); },
+                                 GetShutdownTimeout(context_.config))) {
+    emergency_->deadline = context_.runtime.clock.GetWallTime();
+    tasks_.Spawn(SaveState());
+  }
+}
+
+Task<> ShutdownService::ResumeAfterQuiesce() {
+  co_await context_.runtime.clock.SleepFor(kQuiesceDuration);
+  SetPhase(ShutdownPhase::kNone);
+}
+
+Task<> ShutdownService::HandlePowerReturn() {
+  context_.runtime.probes.RecordHit("controller.power_returned");
+  const Result<> ended = co_await EndEmergency("a server has powered on without a command");
+  if (!ended) spdlog::error("cannot end the emergency: {}", ended.error().message);
+}
+
+Task<Result<>> ShutdownService::SaveEmergency() {
+  const Semaphore::Permit permit = co_await save_mutex_.Acquire();
+  const Result<Revision> saved = co_await context_.store.SaveSingleton(emergency_);
+  if (!saved) co_return ForwardError(saved);
+  co_return {};
+}
+
+Task<> ShutdownService::SaveState() {
+  const Result<> saved = co_await SaveEmergency();
+  if (!saved) spdlog::error("cannot save the emergency: {}", saved.error().message);
+  co_await ledger_.Save();
+  co_await context_.planner.SaveHistory();
+}
+
+bool ShutdownService::HasReclaimableData() const {
+  return std::ranges::any_of(context_.cluster.volumes(), [&](const auto& entry) {
+    return std::ranges::any_of(
+        entry.second.observation.report.home_disks, [&](const HomeDiskReport& home) {
+          const DiskState state = context_.cluster.GetDiskState(home.disk);
+          return home.pending_bytes > 0 && state != DiskState::kOff && state != DiskState::kFailed;
+        });
+  });
+}
+
+std::string ShutdownService::FindUnsealedVolume() const {
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    if (std::ranges::any_of(volume.observation.state.streams,
+                            [](const StreamRecord& stream) { return !stream.end_index; })) {
+      return fmt::format("volume {} has an open log stream", volume.record().name);
+    }
+  }
+  return {};
+}
+
+std::string ShutdownService::FindPoweredNode() const {
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (context_.cluster.IsPowered(node) && !node.record().bmc_url.empty()) {
+      return fmt::format("{} is still powered", FormatNodeName(id));
+    }
+  }
+  return {};
+}
+
+ShutdownOutcome ShutdownService::MakeOutcome(TimePoint start_time, std::string obstacle) const {
+  ShutdownOutcome outcome{.elapsed = context_.runtime.model_clock.GetTime() - start_time,
+                          .obstacle = std::move(obstacle)};
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    outcome.offloaded_bytes += volume.observation.report.offloaded_bytes;
+  }
+  return outcome;
+}
+
+}  // namespace spindown

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "controller/energy_ledger.h"
+#include "controller/leader_context.h"
+#include "controller/operations.h"
+
+namespace spindown {
+
+// Stops the whole cluster: for a power emergency, or before a planned shutdown.
+//
+// An emergency survives a failover. It ends with EndEmergency, or with evidence that power has
+// returned: a server boots without a command, or a controller starts after the shutdown.
+class ShutdownService {
+ public:
+  ShutdownService(LeaderContext& context, EnergyLedger& ledger)
+      : context_(context), ledger_(ledger) {}
+
+  Task<Result<>> Load(WallTime process_start_time);
+  void ApplyPlan();
+
+  Task<Result<ShutdownOutcome>> Quiesce();
+  // `deadline` is model time from now. A repeated call can only bring the deadline forward.
+  Task<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
+  Task<Result<>> EndEmergency(std::string reason);
+  bool is_emergency() const { return emergency_.has_value(); }
+
+ private:
+  // Exists during an emergency.
+  struct EmergencyRecord {
+    static constexpr std::string_view kKeyPrefix = "emergency";
+
+    WallTime start_time;
+    WallTime deadline;  // Lowered to the time at which the last server is off.
+  };
+
+  void SetPhase(ShutdownPhase phase);
+  Task<> RunEmergency();
+  Task<> ResumeAfterQuiesce();
+  Task<> HandlePowerReturn();
+  Task<Result<>> SaveEmergency();
+  Task<> SaveState();
+  bool HasReclaimableData() const;
+  // Both return an empty string if there is none.
+  std::string FindUnsealedVolume() const;
+  std::string FindPoweredNode() const;
+  ShutdownOutcome MakeOutcome(TimePoint start_time, std::string obstacle) const;
+
+  LeaderContext& context_;
+  EnergyLedger& ledger_;
+  std::optional<EmergencyRecord> emergency_;
+  std::set<NodeId> unpowered_nodes_;  // Seen off during this emergency.
+  Semaphore save_mutex_{1};
+  TaskScope tasks_;
+  TaskScope procedure_;  // RunEmergency or ResumeAfterQuiesce.
+};
+
+}  // namespace spindown

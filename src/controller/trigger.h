@@ -1,0 +1,26 @@
+#pragma once
+
+#include "runtime/clock.h"
+#include "runtime/task.h"
+
+namespace spindown {
+
+// An auto-reset event with one waiter. A Set that precedes the wait is not lost.
+class Trigger {
+ public:
+  void Set() {
+    is_set_ = true;
+    queue_.NotifyAll();
+  }
+
+  Task<> WaitUntil(Clock& clock, TimePoint deadline = TimePoint::max()) {
+    if (!is_set_) co_await clock.WaitUntil(queue_, deadline);
+    is_set_ = false;
+  }
+
+ private:
+  bool is_set_ = false;
+  WaitQueue queue_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "controller/leader_context.h"
+#include "controller/manager_assigner.h"
+#include "controller/operations.h"
+
+namespace spindown {
+
+inline constexpr size_t kMaxNameLength = 64;  // Of a volume or an NBD client.
+inline constexpr uint64_t kMaxVolumeSize = 1024 * kTiB;
+inline constexpr size_t kMaxVolumeCount = 16384;
+inline constexpr size_t kMaxAllowedClientCount = 256;
+
+// Fails with kNotFound.
+Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name);
+
+// The operations on volumes; see Leader.
+class VolumeService {
+ public:
+  VolumeService(LeaderContext& context, ManagerAssigner& assigner)
+      : context_(context), assigner_(assigner) {}
+
+  Task<Result<>> Load();
+  Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
+  Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
+  Task<Result<>> DeleteVolume(VolumeId id);
+  Task<Result<>> SleepVolume(VolumeId id);
+  Task<Result<>> WakeVolume(VolumeId id);
+
+ private:
+  using VolumePredicate = std::function<bool(const VolumeEntry&)>;
+
+  struct VolumeCounterRecord {
+    static constexpr std::string_view kKeyPrefix = "last-volume-id";
+    VolumeId last_id = 0;
+  };
+
+  Result<VolumeEntry*> GetVolume(VolumeId id) const;
+  Result<VolumeRecord> MakeRecord(const VolumeSpecification& specification) const;
+  Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
+  Result<> PlaceRuns(VolumeRecord& record) const;
+  bool AreIdleDisksInStandby(const VolumeEntry& volume) const;
+  bool IsAwake(const VolumeEntry& volume) const;
+  // Fails with kTimeout and a message that contains `goal`, or with kNotFound after a deletion.
+  Task<Result<>> WaitForVolume(VolumeId id, std::string_view goal, Duration timeout,
+                               VolumePredicate predicate);
+  Duration GetWakeTimeout() const;
+
+  LeaderContext& context_;
+  ManagerAssigner& assigner_;
+  VolumeId last_id_ = 0;
+};
+
+}  // namespace spindown

@@ -1,0 +1,81 @@
+#include "controller/volume_status.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+// The plan decides whether a volume sleeps, because its disks can spin for other volumes.
+VolumeCondition GetCondition(const LeaderContext& context, const VolumeEntry& volume) {
+  const VolumePlan* const plan = context.planner.FindVolumePlan(volume.id());
+  if (plan == nullptr || !context.cluster.IsServing(volume)) return VolumeCondition::kRecovering;
+  if (std::ranges::any_of(volume.observation.report.home_disks,
+                          &HomeDiskReport::waiting_request_count)) {
+    return VolumeCondition::kWaking;
+  }
+  if (plan->power_state == VolumePowerState::kSleeping) return VolumeCondition::kSleeping;
+
+  const auto is_spinning = [&](const HomeRecord& home) {
+    return IsSpinning(context.cluster.GetDiskState(home.disk));
+  };
+  const auto is_starting = [&](const HomeRecord& home) {
+    return context.planner.ShouldSpin(home.disk) ||
+           context.cluster.GetDiskState(home.disk) == DiskState::kSpinningUp;
+  };
+  VolumeCondition condition = VolumeCondition::kActive;
+  for (const RunState& run : volume.observation.state.runs) {
+    if (std::ranges::all_of(run.homes, is_spinning)) continue;
+    if (std::ranges::none_of(run.homes, is_spinning) &&
+        std::ranges::any_of(run.homes, is_starting)) {
+      return VolumeCondition::kWaking;
+    }
+    condition = VolumeCondition::kReduced;
+  }
+  return condition;
+}
+
+bool HasConverged(const RunState& actual, const RunPlacement& desired) {
+  return actual.homes.size() == desired.disks.size() &&
+         std::ranges::all_of(actual.homes, [&](const HomeRecord& home) {
+           return home.is_readable && std::ranges::count(desired.disks, home.disk) != 0;
+         });
+}
+
+}  // namespace
+
+bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
+  const NodeEntry& node = cluster.nodes().at(home.disk.node);
+  return home.is_readable && !node.record().is_removed &&
+         node.power_state() != NodePowerState::kFailed &&
+         cluster.GetDiskState(home.disk) != DiskState::kFailed;
+}
+
+VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& volume) {
+  const VolumeRecord& record = volume.record();
+  const VolumeState& state = volume.observation.state;
+  const VolumeReport& report = volume.observation.report;
+  VolumeStatus status{.condition = GetCondition(context, volume),
+                      .redundancy = record.replica_count,
+                      .blocked_reason = context.cluster.HasRunningManager(volume)
+                                            ? report.blocked_reason
+                                            : "waiting for a running node to manage the volume"};
+  for (size_t index = 0; index < record.runs.size(); ++index) {
+    const RunPlacement& desired = record.runs[index];
+    status.home_disks.insert(desired.disks.begin(), desired.disks.end());
+    if (index >= state.runs.size()) continue;
+    uint32_t intact_count = 0;
+    for (const HomeRecord& home : state.runs[index].homes) {
+      status.home_disks.insert(home.disk);
+      if (IsIntact(context.cluster, home)) ++intact_count;
+    }
+    status.redundancy = std::min(status.redundancy, intact_count);
+    if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
+  }
+  for (const StreamRecord& stream : state.streams) {
+    for (const StreamMember& member : stream.members) status.logger_nodes.insert(member.disk.node);
+  }
+  for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
+  return status;
+}
+
+}  // namespace spindown

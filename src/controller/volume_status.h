@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "controller/leader_context.h"
+
+namespace spindown {
+
+enum class VolumeCondition : uint8_t { kActive, kReduced, kSleeping, kWaking, kRecovering };
+
+constexpr auto GetEnumNames(VolumeCondition /*tag*/) {
+  return std::to_array<std::string_view>({"active", "reduced", "sleeping", "waking", "recovering"});
+}
+
+struct VolumeStatus {
+  VolumeCondition condition = VolumeCondition::kRecovering;
+  std::set<DiskId> home_disks;  // Actual and desired.
+  std::set<NodeId> logger_nodes;
+  // The fewest readable homes of any run, not counting those on failed disks or nodes.
+  uint32_t redundancy = 0;
+  bool is_migrating = false;  // The actual homes differ from the desired ones.
+  uint64_t repair_bytes = 0;
+  std::string blocked_reason;
+};
+
+VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& volume);
+
+// True if `home` is readable and neither its disk nor its node has failed or been removed.
+bool IsIntact(const ClusterState& cluster, const HomeRecord& home);
+
+}  // namespace spindown
