@@ -34,11 +34,6 @@ class VolumeService {
  private:
   using VolumePredicate = std::function<bool(const VolumeEntry&)>;
 
-  struct VolumeCounterRecord {
-    static constexpr std::string_view kKeyPrefix = "last-volume-id";
-    VolumeId last_id = 0;
-  };
-
   Result<VolumeEntry*> GetVolume(VolumeId id) const;
   Result<VolumeRecord> MakeRecord(const VolumeSpecification& specification) const;
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;

@@ -57,6 +57,13 @@ struct VolumeRecord {
   std::vector<std::string> allowed_clients;
 };
 
+// Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.
+struct VolumeCounterRecord {
+  static constexpr std::string_view kKeyPrefix = "last-volume-id";
+
+  VolumeId last_id = 0;
+};
+
 // Keyed by volume name. Created and deleted together with the other records of the volume.
 struct VolumeNameRecord {
   static constexpr std::string_view kKeyPrefix = "volume-names/";
