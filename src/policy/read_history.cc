@@ -14,8 +14,9 @@ constexpr Duration kHistoryTimeConstant = 168h;
 constexpr double kPriorWakeCount = 8;
 // The prior odds that a volume that has never been read is unused, rather than typical.
 constexpr double kUnusedOdds = 0.25;
-// Assumed for a time of day that has not been observed yet.
-constexpr Duration kUnknownStartInterval = 48h;
+// Assumed for a time of day that has not been observed yet: a start every two days, discounted
+// tenfold because this risk is taken on one day only.
+constexpr Duration kUnknownStartInterval = 10 * 48h;
 
 }  // namespace
 

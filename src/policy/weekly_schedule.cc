@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace spindown {
 namespace {
@@ -42,7 +43,12 @@ void WeeklySchedule::Observe(WallTime now, bool is_busy, uint64_t home_read_coun
   }
   is_time_known_ = daily_level != kUnobserved;
   if (is_busy || daily_level < kBusy) last_correct_time_ = now;
-  is_suspended_ = now - last_correct_time_ > kSuspensionDelay;
+  const bool was_suspended =
+      std::exchange(is_suspended_, now - last_correct_time_ > kSuspensionDelay);
+  if (!is_suspended_ || was_suspended) return;
+  for (int64_t slot = GetSlot(now - kSuspensionDelay); slot < *slot_; ++slot) {
+    if (GetLevel(slot) == kIdle) GetLevel(slot) = kSuspended;
+  }
 }
 
 void WeeklySchedule::MarkBusy(WallTime time) {

@@ -1,0 +1,75 @@
+#include "policy/policy_test_fixture.h"
+
+namespace spindown {
+namespace {
+
+class PlacementTest : public PolicyFixture {
+ protected:
+  // Returns the number of moves.
+  size_t ApplyMoves(const std::vector<DiskId>& lost_disks = {}) {
+    const std::vector<HomeMove> moves = policy_->PlanMoves(cluster_, lost_disks);
+    for (const HomeMove& move : moves) {
+      VolumeObservation& volume = cluster_.volumes.at(move.volume);
+      std::ranges::replace(volume.record.runs.at(move.run_index).disks, move.source, move.target);
+      ++volume.change_count;
+    }
+    return moves.size();
+  }
+};
+
+TEST_F(PlacementTest, LargeVolumeFillsFewDisksOfOneMirroredPair) {
+  StartCluster(6, 4);
+  const VolumeId volume = CreateVolume(2 * kTiB);
+  EXPECT_EQ(ListDisks(volume, 0).size(), 3);
+  uint64_t offset = 0;
+  for (const RunPlacement& run : cluster_.volumes.at(volume).record.runs) {
+    EXPECT_EQ(run.range.offset, offset);
+    EXPECT_EQ(run.disks[0].node, 1);
+    EXPECT_EQ(run.disks[1].node, 2);
+    offset = run.range.end();
+  }
+  EXPECT_EQ(offset, 2 * kTiB);
+}
+
+TEST_F(PlacementTest, ReplicasAreInDifferentRacks) {
+  StartCluster(4, 1);
+  for (auto& [id, node] : cluster_.nodes) node.record.rack = id <= 3 ? "a" : "b";
+  EXPECT_EQ(GetHome(CreateVolume(kGiB), 1).node, 4);
+}
+
+TEST_F(PlacementTest, HeadroomIsUsedBeforeVolumeIsRefused) {
+  StartCluster(2, 1);
+  EXPECT_TRUE(policy_->PlaceRuns(cluster_, {.id = 1, .size = kHomeCapacity}));
+  EXPECT_TRUE(HasError(policy_->PlaceRuns(cluster_, {.id = 1, .size = kHomeCapacity + 1}),
+                       ErrorCode::kNoSpace));
+  EXPECT_TRUE(HasError(policy_->PlaceRuns(cluster_, {.id = 1, .size = kMiB, .replica_count = 3}),
+                       ErrorCode::kNoSpace));
+}
+
+TEST_F(PlacementTest, LostDiskIsReplacedWithinItsServer) {
+  StartCluster(4, 2);
+  const VolumeId volume = CreateVolume(100 * kGiB);
+  EXPECT_GT(ApplyMoves({GetHome(volume, 0)}), 0);
+  EXPECT_THAT(ListDisks(volume, 0), testing::ElementsAre(DiskId{1, 1}));
+}
+
+TEST_F(PlacementTest, EvacuationNeverJoinsReplicasOnOneNode) {
+  StartCluster(2, 2);
+  CreateVolume(kGiB);
+  cluster_.nodes.at(1).record.is_evacuating = true;
+  EXPECT_EQ(ApplyMoves(), 0);
+}
+
+TEST_F(PlacementTest, BusyVolumeIsSpreadOverFullDisksAndMovesStop) {
+  StartCluster(4, 6);
+  const VolumeId busy = CreateVolume(500 * kGiB);
+  CreateVolume(4100 * kGiB);
+  read_rates_[busy] = 80;
+  RunFor(30min);
+  int round_count = 0;
+  while (ApplyMoves() > 0) ASSERT_LT(++round_count, 100);
+  EXPECT_GE(ListDisks(busy, 0).size(), 3);
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,187 @@
+#include "policy/policy_test_fixture.h"
+
+namespace spindown {
+namespace {
+
+using enum VolumePowerState;
+using PowerPolicyTest = PolicyFixture;
+
+TEST_F(PowerPolicyTest, EmptyClusterHasEmptyPlan) {
+  StartCluster(0, 0);
+  RunFor(kStep);
+  EXPECT_TRUE(plan_.nodes.empty());
+}
+
+TEST_F(PowerPolicyTest, UnreadVolumeStartsAwakeAndSleepsWithinThirtyMinutes) {
+  StartCluster(10, 4);
+  const VolumeId volume = CreateVolume(kGiB);
+  RunFor(kStep);
+  EXPECT_EQ(GetState(volume), kActive);
+  RunFor(29min);
+  EXPECT_EQ(GetState(volume), kSleeping);
+  EXPECT_EQ(GetDisk(GetHome(volume, 0)).state, DiskState::kStandby);
+}
+
+TEST_F(PowerPolicyTest, ClassDeterminesWhichServersStayPowered) {
+  config_.policy.shed_reserve_percent = 0;
+  StartCluster(12, 1);
+  const VolumeId latency = CreateVolume(kGiB, VolumeClass::kLatency);
+  const VolumeId standard = CreateVolume(2 * kTiB);
+  const VolumeId archive = CreateVolume(kGiB, VolumeClass::kArchive);
+  RunFor(1h);
+  EXPECT_EQ(GetState(latency), kReduced);
+  EXPECT_TRUE(IsPowered(GetHome(latency, 1).node));
+  for (const DiskId disk : ListDisks(standard, 0)) EXPECT_TRUE(IsPowered(disk.node));
+  EXPECT_FALSE(IsPowered(ListDisks(standard, 1).rbegin()->node));
+  EXPECT_FALSE(IsPowered(GetHome(archive, 0).node));
+  EXPECT_FALSE(IsPowered(GetHome(archive, 1).node));
+}
+
+TEST_F(PowerPolicyTest, OverloadActivatesSecondHomeAtOnceAndReleasesItLazily) {
+  StartCluster(10, 4);
+  const VolumeId volume = CreateVolume(kGiB);
+  read_rates_[volume] = 5;
+  RunFor(20min);
+  EXPECT_EQ(GetState(volume), kReduced);
+  read_rates_[volume] = 100;
+  RunFor(20s);
+  EXPECT_EQ(GetState(volume), kActive);
+  EXPECT_TRUE(IsSpinning(GetDisk(GetHome(volume, 1)).state));
+  read_rates_[volume] = 5;
+  RunFor(10min);
+  EXPECT_EQ(GetState(volume), kActive);
+  RunFor(1h);
+  EXPECT_EQ(GetState(volume), kReduced);
+}
+
+TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
+  StartCluster(6, 2);
+  const VolumeId volume = CreateVolume(kGiB);
+  RunFor(2h);
+  read_rates_[volume] = 1;
+  RunFor(30min);
+  read_rates_.clear();
+  RunFor(10h);
+
+  const std::string history = policy_->SaveHistory(volume);
+  policy_ = MakePowerPolicy(config_);
+  policy_->RestoreHistory(volume, history);
+  RunFor(kStep);
+  EXPECT_EQ(GetState(volume), kSleeping);
+  RunFor(12h + 30min);
+  EXPECT_EQ(GetState(volume), kSleeping);
+  RunFor(58min);
+  EXPECT_EQ(GetState(volume), kReduced);
+}
+
+TEST_F(PowerPolicyTest, PeriodicReaderStaysWithinStartStopBudget) {
+  StartCluster(6, 2);
+  read_rates_[CreateVolume(kHomeCapacity)] = 1000;
+  CreateVolume(kHomeCapacity);
+  const VolumeId polled = CreateVolume(kGiB);
+  for (Duration elapsed{}; elapsed < 24h; elapsed += 12min) {
+    RunFor(12min);
+    RecordReads(polled, 1);
+  }
+  EXPECT_THAT(GetDisk(GetHome(polled, 0)).spin_up_count,
+              testing::AllOf(testing::Gt(2), testing::Le(12)));
+}
+
+TEST_F(PowerPolicyTest, AnyOneFailureLeavesOneLogPair) {
+  for (const uint32_t node_count : {3, 4, 10}) {
+    config_.policy.name = "offload";
+    cluster_ = {};
+    StartCluster(node_count, 2);
+    const VolumeId volume = CreateVolume(kGiB);
+    RunFor(1min);
+    for (NodeId failed = 1; failed <= node_count; ++failed) {
+      EXPECT_TRUE(std::ranges::any_of(plan_.volumes.at(volume).log_pairs, [&](const LogPair& pair) {
+        return pair[0].node != failed && pair[1].node != failed && pair[0].node != pair[1].node;
+      }));
+    }
+  }
+}
+
+TEST_F(PowerPolicyTest, OffloadSleepsSixtySecondsAfterTheLastRead) {
+  config_.policy.name = "offload";
+  StartCluster(6, 2);
+  const VolumeId volume = CreateVolume(kGiB);
+  RunFor(5min);
+  RecordReads(volume, 1);
+  RunFor(55s);
+  EXPECT_EQ(GetState(volume), kActive);
+  RunFor(15s);
+  EXPECT_EQ(GetState(volume), kSleeping);
+  EXPECT_EQ(CountPoweredNodes(), 6);
+}
+
+// Seven servers hold the first homes of seven busy volumes.
+class PowerCapTest : public PolicyFixture {
+ protected:
+  void StartBusyCluster(VolumeClass volume_class = VolumeClass::kStandard) {
+    StartCluster(20, 1);
+    for (int index = 0; index < 7; ++index) read_rates_[CreateVolume(770 * kGiB, volume_class)] = 1;
+    RunFor(1h);
+  }
+};
+
+TEST_F(PowerCapTest, ShedRemovesExactlyTheReserve) {
+  StartBusyCluster();
+  ASSERT_EQ(CountPoweredNodes(), 10);
+  const std::vector<NodeId> reserve = plan_.shed_reserve;
+  ASSERT_EQ(reserve.size(), 3);
+  cluster_.cap = {.max_machine_count = 7};
+  RunFor(kStep);
+  EXPECT_EQ(CountPoweredNodes(), 7);
+  for (const NodeId node : reserve) EXPECT_FALSE(IsPowered(node));
+  for (const auto& [id, volume] : plan_.volumes) EXPECT_EQ(volume.power_state, kReduced);
+}
+
+TEST_F(PowerCapTest, ReserveIsHeldOnlyInItsHours) {
+  config_.policy.shed_reserve_start_hour = 2;
+  StartBusyCluster();
+  EXPECT_EQ(CountPoweredNodes(), 7);
+  RunFor(1h);
+  EXPECT_EQ(CountPoweredNodes(), 10);
+}
+
+TEST_F(PowerCapTest, FailedServerIsExchangedForItsPartner) {
+  StartBusyCluster();
+  cluster_.cap = {.max_machine_count = 7};
+  RunFor(1min);
+  cluster_.nodes.at(GetHome(1, 0).node).power_state = NodePowerState::kFailed;
+  RunFor(1min);
+  EXPECT_EQ(CountPoweredNodes(), 7);
+  EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
+}
+
+TEST_F(PowerCapTest, DeepCapPutsLeastActiveVolumesToSleep) {
+  StartBusyCluster();
+  read_rates_[6] = 10;
+  RunFor(5min);
+  cluster_.cap = {.max_machine_count = 3};
+  RunFor(1min);
+  EXPECT_EQ(CountPoweredNodes(), 3);
+  EXPECT_TRUE(IsPowered(ListDisks(6, 0).rbegin()->node));
+  EXPECT_TRUE(std::ranges::any_of(
+      plan_.volumes, [](const auto& entry) { return entry.second.power_state == kSleeping; }));
+}
+
+TEST_F(PowerCapTest, PreviewNamesWhatPreventsTheCap) {
+  StartBusyCluster(VolumeClass::kLatency);
+  EXPECT_THAT(policy_->PreviewCap(cluster_, {.max_machine_count = 3}).cap_obstacle,
+              testing::HasSubstr("class latency"));
+  RunFor(kStep);
+  EXPECT_EQ(CountPoweredNodes(), 14);
+}
+
+TEST_F(PowerCapTest, SoftCapIsExceededForVolumesThatAreBeingRead) {
+  StartBusyCluster();
+  cluster_.cap = {.max_machine_count = 3, .is_soft = true};
+  RunFor(1min);
+  EXPECT_EQ(CountPoweredNodes(), 7);
+  EXPECT_THAT(plan_.cap_obstacle, testing::HasSubstr("soft"));
+}
+
+}  // namespace
+}  // namespace spindown
