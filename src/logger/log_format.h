@@ -115,10 +115,9 @@ class FrameEncoder {
     encoder_.Write(body);
     return StoreFrame(nonce, encoder_.fields);
   }
-
- private:
   Payload StoreFrame(uint64_t nonce, std::string_view body);
 
+ private:
   Encoder encoder_;
   BufferPtr buffer_;
   uint64_t buffer_offset_ = 0;

@@ -1,0 +1,266 @@
+#include "node/node.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/cluster_record.h"
+#include "metadata/leader_record.h"
+#include "metadata/memory/memory_metadata_store.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+#include "node/directory_identity.h"
+#include "rpc/home_messages.h"
+#include "rpc/log_messages.h"
+#include "rpc/rpc.h"
+
+namespace spindown {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr VolumeId kVolume = 7;
+constexpr ByteRange kSector{0, kSectorSize};
+
+struct NodeProcess {
+  NodeProcess(VirtualWorld& world, VirtualStorage& storage, MemoryMetadataServer& server,
+              const Config& config, NodeId id)
+      : process(world, "node:1", &storage),
+        metadata(server, process),
+        disks(MakeDiskArray(process.runtime(), config)),
+        node(MakeNode({process.runtime(), metadata, config, *disks, id})) {
+    tasks.Spawn(RunNode());
+  }
+  Task<> RunNode() { outcome = co_await node->Run(); }
+
+  VirtualProcess process;
+  MemoryMetadataStore metadata;
+  std::unique_ptr<DiskArray> disks;
+  std::unique_ptr<Node> node;
+  std::optional<Result<>> outcome;
+  TaskScope tasks;
+};
+
+struct FakeController {
+  FakeController(VirtualWorld& world, std::string address, uint64_t term)
+      : process(world, std::move(address)), response{.version = {.term = term}} {
+    server.RegisterCallback<HeartbeatRequest>([this](HeartbeatRequest&& request, auto reply) {
+      heartbeats.push_back(std::move(request));
+      reply.Send(response);
+    });
+  }
+
+  VirtualProcess process;
+  RpcServer server{process.network()};
+  HeartbeatResponse response;
+  std::vector<HeartbeatRequest> heartbeats;
+};
+
+class NodeTest : public testing::Test {
+ protected:
+  NodeTest() {
+    config_.node.disk_count = 2;
+    StartController("controller:1", 1);
+  }
+
+  template <typename Record, typename Id>
+  Revision PutRecord(Id id, const Record& record) {
+    return *metadata_.Commit({.puts = {{MakeKey<Record>(id), EncodeRecord(record)}}});
+  }
+  NodeRecord GetNodeRecord(NodeId id = 1) const {
+    return DecodeRecord<NodeRecord>(metadata_.Get(MakeKey<NodeRecord>(id))).value().record;
+  }
+  Revision SetPowerState(NodePowerState state) {
+    NodeRecord record = GetNodeRecord();
+    record.power_state = state;
+    return PutRecord(record.id, record);
+  }
+
+  void StartController(const std::string& address, uint64_t term) {
+    controller_.emplace(world_, address, term);
+    PutRecord("", LeaderRecord{.term = term, .address = address});
+  }
+  void StartNode(NodeId id = 0) {
+    node_.emplace(world_, storage_, metadata_, config_, id);
+    world_.RunFor(1s);
+  }
+  std::string GetRefusal() const { return node_->outcome.value().error().message; }
+
+  template <typename Request>
+  Result<typename Request::Response> CallNode(Request request, Epoch epoch = 1) {
+    request.header = {kVolume, epoch, GetNodeRecord().boot_id};
+    Network& network = client_.network();
+    return world_.RunToCompletion(CallPeer(network, network.ResolvePeer("node:1"), request, 1min));
+  }
+  void AppendTwoRecords(StreamId stream) {
+    const LogRecord record{.range = kSector};
+    ASSERT_TRUE(CallNode(AppendLogRequest{.stream = stream, .records = {record, record}}));
+  }
+  size_t CountRecords(StreamId stream) {
+    return CallNode(FetchLogIndexRequest{.stream = stream}).value().entries.size();
+  }
+  void RunGarbageCollection() { world_.RunFor(2 * config_.node.garbage_collection_interval); }
+
+  VirtualWorld world_;
+  VirtualStorage storage_{world_};
+  MemoryMetadataServer metadata_{world_};
+  VirtualProcess client_{world_, "manager:1"};
+  Config config_;
+  std::optional<FakeController> controller_;
+  std::optional<NodeProcess> node_;
+};
+
+TEST_F(NodeTest, AllocatedIdSurvivesRestartsAndAnEmptyDirectory) {
+  PutRecord(4, NodeRecord{.id = 4, .address = "other:1"});
+  StartNode();
+  StartNode();
+  node_.reset();
+  storage_.EraseAllFiles();
+  StartNode();
+  EXPECT_EQ(GetNodeRecord(5).boot_id, 3U);
+  EXPECT_EQ(controller_->heartbeats.back().node, 5U);
+  EXPECT_EQ(controller_->heartbeats.back().boot_id, 3U);
+}
+
+TEST_F(NodeTest, CommitsWithUnknownOutcomeAllocateOneId) {
+  metadata_.SetFaults({.unknown_outcome_probability = 1});
+  StartNode();
+  world_.RunFor(30s);
+  metadata_.SetFaults({});
+  world_.RunFor(30s);
+  EXPECT_EQ(metadata_.List(std::string(NodeRecord::kKeyPrefix)).size(), 1U);
+  EXPECT_EQ(controller_->heartbeats.back().boot_id, GetNodeRecord().boot_id);
+}
+
+TEST_F(NodeTest, RemovedNodeRefusesToStart) {
+  PutRecord(1, NodeRecord{.id = 1, .is_removed = true});
+  StartNode(1);
+  EXPECT_THAT(GetRefusal(), HasSubstr("n01 was removed"));
+}
+
+TEST_F(NodeTest, DirectoryOfAnotherNodeOrClusterIsRefused) {
+  StartNode(1);
+  StartNode(2);
+  EXPECT_THAT(GetRefusal(), HasSubstr("belongs to node n01"));
+  PutRecord("", ClusterRecord{.id = 2});
+  StartNode(1);
+  EXPECT_THAT(GetRefusal(), HasSubstr("belongs to cluster 0000000000000002"));
+  ASSERT_TRUE(metadata_.Commit({.deletes = {MakeKey<ClusterRecord>("")}}));
+  StartNode(1);
+  EXPECT_THAT(GetRefusal(), HasSubstr("restore it"));
+}
+
+TEST_F(NodeTest, NewerDirectoryFormatIsRefused) {
+  ASSERT_TRUE(world_.RunToCompletion(
+      WriteDirectoryIdentity(storage_, {.format_version = kDirectoryFormatVersion + 1})));
+  StartNode();
+  EXPECT_THAT(GetRefusal(), HasSubstr("upgrade spindown"));
+}
+
+TEST_F(NodeTest, ChangedCapacityIsRefused) {
+  StartNode();
+  config_.disk.log_capacity = kGiB;
+  StartNode();
+  EXPECT_THAT(GetRefusal(), HasSubstr("log_capacity"));
+}
+
+TEST_F(NodeTest, AnswersNothingUntilItHasLoadedTheEpochs) {
+  StartNode();
+  PutRecord(kVolume, EpochRecord{.id = kVolume, .epoch = 2});
+  metadata_.SetFaults({.is_unavailable = true});
+  StartNode();
+  EXPECT_TRUE(HasError(CallNode(ConfirmEpochRequest{}), ErrorCode::kUnavailable));
+  metadata_.SetFaults({});
+  world_.RunFor(5s);
+  EXPECT_TRUE(HasError(CallNode(ConfirmEpochRequest{}), ErrorCode::kFenced));
+  EXPECT_TRUE(
+      HasError(CallNode(ReadHomeRequest{.home = {.id = 1, .run = {0, kGiB}}}), ErrorCode::kFenced));
+  EXPECT_TRUE(CallNode(ConfirmEpochRequest{}, 2));
+}
+
+TEST_F(NodeTest, HeartbeatsContinueWithoutTheMetadataStore) {
+  StartNode();
+  metadata_.SetFaults({.is_unavailable = true});
+  controller_.emplace(world_, "controller:1", 1);
+  world_.RunFor(10s);
+  EXPECT_GE(controller_->heartbeats.size(), 19U);
+}
+
+TEST_F(NodeTest, NewLeaderReceivesAReport) {
+  StartNode();
+  StartController("controller:2", 2);
+  ASSERT_TRUE(world_.RunUntil([&] { return !controller_->heartbeats.empty(); }, 600ms));
+  EXPECT_EQ(controller_->heartbeats[0].report.value().disks.size(), 2U);
+}
+
+TEST_F(NodeTest, DirectiveOfALowerVersionIsIgnored) {
+  StartNode();
+  controller_->response = {.version = {.term = 0}, .directive = NodeDirective{.disks = {{}, {}}}};
+  world_.RunFor(1min);
+  EXPECT_EQ(node_->disks->GetDisk(0).GetState(), DiskState::kStandby);
+  controller_->response.version.term = 2;
+  world_.RunFor(1min);
+  EXPECT_EQ(node_->disks->GetDisk(0).GetState(), DiskState::kIdle);
+}
+
+TEST_F(NodeTest, PowersOffOnlyAtTheRevisionOfTheCurrentDrain) {
+  StartNode();
+  controller_->response.directive = {.power_off_revision =
+                                         SetPowerState(NodePowerState::kDraining)};
+  SetPowerState(NodePowerState::kOn);
+  const Revision second_drain = SetPowerState(NodePowerState::kDraining);
+  world_.RunFor(5s);
+  ASSERT_FALSE(node_->outcome);
+
+  metadata_.SetFaults({.unknown_outcome_probability = 1});
+  controller_->response.directive->power_off_revision = second_drain;
+  ASSERT_TRUE(world_.RunUntil([&] { return node_->outcome.has_value(); }));
+  EXPECT_TRUE(*node_->outcome);
+  EXPECT_EQ(GetNodeRecord().power_state, NodePowerState::kOff);
+}
+
+TEST_F(NodeTest, StopsWhenAnotherProcessHasTakenItsId) {
+  controller_->response.changed_nodes = {{.id = 1, .address = "other:1", .boot_id = 2}};
+  StartNode();
+  EXPECT_THAT(GetRefusal(), HasSubstr("another process"));
+}
+
+TEST_F(NodeTest, GarbageCollectionKeepsStreamsNewerThanTheStateAndWakesNoDisk) {
+  PutRecord(kVolume, EpochRecord{.id = kVolume, .epoch = 1});
+  controller_->response.directive = {.disks = {{1s}, {1s}}};
+  StartNode();
+  for (const StreamId stream : {1, 2, 3}) AppendTwoRecords(stream);
+  RunGarbageCollection();
+  EXPECT_EQ(CountRecords(1), 2U);
+
+  PutRecord(
+      kVolume,
+      VolumeState{.id = kVolume, .next_stream_id = 3, .streams = {{.id = 2, .start_index = 1}}});
+  RunGarbageCollection();
+  EXPECT_EQ(CountRecords(1), 0U);
+  EXPECT_EQ(CountRecords(2), 1U);
+  EXPECT_EQ(CountRecords(3), 2U);
+  EXPECT_EQ(node_->disks->GetDisk(0).BuildReport().spin_up_count, 1U);
+  EXPECT_EQ(node_->disks->GetDisk(1).BuildReport().spin_up_count, 0U);
+}
+
+TEST_F(NodeTest, DeletedVolumeIsFreedAndFencedOnlyOnceTheMetadataStoreAnswers) {
+  StartNode();
+  metadata_.SetFaults({.is_unavailable = true});
+  AppendTwoRecords(1);
+  RunGarbageCollection();
+  EXPECT_EQ(CountRecords(1), 2U);
+  metadata_.SetFaults({});
+  world_.RunFor(10s);
+  EXPECT_TRUE(HasError(CallNode(ConfirmEpochRequest{}), ErrorCode::kFenced));
+  ASSERT_TRUE(world_.RunUntil([&] { return controller_->heartbeats.back().report.has_value(); }));
+  EXPECT_EQ(controller_->heartbeats.back().report->disks[0].live_log_bytes, 0U);
+}
+
+TEST_F(NodeTest, UnknownDiskIndexIsRefused) {
+  StartNode();
+  EXPECT_TRUE(HasError(CallNode(AppendLogRequest{.disk_index = 2}), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(HasError(CallNode(ReadLogRequest{.disk_index = 2}), ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace spindown
