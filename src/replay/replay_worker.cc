@@ -6,7 +6,7 @@ namespace spindown {
 namespace {
 
 constexpr Duration kConnectTimeout = 1min;
-constexpr Duration kStopCheckInterval = 1s;
+constexpr Duration kStopCheckInterval = 50ms;
 
 }  // namespace
 
@@ -36,7 +36,9 @@ Task<Result<>> ReplayWorker::SendRequests(Workload& workload, TimePoint start_ti
     }
   }
   co_await WaitUntil(context_.ScaleTime(workload.description().duration));
-  co_await request_scope_.Join();
+  while (!request_scope_.empty() && !context_.should_stop) {
+co_await loop_.clock().SleepFor(kStopCheckInterval);
+}
   co_return Result<>();
 }
 

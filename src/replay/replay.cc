@@ -1,0 +1,135 @@
+#include "replay/replay.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+#include <latch>
+
+#include "base/result_macros.h"
+#include "replay/power_sampler.h"
+#include "replay/replay_worker.h"
+#include "runtime/posix/signal_set.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kMinSampleInterval = 5s;
+constexpr int kMaxSampleCount = 2000;
+
+TimePoint GetTime() { return std::chrono::steady_clock::now(); }
+
+// Runs one ReplayWorker in each thread, and samples the meters in the calling thread.
+class Replay {
+ public:
+  Replay(const ReplayOptions& options, std::span<const std::unique_ptr<Workload>> workloads)
+      : options_(options),
+        workloads_(workloads),
+        context_{.time_scale = options.time_scale,
+                 .max_request_size = options.max_request_size,
+                 .latencies{workloads.front()->description().volumes.size(), LatencyTarget{}}},
+        connected_(std::ssize(workloads)) {}
+
+  Result<ApiJson> RunLoad(std::span<const std::string> nbd_uris) {
+    for (const std::string& uri : nbd_uris) {
+      SPINDOWN_ASSIGN_OR_RETURN(context_.endpoints.emplace_back(),
+                                LoadNbdEndpoint(uri, options_.certificate_directory));
+    }
+    SPINDOWN_ASSIGN_OR_RETURN(const auto api, options_.connect_api());
+    PowerSampler sampler(*api);
+    SPINDOWN_RETURN_IF_ERROR(StartWorkers(sampler));
+    const Result<> sampled = SampleUntilEnd(sampler);
+    for (auto& worker : workers_) SPINDOWN_RETURN_IF_ERROR(worker.get());
+    SPINDOWN_RETURN_IF_ERROR(sampled);
+    return BuildReport(sampler);
+  }
+
+ private:
+  Result<> StartWorkers(PowerSampler& sampler) {
+    for (size_t index = 0; index < workloads_.size(); ++index) {
+      workers_.push_back(std::async(std::launch::async, &Replay::RunWorker, this, index));
+    }
+    connected_.wait();
+    Result<> sampled = TakeSample(sampler);
+    if (!sampled) context_.should_stop = true;
+    start_time_ = GetTime();
+    started_.count_down();
+    return sampled;
+  }
+
+  Result<> RunWorker(size_t index) {
+    EventLoop loop;
+    ReplayWorker worker(loop, context_);
+    SignalSet signals(loop, {SIGINT, SIGTERM});
+    TaskScope scope;
+    scope.Spawn(StopOnSignal(signals));
+    Result<> result = loop.Run(worker.ConnectVolumes(index, workloads_.size()));
+    connected_.count_down();
+    started_.wait();
+    if (result) result = loop.Run(worker.SendRequests(*workloads_[index], start_time_));
+    if (!result) context_.should_stop = true;
+    return result;
+  }
+
+  Task<> StopOnSignal(SignalSet& signals) {
+    co_await signals.WaitForSignal();
+    context_.should_stop = true;
+  }
+
+  // Returns the result of the last sample. An earlier one may fail, such as in an election.
+  Result<> SampleUntilEnd(PowerSampler& sampler) {
+    const Duration duration = context_.ScaleTime(workloads_.front()->description().duration);
+    const Duration interval = std::max(kMinSampleInterval, duration / kMaxSampleCount);
+    for (Duration time = interval;; time += interval) {
+      workers_.front().wait_until(start_time_ + std::min(time, duration));
+      Result<> sampled = TakeSample(sampler);
+      if (GetTime() >= start_time_ + duration || context_.should_stop) return sampled;
+    }
+  }
+
+  Result<> TakeSample(PowerSampler& sampler) const {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson sample, sampler.TakeSample());
+    options_.on_sample(sample);
+    return {};
+  }
+
+  ApiJson BuildReport(const PowerSampler& sampler) const {
+    ApiJson report = ConvertToJson(context_.latencies.BuildReport());
+    const double seconds = ToSeconds(GetTime() - start_time_);
+    report["stale_read_count"] = context_.stale_read_count;
+    report["seconds"] = seconds;
+    report["requests_per_second"] = context_.send_delays.count() / seconds;
+    report["send_delay_p99_ms"] = context_.send_delays.GetPercentile(99) / 1.0ms;
+    sampler.AddToReport(report);
+    return report;
+  }
+
+  const ReplayOptions& options_;
+  std::span<const std::unique_ptr<Workload>> workloads_;
+  ReplayContext context_;
+  std::latch connected_;
+  std::latch started_{1};
+  TimePoint start_time_;
+  std::vector<std::future<Result<>>> workers_;
+};
+
+}  // namespace
+
+Result<ApiJson> RunReplay(const ReplayOptions& options) {
+  std::vector<std::unique_ptr<Workload>> workloads(options.thread_count);
+  for (auto& workload : workloads) {
+    SPINDOWN_ASSIGN_OR_RETURN(workload, options.make_workload());
+  }
+  ReplayVolumes volumes(options.connect_api, workloads.front()->description().volumes);
+  const Result<> created = volumes.CreateAll();
+  Result<ApiJson> report =
+      created ? Replay(options, workloads).RunLoad(volumes.nbd_uris()) : ForwardError(created);
+  if (report && options.keeps_volumes) return report;
+  if (const Result<> deleted = volumes.DeleteAll(); !deleted) {
+    spdlog::warn("cannot delete the volumes of the replay: {}", deleted.error().message);
+  }
+  return report;
+}
+
+}  // namespace spindown
