@@ -5,6 +5,7 @@ spindown_add_module(cli DEPENDS
   spindown_config
   spindown_deployment
   spindown_load
+  spindown_replay
 )
 set_source_files_properties(command.cc PROPERTIES
                             COMPILE_DEFINITIONS SPINDOWN_VERSION="${PROJECT_VERSION}")

@@ -7,6 +7,7 @@
 #include "cli/config_command.h"
 #include "cli/credentials_command.h"
 #include "cli/manual_command.h"
+#include "cli/replay_command.h"
 #include "cli/stress_command.h"
 
 namespace spindown {
@@ -20,6 +21,7 @@ void AddCommands(Command root) {
   AddNodeCommand(root);
   AddDiskCommand(root);
   AddEventsCommand(root);
+  AddReplayCommand(root);
   AddStressCommand(root);
   AddCredentialsCommand(root);
   AddConfigCommand(root);

@@ -1,1 +1,1 @@
-spindown_add_module(replay DEPENDS spindown_load spindown_measurement)
+spindown_add_module(replay DEPENDS spindown_deployment spindown_load spindown_measurement)

@@ -1,0 +1,82 @@
+"""STARTTLS with client certificates and per-volume grants."""
+
+import json
+import shutil
+
+import nbd
+import pytest
+
+from harness.commands import run_program, run_spindown
+from harness.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(nodes=4, tls=True, disk_profile="passthrough", policy="always-on")
+    for volume, client in [("share", "alice"), ("private", "bob"), ("revoked", "carol")]:
+        cluster.create_volume(volume)
+        cluster.run("volume", "grant", volume, client)
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def alice_certificates(cluster):
+    return cluster.create_client_certificates("alice")
+
+
+def test_libnbd_reads_what_qemu_wrote(cluster, alice_certificates):
+    run_program(
+        "qemu-io",
+        f"--object=tls-creds-x509,id=tls,endpoint=client,dir={alice_certificates}",
+        "--cmd=write -P 7 0 4M",
+        "--image-opts",
+        f"driver=nbd,host=127.0.0.1,port={cluster.base_port},export=share,tls-creds=tls",
+    )
+    connection = cluster.connect("share", certificates=alice_certificates)
+    assert connection.pread(4 << 20, 0) == b"\7" * (4 << 20)
+
+
+def test_stress_connects_with_tls(cluster, alice_certificates):
+    uri = f"nbds://127.0.0.1:{cluster.base_port}/share?tls-certificates={alice_certificates}"
+    report = json.loads(run_spindown("stress", uri, "--overwrite", "--seconds=1", "--json").stdout)
+    assert report["failed_read_count"] == report["failed_write_count"] == 0
+
+
+def test_client_sees_only_granted_volumes(cluster, alice_certificates):
+    connection = nbd.NBD()
+    connection.set_opt_mode(True)
+    connection.set_tls(nbd.TLS_REQUIRE)
+    connection.set_tls_certificates(str(alice_certificates))
+    connection.connect_tcp("127.0.0.1", str(cluster.base_port))
+    names: list[str] = []
+    connection.opt_list(lambda name, description: names.append(name))
+    assert names == ["share"]
+
+    for name in ("private", "missing"):
+        connection.set_export_name(name)
+        with pytest.raises(nbd.Error, match="ENOENT"):
+            connection.opt_go()
+
+
+@pytest.mark.parametrize("handshake_flags", [0, nbd.HANDSHAKE_FLAG_MASK])
+def test_plaintext_client_is_refused(cluster, handshake_flags):
+    connection = nbd.NBD()
+    connection.set_handshake_flags(handshake_flags)
+    with pytest.raises(nbd.Error):
+        connection.connect_uri(cluster.get_uri("share"))
+
+
+def test_client_without_a_certificate_of_this_cluster_is_refused(cluster, alice_certificates, tmp_path):
+    run_spindown("credentials", "create", "--dir", tmp_path / "other", "--client", "alice")
+    for directory in (tmp_path, tmp_path / "other/clients/alice"):
+        shutil.copy(alice_certificates / "ca-cert.pem", directory)
+        with pytest.raises(nbd.Error):
+            cluster.connect("share", certificates=directory)
+
+
+def test_revoking_a_grant_closes_its_connections(cluster):
+    connection = cluster.connect("revoked", certificates=cluster.create_client_certificates("carol"))
+    cluster.run("volume", "revoke", "revoked", "carol")
+
+    with pytest.raises(nbd.Error):
+        wait_until(lambda: not connection.pread(512, 0), "a read fails")
