@@ -35,7 +35,7 @@ Task<Result<>> HomeDisk::Mount() {
 Result<HomePtr> HomeDisk::OpenHome(VolumeId volume, const HomeReference& reference) {
   const HomeKey key{volume, reference.id};
   const auto entry = homes_.find(key);
-  const HomePtr home = entry == homes_.end() ? nullptr : entry->second;
+  HomePtr home = entry == homes_.end() ? nullptr : entry->second;
   if (!home && dropped_keys_.contains(key)) {
     return MakeError(ErrorCode::kNotFound, "home {} of volume {} was dropped", reference.id,
                      volume);

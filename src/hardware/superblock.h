@@ -12,8 +12,9 @@ namespace spindown {
 // Identifies the file of one disk region; see docs/formats/disk.md.
 struct Superblock {
   static constexpr EnvelopeFormat kFormat{.magic = "SPINDISK", .version = 1};
-  // Bytes that precede the region's data in the file, for two copies of the superblock.
-  static constexpr uint64_t kAreaSize = 8 * kKiB;
+  // Bytes that precede the region in its file, with two copies of the superblock. The size keeps
+  // extents aligned in the file.
+  static constexpr uint64_t kAreaSize = 4 * kMiB;
 
   uint64_t cluster_id = 0;
   DiskId disk;
