@@ -121,7 +121,7 @@ Future<Result<>> Leader::RefreshReports() { return StartOperation(CollectReports
 
 Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
                                                        EnergyLedger::Day last) {
-  return StartStoreOperation(ledger_.BuildReport(first, last));
+  return StartStoreOperation(ReadLedger(first, last));
 }
 
 Task<Result<>> Leader::Load(WallTime process_start_time) {
@@ -160,6 +160,11 @@ Task<Result<>> Leader::CollectReports() {
   collections.Spawn(meter_.CollectReadings(deadline));
   co_await collections.Join();
   co_return {};
+}
+
+Task<Result<EnergyReport>> Leader::ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last) {
+  co_await meter_.CollectReadings(context_.GetTime() + kRefreshTimeout);
+  co_return co_await ledger_.BuildReport(first, last);
 }
 
 Task<Result<>> Leader::EndPowerLimits() {

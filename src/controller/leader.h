@@ -90,6 +90,7 @@ class Leader {
   Task<Result<>> Load(WallTime process_start_time);
   Task<> RunControlLoop();
   Task<Result<>> CollectReports();
+  Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last);
   Task<Result<>> EndPowerLimits();
 
   LeaderContext context_;

@@ -5,7 +5,7 @@ namespace spindown {
 Task<Result<>> LeaderStore::ConfirmTerm() {
   constexpr Duration kTimeout = 5s;  // Outlasts an election within etcd.
   const TimePoint deadline = runtime_.clock.GetTime() + kTimeout;
-  while (!election_.IsRecentlyRenewed()) {
+  while (!IsTermConfirmed()) {
     if (runtime_.clock.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable,
                           "the controller cannot reach the metadata store");

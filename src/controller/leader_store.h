@@ -25,6 +25,7 @@ class LeaderStore {
   // Fails with kUnavailable unless the term is renewed within a few seconds. It keeps an operation
   // from blocking during an outage, and a deposed leader from commanding a BMC.
   Task<Result<>> ConfirmTerm();
+  bool IsTermConfirmed() const { return election_.IsRecentlyRenewed(); }
 
   // kConflict can also mean that an earlier attempt of this call has been applied.
   Task<Result<Revision>> Commit(Transaction transaction);

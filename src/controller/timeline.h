@@ -18,7 +18,7 @@ struct TimelineSample {
   WallTime time;
   double watts = 0;
   uint32_t powered_count = 0;
-  std::optional<PowerCap> cap;
+  PowerCap cap;
   // At policy.target_percentile, of the reads since the previous sample.
   std::optional<Duration> read_latency;
   double max_log_fill_fraction = 0;

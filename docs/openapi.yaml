@@ -1,0 +1,805 @@
+openapi: 3.1.0
+info:
+  title: spindown
+  version: "1"
+  description: >
+    The controller's API. `x-role` is the least privileged token that may call an operation:
+    read-only, power or administrator. A standby controller redirects to the leader with 307.
+security:
+  - token: []
+
+paths:
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Whether this controller leads. Never redirected.
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Health"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: This description. Never redirected.
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/yaml: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics. Never redirected.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The whole cluster. Wakes no disk.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: The event log, oldest first.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/EventList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/timeline:
+    get:
+      operationId: getTimeline
+      summary: Samples of the last hour of the current term.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Timeline"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/policy:
+    get:
+      operationId: getPolicy
+      summary: The power policy.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Policy"}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setPolicy
+      summary: Change the power policy online.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Policy"}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Policy"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/quiesce:
+    post:
+      operationId: quiesceCluster
+      summary: Stop writes for a minute and seal the logs, before a planned shutdown.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ShutdownOutcome"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes:
+    get:
+      operationId: listVolumes
+      summary: All volumes.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/VolumeList"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createVolume
+      summary: Create a volume. Returns when it serves requests.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/VolumeSpecification"}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getVolume
+      summary: One volume.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateVolume
+      summary: Grow a volume or change its class.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/VolumeUpdate"}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteVolume
+      summary: Delete a volume and its data.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/sleep:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: sleepVolume
+      summary: Returns when the volume sleeps and its unneeded disks are in standby.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/wake:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: wakeVolume
+      summary: Returns when a home of every part of the volume is spinning.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/explanation:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: explainVolume
+      summary: Why a volume is awake or asleep, and what it costs.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/clients/{client}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Client"
+    put:
+      operationId: grantAccess
+      summary: Allow an NBD client to open the volume.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeAccess
+      summary: Revoke the access of an NBD client.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: All nodes that have not been removed.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NodeList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getNode
+      summary: One node.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeNode
+      summary: Declare a machine destroyed. A node that has not failed is drained first.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/drain:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: drainNode
+      summary: Start moving the homes of a node elsewhere.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/undrain:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: undrainNode
+      summary: Cancel a drain.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/restart:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: restartNode
+      summary: Power-cycle a node. Returns when it has rejoined.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/power-cut:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: cutNodePower
+      summary: Inject a power cut through the BMC.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks:
+    get:
+      operationId: listDisks
+      summary: All disks.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DiskList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/disks/{index}/replacement:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Index"
+    put:
+      operationId: retireDisk
+      summary: Start moving the data of a disk elsewhere.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Disk"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: reinstateDisk
+      summary: Return a replaced disk to service.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Disk"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/power:
+    get:
+      operationId: getPower
+      summary: Watts, the cap and the shed reserve.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/Cached"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Power"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/power/cap:
+    put:
+      operationId: setCap
+      summary: Set the cap. Idempotent. Returns when it is met or cannot be approached further.
+      x-role: power
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CapRequest"}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CapOutcome"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: restorePower
+      summary: Clear the cap and end an emergency.
+      x-role: power
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Power"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/power/emergency:
+    post:
+      operationId: startEmergency
+      summary: Shut every server down before a deadline.
+      x-role: power
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/EmergencyRequest"}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ShutdownOutcome"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/power/report:
+    get:
+      operationId: getPowerReport
+      summary: Metered energy of a range of UTC days.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/Format"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PowerReport"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+    Client: {name: client, in: path, required: true, schema: {type: string}}
+    Index: {name: index, in: path, required: true, schema: {type: integer, minimum: 0}}
+    Cached:
+      name: cached
+      in: query
+      description: Answer from the periodic reports instead of asking every node and BMC.
+      schema: {type: boolean, default: false}
+    After:
+      name: after
+      in: query
+      description: A sequence number. Without it, the newest events are returned.
+      schema: {type: integer, minimum: 0}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}}
+    From:
+      name: from
+      in: query
+      description: The first day. By default the report covers 30 days.
+      schema: {type: string, format: date}
+    To:
+      name: to
+      in: query
+      description: The last day, inclusive. Today by default.
+      schema: {type: string, format: date}
+    Format: {name: format, in: query, schema: {enum: [json, csv], default: json}}
+
+  responses:
+    Error:
+      description: A redirect or an error. After 503 or 504 the operation may have taken effect.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Error"}}
+
+  schemas:
+    Empty: {type: object, maxProperties: 0}
+    VolumeClass: {enum: [standard, latency, archive]}
+    VolumeState: {enum: [active, reduced, sleeping, waking, recovering]}
+    NodePowerState: {enum: ["on", draining, "off", booting, failed]}
+    DiskState: {enum: [active, idle, spinning_up, spinning_down, standby, "off", failed]}
+    PolicyName: {enum: [always-on, idle-timeout, offload, adaptive]}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/ErrorDetail"}
+    ErrorDetail:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
+    Health:
+      type: object
+      additionalProperties: false
+      required: [is_leader, leader_url]
+      properties:
+        is_leader: {type: boolean}
+        leader_url: {type: string}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [nodes, gateways, volumes, power, repair, policy, leader_url]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
+        volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        power: {$ref: "#/components/schemas/Power"}
+        repair: {$ref: "#/components/schemas/Repair"}
+        policy: {$ref: "#/components/schemas/PolicyName"}
+        leader_url: {type: string}
+    Gateway:
+      type: object
+      additionalProperties: false
+      required: [pid, address]
+      properties:
+        pid: {type: [integer, "null"]}
+        address: {type: string}
+    Repair:
+      type: object
+      additionalProperties: false
+      required: [degraded_volume_count, migrating_volume_count, remaining_bytes]
+      properties:
+        degraded_volume_count: {type: integer}
+        migrating_volume_count: {type: integer}
+        remaining_bytes: {type: integer}
+    Policy:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {$ref: "#/components/schemas/PolicyName"}
+    EventList:
+      type: object
+      additionalProperties: false
+      required: [events]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [sequence, time, type, subject, reason]
+      properties:
+        sequence: {type: integer}
+        time: {type: string, format: date-time}
+        type: {type: string}
+        subject: {type: string}
+        reason: {type: string}
+    Timeline:
+      type: object
+      additionalProperties: false
+      required: [target_percentile, target_latency_ms, samples]
+      properties:
+        target_percentile: {type: number}
+        target_latency_ms: {type: number}
+        samples: {type: array, items: {$ref: "#/components/schemas/TimelineSample"}}
+    TimelineSample:
+      type: object
+      additionalProperties: false
+      required: [time, watts, max_watts, powered_machines, max_machines, read_latency_ms,
+                 log_fill_fraction]
+      properties:
+        time: {type: string, format: date-time}
+        watts: {type: number}
+        max_watts: {type: [number, "null"]}
+        powered_machines: {type: integer}
+        max_machines: {type: [integer, "null"]}
+        read_latency_ms: {type: [number, "null"], description: At the target percentile.}
+        log_fill_fraction: {type: number, description: Of the fullest log.}
+    VolumeSpecification:
+      type: object
+      additionalProperties: false
+      required: [name, size_bytes]
+      properties:
+        name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
+        size_bytes: {type: integer, minimum: 512, maximum: 1125899906842624, multipleOf: 512}
+        class: {$ref: "#/components/schemas/VolumeClass"}
+        replicas: {enum: [2, 3], default: 2}
+        preallocate: {type: boolean}
+    VolumeUpdate:
+      type: object
+      additionalProperties: false
+      properties:
+        size_bytes: {type: integer, description: At least the current size.}
+        class: {$ref: "#/components/schemas/VolumeClass"}
+    VolumeList:
+      type: object
+      additionalProperties: false
+      required: [volumes]
+      properties:
+        volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+    Volume:
+      type: object
+      additionalProperties: false
+      required: [name, id, size_bytes, class, replicas, nbd_uri, state, manager, homes, loggers,
+                 offloaded_bytes, redundancy, is_migrating, repair_bytes, blocked_reason,
+                 allowed_clients]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        size_bytes: {type: integer}
+        class: {$ref: "#/components/schemas/VolumeClass"}
+        replicas: {type: integer}
+        nbd_uri: {type: [string, "null"], description: Null before any gateway has started.}
+        state: {$ref: "#/components/schemas/VolumeState"}
+        manager: {type: string}
+        homes: {type: array, items: {type: string}}
+        loggers: {type: array, items: {type: string}}
+        offloaded_bytes: {type: integer, description: Logged data that a home lacks.}
+        redundancy: {type: integer, description: The fewest intact homes of any part.}
+        is_migrating: {type: boolean}
+        repair_bytes: {type: integer, description: Left to copy.}
+        blocked_reason: {type: string, description: Empty unless requests or the recovery wait.}
+        allowed_clients: {type: array, items: {type: string}}
+    Explanation:
+      type: object
+      additionalProperties: false
+      required: [name, state, reason, last_wake_reason, blocked_reason, watts, always_on_watts,
+                 read_count, stalled_read_count, slow_read_count, disks, events]
+      properties:
+        name: {type: string}
+        state: {$ref: "#/components/schemas/VolumeState"}
+        reason: {type: string}
+        last_wake_reason: {type: string}
+        blocked_reason: {type: string}
+        watts: {type: number, description: The share of its disks' power by placed bytes.}
+        always_on_watts: {type: number}
+        read_count: {type: integer}
+        stalled_read_count: {type: integer}
+        slow_read_count: {type: integer}
+        disks: {type: array, items: {$ref: "#/components/schemas/HomeDisk"}}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    HomeDisk:
+      type: object
+      additionalProperties: false
+      required: [node, index, state, pending_bytes, awake_volumes]
+      properties:
+        node: {type: string}
+        index: {type: integer}
+        state: {$ref: "#/components/schemas/DiskState"}
+        pending_bytes: {type: integer}
+        awake_volumes: {type: array, items: {type: string}}
+    NodeList:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, id, pid, power_state, reason, address, rack, data_directory, watts,
+                 live_log_bytes, log_fill_fraction, home_count, is_evacuating, disks]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        pid: {type: [integer, "null"]}
+        power_state: {$ref: "#/components/schemas/NodePowerState"}
+        reason: {type: string}
+        address: {type: string}
+        rack: {type: string}
+        data_directory: {type: string}
+        watts: {type: number}
+        live_log_bytes: {type: integer}
+        log_fill_fraction: {type: number, description: Of its fullest log.}
+        home_count: {type: integer}
+        is_evacuating: {type: boolean}
+        disks: {type: array, items: {$ref: "#/components/schemas/DiskMeter"}}
+    DiskMeter:
+      type: object
+      additionalProperties: false
+      required: [state, watts, joules, spin_up_count]
+      properties:
+        state: {$ref: "#/components/schemas/DiskState"}
+        watts: {type: number}
+        joules: {type: number}
+        spin_up_count: {type: integer}
+    DiskList:
+      type: object
+      additionalProperties: false
+      required: [disks]
+      properties:
+        disks: {type: array, items: {$ref: "#/components/schemas/Disk"}}
+    Disk:
+      type: object
+      additionalProperties: false
+      required: [node, index, home_count, placed_bytes, capacity_bytes, live_log_bytes,
+                 log_fill_fraction, replacement, state, watts, joules, spin_up_count]
+      properties:
+        node: {type: string}
+        index: {type: integer}
+        home_count: {type: integer}
+        placed_bytes: {type: integer}
+        capacity_bytes: {type: integer}
+        live_log_bytes: {type: integer}
+        log_fill_fraction: {type: number}
+        replacement: {enum: [null, evacuating, ready]}
+        state: {$ref: "#/components/schemas/DiskState"}
+        watts: {type: number}
+        joules: {type: number}
+        spin_up_count: {type: integer}
+    Power:
+      type: object
+      additionalProperties: false
+      required: [watts, powered_machines, machine_count, is_emergency, cap, shed_reserve]
+      properties:
+        watts: {type: number}
+        powered_machines: {type: integer}
+        machine_count: {type: integer}
+        is_emergency: {type: boolean}
+        cap: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Cap"}]}
+        shed_reserve: {$ref: "#/components/schemas/ShedReserve"}
+    Cap:
+      type: object
+      additionalProperties: false
+      required: [max_machines, max_watts, soft, shed_percent, expires_at, obstacle]
+      properties:
+        max_machines: {type: [integer, "null"]}
+        max_watts: {type: [number, "null"]}
+        soft: {type: boolean}
+        shed_percent: {type: [number, "null"]}
+        expires_at: {type: [string, "null"], format: date-time}
+        obstacle: {type: string}
+    ShedReserve:
+      type: object
+      additionalProperties: false
+      required: [machines, watts, seconds]
+      properties:
+        machines: {type: integer}
+        watts: {type: number}
+        seconds: {type: number, description: An estimate.}
+    CapRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        shed_percent: {type: number, exclusiveMinimum: 0, maximum: 100}
+        max_machines: {type: integer, description: Excludes shed_percent.}
+        max_watts: {type: number, description: Excludes shed_percent.}
+        soft: {type: boolean}
+        expires_in_seconds: {type: number, exclusiveMinimum: 0}
+        dry_run: {type: boolean}
+    CapOutcome:
+      type: object
+      additionalProperties: false
+      required: [is_met, obstacle, max_machines, max_watts, powered_before, powered_after,
+                 watts_before, watts_after, seconds, powered_off_nodes, slept_volumes]
+      properties:
+        is_met: {type: boolean}
+        obstacle: {type: string}
+        max_machines: {type: [integer, "null"]}
+        max_watts: {type: [number, "null"]}
+        powered_before: {type: integer}
+        powered_after: {type: integer}
+        watts_before: {type: number}
+        watts_after: {type: number, description: An estimate in a dry run.}
+        seconds: {type: number}
+        powered_off_nodes: {type: array, items: {type: string}}
+        slept_volumes: {type: array, items: {type: string}}
+    EmergencyRequest:
+      type: object
+      additionalProperties: false
+      required: [deadline_seconds]
+      properties:
+        deadline_seconds: {type: number, exclusiveMinimum: 0}
+    ShutdownOutcome:
+      type: object
+      additionalProperties: false
+      required: [is_complete, obstacle, seconds, offloaded_bytes]
+      properties:
+        is_complete: {type: boolean}
+        obstacle: {type: string}
+        seconds: {type: number}
+        offloaded_bytes: {type: integer, description: Left in the logs.}
+    PowerReport:
+      type: object
+      additionalProperties: false
+      required: [from, to, baseline_note, cluster, disks, servers, volumes]
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        baseline_note: {type: string}
+        cluster: {$ref: "#/components/schemas/Energy"}
+        disks: {$ref: "#/components/schemas/Energy"}
+        servers: {type: array, items: {$ref: "#/components/schemas/Energy"}}
+        volumes: {type: array, items: {$ref: "#/components/schemas/Energy"}}
+    Energy:
+      type: object
+      additionalProperties: false
+      required: [name, kwh, estimated_baseline_kwh, estimated_saving_percent]
+      properties:
+        name: {type: string}
+        kwh: {type: number}
+        estimated_baseline_kwh: {type: number}
+        estimated_saving_percent: {type: number}

@@ -1,0 +1,15 @@
+find_package(OpenSSL REQUIRED)
+pkg_check_modules(PROMETHEUS_CORE REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+
+spindown_add_module(controller_api
+                    DEPENDS absl::time nlohmann_json::nlohmann_json OpenSSL::Crypto
+                            PkgConfig::PROMETHEUS_CORE spindown_controller spindown_http)
+
+# Writes each static file as a string literal, which static_files.cc includes.
+foreach(path IN ITEMS docs/openapi.yaml web/index.html web/dashboard.css web/dashboard.js)
+  cmake_path(GET path FILENAME name)
+  file(READ ${PROJECT_SOURCE_DIR}/${path} contents)
+  file(CONFIGURE OUTPUT embedded/${name}.inc CONTENT "R\"embedded(@contents@)embedded\"\n" @ONLY)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${path})
+endforeach()
+target_include_directories(spindown_controller_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,127 @@
+#include <algorithm>
+#include <utility>
+
+#include "base/result_macros.h"
+#include "controller/api/metrics.h"
+#include "controller/api/representations.h"
+#include "controller/api/request_reader.h"
+#include "controller/api/route.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kDefaultEventLimit = 100;
+
+Task<Result<HttpResponse>> GetHealth(const ApiCall& call) {
+  co_return MakeApiResponse({{"is_leader", call.controller.leader() != nullptr},
+                             {"leader_url", call.controller.leader_api_url()}});
+}
+
+Task<Result<HttpResponse>> GetMetrics(const ApiCall& call) {
+  co_return MakeApiResponse("text/plain; version=0.0.4; charset=utf-8",
+                            FormatMetrics(call.controller.leader()));
+}
+
+ApiJson DescribeGateways(const GatewayRegistry& registry) {
+  ApiJson gateways = ApiJson::array();
+  for (const auto& [address, gateway] : registry.gateways()) {
+    gateways.push_back(
+        {{"pid", registry.IsRunning(gateway) ? ApiJson(gateway.identity.process_id) : ApiJson()},
+         {"address", address}});
+  }
+  return gateways;
+}
+
+ApiJson SummarizeRepairs(const LeaderContext& context) {
+  uint32_t degraded_count = 0;
+  uint32_t migrating_count = 0;
+  uint64_t remaining_bytes = 0;
+  for (const auto& [id, volume] : context.cluster.volumes()) {
+    const VolumeStatus status = GetVolumeStatus(context, volume);
+    if (status.redundancy < volume.record().replica_count) ++degraded_count;
+    if (status.is_migrating) ++migrating_count;
+    remaining_bytes += status.repair_bytes;
+  }
+  return {{"degraded_volume_count", degraded_count},
+          {"migrating_volume_count", migrating_count},
+          {"remaining_bytes", remaining_bytes}};
+}
+
+Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
+  return ApiJson{{"nodes", DescribeNodes(leader)},
+                 {"gateways", DescribeGateways(leader.gateways())},
+                 {"volumes", DescribeVolumes(leader)},
+                 {"power", DescribePower(leader)},
+                 {"repair", SummarizeRepairs(leader.context())},
+                 {"policy", leader.context().planner.policy_name()},
+                 {"leader_url", call.controller.api_url()}};
+}
+
+// Without `after`, returns the newest events.
+Result<ApiJson> ViewEvents(const Leader& leader, const ApiCall& call) {
+  const std::deque<Event>& log = leader.events();
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const uint64_t limit,
+      ReadQueryParameter(call.target, "limit", kDefaultEventLimit, ParseUnsigned));
+  const uint64_t newest = log.back().sequence;
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const uint64_t after,
+      ReadQueryParameter(call.target, "after", newest - std::min(newest, limit), ParseUnsigned));
+  ApiJson events = ApiJson::array();
+  for (auto event = std::ranges::upper_bound(log, after, {}, &Event::sequence);
+       event != log.end() && events.size() < limit; ++event) {
+    events.push_back(DescribeEvent(*event));
+  }
+  return ApiJson{{"events", std::move(events)}};
+}
+
+Result<ApiJson> ViewTimeline(const Leader& leader, const ApiCall& /*call*/) {
+  const auto to_milliseconds = [](Duration duration) {
+    return ApiJson(ToSeconds(duration) * 1000);
+  };
+  ApiJson samples = ApiJson::array();
+  for (const TimelineSample& sample : leader.timeline().samples()) {
+    samples.push_back({{"time", FormatApiTime(sample.time)},
+                       {"watts", sample.watts},
+                       {"max_watts", ToNullable(sample.cap.max_watts)},
+                       {"powered_machines", sample.powered_count},
+                       {"max_machines", ToNullable(sample.cap.max_machine_count)},
+                       {"read_latency_ms",
+                        sample.read_latency ? to_milliseconds(*sample.read_latency) : ApiJson()},
+                       {"log_fill_fraction", sample.max_log_fill_fraction}});
+  }
+  const PolicyConfig& policy = leader.context().config.policy;
+  return ApiJson{{"target_percentile", policy.target_percentile},
+                 {"target_latency_ms", to_milliseconds(policy.target_latency)},
+                 {"samples", std::move(samples)}};
+}
+
+Result<Future<Result<>>> SetPolicy(Leader& leader, const ApiCall& call) {
+  std::string name;
+  BodyReader reader(call.body);
+  reader.ReadRequired("name", name);
+  SPINDOWN_RETURN_IF_ERROR(reader.Finish());
+  return leader.SetPolicy(name);
+}
+
+Result<ApiJson> ViewPolicy(const Leader& leader, const ApiCall& /*call*/) {
+  return ApiJson{{"name", leader.context().planner.policy_name()}};
+}
+
+using enum ApiRole;
+
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", "/v1/health", kAnonymous, GetHealth, /*is_served_by_standby=*/true},
+    {"GET", "/metrics", kReadOnly, GetMetrics, /*is_served_by_standby=*/true},
+    {"GET", "/v1/status", kReadOnly, ServeCommand<RefreshReports, ViewStatus>},
+    {"GET", "/v1/events", kReadOnly, ServeView<ViewEvents>},
+    {"GET", "/v1/timeline", kReadOnly, ServeView<ViewTimeline>},
+    {"GET", "/v1/policy", kReadOnly, ServeView<ViewPolicy>},
+    {"PUT", "/v1/policy", kAdministrator, ServeCommand<SetPolicy, ViewPolicy>},
+});
+
+}  // namespace
+
+std::span<const Route> GetClusterRoutes() { return kRoutes; }
+
+}  // namespace spindown

@@ -1,0 +1,157 @@
+#include "controller/api/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <map>
+#include <utility>
+
+#include "base/text.h"
+#include "controller/node_status.h"
+#include "controller/volume_status.h"
+
+namespace spindown {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// Groups samples into families. A name that ends in "_total" is a counter, any other a gauge.
+class MetricSet {
+ public:
+  void AddSample(std::string_view name, std::string_view help, double value, Labels labels = {}) {
+    prometheus::MetricFamily& family = families_[name];
+    if (family.metric.empty()) {
+      family.name = fmt::format("spindown_{}", name);
+      family.help = help;
+      family.type = name.ends_with("_total") ? prometheus::MetricType::Counter
+                                             : prometheus::MetricType::Gauge;
+    }
+    family.metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+  }
+
+  std::string Serialize() && {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (auto& [name, family] : families_) families.push_back(std::move(family));
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+ private:
+  std::map<std::string_view, prometheus::MetricFamily> families_;
+};
+
+// Adds a sample for every value of the enumeration, so that a count of zero is present.
+template <typename Enum>
+void AddStateCounts(MetricSet& metrics, std::string_view name, std::string_view help,
+                    std::map<Enum, uint32_t> counts) {
+  for (size_t index = 0; index < GetEnumNames(Enum{}).size(); ++index) {
+    const auto state = static_cast<Enum>(index);
+    metrics.AddSample(name, help, counts[state], {{"state", std::string(FormatEnum(state))}});
+  }
+}
+
+void AddPowerMetrics(MetricSet& metrics, const Leader& leader) {
+  metrics.AddSample("power_watts", "Power of all servers.", leader.meter().GetClusterWatts());
+  metrics.AddSample("powered_machines", "Servers that count against a machine cap.",
+                    leader.context().cluster.CountPoweredNodes());
+  metrics.AddSample("power_emergency", "1 during a power emergency.", leader.is_emergency());
+  const PowerCap cap = leader.observation().cap.value_or(PowerCap{});
+  if (cap.max_watts) metrics.AddSample("power_cap_watts", "The watt cap.", *cap.max_watts);
+  if (cap.max_machine_count) {
+    metrics.AddSample("power_cap_machines", "The machine cap.", *cap.max_machine_count);
+  }
+  const ShedReserve reserve = leader.caps().GetShedReserve();
+  metrics.AddSample("shed_reserve_machines", "Servers that can be shed now.",
+                    reserve.machine_count);
+  metrics.AddSample("shed_reserve_watts", "Power that can be shed now.", reserve.watts);
+}
+
+void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
+  std::map<NodePowerState, uint32_t> node_counts;
+  std::map<DiskState, uint32_t> disk_counts;
+  for (const auto& [id, node] : leader.context().cluster.nodes()) {
+    if (node.record().is_removed) continue;
+    const NodeStatus status = GetNodeStatus(leader.context(), node);
+    ++node_counts[status.power_state];
+    const Labels labels = {{"node", FormatNodeName(id)}};
+    const auto add = [&](std::string_view name, std::string_view help, double value) {
+      metrics.AddSample(name, help, value, labels);
+    };
+    double disk_joules = 0;
+    for (size_t index = 0; index < status.disks.size(); ++index) {
+      ++disk_counts[node.observation.disks[index].state];
+      disk_joules += status.disks[index].joules;
+      metrics.AddSample("disk_spin_ups_total", "Spin-ups of a disk.",
+                        status.disks[index].spin_up_count,
+                        {labels[0], {"disk", std::to_string(index)}});
+    }
+    add("node_failed", "1 if the node has failed.", status.power_state == NodePowerState::kFailed);
+    add("node_bmc_silent", "1 if the BMC did not answer the last request.", node.is_bmc_silent);
+    add("node_power_watts", "Power of a server.", leader.meter().GetNodeWatts(node));
+    add("node_live_log_bytes", "Live records in the node's logs.", status.live_log_bytes);
+    add("node_log_fill_ratio", "Fill of the node's fullest log.", status.max_log_fill_fraction);
+    if (!node.reading) continue;
+    add("node_energy_joules_total", "Metered energy of a server.", node.reading->joules);
+    add("node_disk_energy_joules_total", "Metered energy of a server's disks.", disk_joules);
+  }
+  AddStateCounts(metrics, "nodes", "Nodes by power state.", node_counts);
+  AddStateCounts(metrics, "disks", "Disks by state.", disk_counts);
+}
+
+void AddVolumeMetrics(MetricSet& metrics, const LeaderContext& context) {
+  std::map<VolumeCondition, uint32_t> counts;
+  for (const auto& [id, volume] : context.cluster.volumes()) {
+    const VolumeStatus status = GetVolumeStatus(context, volume);
+    const VolumeReport& report = volume.observation.report;
+    ++counts[status.condition];
+    const Labels labels = {{"volume", volume.record().name}};
+    const auto add = [&](std::string_view name, std::string_view help, double value) {
+      metrics.AddSample(name, help, value, labels);
+    };
+    add("volume_blocked", "1 while requests or the recovery wait.", !status.blocked_reason.empty());
+    add("volume_missing_replicas", "Copies that the least redundant run lacks.",
+        volume.record().replica_count - status.redundancy);
+    add("volume_repair_bytes", "Data left to repair or migrate.", status.repair_bytes);
+    add("volume_offloaded_bytes", "Logged data that a home lacks.", report.offloaded_bytes);
+    add("volume_reads_total", "Client reads.", report.counters.read_count);
+    add("volume_slow_reads_total", "Reads over the latency target.",
+        report.counters.slow_read_count);
+    add("volume_stalled_reads_total", "Reads that waited for a spin-up or a boot.",
+        report.counters.stalled_read_count);
+    add("volume_writes_total", "Client writes.", report.counters.write_count);
+    add("volume_written_bytes_total", "Data written by clients.", report.counters.written_bytes);
+  }
+  AddStateCounts(metrics, "volumes", "Volumes by state.", counts);
+}
+
+void AddLatencyMetrics(MetricSet& metrics, const Leader& leader) {
+  const PolicyConfig& policy = leader.context().config.policy;
+  metrics.AddSample("read_latency_target_seconds", "The read latency target.",
+                    ToSeconds(policy.target_latency));
+  metrics.AddSample("read_latency_target_ratio", "Share of reads that must meet the target.",
+                    policy.target_percentile / 100);
+  if (const auto latency = leader.timeline().samples().back().read_latency) {
+    metrics.AddSample("read_latency_seconds", "Recent read latency at the target percentile.",
+                      ToSeconds(*latency));
+  }
+}
+
+}  // namespace
+
+std::string FormatMetrics(const Leader* leader) {
+  MetricSet metrics;
+  metrics.AddSample("controller_is_leader", "1 on the elected controller.", leader != nullptr);
+  if (leader == nullptr) return std::move(metrics).Serialize();
+  metrics.AddSample("metadata_store_up", "1 if the leader reaches the metadata store.",
+                    leader->context().store.IsTermConfirmed());
+  AddPowerMetrics(metrics, *leader);
+  AddNodeMetrics(metrics, *leader);
+  AddVolumeMetrics(metrics, leader->context());
+  AddLatencyMetrics(metrics, *leader);
+  for (const auto& [type, count] : leader->context().events.event_counts()) {
+    metrics.AddSample("events_total", "Events of this term.", count, {{"type", type}});
+  }
+  return std::move(metrics).Serialize();
+}
+
+}  // namespace spindown

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "controller/leader.h"
+
+namespace spindown {
+
+// Returns the metrics of docs/monitoring.md in the Prometheus text format, from memory. `leader` is
+// null on a standby.
+std::string FormatMetrics(const Leader* leader);
+
+}  // namespace spindown

@@ -1,0 +1,185 @@
+#include <absl/time/civil_time.h>
+
+#include <chrono>
+
+#include "base/result_macros.h"
+#include "controller/api/representations.h"
+#include "controller/api/request_reader.h"
+#include "controller/api/route.h"
+
+namespace spindown {
+namespace {
+
+using Day = EnergyLedger::Day;
+
+constexpr absl::CivilDay kUnixEpochDay(1970, 1, 1);
+constexpr std::chrono::days kDefaultReportLength{30};
+constexpr double kJoulesPerKilowattHour = 3.6e6;
+constexpr const char* kBaselineNote =
+    "The baseline is an estimate of the same period with every server on and every disk spinning. "
+    "A volume's energy is its share, by placed bytes, of its disks' energy.";
+
+struct ReportQuery {
+  Day first_day;
+  Day last_day;
+  bool is_csv = false;
+};
+
+Result<Day> ParseDay(std::string_view text) {
+  absl::CivilDay day;
+  if (!absl::ParseCivilTime(std::string(text), &day) || day < kUnixEpochDay || day.year() > 9999) {
+    return MakeError(ErrorCode::kInvalidArgument, "expected YYYY-MM-DD from 1970, not {:?}", text);
+  }
+  return Day(std::chrono::days(day - kUnixEpochDay));
+}
+
+std::string FormatDay(Day day) {
+  return absl::FormatCivilTime(kUnixEpochDay + day.time_since_epoch().count());
+}
+
+Result<ReportQuery> ParseReportQuery(const HttpTarget& target, WallTime now) {
+  ReportQuery query;
+  const Day today = std::chrono::floor<std::chrono::days>(now);
+  SPINDOWN_ASSIGN_OR_RETURN(query.last_day, ReadQueryParameter(target, "to", today, ParseDay));
+  const Day default_first_day = query.last_day - kDefaultReportLength + std::chrono::days(1);
+  SPINDOWN_ASSIGN_OR_RETURN(query.first_day,
+                            ReadQueryParameter(target, "from", default_first_day, ParseDay));
+  SPINDOWN_ASSIGN_OR_RETURN(query.is_csv, ReadQuerySwitch(target, "format", "json", "csv"));
+  if (query.first_day <= query.last_day) return query;
+  return MakeError(ErrorCode::kInvalidArgument, "the first day, {}, is after the last day, {}",
+                   FormatDay(query.first_day), FormatDay(query.last_day));
+}
+
+ApiJson DescribeEnergy(const std::string& name, const Energy& energy) {
+  const double saving = energy.baseline_joules > 0 ? 1 - energy.joules / energy.baseline_joules : 0;
+  return {{"name", name},
+          {"kwh", energy.joules / kJoulesPerKilowattHour},
+          {"estimated_baseline_kwh", energy.baseline_joules / kJoulesPerKilowattHour},
+          {"estimated_saving_percent", 100 * saving}};
+}
+
+ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
+  Energy cluster;
+  ApiJson servers = ApiJson::array();
+  for (const auto& [node, energy] : report.servers) {
+    cluster.Add(energy);
+    servers.push_back(DescribeEnergy(FormatNodeName(node), energy));
+  }
+  ApiJson volumes = ApiJson::array();
+  for (const auto& [name, energy] : report.volumes) volumes.push_back(DescribeEnergy(name, energy));
+  return {{"from", FormatDay(query.first_day)},
+          {"to", FormatDay(query.last_day)},
+          {"baseline_note", kBaselineNote},
+          {"cluster", DescribeEnergy("cluster", cluster)},
+          {"disks", DescribeEnergy("disks", report.disks)},
+          {"servers", std::move(servers)},
+          {"volumes", std::move(volumes)}};
+}
+
+// Names contain no character that needs quoting.
+std::string FormatCsv(const ApiJson& report) {
+  std::string csv = "kind,name,kwh,estimated_baseline_kwh,estimated_saving_percent\n";
+  const auto append_row = [&](std::string_view kind, const ApiJson& energy) {
+    csv += fmt::format("{},{},{:.6f},{:.6f},{:.1f}\n", kind, energy["name"].get<std::string>(),
+                       energy["kwh"].get<double>(), energy["estimated_baseline_kwh"].get<double>(),
+                       energy["estimated_saving_percent"].get<double>());
+  };
+  append_row("total", report["cluster"]);
+  append_row("total", report["disks"]);
+  for (const ApiJson& server : report["servers"]) append_row("server", server);
+  for (const ApiJson& volume : report["volumes"]) append_row("volume", volume);
+  return csv;
+}
+
+Task<Result<HttpResponse>> GetReport(const ApiCall& call) {
+  Leader& leader = *call.controller.leader();
+  const Result<ReportQuery> query =
+      ParseReportQuery(call.target, leader.context().runtime.clock.GetWallTime());
+  if (!query) co_return ForwardError(query);
+  const Result<EnergyReport> report =
+      co_await leader.BuildEnergyReport(query->first_day, query->last_day);
+  if (!report) co_return ForwardError(report);
+  const ApiJson body = DescribeReport(*query, *report);
+  co_return query->is_csv ? MakeApiResponse("text/csv", FormatCsv(body)) : MakeApiResponse(body);
+}
+
+Result<ApiJson> ViewPower(const Leader& leader, const ApiCall& /*call*/) {
+  return DescribePower(leader);
+}
+
+ApiJson DescribeCapOutcome(const Leader& leader, const CapOutcome& outcome) {
+  ApiJson slept_volumes = ApiJson::array();
+  const auto& volumes = leader.observation().volumes;
+  for (const VolumeId id : outcome.slept_volumes) {
+    if (volumes.contains(id)) slept_volumes.push_back(volumes.at(id).record.name);
+  }
+  return {{"is_met", outcome.obstacle.empty()},
+          {"obstacle", outcome.obstacle},
+          {"max_machines", ToNullable(outcome.cap.max_machine_count)},
+          {"max_watts", ToNullable(outcome.cap.max_watts)},
+          {"powered_before", outcome.powered_before},
+          {"powered_after", outcome.powered_after},
+          {"watts_before", outcome.watts_before},
+          {"watts_after", outcome.watts_after},
+          {"seconds", ToSeconds(outcome.elapsed)},
+          {"powered_off_nodes", DescribeNodeNames(outcome.powered_off_nodes)},
+          {"slept_volumes", std::move(slept_volumes)}};
+}
+
+Task<Result<HttpResponse>> SetCap(const ApiCall& call) {
+  CapRequest request;
+  BodyReader reader(call.body);
+  reader.ReadOptional("shed_percent", request.shed_percent);
+  reader.ReadOptional("max_machines", request.cap.max_machine_count);
+  reader.ReadOptional("max_watts", request.cap.max_watts);
+  reader.ReadOptional("soft", request.cap.is_soft);
+  reader.ReadOptional("expires_in_seconds", request.expires_after);
+  reader.ReadOptional("dry_run", request.is_dry_run);
+  if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
+  const Result<CapOutcome> outcome = co_await call.controller.leader()->SetCap(request);
+  if (!outcome) co_return ForwardError(outcome);
+  const Result<Leader*> leader = call.GetLeader();
+  if (!leader) co_return ForwardError(leader);
+  co_return MakeApiResponse(DescribeCapOutcome(**leader, *outcome));
+}
+
+Result<Future<Result<>>> RestorePower(Leader& leader, const ApiCall& /*call*/) {
+  return leader.RestorePower();
+}
+
+Result<HttpResponse> RenderShutdown(const Result<ShutdownOutcome>& outcome) {
+  if (!outcome) return ForwardError(outcome);
+  return MakeApiResponse({{"is_complete", outcome->obstacle.empty()},
+                          {"obstacle", outcome->obstacle},
+                          {"seconds", ToSeconds(outcome->elapsed)},
+                          {"offloaded_bytes", outcome->offloaded_bytes}});
+}
+
+Task<Result<HttpResponse>> StartEmergency(const ApiCall& call) {
+  Duration deadline{};
+  BodyReader reader(call.body);
+  reader.ReadRequired("deadline_seconds", deadline);
+  if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
+  co_return RenderShutdown(co_await call.controller.leader()->StartEmergency(deadline));
+}
+
+Task<Result<HttpResponse>> QuiesceCluster(const ApiCall& call) {
+  co_return RenderShutdown(co_await call.controller.leader()->Quiesce());
+}
+
+using enum ApiRole;
+
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", "/v1/power", kReadOnly, ServeCommand<RefreshReports, ViewPower>},
+    {"PUT", "/v1/power/cap", kPower, SetCap},
+    {"DELETE", "/v1/power/cap", kPower, ServeCommand<RestorePower, ViewPower>},
+    {"POST", "/v1/power/emergency", kPower, StartEmergency},
+    {"GET", "/v1/power/report", kReadOnly, GetReport},
+    {"POST", "/v1/cluster/quiesce", kAdministrator, QuiesceCluster},
+});
+
+}  // namespace
+
+std::span<const Route> GetPowerRoutes() { return kRoutes; }
+
+}  // namespace spindown

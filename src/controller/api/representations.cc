@@ -1,0 +1,142 @@
+#include "controller/api/representations.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+ApiJson DescribeMeter(const DiskMeterReading& disk) {
+  return {{"state", FormatEnum(disk.state)},
+          {"watts", disk.watts},
+          {"joules", disk.joules},
+          {"spin_up_count", disk.spin_up_count}};
+}
+
+ApiJson DescribeCap(const CapRecord& record, const PowerPlan& plan) {
+  return {
+      {"max_machines", ToNullable(record.cap.max_machine_count)},
+      {"max_watts", ToNullable(record.cap.max_watts)},
+      {"soft", record.cap.is_soft},
+      {"shed_percent", ToNullable(record.shed_percent)},
+      {"expires_at", record.expiry_time ? ApiJson(FormatApiTime(*record.expiry_time)) : ApiJson()},
+      {"obstacle", plan.cap_obstacle}};
+}
+
+}  // namespace
+
+std::string FormatApiTime(WallTime time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
+  const NodeRecord& record = node.record();
+  const NodeStatus status = GetNodeStatus(leader.context(), node);
+  ApiJson disks = ApiJson::array();
+  for (const DiskMeterReading& disk : status.disks) disks.push_back(DescribeMeter(disk));
+  return {{"name", FormatNodeName(record.id)},
+          {"id", record.id},
+          {"pid", ToNullable(status.process_id)},
+          {"power_state", FormatEnum(status.power_state)},
+          {"reason", status.reason},
+          {"address", record.address},
+          {"rack", record.rack},
+          {"data_directory", record.data_directory},
+          {"watts", leader.meter().GetNodeWatts(node)},
+          {"live_log_bytes", status.live_log_bytes},
+          {"log_fill_fraction", status.max_log_fill_fraction},
+          {"home_count", node.SumDiskUsage().home_count},
+          {"is_evacuating", record.is_evacuating},
+          {"disks", std::move(disks)}};
+}
+
+ApiJson DescribeDisk(const NodeEntry& node, const NodeStatus& status, uint32_t index) {
+  const DiskUsage& usage = node.disk_usage[index];
+  const DiskReport& report = node.observation.disks[index];
+  ApiJson disk = {{"node", FormatNodeName(node.id())},
+                  {"index", index},
+                  {"home_count", usage.home_count},
+                  {"placed_bytes", usage.placed_bytes},
+                  {"capacity_bytes", node.record().home_capacity},
+                  {"live_log_bytes", report.live_log_bytes},
+                  {"log_fill_fraction", report.log_fill_fraction},
+                  {"replacement", nullptr}};
+  if (node.IsDiskRetired(index)) {
+    const bool is_empty = usage.home_count + usage.placed_bytes + usage.stream_count == 0;
+    disk["replacement"] = is_empty ? "ready" : "evacuating";
+  }
+  disk.update(DescribeMeter(status.disks[index]));
+  return disk;
+}
+
+ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
+  const VolumeRecord& record = volume.record();
+  const VolumeStatus status = GetVolumeStatus(leader.context(), volume);
+  std::set<NodeId> home_nodes;
+  for (const DiskId disk : status.home_disks) home_nodes.insert(disk.node);
+  // The field is never null, so a volume before its first epoch names a node with a home.
+  const NodeId manager = volume.epoch.manager != 0 ? volume.epoch.manager : *home_nodes.begin();
+  return {{"name", record.name},
+          {"id", record.id},
+          {"size_bytes", record.size},
+          {"class", FormatEnum(record.volume_class)},
+          {"replicas", record.replica_count},
+          {"nbd_uri", ToNullable(leader.gateways().MakeNbdUri(record.name))},
+          {"state", FormatEnum(status.condition)},
+          {"manager", FormatNodeName(manager)},
+          {"homes", DescribeNodeNames(home_nodes)},
+          {"loggers", DescribeNodeNames(status.logger_nodes)},
+          {"offloaded_bytes", volume.observation.report.offloaded_bytes},
+          {"redundancy", status.redundancy},
+          {"is_migrating", status.is_migrating},
+          {"repair_bytes", status.repair_bytes},
+          {"blocked_reason", status.blocked_reason},
+          {"allowed_clients", record.allowed_clients}};
+}
+
+ApiJson DescribePower(const Leader& leader) {
+  const ClusterState& cluster = leader.context().cluster;
+  const std::optional<CapRecord>& cap = leader.caps().record();
+  const ShedReserve reserve = leader.caps().GetShedReserve();
+  const auto machine_count = std::ranges::count_if(
+      cluster.nodes(), [](const auto& entry) { return !entry.second.record().is_removed; });
+  return {{"watts", leader.meter().GetClusterWatts()},
+          {"powered_machines", cluster.CountPoweredNodes()},
+          {"machine_count", machine_count},
+          {"is_emergency", leader.is_emergency()},
+          {"cap", cap ? DescribeCap(*cap, leader.plan()) : ApiJson()},
+          {"shed_reserve",
+           {{"machines", reserve.machine_count},
+            {"watts", reserve.watts},
+            {"seconds", ToSeconds(reserve.estimated_time)}}}};
+}
+
+ApiJson DescribeEvent(const Event& event) {
+  return {{"sequence", event.sequence},
+          {"time", FormatApiTime(event.time)},
+          {"type", event.type},
+          {"subject", event.subject},
+          {"reason", event.reason}};
+}
+
+ApiJson DescribeNodes(const Leader& leader) {
+  ApiJson nodes = ApiJson::array();
+  for (const auto& [id, node] : leader.context().cluster.nodes()) {
+    if (!node.record().is_removed) nodes.push_back(DescribeNode(leader, node));
+  }
+  return nodes;
+}
+
+ApiJson DescribeVolumes(const Leader& leader) {
+  ApiJson volumes = ApiJson::array();
+  for (const auto& [id, volume] : leader.context().cluster.volumes()) {
+    volumes.push_back(DescribeVolume(leader, volume));
+  }
+  return volumes;
+}
+
+}  // namespace spindown

@@ -1,0 +1,43 @@
+#pragma once
+
+// The JSON objects of docs/openapi.yaml.
+
+#include <nlohmann/json.hpp>
+
+#include <optional>
+#include <string>
+
+#include "controller/leader.h"
+#include "controller/node_status.h"
+#include "controller/volume_status.h"
+
+namespace spindown {
+
+using ApiJson = nlohmann::ordered_json;
+
+template <typename T>
+ApiJson ToNullable(const std::optional<T>& value) {
+  return value ? ApiJson(*value) : ApiJson();
+}
+
+template <typename NodeIds>
+ApiJson DescribeNodeNames(const NodeIds& ids) {
+  ApiJson names = ApiJson::array();
+  for (const NodeId id : ids) names.push_back(FormatNodeName(id));
+  return names;
+}
+
+// RFC 3339 in UTC, with milliseconds.
+std::string FormatApiTime(WallTime time);
+
+ApiJson DescribeNode(const Leader& leader, const NodeEntry& node);
+ApiJson DescribeDisk(const NodeEntry& node, const NodeStatus& status, uint32_t index);
+ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume);
+ApiJson DescribePower(const Leader& leader);
+ApiJson DescribeEvent(const Event& event);
+
+// Each returns an array. Removed nodes are omitted.
+ApiJson DescribeNodes(const Leader& leader);
+ApiJson DescribeVolumes(const Leader& leader);
+
+}  // namespace spindown

@@ -1,0 +1,161 @@
+#include <map>
+#include <utility>
+
+#include "base/result_macros.h"
+#include "controller/api/representations.h"
+#include "controller/api/request_reader.h"
+#include "controller/api/route.h"
+
+namespace spindown {
+namespace {
+
+constexpr size_t kExplanationEventCount = 10;
+
+Result<const VolumeEntry*> GetVolume(const Leader& leader, const ApiCall& call) {
+  return FindVolumeByName(leader.context().cluster, call.parameters[0]);
+}
+
+Result<ApiJson> ViewVolumes(const Leader& leader, const ApiCall& /*call*/) {
+  return ApiJson{{"volumes", DescribeVolumes(leader)}};
+}
+
+Result<ApiJson> ViewVolume(const Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
+  return DescribeVolume(leader, *volume);
+}
+
+// Lists the volume's disks, each with the other awake volumes that have a home on it.
+ApiJson ExplainDisks(const LeaderContext& context, const VolumeEntry& volume) {
+  std::map<DiskId, ApiJson> disks;
+  for (const DiskId disk : GetVolumeStatus(context, volume).home_disks) {
+    disks[disk] = {{"node", FormatNodeName(disk.node)},
+                   {"index", disk.index},
+                   {"state", FormatEnum(context.cluster.GetDiskState(disk))},
+                   {"pending_bytes", 0},
+                   {"awake_volumes", ApiJson::array()}};
+  }
+  for (const HomeDiskReport& report : volume.observation.report.home_disks) {
+    if (disks.contains(report.disk)) disks[report.disk]["pending_bytes"] = report.pending_bytes;
+  }
+  for (const auto& [id, other] : context.cluster.volumes()) {
+    const VolumeStatus status = GetVolumeStatus(context, other);
+    if (id == volume.id() || status.condition == VolumeCondition::kSleeping) continue;
+    for (const DiskId disk : status.home_disks) {
+      if (disks.contains(disk)) disks[disk]["awake_volumes"].push_back(other.record().name);
+    }
+  }
+  ApiJson list = ApiJson::array();
+  for (auto& [disk, description] : disks) list.push_back(std::move(description));
+  return list;
+}
+
+ApiJson DescribeRecentEvents(const Leader& leader, const std::string& subject) {
+  ApiJson events = ApiJson::array();
+  for (auto event = leader.events().rbegin();
+       event != leader.events().rend() && events.size() < kExplanationEventCount; ++event) {
+    if (event->subject == subject) events.insert(events.begin(), DescribeEvent(*event));
+  }
+  return events;
+}
+
+Result<ApiJson> ViewExplanation(const Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
+  const LeaderContext& context = leader.context();
+  const DiskProfile& profile = context.disk_profile;
+  double watts = 0;
+  double always_on_watts = 0;
+  for (const auto& [disk, share] : GetDiskShares(context.cluster, volume->record())) {
+    const DiskState state = context.cluster.GetDiskState(disk);
+    watts += share * profile.GetWatts(state);
+    always_on_watts += share * profile.GetWatts(IsSpinning(state) ? state : DiskState::kIdle);
+  }
+  const VolumeStatus status = GetVolumeStatus(context, *volume);
+  const VolumeReport& report = volume->observation.report;
+  const VolumePlan* const plan = context.planner.FindVolumePlan(volume->id());
+  return ApiJson{{"name", volume->record().name},
+                 {"state", FormatEnum(status.condition)},
+                 {"reason", plan != nullptr ? plan->reason : "the volume is new"},
+                 {"last_wake_reason", report.last_wake_reason},
+                 {"blocked_reason", status.blocked_reason},
+                 {"watts", watts},
+                 {"always_on_watts", always_on_watts},
+                 {"read_count", report.counters.read_count},
+                 {"stalled_read_count", report.counters.stalled_read_count},
+                 {"slow_read_count", report.counters.slow_read_count},
+                 {"disks", ExplainDisks(context, *volume)},
+                 {"events", DescribeRecentEvents(leader, volume->record().name)}};
+}
+
+Task<Result<HttpResponse>> CreateVolume(const ApiCall& call) {
+  VolumeSpecification specification;
+  BodyReader reader(call.body);
+  reader.ReadRequired("name", specification.name);
+  reader.ReadRequired("size_bytes", specification.size);
+  reader.ReadOptional("class", specification.volume_class);
+  reader.ReadOptional("replicas", specification.replica_count);
+  reader.ReadOptional("preallocate", specification.is_preallocated);
+  if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
+  const Result<VolumeId> id = co_await call.controller.leader()->CreateVolume(specification);
+  if (!id) co_return ForwardError(id);
+  co_return RenderView({.controller = call.controller, .parameters = {specification.name}},
+                       ViewVolume);
+}
+
+Result<Future<Result<>>> UpdateVolume(Leader& leader, const ApiCall& call, VolumeUpdate update) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
+  return leader.UpdateVolume(volume->id(), std::move(update));
+}
+
+Result<Future<Result<>>> PatchVolume(Leader& leader, const ApiCall& call) {
+  VolumeUpdate update;
+  BodyReader reader(call.body);
+  reader.ReadOptional("size_bytes", update.size);
+  reader.ReadOptional("class", update.volume_class);
+  SPINDOWN_RETURN_IF_ERROR(reader.Finish());
+  return UpdateVolume(leader, call, update);
+}
+
+Result<Future<Result<>>> GrantAccess(Leader& leader, const ApiCall& call) {
+  return UpdateVolume(leader, call, {.granted_client = call.parameters[1]});
+}
+
+Result<Future<Result<>>> RevokeAccess(Leader& leader, const ApiCall& call) {
+  return UpdateVolume(leader, call, {.revoked_client = call.parameters[1]});
+}
+
+Result<Future<Result<>>> DeleteVolume(Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
+  return leader.DeleteVolume(volume->id());
+}
+
+template <bool kShouldSleep>
+Result<Future<Result<>>> SetSleeping(Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
+  return leader.SetVolumeSleeping(volume->id(), kShouldSleep);
+}
+
+using enum ApiRole;
+
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", "/v1/volumes", kReadOnly, ServeCommand<RefreshReports, ViewVolumes>},
+    {"POST", "/v1/volumes", kAdministrator, CreateVolume},
+    {"GET", "/v1/volumes/{name}", kReadOnly, ServeCommand<RefreshReports, ViewVolume>},
+    {"PATCH", "/v1/volumes/{name}", kAdministrator, ServeCommand<PatchVolume, ViewVolume>},
+    {"DELETE", "/v1/volumes/{name}", kAdministrator, ServeCommand<DeleteVolume>},
+    {"POST", "/v1/volumes/{name}/sleep", kAdministrator,
+     ServeCommand<SetSleeping<true>, ViewVolume>},
+    {"POST", "/v1/volumes/{name}/wake", kAdministrator,
+     ServeCommand<SetSleeping<false>, ViewVolume>},
+    {"GET", "/v1/volumes/{name}/explanation", kReadOnly,
+     ServeCommand<RefreshReports, ViewExplanation>},
+    {"PUT", "/v1/volumes/{name}/clients/{client}", kAdministrator,
+     ServeCommand<GrantAccess, ViewVolume>},
+    {"DELETE", "/v1/volumes/{name}/clients/{client}", kAdministrator,
+     ServeCommand<RevokeAccess, ViewVolume>},
+});
+
+}  // namespace
+
+std::span<const Route> GetVolumeRoutes() { return kRoutes; }
+
+}  // namespace spindown
