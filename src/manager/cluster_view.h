@@ -35,7 +35,7 @@ struct DiskStatus {
            (power_state == NodePowerState::kOn || power_state == NodePowerState::kDraining);
   }
   bool IsAvailable() const { return IsNodeRunning() && view.state != DiskState::kFailed; }
-  bool IsDestroyed() const { return is_removed || (IsNodeRunning() && !IsAvailable()); }
+  bool HasFailed() const { return IsNodeRunning() && view.state == DiskState::kFailed; }
   bool IsSpinning() const { return IsNodeRunning() && spindown::IsSpinning(view.state); }
   bool AllowsBackgroundIo() const {
     return IsAvailable() && view.reclaim_mode != ReclaimMode::kNone;

@@ -18,9 +18,8 @@ constexpr Duration kMinRetryDelay = 2s;
 constexpr Duration kMaxRetryDelay = 1min;
 
 size_t CountReadableHomes(const Run& run) {
-  return std::ranges::count_if(run.homes(), [](const Home& home) {
-    return home.is_readable && !home.status->IsDestroyed();
-  });
+  return std::ranges::count_if(
+      run.homes(), [](const Home& home) { return home.is_readable && !home.status->HasFailed(); });
 }
 
 // Removes the homes of `run` that have no writer and satisfy `is_obsolete`.
@@ -56,7 +55,7 @@ void HomeReconciler::DropObsoleteHomes(size_t run_index) {
   const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
   const bool is_complete = std::ranges::all_of(disks, [&](DiskId disk) {
     const Home* const home = run.FindReadableHome(disk);
-    return home != nullptr && !home->status->IsDestroyed();
+    return home != nullptr && !home->status->HasFailed();
   });
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {

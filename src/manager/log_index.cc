@@ -6,17 +6,22 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kFetchTimeout = 3s;
+// A request to a silent node gives up its slot, so that it does not delay those to other nodes.
+constexpr Duration kMaxSlotTime = 100ms;
 
 }  // namespace
 
 Task<Result<LogIndex>> FetchLogIndex(Volume& volume, StreamRecord stream, size_t member) {
-  const Semaphore::Permit permit = co_await volume.host.index_fetch_slots.Acquire();
+  Semaphore::Permit permit = co_await volume.host.index_fetch_slots.Acquire();
   DiskStatus& disk = volume.host.cluster.GetDisk(stream.members[member].disk);
   LogIndex index{.boot_id = disk.boot_id};
   FetchLogIndexRequest request{
       .disk_index = disk.id.index, .stream = stream.id, .first_index = stream.start_index};
   while (true) {
-    const auto page = co_await volume.CallNode(disk, index.boot_id, request, kFetchTimeout);
+    const auto call = volume.CallNode(disk, index.boot_id, request, kFetchTimeout);
+    if (!call.is_ready() && !co_await volume.clock.WaitFor(call.completed(), kMaxSlotTime))
+      permit = {};
+    const Result<FetchLogIndexResponse> page = co_await call;
     if (!page) {
       // The first request after a boot times out while the disk spins up.
       if (!HasError(page, ErrorCode::kTimeout)) volume.HandleDiskError(disk, page.error());

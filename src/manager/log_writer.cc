@@ -12,6 +12,11 @@ constexpr uint64_t kWindowsPerLog = 64;
 constexpr size_t kMaxWindowRecordCount = 2048;
 constexpr size_t kMaxBatchRecordCount = 256;
 
+// Applying a zero record takes time in proportion to its length, which this bounds as well.
+uint64_t GetWindowCost(const LogRecord& record) {
+  return kSectorSize + (record.data.empty() ? record.range.length / kKiB : record.data.size());
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Volume& volume) : volume_(volume) {
@@ -63,12 +68,11 @@ StreamAppender* LogWriter::SelectStream(TimePoint now) const {
 bool LogWriter::IsWindowFull() const {
   const uint64_t window_size =
       std::min(kMaxWindowSize, volume_.host.cluster.min_log_capacity() / kWindowsPerLog);
-  return queue_.size() >= kMaxWindowRecordCount ||
-         queued_size_ + (queue_.size() * kSectorSize) > window_size;
+  return queue_.size() >= kMaxWindowRecordCount || queued_size_ > window_size;
 }
 
 void LogWriter::Append(LogRecord record, AppendClass append_class, CommitListener& listener) {
-  queued_size_ += record.data.size();
+  queued_size_ += GetWindowCost(record);
   queue_.emplace_back(std::move(record), append_class, &listener);
   send_requested_.NotifyOne();
   record_queued_.NotifyOne();
@@ -99,7 +103,7 @@ void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocatio
     const QueuedRecord committed = std::move(queue_.front());
     queue_.pop_front();
     ++first_position_;
-    queued_size_ -= committed.record.data.size();
+    queued_size_ -= GetWindowCost(committed.record);
     committed.listener->HandleCommit(committed.record, location);
   }
   stream_wait_.reset();

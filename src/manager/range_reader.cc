@@ -168,7 +168,13 @@ void RangeReader::HandleError(const SourceRead& read, const Error& error) {
   volume_.RecordProbe("manager.read_failed_over");
   const Source& source = read.source;
   bool is_damaged = error.code == ErrorCode::kCorrupt;
-  if (source.home != 0) {
+  const auto may_have_changed = [&](ByteRange range) {
+    return source.run->MayHaveChanged(range, start_version_);
+  };
+  if (is_damaged && source.home != 0 && failure_count_ == 0 &&
+      std::ranges::any_of(read.ranges, may_have_changed)) {
+    is_damaged = false;  // The read may only have overlapped a reclaim write.
+  } else if (source.home != 0) {
     volume_.HandleHomeError(*source.run, source.home, error,
                             {read.ranges.data(), read.ranges.size()});
   } else {
@@ -195,7 +201,7 @@ Task<Result<>> RangeReader::PrepareRetry(SourceRank worst_rank, TimePoint deadli
   }
   std::vector<ScopedCount> node_waits;
   for (const ReadPiece& piece : plan_) {
-    if (!piece.data.empty() || piece.source.disk->IsNodeRunning()) continue;
+    if (!piece.data.empty() || piece.source.disk->IsAvailable()) continue;
     has_stalled_ = true;
     node_waits.push_back(volume_.waits.BeginWait(WaitReason::kReadSource, piece.source.disk->id));
     if (*node_waits.back() == 1) RecordWakeReason(piece.range, piece.source.disk->id);

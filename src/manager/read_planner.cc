@@ -17,9 +17,9 @@ void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint
   }
 }
 
-SourceRank RankStoppedNode(NodePowerState power_state) {
+SourceRank RankUnavailableDisk(NodePowerState power_state) {
   if (power_state == NodePowerState::kBooting) return SourceRank::kNodeBooting;
-  return power_state == NodePowerState::kOff ? SourceRank::kNodeOff : SourceRank::kNodeFailed;
+  return power_state == NodePowerState::kOff ? SourceRank::kNodeOff : SourceRank::kFailed;
 }
 
 }  // namespace
@@ -90,9 +90,9 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream) con
 }
 
 SourceRank ReadPlanner::RankSource(const Source& source) const {
-  if (source.disk == nullptr || source.disk->IsDestroyed()) return SourceRank::kDestroyed;
+  if (source.disk == nullptr || source.disk->is_removed) return SourceRank::kDestroyed;
   const DiskStatus& disk = *source.disk;
-  if (!disk.IsNodeRunning()) return RankStoppedNode(disk.power_state);
+  if (!disk.IsAvailable()) return RankUnavailableDisk(disk.power_state);
   const TimePoint now = volume_.clock.GetTime();
   const bool is_log = source.home == 0;
   if (now < disk.unreachable_until) return SourceRank::kUnreachable;

@@ -31,7 +31,7 @@ enum class SourceRank : uint8_t {
   // The ranks below cannot be read now.
   kNodeBooting,
   kNodeOff,
-  kNodeFailed,
+  kFailed,  // The node or the disk. A restart may cure it.
   kDestroyed,
 };
 

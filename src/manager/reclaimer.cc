@@ -103,7 +103,7 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
   HomeWriter writer(volume_, run, home,
                     is_urgent ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
   const Result<> result =
-      co_await (IsRepairDue(home) ? RepairDamage(writer) : RunPass(run, writer));
+      co_await (IsRepairDue(home) ? RepairDamage(run, writer) : RunPass(run, writer));
   if (!result) {
     volume_.RecordProbe("manager.reclaim_failed");
     writer.GetHome().retry_time = volume_.clock.GetTime() + kRetryDelay;
@@ -138,7 +138,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 }
 
 // Damage that this fails to repair is reported again by the next read or scrub of it.
-Task<Result<>> Reclaimer::RepairDamage(HomeWriter& writer) {
+Task<Result<>> Reclaimer::RepairDamage(Run& run, HomeWriter& writer) {
   std::vector<ByteRange>& damaged_ranges = writer.GetHome().damaged_ranges;
   std::ranges::sort(damaged_ranges, std::greater());
   HomeBatch batch;
@@ -147,6 +147,10 @@ Task<Result<>> Reclaimer::RepairDamage(HomeWriter& writer) {
   }
   const Result<> written = co_await writer.WriteLastBatch(std::move(batch), {});
   if (written) volume_.RecordProbe("manager.home_repaired");
+  if (HasError(written, ErrorCode::kIoError)) {
+    // The search for an intact copy has reported the damage again.
+    for (Home& home : run.homes()) home.damaged_ranges.clear();
+  }
   co_return written;
 }
 

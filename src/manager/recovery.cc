@@ -71,7 +71,7 @@ Task<> Recovery::RebuildRedirectMaps() {
   const TimePoint model_time = volume_.model_clock.GetTime();
   size_t applied_count = 0;
   for (const Redirect& record : records) {
-    volume_.FindRun(record.offset).ApplyRecord(record, model_time);
+    volume_.ApplyRecord(record, model_time);
     if (++applied_count % kRecordsPerTimeSlice == 0) co_await volume_.clock.SleepFor(1us);
   }
 }

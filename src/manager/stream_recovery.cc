@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "metadata/records.h"
+
 namespace spindown::manager {
 namespace {
 
@@ -34,7 +36,12 @@ Task<RecoveredStream> StreamRecovery::Recover() {
 
 Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
   while (true) {
-    if (!IsSettled(member) && stream_.disks[member]->IsNodeRunning()) {
+    const DiskStatus& disk = *stream_.disks[member];
+    if (!IsSettled(member) && disk.HasFailed()) {
+      const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.id.node);
+      is_retired_[member] =
+          node && std::ranges::count(node->record.retired_disks, disk.id.index) > 0;
+    } else if (!IsSettled(member) && disk.IsAvailable()) {
       if (Result<LogIndex> index = co_await FetchLogIndex(volume_, stream_, member)) {
         indexes_[member] = *std::move(index);
         index_fetched_.Notify();
@@ -46,7 +53,8 @@ Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
 
 bool StreamRecovery::IsSettled(size_t member) const {
   const DiskStatus& disk = *stream_.disks[member];
-  return disk.IsDestroyed() || (indexes_[member] && indexes_[member]->boot_id == disk.boot_id);
+  return disk.is_removed || (disk.HasFailed() && is_retired_[member]) ||
+         (indexes_[member] && indexes_[member]->boot_id == disk.boot_id);
 }
 
 bool StreamRecovery::IsTailKnown() const {
@@ -157,6 +165,8 @@ void StreamRecovery::ReportWaits() {
       waits_[member] = volume_.waits.BeginWait(WaitReason::kLostRecords, disk.id);
     } else if (!disk.IsNodeRunning() && !disk.is_removed) {
       waits_[member] = volume_.waits.BeginWait(WaitReason::kLogNode, disk.id);
+    } else if (!IsSettled(member) && disk.HasFailed()) {
+      waits_[member] = volume_.waits.BeginWait(WaitReason::kLogDisk, disk.id);
     } else if (!IsSettled(member)) {
       waits_[member] = volume_.waits.BeginWait(WaitReason::kLogIndex, disk.id);
     } else {

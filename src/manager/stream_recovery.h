@@ -19,9 +19,10 @@ struct RecoveredStream {
 // Fences and reads one stream of an earlier epoch, and sets its committed end index.
 //
 // One member suffices for a sealed stream if it holds every index. It suffices for an open stream
-// if its node has not restarted since the stream opened, or if the other member's node is removed
-// or its disk has failed. Otherwise both are needed, because a restarted member may have been
-// rolled back. No timeout ends that wait.
+// if its node has not restarted since the stream opened, or if an operator has declared the other
+// member destroyed (`node remove`, or `disk replace` of a failed disk). Otherwise both are needed,
+// because a restarted member may have been rolled back. Neither a timeout nor a disk failure, which
+// a restart may cure, ends that wait.
 class StreamRecovery {
  public:
   StreamRecovery(Volume& volume, Stream& stream) : volume_(volume), stream_(stream) {}
@@ -45,6 +46,7 @@ class StreamRecovery {
   Volume& volume_;
   Stream& stream_;
   std::array<std::optional<LogIndex>, 2> indexes_;
+  std::array<bool, 2> is_retired_{};
   std::array<ScopedCount, 2> waits_;
   bool lacks_committed_records_ = false;
   ChangeSignal index_fetched_;

@@ -53,6 +53,11 @@ Run& Volume::FindRun(uint64_t offset) {
   return runs[end_offset - run_end_offsets_.begin()];
 }
 
+void Volume::ApplyRecord(const Redirect& entry, TimePoint model_time) {
+  FindRun(entry.offset).ApplyRecord(entry, model_time);
+  if (!entry.is_zero) allocation.MarkWritten(entry.range());
+}
+
 Stream& Volume::AddStream(const StreamRecord& stream_record) {
   Stream& stream = streams.emplace(stream_record.id, Stream{stream_record}).first->second;
   stream.committed_end_index = stream.end_index.value_or(stream.start_index);

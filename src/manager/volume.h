@@ -40,6 +40,9 @@ struct Volume {
   // Requires an `offset` within a run.
   Run& FindRun(uint64_t offset);
 
+  // Applies a committed record to its run and to the allocation map, in version order.
+  void ApplyRecord(const Redirect& entry, TimePoint model_time);
+
   Stream& AddStream(const StreamRecord& stream_record);
   Stream* FindStream(StreamId stream_id);
   // Returns, for each stream, the index below which the volume needs none of its records.

@@ -60,6 +60,9 @@ VolumeReport BuildVolumeReport(const Volume& volume) {
     }
   }
   volume.waits.AddToReport(report);
+  std::erase_if(report.needed_nodes, [&](NodeId node) {
+    return volume.host.cluster.GetDisk({node, 0}).IsNodeRunning();
+  });
   std::ranges::sort(report.needed_nodes);
   report.needed_nodes.erase(std::unique(report.needed_nodes.begin(), report.needed_nodes.end()),
                             report.needed_nodes.end());

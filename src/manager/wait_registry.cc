@@ -14,11 +14,15 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
     case WaitReason::kSpinUp:
       return fmt::format("reads wait for disk {} of {} to spin up", disk.index, node);
     case WaitReason::kReadSource:
-      return fmt::format("reads wait for disk {} of {}, which is not running", disk.index, node);
+      return fmt::format("reads wait for disk {} of {}, which is off or has failed", disk.index,
+                         node);
     case WaitReason::kLogIndex:
       return fmt::format("recovery waits for the log on disk {} of {}", disk.index, node);
     case WaitReason::kLogNode:
       return fmt::format("recovery waits for {0} to return, or for `node remove {0}`", node);
+    case WaitReason::kLogDisk:
+      return fmt::format("recovery waits for failed disk {} of {} to return, or for `disk replace`",
+                         disk.index, node);
     case WaitReason::kLostRecords:
       return fmt::format("the log on disk {} of {} and its partner both lack committed records",
                          disk.index, node);

@@ -23,6 +23,7 @@ enum class WaitReason : uint8_t {
   kReadSource,   // A read waits for the node of a disk.
   kLogIndex,     // The recovery waits for the log on a disk.
   kLogNode,      // The recovery waits for the node of a disk.
+  kLogDisk,      // The recovery waits for a disk that has failed.
   kLostRecords,  // Neither member of a stream has some of its committed records.
   kLogPair,
   kLogSpace,

@@ -16,11 +16,11 @@ MemoryBudget::MemoryBudget(BlockCache& cache, uint64_t total_size, double write_
 }
 
 void MemoryBudget::EnforceLimits() {
-  if (unflushed_size_ > max_buffered_size_ / 2) {
-    std::ranges::max(buffers_, {}, &WriteBuffer::unflushed_size_)->RequestFlush();
-  }
   while (buffered_size_ > max_buffered_size_) {
     std::ranges::max(buffers_, {}, &WriteBuffer::size_)->DropOldestRecord();
+  }
+  if (unflushed_size_ > max_buffered_size_ / 2) {
+    std::ranges::max(buffers_, {}, &WriteBuffer::unflushed_size_)->RequestFlush();
   }
   cache_.SetCapacity(total_size_ - buffered_size_);
 }

@@ -226,9 +226,8 @@ void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
 void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
   const bool is_zero = record.data.empty();
   const double previous_fraction = volume_.GetBacklogFraction();
-  volume_.FindRun(record.range.offset)
-      .ApplyRecord(Redirect::Make(record.range, is_zero, record.version, location),
-                   volume_.model_clock.GetTime());
+  volume_.ApplyRecord(Redirect::Make(record.range, is_zero, record.version, location),
+                      volume_.model_clock.GetTime());
   volume_.committed_version = record.version;
   volume_.write_buffer.Append(record);
   BlockCache& cache = volume_.host.cache;
@@ -236,7 +235,6 @@ void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
     if (!volume_.record.is_preallocated) volume_.allocation.MarkZeroed(record.range);
     cache.Update(volume_.cache_owner, record.range.offset, Payload::FromZeros(record.range.length));
   } else {
-    volume_.allocation.MarkWritten(record.range);
     cache.Update(volume_.cache_owner, record.range.offset, record.data);
   }
   if (previous_fraction == 0 || (previous_fraction < kThrottleThreshold &&

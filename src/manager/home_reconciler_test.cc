@@ -1,0 +1,102 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+class HomeReconcilerTest : public ManagerFixture {
+ protected:
+  void SetUp() override {
+    config_.manager.scrub_interval = 1s;
+    StartCluster();
+    for (uint64_t offset = 0; offset < kRunSize; offset += 2 * kMiB) Write({offset, 4 * kKiB}, 'a');
+    ReclaimEverything();
+    GetView(7).reclaim_mode = ReclaimMode::kLazy;
+  }
+
+  std::vector<HomeRecord> GetHomes() { return GetStoredState().runs[0].homes; }
+
+  void StartMigration() {
+    record_.runs[0].disks = {{1, 0}, {7, 0}};
+    StoreRecord();
+    ASSERT_TRUE(WaitUntil([&] { return GetHomes().size() == 3; }));
+  }
+};
+
+TEST_F(HomeReconcilerTest, WriteDuringAMigrationReachesTheNewHome) {
+  StartMigration();
+  EXPECT_GT(GetReport().home_disks.back().copy_bytes, 0);
+  Write({512, 512}, 'b');
+  ASSERT_EQ(GetHomes().size(), 3);
+  GetView(1).reclaim_mode = GetView(7).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+  EXPECT_EQ(GetHomes().size(), 2);
+  KillNode(1);
+  EXPECT_EQ(Read(kBlock), "abaaaaaa");
+  EXPECT_EQ(Read({6 * kMiB, 512}), "a");
+}
+
+TEST_F(HomeReconcilerTest, InterruptedCopyRestartsUnderANewHomeId) {
+  StartMigration();
+  const HomeId next_home_id = GetStoredState().next_home_id;
+  FailOver();
+  ASSERT_TRUE(WaitUntil([&] { return GetHomes().size() == 2 && GetHomes()[1].disk.node == 7; }));
+  EXPECT_EQ(GetHomes()[1].id, next_home_id);
+  KillNode(1);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(HomeReconcilerTest, RolledBackHomeIsRebuiltWithoutAClientRead) {
+  const VirtualStorage::Snapshot snapshot = GetStorage(1).TakeSnapshot();
+  Write(kBlock, 'b');
+  ReclaimEverything();
+  const HomeId old_id = GetHomes()[0].id;
+  KillNode(1);
+  GetStorage(1).RestoreSnapshot(snapshot);
+  StartNode(1);
+  GetDisk(1).Wake();
+  GetView(1).reclaim_mode = ReclaimMode::kLazy;
+  ASSERT_TRUE(WaitUntil([&] {
+    return GetHomes()[0].disk.node == 1 && GetHomes()[0].id != old_id && GetHomes()[0].is_readable;
+  }));
+  KillNode(2);
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
+TEST_F(HomeReconcilerTest, LostHomeHoldsBackTruncationUntilItIsReplaced) {
+  RemoveNode(2);
+  GetView(1).reclaim_mode = ReclaimMode::kEager;
+  Write(kBlock, 'b');
+  world_.RunFor(2min);
+  EXPECT_FALSE(GetHomes().at(1).is_readable);
+  EXPECT_EQ(GetReport().offloaded_bytes, kBlock.length);
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  EXPECT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+}
+
+TEST_F(HomeReconcilerTest, HomesOfAnAppendedRunAreReadableWithoutACopy) {
+  record_.size += kRunSize;
+  record_.runs.push_back({{2 * kRunSize, kRunSize}, {{1, 0}, {2, 0}}});
+  StoreRecord();
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().record_revision == directive_.record_revision; }));
+  EXPECT_EQ(Call(OpenVolumeRequest{})->size, record_.size);
+  Write({2 * kRunSize, 512}, 'b');
+  EXPECT_EQ(Read({2 * kRunSize, 1024}), "b0");
+  EXPECT_EQ(CountProbeHits("manager.home_copied"), 0);
+}
+
+TEST_F(HomeReconcilerTest, ScrubRepairsOnlyDisksThatAreKeptSpinning) {
+  CorruptSector(2, 'a');
+  GetView(2).reclaim_mode = ReclaimMode::kLazy;
+  world_.RunFor(1min);
+  EXPECT_EQ(CountProbeHits("manager.corrupt_home"), 0);
+  GetView(2).is_kept_spinning = true;
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_repaired") == 1; }));
+  KillNode(1);
+  for (uint64_t offset = 0; offset < kRunSize; offset += 2 * kMiB) {
+    EXPECT_EQ(Read({offset, 4 * kKiB}), "aaaaaaaa");
+  }
+}
+
+}  // namespace
+}  // namespace spindown::manager

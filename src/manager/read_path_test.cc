@@ -1,0 +1,172 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ReadPathTest : public ManagerFixture {
+ protected:
+  void StartWithReclaimedBlock() {
+    StartCluster();
+    Write(kBlock, 'a');
+    ReclaimEverything();
+  }
+};
+
+TEST_F(ReadPathTest, DeposedManagerDoesNotAnswerFromMemory) {
+  config_.node.cache_size = kMiB;
+  StartCluster();
+  Write(kBlock, 'a');
+  StartManager();
+  Write(kBlock, 'b');
+  EXPECT_FALSE(Call(ReadVolumeRequest{.epoch = 1, .range = kBlock}));
+  EXPECT_TRUE(HasError(Call(OpenVolumeRequest{.epoch = 1}), ErrorCode::kNotManager));
+}
+
+TEST_F(ReadPathTest, BarrierUsesTheMetadataStoreIfNoPairAnswers) {
+  StartWithReclaimedBlock();
+  GetProcess(3).Pause();
+  GetProcess(5).Pause();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  metadata_.SetFaults({.is_unavailable = true});
+  const auto read = Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(1min);
+  EXPECT_FALSE(read.is_ready());
+}
+
+TEST_F(ReadPathTest, ReadAcrossRunsWakesOneHomeOfEachInParallel) {
+  record_.is_preallocated = true;
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  record_.runs[1].disks = {{2, 0}, {7, 0}};
+  StartCluster();
+  GetDisk(7).ApplyDirective({1s});
+  world_.RunFor(10s);
+  const TimePoint start_time = GetTime();
+  auto read = Send(ReadVolumeRequest{.range = {kRunSize - 512, 1024}});
+  world_.RunFor(5s);
+  EXPECT_EQ(GetReport().home_disks.at(1).waiting_request_count, 1);
+  EXPECT_TRUE(world_.RunToCompletion(std::move(read)));
+  EXPECT_LT(GetTime() - start_time, 20s);
+  EXPECT_EQ(GetDisk(7).BuildReport().spin_up_count, 1);
+  EXPECT_EQ(GetReport().counters.stalled_read_count, 1);
+}
+
+TEST_F(ReadPathTest, ReadRequestsABootOnlyIfNoPoweredNodeHasACopy) {
+  StartWithReclaimedBlock();
+  GetDisk(2).ApplyDirective({1s});
+  KillNode(1, NodePowerState::kOff);
+  world_.RunFor(10s);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+
+  KillNode(2);
+  auto read = Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(1min);
+  EXPECT_THAT(GetReport().needed_nodes, ElementsAre(1));
+  StartNode(1);
+  EXPECT_TRUE(world_.RunToCompletion(std::move(read)));
+  EXPECT_THAT(GetReport().needed_nodes, ElementsAre());
+
+  KillNode(1, NodePowerState::kOff);
+  EXPECT_THAT(Read(kBlock), HasSubstr("request_timeout_seconds"));
+}
+
+TEST_F(ReadPathTest, PausedPreferredHomeIsAbandonedOnce) {
+  StartWithReclaimedBlock();
+  GetView(1).is_read_preferred = true;
+  world_.RunFor(1s);
+  GetProcess(1).Pause();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  EXPECT_EQ(CountProbeHits("manager.slow_read_abandoned"), 1);
+}
+
+TEST_F(ReadPathTest, ConcurrentReadsAreBalancedOverPreferredHomes) {
+  StartWithReclaimedBlock();
+  GetView(1).is_read_preferred = GetView(2).is_read_preferred = true;
+  world_.RunFor(1s);
+  const uint64_t initial_count = CountAccesses(2, IoPriority::kClientRead);
+  for (int count = 0; count < 10; ++count) Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(1s);
+  EXPECT_EQ(CountAccesses(2, IoPriority::kClientRead) - initial_count, 5);
+}
+
+TEST_F(ReadPathTest, DifferentCorruptSectorsOfBothHomesAreRepaired) {
+  StartWithReclaimedBlock();
+  CorruptSector(1, 'a', 2);
+  CorruptSector(2, 'a', 3);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  world_.RunFor(10s);
+  KillNode(1);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(ReadPathTest, SectorCorruptInEveryHomeFailsWithoutAffectingItsCacheBlock) {
+  config_.node.cache_size = 4 * kMiB;
+  StartWithReclaimedBlock();
+  CorruptSector(1, 'a', 2);
+  CorruptSector(2, 'a', 2);
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
+  EXPECT_EQ(Read({0, 1024}), "aa");
+  world_.RunFor(1min);
+  const uint64_t failure_count = CountProbeHits("manager.corrupt_home");
+  world_.RunFor(1min);
+  EXPECT_EQ(CountProbeHits("manager.corrupt_home"), failure_count);
+  Write({1024, 512}, 'b');
+  EXPECT_EQ(Read(kBlock), "aabaaaaa");
+}
+
+TEST_F(ReadPathTest, TwoEmptyHomesGiveAnErrorInsteadOfZeros) {
+  StartWithReclaimedBlock();
+  for (const NodeId node : {1, 2}) {
+    KillNode(node);
+    GetStorage(node).EraseAllFiles();
+    StartNode(node);
+    GetView(node).reclaim_mode = ReclaimMode::kEager;
+  }
+  EXPECT_THAT(Read(kBlock), HasSubstr("destroyed"));
+  world_.RunFor(1min);
+  FailOver();
+  EXPECT_THAT(Read(kBlock), HasSubstr("destroyed"));
+}
+
+TEST_F(ReadPathTest, SequentialReadsMostlyHitTheReadAhead) {
+  config_.node.cache_size = 16 * kMiB;
+  record_.is_preallocated = true;
+  StartCluster();
+  for (uint64_t index = 0; index < 100; ++index) Read({index * 32 * kKiB, 32 * kKiB});
+  EXPECT_LE(GetReport().counters.home_read_count, 10);
+}
+
+TEST_F(ReadPathTest, WriteDuringACacheFillIsNotHiddenByIt) {
+  config_.node.cache_size = 16 * kMiB;
+  record_.is_preallocated = true;
+  StartCluster();
+  auto stalled_read = Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(1s);
+  Write({512, 512}, 'a');
+  EXPECT_TRUE(world_.RunToCompletion(std::move(stalled_read)));
+  EXPECT_EQ(Read(kBlock), "0a000000");
+  const uint64_t home_read_count = GetReport().counters.home_read_count;
+  Write({1024, 1024}, 'b');
+  Write({1024, 512}, 0);
+  EXPECT_EQ(Read(kBlock), "0a0b0000");
+  EXPECT_EQ(GetReport().counters.home_read_count, home_read_count);
+}
+
+TEST_F(ReadPathTest, TrimmedExtentIsUnallocatedAndStaysZeroWhenWrittenAgain) {
+  StartWithReclaimedBlock();
+  const GetAllocationRequest request{.range = {0, record_.size}};
+  EXPECT_THAT(Call(request)->allocated, ElementsAre(ByteRange{0, kMiB}));
+  Write({0, record_.size}, 0);
+  EXPECT_THAT(Call(request)->allocated, ElementsAre());
+  Write({512, 512}, 'b');
+  FailOver();
+  EXPECT_THAT(Call(request)->allocated, ElementsAre(ByteRange{0, kMiB}));
+  ReclaimEverything();
+  EXPECT_EQ(Read(kBlock), "0b000000");
+}
+
+}  // namespace
+}  // namespace spindown::manager

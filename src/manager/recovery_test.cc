@@ -1,0 +1,130 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using RecoveryTest = ManagerFixture;
+
+TEST_F(RecoveryTest, RecoveredWritesSurviveReclaimAndWakeNoHomeBefore) {
+  StartCluster();
+  Write(kBlock, 'a');
+  Write({512, 512}, 'b');
+  FailOver();
+  Write({1024, 512}, 'c');
+  Write({kRunSize, 512}, 'd');
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "abcaaaaa");
+  EXPECT_EQ(GetDisk(1).GetState(), DiskState::kStandby);
+  EXPECT_EQ(CountProbeHits("manager.recovery_relogged"), 0);
+  ReclaimEverything();
+  EXPECT_EQ(GetStoredState().streams.size(), directive_.log_pairs.size());
+  EXPECT_EQ(Read({kRunSize, 1024}), "d0");
+}
+
+TEST_F(RecoveryTest, MemberThatHasNotRestartedSufficesAndItsTailIsRelogged) {
+  StartCluster();
+  Write(kBlock, 'a');
+  KillNode(3);
+  FailOver();
+  EXPECT_EQ(CountProbeHits("manager.recovery_relogged"), 1);
+  KillNode(4);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, RolledBackMemberIsNotTrustedAlone) {
+  StartCluster();
+  Write(kBlock, 'a');
+  const VirtualStorage::Snapshot snapshot = GetStorage(3).TakeSnapshot();
+  Write(kBlock, 'b');
+  KillManager();
+  KillNode(3);
+  KillNode(4);
+  GetStorage(3).RestoreSnapshot(snapshot);
+  StartNode(3);
+  StartManager();
+  world_.RunFor(1h);
+  EXPECT_EQ(GetReport().phase, ManagerPhase::kRecovering);
+  EXPECT_THAT(GetReport().needed_nodes, ElementsAre(4));
+  EXPECT_THAT(GetReport().blocked_reason, HasSubstr("node remove n04"));
+  StartNode(4);
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
+TEST_F(RecoveryTest, RemovingTheMissingMemberUnblocksTheRecovery) {
+  StartCluster();
+  Write(kBlock, 'a');
+  KillManager();
+  KillNode(3);
+  RemoveNode(4);
+  StartNode(3);
+  StartManager();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, LossOfBothMembersFailsReads) {
+  StartCluster();
+  Write(kBlock, 'a');
+  KillManager();
+  RemoveNode(3);
+  RemoveNode(4);
+  StartManager();
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
+}
+
+TEST_F(RecoveryTest, UncommittedRecordOfALateMemberStaysInvisible) {
+  StartCluster();
+  Write(kBlock, 'a');
+  for (const NodeId node : {4, 5, 6}) {
+    world_.fabric().Partition(GetManagerAddress(1), GetNodeAddress(node));
+  }
+  Send(MakeWrite(kBlock, 'b'));
+  world_.RunFor(50ms);
+  GetProcess(3).Pause();
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  GetProcess(3).Resume();
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, ReclaimedRecordDoesNotHideItsTruncatedSuccessor) {
+  record_.runs[1].disks = {{1, 0}, {7, 0}};
+  StartCluster();
+  Write({kRunSize, 512}, 'p');  // Pins the first stream, because node 7 does not reclaim.
+  Write(kBlock, 'a');
+  std::swap(directive_.log_pairs[0], directive_.log_pairs[1]);
+  world_.RunFor(1s);
+  Write(kBlock, 'b');
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredState().streams.at(1).start_index == 1; }));
+  EXPECT_EQ(GetStoredState().streams[0].start_index, 0);
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
+TEST_F(RecoveryTest, CommitsWithUnknownOutcomesLoseNothing) {
+  StartCluster();
+  metadata_.SetFaults({.unknown_outcome_probability = 0.6});
+  for (uint64_t sector = 0; sector < 8; ++sector) {
+    Write({sector * kSectorSize, kSectorSize}, static_cast<char>('a' + sector));
+    if (sector % 3 == 0) ReclaimEverything();
+    FailOver();
+  }
+  EXPECT_EQ(Read(kBlock), "abcdefgh");
+  EXPECT_GT(CountProbeHits("manager.unknown_commit_landed"), 0);
+}
+
+TEST_F(RecoveryTest, EpochIsNotStartedTwice) {
+  StartCluster();
+  directive_.volume = kVolume + 1;
+  world_.RunFor(1s);
+  directive_.volume = kVolume;
+  world_.RunFor(1s);
+  EXPECT_EQ(GetReport().phase, ManagerPhase::kStopped);
+  EXPECT_TRUE(HasError(Call(MakeWrite(kBlock, 'a')), ErrorCode::kNotManager));
+}
+
+}  // namespace
+}  // namespace spindown::manager

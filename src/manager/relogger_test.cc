@@ -1,0 +1,77 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+class ReloggerTest : public ManagerFixture {
+ protected:
+  void StartWithLoggedRecords() {
+    StartCluster();
+    Write(kBlock, 'a');
+    Write({512, 512}, 'b');
+    Write({1536, 512}, 0);
+  }
+
+  // Expects that the first stream is removed, and that its records no longer depend on node 4.
+  void ExpectRelogged() {
+    ASSERT_TRUE(WaitUntil([&] { return GetStoredState().streams.at(0).id > 1; }));
+    KillNode(4);
+    FailOver();
+    EXPECT_EQ(Read(kBlock), "aba0aaaa");
+    EXPECT_EQ(GetDisk(1).GetState(), DiskState::kStandby);
+  }
+};
+
+TEST_F(ReloggerTest, RecordsOfAFailedMemberGetASecondCopy) {
+  StartWithLoggedRecords();
+  KillNode(3);
+  ExpectRelogged();
+}
+
+TEST_F(ReloggerTest, DrainedLogKeepsNoStream) {
+  StartWithLoggedRecords();
+  GetView(3).should_drain_log = true;
+  ExpectRelogged();
+  EXPECT_FALSE(HasStreamOn(3));
+}
+
+TEST_F(ReloggerTest, MemberThatRestartsEmptyIsDetectedWithoutARead) {
+  StartWithLoggedRecords();
+  KillNode(3, NodePowerState::kOn);
+  GetStorage(3).EraseAllFiles();
+  StartNode(3);
+  ExpectRelogged();
+}
+
+TEST_F(ReloggerTest, MemberThatRestartsIntactIsOnlySealed) {
+  StartWithLoggedRecords();
+  KillNode(3, NodePowerState::kOn);
+  StartNode(3);
+  world_.RunFor(1min);
+  EXPECT_EQ(GetStoredState().streams.at(0).end_index, 3);
+  EXPECT_EQ(CountProbeHits("manager.stream_member_verified"), 1);
+  EXPECT_EQ(CountProbeHits("manager.relogged"), 0);
+}
+
+TEST_F(ReloggerTest, CorruptRecordIsCopiedFromThePartner) {
+  StartWithLoggedRecords();
+  CorruptSector(3, 'b');
+  EXPECT_EQ(Read(kBlock), "aba0aaaa");
+  ExpectRelogged();
+}
+
+TEST_F(ReloggerTest, CompactionLetsLogsWrapWhileTheHomesSleep) {
+  config_.disk.log_capacity = 2 * kMiB;
+  directive_.log_pairs.pop_back();
+  StartWithLoggedRecords();
+  for (int count = 0; count < 400; ++count) {
+    Write({kMiB, 16 * kKiB}, 'c');
+    world_.RunFor(100ms);
+  }
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "aba0aaaa");
+  EXPECT_EQ(GetDisk(1).GetState(), DiskState::kStandby);
+}
+
+}  // namespace
+}  // namespace spindown::manager

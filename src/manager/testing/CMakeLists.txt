@@ -1,0 +1,2 @@
+spindown_add_module(manager_testing DEPENDS spindown_metadata_memory spindown_node
+                                            spindown_runtime_virtual GTest::gmock)

@@ -1,0 +1,148 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+using testing::HasSubstr;
+using WritePathTest = ManagerFixture;
+
+TEST_F(WritePathTest, WriteToASleepingVolumeWakesNoHome) {
+  StartCluster();
+  Write(kBlock, 'a');
+  Write({1024, 1024}, 'b');
+  Write({1536, 1024}, 0);
+  EXPECT_EQ(Read(kBlock), "aab00aaa");
+  EXPECT_EQ(Read({4 * kMiB, 1024}), "00");
+  world_.RunFor(1h);
+  EXPECT_EQ(GetDisk(1).BuildReport().spin_up_count + GetDisk(2).BuildReport().spin_up_count, 0);
+  EXPECT_EQ(GetReport().offloaded_bytes, 6 * kSectorSize);
+  EXPECT_EQ(GetReport().home_disks.at(1).pending_bytes, 6 * kSectorSize);
+  EXPECT_GE(GetReport().home_disks.at(1).pending_age, 1h);
+}
+
+TEST_F(WritePathTest, LargestWriteIsSplitAtTheRunBoundaryAndTheAppendLimit) {
+  config_.disk.log_capacity = 4 * kMiB;
+  StartCluster();
+  const ByteRange range{kRunSize - (100 * kKiB), kMaxVolumeRequestSize};
+  Write(range, 'a');
+  ReclaimEverything();
+  EXPECT_EQ(Read(range), std::string(range.length / kSectorSize, 'a'));
+}
+
+TEST_F(WritePathTest, InvalidRangesAreRejected) {
+  StartCluster();
+  for (const ByteRange range : {ByteRange{1, 512}, ByteRange{0, 0}, ByteRange{record_.size, 512},
+                                ByteRange{UINT64_MAX - 511, 1024}, ByteRange{0, 2 * kMiB}}) {
+    EXPECT_TRUE(HasError(Call(MakeWrite(range, 'a')), ErrorCode::kInvalidArgument));
+    EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = range}), ErrorCode::kInvalidArgument));
+  }
+}
+
+TEST_F(WritePathTest, LateDuplicateDoesNotOverwriteItsSuccessor) {
+  StartCluster();
+  const WriteVolumeRequest first = MakeWrite(kBlock, 'a');
+  auto original = Send(first);
+  EXPECT_TRUE(Call(first));
+  EXPECT_TRUE(world_.RunToCompletion(std::move(original)));
+  Write(kBlock, 'b');
+  EXPECT_TRUE(Call(first));
+
+  WriteVolumeRequest third = MakeWrite({0, 512}, 'c');
+  third.resolved_below = third.write_id;
+  EXPECT_TRUE(Call(third));
+  EXPECT_TRUE(HasError(Call(first), ErrorCode::kOutOfOrder));
+  EXPECT_EQ(Read(kBlock), "cbbbbbbb");
+  EXPECT_EQ(GetReport().counters.write_count, 3);
+}
+
+TEST_F(WritePathTest, AttachmentDetachesTheOldGatewayAcrossAFailover) {
+  StartCluster();
+  const auto accepted_write = Send(MakeWrite(kBlock, 'a'));
+  EXPECT_EQ(Call(AttachVolumeRequest{.token = 7})->attachment_generation, 1);
+  EXPECT_TRUE(accepted_write.is_ready());
+  FailOver();
+  EXPECT_EQ(Call(AttachVolumeRequest{.token = 7})->attachment_generation, 1);
+  EXPECT_TRUE(HasError(Call(AttachVolumeRequest{.token = 8}), ErrorCode::kDetached));
+  EXPECT_TRUE(HasError(Call(MakeWrite(kBlock, 'b')), ErrorCode::kDetached));
+  EXPECT_EQ(Call(OpenVolumeRequest{})->attachment_generation, 1);
+}
+
+TEST_F(WritePathTest, PausedLoggerIsHedgedWithoutTheMetadataStore) {
+  StartCluster();
+  metadata_.SetFaults({.is_unavailable = true});
+  GetProcess(3).Pause();
+  Write(kBlock, 'a');
+  Write({0, 512}, 'b');
+  EXPECT_EQ(CountProbeHits("manager.append_hedged"), 1);
+  EXPECT_EQ(Read(kBlock), "baaaaaaa");
+
+  GetProcess(3).Resume();
+  metadata_.SetFaults({});
+  world_.RunFor(1s);
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "baaaaaaa");
+}
+
+TEST_F(WritePathTest, PairThatIsSpinningUpIsNotHedgedToASleepingPair) {
+  StartCluster();
+  for (NodeId node = 3; node <= kNodeCount; ++node) GetDisk(node).ApplyDirective({60s});
+  world_.RunFor(2min);
+  Write(kBlock, 'a');
+  for (const NodeId node : {1, 2, 5, 6, 7})
+    EXPECT_EQ(GetDisk(node).GetState(), DiskState::kStandby);
+}
+
+TEST_F(WritePathTest, ManagerChoosesAPairIfEveryDirectedPairHasFailed) {
+  StartCluster();
+  KillNode(3, NodePowerState::kOn);
+  GetProcess(5).Pause();
+  Write(kBlock, 'a');
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  EXPECT_EQ(GetDisk(1).GetState(), DiskState::kStandby);
+}
+
+TEST_F(WritePathTest, FullLogsRefuseWritesAndAcceptThemAgainAfterReclaim) {
+  config_.disk.log_capacity = kMiB;
+  config_.manager.request_timeout = 30s;
+  StartCluster();
+  KillNode(2, NodePowerState::kOff);
+  ByteRange range{0, 16 * kKiB};
+  Result<EmptyResponse> written;
+  while ((written = Call(MakeWrite(range, 'a')))) range.offset += range.length;
+  EXPECT_TRUE(HasError(written, ErrorCode::kNoSpace));
+  EXPECT_GT(range.offset, kMiB);
+  EXPECT_THAT(GetReport().needed_nodes, testing::ElementsAre(2));
+  EXPECT_EQ(Read({range.offset - 512, 1024}), "a0");
+
+  StartNode(2);
+  for (; range.offset < kRunSize; range.offset += range.length) Write(range, 'b');
+  EXPECT_EQ(Read({0, kMiB}), std::string(kMiB / kSectorSize, 'a'));
+}
+
+TEST_F(WritePathTest, BacklogBoundForcesReclaimToSleepingHomes) {
+  config_.manager.max_map_entry_count = 20;
+  StartCluster();
+  for (uint64_t index = 0; index < 100; ++index) {
+    Write({index * kKiB, 512}, 'a');
+    ASSERT_LE(GetReport().backlog_fraction, 1);
+  }
+  EXPECT_EQ(Read(kBlock), "a0a0a0a0");
+}
+
+TEST_F(WritePathTest, QuiescedVolumeSealsItsStreamsAndDelaysWrites) {
+  StartCluster();
+  Write(kBlock, 'a');
+  directive_.should_quiesce = true;
+  world_.RunFor(1s);
+  auto delayed_write = Send(MakeWrite(kBlock, 'b'));
+  world_.RunFor(1s);
+  ASSERT_EQ(GetStoredState().streams.size(), 1);
+  EXPECT_EQ(GetStoredState().streams[0].end_index, 1);
+  EXPECT_THAT(GetReport().blocked_reason, HasSubstr("shutdown"));
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  directive_.should_quiesce = false;
+  EXPECT_TRUE(world_.RunToCompletion(std::move(delayed_write)));
+}
+
+}  // namespace
+}  // namespace spindown::manager
