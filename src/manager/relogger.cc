@@ -148,6 +148,7 @@ Task<> Relogger::RelogRun(Run& run) {
     } else {
       volume_.RecordProbe("manager.relog_read_failed");
       co_await volume_.clock.SleepFor(kProgressCheckInterval);
+      if (HasError(data, ErrorCode::kUnavailable)) break;
     }
   }
   run.RecomputePins();
