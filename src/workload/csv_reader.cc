@@ -71,7 +71,7 @@ Result<bool> CsvReader::ReadRow() {
     if (line.contains('\0')) return MakeRowError("unexpected NUL byte; expected UTF-8 text");
     if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     SplitLine(line);
-    if (fields_.empty() || fields_.front().starts_with('#')) continue;
+    if (fields_.empty() || line == "#" || line.starts_with("# ")) continue;
     has_data_row_ = has_data_row_ || std::ranges::any_of(fields_, IsNumber);
     if (has_data_row_) return true;
     header_.assign(fields_.begin(), fields_.end());
@@ -143,6 +143,15 @@ Result<uint64_t> CsvReader::GetUnsigned(size_t column, uint64_t maximum) const {
   Result<uint64_t> value = ParseUnsigned(fields_[column]);
   if (value && *value <= maximum) return value;
   return MakeFieldError(column, fmt::format("an integer from 0 to {}", maximum));
+}
+
+Result<std::string_view> CsvReader::GetIdentifier(size_t column) const {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("_-.").contains(character);
+  };
+  const std::string_view field = fields_[column];
+  if (!field.empty() && std::ranges::all_of(field, is_allowed)) return field;
+  return MakeFieldError(column, "ASCII letters, digits, '_', '-' or '.'");
 }
 
 Result<size_t> CsvReader::GetChoice(size_t column,

@@ -15,7 +15,7 @@ namespace spindown {
 
 // Streams the data rows of a plain, gzip or xz file whose fields are numbers and identifiers.
 // Fields are separated by a comma, semicolon, tab or vertical bar, and may be quoted or padded.
-// Blank lines, `#` comments and leading rows without a number (titles, a header) are skipped.
+// Blank lines, "# " comments and leading rows without a number (titles, a header) are skipped.
 // Invalid contents yield kCorrupt with a message that starts with "path:line: ".
 class CsvReader {
  public:
@@ -32,6 +32,8 @@ class CsvReader {
   // Fails unless the row has at least `required_count` fields, and at most one for each column.
   Result<> CheckFieldCount(size_t required_count) const;
   Result<uint64_t> GetUnsigned(size_t column, uint64_t maximum) const;
+  // Accepts ASCII letters, digits, '_', '-' and '.'.
+  Result<std::string_view> GetIdentifier(size_t column) const;
   // Returns the index of the field in `choices`, ignoring letter case.
   Result<size_t> GetChoice(size_t column, std::span<const std::string_view> choices) const;
 

@@ -60,9 +60,9 @@ Result<> ParseRow(const CsvReader& csv, const TraceFormat& format, TraceRow& row
 
   row.device_id.clear();
   for (size_t column = format.device_column; column < format.operation_column; ++column) {
-    if (csv.fields()[column].empty()) return csv.MakeFieldError(column, "an identifier");
+    SPINDOWN_ASSIGN_OR_RETURN(const std::string_view part, csv.GetIdentifier(column));
     if (!row.device_id.empty()) row.device_id += '_';
-    row.device_id += csv.fields()[column];
+    row.device_id += part;
   }
   absl::AsciiStrToLower(&row.device_id);
 

@@ -78,6 +78,7 @@ def test_pipelined_overlapping_writes_apply_in_order(connection):
     assert connection.pread(200 * 512, 0)[::512] == bytes(range(200))
 
 
+@pytest.mark.sanitize
 def test_invalid_requests_get_the_specified_errors(connection):
     connection.pwrite(SECTOR, VOLUME_SIZE - 512)
     for expected_error, command, *arguments in [

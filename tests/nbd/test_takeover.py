@@ -50,6 +50,7 @@ def test_paused_gateway_does_not_replay_an_old_write(shared_cluster):
     assert second.pread(512, 0) == NEW_DATA
 
 
+@pytest.mark.sanitize
 def test_history_is_linearizable_while_clients_move_between_gateways(shared_cluster):
     shared_cluster.create_volume("moving")
     uris = [shared_cluster.get_uri("moving", index) for index in (0, 1)]
