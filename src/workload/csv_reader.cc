@@ -41,10 +41,7 @@ std::string_view GetArchiveError(archive* input) {
 }  // namespace
 
 CsvReader::CsvReader(std::string path, ArchivePtr input)
-    : path_(std::move(path)),
-      input_(std::move(input)),
-      buffer_(kBufferSize),
-      unread_(buffer_.data(), 0) {}
+    : path_(std::move(path)), input_(std::move(input)), buffer_(kBufferSize) {}
 
 Result<CsvReader> CsvReader::Open(const std::string& path) {
   if (access(path.c_str(), R_OK) != 0) return MakeFileError("read", path);
@@ -96,7 +93,7 @@ Result<bool> CsvReader::ReadLine(std::string_view& line) {
 
 Result<> CsvReader::RefillBuffer() {
   const size_t kept_size = unread_.size();
-  std::memmove(buffer_.data(), unread_.data(), kept_size);
+  if (kept_size > 0) std::memmove(buffer_.data(), unread_.data(), kept_size);
   const la_ssize_t read_size =
       archive_read_data(input_.get(), &buffer_[kept_size], buffer_.size() - kept_size);
   if (read_size < 0) {

@@ -67,6 +67,7 @@ SyntheticModel MakeMovingHotSetModel(const SyntheticOptions& options) {
   std::vector<double> rates = ConcentrateRates(volumes);
   std::ranges::shuffle(rates, MakeKeyedRandom({options.seed, kRotationKey}));
   std::vector<size_t> rate_indexes;
+  rate_indexes.reserve(volumes.size());
   for (size_t next_index = 0; const OfficeVolume& volume : volumes) {
     rate_indexes.push_back(volume.is_archive() ? 0 : next_index++);
   }

@@ -61,10 +61,9 @@ TEST_F(TraceWorkloadTest, MsrFilesAreMergedByTime) {
   const std::string first = WriteFile(
       "128166372000000000,web,0,Read,1048576,4096,9\n128166372020000000,web,0,Write,0,512,9\n");
   const std::string second = WriteFile("128166372010000000,web,1,Write,512,512,9\n", "second.csv");
-  EXPECT_THAT(ReadTrace({{second, first}}),
-              ElementsAre(WorkloadRequest{0s, 0, false, {kMiB, 4096}},
-                          WorkloadRequest{1s, 1, true, {512, 512}},
-                          WorkloadRequest{2s, 0, true, {0, 512}}));
+  EXPECT_THAT(ReadTrace({{second, first}}), ElementsAre(WorkloadRequest{0s, 0, false, {kMiB, 4096}},
+                                                        WorkloadRequest{1s, 1, true, {512, 512}},
+                                                        WorkloadRequest{2s, 0, true, {0, 512}}));
   EXPECT_THAT(description.volumes, ElementsAre(FieldsAre("web_0", 2 * kMiB, VolumeClass::kStandard),
                                                FieldsAre("web_1", kMiB, VolumeClass::kStandard)));
   EXPECT_EQ(description.calendar_start, 72h + 17h);  // Thursday, 22 February 2007, 17:00 UTC.
@@ -72,11 +71,12 @@ TEST_F(TraceWorkloadTest, MsrFilesAreMergedByTime) {
 
 TEST_F(TraceWorkloadTest, FormattingVariantsAreEquivalent) {
   for (const char* contents :
-       {"7,R,512,1024,5", "\xEF\xBB\xBF" "7,R,512,1024,5\r\n", "\r7;r;512;1024;5;;\r;;;;\r",
+       {"7,R,512,1024,5", "\uFEFF7,R,512,1024,5\r\n", "\r7;r;512;1024;5;;\r;;;;\r",
         "Title\nDevice_ID,opcode,offset,length,timestamp\n\n7, read, \"512\", 1024, 5\n",
         "# 1 row\n7\tR\t512\t1024\t5\n"}) {
     EXPECT_THAT(ReadTrace({{WriteFile(contents)}}),
-                ElementsAre(WorkloadRequest{0s, 0, false, {512, 1024}})) << contents;
+                ElementsAre(WorkloadRequest{0s, 0, false, {512, 1024}}))
+        << contents;
     EXPECT_EQ(description.volumes.at(0).name, "device-7");
   }
 }
@@ -96,7 +96,8 @@ TEST_F(TraceWorkloadTest, DurationEndsTheTraceAndCalendarStartSkipsNothing) {
 
 TEST_F(TraceWorkloadTest, CompressedFilesAreReadAndTruncationIsReported) {
   std::string contents;
-  for (int row = 0; row < 10000; ++row) contents += fmt::format("0,W,{},512,{}\r\n", row * 512, row);
+  for (int row = 0; row < 10000; ++row)
+    contents += fmt::format("0,W,{},512,{}\r\n", row * 512, row);
   for (const int filter : {ARCHIVE_FILTER_GZIP, ARCHIVE_FILTER_XZ}) {
     const std::string path = WriteCompressedFile(contents, filter);
     EXPECT_EQ(ReadTrace({{path}}).size(), 10000);
@@ -116,7 +117,8 @@ TEST_F(TraceWorkloadTest, ErrorsNameFileLineAndCause) {
            {"0,R,0,512,0\n0,R,0,512,1577836800000000\n", "2: the timestamp is 18262 days after"},
            {"device_id,opcode,length,offset,timestamp\n0,R,512,0,1\n", "2: the header has"},
            {std::string(100000, '1'), "1: the line is longer"}}) {
-    EXPECT_THAT(GetError(OpenTraceWorkload({{WriteFile(contents)}})), HasSubstr("trace.csv:" + expected));
+    EXPECT_THAT(GetError(OpenTraceWorkload({{WriteFile(contents)}})),
+                HasSubstr("trace.csv:" + expected));
   }
 }
 
@@ -133,7 +135,8 @@ TEST_F(TraceWorkloadTest, VolumesFileSetsSizesAndClassesAndBoundsTheTrace) {
 }
 
 TEST_F(TraceWorkloadTest, EventsAreSortedAndRelativeToTheOrigin) {
-  const std::string path = WriteFile("300,power_cap_clear,\n200,power_cap_percent,30\n50,fail_disk,9\n");
+  const std::string path =
+      WriteFile("300,power_cap_clear,\n200,power_cap_percent,30\n50,fail_disk,9\n");
   EXPECT_THAT(ReadEventFile(path, 100).value(),
               ElementsAre(FieldsAre(0us, WorkloadEventKind::kFailDisk, 0, 9),
                           FieldsAre(100us, WorkloadEventKind::kPowerCapPercent, 30, 0),

@@ -54,7 +54,9 @@ def test_paused_gateway_does_not_replay_an_old_write(shared_cluster):
 def test_history_is_linearizable_while_clients_move_between_gateways(shared_cluster):
     shared_cluster.create_volume("moving")
     uris = [shared_cluster.get_uri("moving", index) for index in (0, 1)]
-    output = run_spindown("stress", *uris, "--overwrite", "--seconds=3", "--move-every=0.2", "--json")
+    output = run_spindown(
+        "stress", *uris, "--overwrite", "--seconds=3", "--move-every=0.2", "--json"
+    )
     report = json.loads(output.stdout)
 
     assert report["violation_count"] == 0

@@ -12,7 +12,9 @@ from harness.waiting import wait_until
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    cluster = start_module_cluster(nodes=4, tls=True, disk_profile="passthrough", policy="always-on")
+    cluster = start_module_cluster(
+        nodes=4, tls=True, disk_profile="passthrough", policy="always-on"
+    )
     for volume, client in [("share", "alice"), ("private", "bob"), ("revoked", "carol")]:
         cluster.create_volume(volume)
         cluster.run("volume", "grant", volume, client)
@@ -66,7 +68,9 @@ def test_plaintext_client_is_refused(cluster, handshake_flags):
         connection.connect_uri(cluster.get_uri("share"))
 
 
-def test_client_without_a_certificate_of_this_cluster_is_refused(cluster, alice_certificates, tmp_path):
+def test_client_without_a_certificate_of_this_cluster_is_refused(
+    cluster, alice_certificates, tmp_path
+):
     run_spindown("credentials", "create", "--dir", tmp_path / "other", "--client", "alice")
     for directory in (tmp_path, tmp_path / "other/clients/alice"):
         shutil.copy(alice_certificates / "ca-cert.pem", directory)
@@ -75,7 +79,9 @@ def test_client_without_a_certificate_of_this_cluster_is_refused(cluster, alice_
 
 
 def test_revoking_a_grant_closes_its_connections(cluster):
-    connection = cluster.connect("revoked", certificates=cluster.create_client_certificates("carol"))
+    connection = cluster.connect(
+        "revoked", certificates=cluster.create_client_certificates("carol")
+    )
     cluster.run("volume", "revoke", "revoked", "carol")
 
     with pytest.raises(nbd.Error):
