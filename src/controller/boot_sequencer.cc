@@ -115,7 +115,7 @@ bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
 // Only an emergency leaves streams on a node that is off.
 bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
   return node.power_state() == NodePowerState::kOff && !context_.cluster.IsPowered(node) &&
-         (context_.planner.ShouldBePowered(node.id()) || node.SumDiskUsage().stream_count > 0);
+         (context_.planner.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0);
 }
 
 bool BootSequencer::ShouldReset(const NodeEntry& node) const {
@@ -142,7 +142,7 @@ bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
 
 bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
   return context_.cluster.observation().cap && !context_.planner.ShouldBePowered(node.id()) &&
-         node.SumDiskUsage().stream_count == 0;
+         node.SumOccupancy().stream_count == 0;
 }
 
 // Prefers servers that requests wait for, and then those that are off to those that have failed.

@@ -32,9 +32,9 @@ std::optional<BmcPowerState> NodeEntry::GetBmcPowerState() const {
   return reading->power_state;
 }
 
-DiskUsage NodeEntry::SumDiskUsage() const {
-  DiskUsage total;
-  for (const DiskUsage& disk : disk_usage) {
+DiskOccupancy NodeEntry::SumOccupancy() const {
+  DiskOccupancy total;
+  for (const DiskOccupancy& disk : occupancy) {
     total.home_count += disk.home_count;
     total.placed_bytes += disk.placed_bytes;
     total.stream_count += disk.stream_count;
@@ -71,10 +71,10 @@ VolumeEntry* ClusterState::FindVolume(VolumeId id) {
   return found == volumes_.end() ? nullptr : &found->second;
 }
 
-DiskUsage* ClusterState::FindDiskUsage(DiskId disk) {
+DiskOccupancy* ClusterState::FindOccupancy(DiskId disk) {
   NodeEntry* const node = FindNode(disk.node);
-  if (node == nullptr || disk.index >= node->disk_usage.size()) return nullptr;
-  return &node->disk_usage[disk.index];
+  if (node == nullptr || disk.index >= node->occupancy.size()) return nullptr;
+  return &node->occupancy[disk.index];
 }
 
 DiskState ClusterState::GetDiskState(DiskId disk) const {
@@ -181,7 +181,7 @@ void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
   node.peer = runtime_.network.ResolvePeer(record.address);
   node.observation.disks.resize(
       record.disk_count, {.state = node.is_running() ? DiskState::kStandby : DiskState::kOff});
-  node.disk_usage.resize(std::max<size_t>(record.disk_count, node.disk_usage.size()));
+  node.occupancy.resize(std::max<size_t>(record.disk_count, node.occupancy.size()));
   changed_.Set();
 
   const bool is_new_boot = record.boot_id != previous.boot_id;
@@ -202,10 +202,10 @@ void ClusterState::ApplyVolumeRecord(Stored<VolumeRecord> stored) {
   const VolumeId id = stored.record.id;
   VolumeEntry& volume =
       volumes_.emplace(id, VolumeEntry{.observation = observation_.volumes[id]}).first->second;
-  CountUsage(volume, -1);
+  CountOccupancy(volume, -1);
   volume.observation.record = std::move(stored.record);
   volume.record_revision = stored.revision;
-  CountUsage(volume, 1);
+  CountOccupancy(volume, 1);
   ++volume.observation.change_count;
   changed_.Set();
 }
@@ -213,9 +213,9 @@ void ClusterState::ApplyVolumeRecord(Stored<VolumeRecord> stored) {
 void ClusterState::ApplyEpoch(const EpochRecord& epoch) {
   VolumeEntry* const volume = FindVolume(epoch.id);
   if (volume == nullptr) return;
-  CountUsage(*volume, -1);
+  CountOccupancy(*volume, -1);
   volume->epoch = epoch;
-  CountUsage(*volume, 1);
+  CountOccupancy(*volume, 1);
   volume->observation.manager = epoch.manager;
   VolumeReport& report = volume->observation.report;
   volume->previous_report = {.counters = report.counters,
@@ -232,16 +232,16 @@ void ClusterState::ApplyVolumeState(Stored<VolumeState> stored) {
   if (!std::ranges::equal(volume->observation.state.runs, stored.record.runs, HaveEqualHomes)) {
     ++home_change_count_;
   }
-  CountUsage(*volume, -1);
+  CountOccupancy(*volume, -1);
   volume->observation.state = std::move(stored.record);
   volume->state_revision = stored.revision;
-  CountUsage(*volume, 1);
+  CountOccupancy(*volume, 1);
   ++volume->observation.change_count;
   changed_.Set();
 }
 
 void ClusterState::EraseVolume(VolumeId id) {
-  CountUsage(volumes_.at(id), -1);
+  CountOccupancy(volumes_.at(id), -1);
   AddCounters(observation_.volumes.at(id).report, deleted_volume_counters_);
   volumes_.erase(id);
   observation_.volumes.erase(id);
@@ -262,21 +262,22 @@ Task<Result<>> ClusterState::RefreshVolumeStates() {
   co_return {};
 }
 
-void ClusterState::CountUsage(const VolumeEntry& volume, int sign) {
+void ClusterState::CountOccupancy(const VolumeEntry& volume, int sign) {
   if (NodeEntry* manager = FindNode(volume.epoch.manager)) manager->manager_count += sign;
   for (const RunPlacement& run : volume.record().runs) {
     for (const DiskId disk : run.disks) {
-      if (DiskUsage* usage = FindDiskUsage(disk)) usage->placed_bytes += sign * run.range.length;
+      if (DiskOccupancy* occupancy = FindOccupancy(disk))
+        occupancy->placed_bytes += sign * run.range.length;
     }
   }
   for (const RunState& run : volume.observation.state.runs) {
     for (const HomeRecord& home : run.homes) {
-      if (DiskUsage* usage = FindDiskUsage(home.disk)) usage->home_count += sign;
+      if (DiskOccupancy* occupancy = FindOccupancy(home.disk)) occupancy->home_count += sign;
     }
   }
   for (const StreamRecord& stream : volume.observation.state.streams) {
     for (const StreamMember& member : stream.members) {
-      if (DiskUsage* usage = FindDiskUsage(member.disk)) usage->stream_count += sign;
+      if (DiskOccupancy* occupancy = FindOccupancy(member.disk)) occupancy->stream_count += sign;
     }
   }
 }

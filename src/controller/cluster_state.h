@@ -31,7 +31,7 @@ inline Duration GetShutdownTimeout(const Config& config) {
 // Adds the cumulative counters of `source` to those of `target`.
 void AddCounters(const VolumeReport& source, VolumeReport& target);
 
-struct DiskUsage {
+struct DiskOccupancy {
   uint32_t home_count = 0;    // Actual homes.
   uint64_t placed_bytes = 0;  // Of desired homes.
   uint32_t stream_count = 0;
@@ -63,7 +63,7 @@ struct NodeEntry {
   std::optional<PendingBoot> pending_boot;
   Revision power_off_revision = 0;  // The revision of the record for which P3 was verified.
 
-  std::vector<DiskUsage> disk_usage;
+  std::vector<DiskOccupancy> occupancy;
   uint32_t manager_count = 0;
 
   NodeId id() const { return observation.record.id; }
@@ -74,7 +74,7 @@ struct NodeEntry {
   }
   // Unset if the BMC has not answered since the last change of `power_state`.
   std::optional<BmcPowerState> GetBmcPowerState() const;
-  DiskUsage SumDiskUsage() const;
+  DiskOccupancy SumOccupancy() const;
   bool IsDiskRetired(uint32_t index) const;
 };
 
@@ -145,9 +145,9 @@ class ClusterState {
   void AddNode(const NodeRecord& record);
   void ApplyNodeRecord(Stored<NodeRecord> stored);
   void ApplyVolumeState(Stored<VolumeState> stored);
-  // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskUsage and of manager counts.
-  void CountUsage(const VolumeEntry& volume, int sign);
-  DiskUsage* FindDiskUsage(DiskId disk);
+  // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskOccupancy and of manager counts.
+  void CountOccupancy(const VolumeEntry& volume, int sign);
+  DiskOccupancy* FindOccupancy(DiskId disk);
 
   Runtime& runtime_;
   const Config& config_;

@@ -46,9 +46,9 @@ std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const Volume
   std::map<DiskId, double> shares;
   for (const RunPlacement& run : volume.runs) {
     for (const DiskId disk : run.disks) {
-      const std::vector<DiskUsage>& usage = cluster.nodes().at(disk.node).disk_usage;
-      if (disk.index >= usage.size()) continue;
-      shares[disk] += static_cast<double>(run.range.length) / usage[disk.index].placed_bytes;
+      const std::vector<DiskOccupancy>& occupancy = cluster.nodes().at(disk.node).occupancy;
+      if (disk.index >= occupancy.size()) continue;
+      shares[disk] += static_cast<double>(run.range.length) / occupancy[disk.index].placed_bytes;
     }
   }
   return shares;

@@ -88,10 +88,10 @@ bool NodeService::HoldsOnlyIntactHome(const NodeEntry& node) const {
 
 bool NodeService::IsRemovable(const NodeEntry& node) const {
   if (node.power_state() == NodePowerState::kFailed) return true;
-  const DiskUsage usage = node.SumDiskUsage();
-  if (usage.stream_count > 0) return false;
+  const DiskOccupancy occupancy = node.SumOccupancy();
+  if (occupancy.stream_count > 0) return false;
   if (!node.is_running()) return !HoldsOnlyIntactHome(node);
-  return usage.home_count == 0 && usage.placed_bytes == 0 && node.manager_count == 0;
+  return occupancy.home_count == 0 && occupancy.placed_bytes == 0 && node.manager_count == 0;
 }
 
 Task<Result<>> NodeService::SetEvacuating(NodeEntry& node, bool is_evacuating) {
@@ -108,11 +108,11 @@ Task<Result<>> NodeService::RemoveNode(NodeEntry& node) {
     if (Result<> started = co_await SetEvacuating(node, true); !started) co_return started;
     if (!co_await context_.planner.WaitUntil([&] { return IsRemovable(node); },
                                              kEvacuationTimeout)) {
-      const DiskUsage usage = node.SumDiskUsage();
+      const DiskOccupancy occupancy = node.SumOccupancy();
       co_return MakeError(ErrorCode::kTimeout,
                           "node {} still holds {} homes and {} log streams; its drain continues, "
                           "so repeat the removal later",
-                          FormatNodeName(node.id()), usage.home_count, usage.stream_count);
+                          FormatNodeName(node.id()), occupancy.home_count, occupancy.stream_count);
     }
   }
   Result<> removed = co_await context_.cluster.UpdateNodeRecord(node, [](NodeRecord& record) {

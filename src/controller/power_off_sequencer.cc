@@ -33,7 +33,7 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
   const std::string name = FormatNodeName(node.id());
   if (node.record().bmc_url.empty()) return fmt::format("{} has no BMC", name);
   if (node.manager_count > 0) return fmt::format("{} manages {} volumes", name, node.manager_count);
-  if (const uint32_t count = node.SumDiskUsage().stream_count; count > 0) {
+  if (const uint32_t count = node.SumOccupancy().stream_count; count > 0) {
     return fmt::format("{} holds {} log streams", name, count);
   }
   for (const auto& [id, volume] : context.cluster.volumes()) {
@@ -55,14 +55,18 @@ void PowerOffSequencer::ApplyPlan() {
   for (auto& [id, node] : context_.cluster.nodes()) {
     if (!node.is_running() || committing_nodes_.contains(id)) continue;
     const bool is_draining = node.power_state() == NodePowerState::kDraining;
+    const bool is_permitted = node.power_off_revision == node.record_revision;
     if (ShouldPowerOff(node) != is_draining) {
       commits_.Spawn(
           CommitPowerState(node, is_draining ? NodePowerState::kOn : NodePowerState::kDraining));
-    } else if (!is_draining || node.power_off_revision == node.record_revision) {
+    } else if (!is_draining) {
       continue;
     } else if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) {
       node.power_off_revision = node.record_revision;
-    } else if (verification_.empty() && FindPowerOffObstacle(context_, node).empty()) {
+    } else if (!FindPowerOffObstacle(context_, node).empty()) {
+      // A new revision of the record revokes the permission.
+      if (is_permitted) commits_.Spawn(CommitPowerState(node, NodePowerState::kDraining));
+    } else if (!is_permitted && verification_.empty()) {
       candidates.push_back({&node, node.record_revision});
     }
   }

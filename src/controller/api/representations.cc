@@ -49,24 +49,25 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"watts", leader.meter().GetNodeWatts(node)},
           {"live_log_bytes", status.live_log_bytes},
           {"log_fill_fraction", status.max_log_fill_fraction},
-          {"home_count", node.SumDiskUsage().home_count},
+          {"home_count", node.SumOccupancy().home_count},
           {"is_evacuating", record.is_evacuating},
           {"disks", std::move(disks)}};
 }
 
 ApiJson DescribeDisk(const NodeEntry& node, const NodeStatus& status, uint32_t index) {
-  const DiskUsage& usage = node.disk_usage[index];
+  const DiskOccupancy& occupancy = node.occupancy[index];
   const DiskReport& report = node.observation.disks[index];
   ApiJson disk = {{"node", FormatNodeName(node.id())},
                   {"index", index},
-                  {"home_count", usage.home_count},
-                  {"placed_bytes", usage.placed_bytes},
+                  {"home_count", occupancy.home_count},
+                  {"placed_bytes", occupancy.placed_bytes},
                   {"capacity_bytes", node.record().home_capacity},
                   {"live_log_bytes", report.live_log_bytes},
                   {"log_fill_fraction", report.log_fill_fraction},
                   {"replacement", nullptr}};
   if (node.IsDiskRetired(index)) {
-    const bool is_empty = usage.home_count + usage.placed_bytes + usage.stream_count == 0;
+    const bool is_empty =
+        occupancy.home_count + occupancy.placed_bytes + occupancy.stream_count == 0;
     disk["replacement"] = is_empty ? "ready" : "evacuating";
   }
   disk.update(DescribeMeter(status.disks[index]));

@@ -1,0 +1,66 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using BootTest = ControllerFixture;
+
+TEST_F(BootTest, BootsAreStaggered) {
+  config.controller.boot_interval = 3s;
+  script.off_nodes = {5, 6, 7};
+  world.RunFor(20s);
+  script.off_nodes = {};
+  ASSERT_TRUE(world.RunUntil([&] { return CountPoweredServers() == 8; }, 6s));
+  world.RunFor(2s);
+  EXPECT_EQ(CountPoweredServers(), 8);
+  EXPECT_TRUE(WaitForNodeState(7, NodePowerState::kOn, 70s));
+}
+
+TEST_F(BootTest, CrashedNodeIsResetAfterTheDelay) {
+  GetServer(4).Crash();
+  world.RunFor(25s);
+  EXPECT_EQ(GetServer(4).power_cut_count, 0);
+  EXPECT_TRUE(WaitForNodeState(4, NodePowerState::kOn, 80s));
+  EXPECT_EQ(GetServer(4).power_cut_count, 1);
+}
+
+TEST_F(BootTest, ControllerThatLosesMostNodesResetsNone) {
+  const std::string controller = GetLeaderProcess().process.network().GetLocalAddress();
+  for (NodeId id = 1; id <= 6; ++id) world.fabric().Partition(controller, GetServer(id).address());
+  world.RunFor(5min);
+  EXPECT_THAT(servers, testing::Each(testing::Field(&FakeServer::power_cut_count, 0)));
+}
+
+TEST_F(BootTest, SilentBmcFailsTheBootUntilItAnswers) {
+  script.off_nodes = {5};
+  world.RunFor(20s);
+  GetServer(5).is_bmc_silent = true;
+  script.off_nodes = {};
+  ASSERT_TRUE(WaitForNodeState(5, NodePowerState::kFailed, 20s));
+  GetServer(5).is_bmc_silent = false;
+  EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kOn, 2min));
+}
+
+TEST_F(BootTest, ServerThatDoesNotBootIsRetriedWithBackoff) {
+  script.off_nodes = {5};
+  world.RunFor(20s);
+  GetServer(5).can_start = false;
+  script.off_nodes = {};
+  ASSERT_TRUE(WaitForNodeState(5, NodePowerState::kFailed, 3min));
+  world.RunFor(30min);
+  EXPECT_THAT(CountEvents("node_reset"), testing::AllOf(testing::Gt(3), testing::Lt(9)));
+  GetServer(5).can_start = true;
+  EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kOn, 10min));
+}
+
+TEST_F(BootTest, NextLeaderDoesNotInterruptBoot) {
+  GetServer(4).Crash();
+  world.RunFor(40s);
+  ReplaceLeader();
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kBooting, 2s));
+  EXPECT_TRUE(WaitForNodeState(4, NodePowerState::kOn, 60s));
+  EXPECT_EQ(GetServer(4).power_cut_count, 1);
+}
+
+}  // namespace
+}  // namespace spindown

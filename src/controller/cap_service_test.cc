@@ -1,0 +1,108 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+class CapTest : public ControllerFixture {
+ protected:
+  CapTest() { script.off_nodes_under_cap = {8, 9, 10}; }
+
+  CapOutcome SetCap(const CapRequest& request) {
+    return Await(GetLeader().SetCap(request)).value();
+  }
+  bool ExceedsMachineCount(uint32_t count, Duration duration) {
+    return world.RunUntil([&] { return CountPoweredServers() > count; }, duration);
+  }
+};
+
+TEST_F(CapTest, ShedRoundsUpAndCompletesWhenTheServersAreOff) {
+  const CapOutcome outcome = SetCap({.shed_percent = 21});
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_EQ(outcome.cap.max_machine_count, 7);
+  EXPECT_THAT(outcome.powered_off_nodes, testing::ElementsAre(8, 9, 10));
+  EXPECT_EQ(CountPoweredServers(), 7);
+  EXPECT_DOUBLE_EQ(outcome.watts_before - outcome.watts_after, 3 * (95 + 2 * 2 - 10));
+}
+
+TEST_F(CapTest, RepeatedShedChangesNothingEvenAfterFailover) {
+  SetCap({.shed_percent = 30});
+  ReplaceLeader();
+  const CapOutcome outcome = SetCap({.shed_percent = 30});
+  EXPECT_EQ(outcome.cap.max_machine_count, 7);
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_EQ(CountEvents("cap_set"), 1);
+}
+
+TEST_F(CapTest, DryRunChangesNothing) {
+  const CapOutcome outcome = SetCap({.shed_percent = 30, .is_dry_run = true});
+  EXPECT_THAT(outcome.powered_off_nodes, testing::ElementsAre(8, 9, 10));
+  world.RunFor(1min);
+  EXPECT_EQ(CountPoweredServers(), kNodeCount);
+}
+
+TEST_F(CapTest, UnreachableCapGoesAsFarAsPossibleAndNamesTheObstacle) {
+  script.cap_obstacle = "two servers must hold the logs";
+  const CapOutcome outcome = SetCap({.cap = {.max_machine_count = 1}});
+  EXPECT_EQ(outcome.powered_after, 7);
+  EXPECT_EQ(outcome.obstacle, script.cap_obstacle);
+}
+
+TEST_F(CapTest, StuckDrainIsNamedAsTheObstacle) {
+  AddStream(CreateVolume(), 3, 9);
+  EXPECT_EQ(SetCap({.shed_percent = 30}).obstacle, "n09 holds 1 log streams");
+}
+
+TEST_F(CapTest, ExchangeUnderHardCapPowersOffFirst) {
+  SetCap({.shed_percent = 30});
+  script.off_nodes_under_cap = {5, 6, 7};
+  EXPECT_FALSE(ExceedsMachineCount(7, 2min));
+  EXPECT_EQ(GetNodeState(10), NodePowerState::kOn);
+}
+
+TEST_F(CapTest, CrashedServerIsForcedOffBeforeItsReplacementBoots) {
+  SetCap({.shed_percent = 30});
+  GetServer(4).Crash();
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
+  script.off_nodes_under_cap = {4, 9, 10};
+  EXPECT_FALSE(ExceedsMachineCount(7, 65s));
+  EXPECT_EQ(GetNodeState(8), NodePowerState::kOn);
+}
+
+TEST_F(CapTest, SoftCapIsExceededWithEvent) {
+  SetCap({.cap = {.is_soft = true}, .shed_percent = 30});
+  script.off_nodes_under_cap = {9, 10};
+  EXPECT_TRUE(ExceedsMachineCount(7, 10s));
+  EXPECT_EQ(CountEvents("cap_exceeded"), 1);
+}
+
+TEST_F(CapTest, WattCapCountsTheBootPower) {
+  // Room for nine running servers and one boot, but not for two boots beside eight servers.
+  ASSERT_EQ(SetCap({.cap = {.max_watts = 9 * 99 + 124}}).powered_after, 7);
+  script.off_nodes_under_cap = {};
+  const auto exceeds_cap = [&] {
+    double watts = 0;
+    for (FakeServer& server : servers) watts += server.power().GetReading().watts;
+    return watts > 9 * 99 + 124;
+  };
+  EXPECT_FALSE(world.RunUntil(exceeds_cap, 4min));
+  EXPECT_EQ(CountPoweredServers(), kNodeCount);
+}
+
+TEST_F(CapTest, ShedAbortsBoots) {
+  SetCap({.shed_percent = 30});
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  world.RunFor(5s);
+  EXPECT_EQ(SetCap({.shed_percent = 30}).powered_after, 7);
+  EXPECT_EQ(GetServer(10).start_count, 1);
+  EXPECT_EQ(GetNodeState(10), NodePowerState::kOff);
+}
+
+TEST_F(CapTest, CapExpiresInLaterTerm) {
+  SetCap({.shed_percent = 30, .expires_after = 1min});
+  ReplaceLeader();
+  EXPECT_FALSE(ExceedsMachineCount(7, 30s));
+  EXPECT_TRUE(ExceedsMachineCount(9, 30s));
+}
+
+}  // namespace
+}  // namespace spindown

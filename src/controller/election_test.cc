@@ -1,0 +1,66 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using ElectionTest = ControllerFixture;
+
+TEST_F(ElectionTest, StandbyTakesOverWithoutMovingManagersOrFailingNodes) {
+  const VolumeId volume = CreateVolume();
+  ReplaceLeader();
+  world.RunFor(10s);
+  EXPECT_EQ(GetLeader().context().term, 2);
+  EXPECT_EQ(GetEpoch(volume).epoch, 1);
+  EXPECT_EQ(CountEvents("node_failed"), 0);
+}
+
+TEST_F(ElectionTest, LeaderKeepsItsTermThroughMetadataOutage) {
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(1min);
+  EXPECT_TRUE(HasError(Await(GetLeader().CreateVolume({"share", kGiB})), ErrorCode::kUnavailable));
+  metadata.SetFaults({});
+  world.RunFor(10s);
+  EXPECT_EQ(GetLeader().context().term, 1);
+  EXPECT_EQ(CountEvents("node_failed"), 0);
+}
+
+TEST_F(ElectionTest, PausedLeaderCannotCommitAfterItIsDeposed) {
+  ControllerProcess& paused = GetLeaderProcess();
+  const auto creation = GetLeader().CreateVolume({"share", kGiB});
+  paused.process.Pause();
+  world.RunFor(10s);
+  paused.process.Resume();
+  EXPECT_TRUE(HasError(Await(creation), ErrorCode::kNotLeader));
+  EXPECT_EQ(PeekRecord<VolumeNameRecord>(metadata, "share").revision, 0);
+  EXPECT_EQ(paused.controller.leader(), nullptr);
+}
+
+TEST_F(ElectionTest, CommitsWithUnknownOutcomesAreAppliedOnce) {
+  std::erase_if(controllers, [](auto& process) { return process->controller.leader() == nullptr; });
+  std::vector<Future<Result<VolumeId>>> creations;
+  for (VolumeId id = 1; id <= 20; ++id) {
+    creations.push_back(GetLeader().CreateVolume({fmt::format("v{}", id), kGiB}));
+  }
+  metadata.SetFaults({.unknown_outcome_probability = 0.5});
+  for (VolumeId id = 1; id <= 20; ++id) {
+    EXPECT_EQ(Await(creations[id - 1]).value_or(0), id);
+    EXPECT_EQ(GetEpoch(id).epoch, 1);
+  }
+  EXPECT_TRUE(world.probes().hit_counts().contains("controller.unknown_commit_was_applied"));
+}
+
+TEST_F(ElectionTest, EventsHistoryAndPolicySurviveFailover) {
+  const VolumeId volume = CreateVolume();
+  ASSERT_TRUE(Await(GetLeader().SetPolicy("offload")));
+  script.histories[volume] = "learned";
+  world.RunFor(61min);
+  script.histories.clear();
+  ReplaceLeader();
+  EXPECT_EQ(script.histories[volume], "learned");
+  EXPECT_EQ(GetLeader().context().planner.policy_name(), "offload");
+  EXPECT_EQ(CountEvents("volume_created"), 1);
+  EXPECT_EQ(CountEvents("leader_elected"), 2);
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,45 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+constexpr auto kFirstDay = std::chrono::floor<std::chrono::days>(kVirtualCalendarOrigin);
+
+class EnergyLedgerTest : public ControllerFixture {
+ protected:
+  EnergyReport BuildReport(int first_day_index, int last_day_index) {
+    return Await(GetLeader().BuildEnergyReport(kFirstDay + std::chrono::days(first_day_index),
+                                               kFirstDay + std::chrono::days(last_day_index)))
+        .value();
+  }
+};
+
+TEST_F(EnergyLedgerTest, ServerThatIsOffHasTheBaselineOfAnIdleOne) {
+  script.off_nodes = {5};
+  world.RunFor(1min);
+  const Energy before = BuildReport(0, 0).servers[5];
+  world.RunFor(1000s);
+  const Energy after = BuildReport(0, 0).servers[5];
+  EXPECT_NEAR(after.joules - before.joules, 1000 * 10, 10);
+  EXPECT_NEAR(after.baseline_joules - before.baseline_joules, 1000 * (95 + 2 * 4.6), 10);
+}
+
+TEST_F(EnergyLedgerTest, FailoverLosesNoMeteredEnergy) {
+  const double unrecorded =
+      GetServer(1).power().GetReading().joules - BuildReport(0, 0).servers[1].joules;
+  world.RunFor(100s);
+  ReplaceLeader();
+  const double recorded = BuildReport(0, 0).servers[1].joules;
+  EXPECT_NEAR(unrecorded + recorded, GetServer(1).power().GetReading().joules, 10);
+}
+
+TEST_F(EnergyLedgerTest, DaysAreReportedSeparately) {
+  GetLeaderProcess().process.clock().JumpWallTime(23h + 50min);
+  world.RunFor(30min);
+  EXPECT_NEAR(BuildReport(0, 0).servers[1].joules, 600 * 95, 15 * 95);
+  EXPECT_NEAR(BuildReport(1, 5).servers[1].joules, 1200 * 95, 15 * 95);
+  EXPECT_TRUE(BuildReport(-400, -1).servers.empty());
+}
+
+}  // namespace
+}  // namespace spindown

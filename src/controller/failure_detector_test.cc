@@ -1,0 +1,43 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using FailureDetectorTest = ControllerFixture;
+
+TEST_F(FailureDetectorTest, RefusedConnectionIsDetectedBeforeTheTimeout) {
+  GetServer(4).Crash();
+  EXPECT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 1100ms));
+}
+
+TEST_F(FailureDetectorTest, PausedNodeFailsAndReturns) {
+  GetServer(4).process().Pause();
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2100ms));
+  GetServer(4).process().Resume();
+  EXPECT_TRUE(WaitForNodeState(4, NodePowerState::kOn, 1s));
+}
+
+TEST_F(FailureDetectorTest, PauseOfTheControllerFailsNoNode) {
+  for (const auto& controller : controllers) controller->process.Pause();
+  world.RunFor(30s);
+  for (const auto& controller : controllers) controller->process.Resume();
+  world.RunFor(10s);
+  EXPECT_FALSE(world.probes().hit_counts().contains("controller.node_failed"));
+}
+
+TEST_F(FailureDetectorTest, NodeThatDiedWithTheLeaderIsDetected) {
+  GetServer(4).Crash();
+  ReplaceLeader();
+  EXPECT_EQ(GetNodeState(4), NodePowerState::kFailed);
+}
+
+TEST_F(FailureDetectorTest, OnlyTheChangedViewIsSent) {
+  const uint32_t initial_count = GetServer(1).received_view_count;
+  GetServer(4).Crash();
+  world.RunFor(20s);
+  EXPECT_EQ(GetServer(1).received_view_count, initial_count + 1);
+  EXPECT_EQ(GetServer(1).views[4].power_state, NodePowerState::kFailed);
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,61 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using ManagerAssignerTest = ControllerFixture;
+
+TEST_F(ManagerAssignerTest, FailoverIsBatchedAndNotRateLimited) {
+  for (int index = 0; index < 300; ++index) CreateVolume(fmt::format("v{}", index));
+  const Revision initial_revision = metadata.revision();
+  GetServer(1).Crash();
+  ASSERT_TRUE(world.RunUntil([&] { return GetServer(2).reports.size() == 300; }, 3s));
+  std::set<Revision> revisions;
+  for (const KeyValue& entry : metadata.List("epochs/")) revisions.insert(entry.revision);
+  EXPECT_GT(*revisions.begin(), initial_revision);
+  EXPECT_EQ(revisions.size(), 3);
+}
+
+TEST_F(ManagerAssignerTest, HandoversAreRateLimited) {
+  config.controller.handovers_per_second = 2;
+  for (int index = 0; index < 10; ++index) CreateVolume(fmt::format("v{}", index));
+  script.preferred_manager = 2;
+  ASSERT_TRUE(world.RunUntil([&] { return !GetServer(2).reports.empty(); }, 6s));
+  world.RunFor(1500ms);
+  EXPECT_EQ(GetServer(2).reports.size(), 4);
+  world.RunFor(5s);
+  EXPECT_EQ(GetServer(2).reports.size(), 10);
+  EXPECT_TRUE(GetServer(1).reports.empty());
+}
+
+TEST_F(ManagerAssignerTest, UndetectedRestartStartsNewEpoch) {
+  const VolumeId volume = CreateVolume();
+  GetServer(1).power().Reset(ResetType::kForceOff);
+  GetServer(1).power().PowerOnImmediately();
+  world.RunFor(2s);
+  EXPECT_EQ(GetEpoch(volume).manager_boot_id, 2);
+  EXPECT_EQ(GetServer(1).reports[volume].epoch, 2);
+}
+
+TEST_F(ManagerAssignerTest, StoppedManagerIsReplacedAndCountersStayCumulative) {
+  const VolumeId volume = CreateVolume();
+  GetServer(1).reports[volume].counters.read_count = 7;
+  GetServer(1).reports[volume].phase = ManagerPhase::kStopped;
+  world.RunFor(1s);
+  ASSERT_EQ(GetEpoch(volume).epoch, 2);
+  GetServer(1).reports[volume].counters.read_count = 5;
+  world.RunFor(2s);
+  EXPECT_EQ(GetLeader().observation().volumes.at(volume).report.counters.read_count, 12);
+}
+
+TEST_F(ManagerAssignerTest, ManagerThatKeepsStoppingIsReplacedWithBackoff) {
+  const VolumeId volume = CreateVolume();
+  for (int step = 0; step < 600; ++step) {
+    GetServer(1).reports[volume].phase = ManagerPhase::kStopped;
+    world.RunFor(100ms);
+  }
+  EXPECT_THAT(GetEpoch(volume).epoch, testing::AllOf(testing::Gt(5), testing::Lt(15)));
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,79 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using PowerOffTest = ControllerFixture;
+
+TEST_F(PowerOffTest, NodePowersItselfOffAndIsNotTreatedAsFailed) {
+  script.off_nodes = {5};
+  world.RunFor(5min);
+  ReplaceLeader();
+  world.RunFor(5min);
+  EXPECT_EQ(GetNodeState(5), NodePowerState::kOff);
+  EXPECT_FALSE(GetServer(5).is_powered());
+  EXPECT_EQ(GetServer(5).power_cut_count, 0);
+  EXPECT_EQ(CountEvents("node_failed"), 0);
+}
+
+TEST_F(PowerOffTest, UnreportedStreamBlocksPowerOff) {
+  const VolumeId volume = CreateVolume();
+  AddStream(volume, 5, 6);
+  script.off_nodes = {5};
+  world.RunFor(1min);
+  EXPECT_EQ(GetNodeState(5), NodePowerState::kDraining);
+  RemoveStreams(volume);
+  EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kOff, 5s));
+}
+
+TEST_F(PowerOffTest, LastHomeStaysPoweredUntilTheVolumeSleeps) {
+  const VolumeId volume = CreateVolume();
+  script.off_nodes = {1, 2};
+  world.RunFor(1min);
+  EXPECT_TRUE(GetServer(1).is_powered() || GetServer(2).is_powered());
+  ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(volume, true)));
+  world.RunFor(15s);
+  EXPECT_EQ(CountPoweredServers(), kNodeCount - 2);
+}
+
+TEST_F(PowerOffTest, CancelledDrainInvalidatesThePermission) {
+  GetServer(5).should_obey_power_off = false;
+  script.off_nodes = {5};
+  world.RunFor(10s);
+  const Revision permitted_revision = GetServer(5).directive.power_off_revision;
+  ASSERT_EQ(PeekRecord<NodeRecord>(metadata, 5).revision, permitted_revision);
+  script.off_nodes = {};
+  ASSERT_TRUE(WaitForNodeState(5, NodePowerState::kOn, 6s));
+  EXPECT_GT(PeekRecord<NodeRecord>(metadata, 5).revision, permitted_revision);
+}
+
+TEST_F(PowerOffTest, FailureOfThePartnerRevokesThePermission) {
+  CreateVolume();
+  GetServer(2).should_obey_power_off = false;
+  script.off_nodes = {2};
+  world.RunFor(10s);
+  GetServer(1).Crash();
+  world.RunFor(2s);
+  GetServer(2).should_obey_power_off = true;
+  world.RunFor(20s);
+  EXPECT_TRUE(GetServer(2).is_powered());
+}
+
+TEST_F(PowerOffTest, NextLeaderCompletesPowerOffFromEveryStep) {
+  NodeId node = 0;
+  for (const Duration delay : {0ms, 5ms, 15ms, 20ms, 30ms, 500ms, 3000ms}) {
+    script.off_nodes.insert(++node);
+    ASSERT_TRUE(world.RunUntil([&] {
+      return PeekRecord<NodeRecord>(metadata, node).record.power_state == NodePowerState::kDraining;
+    }));
+    world.RunFor(delay);
+    ReplaceLeader();
+    world.RunFor(15s);
+    EXPECT_EQ(GetNodeState(node), NodePowerState::kOff);
+    EXPECT_EQ(CountPoweredServers(), kNodeCount - node);
+  }
+  EXPECT_EQ(CountEvents("node_failed"), 0);
+}
+
+}  // namespace
+}  // namespace spindown

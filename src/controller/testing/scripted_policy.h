@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "policy/power_policy.h"
+
+namespace spindown {
+
+// The decisions of a ScriptedPolicy. It outlives controllers.
+struct PolicyScript {
+  std::set<NodeId> off_nodes;
+  std::set<NodeId> off_nodes_under_cap;
+  std::string cap_obstacle;
+  NodeId preferred_manager = 1;
+  std::map<VolumeId, std::string> histories;
+};
+
+// Places every run on disk 0 of n01 and n02, and moves lost or evacuated homes to n03. A volume
+// sleeps only on command, and disks spin while any volume is awake.
+class ScriptedPolicy final : public PowerPolicy {
+ public:
+  explicit ScriptedPolicy(PolicyScript& script) : script_(script) {}
+
+  const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override;
+  PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override;
+  Result<std::vector<RunPlacement>> PlaceRuns(const ClusterObservation& cluster,
+                                              const VolumeRecord& volume) override;
+  std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
+                                  const std::vector<DiskId>& lost_disks) override;
+  std::string SaveHistory(VolumeId volume) const override { return script_.histories[volume]; }
+  void RestoreHistory(VolumeId volume, const std::string& history) override {
+    script_.histories[volume] = history;
+  }
+
+ private:
+  PowerPlan MakePlan(const ClusterObservation& cluster, bool is_capped) const;
+
+  PolicyScript& script_;
+  PowerPlan plan_;
+};
+
+}  // namespace spindown

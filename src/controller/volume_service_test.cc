@@ -1,0 +1,70 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using VolumeServiceTest = ControllerFixture;
+
+TEST_F(VolumeServiceTest, InvalidSpecificationsAreRejected) {
+  const std::vector<VolumeSpecification> specifications = {
+      {"", kGiB},
+      {"a/b", kGiB},
+      {"-a", kGiB},
+      {std::string(kMaxNameLength + 1, 'a'), kGiB},
+      {"a", 0},
+      {"a", 513},
+      {"a", kMaxVolumeSize + kSectorSize},
+      {.name = "a", .size = kGiB, .replica_count = 1}};
+  for (const VolumeSpecification& specification : specifications) {
+    EXPECT_TRUE(
+        HasError(Await(GetLeader().CreateVolume(specification)), ErrorCode::kInvalidArgument))
+        << specification.name << " " << specification.size;
+  }
+  EXPECT_TRUE(HasError(Await(GetLeader().CreateVolume({"a", 2 * kTiB})), ErrorCode::kNoSpace));
+  EXPECT_TRUE(metadata.List("volume").empty());
+}
+
+TEST_F(VolumeServiceTest, OneOfTwoConcurrentCreationsOfOneNameSucceeds) {
+  const auto first = GetLeader().CreateVolume({"share", kGiB});
+  const auto second = GetLeader().CreateVolume({"share", kGiB});
+  EXPECT_TRUE(Await(first));
+  EXPECT_TRUE(HasError(Await(second), ErrorCode::kAlreadyExists));
+}
+
+TEST_F(VolumeServiceTest, ResizeCompletesWhenAppliedAndNeverShrinks) {
+  const VolumeId volume = CreateVolume();
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(volume, {.size = 2 * kGiB})));
+  EXPECT_EQ(PeekRecord<VolumeState>(metadata, volume).record.runs.size(), 2);
+  EXPECT_FALSE(Await(GetLeader().UpdateVolume(volume, {.size = kGiB})));
+}
+
+TEST_F(VolumeServiceTest, DeletionRemovesEveryRecordAndTheIdIsNotReused) {
+  const VolumeId volume = CreateVolume();
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(volume)));
+  ReplaceLeader();
+  world.RunFor(1s);
+  EXPECT_TRUE(metadata.List("volume").empty());
+  EXPECT_TRUE(metadata.List("epochs/").empty());
+  EXPECT_TRUE(GetServer(1).directive.volumes.empty());
+  EXPECT_EQ(CreateVolume(), volume + 1);
+}
+
+TEST_F(VolumeServiceTest, SleepAndWakeCompleteWhenTheDisksHaveFollowed) {
+  const VolumeId volume = CreateVolume();
+  const ClusterState& cluster = GetLeader().context().cluster;
+  ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(volume, true)));
+  EXPECT_EQ(cluster.GetDiskState({2, 0}), DiskState::kStandby);
+  ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(volume, false)));
+  EXPECT_EQ(cluster.GetDiskState({2, 0}), DiskState::kIdle);
+  EXPECT_EQ(CountEvents("volume_sleeping"), 1);
+  EXPECT_EQ(CountEvents("volume_active"), 1);
+}
+
+TEST_F(VolumeServiceTest, LatencyClassRefusesSleep) {
+  const VolumeId volume = CreateVolume();
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(volume, {.volume_class = VolumeClass::kLatency})));
+  EXPECT_TRUE(HasError(Await(GetLeader().SetVolumeSleeping(volume, true)), ErrorCode::kConflict));
+}
+
+}  // namespace
+}  // namespace spindown
