@@ -4,7 +4,7 @@ TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 3 + 2 )))
 INSTALL := scripts/install-dependencies.sh
 PYTHON := /usr/bin/python3
 
-.PHONY: build demo test test-sanitize lint format clean
+.PHONY: build demo test test-sanitize package docs lint format clean
 .NOTPARALLEL:
 
 build:
@@ -16,7 +16,7 @@ demo: build
 	$(PYTHON) scripts/demo.py --binary build/release/spindown
 
 test: build
-	$(INSTALL) test
+	$(INSTALL) test package
 	cmake --build build/release --parallel $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	SPINDOWN_BINARY=build/release/spindown $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
@@ -27,6 +27,15 @@ test-sanitize:
 	cmake --build build/sanitize --parallel $(JOBS)
 	ctest --test-dir build/sanitize --parallel $(JOBS) --output-on-failure --label-exclude slow
 	SPINDOWN_BINARY=build/sanitize/spindown $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitize
+
+package: build
+	$(INSTALL) package
+	cmake --build build/release --target manuals
+	cd build/release && cpack
+
+docs: build
+	build/release/spindown manual commands > docs/cli.md
+	build/release/spindown manual settings > docs/settings.md
 
 lint:
 	$(INSTALL) build analysis

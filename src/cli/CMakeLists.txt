@@ -3,8 +3,12 @@ spindown_add_module(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   spindown_config
+  spindown_controller_api
   spindown_deployment
   spindown_load
+  spindown_metadata_journal
+  spindown_nbd
+  spindown_node
   spindown_replay
 )
 set_source_files_properties(command.cc PROPERTIES

@@ -80,6 +80,11 @@ Option& Option::Exclude(Option other) {
   return *this;
 }
 
+Option& Option::RequireSingleValue() {
+  option_->allow_extra_args(false);
+  return *this;
+}
+
 Option& Option::SetValueName(const std::string& name) {
   option_->type_name(name);
   return *this;

@@ -26,6 +26,8 @@ class Option {
   Option& RequireRange(double minimum, double maximum);
   Option& RequireChoice(const std::vector<std::string>& choices);
   Option& Exclude(Option other);
+  // Makes each occurrence of a list option take exactly one value.
+  Option& RequireSingleValue();
   // Sets the placeholder for the value in the help text, such as "FILE".
   Option& SetValueName(const std::string& name);
   // Takes the value from the environment variable `name` if the option is absent.

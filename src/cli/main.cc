@@ -6,7 +6,9 @@
 #include "cli/command.h"
 #include "cli/config_command.h"
 #include "cli/credentials_command.h"
+#include "cli/daemon_command.h"
 #include "cli/manual_command.h"
+#include "cli/metadata_command.h"
 #include "cli/replay_command.h"
 #include "cli/stress_command.h"
 
@@ -23,6 +25,8 @@ void AddCommands(Command root) {
   AddEventsCommand(root);
   AddReplayCommand(root);
   AddStressCommand(root);
+  AddDaemonCommand(root);
+  AddMetadataCommand(root);
   AddCredentialsCommand(root);
   AddConfigCommand(root);
   AddManualCommand(root);

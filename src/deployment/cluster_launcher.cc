@@ -84,6 +84,8 @@ Result<> CheckNode(const ClusterProcess& process, const ApiJson& status) {
   return MakeError(ErrorCode::kUnavailable, "{} is {}", process.name, state);
 }
 
+}  // namespace
+
 Result<std::unique_ptr<MetadataStore>> ConnectToEtcd(EventLoop& loop,
                                                      const ClusterDirectory& directory,
                                                      const std::vector<std::string>& urls) {
@@ -91,8 +93,6 @@ Result<std::unique_ptr<MetadataStore>> ConnectToEtcd(EventLoop& loop,
                             DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
   return CreateEtcdStore(loop, {.endpoints = urls, .tls = credentials.tls()});
 }
-
-}  // namespace
 
 Result<NodeId> FindUnusedNodeId(const ClusterDirectory& directory) {
   EventLoop loop;

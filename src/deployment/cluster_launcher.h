@@ -8,11 +8,16 @@
 #include "deployment/api_client.h"
 #include "deployment/cluster_directory.h"
 #include "deployment/cluster_processes.h"
+#include "metadata/metadata_store.h"
 
 namespace spindown {
 
 // Returns the endpoints and the administrator's token of the cluster in `directory`.
 Result<ApiClientOptions> LoadApiClientOptions(const ClusterDirectory& directory);
+
+Result<std::unique_ptr<MetadataStore>> ConnectToEtcd(EventLoop& loop,
+                                                     const ClusterDirectory& directory,
+                                                     const std::vector<std::string>& urls);
 
 // Returns an ID above that of every node that has ever registered.
 Result<NodeId> FindUnusedNodeId(const ClusterDirectory& directory);

@@ -1,3 +1,2 @@
-pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
-spindown_add_module(metadata_journal DEPENDS spindown_metadata PkgConfig::ISAL
+spindown_add_module(metadata_journal DEPENDS spindown_metadata PkgConfig::isal
                     TEST_DEPENDS spindown_metadata_memory spindown_runtime_virtual)

@@ -1,0 +1,104 @@
+#include "metadata/journal/metadata_journal.h"
+
+#include <gtest/gtest.h>
+
+#include "metadata/journal/journaled_store.h"
+#include "metadata/memory/memory_metadata_store.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+#include "runtime/virtual/virtual_process.h"
+
+namespace spindown {
+namespace {
+
+class MetadataJournalTest : public testing::Test {
+ protected:
+  MetadataJournal OpenJournal() {
+    return world.RunToCompletion(MetadataJournal::Open(storage)).value();
+  }
+
+  void AppendValue(MetadataJournal& journal, const std::string& key, const SnapshotValue& value) {
+    MetadataSnapshot changes;
+    changes.Merge(key, value);
+    ASSERT_TRUE(world.RunToCompletion(journal.Append(changes)));
+  }
+
+  static Task<> RunStore(JournaledStore& store, Result<>& outcome) {
+    outcome = co_await store.Run();
+  }
+
+  static Task<> CommitValue(MetadataStore& store, bool& has_returned) {
+    std::ignore = co_await store.Commit({.puts = {{"key", "value"}}});
+    has_returned = true;
+  }
+
+  VirtualWorld world{1};
+  VirtualStorage storage{world};
+  VirtualProcess process{world, "n01:1", &storage};
+  MemoryMetadataServer server{world};
+  MemoryMetadataStore metadata{server, process};
+};
+
+TEST_F(MetadataJournalTest, CompactionKeepsOldKeysAndBoundsTheFiles) {
+  MetadataJournal journal = OpenJournal();
+  AppendValue(journal, "old", {.revision = 1, .value = "kept"});
+  // In total more than both files can hold.
+  constexpr Revision kLastRevision = 2100;
+  for (Revision revision = 2; revision <= kLastRevision; ++revision) {
+    AppendValue(journal, "hot", {.revision = revision, .value = std::string(256 * kKiB, 'x')});
+    if (revision % 101 == 0) journal = OpenJournal();
+  }
+  journal = OpenJournal();
+  EXPECT_FALSE(journal.is_damaged());
+  EXPECT_EQ(journal.snapshot().values().at("old").value, "kept");
+  EXPECT_EQ(journal.snapshot().values().at("hot").revision, kLastRevision);
+}
+
+TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
+  MetadataJournal journal = OpenJournal();
+  for (const char* key : {"a", "b", "c"}) AppendValue(journal, key, {.revision = 1, .value = "v"});
+  storage.FlipBit("metadata0.journal", (2 * kSectorSize) + 20);
+  journal = OpenJournal();
+  EXPECT_FALSE(journal.is_damaged());
+  EXPECT_EQ(journal.snapshot().values().size(), 2);
+
+  storage.FlipBit("metadata0.journal", 20);
+  EXPECT_TRUE(OpenJournal().is_damaged());
+}
+
+TEST_F(MetadataJournalTest, StoreJournalsReadsCommitsAndDeletedVolumesBeforeReturning) {
+  ASSERT_TRUE(world.RunToCompletion(metadata.Commit({.puts = {{"read", "foreign"}}})));
+  JournaledStore store(metadata, OpenJournal());
+  Result<> outcome;
+  TaskScope scope;
+  scope.Spawn(RunStore(store, outcome));
+  ASSERT_TRUE(world.RunToCompletion(store.Get("read")));
+  ASSERT_TRUE(world.RunToCompletion(store.Get("absent")));
+  ASSERT_TRUE(world.RunToCompletion(store.Get(MakeKey<EpochRecord>(7))));
+  ASSERT_FALSE(world.RunToCompletion(
+      store.Commit({.comparisons = {{"read", 0}}, .puts = {{"rejected", "own"}}})));
+  ASSERT_TRUE(world.RunToCompletion(store.Commit({.puts = {{"written", "own"}}})));
+  storage.CutPower();
+
+  const MetadataSnapshot::Values values = OpenJournal().snapshot().values();
+  EXPECT_EQ(values.size(), 3);
+  EXPECT_EQ(values.at("read").value, "foreign");
+  EXPECT_EQ(values.at("written").value, "own");
+  EXPECT_EQ(values.at(MakeKey<EpochRecord>(7)).value, "");
+}
+
+TEST_F(MetadataJournalTest, CommitThatCannotBeJournaledNeverReturns) {
+  JournaledStore store(metadata, OpenJournal());
+  storage.SetFull(true);
+  Result<> outcome;
+  bool has_returned = false;
+  TaskScope scope;
+  scope.Spawn(RunStore(store, outcome));
+  scope.Spawn(CommitValue(store, has_returned));
+  world.RunFor(1min);
+  EXPECT_TRUE(HasError(outcome, ErrorCode::kNoSpace));
+  EXPECT_FALSE(has_returned);
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,108 @@
+#include "metadata/journal/metadata_restore.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/cluster_record.h"
+#include "metadata/memory/memory_metadata_store.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+#include "runtime/virtual/virtual_process.h"
+
+namespace spindown {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kBackup = 0;
+
+// `sources` holds a backup, and then the journals of nodes 1 and 2 at the index of their ID.
+class MetadataRestoreTest : public testing::Test {
+ protected:
+  MetadataRestoreTest() {
+    AddRecord(kBackup, "", ClusterRecord{.id = 9});
+    for (const NodeId node : {1, 2}) {
+      sources[node].source_node = node;
+      AddRecord(kBackup, node, NodeRecord{.id = node, .boot_id = 1});
+      AddRecord(node, node, NodeRecord{.id = node, .boot_id = 1});
+    }
+  }
+
+  template <typename Record, typename Id>
+  void AddRecord(size_t source, Id id, const Record& record, Revision revision = 1,
+                 uint64_t generation = 0) {
+    sources[source].snapshot.Merge(MakeKey<Record>(id),
+                                   {generation, revision, EncodeRecord(record)});
+  }
+
+  Result<> Restore(const std::set<NodeId>& removed_nodes = {}) {
+    const Result<MetadataSnapshot> merged = MergeForRestore(sources, removed_nodes);
+    if (!merged) return ForwardError(merged);
+    return world.RunToCompletion(WriteRestoredMetadata(metadata, *merged));
+  }
+
+  template <typename Record, typename Id>
+  Record GetRestored(Id id) {
+    return world.RunToCompletion(GetRecord<Record>(metadata, id)).value().record;
+  }
+
+  template <typename Record>
+  size_t CountRestored() {
+    return world.RunToCompletion(ListRecords<Record>(metadata)).value().size();
+  }
+
+  std::array<SnapshotFrame, 3> sources;
+  VirtualWorld world{1};
+  VirtualProcess process{world, "cli:1"};
+  MemoryMetadataServer server{world};
+  MemoryMetadataStore metadata{server, process};
+};
+
+TEST_F(MetadataRestoreTest, GenerationTakesPrecedenceOverRevision) {
+  AddRecord(kBackup, 1, EpochRecord{.id = 1, .epoch = 1}, 900);
+  AddRecord(1, 1, EpochRecord{.id = 1, .epoch = 3}, 8, 1);
+  AddRecord(2, 1, EpochRecord{.id = 1, .epoch = 2}, 5, 1);
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(GetRestored<EpochRecord>(1).epoch, 3);
+  EXPECT_EQ(GetRestored<RestoreRecord>("").generation, 2);
+}
+
+TEST_F(MetadataRestoreTest, DeletedVolumesStayDeletedAndTheirIdsAreNotReused) {
+  AddRecord(kBackup, 1, VolumeRecord{.id = 1, .name = "reused"});
+  AddRecord(kBackup, 3, VolumeRecord{.id = 3, .name = "deleted"});
+  AddRecord(kBackup, "deleted", VolumeNameRecord{"deleted", 3});
+  AddRecord(1, 2, VolumeRecord{.id = 2, .name = "reused"});
+  sources[2].snapshot.Merge(MakeKey<EpochRecord>(3), {});
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(CountRestored<VolumeRecord>(), 1);
+  EXPECT_EQ(CountRestored<VolumeNameRecord>(), 1);
+  EXPECT_EQ(GetRestored<VolumeNameRecord>("reused").id, 2);
+  EXPECT_EQ(GetRestored<VolumeCounterRecord>("").last_id, 3);
+}
+
+TEST_F(MetadataRestoreTest, MissingJournalRequiresRemovalOfItsNode) {
+  sources[2] = {};
+  EXPECT_THAT(Restore().error().message, HasSubstr("node n02"));
+  ASSERT_TRUE(Restore({2}));
+  EXPECT_TRUE(GetRestored<NodeRecord>(2).is_removed);
+}
+
+TEST_F(MetadataRestoreTest, JournalFromAnEarlierBootIsRejected) {
+  AddRecord(1, 2, NodeRecord{.id = 2, .boot_id = 2}, 5);
+  EXPECT_THAT(Restore().error().message, HasSubstr("node n02"));
+}
+
+TEST_F(MetadataRestoreTest, BackupOfAnotherClusterIsRejected) {
+  AddRecord(1, "", ClusterRecord{.id = 10});
+  EXPECT_THAT(Restore().error().message, HasSubstr("2 clusters"));
+}
+
+TEST_F(MetadataRestoreTest, ManyKeysSpanTransactionsAndOnlyFillAnEmptyStore) {
+  for (VolumeId id = 1; id <= 300; ++id) AddRecord(1, id, EpochRecord{.id = id});
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(CountRestored<EpochRecord>(), 300);
+  EXPECT_TRUE(HasError(Restore(), ErrorCode::kAlreadyExists));
+}
+
+}  // namespace
+}  // namespace spindown

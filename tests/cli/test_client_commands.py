@@ -1,0 +1,68 @@
+"""The commands that call the HTTP API."""
+
+import csv
+import json
+
+import pytest
+
+from harness.cluster import MIB
+from harness.commands import run_spindown
+
+
+@pytest.mark.sanitize
+def test_volume_lifecycle(shared_cluster):
+    cluster = shared_cluster
+    assert cluster.create_volume("share", "64M") == cluster.get_uri("share")
+    cluster.connect("share").pwrite(b"x" * 4096, 0)
+    assert "exists" in cluster.run("volume", "create", "share", "--size=1G", exit_code=1).stderr
+    assert "share" in cluster.run("volume", "list").stdout
+
+    cluster.run("volume", "resize", "share", "--size=128M")
+    assert cluster.connect("share").get_size() == 128 * MIB
+    assert cluster.run("volume", "resize", "share", "--size=1M", exit_code=None).returncode != 0
+    assert cluster.run_json("volume", "set-class", "share", "latency")["class"] == "latency"
+    assert "Reason:" in cluster.run("volume", "explain", "share").stdout
+
+    cluster.run("volume", "delete", "share")
+    assert "share" in cluster.run("volume", "show", "share", exit_code=1).stderr
+    cluster.create_volume("share", "64M", "--preallocate")
+    assert cluster.connect("share").pread(4096, 0) == bytes(4096)
+
+
+def test_status_has_the_documented_fields(shared_cluster):
+    shared_cluster.create_volume("described")
+    status = shared_cluster.get_status()
+    node = status["nodes"][0]
+    assert (node["name"], node["power_state"]) == ("n01", "on")
+    assert node["pid"] == shared_cluster.get_process_id("n01")
+    assert node["data_directory"] == str(shared_cluster.directory / "nodes" / "n01")
+    assert {"watts", "live_log_bytes"} <= node.keys()
+    assert {"state", "watts", "joules", "spin_up_count"} <= node["disks"][0].keys()
+    assert status["gateways"][0]["pid"] == shared_cluster.get_process_id("gateway1")
+    assert status["gateways"][0]["address"] == f"127.0.0.1:{shared_cluster.base_port}"
+    expected_fields = {"name", "nbd_uri", "state", "manager", "homes", "loggers", "offloaded_bytes"}
+    assert expected_fields <= status["volumes"][0].keys()
+
+
+def test_listings_have_readable_and_json_forms(shared_cluster):
+    shared_cluster.create_volume("listed")
+    for command_line, heading, field in [
+        ("status", "GATEWAY", "gateways"),
+        ("node list", "DISKS", "nodes"),
+        ("disk list", "SPIN-UPS", "disks"),
+        ("volume list", "MANAGER", "volumes"),
+        ("events", "REASON", "events"),
+        ("power report", "ESTIMATED BASELINE", "cluster"),
+    ]:
+        assert heading in shared_cluster.run(*command_line.split()).stdout
+        assert shared_cluster.run_json(*command_line.split())[field]
+    report = shared_cluster.run("power", "report", "--csv").stdout
+    assert "kwh" in csv.DictReader(report.splitlines()).fieldnames
+
+
+def test_endpoint_requires_a_token_with_sufficient_permissions(shared_cluster):
+    endpoint = f"--endpoint={shared_cluster.get_status()['leader_url']}"
+    token = f"--token-file={shared_cluster.credentials_directory / 'read-only.token'}"
+    assert "token" in run_spindown("status", endpoint, exit_code=1).stderr
+    assert json.loads(run_spindown("node", "list", "--json", endpoint, token).stdout)["nodes"]
+    assert "token" in run_spindown("power", "restore", endpoint, token, exit_code=1).stderr

@@ -1,0 +1,22 @@
+"""The Debian package, unpacked outside the checkout."""
+
+import gzip
+
+from harness.commands import BINARY, run_program
+
+
+def test_unpacked_package_runs_the_demo(tmp_path):
+    run_program("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", tmp_path)
+    (package,) = tmp_path.glob("*.deb")
+    assert "etcd-server" in run_program("dpkg-deb", "--field", package, "Depends").stdout
+    run_program("dpkg-deb", "--extract", package, tmp_path / "root")
+    prefix = tmp_path / "root" / "usr"
+    assert (prefix / "lib/systemd/system/spindown@.service").exists()
+    assert (prefix / "share/bash-completion/completions/spindown").exists()
+    man_page = gzip.decompress((prefix / "share/man/man1/spindown.1.gz").read_bytes())
+    assert b"spindown volume create" in man_page
+
+    demo = [prefix / "bin/spindown-demo", "--binary", prefix / "bin/spindown"]
+    output = run_program(*demo, "--night-seconds=2").stdout
+    assert output.count("bytes are correct") == 2
+    assert "Metered disk energy" in output

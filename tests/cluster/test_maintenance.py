@@ -1,0 +1,59 @@
+"""Maintenance of nodes and disks under checked load."""
+
+from pathlib import Path
+
+import pytest
+
+from harness.load import run_checked_load
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=4, policy="always-on")
+
+
+def test_node_is_added_drained_and_removed(cluster):
+    with run_checked_load(cluster.create_volume("share")):
+        assert cluster.run_json("node", "add")["name"] == "n05"
+        drained_node = cluster.get_volume("share")["homes"][0]
+        assert cluster.run_json("node", "drain", drained_node)["home_count"] == 0
+        cluster.run("node", "remove", drained_node)
+        volume = cluster.get_volume("share")
+        assert drained_node not in volume["homes"]
+        assert volume["redundancy"] == 2
+
+    cluster.stop()
+    cluster.start()
+    assert drained_node not in cluster.get_nodes()
+    assert cluster.run_json("node", "add")["name"] == "n06"
+
+
+def test_disk_is_replaced_by_an_empty_one(cluster):
+    with run_checked_load(cluster.create_volume("share")):
+        disk = max(cluster.run_json("disk", "list")["disks"], key=lambda disk: disk["home_count"])
+        node, index = disk["node"], disk["index"]
+        assert cluster.run_json("disk", "replace", node, index)["replacement"] == "ready"
+        paths = list(Path(cluster.get_nodes()[node]["data_directory"]).glob(f"disk{index:02}.*"))
+        assert paths
+        for path in paths:
+            path.unlink()
+        cluster.run("node", "restart", node)
+        assert cluster.run_json("disk", "replace", node, index, "--done")["replacement"] is None
+        cluster.wait_for_volume("share", redundancy=2)
+
+
+def test_rolling_restart_causes_no_client_error(cluster):
+    old_process_ids = {node["pid"] for node in cluster.get_nodes().values()}
+    with run_checked_load(cluster.create_volume("first"), cluster.create_volume("second")):
+        cluster.run("node", "rolling-restart")
+    assert not old_process_ids & cluster.list_process_ids()
+    assert {node["power_state"] for node in cluster.get_nodes().values()} == {"on"}
+
+
+def test_node_rejoins_after_a_power_cut(cluster):
+    with run_checked_load(cluster.create_volume("share")):
+        manager = cluster.get_volume("share")["manager"]
+        process_id = cluster.get_process_id(manager)
+        cluster.run("node", "power-cut", manager)
+        assert process_id not in cluster.list_process_ids()
+        assert cluster.run_json("node", "restart", manager)["power_state"] == "on"

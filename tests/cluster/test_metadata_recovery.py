@@ -1,0 +1,85 @@
+"""Loss of one etcd member, and of all."""
+
+import random
+import shutil
+
+import pytest
+
+from harness.cluster import MIB
+from harness.waiting import wait_until
+
+
+def write_random_data(cluster, volume_name, offset=0):
+    data = random.randbytes(MIB)
+    cluster.connect(volume_name).pwrite(data, offset)
+    return data
+
+
+def destroy_etcd(cluster):
+    for name in ("etcd1", "etcd2", "etcd3"):
+        cluster.kill_process(name)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "etcd")
+
+
+def test_member_without_data_rejoins_and_restores_fault_tolerance(start_cluster):
+    cluster = start_cluster(nodes=2, tls=True)
+    cluster.create_volume("before")
+    cluster.kill_process("etcd1")
+    shutil.rmtree(cluster.directory / "etcd" / "etcd1")
+
+    cluster.start()
+    assert "replacing the member" in cluster.read_logs()["etcd1"]
+    cluster.kill_process("etcd2")
+    wait_until(
+        lambda: cluster.run("power", "policy", "offload", exit_code=None).returncode == 0,
+        "etcd1 and etcd3 commit a transaction",
+    )
+    assert cluster.get_volume("before")["name"] == "before"
+
+
+@pytest.mark.sanitize
+def test_outdated_backup_is_brought_up_to_date(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=4, policy="offload")
+    for name in ("kept", "reused"):
+        cluster.create_volume(name)
+        write_random_data(cluster, name)
+    backup = tmp_path / "backup"
+    cluster.run("metadata", "backup", backup)
+
+    # The second iteration shows that revisions of the lost store do not hide newer values.
+    for _ in range(2):
+        cluster.run("volume", "delete", "reused")
+        cluster.create_volume("reused")
+        last_volume_id = cluster.get_volume("reused")["id"]
+        reused_data = write_random_data(cluster, "reused")
+        reclaimed_data = write_random_data(cluster, "kept")
+        cluster.run("volume", "wake", "kept")
+        cluster.wait_for_volume("kept", offloaded_bytes=0)
+        cluster.run("node", "restart", cluster.get_volume("kept")["manager"])
+        cluster.run("volume", "sleep", "kept")
+        logged_data = write_random_data(cluster, "kept", offset=MIB)
+
+        destroy_etcd(cluster)
+        assert "metadata restore" in cluster.run("cluster", "up", exit_code=1).stderr
+        cluster.run("metadata", "restore", backup)
+        cluster.start()
+        assert cluster.connect("kept").pread(2 * MIB, 0) == reclaimed_data + logged_data
+        assert cluster.connect("reused").pread(MIB, 0) == reused_data
+    assert cluster.run_json("volume", "create", "new", "--size=1G")["id"] > last_volume_id
+
+
+def test_restore_requires_the_journal_of_every_node(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    cluster.create_volume("share")
+    data = write_random_data(cluster, "share")
+    assert "is running" in cluster.run("metadata", "restore", exit_code=1).stderr
+    destroy_etcd(cluster)
+
+    node_directory = cluster.directory / "nodes" / "n02"
+    node_directory.rename(tmp_path / "n02")
+    assert "n02" in cluster.run("metadata", "restore", exit_code=1).stderr
+    (tmp_path / "n02").rename(node_directory)
+    cluster.run("metadata", "restore")
+    cluster.start()
+    assert cluster.connect("share").pread(MIB, 0) == data
