@@ -10,6 +10,7 @@ spindown_add_module(cli DEPENDS
   spindown_nbd
   spindown_node
   spindown_replay
+  spindown_simulator
 )
 set_source_files_properties(command.cc PROPERTIES
                             COMPILE_DEFINITIONS SPINDOWN_VERSION="${PROJECT_VERSION}")

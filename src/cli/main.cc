@@ -10,6 +10,7 @@
 #include "cli/manual_command.h"
 #include "cli/metadata_command.h"
 #include "cli/replay_command.h"
+#include "cli/simulate_command.h"
 #include "cli/stress_command.h"
 
 namespace spindown {
@@ -24,6 +25,7 @@ void AddCommands(Command root) {
   AddDiskCommand(root);
   AddEventsCommand(root);
   AddReplayCommand(root);
+  AddSimulateCommand(root);
   AddStressCommand(root);
   AddDaemonCommand(root);
   AddMetadataCommand(root);

@@ -29,6 +29,8 @@ class SimulatedCluster {
 
   VirtualWorld& world() { return world_; }
   const Config& config() const { return options_.config; }
+  // A change reaches the running processes that read the setting on each use.
+  Config& mutable_config() { return options_.config; }
   MemoryMetadataServer& metadata() { return metadata_; }
 
   // In the order of their node IDs, which start at 1.

@@ -64,6 +64,7 @@ class LatencyRecorder {
 
   // Marks the windows that overlap [start, end). Call it before the first request.
   void MarkDisturbance(Duration start, Duration end, Disturbance disturbance);
+  Disturbance GetDisturbance(Duration time) { return GetWindow(time).disturbance; }
   // The request counts in the window of its scheduled time, from which its latency runs.
   void RecordRequest(const WorkloadRequest& request, Duration completion_time, bool has_succeeded);
 

@@ -1,0 +1,224 @@
+#include "cli/simulate_command.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <fstream>
+#include <future>
+
+#include "base/files.h"
+#include "base/result_macros.h"
+#include "cli/config_options.h"
+#include "cli/workload_options.h"
+#include "extent_store/extent_store.h"
+#include "simulator/report_format.h"
+#include "simulator/simulation.h"
+
+namespace spindown {
+namespace {
+
+constexpr auto kPolicyNames =
+    std::to_array<const char*>({"always-on", "idle-timeout", "offload", "adaptive"});
+
+struct SimulateOptions {
+  WorkloadOptions workload;
+  ConfigOptions config;
+  uint32_t node_count = 24;
+  std::string events_path;
+  std::vector<std::string> compared_policies;
+  bool should_print_json = false;
+  bool is_verbose = false;
+  std::string html_path;
+  std::string timeline_path;
+  std::string event_log_path;
+};
+
+// An output that is opened before the simulation, so that a bad path fails at once.
+class OptionalOutputFile {
+ public:
+  // An empty `path` selects no file.
+  Result<> Open(const std::string& path) {
+    path_ = path;
+    if (!path_.empty()) stream_.open(path_);
+    return Flush();
+  }
+  // Null without a file.
+  std::ostream* GetStream() { return path_.empty() ? nullptr : &stream_; }
+  Result<> Flush() {
+    if (!path_.empty() && !stream_.flush()) return MakeFileError("write", path_);
+    return {};
+  }
+
+ private:
+  std::string path_;
+  std::ofstream stream_;
+};
+
+// Prints a line to standard error every few seconds of real time.
+class ProgressPrinter {
+ public:
+  explicit ProgressPrinter(std::string policy) : policy_(std::move(policy)) {}
+
+  void operator()(const SimulationProgress& progress) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - last_print_time_ < interval_) return;
+    const double request_rate = static_cast<double>(progress.request_count - last_request_count_) /
+                                std::max(ToSeconds(now - last_print_time_), 1e-9);
+    fmt::print(stderr, "{}: {}, {:.2f} of {:.2f} hours, {} requests, {:.0f} requests/s\n", policy_,
+               progress.phase, ToSeconds(progress.elapsed) / ToSeconds(1h),
+               ToSeconds(progress.duration) / ToSeconds(1h), progress.request_count, request_rate);
+    last_print_time_ = now;
+    last_request_count_ = progress.request_count;
+    interval_ = std::min<Duration>(interval_ + 2s, 20s);
+  }
+
+ private:
+  std::string policy_;
+  std::chrono::steady_clock::time_point last_print_time_ = std::chrono::steady_clock::now();
+  uint64_t last_request_count_ = 0;
+  Duration interval_{};
+};
+
+// The first policy is `main_policy`.
+std::vector<std::string> ListPolicies(const SimulateOptions& options, std::string main_policy) {
+  const std::vector<std::string>& compared = options.compared_policies;
+  const auto is_named = [&](std::string_view name) {
+    return std::ranges::count(compared, name) > 0;
+  };
+  const bool needs_baseline = compared.empty() && !options.html_path.empty();
+  std::vector<std::string> policies = {std::move(main_policy)};
+  for (const std::string_view name : kPolicyNames) {
+    const bool is_compared =
+        is_named(name) || is_named("all") || (needs_baseline && name == "always-on");
+    if (is_compared && name != policies.front()) policies.emplace_back(name);
+  }
+  return policies;
+}
+
+std::string DescribeWorkload(const WorkloadOptions& workload) {
+  if (workload.trace_paths.empty()) return "Synthetic workload " + workload.workload_name;
+  std::vector<std::string> names;
+  names.reserve(workload.trace_paths.size());
+  for (const std::filesystem::path path : workload.trace_paths) names.push_back(path.filename());
+  return fmt::format("Trace {}", fmt::join(names, ", "));
+}
+
+Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& config) {
+  const WorkloadOptions& workload = options.workload;
+  Scenario scenario{.config = config, .node_count = options.node_count, .seed = workload.seed};
+  if (workload.trace_paths.empty()) {
+    SyntheticOptions synthetic =
+        workload.BuildSyntheticOptions(GetScenarioDefaults(workload.workload_name));
+    synthetic.node_count = options.node_count;
+    synthetic.disks_per_node = config.node.disk_count;
+    synthetic.home_capacity = GetHomeCapacity(config.disk);
+    SPINDOWN_ASSIGN_OR_RETURN(scenario,
+                              MakeNamedScenario(workload.workload_name, config, synthetic));
+  } else {
+    SPINDOWN_ASSIGN_OR_RETURN(scenario.workload, OpenTraceWorkload(workload.BuildTraceOptions()));
+  }
+  if (!options.events_path.empty()) {
+    SPINDOWN_ASSIGN_OR_RETURN(
+        const std::vector<WorkloadEvent> events,
+        ReadEventFile(options.events_path, scenario.workload->description().origin_timestamp_us));
+    AddWorkloadEvents(scenario, events);
+  }
+  return scenario;
+}
+
+Result<SimulationResult> SimulatePolicy(const SimulateOptions& options, const Config& config,
+                                        SimulationOutputs outputs) {
+  SPINDOWN_ASSIGN_OR_RETURN(Scenario scenario, BuildScenario(options, config));
+  outputs.report_progress = ProgressPrinter(config.policy.name);
+  return RunSimulation(std::move(scenario), outputs);
+}
+
+// Runs each policy on its own thread. Only the main policy writes to `outputs`.
+Result<std::vector<SimulationResult>> SimulatePolicies(const SimulateOptions& options,
+                                                       Config config, SimulationOutputs outputs) {
+  std::vector<std::future<Result<SimulationResult>>> runs;
+  for (const std::string& policy : ListPolicies(options, config.policy.name)) {
+    config.policy.name = policy;
+    runs.push_back(std::async(std::launch::async, SimulatePolicy, std::cref(options), config,
+                              std::exchange(outputs, {})));
+  }
+  std::vector<SimulationResult> results;
+  for (std::future<Result<SimulationResult>>& run : runs) {
+    SPINDOWN_ASSIGN_OR_RETURN(results.emplace_back(), run.get());
+  }
+  AddSavings(results);
+  return results;
+}
+
+Result<> CheckPromises(std::span<const SimulationResult> results) {
+  for (const SimulationResult& result : results) {
+    for (const char* field : {"stale_read_count", "lost_write_count", "unsafe_power_off_count"}) {
+      if (result.report[field] == 0) continue;
+      return MakeError(ErrorCode::kCorrupt, "policy {} has {}={}", result.report["policy"].dump(),
+                       field, result.report[field].dump());
+    }
+  }
+  return {};
+}
+
+Result<> RunSimulate(const SimulateOptions& options) {
+  SPINDOWN_RETURN_IF_ERROR(options.workload.Validate());
+  SPINDOWN_ASSIGN_OR_RETURN(const Config config, options.config.Apply());
+  OptionalOutputFile html;
+  OptionalOutputFile timeline;
+  OptionalOutputFile event_log;
+  SPINDOWN_RETURN_IF_ERROR(html.Open(options.html_path));
+  SPINDOWN_RETURN_IF_ERROR(timeline.Open(options.timeline_path));
+  SPINDOWN_RETURN_IF_ERROR(event_log.Open(options.event_log_path));
+  spdlog::set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::critical);
+
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const std::vector<SimulationResult> results,
+      SimulatePolicies(options, config,
+                       {.timeline = timeline.GetStream(), .event_log = event_log.GetStream()}));
+  const std::string title = DescribeWorkload(options.workload);
+  fmt::print("{}", options.should_print_json ? FormatJsonReport(results)
+                                             : FormatTextReport(title, results));
+  if (std::ostream* stream = html.GetStream()) *stream << FormatHtmlReport(title, results);
+  for (OptionalOutputFile* file : {&html, &timeline, &event_log}) {
+    SPINDOWN_RETURN_IF_ERROR(file->Flush());
+  }
+  return CheckPromises(results);
+}
+
+}  // namespace
+
+void AddSimulateCommand(Command root) {
+  Command command =
+      root.AddSubcommand("simulate", "Run a whole cluster on virtual time and measure it.");
+  SimulateOptions& options = command.BindAction(RunSimulate);
+  options.workload.AddTo(command, ListScenarioNames());
+  command.AddOption("--events", options.events_path, "Rows of timestamp_us,event,argument.")
+      .SetValueName("FILE");
+  command.AddOption("--nodes", options.node_count, "Storage servers.").RequireRange(2, 2000);
+  options.config.AddShorthand(command, "--disks-per-node", "node.disk_count");
+  options.config.AddShorthand(command, "--disk-profile", "disk.profile");
+  options.config.AddShorthand(command, "--policy", "policy.name");
+  options.config.AddTo(command);
+
+  std::vector<std::string> comparison_choices(kPolicyNames.begin(), kPolicyNames.end());
+  comparison_choices.insert(comparison_choices.end(), {"all", "none"});
+  command
+      .AddOption("--compare", options.compared_policies,
+                 "Also run these policies, in parallel. Default: always-on with --html, else none.")
+      .RequireChoice(comparison_choices)
+      .SetValueName("POLICY");
+  command.AddFlag("--json", options.should_print_json, "Print the report as JSON.");
+  command.AddOption("--html", options.html_path, "Write a self-contained report with charts.")
+      .SetValueName("FILE");
+  command.AddOption("--timeline", options.timeline_path, "Write measurements over time as CSV.")
+      .SetValueName("FILE");
+  command.AddOption("--event-log", options.event_log_path, "Write the controller's events.")
+      .SetValueName("FILE");
+  command.AddFlag("--verbose", options.is_verbose, "Print the logs of the simulated processes.");
+}
+
+}  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(simulator DEPENDS spindown_measurement spindown_simulator_cluster)

@@ -1,0 +1,2 @@
+spindown_add_module(simulator_cluster DEPENDS spindown_controller spindown_gateway
+                                              spindown_metadata_memory spindown_node)

@@ -1,0 +1,168 @@
+#include "simulator/cluster/simulated_cluster.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "metadata/leader_record.h"
+#include "metadata/records.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+// The client of one controller process. BMCs have their own network, which has no partitions.
+class SimulatedBmcClient final : public BmcClient {
+ public:
+  SimulatedBmcClient(Clock& clock, const std::map<std::string, SimulatedServer*>& servers_by_url)
+      : clock_(clock), servers_by_url_(servers_by_url) {}
+
+  Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
+    const Result<SimulatedServer*> server = co_await ReachServer(std::move(bmc_url));
+    if (!server) co_return ForwardError(server);
+    BmcReading reading = (*server)->power().GetReading();
+    co_await clock_.SleepFor(kOneWayLatency);
+    co_return reading;
+  }
+
+  Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
+    const Result<SimulatedServer*> server = co_await ReachServer(std::move(bmc_url));
+    if (!server) co_return ForwardError(server);
+    (*server)->ApplyBmcReset(type);
+    co_await clock_.SleepFor(kOneWayLatency);
+    co_return {};
+  }
+
+ private:
+  static constexpr Duration kOneWayLatency = 1ms;
+  static constexpr Duration kTimeout = 2s;
+
+  Task<Result<SimulatedServer*>> ReachServer(std::string bmc_url) {
+    co_await clock_.SleepFor(kOneWayLatency);
+    SimulatedServer* const server = servers_by_url_.at(bmc_url);
+    if (server->is_bmc_responsive()) co_return server;
+    co_await clock_.SleepFor(kTimeout);
+    co_return MakeError(ErrorCode::kTimeout, "the BMC at {} did not respond", bmc_url);
+  }
+
+  Clock& clock_;
+  const std::map<std::string, SimulatedServer*>& servers_by_url_;
+};
+
+}  // namespace
+
+struct SimulatedCluster::ControllerProcess {
+  ControllerProcess(SimulatedCluster& cluster, uint32_t index)
+      : process(cluster.world_, fmt::format("controller{}:7000", index + 1)),
+        metadata(cluster.metadata_, process),
+        bmc(process.clock(), cluster.servers_by_bmc_url_),
+        controller({.runtime = process.runtime(),
+                    .metadata = metadata,
+                    .bmc = bmc,
+                    .config = cluster.config(),
+                    .make_policy = cluster.options_.make_policy}) {}
+
+  VirtualProcess process;
+  MemoryMetadataStore metadata;
+  SimulatedBmcClient bmc;
+  Controller controller;
+};
+
+SimulatedCluster::SimulatedCluster(VirtualWorld& world, SimulatedClusterOptions options)
+    : world_(world),
+      options_(std::move(options)),
+      metadata_(world),
+      controllers_(options_.controller_count) {
+  for (uint32_t index = 0; index < options_.controller_count; ++index) StartController(index);
+  while (servers_.size() < options_.node_count) AddServer();
+}
+
+SimulatedCluster::~SimulatedCluster() = default;
+
+SimulatedServer& SimulatedCluster::AddServer() {
+  SimulatedServer& server = servers_.emplace_back(SimulatedServerOptions{
+      .world = world_,
+      .metadata = metadata_,
+      .config = options_.config,
+      .id = static_cast<NodeId>(servers_.size() + 1),
+      .storage = options_.storage,
+      .observe_process_end = [this](SimulatedServer& ending_server, ProcessEndCause cause) {
+        for (const auto& observer : process_end_observers_) observer(ending_server, cause);
+      }});
+  servers_by_bmc_url_[server.address()] = &server;
+  server.power().PowerOnImmediately();
+  return server;
+}
+
+void SimulatedCluster::AddProcessEndObserver(ProcessEndObserver observer) {
+  process_end_observers_.push_back(std::move(observer));
+}
+
+VirtualProcess* SimulatedCluster::FindControllerProcess(uint32_t index) {
+  return controllers_[index] ? &controllers_[index]->process : nullptr;
+}
+
+void SimulatedCluster::KillController(uint32_t index) { controllers_[index].reset(); }
+
+void SimulatedCluster::StartController(uint32_t index) {
+  if (!controllers_[index]) controllers_[index] = std::make_unique<ControllerProcess>(*this, index);
+}
+
+Leader* SimulatedCluster::FindLeader() {
+  const auto elected = DecodeRecord<LeaderRecord>(metadata_.Get(MakeKey<LeaderRecord>("")));
+  if (!elected) return nullptr;
+  for (const std::unique_ptr<ControllerProcess>& candidate : controllers_) {
+    if (candidate && candidate->process.network().GetLocalAddress() == elected->record.address) {
+      return candidate->controller.leader();
+    }
+  }
+  return nullptr;
+}
+
+Task<Leader*> SimulatedCluster::WaitForLeader() {
+  while (FindLeader() == nullptr) co_await world_.clock().SleepFor(kPollInterval);
+  co_return FindLeader();
+}
+
+Task<Result<>> SimulatedCluster::CreateVolumes(std::vector<VolumeSpecification> volumes) {
+  const auto is_on = [](const auto& entry) {
+    return entry.second.power_state == NodePowerState::kOn;
+  };
+  Leader* leader = co_await WaitForLeader();
+  while (std::ranges::count_if(leader->observation().nodes, is_on) < std::ssize(servers_)) {
+    co_await world_.clock().SleepFor(kPollInterval);
+    leader = co_await WaitForLeader();
+  }
+
+  std::vector<Future<Result<VolumeId>>> creations;
+  creations.reserve(volumes.size());
+  for (const VolumeSpecification& volume : volumes) {
+    creations.push_back(leader->CreateVolume(volume));
+  }
+  for (const Future<Result<VolumeId>>& creation : creations) {
+    if (const Result<VolumeId> volume = co_await creation; !volume) co_return ForwardError(volume);
+  }
+  co_return {};
+}
+
+void SimulatedCluster::SetMainsPower(bool has_mains_power) {
+  control_plane_boot_.CancelAll();
+  for (SimulatedServer& server : servers_) server.power().SetMainsPower(has_mains_power);
+  if (has_mains_power) {
+    control_plane_boot_.Spawn(BootControlPlane());
+    return;
+  }
+  world_.fabric().SetPowered(MemoryMetadataServer::kAddress, false);
+  for (std::unique_ptr<ControllerProcess>& controller : controllers_) {
+    if (controller) controller->process.CutPower();
+    controller.reset();
+  }
+}
+
+Task<> SimulatedCluster::BootControlPlane() {
+  co_await world_.clock().SleepFor(config().node.boot_time);
+  world_.fabric().SetPowered(MemoryMetadataServer::kAddress, true);
+  for (uint32_t index = 0; index < controllers_.size(); ++index) StartController(index);
+}
+
+}  // namespace spindown

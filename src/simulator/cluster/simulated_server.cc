@@ -1,0 +1,113 @@
+#include "simulator/cluster/simulated_server.h"
+
+#include <utility>
+
+#include "node/node.h"
+
+namespace spindown {
+
+struct SimulatedServer::Instance {
+  explicit Instance(SimulatedServer& server)
+      : process(server.options_.world, server.address_, &server.storage_),
+        metadata(server.options_.metadata, process),
+        disks(MakeDiskArray(process.runtime(), server.options_.config)),
+        node(MakeNode({.runtime = process.runtime(),
+                       .metadata = metadata,
+                       .config = server.options_.config,
+                       .disks = *disks,
+                       .id = server.id(),
+                       .bmc_url = server.address_,
+                       .process_id = server.start_count_})) {}
+
+  VirtualProcess process;
+  MemoryMetadataStore metadata;
+  std::unique_ptr<DiskArray> disks;
+  std::unique_ptr<Node> node;
+};
+
+SimulatedServer::SimulatedServer(SimulatedServerOptions options)
+    : options_(std::move(options)),
+      address_(FormatNodeName(options_.id) + ":7000"),
+      storage_(options_.world, options_.storage),
+      power_(options_.world.clock(), options_.config, *this) {}
+
+SimulatedServer::~SimulatedServer() = default;
+
+bool SimulatedServer::IsPowered() const {
+  return power_.power_state() == BmcPowerState::kOn ||
+         power_.power_state() == BmcPowerState::kPoweringOn;
+}
+
+VirtualProcess& SimulatedServer::GetProcess() { return instance_->process; }
+
+DiskArray& SimulatedServer::GetDisks() { return *instance_->disks; }
+
+void SimulatedServer::KillProcess() {
+  if (!is_running()) return;
+  power_.HandleCrash();
+  supervisor_.CancelAll();
+  DestroyProcess(ProcessEndCause::kInjectedFault);
+}
+
+void SimulatedServer::RestartProcess() {
+  KillProcess();
+  power_.Reset(ResetType::kForceOff);
+  power_.PowerOnImmediately();
+}
+
+void SimulatedServer::SetDiskFault(uint32_t disk_index, const DiskFault& fault) {
+  disk_faults_[disk_index] = fault;
+  if (is_running()) GetDisks().GetDisk(disk_index).InjectFault(fault);
+}
+
+void SimulatedServer::ApplyBmcReset(ResetType type) {
+  reset_cause_ = ProcessEndCause::kBmcReset;
+  power_.Reset(type);
+  reset_cause_ = ProcessEndCause::kInjectedFault;
+}
+
+uint32_t SimulatedServer::Start() {
+  ++start_count_;
+  instance_ = std::make_unique<Instance>(*this);
+  for (const auto& [index, fault] : disk_faults_) GetDisks().GetDisk(index).InjectFault(fault);
+  supervisor_.Spawn(SuperviseNode());
+  return start_count_;
+}
+
+void SimulatedServer::RequestShutdown() {
+  power_.HandleShutdown();
+  supervisor_.CancelAll();
+  DestroyProcess(reset_cause_);
+}
+
+void SimulatedServer::CutPower() {
+  options_.world.fabric().SetPowered(address_, false);
+  if (!is_running()) return;
+  storage_.CutPower();
+  supervisor_.CancelAll();
+  DestroyProcess(reset_cause_);
+}
+
+std::vector<DiskMeterReading> SimulatedServer::ReadDiskMeters() { return GetDisks().ReadMeters(); }
+
+Task<> SimulatedServer::SuperviseNode() {
+  // The power model must have the process ID from Start before the process can end.
+  co_await Yield();
+  const Result<> outcome = co_await instance_->node->Run();
+  if (outcome) {
+    power_.HandleShutdown();
+    DestroyProcess(ProcessEndCause::kPowerOff);
+  } else {
+    refusal_ = outcome.error();
+    power_.HandleCrash();
+    DestroyProcess(ProcessEndCause::kRefusal);
+  }
+}
+
+void SimulatedServer::DestroyProcess(ProcessEndCause cause) {
+  options_.observe_process_end(*this, cause);
+  instance_.reset();
+  options_.world.fabric().SetPowered(address_, IsPowered());
+}
+
+}  // namespace spindown

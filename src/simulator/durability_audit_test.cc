@@ -1,0 +1,55 @@
+#include "simulator/durability_audit.h"
+
+#include <gtest/gtest.h>
+
+namespace spindown {
+namespace {
+
+class StoredCopyAuditTest : public testing::Test {
+ protected:
+  // Acknowledges a write, and stores it on the first `copy_count` of two servers.
+  void WriteCopies(ByteRange range, size_t copy_count) {
+    const WriteValue value = checker_.BeginWrite(0, range);
+    checker_.RecordAcknowledgement(0, range, value);
+    for (VirtualStorage* storage : std::span(storages_).first(copy_count)) {
+      // Two copies on one server count as one.
+      for (const char* name : {"first_disk", "second_disk"}) {
+        storage->OpenFile(name, kGiB)
+            .value()
+            ->WriteDurably({{range.offset, MakeSectorTags(value, range)}});
+      }
+    }
+  }
+  StoredCopyAudit RunAudit() { return AuditStoredCopies(storages_, checker_.lower_bounds()); }
+
+  VirtualWorld world_;
+  ReadChecker checker_{1};
+  VirtualStorageOptions options_{.max_latency = 0s, .reference_contents = checker_.lower_bounds()};
+  VirtualStorage first_storage_{world_, options_};
+  VirtualStorage second_storage_{world_, options_};
+  std::array<VirtualStorage*, 2> storages_{&first_storage_, &second_storage_};
+};
+
+TEST_F(StoredCopyAuditTest, MissingWriteBetweenStoredWritesIsLost) {
+  WriteCopies({0, kKiB}, 2);
+  WriteCopies({4 * kKiB, kKiB}, 0);
+  WriteCopies({8 * kKiB, kKiB}, 2);
+  EXPECT_EQ(RunAudit().lost_range_count, 1);
+  EXPECT_EQ(RunAudit().single_copy_range_count, 0);
+}
+
+TEST_F(StoredCopyAuditTest, OlderValueOnBothHomesDoesNotHideALostOverwrite) {
+  WriteCopies({0, 4 * kKiB}, 2);
+  WriteCopies({kKiB, kSectorSize}, 0);
+  EXPECT_EQ(RunAudit().lost_range_count, 1);
+}
+
+TEST_F(StoredCopyAuditTest, SupersededWriteNeedsNoCopy) {
+  WriteCopies({kKiB, kSectorSize}, 0);
+  WriteCopies({0, 4 * kKiB}, 1);
+  EXPECT_EQ(RunAudit().lost_range_count, 0);
+  EXPECT_EQ(RunAudit().single_copy_range_count, 1);
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,131 @@
+#include "simulator/energy_account.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr double kJoulesPerKilowattHour = 3.6e6;
+constexpr auto kPriorityNames =
+    std::to_array<const char*>({"client_read", "log_append", "urgent_reclaim", "background"});
+
+}  // namespace
+
+MeterSnapshot ReadClusterMeters(SimulatedCluster& cluster) {
+  MeterSnapshot snapshot{.time = cluster.world().clock().GetTime()};
+  for (SimulatedServer& server : cluster.servers()) {
+    BmcReading reading = server.power().GetReading();
+    snapshot.cluster_joules += reading.joules;
+    for (const DiskMeterReading& disk : std::exchange(reading.disks, {})) {
+      snapshot.disks.push_back(disk);
+      snapshot.disk_joules += disk.joules;
+      reading.joules -= disk.joules;
+      reading.watts -= disk.watts;
+    }
+    snapshot.chassis.push_back(reading);
+  }
+  return snapshot;
+}
+
+void EnergyAccount::UsageTotals::AddDisks(DiskArray& disks) {
+  for (uint32_t disk_index = 0; disk_index < disks.GetDiskCount(); ++disk_index) {
+    const DiskUsage usage = disks.GetDisk(disk_index).GetUsage();
+    for (size_t state = 0; state < state_seconds.size(); ++state) {
+      state_seconds[state] += ToSeconds(usage.state_times[state]);
+    }
+    for (size_t priority = 0; priority < busy_seconds.size(); ++priority) {
+      busy_seconds[priority] += ToSeconds(usage.busy_times[priority]);
+      access_counts[priority] += usage.access_counts[priority];
+    }
+  }
+}
+
+EnergyAccount::EnergyAccount(SimulatedCluster& cluster)
+    : cluster_(cluster), profile_(ResolveDiskProfile(cluster.config().disk)) {
+  cluster.AddProcessEndObserver([this](SimulatedServer& server, ProcessEndCause /*cause*/) {
+    ended_process_usage_.AddDisks(server.GetDisks());
+  });
+}
+
+void EnergyAccount::RecordRunStart() {
+  run_start_ = ReadClusterMeters(cluster_);
+  start_usage_ = SumDiskUsage();
+}
+
+void EnergyAccount::RecordRunEnd() {
+  run_end_ = ReadClusterMeters(cluster_);
+  end_usage_ = SumDiskUsage();
+}
+
+Json EnergyAccount::BuildReport() const {
+  const double reclaim_seconds = ToSeconds(reclaim_end_.time - run_end_.time);
+  double reclaim_disk_joules = 0;
+  uint64_t spin_up_count = 0;
+  uint64_t max_spin_up_count = 0;
+  for (size_t index = 0; index < run_end_.disks.size(); ++index) {
+    const DiskMeterReading& disk = run_end_.disks[index];
+    const double resting_watts = std::min(disk.watts, profile_.idle_watts);
+    reclaim_disk_joules += std::max(
+        0.0, reclaim_end_.disks[index].joules - disk.joules - (resting_watts * reclaim_seconds));
+    const uint64_t disk_spin_up_count = disk.spin_up_count - run_start_.disks[index].spin_up_count;
+    spin_up_count += disk_spin_up_count;
+    max_spin_up_count = std::max(max_spin_up_count, disk_spin_up_count);
+  }
+  double reclaim_cluster_joules = reclaim_disk_joules;
+  for (size_t index = 0; index < run_end_.chassis.size(); ++index) {
+    const BmcReading& chassis = run_end_.chassis[index];
+    const double resting_watts = std::min(chassis.watts, cluster_.config().node.idle_watts);
+    reclaim_cluster_joules += std::max(0.0, reclaim_end_.chassis[index].joules - chassis.joules -
+                                                (resting_watts * reclaim_seconds));
+  }
+
+  const double disk_joules = run_end_.disk_joules - run_start_.disk_joules + reclaim_disk_joules;
+  const double cluster_joules =
+      run_end_.cluster_joules - run_start_.cluster_joules + reclaim_cluster_joules;
+  const double day_count = ToSeconds(run_end_.time - run_start_.time) / ToSeconds(24h);
+  Json breakdown = BuildBreakdown();
+  breakdown["final_reclaim_kwh"] = reclaim_disk_joules / kJoulesPerKilowattHour;
+  return {{"disk_kwh", disk_joules / kJoulesPerKilowattHour},
+          {"cluster_kwh", cluster_joules / kJoulesPerKilowattHour},
+          {"spin_up_count", spin_up_count},
+          {"max_disk_cycles_per_day", max_spin_up_count > 0 ? max_spin_up_count / day_count : 0.0},
+          {"final_reclaim_seconds", reclaim_seconds},
+          {"disk_energy", std::move(breakdown)}};
+}
+
+EnergyAccount::UsageTotals EnergyAccount::SumDiskUsage() {
+  UsageTotals totals = ended_process_usage_;
+  for (SimulatedServer& server : cluster_.servers()) {
+    if (server.is_running()) totals.AddDisks(server.GetDisks());
+  }
+  return totals;
+}
+
+Json EnergyAccount::BuildBreakdown() const {
+  Json breakdown;
+  double remaining_joules = run_end_.disk_joules - run_start_.disk_joules;
+  for (size_t index = 0; index < end_usage_.state_seconds.size(); ++index) {
+    const auto state = static_cast<DiskState>(index);
+    if (state == DiskState::kOff) continue;
+    const double joules = profile_.GetWatts(state) *
+                          (end_usage_.state_seconds[index] - start_usage_.state_seconds[index]);
+    breakdown[fmt::format("{}_kwh", FormatEnum(state))] = joules / kJoulesPerKilowattHour;
+    remaining_joules -= joules;
+  }
+  breakdown["boot_and_shutdown_kwh"] = std::max(remaining_joules, 0.0) / kJoulesPerKilowattHour;
+  for (size_t index = 0; index < kPriorityNames.size(); ++index) {
+    const double seconds = end_usage_.busy_seconds[index] - start_usage_.busy_seconds[index];
+    breakdown["active_by_priority"][kPriorityNames[index]] = {
+        {"kwh", seconds * profile_.active_watts / kJoulesPerKilowattHour},
+        {"access_count", end_usage_.access_counts[index] - start_usage_.access_counts[index]}};
+  }
+  return breakdown;
+}
+
+}  // namespace spindown

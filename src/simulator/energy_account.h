@@ -1,0 +1,59 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <vector>
+
+#include "simulator/cluster/simulated_cluster.h"
+
+namespace spindown {
+
+// The meters of a whole cluster at one moment.
+struct MeterSnapshot {
+  TimePoint time;
+  double disk_joules = 0;
+  double cluster_joules = 0;
+  std::vector<DiskMeterReading> disks;  // Server by server.
+  std::vector<BmcReading> chassis;      // Of each server without its disks.
+};
+
+MeterSnapshot ReadClusterMeters(SimulatedCluster& cluster);
+
+// Meters a run and its final reclaim. Call the Record methods once each, in order.
+class EnergyAccount {
+ public:
+  // `cluster` must outlive the account, and end no process after the account is destroyed.
+  explicit EnergyAccount(SimulatedCluster& cluster);
+
+  void RecordRunStart();
+  void RecordRunEnd();
+  void RecordReclaimEnd() { reclaim_end_ = ReadClusterMeters(cluster_); }
+
+  // Returns the energy fields of `simulate --json`. The final reclaim costs what each disk and
+  // server draws above its state at the end of the run, so its duration favours no policy.
+  nlohmann::ordered_json BuildReport() const;
+
+ private:
+  // The sum of many DiskUsage values, whose nanosecond counts would overflow.
+  struct UsageTotals {
+    std::array<double, DiskUsage().state_times.size()> state_seconds{};
+    std::array<double, DiskUsage().busy_times.size()> busy_seconds{};
+    decltype(DiskUsage::access_counts) access_counts{};
+
+    void AddDisks(DiskArray& disks);
+  };
+
+  UsageTotals SumDiskUsage();
+  nlohmann::ordered_json BuildBreakdown() const;
+
+  SimulatedCluster& cluster_;
+  DiskProfile profile_;
+  UsageTotals ended_process_usage_;
+  UsageTotals start_usage_;
+  UsageTotals end_usage_;
+  MeterSnapshot run_start_;
+  MeterSnapshot run_end_;
+  MeterSnapshot reclaim_end_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,208 @@
+#include "simulator/event_executor.h"
+
+#include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "simulator/volume_footprint.h"
+
+namespace spindown {
+namespace {
+
+// Much shorter than a boot, so that no excess over a cap goes unseen.
+constexpr Duration kPollInterval = 100ms;
+
+// Returns the key with the highest value, or 0 for an empty map.
+NodeId FindTopNode(const std::map<NodeId, uint64_t>& values) {
+  const auto top = std::ranges::max_element(values, {}, [](auto entry) { return entry.second; });
+  return top == values.end() ? 0 : top->first;
+}
+
+// Block status passes the read barrier and wakes no disk.
+Task<> WaitUntilServing(VolumeConnection& volume, Clock& clock) {
+  while (!co_await volume.GetAllocation({0, kSectorSize})) co_await clock.SleepFor(kPollInterval);
+}
+
+}  // namespace
+
+EventExecutor::EventExecutor(SimulatedCluster& cluster, LoadDriver& driver)
+    : cluster_(cluster),
+      driver_(driver),
+      clock_(cluster.world().clock()),
+      start_time_(clock_.GetTime()) {}
+
+template <typename T, typename Operation>
+Task<Result<T>> EventExecutor::CallLeader(Operation operation) {
+  while (true) {
+    Leader* const leader = co_await cluster_.WaitForLeader();
+    Result<T> result = co_await operation(*leader);
+    if (!HasError(result, ErrorCode::kNotLeader) && !HasError(result, ErrorCode::kUnavailable) &&
+        !HasError(result, ErrorCode::kTimeout)) {
+      co_return result;
+    }
+    co_await clock_.SleepFor(kPollInterval);
+  }
+}
+
+template <typename Operation>
+Task<> EventExecutor::SendToLeader(Operation operation) {
+  const Result<> result = co_await CallLeader<void>(operation);
+  if (!result) spdlog::critical("the controller refused an event: {}", result.error().message);
+}
+
+void EventExecutor::RestorePower() {
+  for (Shed& shed : sheds_) shed.restore_time = std::min(shed.restore_time, GetElapsedTime());
+  tasks_.Spawn(SendToLeader([](Leader& leader) { return leader.RestorePower(); }));
+}
+
+void EventExecutor::FailDisk(uint64_t index) {
+  const uint32_t disk_count = cluster_.config().node.disk_count;
+  GetServer(index / disk_count).SetDiskFault(index % disk_count, {.is_failed = true});
+}
+
+void EventExecutor::KillServingNode() {
+  std::set<NodeId> nodes;
+  for (const auto& [id, volume] : ReadVolumeFootprints(cluster_)) {
+    nodes.insert(volume.manager);
+    nodes.insert(volume.logger_nodes.begin(), volume.logger_nodes.end());
+  }
+  const NodeId node = *std::next(nodes.begin(), cluster_.world().random().DrawBelow(nodes.size()));
+  cluster_.GetServer(node).KillProcess();
+}
+
+void EventExecutor::DestroyLastHomeServer() {
+  const std::map<VolumeId, VolumeFootprint> volumes = ReadVolumeFootprints(cluster_);
+  std::map<NodeId, uint64_t> volume_counts;
+  for (const SimulatedServer& server : cluster_.servers()) {
+    if (!server.is_running()) continue;
+    volume_counts[server.id()] = std::ranges::count_if(volumes, [&](const auto& entry) {
+      return entry.second.is_awake && entry.second.HasLastPoweredHomeOn(cluster_, server.id());
+    });
+  }
+  DestroyServer(FindTopNode(volume_counts));
+}
+
+void EventExecutor::StartEmergency(Duration deadline) {
+  is_in_emergency_ = true;
+  if (Leader* leader = cluster_.FindLeader()) leader->StartEmergency(deadline);
+}
+
+void EventExecutor::CutMainsPower() {
+  std::map<NodeId, uint64_t> live_log_bytes;
+  if (const Leader* leader = cluster_.FindLeader()) {
+    for (const auto& [id, node] : leader->observation().nodes) {
+      for (const DiskReport& disk : node.disks) live_log_bytes[id] += disk.live_log_bytes;
+    }
+  }
+  const NodeId node = FindTopNode(live_log_bytes);
+  mains_failure_ = {.running_server_count = static_cast<uint32_t>(
+                        std::ranges::count_if(cluster_.servers(), &SimulatedServer::is_running)),
+                    .destroyed_live_log_bytes = live_log_bytes[node]};
+  cluster_.SetMainsPower(false);
+  DestroyServer(node);
+  is_in_emergency_ = false;
+}
+
+void EventExecutor::RestoreMainsPower() {
+  cluster_.SetMainsPower(true);
+  for (const NodeId node : destroyed_nodes_) cluster_.GetServer(node).power().SetMainsPower(false);
+  tasks_.Spawn(MeasureRecoveryTime());
+}
+
+void EventExecutor::RemoveDestroyedServers() {
+  for (const NodeId node : destroyed_nodes_) {
+    tasks_.Spawn(SendToLeader(
+        [node](Leader& leader) { return leader.ApplyNodeAction(node, NodeAction::kRemove); }));
+  }
+}
+
+nlohmann::ordered_json EventExecutor::BuildReport(const LatencyRecorder& recorder) const {
+  nlohmann::ordered_json report = {{"sheds", nlohmann::ordered_json::array()}};
+  for (const Shed& shed : sheds_) {
+    const nlohmann::ordered_json requests =
+        ConvertToJson(recorder.SummarizeInterval(shed.start_time, shed.restore_time));
+    report["sheds"].push_back({{"start_hours", ToSeconds(shed.start_time) / ToSeconds(1h)},
+                               {"powered_before", shed.powered_before},
+                               {"powered_after", shed.powered_after},
+                               {"watts_before", shed.watts_before},
+                               {"watts_after", shed.watts_after},
+                               {"seconds", ToSeconds(shed.elapsed)},
+                               {"machine_limit", shed.machine_limit},
+                               {"max_powered_under_cap", shed.max_powered_under_cap},
+                               {"read_p99_ms", requests["read_p99_ms"]},
+                               {"read_max_ms", requests["read_max_ms"]},
+                               {"obstacle", shed.obstacle}});
+  }
+  if (mains_failure_) {
+    nlohmann::ordered_json& power_cut = report["power_cut"];
+    power_cut = {{"running_server_count", mains_failure_->running_server_count},
+                 {"destroyed_live_log_bytes", mains_failure_->destroyed_live_log_bytes},
+                 {"recovery_seconds", nullptr}};
+    if (const auto time = mains_failure_->recovery_time) {
+      power_cut["recovery_seconds"] = ToSeconds(*time);
+    }
+  }
+  return report;
+}
+
+SimulatedServer& EventExecutor::GetServer(uint64_t index) {
+  return cluster_.servers()[index % cluster_.servers().size()];
+}
+
+uint32_t EventExecutor::CountPoweredServers() {
+  return std::ranges::count_if(cluster_.servers(), [](SimulatedServer& server) {
+    return server.power().power_state() != BmcPowerState::kOff;
+  });
+}
+
+double EventExecutor::SumWatts() {
+  double watts = 0;
+  for (SimulatedServer& server : cluster_.servers()) watts += server.power().GetReading().watts;
+  return watts;
+}
+
+void EventExecutor::DestroyServer(NodeId node) {
+  if (node == 0) return;
+  destroyed_nodes_.insert(node);
+  cluster_.GetServer(node).power().SetMainsPower(false);
+  cluster_.GetServer(node).storage().EraseAllFiles();
+}
+
+Task<> EventExecutor::RunShed(double percent) {
+  for (Shed& shed : sheds_) shed.restore_time = std::min(shed.restore_time, GetElapsedTime());
+  Shed& shed = sheds_.emplace_back(Shed{.start_time = GetElapsedTime(),
+                                        .powered_before = CountPoweredServers(),
+                                        .watts_before = SumWatts()});
+  const Result<CapOutcome> outcome = co_await CallLeader<CapOutcome>(
+      [percent](Leader& leader) { return leader.SetCap({.shed_percent = percent}); });
+  shed.obstacle = outcome ? outcome->obstacle : outcome.error().message;
+  shed.machine_limit = outcome ? outcome->cap.max_machine_count.value_or(0) : 0;
+
+  const auto is_shutting_down = [](SimulatedServer& server) {
+    return server.power().power_state() == BmcPowerState::kPoweringOff;
+  };
+  while (CountPoweredServers() > shed.machine_limit &&
+         std::ranges::any_of(cluster_.servers(), is_shutting_down)) {
+    co_await clock_.SleepFor(kPollInterval);
+  }
+  shed.elapsed = GetElapsedTime() - shed.start_time;
+  shed.powered_after = CountPoweredServers();
+  shed.watts_after = SumWatts();
+  while (GetElapsedTime() < shed.restore_time) {
+    shed.max_powered_under_cap = std::max(shed.max_powered_under_cap, CountPoweredServers());
+    co_await clock_.SleepFor(kPollInterval);
+  }
+}
+
+Task<> EventExecutor::MeasureRecoveryTime() {
+  const TimePoint restore_time = clock_.GetTime();
+  TaskScope probes;
+  for (uint32_t index = 0; index < driver_.volume_count(); ++index) {
+    probes.Spawn(WaitUntilServing(driver_.GetConnection(index), clock_));
+  }
+  co_await probes.Join();
+  mains_failure_->recovery_time = clock_.GetTime() - restore_time;
+}
+
+}  // namespace spindown

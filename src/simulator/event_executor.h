@@ -1,0 +1,90 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <set>
+
+#include "simulator/load_driver.h"
+
+namespace spindown {
+
+// Applies caps and faults to a running simulation, and measures them at the servers' BMCs. An index
+// is taken modulo the count of servers or disks.
+class EventExecutor {
+ public:
+  // The run starts now. The arguments must outlive the executor.
+  EventExecutor(SimulatedCluster& cluster, LoadDriver& driver);
+
+  void ShedPower(double percent) { tasks_.Spawn(RunShed(percent)); }
+  void RestorePower();
+
+  void KillNode(uint64_t index) { GetServer(index).KillProcess(); }
+  void CutNodePower(uint64_t index) { GetServer(index).power().Reset(ResetType::kForceOff); }
+  void RestartNode(uint64_t index) { GetServer(index).power().Reset(ResetType::kForceRestart); }
+  void FailDisk(uint64_t index);
+  // Kills a random one of the nodes that have a manager or a log stream.
+  void KillServingNode();
+  // Destroys the server that holds the only powered home of the most awake volumes.
+  void DestroyLastHomeServer();
+
+  void StartEmergency(Duration deadline);
+  // Cuts the power of every host except the clients'. The server with the most live log bytes is
+  // destroyed.
+  void CutMainsPower();
+  void RestoreMainsPower();
+  // `node remove` for each destroyed server.
+  void RemoveDestroyedServers();
+
+  // True while shutdowns are forced, and so exempt from promise P3.
+  bool is_in_emergency() const { return is_in_emergency_; }
+  // Returns `sheds` and, after a mains failure, `power_cut`.
+  nlohmann::ordered_json BuildReport(const LatencyRecorder& recorder) const;
+
+ private:
+  // A server counts as powered until its shutdown has finished.
+  struct Shed {
+    Duration start_time{};
+    Duration restore_time = Duration::max();
+    uint32_t powered_before = 0;
+    uint32_t powered_after = 0;
+    double watts_before = 0;
+    double watts_after = 0;
+    Duration elapsed{};
+    uint32_t machine_limit = 0;
+    uint32_t max_powered_under_cap = 0;  // From the end of the shed to the restore.
+    std::string obstacle;
+  };
+  struct MainsFailure {
+    uint32_t running_server_count = 0;
+    uint64_t destroyed_live_log_bytes = 0;
+    std::optional<Duration> recovery_time;  // From the return of power until every volume serves.
+  };
+
+  SimulatedServer& GetServer(uint64_t index);
+  Duration GetElapsedTime() const { return clock_.GetTime() - start_time_; }
+  uint32_t CountPoweredServers();
+  double SumWatts();
+  void DestroyServer(NodeId node);
+  // Repeats `operation(leader)` until one leader completes it.
+  template <typename T, typename Operation>
+  Task<Result<T>> CallLeader(Operation operation);
+  template <typename Operation>
+  Task<> SendToLeader(Operation operation);
+  Task<> RunShed(double percent);
+  Task<> MeasureRecoveryTime();
+
+  SimulatedCluster& cluster_;
+  LoadDriver& driver_;
+  Clock& clock_;
+  TimePoint start_time_;
+  std::deque<Shed> sheds_;
+  std::optional<MainsFailure> mains_failure_;
+  bool is_in_emergency_ = false;
+  std::set<NodeId> destroyed_nodes_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

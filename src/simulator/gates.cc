@@ -1,0 +1,41 @@
+#include "simulator/gates.h"
+
+#include <nlohmann/json.hpp>
+
+namespace spindown {
+namespace {
+
+// With the reference boot time of 60 s, the longest allowed read is 90 s.
+constexpr Duration kMaxReadTimeWithoutBoot = 30s;
+constexpr double kMaxWriteP99Milliseconds = 30;
+constexpr double kMaxViolatedWindowFraction = 0.01;
+constexpr double kMaxDiskCyclesPerDay = 12;
+// A wake-up can take a server out of the reserve faster than a replacement boots.
+constexpr double kMinReserveHeldFraction = 0.99;
+
+}  // namespace
+
+std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
+                                         const Config& config) {
+  std::vector<std::string> failed_gates;
+  const auto require = [&](const char* field, auto compare, double limit) {
+    if (!compare(report.at(field).get<double>(), limit)) failed_gates.emplace_back(field);
+  };
+  for (const char* field : {"stale_read_count", "failed_read_count", "lost_write_count",
+                            "refused_write_count", "unsafe_power_off_count"}) {
+    require(field, std::equal_to(), 0);
+  }
+  require("read_max_ms", std::less_equal(),
+          1000 * ToSeconds(config.node.boot_time + kMaxReadTimeWithoutBoot));
+  require("read_p99_ms", std::less(), 1000 * ToSeconds(config.policy.target_latency));
+  require("violated_window_count", std::less_equal(),
+          kMaxViolatedWindowFraction * report.at("window_count").get<double>());
+  require("write_p99_ms", std::less(), kMaxWriteP99Milliseconds);
+  require("max_disk_cycles_per_day", std::less_equal(), kMaxDiskCyclesPerDay);
+  if (report.at("shed_reserve").at("held_fraction") < kMinReserveHeldFraction) {
+    failed_gates.emplace_back("shed_reserve");
+  }
+  return failed_gates;
+}
+
+}  // namespace spindown

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <string>
+#include <vector>
+
+#include "base/config/config.h"
+
+namespace spindown {
+
+// A saving counts only if every gate holds; see "Gates" in docs/simulator.md. Returns the name of
+// each field of `report` that fails its gate.
+std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
+                                         const Config& config);
+
+}  // namespace spindown

@@ -1,0 +1,109 @@
+#include "simulator/load_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace spindown {
+namespace {
+
+// The volumes of 24 reference servers. Their peak load is 3% of the gateway's link.
+constexpr size_t kVolumesPerGateway = 96;
+constexpr uint64_t kMaxOutstandingCount = 4'000'000;
+constexpr uint64_t kMaxLoggedStaleReadCount = 10;
+
+}  // namespace
+
+Task<Result<>> LoadDriver::OpenVolumes(const std::vector<WorkloadVolume>& volumes) {
+  for (const WorkloadVolume& volume : volumes) {
+    if (connections_.size() % kVolumesPerGateway == 0) {
+      gateways_.emplace_back(cluster_, fmt::format("gateway{}:7000", gateways_.size() + 1));
+    }
+    auto connection = co_await gateways_.back().client->Open(volume.name);
+    if (!connection) co_return ForwardError(connection);
+    connections_.push_back(*std::move(connection));
+    last_read_times_.push_back(TimePoint::min());
+  }
+  co_return {};
+}
+
+Task<Result<>> LoadDriver::IssueRequests(Workload& workload) {
+  start_time_ = clock_.GetTime();
+  while (outstanding_count_ <= kMaxOutstandingCount) {
+    const Result<std::span<const WorkloadRequest>> batch = workload.ReadBatch();
+    if (!batch) co_return ForwardError(batch);
+    if (batch->empty()) co_return {};
+    for (size_t index = 0; index < batch->size(); ++index) {
+      const WorkloadRequest& request = (*batch)[index];
+      PrefetchCheckerState(batch->subspan(index));
+      co_await clock_.SleepUntil(start_time_ + request.time);
+      requests_.Spawn(MeasureRequest(request));
+    }
+  }
+  co_return MakeError(ErrorCode::kLimitExceeded,
+                      "the cluster is overloaded: {} requests are outstanding after {:.0f} s",
+                      outstanding_count_, ToSeconds(clock_.GetTime() - start_time_));
+}
+
+Task<Result<>> LoadDriver::WriteRange(uint32_t volume_index, ByteRange range) {
+  const WriteValue value = checker_.BeginWrite(volume_index, range);
+  Result<> written =
+      co_await GetConnection(volume_index).Write(range.offset, MakeSectorTags(value, range));
+  if (written) checker_.RecordAcknowledgement(volume_index, range, value);
+  co_return written;
+}
+
+Task<ReadOutcome> LoadDriver::ReadRange(uint32_t volume_index, ByteRange range) {
+  const Payload lower_bounds = checker_.BeginRead(volume_index, range);
+  const Result<Payload> data = co_await GetConnection(volume_index).Read(range);
+  if (!data) co_return ReadOutcome::kFailed;
+  const bool is_correct = checker_.CheckRead(volume_index, range.offset, lower_bounds,
+                                             IdentifySectors(range.offset, *data));
+  co_return is_correct ? ReadOutcome::kCorrect : ReadOutcome::kStale;
+}
+
+std::vector<VolumeId> LoadDriver::ListRecentlyReadVolumes(Duration period) const {
+  std::vector<VolumeId> volumes;
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    if (last_read_times_[index] >= clock_.GetTime() - period) {
+      volumes.push_back(connections_[index]->volume_id());
+    }
+  }
+  return volumes;
+}
+
+void LoadDriver::PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_requests) const {
+  if (upcoming_requests.size() < 3) return;
+  const WorkloadRequest& next = upcoming_requests[1];
+  const WorkloadRequest& after_next = upcoming_requests[2];
+  checker_.lower_bounds()[next.volume_index].PrefetchPage(next.range.offset);
+  checker_.lower_bounds()[after_next.volume_index].PrefetchIndex(after_next.range.offset);
+}
+
+Task<> LoadDriver::MeasureRequest(WorkloadRequest request) {
+  ++issued_count_;
+  ++outstanding_count_;
+  bool has_succeeded = false;
+  if (request.is_write) {
+    has_succeeded = (co_await WriteRange(request.volume_index, request.range)).has_value();
+  } else {
+    last_read_times_[request.volume_index] = clock_.GetTime();
+    const ReadOutcome outcome = co_await ReadRange(request.volume_index, request.range);
+    if (outcome == ReadOutcome::kStale) ReportStaleRead(request);
+    has_succeeded = outcome != ReadOutcome::kFailed;
+  }
+  --outstanding_count_;
+  const Duration completion_time = clock_.GetTime() - start_time_;
+  recorder_.RecordRequest(request, completion_time, has_succeeded);
+  recent_statistics_.RecordRequest(request.is_write, completion_time - request.time, has_succeeded,
+                                   cluster_.config().policy.target_latency);
+}
+
+void LoadDriver::ReportStaleRead(const WorkloadRequest& request) {
+  if (++stale_read_count_ > kMaxLoggedStaleReadCount) return;
+  spdlog::critical("stale read: time={:.6f} s volume={} offset={} length={}",
+                   ToSeconds(request.time), GetConnection(request.volume_index).volume_id(),
+                   request.range.offset, request.range.length);
+}
+
+}  // namespace spindown

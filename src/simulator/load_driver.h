@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "simulator/cluster/simulated_cluster.h"
+#include "simulator/measurement/latency_recorder.h"
+#include "simulator/measurement/read_checker.h"
+#include "workload/workload.h"
+
+namespace spindown {
+
+enum class ReadOutcome : uint8_t { kCorrect, kStale, kFailed };
+
+// The clients of a simulation: gateways on their own hosts, with one connection to each volume.
+class LoadDriver {
+ public:
+  // The arguments must outlive the driver.
+  LoadDriver(SimulatedCluster& cluster, ReadChecker& checker, LatencyRecorder& recorder)
+      : cluster_(cluster),
+        clock_(cluster.world().clock()),
+        checker_(checker),
+        recorder_(recorder) {}
+
+  // Connects to `volumes`, whose order defines the volume indexes.
+  Task<Result<>> OpenVolumes(const std::vector<WorkloadVolume>& volumes);
+  VolumeConnection& GetConnection(uint32_t volume_index) { return *connections_[volume_index]; }
+  uint32_t volume_count() const { return connections_.size(); }
+
+  // Starts and measures each request at its scheduled time from now, whatever is outstanding.
+  // Completes after the last start. Fails with kLimitExceeded if the backlog grows without bound.
+  Task<Result<>> IssueRequests(Workload& workload);
+  // Both are checked and not measured.
+  Task<Result<>> WriteRange(uint32_t volume_index, ByteRange range);
+  Task<ReadOutcome> ReadRange(uint32_t volume_index, ByteRange range);
+
+  uint64_t issued_count() const { return issued_count_; }
+  uint64_t outstanding_count() const { return outstanding_count_; }
+  uint64_t stale_read_count() const { return stale_read_count_; }
+  // Returns the statistics of the requests that completed since the previous call.
+  RequestStatistics TakeRecentStatistics() { return std::exchange(recent_statistics_, {}); }
+  // Returns the volumes on which a read started within the last `period`.
+  std::vector<VolumeId> ListRecentlyReadVolumes(Duration period) const;
+
+ private:
+  void PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_requests) const;
+  Task<> MeasureRequest(WorkloadRequest request);
+  void ReportStaleRead(const WorkloadRequest& request);
+
+  SimulatedCluster& cluster_;
+  VirtualClock& clock_;
+  ReadChecker& checker_;
+  LatencyRecorder& recorder_;
+  std::deque<SimulatedGateway> gateways_;
+  std::vector<std::unique_ptr<VolumeConnection>> connections_;
+  std::vector<TimePoint> last_read_times_;
+  TimePoint start_time_;
+  uint64_t issued_count_ = 0;
+  uint64_t outstanding_count_ = 0;
+  uint64_t stale_read_count_ = 0;
+  RequestStatistics recent_statistics_;
+  TaskScope requests_;
+};
+
+}  // namespace spindown

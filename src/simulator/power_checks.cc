@@ -1,0 +1,59 @@
+#include "simulator/power_checks.h"
+
+#include <algorithm>
+#include <set>
+
+#include "simulator/volume_footprint.h"
+
+namespace spindown {
+namespace {
+
+// The gate on a saving applies the default, whatever policy.shed_reserve_percent is.
+constexpr uint64_t kRequiredReservePercent = 30;
+
+std::set<NodeId> ListClaimedReserve(SimulatedCluster& cluster) {
+  const Leader* leader = cluster.FindLeader();
+  if (leader == nullptr) return {};
+  const PowerPlan& plan = leader->plan();
+  std::set<NodeId> reserve(plan.shed_reserve.begin(), plan.shed_reserve.end());
+  std::erase_if(reserve, [&](NodeId node) { return !cluster.GetServer(node).IsPowered(); });
+  return reserve;
+}
+
+}  // namespace
+
+bool HoldsNeededCopy(SimulatedCluster& cluster, NodeId node) {
+  return std::ranges::any_of(ReadVolumeFootprints(cluster), [&](const auto& entry) {
+    const VolumeFootprint& volume = entry.second;
+    return volume.logger_nodes.contains(node) ||
+           (volume.is_awake && volume.HasLastPoweredHomeOn(cluster, node));
+  });
+}
+
+ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
+                               std::span<const VolumeId> recently_read_volumes) {
+  const std::set<NodeId> reserve = ListClaimedReserve(cluster);
+  const uint64_t powered_count =
+      std::ranges::count_if(cluster.servers(), &SimulatedServer::IsPowered);
+  if (reserve.size() * 100 < powered_count * kRequiredReservePercent) {
+    return ReserveStatus::kTooSmall;
+  }
+
+  std::map<VolumeId, VolumeFootprint> volumes = ReadVolumeFootprints(cluster);
+  for (const VolumeId id : recently_read_volumes) volumes[id].is_awake = true;
+  const auto is_in_reserve = [&](NodeId node) { return reserve.contains(node); };
+  const auto stays_powered = [&](NodeId node) {
+    return cluster.GetServer(node).IsPowered() && !is_in_reserve(node);
+  };
+  for (const auto& [id, volume] : volumes) {
+    if (is_in_reserve(volume.manager) || std::ranges::any_of(volume.logger_nodes, is_in_reserve)) {
+      return ReserveStatus::kNeedsDrain;
+    }
+    if (volume.is_awake && !volume.HasHomeOfEveryRun(stays_powered)) {
+      return ReserveStatus::kHoldsLastHomes;
+    }
+  }
+  return ReserveStatus::kHeld;
+}
+
+}  // namespace spindown

@@ -1,0 +1,168 @@
+#include "simulator/report_format.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+namespace spindown {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Table = std::vector<std::vector<std::string>>;
+
+#pragma clang diagnostic ignored "-Wc23-extensions"
+constexpr char kHtmlTemplate[] = {
+#embed "report.html" suffix(, 0)
+};
+
+struct SummaryRow {
+  std::string_view label;
+  const char* pointer;  // A JSON pointer into the report.
+  int decimal_count = 0;
+  double factor = 1;
+};
+
+constexpr auto kSummaryRows = std::to_array<SummaryRow>({
+    {"Disk energy, kWh", "/disk_kwh", 3},
+    {"Disk saving, %", "/disk_saving", 1, 100},
+    {"Cluster energy, kWh", "/cluster_kwh", 3},
+    {"Cluster saving, %", "/cluster_saving", 1, 100},
+    {"Reads", "/read_count"},
+    {"Writes", "/write_count"},
+    {"Read p99, ms", "/read_p99_ms", 1},
+    {"Read p99.9, ms", "/read_p999_ms", 1},
+    {"Longest read, ms", "/read_max_ms", 1},
+    {"Reads over 1 s", "/reads_over_1s_count"},
+    {"Write p99, ms", "/write_p99_ms", 1},
+    {"Windows", "/window_count"},
+    {"Violated windows", "/violated_window_count"},
+    {"Volumes missing the target, %", "/volume_miss_fraction", 1, 100},
+    {"Read p99 in cap windows, ms", "/cap_windows/read_p99_ms", 1},
+    {"Read p99 in fault windows, ms", "/fault_windows/read_p99_ms", 1},
+    {"Longest read in fault windows, ms", "/fault_windows/read_max_ms", 1},
+    {"Recovery after power returned, s", "/power_cut/recovery_seconds", 1},
+    {"Most start/stop cycles a day", "/max_disk_cycles_per_day", 1},
+    {"Shed reserve held, %", "/shed_reserve/held_fraction", 1, 100},
+    {"Log wraps", "/log_wrap_count"},
+    {"Failed reads", "/failed_read_count"},
+    {"Stale reads", "/stale_read_count"},
+    {"Refused writes", "/refused_write_count"},
+    {"Lost writes", "/lost_write_count"},
+    {"Unsafe power-offs", "/unsafe_power_off_count"},
+});
+
+// One column for each policy. Rows that the first report lacks are omitted.
+Table BuildSummaryTable(std::span<const SimulationResult> results) {
+  Table table = {{"Policy"}};
+  for (const SimulationResult& result : results) table.back().push_back(result.report["policy"]);
+  for (const SummaryRow& row : kSummaryRows) {
+    const Json::json_pointer pointer(row.pointer);
+    if (!results.front().report.contains(pointer)) continue;
+    table.push_back({std::string(row.label)});
+    for (const SimulationResult& result : results) {
+      const Json value = result.report.value(pointer, Json());
+      table.back().push_back(
+          value.is_number()
+              ? fmt::format("{:.{}f}", value.get<double>() * row.factor, row.decimal_count)
+              : "-");
+    }
+  }
+  return table;
+}
+
+std::string DescribeRun(const Json& report) {
+  return fmt::format("Virtual time, {:g} hours; {} servers of {} {} disks; {} volumes; seed {}",
+                     report["simulated_hours"].get<double>(), report["node_count"].dump(),
+                     report["disks_per_node"].dump(), report["disk_profile"].get<std::string>(),
+                     report["volume_count"].dump(), report["seed"].dump());
+}
+
+std::string DescribeShed(const Json& shed) {
+  const std::string obstacle = shed["obstacle"];
+  return fmt::format("shed at {:.2f} h: {} to {} servers, {:.0f} to {:.0f} W, in {:.1f} s{}{}",
+                     shed["start_hours"].get<double>(), shed["powered_before"].dump(),
+                     shed["powered_after"].dump(), shed["watts_before"].get<double>(),
+                     shed["watts_after"].get<double>(), shed["seconds"].get<double>(),
+                     obstacle.empty() ? "" : "; ", obstacle);
+}
+
+std::vector<std::string> ListNotes(std::span<const SimulationResult> results) {
+  std::vector<std::string> notes;
+  for (const SimulationResult& result : results) {
+    const std::string policy = result.report["policy"];
+    for (const Json& shed : result.report["sheds"]) {
+      notes.push_back(fmt::format("{}: {}", policy, DescribeShed(shed)));
+    }
+    const std::vector<std::string> gates = result.report["failed_gates"];
+    notes.push_back(gates.empty()
+                        ? fmt::format("{}: every gate holds", policy)
+                        : fmt::format("{}: failed gates: {}", policy, fmt::join(gates, ", ")));
+  }
+  return notes;
+}
+
+// Returns an array for each column. A disk state is one decimal digit.
+Json ConvertToColumns(const std::vector<TimelineRow>& timeline) {
+  Json columns = Json::object();
+  for (const TimelineRow& row : timeline) {
+    for (const auto& cell : row.values.items()) columns[cell.key()].push_back(cell.value());
+    std::string states;
+    for (const DiskState state : row.disk_states) {
+      states.push_back(static_cast<char>('0' + std::to_underlying(state)));
+    }
+    columns["disk_states"].push_back(std::move(states));
+  }
+  return columns;
+}
+
+}  // namespace
+
+void AddSavings(std::span<SimulationResult> results) {
+  const auto baseline = std::ranges::find_if(results, [](const SimulationResult& result) {
+    return result.report["policy"] == "always-on";
+  });
+  if (baseline == results.end() || results.size() == 1) return;
+  for (const std::string scope : {"disk", "cluster"}) {
+    const double baseline_kwh = baseline->report[scope + "_kwh"];
+    for (SimulationResult& result : results) {
+      const double kwh = result.report[scope + "_kwh"];
+      result.report[scope + "_saving"] = baseline_kwh > 0 ? 1 - (kwh / baseline_kwh) : 0;
+    }
+  }
+}
+
+std::string FormatJsonReport(std::span<const SimulationResult> results) {
+  Json report = results.front().report;
+  for (const SimulationResult& result : results.subspan(1)) {
+    report["comparisons"].push_back(result.report);
+  }
+  return report.dump(2) + "\n";
+}
+
+std::string FormatTextReport(std::string_view title, std::span<const SimulationResult> results) {
+  std::string text = fmt::format("{}\n{}\n\n", title, DescribeRun(results.front().report));
+  for (const std::vector<std::string>& row : BuildSummaryTable(results)) {
+    text += fmt::format("{:34}{:>14}\n", row.front(), fmt::join(std::span(row).subspan(1), ""));
+  }
+  return fmt::format("{}\n{}\n", text, fmt::join(ListNotes(results), "\n"));
+}
+
+std::string FormatHtmlReport(std::string_view title, std::span<const SimulationResult> results) {
+  Json page = {{"title", title},
+               {"description", DescribeRun(results.front().report)},
+               {"table", BuildSummaryTable(results)},
+               {"notes", ListNotes(results)}};
+  for (const SimulationResult& result : results) {
+    page["runs"].push_back(
+        {{"report", result.report}, {"columns", ConvertToColumns(result.timeline)}});
+  }
+  // A file name in the title may be invalid UTF-8, or contain "</script>".
+  const std::string data = absl::StrReplaceAll(
+      page.dump(-1, ' ', false, Json::error_handler_t::replace), {{"<", "\\u003c"}});
+  return absl::StrReplaceAll(kHtmlTemplate, {{"{{data}}", data}});
+}
+
+}  // namespace spindown

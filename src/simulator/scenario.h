@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/config/config.h"
+#include "policy/power_policy.h"
+#include "runtime/task.h"
+#include "simulator/measurement/latency_recorder.h"
+#include "workload/event_file.h"
+#include "workload/synthetic_workload.h"
+
+namespace spindown {
+
+class EventExecutor;
+class LoadDriver;
+class SimulatedCluster;
+
+// Times count from the start of the run.
+struct ScenarioEvent {
+  Duration time{};
+  std::function<void(EventExecutor&)> apply;
+  // The windows that overlap [time, disturbance_end) are reported separately.
+  Disturbance disturbance = Disturbance::kNone;
+  Duration disturbance_end{};
+};
+
+// Brings a new cluster into the state from which a scenario starts. It is not measured.
+class Preparation {
+ public:
+  virtual ~Preparation() = default;
+
+  // An upper bound for Prepare.
+  virtual Duration GetDuration() const = 0;
+  // Returns the policy for the controller, which must act as `policy` once Prepare has completed.
+  virtual std::unique_ptr<PowerPolicy> WrapPolicy(std::unique_ptr<PowerPolicy> policy) = 0;
+  // Completes at `start_time`, when the run starts.
+  virtual Task<Result<>> Prepare(SimulatedCluster& cluster, LoadDriver& driver,
+                                 TimePoint start_time) = 0;
+};
+
+// Everything that determines the result of one simulation.
+struct Scenario {
+  Config config;
+  uint32_t node_count = 0;
+  uint64_t seed = 1;
+  std::unique_ptr<Workload> workload;
+  std::vector<ScenarioEvent> events;         // In any order.
+  std::unique_ptr<Preparation> preparation;  // May be null.
+};
+
+// The workloads of workload/catalog.h, and those that include caps or faults.
+std::vector<std::string_view> ListScenarioNames();
+// Returns options with the default start and duration of the scenario `name`.
+SyntheticOptions GetScenarioDefaults(std::string_view name);
+// Fails with kNotFound for an unknown `name`.
+Result<Scenario> MakeNamedScenario(std::string_view name, const Config& config,
+                                   const SyntheticOptions& options);
+
+// Requires `events` in time order.
+void AddWorkloadEvents(Scenario& scenario, std::span<const WorkloadEvent> events);
+
+}  // namespace spindown

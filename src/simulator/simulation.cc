@@ -1,0 +1,328 @@
+#include "simulator/simulation.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "simulator/durability_audit.h"
+#include "simulator/event_executor.h"
+#include "simulator/gates.h"
+#include "simulator/power_checks.h"
+
+namespace spindown {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Long enough for every disk to spin up, and too short for any policy to spin one down.
+constexpr Duration kSetupDuration = 60s;
+constexpr Duration kSetupTimeout = 6h;
+constexpr Duration kStepDuration = 1s;
+// Of the waits after the run: for the last replies, and for progress of the final reclaim.
+constexpr Duration kStallTimeout = 30min;
+// A volume counts as awake for this long after a read, whatever the policy says.
+constexpr Duration kAwakeTimeAfterRead = 10s;
+// The most ranges that are read back after a run without faults, and after one with faults.
+constexpr uint64_t kReadBackSampleSize = 20'000;
+constexpr uint64_t kFaultReadBackSampleSize = 4'000'000;
+
+Duration GetSetupDuration(const Scenario& scenario) {
+  return kSetupDuration + (scenario.preparation ? scenario.preparation->GetDuration() : 0s);
+}
+
+Duration ChooseRowInterval(Duration run_duration) {
+  if (run_duration <= 2h) return 10s;
+  return run_duration < 24h ? 1min : 5min;
+}
+
+uint64_t SumOffloadedBytes(const ClusterObservation& observation) {
+  uint64_t offloaded_bytes = 0;
+  for (const auto& [id, volume] : observation.volumes) {
+    offloaded_bytes += volume.report.offloaded_bytes;
+  }
+  return offloaded_bytes;
+}
+
+bool AreAllVolumesServing(const ClusterObservation& observation) {
+  return std::ranges::all_of(observation.volumes, [](const auto& entry) {
+    return entry.second.report.phase == ManagerPhase::kServing;
+  });
+}
+
+class Simulation {
+ public:
+  Simulation(Scenario scenario, const SimulationOutputs& outputs)
+      : scenario_(std::move(scenario)),
+        workload_(scenario_.workload->description()),
+        outputs_(outputs),
+        world_(scenario_.seed,
+               kVirtualCalendarOrigin + workload_.calendar_start - GetSetupDuration(scenario_)),
+        checker_(workload_.volumes.size()),
+        recorder_(workload_.volumes.size(), {scenario_.config.policy.target_percentile,
+                                             scenario_.config.policy.target_latency}),
+        cluster_(world_, BuildClusterOptions()),
+        energy_(cluster_),
+        driver_(cluster_, checker_, recorder_) {
+    cluster_.AddProcessEndObserver(std::bind_front(&Simulation::CheckProcessEnd, this));
+  }
+
+  Result<SimulationResult> Run() {
+    SPINDOWN_RETURN_IF_ERROR(RunPhase("setup", SetUpCluster(), kSetupTimeout));
+    SPINDOWN_RETURN_IF_ERROR(RunPhase("run", RunWorkload()));
+    SPINDOWN_RETURN_IF_ERROR(RunPhase("final reclaim", ReclaimEverything()));
+    // The audit is not part of the measurement.
+    const Probes probes = world_.probes();
+    SPINDOWN_RETURN_IF_ERROR(RunPhase("audit", AuditWrites()));
+    return SimulationResult{.report = BuildReport(probes), .timeline = std::move(timeline_)};
+  }
+
+ private:
+  SimulatedClusterOptions BuildClusterOptions() {
+    SimulatedClusterOptions options{
+        .config = scenario_.config,
+        .node_count = scenario_.node_count,
+        .storage = {
+            .holds_tags = true, .max_latency = 0s, .reference_contents = checker_.lower_bounds()}};
+    if (scenario_.preparation) {
+      options.make_policy = [this](const Config& config) {
+        return scenario_.preparation->WrapPolicy(MakePowerPolicy(config));
+      };
+    }
+    return options;
+  }
+
+  Clock& clock() { return world_.clock(); }
+
+  static Task<> StoreOutcome(Task<Result<>> task, std::optional<Result<>>& outcome) {
+    outcome = co_await task;
+  }
+
+  Result<> RunPhase(std::string_view name, Task<Result<>> task,
+                    Duration timeout = Duration::max()) {
+    const TimePoint phase_start_time = clock().GetTime();
+    std::optional<Result<>> outcome;
+    TaskScope scope;
+    scope.Spawn(StoreOutcome(std::move(task), outcome));
+    while (!world_.RunUntil([&] { return outcome.has_value(); }, kStepDuration)) {
+      if (clock().GetTime() - phase_start_time > timeout) {
+        return MakeError(ErrorCode::kTimeout, "the {} did not finish in {:.0f} s of virtual time",
+                         name, ToSeconds(timeout));
+      }
+      WriteNewEvents();
+      if (!outputs_.report_progress) continue;
+      const Duration elapsed = events_ ? clock().GetTime() - start_time_ : 0s;
+      outputs_.report_progress({name, elapsed, workload_.duration, driver_.issued_count()});
+    }
+    return *std::move(outcome);
+  }
+
+  Task<Result<>> SetUpCluster() {
+    std::vector<VolumeSpecification> volumes;
+    for (const WorkloadVolume& volume : workload_.volumes) {
+      volumes.push_back({.name = volume.name,
+                         .size = volume.size,
+                         .volume_class = volume.volume_class,
+                         .is_preallocated = true});
+    }
+    Result<> result = co_await cluster_.CreateVolumes(std::move(volumes));
+    if (result) result = co_await driver_.OpenVolumes(workload_.volumes);
+    const TimePoint start_time(GetSetupDuration(scenario_));
+    if (result && scenario_.preparation) {
+      result = co_await scenario_.preparation->Prepare(cluster_, driver_, start_time);
+    }
+    co_await clock().SleepUntil(start_time);
+    co_return result;
+  }
+
+  Task<Result<>> RunWorkload() {
+    start_time_ = clock().GetTime();
+    events_.emplace(cluster_, driver_);
+    energy_.RecordRunStart();
+    TaskScope background;
+    background.Spawn(ApplyEvents());
+    background.Spawn(SampleCluster());
+    const Result<> issued = co_await driver_.IssueRequests(*scenario_.workload);
+    if (!issued) co_return issued;
+    co_await background.Join();
+    energy_.RecordRunEnd();
+    co_return {};
+  }
+
+  Task<> ApplyEvents() {
+    std::vector<ScenarioEvent>& events = scenario_.events;
+    std::erase_if(events, [&](const auto& event) { return event.time >= workload_.duration; });
+    std::ranges::stable_sort(events, {}, &ScenarioEvent::time);
+    for (const ScenarioEvent& event : events) {
+      const Duration end_time = std::min(event.disturbance_end, workload_.duration + 1ns);
+      recorder_.MarkDisturbance(event.time, end_time, event.disturbance);
+    }
+    for (const ScenarioEvent& event : events) {
+      co_await clock().SleepUntil(start_time_ + event.time);
+      event.apply(*events_);
+    }
+  }
+
+  // Completes at the end of the run.
+  Task<> SampleCluster() {
+    TimelineSampler sampler(cluster_);
+    const Duration row_interval = ChooseRowInterval(workload_.duration);
+    const Duration sample_interval = std::min<Duration>(row_interval, 1min);
+    for (Duration elapsed{}; elapsed < workload_.duration;) {
+      elapsed = std::min(elapsed + sample_interval, workload_.duration);
+      co_await clock().SleepUntil(start_time_ + elapsed);
+      if (recorder_.GetDisturbance(elapsed - 1ns) == Disturbance::kNone) {
+        ++reserve_sample_counts_[CheckShedReserve(
+            cluster_, driver_.ListRecentlyReadVolumes(kAwakeTimeAfterRead))];
+      }
+      if (elapsed % row_interval != 0s && elapsed < workload_.duration) continue;
+      timeline_.push_back(sampler.SampleRow(driver_.TakeRecentStatistics()));
+      if (outputs_.timeline != nullptr) {
+        WriteCsvRow(*outputs_.timeline, timeline_.back(), timeline_.size() == 1);
+      }
+    }
+  }
+
+  Task<Result<>> WaitForReplies() {
+    TimePoint deadline;
+    for (uint64_t previous_count = 0; driver_.outstanding_count() > 0;) {
+      if (driver_.outstanding_count() != previous_count) {
+        previous_count = driver_.outstanding_count();
+        deadline = clock().GetTime() + scenario_.config.manager.request_timeout + kStallTimeout;
+      } else if (clock().GetTime() > deadline) {
+        co_return MakeError(ErrorCode::kTimeout, "{} requests never completed", previous_count);
+      }
+      co_await clock().SleepFor(100ms);
+    }
+    co_return {};
+  }
+
+  // Ends when nothing is off-loaded, or when the rest stays so because its home is lost.
+  Task<Result<>> ReclaimEverything() {
+    events_->RestorePower();
+    const Result<> replied = co_await WaitForReplies();
+    if (!replied) co_return replied;
+    for (TimePoint deadline = clock().GetTime() + kStallTimeout; clock().GetTime() < deadline;) {
+      Leader* leader = co_await cluster_.WaitForLeader();
+      leader->SetReclaimAll(true);
+      std::ignore = co_await leader->RefreshReports();
+      const ClusterObservation& observation = (co_await cluster_.WaitForLeader())->observation();
+      const uint64_t offloaded_bytes = SumOffloadedBytes(observation);
+      if (offloaded_bytes < unreclaimed_bytes_) deadline = clock().GetTime() + kStallTimeout;
+      unreclaimed_bytes_ = offloaded_bytes;
+      if (offloaded_bytes == 0 && AreAllVolumesServing(observation)) break;
+      co_await clock().SleepFor(kStepDuration);
+    }
+    energy_.RecordReclaimEnd();
+    co_return {};
+  }
+
+  Task<Result<>> AuditWrites() {
+    std::vector<const VirtualStorage*> storages;
+    for (SimulatedServer& server : cluster_.servers()) storages.push_back(&server.storage());
+    stored_copies_ = AuditStoredCopies(storages, checker_.lower_bounds());
+
+    const bool has_faults =
+        std::ranges::count(scenario_.events, Disturbance::kFault, &ScenarioEvent::disturbance) > 0;
+    const uint64_t sample_size = has_faults ? kFaultReadBackSampleSize : kReadBackSampleSize;
+    read_back_ = co_await ReadBackWrites(driver_, checker_.lower_bounds(),
+                                         1 + (stored_copies_.range_count / sample_size));
+    co_return {};
+  }
+
+  void CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause) {
+    if (cause != ProcessEndCause::kPowerOff && cause != ProcessEndCause::kBmcReset) return;
+    if (events_ && events_->is_in_emergency()) return;
+    ++power_off_count_;
+    if (HoldsNeededCopy(cluster_, server.id())) ++unsafe_power_off_count_;
+  }
+
+  void WriteNewEvents() {
+    const Leader* leader = outputs_.event_log != nullptr ? cluster_.FindLeader() : nullptr;
+    if (leader == nullptr) return;
+    const std::deque<Event>& events = leader->events();
+    auto event = std::ranges::upper_bound(events, last_event_time_, {}, &Event::time);
+    for (; event != events.end(); ++event) {
+      const auto seconds = std::chrono::floor<std::chrono::seconds>(event->time);
+      *outputs_.event_log << fmt::format(
+          "{:%a %T}.{:03} {} {}: {}\n", fmt::gmtime(seconds.time_since_epoch().count()),
+          (event->time - seconds) / 1ms, event->type, event->subject, event->reason);
+      last_event_time_ = event->time;
+    }
+    outputs_.event_log->flush();
+  }
+
+  Json BuildReserveReport() {
+    uint64_t sample_count = 0;
+    for (const auto& [status, count] : reserve_sample_counts_) sample_count += count;
+    Json report = {{"held_fraction", sample_count == 0 ? 1.0 : 0.0}};
+    for (const auto& [status, count] : reserve_sample_counts_) {
+      report[fmt::format("{}_fraction", FormatEnum(status))] =
+          static_cast<double>(count) / static_cast<double>(sample_count);
+    }
+    return report;
+  }
+
+  Json BuildReport(const Probes& probes) {
+    const Config& config = scenario_.config;
+    Json report = {{"policy", config.policy.name},
+                   {"node_count", scenario_.node_count},
+                   {"disks_per_node", config.node.disk_count},
+                   {"disk_profile", config.disk.profile},
+                   {"volume_count", workload_.volumes.size()},
+                   {"seed", scenario_.seed},
+                   {"target_latency_ms", 1000 * ToSeconds(config.policy.target_latency)},
+                   {"start_hour", ToSeconds(workload_.calendar_start) / ToSeconds(1h)},
+                   {"simulated_hours", ToSeconds(workload_.duration) / ToSeconds(1h)}};
+    report.update(energy_.BuildReport());
+    report.update(ConvertToJson(recorder_.BuildReport()));
+    Json hit_counts = Json::object();
+    for (const auto& [name, count] : probes.hit_counts()) hit_counts[std::string(name)] = count;
+    report.update({{"stale_read_count", driver_.stale_read_count()},
+                   {"lost_write_count",
+                    std::max(stored_copies_.lost_range_count, read_back_.wrong_read_count)},
+                   {"single_copy_write_count", stored_copies_.single_copy_range_count},
+                   {"read_back_count", read_back_.read_count},
+                   {"unreclaimed_bytes", unreclaimed_bytes_},
+                   {"log_wrap_count", hit_counts.value("logger.log_wrap", uint64_t{0})},
+                   {"power_off_count", power_off_count_},
+                   {"unsafe_power_off_count", unsafe_power_off_count_},
+                   {"shed_reserve", BuildReserveReport()}});
+    report.update(events_->BuildReport(recorder_));
+    report["failed_gates"] = ListFailedGates(report, config);
+    report["probes"] = std::move(hit_counts);
+    return report;
+  }
+
+  Scenario scenario_;
+  const WorkloadDescription& workload_;
+  const SimulationOutputs& outputs_;
+  VirtualWorld world_;
+  ReadChecker checker_;
+  LatencyRecorder recorder_;
+  SimulatedCluster cluster_;
+  EnergyAccount energy_;
+  LoadDriver driver_;
+  std::optional<EventExecutor> events_;  // Set from the start of the run.
+
+  TimePoint start_time_;
+  WallTime last_event_time_;
+  std::vector<TimelineRow> timeline_;
+  std::map<ReserveStatus, uint64_t> reserve_sample_counts_;
+  uint64_t power_off_count_ = 0;
+  uint64_t unsafe_power_off_count_ = 0;
+  uint64_t unreclaimed_bytes_ = 0;
+  StoredCopyAudit stored_copies_;
+  ReadBackAudit read_back_;
+};
+
+}  // namespace
+
+Result<SimulationResult> RunSimulation(Scenario scenario, const SimulationOutputs& outputs) {
+  return Simulation(std::move(scenario), outputs).Run();
+}
+
+}  // namespace spindown

@@ -1,0 +1,119 @@
+#include "simulator/timeline.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+double RoundForOutput(double value) { return std::round(value * 1e4) / 1e4; }
+
+// The counters of the managers restart when the leader changes.
+uint64_t SubtractSaturating(uint64_t current, uint64_t previous) {
+  return current - std::min(current, previous);
+}
+
+void AddLogValues(const ClusterObservation& observation, nlohmann::ordered_json& values) {
+  uint64_t live_bytes = 0;
+  uint64_t log_count = 0;
+  double total_fill = 0;
+  double max_fill = 0;
+  for (const auto& [id, node] : observation.nodes) {
+    if (node.power_state != NodePowerState::kOn) continue;
+    for (const DiskReport& disk : node.disks) {
+      ++log_count;
+      live_bytes += disk.live_log_bytes;
+      total_fill += disk.log_fill_fraction;
+      max_fill = std::max(max_fill, disk.log_fill_fraction);
+    }
+  }
+  values["mean_log_fill"] = RoundForOutput(total_fill / std::max<uint64_t>(log_count, 1));
+  values["max_log_fill"] = RoundForOutput(max_fill);
+  values["live_log_bytes"] = live_bytes;
+}
+
+void AddPlanValues(const PowerPlan& plan, nlohmann::ordered_json& values) {
+  const auto count_volumes = [&](VolumePowerState state) {
+    return std::ranges::count_if(
+        plan.volumes, [&](const auto& entry) { return entry.second.power_state == state; });
+  };
+  values["active_volumes"] = count_volumes(VolumePowerState::kActive);
+  values["reduced_volumes"] = count_volumes(VolumePowerState::kReduced);
+  values["sleeping_volumes"] = count_volumes(VolumePowerState::kSleeping);
+  values["reserve_servers"] = plan.shed_reserve.size();
+}
+
+}  // namespace
+
+void WriteCsvRow(std::ostream& output, const TimelineRow& row, bool should_write_header) {
+  std::vector<std::string> names;
+  std::vector<std::string> cells;
+  for (const auto& column : row.values.items()) {
+    names.push_back(column.key());
+    cells.push_back(column.value().dump());
+  }
+  if (should_write_header) output << fmt::format("{}\n", fmt::join(names, ","));
+  output << fmt::format("{}\n", fmt::join(cells, ",")) << std::flush;
+}
+
+TimelineSampler::TimelineSampler(SimulatedCluster& cluster)
+    : cluster_(cluster),
+      start_time_(cluster.world().clock().GetTime()),
+      previous_meters_(ReadClusterMeters(cluster)) {}
+
+TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests) {
+  MeterSnapshot meters = ReadClusterMeters(cluster_);
+  const double seconds = ToSeconds(meters.time - previous_meters_.time);
+  TimelineRow row;
+  row.values = {
+      {"hours", RoundForOutput(ToSeconds(meters.time - start_time_) / ToSeconds(1h))},
+      {"disk_watts", RoundForOutput((meters.disk_joules - previous_meters_.disk_joules) / seconds)},
+      {"cluster_watts",
+       RoundForOutput((meters.cluster_joules - previous_meters_.cluster_joules) / seconds)},
+      {"powered_servers", std::ranges::count_if(cluster_.servers(), &SimulatedServer::IsPowered)}};
+
+  uint64_t spin_up_count = 0;
+  for (size_t index = 0; index < meters.disks.size(); ++index) {
+    row.disk_states.push_back(meters.disks[index].state);
+    spin_up_count +=
+        meters.disks[index].spin_up_count - previous_meters_.disks[index].spin_up_count;
+  }
+  for (uint8_t state = 0; const std::string_view name : GetEnumNames(DiskState{})) {
+    row.values[fmt::format("{}_disks", name)] =
+        std::ranges::count(row.disk_states, static_cast<DiskState>(state++));
+  }
+  row.values["spin_up_count"] = spin_up_count;
+  row.values.update(ConvertToJson(requests));
+  AddReportedValues(row.values);
+  previous_meters_ = std::move(meters);
+  return row;
+}
+
+void TimelineSampler::AddReportedValues(nlohmann::ordered_json& values) {
+  const Leader* leader = cluster_.FindLeader();
+  const ClusterObservation empty_observation;
+  const PowerPlan empty_plan;
+  const ClusterObservation& observation = leader ? leader->observation() : empty_observation;
+
+  VolumeCounters counters;
+  uint64_t offloaded_bytes = 0;
+  for (const auto& [id, volume] : observation.volumes) {
+    counters.home_read_count += volume.report.counters.home_read_count;
+    counters.stalled_read_count += volume.report.counters.stalled_read_count;
+    offloaded_bytes += volume.report.offloaded_bytes;
+  }
+  values["home_read_count"] =
+      SubtractSaturating(counters.home_read_count, previous_counters_.home_read_count);
+  values["stalled_read_count"] =
+      SubtractSaturating(counters.stalled_read_count, previous_counters_.stalled_read_count);
+  values["offloaded_bytes"] = offloaded_bytes;
+  previous_counters_ = counters;
+  AddLogValues(observation, values);
+  AddPlanValues(leader ? leader->plan() : empty_plan, values);
+}
+
+}  // namespace spindown

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <ostream>
+#include <vector>
+
+#include "simulator/energy_account.h"
+#include "simulator/measurement/latency_recorder.h"
+
+namespace spindown {
+
+// One interval of a run; see "Timeline" in docs/simulator.md.
+struct TimelineRow {
+  nlohmann::ordered_json values;       // Numbers by column name.
+  std::vector<DiskState> disk_states;  // At the end of the interval, server by server.
+};
+
+// Writes `row` as a line of CSV and flushes it.
+void WriteCsvRow(std::ostream& output, const TimelineRow& row, bool should_write_header);
+
+class TimelineSampler {
+ public:
+  // The run starts now. `cluster` must outlive the sampler.
+  explicit TimelineSampler(SimulatedCluster& cluster);
+
+  // Describes the time since the previous row, in which `requests` completed.
+  TimelineRow SampleRow(const RequestStatistics& requests);
+
+ private:
+  void AddReportedValues(nlohmann::ordered_json& values);
+
+  SimulatedCluster& cluster_;
+  TimePoint start_time_;
+  MeterSnapshot previous_meters_;
+  VolumeCounters previous_counters_;
+};
+
+}  // namespace spindown

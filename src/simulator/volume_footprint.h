@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "simulator/cluster/simulated_cluster.h"
+
+namespace spindown {
+
+// The nodes that a volume uses, according to the metadata store rather than the controller.
+struct VolumeFootprint {
+  bool is_awake = true;  // False if the leader's plan lets the volume sleep.
+  NodeId manager = 0;
+  std::set<NodeId> logger_nodes;  // Of the streams that are open or have live records.
+  std::set<std::vector<NodeId>> home_node_sets;  // Of the readable homes of each run.
+
+  // True if every run has a readable home on a node for which `is_available` holds.
+  bool HasHomeOfEveryRun(const std::function<bool(NodeId)>& is_available) const;
+  // True if `node` has a readable home of a run that has none on another powered server.
+  bool HasLastPoweredHomeOn(SimulatedCluster& cluster, NodeId node) const;
+};
+
+std::map<VolumeId, VolumeFootprint> ReadVolumeFootprints(SimulatedCluster& cluster);
+
+}  // namespace spindown
