@@ -105,6 +105,7 @@ Result<fs::path> CreateHostCredentials(const fs::path& directory,
                             IssueCertificate(authority, host_names.front(), host_names));
   SPINDOWN_RETURN_IF_ERROR(SaveKeyPair(member, host_directory, kMemberRole));
   std::vector<fs::path> shared_files(kSecretFiles.begin(), kSecretFiles.end());
+  shared_files.push_back(GetCertificatePath({}, kAuthorityRole));
   shared_files.push_back(GetCertificatePath({}, kClientAuthorityRole));
   for (const fs::path& file : shared_files) {
     SPINDOWN_RETURN_IF_ERROR(ConcatenateFiles({directory / file}, host_directory / file));
