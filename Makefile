@@ -4,7 +4,7 @@ TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 3 + 2 )))
 INSTALL := scripts/install-dependencies.sh
 PYTHON := /usr/bin/python3
 
-.PHONY: build demo test test-sanitize package docs lint format clean
+.PHONY: build demo test test-sanitize package docs benchmark lint format clean
 .NOTPARALLEL:
 
 build:
@@ -36,6 +36,14 @@ package: build
 docs: build
 	build/release/spindown manual commands > docs/cli.md
 	build/release/spindown manual settings > docs/settings.md
+
+# BENCHMARK is a module of benchmarks/ with its options; see docs/performance.md.
+BENCHMARK ?= throughput
+benchmark:
+	$(INSTALL) build run benchmark
+	cmake --preset release
+	cmake --build build/release --parallel $(JOBS) --target spindown block_load machine_costs
+	PYTHONPATH=tests $(PYTHON) -m benchmarks.$(BENCHMARK)
 
 lint:
 	$(INSTALL) build analysis

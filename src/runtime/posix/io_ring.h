@@ -9,7 +9,7 @@
 #include "runtime/posix/event_loop.h"
 #include "runtime/semaphore.h"
 
-struct io_uring;
+struct io_uring;  // NOLINT(readability-identifier-naming)
 
 namespace spindown {
 

@@ -52,7 +52,7 @@ class TcpListener final : public Listener {
       TcpSocket socket(loop_.io_context());
       tcp::endpoint peer;
       error_code error;
-      acceptor_.accept(socket, peer, error);
+      std::ignore = acceptor_.accept(socket, peer, error);
       if (!error) {
         ConfigureConnection(socket.native_handle());
         co_return std::make_unique<TcpStream>(loop_, std::move(socket), ToHostPort(peer));
@@ -105,7 +105,7 @@ class Connector {
   Task<error_code> ConnectToEndpoint(tcp::endpoint endpoint) {
     error_code error;
     socket_ = TcpSocket(loop_.io_context());
-    socket_.open(endpoint.protocol(), error);
+    std::ignore = socket_.open(endpoint.protocol(), error);
     if (error) co_return error;
     ConfigureConnection(socket_.native_handle());
     // Lets a restarting server bind its port even if this socket got it as its ephemeral port.

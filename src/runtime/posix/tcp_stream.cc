@@ -164,7 +164,7 @@ void TcpStream::CloseWithError(const Error& error) {
   status_ = AddPeerAddress(error);
   SetDeadline(TimePoint::max());
   boost::system::error_code ignored;
-  socket_.close(ignored);  // Completes the waits for readiness.
+  std::ignore = socket_.close(ignored);  // Completes the waits for readiness.
   send_queue_.Consume(send_queue_.size());
   data_sent_.NotifyAll();
 }

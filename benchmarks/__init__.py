@@ -1,0 +1,1 @@
+"""Benchmarks of real clusters; see docs/performance.md."""

@@ -1,0 +1,2 @@
+add_executable(machine_costs main.cc)
+target_link_libraries(machine_costs PRIVATE spindown_posix_testing nlohmann_json::nlohmann_json)

@@ -1,0 +1,89 @@
+"""Starts each system under test with the volumes of a scenario."""
+
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from subprocess import CompletedProcess
+from tempfile import TemporaryDirectory
+
+from benchmarks.ceph import run_ceph
+from benchmarks.scenarios import DATA_SIZE, Scenario
+from harness.cluster import Cluster
+from harness.commands import BINARY, run_program
+from harness.ports import reserve_ports
+
+SERVER_COUNT = 4
+
+
+@dataclass(frozen=True)
+class RunningSystem:
+    directory: Path
+    targets: list[str]
+    process_ids: Collection[int]
+
+
+class BenchmarkCluster(Cluster):
+    """A cluster of a given binary."""
+
+    def __init__(self, directory: Path, base_port: int, binary: Path) -> None:
+        super().__init__(directory, base_port)
+        self.binary = binary
+
+    def run(self, *arguments: object, exit_code: int | None = 0) -> CompletedProcess[str]:
+        return run_program(self.binary, *arguments, "--dir", self.directory, exit_code=exit_code)
+
+
+@contextmanager
+def run_cluster(
+    base_port: int, settings: Mapping[str, object], binary: Path = BINARY, **options: object
+) -> Iterator[Cluster]:
+    """Run a cluster in real time, with disks of the reference capacity."""
+    with TemporaryDirectory(prefix="spindown-benchmark-") as directory:
+        cluster = BenchmarkCluster(Path(directory), base_port, binary)
+        try:
+            cluster.create({"disk.capacity": 900 * 10**9, **settings}, time_scale=1, **options)
+            yield cluster
+        finally:
+            cluster.run("cluster", "down", exit_code=None)
+
+
+@contextmanager
+def start_spindown(binary: Path, scenario: Scenario) -> Iterator[RunningSystem]:
+    # Logs of this size wrap within seconds, so that a short run includes the cost of reclaim.
+    settings = {"disk.log_capacity": "4G", "node.cache_size": scenario.cache_size}
+    with reserve_ports() as port, run_cluster(
+        port,
+        settings,
+        binary,
+        nodes=SERVER_COUNT,
+        disks_per_node=2 if scenario.is_offloaded else 1,
+        disk_profile="passthrough",
+        policy="offload" if scenario.is_offloaded else "always-on",
+    ) as cluster:
+        names = list_volume_names(scenario)
+        targets = [cluster.create_volume(name, DATA_SIZE // len(names)) for name in names]
+        sleeping_names = names if scenario.is_offloaded else []
+        for name in sleeping_names:
+            cluster.run("volume", "sleep", name)
+        yield RunningSystem(cluster.directory, targets, cluster.list_process_ids())
+        for name in sleeping_names:
+            assert cluster.get_volume(name)["state"] == "sleeping", f"volume {name} woke up"
+
+
+@contextmanager
+def start_ceph(scenario: Scenario) -> Iterator[RunningSystem]:
+    with (
+        reserve_ports() as port,
+        TemporaryDirectory(prefix="ceph-benchmark-") as directory,
+        run_ceph(Path(directory), port, SERVER_COUNT) as process_ids,
+    ):
+        names = list_volume_names(scenario)
+        for name in names:
+            size = f"{DATA_SIZE // len(names)}B"
+            run_program("rbd", "create", name, "--size", size, "--image-feature", "layering")
+        yield RunningSystem(Path(directory), [f"rbd:{name}" for name in names], process_ids)
+
+
+def list_volume_names(scenario: Scenario) -> list[str]:
+    return [f"volume{index}" for index in range(scenario.volume_count)]
