@@ -29,7 +29,8 @@ def run_replay(node_count: int, policy: str, load: list[str]) -> JsonObject:
         run_cluster(port, SETTINGS, nodes=node_count, disks_per_node=12, policy=policy) as cluster,
     ):
         command = [str(BINARY), "replay", f"--dir={cluster.directory}", "--json", *load]
-        return dict(json.loads(subprocess.check_output(command)))
+        # The simulator starts the load 60 s after the cluster.
+        return dict(json.loads(subprocess.check_output([*command, "--start-delay=55"])))
 
 
 def run_simulation(node_count: int, policy: str, load: list[str]) -> JsonObject:

@@ -17,6 +17,7 @@ struct ReplayCommandOptions : ClientOptions {
   WorkloadOptions workload;
   uint32_t thread_count = 1;
   double time_scale = 1;
+  double start_delay_seconds = 2;
   std::string max_request_size = FormatExactSize(kMaxWorkloadRequestSize);
   std::string certificate_directory;
   bool keeps_volumes = false;
@@ -50,11 +51,13 @@ Result<ReplayOptions> BuildReplayOptions(const ReplayCommandOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const uint64_t max_request_size, ParseSize(options.max_request_size));
   if (max_request_size == 0 || max_request_size % kSectorSize != 0) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "--max-request-size is {}; expected a positive multiple of 512", max_request_size);
+                     "--max-request-size is {}; expected a positive multiple of 512",
+                     max_request_size);
   }
   ReplayOptions replay{.connect_api = [&options] { return options.Connect(); },
                        .thread_count = options.thread_count,
                        .time_scale = options.time_scale,
+                       .start_delay = FromSeconds(options.start_delay_seconds),
                        .max_request_size = max_request_size,
                        .certificate_directory = options.certificate_directory,
                        .keeps_volumes = options.keeps_volumes,
@@ -81,7 +84,8 @@ Result<> RunReplayCommand(const ReplayCommandOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const ApiJson report, RunReplay(replay));
   options.Print(report, PrintReport);
   for (const char* field : {"stale_read_count", "failed_read_count", "refused_write_count"}) {
-    if (report[field] != 0) return MakeError(ErrorCode::kIoError, "{} is {}", field, report[field].dump());
+    if (report[field] != 0)
+      return MakeError(ErrorCode::kIoError, "{} is {}", field, report[field].dump());
   }
   return {};
 }
@@ -93,15 +97,22 @@ void AddReplayCommand(Command root) {
       root, "replay", RunReplayCommand,
       "Send a workload to new volumes of a cluster over NBD, in real time, and check every read.");
   options.workload.AddTo(command, ListWorkloadNames());
-  command.AddOption("--threads", options.thread_count, "Threads among which the volumes are divided.")
+  command
+      .AddOption("--threads", options.thread_count, "Threads among which the volumes are divided.")
       .RequireRange(1, 256);
-  command.AddOption("--time-scale", options.time_scale,
-                    "Divisor of the request times, for a cluster with the same --time-scale.")
+  command
+      .AddOption("--time-scale", options.time_scale,
+                 "Divisor of the request times, for a cluster with the same --time-scale.")
       .RequireRange(0.1, 1000);
+  command
+      .AddOption("--start-delay", options.start_delay_seconds,
+                 "Seconds from the creation of the volumes to the first request, at least.")
+      .RequireRange(0, 1e6);
   command.AddOption("--max-request-size", options.max_request_size, "Truncate longer requests.")
       .SetValueName("SIZE");
-  command.AddOption("--tls-certificates", options.certificate_directory,
-                    "NBD client credentials, for gateways that require TLS.")
+  command
+      .AddOption("--tls-certificates", options.certificate_directory,
+                 "NBD client credentials, for gateways that require TLS.")
       .SetValueName("DIR");
   command.AddFlag("--keep-volumes", options.keeps_volumes, "Do not delete the volumes at the end.");
 }

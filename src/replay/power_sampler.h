@@ -12,6 +12,8 @@ class PowerSampler {
  public:
   explicit PowerSampler(ApiClient& api) : api_(api) {}
 
+  // Returns when no disk is spinning up, or after `timeout`.
+  Result<> WaitForSpinUps(Duration timeout);
   // Returns the new element of the timeline.
   Result<ApiJson> TakeSample();
   // Requires a sample. Adds `disk_kwh`, `cluster_kwh`, `spin_up_count` and `timeline`.
@@ -22,9 +24,11 @@ class PowerSampler {
     TimePoint time;
     double watts = 0;
     double disk_joules = 0;
+    double cluster_joules = 0;
     int64_t spin_up_count = 0;
     uint32_t powered_node_count = 0;
     uint32_t spinning_disk_count = 0;
+    bool has_spin_up = false;
   };
 
   Result<Reading> ReadMeters();
@@ -32,7 +36,7 @@ class PowerSampler {
   ApiClient& api_;
   std::optional<Reading> first_;
   Reading last_;
-  double cluster_joules_ = 0;  // The integral of the sampled watts.
+
   ApiJson timeline_ = ApiJson::array();
 };
 

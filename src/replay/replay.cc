@@ -16,6 +16,7 @@ namespace spindown {
 namespace {
 
 constexpr Duration kMinSampleInterval = 5s;
+constexpr Duration kSpinUpTimeout = 1min;
 constexpr int kMaxSampleCount = 2000;
 
 TimePoint GetTime() { return std::chrono::steady_clock::now(); }
@@ -38,6 +39,8 @@ class Replay {
     }
     SPINDOWN_ASSIGN_OR_RETURN(const auto api, options_.connect_api());
     PowerSampler sampler(*api);
+    std::this_thread::sleep_for(options_.start_delay);
+    SPINDOWN_RETURN_IF_ERROR(sampler.WaitForSpinUps(kSpinUpTimeout));
     SPINDOWN_RETURN_IF_ERROR(StartWorkers(sampler));
     const Result<> sampled = SampleUntilEnd(sampler);
     for (auto& worker : workers_) SPINDOWN_RETURN_IF_ERROR(worker.get());

@@ -16,6 +16,7 @@ struct ReplayOptions {
   std::function<Result<std::unique_ptr<Workload>>()> make_workload;
   uint32_t thread_count = 1;
   double time_scale = 1;
+  Duration start_delay{};  // After the volumes are created.
   uint64_t max_request_size = kMaxWorkloadRequestSize;
   std::string certificate_directory;
   bool keeps_volumes = false;
