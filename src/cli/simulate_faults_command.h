@@ -1,0 +1,9 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace spindown {
+
+void AddSimulateFaultsCommand(Command root);
+
+}  // namespace spindown

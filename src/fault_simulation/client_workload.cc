@@ -1,0 +1,189 @@
+#include "fault_simulation/client_workload.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+constexpr double kReconnectProbability = 0.1;  // After each burst.
+constexpr double kWriterMoveProbability = 0.3;
+constexpr double kAllocationQueryProbability = 0.05;
+// Of a scan of all disks at the moment of an acknowledgement.
+constexpr double kDurabilityCheckProbability = 0.01;
+constexpr uint64_t kMaxQueueDepth = 4;
+constexpr uint64_t kMaxBurstLength = 8;
+
+Task<> FailWhenClosed(Session& session, Promise<Result<SessionRequest::Response>> response) {
+  while (!session.is_closed) co_await session.changed.Wait();
+  response.SetValue(std::unexpected(Error{.code = ErrorCode::kUnavailable}));
+}
+
+}  // namespace
+
+ClientWorkload::ClientWorkload(SimulationContext& context, DurabilityChecker& durability)
+    : context_(context),
+      durability_(durability),
+      random_(context.random),
+      writer_gateway_indexes_(context.scenario.volumes.size()) {
+  for (uint32_t index = 0; index < context.scenario.gateway_count; ++index) {
+    gateways_.emplace_back(context.cluster, fmt::format("gateway{}:1", index));
+  }
+}
+
+void ClientWorkload::StartClients() {
+  uint32_t id = 0;
+  for (VolumeId volume = 1; volume <= context_.scenario.volumes.size(); ++volume) {
+    for (const bool is_writer : {true, true, false}) {
+      clients_.Spawn(RunClient({++id, volume, is_writer, DrawDuration(random_, 500ms, 2min)}));
+    }
+  }
+}
+
+Task<> ClientWorkload::VerifyVolumes(bool should_write) {
+  for (VolumeId volume = 1; volume <= context_.scenario.volumes.size();) {
+    Client client{.volume = volume, .is_writer = should_write, .timeout = 1h};
+    co_await Connect(client);
+    if (should_write) co_await SendRequest(client, DrawRequest(client, /*write_fraction=*/1));
+    co_await SendRequest(client, {.range = {0, GetVolume(client).size}});
+    if (!client.session->is_closed) ++volume;
+    client.session->Close();
+  }
+}
+
+Task<> ClientWorkload::RunClient(Client client) {
+  const absl::Cleanup closer = [&client] { client.session->Close(); };
+  while (true) {
+    co_await Connect(client);
+    TaskScope burst;
+    for (uint64_t count = 1 + random_.DrawBelow(kMaxQueueDepth); count > 0; --count) {
+      burst.Spawn(SendRequests(client, 1 + random_.DrawBelow(kMaxBurstLength)));
+    }
+    co_await burst.Join();
+    if (client.session->is_closed && random_.DrawBernoulli(0.5)) continue;
+    if (random_.DrawBernoulli(kReconnectProbability)) client.session->Close();
+    co_await context_.clock.WaitFor(
+        burst_triggered_, DrawDuration(random_, 100ms, context_.scenario.max_client_idle_time));
+  }
+}
+
+Task<> ClientWorkload::Connect(Client& client) {
+  while (!client.session || client.session->is_closed) {
+    size_t index = random_.DrawBelow(gateways_.size());
+    if (client.is_writer) {
+      size_t& shared_index = writer_gateway_indexes_[client.volume - 1];
+      if (random_.DrawBernoulli(kWriterMoveProbability)) shared_index = index;
+      index = shared_index;
+    }
+    client.session = gateways_[index].Connect(GetVolume(client).name);
+    Session& session = *client.session;
+    if (!session.is_closed) co_await context_.clock.WaitFor(session.changed, client.timeout);
+    spdlog::debug("client {} connects to gateway {}: {}", client.id, index, session.is_established);
+    if (session.is_established) continue;
+    session.Close();
+    co_await context_.clock.SleepFor(DrawDuration(random_, 50ms, 2s));
+  }
+}
+
+Task<> ClientWorkload::SendRequests(const Client& client, uint64_t count) {
+  const double write_fraction = client.is_writer ? context_.scenario.write_fraction : 0;
+  for (; count > 0; --count) {
+    co_await context_.clock.SleepFor(DrawDuration(random_, 10us, 20ms));
+    co_await SendRequest(client, DrawRequest(client, write_fraction));
+  }
+}
+
+SessionRequest ClientWorkload::DrawRequest(const Client& client, double write_fraction) {
+  const uint64_t volume_size = GetVolume(client).size;
+  uint64_t max_size = context_.scenario.max_request_size;
+  SessionRequest request;
+  if (random_.DrawBernoulli(write_fraction)) {
+    request.type = SessionRequest::Type::kWrite;
+    if (!random_.DrawBernoulli(context_.scenario.zeroing_fraction)) request.value = ++last_value_;
+  } else if (random_.DrawBernoulli(kAllocationQueryProbability)) {
+    request.type = SessionRequest::Type::kGetAllocation;
+  }
+  if (request.value == kZeroValue) max_size *= 4;
+  // Half of the requests contend for the start of the volume.
+  const uint64_t offset_limit = DrawChoice(random_, {volume_size, 8 * kKiB});
+  request.range.offset = AlignDown(random_.DrawBelow(offset_limit), kSectorSize);
+  request.range.length = std::min(AlignUp(1 + random_.DrawBelow(max_size), kSectorSize),
+                                  volume_size - request.range.offset);
+  return request;
+}
+
+Task<> ClientWorkload::SendRequest(const Client& client, SessionRequest request) {
+  Session& session = *client.session;
+  if (session.is_closed) co_return;
+  const size_t index = history_.size();
+  const bool is_write = request.type == SessionRequest::Type::kWrite;
+  history_.push_back({.client = client.id,
+                      .volume = client.volume,
+                      .is_write = is_write,
+                      .offset = request.range.offset,
+                      .values = {{request.range.length, request.value}},
+                      .start_time = context_.GetElapsedTime()});
+  if (is_write) durability_.RecordWriteStart(history_[index]);
+
+  const auto future = request.response.GetFuture();
+  session.requests.push_back(request);
+  session.changed.NotifyAll();
+  TaskScope close_monitor;
+  close_monitor.Spawn(FailWhenClosed(session, request.response));
+  if (!co_await context_.clock.WaitFor(future.completed(), client.timeout)) session.Close();
+  const Result<SessionRequest::Response> response = co_await future;
+
+  history_[index].end_time = context_.GetElapsedTime();
+  spdlog::debug("client {} {} volume={} range={}+{} value={:#x} start={:.6f}: {}", client.id,
+                is_write ? "write" : "read", client.volume, request.range.offset,
+                request.range.length, request.value, ToSeconds(history_[index].start_time),
+                response ? "success" : "failure " + response.error().message);
+  if (response) {
+    RecordResponse(index, request, *response);
+  } else if (!session.is_closed) {
+    CheckError(history_[index], response.error());
+    session.Close();
+  }
+  if (!is_write) co_return;
+  durability_.RecordWriteEnd(history_[index]);
+  if (response && random_.DrawBernoulli(kDurabilityCheckProbability)) durability_.CheckTwoCopies();
+}
+
+void ClientWorkload::RecordResponse(size_t history_index, const SessionRequest& request,
+                                    const SessionRequest::Response& response) {
+  if (request.type != SessionRequest::Type::kGetAllocation) {
+    HistoryOperation& operation = history_[history_index];
+    operation.has_succeeded = true;
+    if (!operation.is_write) operation.values = IdentifySectors(operation.offset, response.data);
+    if (!operation.is_write && response.data.size() != request.range.length) {
+      context_.ReportViolation("P2: a read of {} bytes returned {} bytes", request.range.length,
+                               response.data.size());
+    }
+    return;
+  }
+  // Each unallocated range counts as a read of zeros.
+  HistoryOperation hole = history_[history_index];
+  hole.has_succeeded = true;
+  std::vector<ByteRange> allocated = response.allocated;
+  allocated.push_back({request.range.end(), 0});
+  for (const ByteRange range : allocated) {
+    hole.values = {{range.offset - hole.offset, kZeroValue}};
+    if (range.offset > hole.offset) history_.push_back(hole);
+    hole.offset = range.end();
+  }
+}
+
+// Within the fault model, a fault costs only time.
+void ClientWorkload::CheckError(const HistoryOperation& operation, const Error& error) {
+  const Duration elapsed = operation.end_time - operation.start_time;
+  if (error.code == ErrorCode::kDetached) return;
+  if (elapsed >= context_.cluster.config().manager.request_timeout) {
+    return context_.world.probes().RecordHit("client.request_timeout");
+  }
+  context_.ReportViolation("P4: a {} of volume {} failed after only {:.3f} s: {}",
+                           operation.is_write ? "write" : "read", operation.volume,
+                           ToSeconds(elapsed), error.message);
+}
+
+}  // namespace spindown

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "fault_simulation/durability_checker.h"
+#include "fault_simulation/gateway_host.h"
+#include "fault_simulation/simulation_context.h"
+
+namespace spindown {
+
+// Concurrent clients that record their history. Each volume has two writers and a reader. A client
+// abandons its connection after a timeout or at random, and continues on any gateway.
+class ClientWorkload {
+ public:
+  ClientWorkload(SimulationContext& context, DurabilityChecker& durability);
+
+  std::deque<GatewayHost>& gateways() { return gateways_; }
+  const std::vector<HistoryOperation>& history() const { return history_; }
+
+  void StartClients();
+  // Ends the idle time of the clients, so that the next fault meets requests in progress.
+  void TriggerBursts() { burst_triggered_.NotifyAll(); }
+  // Abandons the requests in progress.
+  void StopClients() { clients_.CancelAll(); }
+
+  // Reads all of each volume, after one write if `should_write`. Retries until that succeeds.
+  Task<> VerifyVolumes(bool should_write);
+
+ private:
+  struct Client {
+    uint32_t id = 0;
+    VolumeId volume = 0;
+    bool is_writer = false;
+    Duration timeout{};
+    std::shared_ptr<Session> session;
+  };
+
+  const VolumeSpecification& GetVolume(const Client& client) const {
+    return context_.scenario.volumes[client.volume - 1];
+  }
+  Task<> RunClient(Client client);
+  Task<> Connect(Client& client);
+  Task<> SendRequests(const Client& client, uint64_t count);
+  SessionRequest DrawRequest(const Client& client, double write_fraction);
+  // Records the request in the history. Closes the session unless it succeeds.
+  Task<> SendRequest(const Client& client, SessionRequest request);
+  void RecordResponse(size_t history_index, const SessionRequest& request,
+                      const SessionRequest::Response& response);
+  void CheckError(const HistoryOperation& operation, const Error& error);
+
+  SimulationContext& context_;
+  DurabilityChecker& durability_;
+  Random& random_;
+  std::deque<GatewayHost> gateways_;
+  std::vector<size_t> writer_gateway_indexes_;  // For each volume.
+  std::vector<HistoryOperation> history_;
+  WriteValue last_value_ = kZeroValue;
+  WaitQueue burst_triggered_;
+  TaskScope clients_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,58 @@
+#include "fault_simulation/convergence.h"
+
+#include <set>
+
+namespace spindown {
+namespace {
+
+std::string FindRunObstacle(const ClusterObservation& cluster, const RunState& run,
+                            uint32_t replica_count) {
+  std::set<NodeId> nodes;
+  for (const HomeRecord& home : run.homes) {
+    const NodeObservation& node = cluster.nodes.at(home.disk.node);
+    if (!home.is_readable) return fmt::format("home {} is not readable", home.id);
+    if (node.record.is_removed || node.disks.at(home.disk.index).state == DiskState::kFailed) {
+      return fmt::format("home {} is on a lost disk", home.id);
+    }
+    nodes.insert(home.disk.node);
+  }
+  if (nodes.size() == replica_count && run.homes.size() == replica_count) return {};
+  return fmt::format("a run has {} homes on {} nodes", run.homes.size(), nodes.size());
+}
+
+std::string FindVolumeObstacle(const ClusterObservation& cluster, const VolumeObservation& volume,
+                               const VolumeState& state) {
+  if (volume.report.phase != ManagerPhase::kServing) return "it does not serve";
+  if (state.runs.size() != volume.record.runs.size()) return "a resize is incomplete";
+  for (const RunState& run : state.runs) {
+    std::string obstacle = FindRunObstacle(cluster, run, volume.record.replica_count);
+    if (!obstacle.empty()) return obstacle;
+  }
+  if (volume.report.offloaded_bytes == 0) return {};
+  return fmt::format("{} bytes are off-loaded", volume.report.offloaded_bytes);
+}
+
+}  // namespace
+
+std::string FindConvergenceObstacle(SimulationContext& context) {
+  const Leader* leader = context.cluster.FindLeader();
+  if (leader == nullptr) return "there is no leader";
+  const ClusterObservation& cluster = leader->observation();
+  for (const auto& [id, volume] : cluster.volumes) {
+    const std::string obstacle =
+        FindVolumeObstacle(cluster, volume, context.GetMetadata<VolumeState>(id));
+    if (obstacle.empty()) continue;
+    return fmt::format("volume {}: {} [{}]", id, obstacle, volume.report.blocked_reason);
+  }
+  for (const auto& [id, node] : cluster.nodes) {
+    if (node.record.is_removed) continue;
+    if (node.power_state == NodePowerState::kFailed) return FormatNodeName(id) + " is failed";
+    if (node.power_state != NodePowerState::kOn) continue;
+    for (const DiskReport& disk : node.disks) {
+      if (disk.live_log_bytes > 0) return FormatNodeName(id) + " has live log records";
+    }
+  }
+  return {};
+}
+
+}  // namespace spindown

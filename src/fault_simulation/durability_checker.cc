@@ -1,0 +1,128 @@
+#include "fault_simulation/durability_checker.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "fault_simulation/disk_contents.h"
+
+namespace spindown {
+namespace {
+
+uint64_t GetFingerprint(const char* sector) {
+  uint64_t fingerprint = 0;
+  std::memcpy(&fingerprint, sector + kSectorSize - sizeof(fingerprint), sizeof(fingerprint));
+  return fingerprint;
+}
+
+}  // namespace
+
+DurabilityChecker::DurabilityChecker(SimulationContext& context) : context_(context) {
+  for (const VolumeSpecification& volume : context.scenario.volumes) {
+    const uint32_t volume_index = volumes_.size();
+    std::vector<Sector>& sectors = volumes_.emplace_back();
+    for (uint64_t offset = 0; offset < volume.size; offset += kSectorSize) {
+      sectors.push_back({.volume_index = volume_index, .offset = offset});
+    }
+  }
+}
+
+void DurabilityChecker::RecordWriteStart(const HistoryOperation& write) {
+  const WriteValue value = write.values.front().value;
+  std::array<char, kSectorSize> bytes{};
+  for (Sector& sector : GetSectors(write)) {
+    if (value != kZeroValue) FillSectors(value, sector.offset, bytes);
+    sector.candidates.push_back({value, GetFingerprint(bytes.data()), write.client,
+                                 write.start_time, Duration::max(), /*has_succeeded=*/false});
+  }
+}
+
+void DurabilityChecker::RecordWriteEnd(const HistoryOperation& write) {
+  const auto is_superseded = [&](const Candidate& other) {
+    return write.has_succeeded && other.end_time < write.start_time &&
+           (other.has_succeeded || other.client == write.client);
+  };
+  for (Sector& sector : GetSectors(write)) {
+    for (Candidate& candidate : sector.candidates) {
+      if (candidate.client != write.client || candidate.start_time != write.start_time) continue;
+      candidate.end_time = write.end_time;
+      candidate.has_succeeded = write.has_succeeded;
+    }
+    const auto superseded = std::ranges::remove_if(sector.candidates, is_superseded);
+    sector.candidates.erase(superseded.begin(), superseded.end());
+  }
+}
+
+void DurabilityChecker::CheckTwoCopies() {
+  for (const Sector* sector : LocateCopies()) {
+    if ((sector->log_nodes | sector->home_nodes).count() >= 2) continue;
+    return ReportSector(*sector, "P1: an acknowledged write is not durable on two machines");
+  }
+}
+
+void DurabilityChecker::CheckLogsAreUnneeded(NodeId node) {
+  if (node == context_.damaged_node) return;
+  for (const Sector* sector : LocateCopies()) {
+    if (sector->log_nodes[node] && sector->log_nodes.count() <= 2 &&
+        sector->home_nodes.count() < 2) {
+      return ReportSector(
+          *sector, fmt::format("P3: {} powers off with a live log record", FormatNodeName(node)));
+    }
+  }
+}
+
+void DurabilityChecker::CheckFullyReclaimed() {
+  for (const Sector* sector : LocateCopies()) {
+    const uint32_t replica_count = context_.scenario.volumes[sector->volume_index].replica_count;
+    if (sector->home_nodes.count() >= replica_count) continue;
+    return ReportSector(*sector, "convergence: a home lacks an acknowledged write after reclaim");
+  }
+}
+
+std::span<DurabilityChecker::Sector> DurabilityChecker::GetSectors(const HistoryOperation& write) {
+  return std::span(volumes_[write.volume - 1])
+      .subspan(write.offset / kSectorSize, write.values.front().length / kSectorSize);
+}
+
+std::vector<const DurabilityChecker::Sector*> DurabilityChecker::LocateCopies() {
+  NodeSet initial_nodes;
+  if (context_.damaged_node != 0) initial_nodes.set(context_.damaged_node);
+  std::vector<const Sector*> nonzero_sectors;
+  absl::flat_hash_map<uint64_t, Sector*> sectors_by_fingerprint;
+  for (std::vector<Sector>& sectors : volumes_) {
+    for (Sector& sector : sectors) {
+      if (std::ranges::count(sector.candidates, kZeroValue, &Candidate::value) > 0) continue;
+      sector.log_nodes = sector.home_nodes = initial_nodes;
+      nonzero_sectors.push_back(&sector);
+      for (const Candidate& candidate : sector.candidates) {
+        sectors_by_fingerprint[candidate.fingerprint] = &sector;
+      }
+    }
+  }
+  for (SimulatedServer& server : context_.cluster.servers()) {
+    VisitStoredSectors(server.storage(), [&](std::string_view bytes, bool is_log) {
+      const auto entry = sectors_by_fingerprint.find(GetFingerprint(bytes.data()));
+      if (entry == sectors_by_fingerprint.end()) return;
+      (is_log ? entry->second->log_nodes : entry->second->home_nodes).set(server.id());
+    });
+  }
+  return nonzero_sectors;
+}
+
+void DurabilityChecker::ReportSector(const Sector& sector, std::string_view problem) {
+  const auto format_nodes = [](NodeSet nodes) {
+    std::vector<NodeId> ids;
+    for (NodeId id = 0; id < nodes.size(); ++id) {
+      if (nodes[id]) ids.push_back(id);
+    }
+    return fmt::format("[{}]", fmt::join(ids, ","));
+  };
+  context_.ReportViolation("{}: volume={} offset={} value={:#x} logs={} homes={} damaged_node={}",
+                           problem, sector.volume_index + 1, sector.offset,
+                           sector.candidates.front().value, format_nodes(sector.log_nodes),
+                           format_nodes(sector.home_nodes), context_.damaged_node);
+}
+
+}  // namespace spindown

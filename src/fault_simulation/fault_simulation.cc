@@ -1,0 +1,143 @@
+#include "fault_simulation/fault_simulation.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+
+#include "fault_simulation/client_workload.h"
+#include "fault_simulation/convergence.h"
+#include "fault_simulation/fault_injector.h"
+#include "fault_simulation/metadata_checker.h"
+#include "fault_simulation/operator_commands.h"
+#include "fault_simulation/power_off_checker.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kPhaseTimeout = 30min;
+constexpr int kDurabilityCheckCount = 20;  // In the fault phase.
+// Exceeds the interval between the reports of a node.
+constexpr Duration kConvergenceCheckInterval = 6s;
+
+class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  const Clock* clock = nullptr;
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const Duration time = clock == nullptr ? 0s : clock->GetTime().time_since_epoch();
+    fmt::print(stderr, "{:11.6f} {}\n", ToSeconds(time), message.payload);
+  }
+  void flush_() override {}
+};
+
+class FaultSimulation {
+ public:
+  explicit FaultSimulation(uint64_t seed) : seed_(seed), context_(seed) {}
+
+  const Clock& clock() const { return context_.clock; }
+
+  SeedResult Run() {
+    RunPhase("the creation of the volumes", CreateVolumes());
+    RunPhase("the fault phase", InjectFaults());
+    RunPhase("the operator's commands", RestoreCluster(context_, faults_.is_machine_destroyed()));
+    RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
+    RunPhase("reclaim and repair", WaitForConvergence());
+    RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
+
+    SeedResult result{seed_, context_.violation, workload_.history().size(),
+                      context_.GetElapsedTime()};
+    for (const std::string& violation : CheckHistory(workload_.history(), 1)) {
+      result.violation = "P2: " + violation;
+    }
+    for (const auto& [name, count] : context_.world.probes().hit_counts()) {
+      result.hit_probes.emplace_back(name);
+    }
+    return result;
+  }
+
+ private:
+  // Does nothing after a violation.
+  void RunPhase(std::string_view name, Task<> task) {
+    if (!context_.violation.empty()) return;
+    spdlog::info("start of {}", name);
+    TaskScope phase;
+    phase.Spawn(std::move(task));
+    const auto handle_event = [&] {
+      metadata_checker_.CheckChanges();
+      if (is_tracing_) TraceProbes();
+      return phase.empty() || !context_.violation.empty();
+    };
+    if (context_.world.RunUntil(handle_event, kPhaseTimeout)) return;
+    context_.ReportViolation("convergence: timeout in {}: {}", name,
+                             FindConvergenceObstacle(context_));
+  }
+
+  void TraceProbes() {
+    for (const auto& [name, count] : context_.world.probes().hit_counts()) {
+      if (std::exchange(traced_hit_counts_[name], count) != count) spdlog::debug("probe {}", name);
+    }
+  }
+
+  Task<> CreateVolumes() {
+    const Result<> created = co_await context_.cluster.CreateVolumes(context_.scenario.volumes);
+    if (!created) context_.ReportViolation("cannot create a volume: {}", created.error().message);
+  }
+
+  Task<> InjectFaults() {
+    workload_.StartClients();
+    faults_.Start();
+    TaskScope commands;
+    commands.Spawn(SendOperatorCommands(context_));
+    for (int count = 0; count < kDurabilityCheckCount; ++count) {
+      co_await context_.clock.SleepFor(context_.scenario.fault_phase_duration /
+                                       kDurabilityCheckCount);
+      durability_.CheckTwoCopies();
+    }
+    commands.CancelAll();
+    co_await faults_.Stop();
+    co_await context_.clock.SleepFor(DrawDuration(context_.random, 10ms, 20s));
+    workload_.StopClients();
+  }
+
+  Task<> WaitForConvergence() {
+    do {
+      (co_await context_.cluster.WaitForLeader())->SetReclaimAll(true);
+      co_await context_.clock.SleepFor(kConvergenceCheckInterval);
+    } while (!FindConvergenceObstacle(context_).empty());
+    durability_.CheckFullyReclaimed();
+  }
+
+  // The power cut empties every cache and redirect map.
+  Task<> VerifyAfterPowerCut() {
+    context_.cluster.SetMainsPower(false);
+    context_.cluster.SetMainsPower(true);
+    co_await workload_.VerifyVolumes(/*should_write=*/false);
+  }
+
+  uint64_t seed_;
+  bool is_tracing_ = spdlog::should_log(spdlog::level::debug);
+  std::map<std::string_view, uint64_t> traced_hit_counts_;
+  SimulationContext context_;
+  DurabilityChecker durability_{context_};
+  MetadataChecker metadata_checker_{context_};
+  PowerOffChecker power_off_checker_{context_, durability_};
+  ClientWorkload workload_{context_, durability_};
+  FaultInjector faults_{context_, workload_};
+};
+
+}  // namespace
+
+SeedResult SimulateSeed(uint64_t seed, bool should_trace) {
+  const absl::Cleanup logger_restorer = [previous = spdlog::default_logger()] {
+    spdlog::set_default_logger(previous);
+  };
+  const auto sink = std::make_shared<TraceSink>();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("trace", sink));
+  spdlog::default_logger()->set_level(should_trace ? spdlog::level::debug : spdlog::level::off);
+  FaultSimulation simulation(seed);
+  sink->clock = &simulation.clock();
+  return simulation.Run();
+}
+
+}  // namespace spindown

@@ -1,0 +1,86 @@
+#include "fault_simulation/gateway_host.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kTransitTime = 50us;
+constexpr Duration kCloseDelay = 20ms;
+
+Task<> ExecuteRequest(VolumeConnection& connection, SessionRequest request) {
+  Result<SessionRequest::Response> response;
+  if (request.type == SessionRequest::Type::kRead) {
+    Result<Payload> data = co_await connection.Read(request.range);
+    if (!data) co_return request.response.SetValue(ForwardError(data));
+    response->data = *std::move(data);
+  } else if (request.type == SessionRequest::Type::kGetAllocation) {
+    Result<std::vector<ByteRange>> allocated = co_await connection.GetAllocation(request.range);
+    if (!allocated) co_return request.response.SetValue(ForwardError(allocated));
+    response->allocated = *std::move(allocated);
+  } else {
+    const Result<> written =
+        co_await (request.value == kZeroValue
+                      ? connection.WriteZeros(request.range)
+                      : connection.Write(request.range.offset,
+                                         MakeSectorBytes(request.value, request.range)));
+    if (!written) response = ForwardError(written);
+  }
+  request.response.SetValue(std::move(response));
+}
+
+Task<> CloseWhenDetached(VolumeConnection& connection, Session& session) {
+  co_await connection.WaitUntilDetached();
+  session.Close();
+}
+
+}  // namespace
+
+GatewayHost::GatewayHost(SimulatedCluster& cluster, std::string address)
+    : cluster_(cluster), address_(std::move(address)) {
+  Start();
+}
+
+void GatewayHost::Start() {
+  if (!gateway_) gateway_.emplace(cluster_, address_);
+}
+
+void GatewayHost::Kill() {
+  sessions_.CancelAll();
+  gateway_.reset();
+}
+
+std::shared_ptr<Session> GatewayHost::Connect(std::string volume_name) {
+  auto session = std::make_shared<Session>();
+  if (gateway_) {
+    sessions_.Spawn(ServeSession(session, std::move(volume_name)));
+  } else {
+    session->Close();
+  }
+  return session;
+}
+
+Task<> GatewayHost::ServeSession(std::shared_ptr<Session> session, std::string volume_name) {
+  const absl::Cleanup closer = [&session] { session->Close(); };
+  // Waiting on the process's clock suspends the session during a pause.
+  Clock& clock = gateway_->process.clock();
+  co_await clock.SleepFor(kTransitTime);
+  const auto connection = co_await gateway_->client->Open(std::move(volume_name));
+  if (!connection) co_return;
+  session->is_established = true;
+  session->changed.NotifyAll();
+
+  TaskScope tasks;
+  tasks.Spawn(CloseWhenDetached(**connection, *session));
+  while (!session->is_closed) {
+    co_await session->changed.Wait();
+    co_await clock.SleepFor(kTransitTime);
+    for (SessionRequest& request : std::exchange(session->requests, {})) {
+      tasks.Spawn(ExecuteRequest(**connection, std::move(request)));
+    }
+  }
+  // The gateway notices the end of the connection only some time after its last request.
+  co_await clock.SleepFor(kCloseDelay);
+}
+
+}  // namespace spindown

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulator/cluster/simulated_cluster.h"
+#include "workload/sector_contents.h"
+
+namespace spindown {
+
+struct SessionRequest {
+  enum class Type : uint8_t { kRead, kWrite, kGetAllocation };
+  struct Response {
+    Payload data;
+    std::vector<ByteRange> allocated;
+  };
+
+  Type type = Type::kRead;
+  ByteRange range;
+  WriteValue value = kZeroValue;
+  Promise<Result<Response>> response;
+};
+
+// The counterpart of an NBD connection. As with TCP, a paused gateway still receives the requests
+// that the client sent before it closed the connection.
+struct Session {
+  void Close() {
+    is_closed = true;
+    changed.NotifyAll();
+  }
+
+  bool is_established = false;
+  bool is_closed = false;  // By either side.
+  std::vector<SessionRequest> requests;
+  WaitQueue changed;
+};
+
+// A gateway process that can be paused, killed and started again.
+class GatewayHost {
+ public:
+  GatewayHost(SimulatedCluster& cluster, std::string address);
+
+  const std::string& address() const { return address_; }
+  // Returns null while the gateway is not running.
+  VirtualProcess* FindProcess() { return gateway_ ? &gateway_->process : nullptr; }
+  void Start();
+  void Kill();
+
+  std::shared_ptr<Session> Connect(std::string volume_name);
+
+ private:
+  Task<> ServeSession(std::shared_ptr<Session> session, std::string volume_name);
+
+  SimulatedCluster& cluster_;
+  std::string address_;
+  std::optional<SimulatedGateway> gateway_;
+  TaskScope sessions_;
+};
+
+}  // namespace spindown

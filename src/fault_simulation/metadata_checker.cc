@@ -1,0 +1,90 @@
+#include "fault_simulation/metadata_checker.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+std::string FormatDisk(DiskId disk) {
+  return fmt::format("{}/{}", FormatNodeName(disk.node), disk.index);
+}
+
+std::string DescribeVolumeState(const VolumeState& state) {
+  std::string text = fmt::format("volume {} attachment={}", state.id, state.attachment_generation);
+  for (const StreamRecord& stream : state.streams) {
+    text += fmt::format(" stream{}({} {} {}..{})", stream.id, FormatDisk(stream.members[0].disk),
+                        FormatDisk(stream.members[1].disk), stream.start_index,
+                        stream.end_index ? fmt::to_string(*stream.end_index) : "");
+  }
+  for (const RunState& run : state.runs) {
+    for (const HomeRecord& home : run.homes) {
+      text +=
+          fmt::format(" home{}({} {}.{}{})", home.id, FormatDisk(home.disk), home.watermark.epoch(),
+                      home.watermark.sequence(), home.is_readable ? "" : " unreadable");
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+void MetadataChecker::CheckChanges() {
+  const Revision revision = context_.cluster.metadata().revision();
+  if (std::exchange(checked_revision_, revision) == revision) return;
+  for (const EpochRecord& epoch : context_.ListMetadata<EpochRecord>()) {
+    CheckEpoch(std::exchange(epochs_[epoch.id], epoch), epoch);
+  }
+  for (const VolumeState& state : context_.ListMetadata<VolumeState>()) {
+    CheckVolumeState(std::exchange(states_[state.id], state), state);
+  }
+}
+
+void MetadataChecker::CheckEpoch(const EpochRecord& previous, const EpochRecord& current) {
+  Require(current.epoch >= previous.epoch, current.id, "the epoch never decreases");
+  Require(current.epoch != previous.epoch || (current.manager == previous.manager &&
+                                              current.manager_boot_id == previous.manager_boot_id),
+          current.id, "an epoch has one manager");
+}
+
+void MetadataChecker::CheckVolumeState(const VolumeState& previous, const VolumeState& current) {
+  if (spdlog::should_log(spdlog::level::debug) &&
+      EncodeToString(previous) != EncodeToString(current)) {
+    spdlog::debug("{}", DescribeVolumeState(current));
+  }
+  Require(current.next_stream_id >= previous.next_stream_id &&
+              current.next_home_id >= previous.next_home_id &&
+              current.attachment_generation >= previous.attachment_generation,
+          current.id, "counters never decrease");
+  for (const StreamRecord& stream : current.streams) CheckStream(previous, stream);
+  for (const RunState& run : current.runs) {
+    Require(std::ranges::any_of(run.homes, &HomeRecord::is_readable), current.id,
+            "each run has a readable home");
+  }
+}
+
+void MetadataChecker::CheckStream(const VolumeState& previous_state, const StreamRecord& stream) {
+  const VolumeId volume = previous_state.id;
+  Require(stream.members[0].disk.node != stream.members[1].disk.node, volume,
+          "a log pair spans two machines");
+  Require(stream.start_index <= stream.end_index.value_or(UINT64_MAX), volume,
+          "a stream starts at or before its seal");
+  const auto previous = std::ranges::find(previous_state.streams, stream.id, &StreamRecord::id);
+  if (previous == previous_state.streams.end()) {
+    Require(stream.id >= previous_state.next_stream_id, volume, "stream IDs are not reused");
+    for (const StreamMember& member : stream.members) {
+      Require(
+          context_.GetMetadata<NodeRecord>(member.disk.node).power_state != NodePowerState::kOff,
+          volume, "no stream opens on a node that is off");
+    }
+    return;
+  }
+  Require(stream.start_index >= previous->start_index, volume, "a start index never decreases");
+  Require(!previous->end_index || previous->end_index == stream.end_index, volume,
+          "seals are immutable");
+}
+
+void MetadataChecker::Require(bool condition, VolumeId volume, std::string_view invariant) {
+  if (!condition) context_.ReportViolation("invariant of volume {}: {}", volume, invariant);
+}
+
+}  // namespace spindown

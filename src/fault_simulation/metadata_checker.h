@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "fault_simulation/simulation_context.h"
+
+namespace spindown {
+
+// Checks the invariants of the metadata store: a volume's epoch and counters never decrease, seals
+// are immutable, IDs are not reused, and the members of a log pair are on different machines.
+class MetadataChecker {
+ public:
+  explicit MetadataChecker(SimulationContext& context) : context_(context) {}
+
+  // Call it after each event.
+  void CheckChanges();
+
+ private:
+  void CheckEpoch(const EpochRecord& previous, const EpochRecord& current);
+  void CheckVolumeState(const VolumeState& previous, const VolumeState& current);
+  void CheckStream(const VolumeState& previous_state, const StreamRecord& stream);
+  void Require(bool condition, VolumeId volume, std::string_view invariant);
+
+  SimulationContext& context_;
+  Revision checked_revision_ = 0;
+  std::map<VolumeId, EpochRecord> epochs_;
+  std::map<VolumeId, VolumeState> states_;
+};
+
+}  // namespace spindown

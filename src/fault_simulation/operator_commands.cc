@@ -1,0 +1,134 @@
+#include "fault_simulation/operator_commands.h"
+
+#include <algorithm>
+#include <array>
+
+namespace spindown {
+namespace {
+
+constexpr size_t kMaxServerCount = 10;
+constexpr uint64_t kResizeStep = 36 * kKiB;
+constexpr uint64_t kMaxVolumeSize = kMiB;
+
+VolumeId DrawVolume(SimulationContext& context) {
+  return 1 + context.random.DrawBelow(context.scenario.volumes.size());
+}
+
+void SetVolumeSleeping(SimulationContext& context, Leader& leader) {
+  const VolumeId volume = DrawVolume(context);
+  leader.SetVolumeSleeping(volume, context.random.DrawBernoulli(0.7));
+}
+
+void ResizeVolume(SimulationContext& context, Leader& leader) {
+  const auto volume = context.GetMetadata<VolumeRecord>(DrawVolume(context));
+  leader.UpdateVolume(volume.id, {.size = std::min(volume.size + kResizeStep, kMaxVolumeSize)});
+}
+
+void CreateOrDeleteVolume(SimulationContext& context, Leader& leader) {
+  const VolumeId last_id = context.ListMetadata<VolumeRecord>().back().id;
+  if (last_id > context.scenario.volumes.size()) {
+    leader.DeleteVolume(last_id);
+  } else {
+    leader.CreateVolume({.name = "temporary", .size = kResizeStep});
+  }
+}
+
+void SetCap(SimulationContext& context, Leader& leader) {
+  Random& random = context.random;
+  const uint32_t machine_count = 1 + random.DrawBelow(context.cluster.servers().size());
+  const double watts = machine_count * context.cluster.config().node.boot_watts;
+  auto request = DrawChoice<CapRequest>(random, {{.shed_percent = 30},
+                                                 {.cap = {.max_machine_count = machine_count}},
+                                                 {.cap = {.max_watts = watts}}});
+  request.cap.is_soft = random.DrawBernoulli(0.2);
+  if (random.DrawBernoulli(0.5)) request.expires_after = DrawDuration(random, 1s, 2min);
+  leader.SetCap(request);
+}
+
+void RestorePower(SimulationContext& /*context*/, Leader& leader) { leader.RestorePower(); }
+
+void StartEmergency(SimulationContext& context, Leader& leader) {
+  context.is_emergency_possible = true;
+  leader.StartEmergency(DrawDuration(context.random, 5s, 2min));
+}
+
+void DrainNode(SimulationContext& context, Leader& leader) {
+  const NodeId node = context.DrawServer().id();
+  leader.ApplyNodeAction(node, context.GetMetadata<NodeRecord>(node).is_evacuating
+                                   ? NodeAction::kUndrain
+                                   : NodeAction::kDrain);
+}
+
+void AddNode(SimulationContext& context, Leader& /*leader*/) {
+  if (context.cluster.servers().size() < kMaxServerCount) context.cluster.AddServer();
+}
+
+void SetPolicy(SimulationContext& context, Leader& leader) {
+  leader.SetPolicy(DrawPolicyName(context.random));
+}
+
+void SetReclaimAll(SimulationContext& context, Leader& leader) {
+  leader.SetReclaimAll(context.random.DrawBernoulli(0.5));
+}
+
+struct CommandType {
+  std::string_view probe_name;
+  void (*send)(SimulationContext&, Leader&);
+  double enabled_probability;
+};
+
+constexpr auto kCommandTypes = std::to_array<CommandType>({
+    {"operator.sleep_or_wake", SetVolumeSleeping, 0.5},
+    {"operator.resize", ResizeVolume, 0.2},
+    {"operator.create_or_delete", CreateOrDeleteVolume, 0.2},
+    {"operator.cap", SetCap, 0.5},
+    {"operator.restore", RestorePower, 0.8},
+    {"operator.emergency", StartEmergency, 0.1},
+    {"operator.drain", DrainNode, 0.4},
+    {"operator.add_node", AddNode, 0.15},
+    {"operator.policy", SetPolicy, 0.15},
+    {"operator.reclaim_all", SetReclaimAll, 0.4},
+});
+
+// `send` is Future<Result<>>(Leader&).
+template <typename Send>
+Task<> RetryCommand(SimulationContext& context, Send send) {
+  while (true) {
+    Leader* leader = co_await context.cluster.WaitForLeader();
+    const Result<> result = co_await send(*leader);
+    if (result) co_return;
+    spdlog::info("the command failed: {}", result.error().message);
+    co_await context.clock.SleepFor(1s);
+  }
+}
+
+}  // namespace
+
+Task<> SendOperatorCommands(SimulationContext& context) {
+  Random& random = context.random;
+  std::vector<CommandType> types;
+  std::ranges::copy_if(kCommandTypes, std::back_inserter(types), [&](const CommandType& type) {
+    return random.DrawBernoulli(type.enabled_probability);
+  });
+  const Duration max_interval = context.scenario.fault_phase_duration / 2;
+  while (!types.empty()) {
+    co_await context.clock.SleepFor(DrawDuration(random, max_interval / 100, max_interval));
+    Leader* leader = co_await context.cluster.WaitForLeader();
+    const CommandType& type = types[random.DrawBelow(types.size())];
+    context.world.probes().RecordHit(type.probe_name);
+    type.send(context, *leader);
+  }
+}
+
+Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
+  co_await RetryCommand(context, [](Leader& leader) { return leader.RestorePower(); });
+  if (is_machine_destroyed) context.cluster.AddServer();
+  for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
+    const bool should_remove = is_machine_destroyed && node.id == context.damaged_node;
+    const NodeAction action = should_remove ? NodeAction::kRemove : NodeAction::kUndrain;
+    co_await RetryCommand(context,
+                          [&](Leader& leader) { return leader.ApplyNodeAction(node.id, action); });
+  }
+}
+
+}  // namespace spindown

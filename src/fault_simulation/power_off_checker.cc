@@ -1,0 +1,73 @@
+#include "fault_simulation/power_off_checker.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kSampleInterval = 100ms;
+// A volume that wakes after a power-off was ordered has to wait for the boot.
+constexpr Duration kMinAwakeDuration = 10s;
+
+}  // namespace
+
+PowerOffChecker::PowerOffChecker(SimulationContext& context, DurabilityChecker& durability)
+    : context_(context), durability_(durability) {
+  context.cluster.AddProcessEndObserver(
+      [this](SimulatedServer& server, ProcessEndCause cause) { CheckProcessEnd(server, cause); });
+  tasks_.Spawn(TrackAwakeVolumes());
+}
+
+Task<> PowerOffChecker::TrackAwakeVolumes() {
+  while (true) {
+    co_await context_.clock.SleepFor(kSampleInterval);
+    const Leader* leader = context_.cluster.FindLeader();
+    if (leader == nullptr) continue;
+    for (const auto& [id, plan] : leader->plan().volumes) {
+      Duration& duration = awake_durations_[id];
+      duration = plan.power_state == VolumePowerState::kSleeping ? 0s : duration + kSampleInterval;
+    }
+  }
+}
+
+void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause) {
+  if (cause == ProcessEndCause::kRefusal && server.id() != context_.damaged_node) {
+    context_.ReportViolation("{} refuses to run: {}", server.address(),
+                             server.refusal().value_or(Error()).message);
+  }
+  if (cause == ProcessEndCause::kPowerOff) {
+    spdlog::info("{} powers itself off", server.address());
+    durability_.CheckTwoCopies();
+  }
+  if (context_.is_emergency_possible) return;
+  if (cause == ProcessEndCause::kBmcReset) {
+    context_.ReportViolation("P3: the controller forced the live node {} off", server.address());
+  } else if (cause == ProcessEndCause::kPowerOff) {
+    context_.world.probes().RecordHit("checker.power_off");
+    durability_.CheckLogsAreUnneeded(server.id());
+    CheckAwakeVolumesKeepAHome(server.id());
+  }
+}
+
+void PowerOffChecker::CheckAwakeVolumesKeepAHome(NodeId node) {
+  const auto is_on_node = [&](const HomeRecord& home) {
+    return home.is_readable && home.disk.node == node;
+  };
+  // A server that an injected fault has stopped counts as powered.
+  const auto is_powered = [&](const HomeRecord& home) {
+    return home.is_readable &&
+           context_.GetMetadata<NodeRecord>(home.disk.node).power_state != NodePowerState::kOff;
+  };
+  for (const VolumeState& volume : context_.ListMetadata<VolumeState>()) {
+    if (awake_durations_[volume.id] < kMinAwakeDuration) continue;
+    for (const RunState& run : volume.runs) {
+      if (std::ranges::any_of(run.homes, is_on_node) &&
+          std::ranges::none_of(run.homes, is_powered)) {
+        context_.ReportViolation("P3: {} powers off with the last home of the awake volume {}",
+                                 FormatNodeName(node), volume.id);
+      }
+    }
+  }
+}
+
+}  // namespace spindown

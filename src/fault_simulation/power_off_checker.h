@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "fault_simulation/durability_checker.h"
+#include "fault_simulation/simulation_context.h"
+
+namespace spindown {
+
+// Checks promise P3 whenever the cluster itself ends a node process.
+class PowerOffChecker {
+ public:
+  PowerOffChecker(SimulationContext& context, DurabilityChecker& durability);
+
+ private:
+  Task<> TrackAwakeVolumes();
+  void CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause);
+  void CheckAwakeVolumesKeepAHome(NodeId node);
+
+  SimulationContext& context_;
+  DurabilityChecker& durability_;
+  std::map<VolumeId, Duration> awake_durations_;  // Uninterrupted, in the leader's plan.
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

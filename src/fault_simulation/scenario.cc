@@ -1,0 +1,77 @@
+#include "fault_simulation/scenario.h"
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kHomeRegionSize = 8 * kMiB;
+
+Config DrawConfig(Random& random) {
+  Config config;
+  config.policy.name = DrawPolicyName(random);
+  config.policy.reclaim_interval = DrawDuration(random, 10s, 3h);
+  config.policy.max_disk_cycles_per_day = DrawChoice(random, {12.0, 1e6});
+  config.policy.stripe_width = DrawChoice(random, {1, 1, 2, 4});
+  config.disk.profile = DrawChoice(random, {"sas-10k", "sas-10k", "nearline-7200", "passthrough"});
+  config.disk.spin_up_seconds = DrawChoice(random, {DiskConfig::kProfileValue, 1.0});
+  config.disk.log_capacity = DrawChoice(random, {64 * kKiB, 128 * kKiB, 512 * kKiB, 16 * kMiB});
+  config.disk.capacity = config.disk.log_capacity + kHomeRegionSize;
+  config.disk.extent_size = DrawChoice(random, {4 * kKiB, 16 * kKiB, 64 * kKiB});
+  config.node.disk_count = DrawChoice(random, {1, 2, 3});
+  config.node.cache_size = DrawChoice<uint64_t>(random, {0, 64 * kKiB, 64 * kMiB});
+  config.node.boot_time = DrawChoice<Duration>(random, {100ms, 5s, 60s});
+  config.node.shutdown_time = DrawChoice<Duration>(random, {100ms, 7s});
+  config.manager.request_timeout = DrawChoice<Duration>(random, {20s, 10min, 10min});
+  return config;
+}
+
+}  // namespace
+
+std::string DrawPolicyName(Random& random) {
+  return DrawChoice(random, {"always-on", "idle-timeout", "offload", "adaptive", "adaptive"});
+}
+
+Scenario DrawScenario(Random& random) {
+  Scenario scenario{
+      .cluster = {.config = DrawConfig(random),
+                  .node_count = DrawChoice(random, {3U, 4U, 4U, 5U, 6U, 8U}),
+                  .controller_count = DrawChoice(random, {1U, 2U, 3U}),
+                  .storage = {.max_latency = DrawDuration(random, 100us, 20ms)}},
+      .gateway_count = DrawChoice(random, {2U, 3U}),
+      .max_request_size = DrawChoice(random, {kKiB, 4 * kKiB, 16 * kKiB}),
+      .write_fraction = DrawChoice(random, {0.3, 0.6, 0.9}),
+      .zeroing_fraction = DrawChoice(random, {0.0, 0.03, 0.2}),
+      .max_client_idle_time = DrawDuration(random, 10s, 5min),
+      .fault_phase_duration = DrawDuration(random, 20s, 5min),
+  };
+  scenario.max_fault_interval = scenario.fault_phase_duration / DrawChoice(random, {2, 5, 15});
+  for (uint32_t count = DrawChoice(random, {1, 2, 3}); scenario.volumes.size() < count;) {
+    scenario.volumes.push_back({
+        .name = fmt::format("volume{}", scenario.volumes.size() + 1),
+        .size = DrawChoice(random, {16 * kKiB, 100 * kKiB, 512 * kKiB}),
+        .volume_class = DrawChoice(random, {VolumeClass::kStandard, VolumeClass::kStandard,
+                                            VolumeClass::kLatency, VolumeClass::kArchive}),
+        .replica_count = scenario.cluster.node_count > 3 ? DrawChoice(random, {2U, 2U, 2U, 3U}) : 2,
+        .is_preallocated = random.DrawBernoulli(0.3),
+    });
+  }
+  return scenario;
+}
+
+std::string DescribeScenario(const Scenario& scenario) {
+  const Config& config = scenario.cluster.config;
+  std::string text = fmt::format(
+      "nodes={} disks={} controllers={} policy={} profile={} log={} cache={} boot={}s timeout={}s",
+      scenario.cluster.node_count, config.node.disk_count, scenario.cluster.controller_count,
+      config.policy.name, config.disk.profile, FormatSize(config.disk.log_capacity),
+      FormatSize(config.node.cache_size), ToSeconds(config.node.boot_time),
+      ToSeconds(config.manager.request_timeout));
+  for (const VolumeSpecification& volume : scenario.volumes) {
+    text += fmt::format(" {}={}x{},{}", volume.name, volume.replica_count, FormatSize(volume.size),
+                        FormatEnum(volume.volume_class));
+  }
+  return text;
+}
+
+}  // namespace spindown

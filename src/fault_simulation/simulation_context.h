@@ -1,0 +1,59 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <string>
+#include <vector>
+
+#include "fault_simulation/scenario.h"
+#include "metadata/records.h"
+
+namespace spindown {
+
+// What the workload, the fault injectors and the checkers of one seed share.
+struct SimulationContext {
+  explicit SimulationContext(uint64_t seed) : world(seed) {}
+
+  Duration GetElapsedTime() const { return clock.GetTime().time_since_epoch(); }
+  SimulatedServer& DrawServer() {
+    return cluster.servers()[random.DrawBelow(cluster.servers().size())];
+  }
+
+  // Reads the metadata store without delays or faults.
+  template <typename Record>
+  std::vector<Record> ListMetadata() {
+    std::vector<Record> records;
+    for (const KeyValue& entry : cluster.metadata().List(std::string(Record::kKeyPrefix))) {
+      records.push_back(DecodeRecord<Record>(entry).value().record);
+    }
+    return records;
+  }
+  // Returns a default record if there is none.
+  template <typename Record>
+  Record GetMetadata(uint32_t id) {
+    const auto stored = DecodeRecord<Record>(cluster.metadata().Get(MakeKey<Record>(id)));
+    return stored ? stored->record : Record();
+  }
+
+  // Ends the simulation after the current event. Only the first violation is kept.
+  template <typename... Arguments>
+  void ReportViolation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!violation.empty()) return;
+    violation =
+        fmt::format("{} (at {:.6f} s)", fmt::format(format, std::forward<Arguments>(arguments)...),
+                    ToSeconds(GetElapsedTime()));
+  }
+
+  VirtualWorld world;
+  Clock& clock = world.clock();
+  Random random{world.random()()};
+  const Scenario scenario = DrawScenario(random);
+  // The one machine whose disks the fault model lets fail. 0 until the first such fault.
+  NodeId damaged_node = 0;
+  // Set once a forced shutdown has been requested, to which promise P3 does not apply.
+  bool is_emergency_possible = false;
+  std::string violation;
+  SimulatedCluster cluster{world, scenario.cluster};
+};
+
+}  // namespace spindown
