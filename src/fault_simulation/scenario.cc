@@ -22,7 +22,18 @@ Config DrawConfig(Random& random) {
   config.node.cache_size = DrawChoice<uint64_t>(random, {0, 64 * kKiB, 64 * kMiB});
   config.node.boot_time = DrawChoice<Duration>(random, {100ms, 5s, 60s});
   config.node.shutdown_time = DrawChoice<Duration>(random, {100ms, 7s});
-  config.manager.request_timeout = DrawChoice<Duration>(random, {20s, 10min, 10min});
+  config.manager = {
+      .request_timeout = DrawChoice<Duration>(random, {20s, 10min, 10min}),
+      .hedge_delay = DrawChoice<Duration>(random, {5ms, 70ms, 70ms}),
+      .max_map_entry_count = DrawChoice(random, {32U, 1'000'000U, 1'000'000U}),
+      .max_offloaded_size = DrawChoice(random, {64 * kKiB, kGiB, kGiB}),
+      .lazy_reclaim_age = DrawDuration(random, 1s, 15min),
+      .commit_interval = DrawDuration(random, 1s, 20s),
+      .scrub_interval = DrawChoice<Duration>(random, {0s, 5s, 30s}),
+      .write_buffer_fraction = DrawChoice(random, {0.0, 0.25}),
+      .cache_block_size = DrawChoice(random, {4 * kKiB, 64 * kKiB}),
+      .read_ahead_size = DrawChoice<uint64_t>(random, {0, 8 * kKiB, 64 * kKiB}),
+  };
   return config;
 }
 
