@@ -5,6 +5,7 @@ spindown_add_module(cli DEPENDS
   spindown_config
   spindown_controller_api
   spindown_deployment
+  spindown_fault_simulation
   spindown_load
   spindown_metadata_journal
   spindown_nbd

@@ -11,6 +11,7 @@
 #include "cli/metadata_command.h"
 #include "cli/replay_command.h"
 #include "cli/simulate_command.h"
+#include "cli/simulate_faults_command.h"
 #include "cli/stress_command.h"
 
 namespace spindown {
@@ -29,6 +30,7 @@ void AddCommands(Command root) {
   AddStressCommand(root);
   AddDaemonCommand(root);
   AddMetadataCommand(root);
+  AddSimulateFaultsCommand(root);
   AddCredentialsCommand(root);
   AddConfigCommand(root);
   AddManualCommand(root);
