@@ -11,6 +11,10 @@
 namespace spindown {
 namespace {
 
+using fault_simulation::SeedRange;
+using fault_simulation::SeedResult;
+using fault_simulation::SimulateSeed;
+
 constexpr uint64_t kProgressInterval = 10000;
 
 struct SimulateFaultsOptions {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 constexpr double kReconnectProbability = 0.1;  // After each burst.
@@ -186,4 +186,4 @@ void ClientWorkload::CheckError(const HistoryOperation& operation, const Error& 
                            ToSeconds(elapsed), error.message);
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -8,7 +8,7 @@
 #include "fault_simulation/gateway_host.h"
 #include "fault_simulation/simulation_context.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Concurrent clients that record their history. Each volume has two writers and a reader. A client
 // abandons its connection after a timeout or at random, and continues on any gateway.
@@ -61,4 +61,4 @@ class ClientWorkload {
   TaskScope clients_;
 };
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

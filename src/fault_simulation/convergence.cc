@@ -2,7 +2,7 @@
 
 #include <set>
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 std::string FindRunObstacle(const ClusterObservation& cluster, const RunState& run,
@@ -55,4 +55,4 @@ std::string FindConvergenceObstacle(SimulationContext& context) {
   return {};
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -4,10 +4,10 @@
 
 #include "fault_simulation/simulation_context.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Returns why the cluster has not converged, or an empty string if no node is failed and every
 // volume serves, has all its homes on working disks, and has nothing left in the logs.
 std::string FindConvergenceObstacle(SimulationContext& context);
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

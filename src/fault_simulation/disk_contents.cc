@@ -2,7 +2,7 @@
 
 #include "hardware/sector_format.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 void VisitStoredSectors(const VirtualStorage& storage,
                         const std::function<void(std::string_view, bool)>& visit) {
@@ -26,4 +26,4 @@ void VisitStoredSectors(const VirtualStorage& storage,
   }
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -5,11 +5,11 @@
 
 #include "runtime/virtual/virtual_storage.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Calls `visit(sector, is_log)` for each written, durable sector of the disks in `storage`. It
 // interprets no index or table, so it also visits sectors whose space is free.
 void VisitStoredSectors(const VirtualStorage& storage,
                         const std::function<void(std::string_view, bool)>& visit);
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -8,7 +8,7 @@
 
 #include "fault_simulation/disk_contents.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 uint64_t GetFingerprint(const char* sector) {
@@ -125,4 +125,4 @@ void DurabilityChecker::ReportSector(const Sector& sector, std::string_view prob
                            format_nodes(sector.home_nodes), context_.damaged_node);
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -8,7 +8,7 @@
 #include "fault_simulation/simulation_context.h"
 #include "workload/history_checker.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Checks promises P1 and P3 against the bytes on the simulated disks, independently of any record
 // that the cluster keeps. The damaged machine counts as holding every sector.
@@ -56,4 +56,4 @@ class DurabilityChecker {
   std::vector<std::vector<Sector>> volumes_;
 };
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workload)
     : context_(context),
@@ -328,4 +328,4 @@ Task<> FaultInjector::DestroyMachine() {
   co_return;
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -7,7 +7,7 @@
 #include "fault_simulation/client_workload.h"
 #include "fault_simulation/simulation_context.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Injects a random subset of the fault model, with overlapping faults of random durations.
 class FaultInjector {
@@ -71,4 +71,4 @@ class FaultInjector {
   TaskScope schedule_;
 };
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

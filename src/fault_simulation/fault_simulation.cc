@@ -11,7 +11,7 @@
 #include "fault_simulation/operator_commands.h"
 #include "fault_simulation/power_off_checker.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 constexpr Duration kPhaseTimeout = 30min;
@@ -38,6 +38,7 @@ class FaultSimulation {
   const Clock& clock() const { return context_.clock; }
 
   SeedResult Run() {
+    spdlog::info("{}", DescribeScenario(context_.scenario));
     RunPhase("the creation of the volumes", CreateVolumes());
     RunPhase("the fault phase", InjectFaults());
     RunPhase("the operator's commands", RestoreCluster(context_, faults_.is_machine_destroyed()));
@@ -140,4 +141,4 @@ SeedResult SimulateSeed(uint64_t seed, bool should_trace) {
   return simulation.Run();
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -8,7 +8,7 @@
 
 #include "base/units.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 struct SeedResult {
   uint64_t seed = 0;
@@ -23,4 +23,4 @@ struct SeedResult {
 // log messages to standard error, with their virtual times.
 SeedResult SimulateSeed(uint64_t seed, bool should_trace = false);
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -4,7 +4,7 @@
 
 #include "fault_simulation/seed_runner.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 TEST(FaultSimulationTest, SeedGivesTheSameResultInAnotherProcess) {
@@ -18,4 +18,4 @@ TEST(FaultSimulationTest, SeedGivesTheSameResultInAnotherProcess) {
 }
 
 }  // namespace
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 constexpr Duration kTransitTime = 50us;
@@ -83,4 +83,4 @@ Task<> GatewayHost::ServeSession(std::shared_ptr<Session> session, std::string v
   co_await clock.SleepFor(kCloseDelay);
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -8,7 +8,7 @@
 #include "simulator/cluster/simulated_cluster.h"
 #include "workload/sector_contents.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 struct SessionRequest {
   enum class Type : uint8_t { kRead, kWrite, kGetAllocation };
@@ -59,4 +59,4 @@ class GatewayHost {
   TaskScope sessions_;
 };
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 std::string FormatDisk(DiskId disk) {
@@ -87,4 +87,4 @@ void MetadataChecker::Require(bool condition, VolumeId volume, std::string_view 
   if (!condition) context_.ReportViolation("invariant of volume {}: {}", volume, invariant);
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

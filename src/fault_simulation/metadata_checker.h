@@ -4,7 +4,7 @@
 
 #include "fault_simulation/simulation_context.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Checks the invariants of the metadata store: a volume's epoch and counters never decrease, seals
 // are immutable, IDs are not reused, and the members of a log pair are on different machines.
@@ -27,4 +27,4 @@ class MetadataChecker {
   std::map<VolumeId, VolumeState> states_;
 };
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 constexpr size_t kMaxServerCount = 10;
@@ -131,4 +131,4 @@ Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
   }
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

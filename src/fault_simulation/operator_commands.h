@@ -2,7 +2,7 @@
 
 #include "fault_simulation/simulation_context.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Sends random commands to the leader, without awaiting them, until the task is cancelled: sleep,
 // wake, sheds, caps, emergencies, node and volume changes, and changes of the policy.
@@ -12,4 +12,4 @@ Task<> SendOperatorCommands(SimulationContext& context);
 // damaged machine if `is_machine_destroyed`. Retries until every command has succeeded.
 Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed);
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 constexpr Duration kSampleInterval = 100ms;
@@ -70,4 +70,4 @@ void PowerOffChecker::CheckAwakeVolumesKeepAHome(NodeId node) {
   }
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -5,7 +5,7 @@
 #include "fault_simulation/durability_checker.h"
 #include "fault_simulation/simulation_context.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // Checks promise P3 whenever the cluster itself ends a node process.
 class PowerOffChecker {
@@ -23,4 +23,4 @@ class PowerOffChecker {
   TaskScope tasks_;
 };
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -2,7 +2,7 @@
 
 #include "base/text.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 constexpr uint64_t kHomeRegionSize = 8 * kMiB;
@@ -85,4 +85,4 @@ std::string DescribeScenario(const Scenario& scenario) {
   return text;
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

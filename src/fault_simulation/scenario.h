@@ -7,7 +7,7 @@
 
 #include "simulator/cluster/simulated_cluster.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // The cluster and the load of one seed.
 struct Scenario {
@@ -38,4 +38,4 @@ inline Duration DrawDuration(Random& random, Duration minimum, Duration maximum)
                      std::pow(ToSeconds(maximum) / ToSeconds(minimum), random.DrawFraction()));
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -12,7 +12,7 @@
 #include "base/result_macros.h"
 #include "runtime/posix/file_descriptor.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 namespace {
 
 constexpr rlimit kCpuSecondsLimit = {.rlim_cur = 120, .rlim_max = 121};
@@ -73,4 +73,4 @@ Result<> RunSeeds(SeedRange range, uint32_t job_count,
   return {};
 }
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

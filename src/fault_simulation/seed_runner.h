@@ -5,7 +5,7 @@
 #include "base/result.h"
 #include "fault_simulation/fault_simulation.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 struct SeedRange {
   uint64_t first_seed = 1;
@@ -18,4 +18,4 @@ struct SeedRange {
 Result<> RunSeeds(SeedRange range, uint32_t job_count,
                   const std::function<void(const SeedResult&)>& handle_result);
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation

@@ -8,7 +8,7 @@
 #include "fault_simulation/scenario.h"
 #include "metadata/records.h"
 
-namespace spindown {
+namespace spindown::fault_simulation {
 
 // What the workload, the fault injectors and the checkers of one seed share.
 struct SimulationContext {
@@ -56,4 +56,4 @@ struct SimulationContext {
   SimulatedCluster cluster{world, scenario.cluster};
 };
 
-}  // namespace spindown
+}  // namespace spindown::fault_simulation
