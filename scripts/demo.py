@@ -20,8 +20,11 @@ import nbd
 
 MIB = 1024 * 1024
 VOLUME_NAMES = ("share", "database")
-VOLUME_SIZE = 32 * MIB
-NIGHT_WRITE_SIZE = 16 * 1024
+# The volumes are thin: they span many disks, and only the written regions use host storage.
+VOLUME_SIZE = 3 * MIB * MIB
+REGION_SIZE = MIB
+REGION_OFFSETS = range(0, VOLUME_SIZE, VOLUME_SIZE // 32)
+PERIODIC_WRITE_SIZE = 16 * 1024
 TIME_SCALE = 10
 SAMPLE_INTERVAL_SECONDS = 4
 WATTS_PER_BAR_CHARACTER = 5
@@ -37,19 +40,21 @@ class CheckedVolume:
 
     def __init__(self, uri: str) -> None:
         self.uri = uri
-        self.expected_contents = bytearray(VOLUME_SIZE)
+        self.expected_regions = {offset: bytearray(REGION_SIZE) for offset in REGION_OFFSETS}
         self.connection = nbd.NBD()
         self.connection.connect_uri(uri)
 
-    def write_random_data(self, offset: int, size: int) -> None:
+    def write_random_data(self, region_offset: int, size: int) -> None:
         data = random.randbytes(size)
-        self.connection.pwrite(data, offset)
-        self.expected_contents[offset : offset + size] = data
+        offset = random.randrange(0, REGION_SIZE, size)
+        self.connection.pwrite(data, region_offset + offset)
+        self.expected_regions[region_offset][offset : offset + size] = data
 
     def verify_contents(self) -> None:
-        for offset in range(0, VOLUME_SIZE, MIB):
-            if self.connection.pread(MIB, offset) != self.expected_contents[offset : offset + MIB]:
-                raise ValueError(f"{self.uri} returned wrong data in the MiB at offset {offset}")
+        for offset, expected in self.expected_regions.items():
+            if self.connection.pread(REGION_SIZE, offset) != expected:
+                raise ValueError(f"{self.uri} returned wrong data in the region at offset {offset}")
+        print(f"  {self.uri}: all {len(REGION_OFFSETS) * REGION_SIZE} written bytes are correct.")
 
 
 class Demo:
@@ -95,8 +100,8 @@ class Demo:
             uri = self.run_command("volume", "create", name, f"--size={VOLUME_SIZE}").strip()
             print(f"  {uri}")
             self.volumes.append(CheckedVolume(uri))
-            for offset in range(0, VOLUME_SIZE, MIB):
-                self.volumes[-1].write_random_data(offset, MIB)
+            for offset in REGION_OFFSETS:
+                self.volumes[-1].write_random_data(offset, REGION_SIZE)
 
     def change_volume_states(self, command: str) -> None:
         for name in VOLUME_NAMES:
@@ -106,8 +111,7 @@ class Demo:
         deadline = time.monotonic() + duration_seconds
         while time.monotonic() < deadline:
             for volume in self.volumes:
-                offset = random.randrange(0, VOLUME_SIZE, NIGHT_WRITE_SIZE)
-                volume.write_random_data(offset, NIGHT_WRITE_SIZE)
+                volume.write_random_data(random.choice(REGION_OFFSETS), PERIODIC_WRITE_SIZE)
             time.sleep(0.2)
 
     def kill_manager(self) -> None:
@@ -123,21 +127,23 @@ class Demo:
     def verify_volumes(self) -> None:
         for volume in self.volumes:
             volume.verify_contents()
-            print(f"  {volume.uri}: all {VOLUME_SIZE} bytes are correct.")
 
     def run(self, night_seconds: float) -> None:
         print(f"Disk delays and policy timers run {TIME_SCALE} times faster than real time.")
         options = ["--nodes=6", f"--time-scale={TIME_SCALE}", f"--base-port={find_free_port()}"]
         self.run_command("cluster", "up", *options)
         self.run_step("1. Create two volumes and fill them over NBD.", self.fill_volumes)
-        self.run_step("2. Put them to sleep.", lambda: self.change_volume_states("sleep"))
         self.run_step(
-            "3. Write while they sleep. The writes go to logs on two servers.",
+            "2. Write while they are awake.", lambda: self.write_periodically(night_seconds / 4)
+        )
+        self.run_step("3. Put them to sleep.", lambda: self.change_volume_states("sleep"))
+        self.run_step(
+            "4. Write while they sleep. The writes go to logs on two servers.",
             lambda: self.write_periodically(night_seconds),
         )
-        self.run_step("4. Kill a manager.", self.kill_manager)
-        self.run_step("5. Wake the volumes.", lambda: self.change_volume_states("wake"))
-        self.run_step("6. Verify every byte.", self.verify_volumes)
+        self.run_step("5. Kill a manager.", self.kill_manager)
+        self.run_step("6. Wake the volumes.", lambda: self.change_volume_states("wake"))
+        self.run_step("7. Verify every byte.", self.verify_volumes)
         print(f"\n{self.run_command('power', 'report')}")
         disks = json.loads(self.run_command("power", "report", "--json"))["disks"]
         print(
@@ -149,7 +155,7 @@ class Demo:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="spindown", help="path of the spindown binary")
-    parser.add_argument("--night-seconds", type=float, default=40, help="duration of step 3")
+    parser.add_argument("--night-seconds", type=float, default=40, help="duration of step 4")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="spindown-demo-") as directory:

@@ -52,7 +52,7 @@ def test_unreachable_cap_goes_as_far_as_possible_and_names_the_obstacle(start_cl
 def test_watt_cap_holds_until_it_expires(start_cluster):
     cluster = start_cluster(policy="always-on")
     cluster.create_volume("share")
-    outcome = cluster.run_json("power", "cap", "--watts=550", "--expires-in=300")
+    outcome = cluster.run_json("power", "cap", "--watts=550", "--expires-in=20")
     assert outcome["watts_after"] <= 550 < outcome["watts_before"]
     wait_until(lambda: count_running_nodes(cluster) == 6, "every node has booted")
     assert cluster.get_status()["power"]["cap"] is None

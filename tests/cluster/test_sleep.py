@@ -111,12 +111,15 @@ def test_read_outlasts_a_spin_up_that_exceeds_the_failure_timeout(start_cluster)
 
 def test_disks_of_a_volume_wake_in_parallel(start_cluster):
     cluster = start_cluster(policy="offload", disks_per_node=4, time_scale=2)
-    create_sleeping_volume(cluster, size="40G")
-    assert len(get_home_disks(cluster, "share")) >= 6
+    cluster.create_volume("share", "64G")
+    cluster.run("volume", "sleep", "share")
+    # A home that shares its disk with an open log keeps spinning.
+    standby_count = get_home_states(cluster, "share").count("standby")
+    assert standby_count >= 6
     with ThreadPoolExecutor() as executor:
         wake = executor.submit(cluster.run, "volume", "wake", "share")
         wait_until(
-            lambda: set(get_home_states(cluster, "share")) == {"spinning_up"},
+            lambda: get_home_states(cluster, "share").count("spinning_up") == standby_count,
             "all homes are spinning up at once",
         )
     wake.result()

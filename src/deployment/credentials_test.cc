@@ -1,0 +1,42 @@
+#include "deployment/credentials.h"
+
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "runtime/posix/testing/temporary_directory.h"
+
+namespace spindown {
+namespace {
+
+TEST(CredentialsTest, AddressBeyondLoopbackRequiresHostCredentials) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(CreateClusterCredentials(directory.path()));
+  const DaemonCredentials plaintext = DaemonCredentials::Load(directory.path()).value();
+  EXPECT_TRUE(plaintext.CheckAddress("127.0.0.2:7000"));
+  EXPECT_TRUE(HasError(plaintext.CheckAddress("0.0.0.0:7000"), ErrorCode::kInvalidArgument));
+
+  const auto host_directory = CreateHostCredentials(directory.path(), {"storage.invalid"}).value();
+  EXPECT_TRUE(DaemonCredentials::Load(host_directory)->CheckAddress("0.0.0.0:7000"));
+}
+
+TEST(CredentialsTest, MissingDirectoryDoesNotFallBackToPlaintext) {
+  const TemporaryDirectory directory;
+  EXPECT_TRUE(HasError(DaemonCredentials::Load(directory.path() / "typo"), ErrorCode::kNotFound));
+}
+
+TEST(CredentialsTest, PlaintextOriginMustBeLoopback) {
+  EXPECT_TRUE(CheckOriginIsSecure("http://localhost:2379"));
+  EXPECT_TRUE(CheckOriginIsSecure("https://storage.invalid:2379"));
+  EXPECT_FALSE(CheckOriginIsSecure("http://storage.invalid:2379"));
+}
+
+TEST(CredentialsTest, EmptyOrMultilineSecretIsRejected) {
+  const TemporaryDirectory directory;
+  for (const char* contents : {"\n", "first\nsecond\n"}) {
+    ASSERT_TRUE(WritePrivateFile(directory.path() / "token", contents));
+    EXPECT_TRUE(HasError(ReadSecret(directory.path() / "token"), ErrorCode::kCorrupt));
+  }
+}
+
+}  // namespace
+}  // namespace spindown
