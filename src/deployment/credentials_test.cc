@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/files.h"
-#include "runtime/posix/testing/temporary_directory.h"
+#include "runtime/posix/testing/fixtures.h"
 
 namespace spindown {
 namespace {

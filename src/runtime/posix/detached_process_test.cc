@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "base/files.h"
-#include "runtime/posix/testing/temporary_directory.h"
+#include "runtime/posix/testing/fixtures.h"
 
 namespace spindown {
 namespace {

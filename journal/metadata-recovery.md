@@ -1,0 +1,39 @@
+# Recovery from the loss of all etcd members
+
+## Problem
+
+A backup of etcd is outdated within seconds. Managers add and seal streams, raise watermarks and move
+homes in etcd, and loggers then drop records. A manager that recovers from an old `VolumeState` does not
+know the newer streams, so it serves the homes' older data as if it were current.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Rebuild from the self-describing disks, as first designed | Not built; rejected by reasoning. Seals, home readability and the allocation map exist only in etcd. A scan would have to treat every stream as open, which can expose a write that an earlier recovery discarded, and trust one home of each run, which re-replicates the whole cluster. It spins up every disk, and volumes created after the backup have no name. |
+| Frequent backups | Any interval leaves a window in which acknowledged writes are lost. |
+| Journal in the controllers | They learn a manager's commits only afterwards, and usually share hosts with etcd. |
+| Journal in each node, before it acts | Chosen. It is a decorator of `MetadataStore`, so the protocol is unchanged, and the merge is the exact last state that any node acted on. |
+
+The price is one sync in the node's data directory for each new metadata value, off the data path. That
+write goes to the host's file system, like etcd's own; it is not charged to a simulated disk, and the
+simulator does not run the journal. A server with nothing but sleeping disks would need a boot device
+for it.
+
+A value is in only one journal until another node reads it. Losing all of etcd together with a node that
+was managing volumes is therefore not recoverable exactly, and the restore refuses instead of guessing.
+
+## Details that the first sketch missed
+
+- Revisions restart in the new etcd, so after a second loss the old, higher revisions would have won.
+  Values now carry a restore generation. The end-to-end test restores twice from one backup.
+- Only controllers touch the volume ID counter. Restored from the backup, it would have given a new
+  volume the ID, and so the homes, of a volume created since. It is raised above every journaled ID,
+  including those of deleted volumes.
+
+## One lost member
+
+An empty member that starts under its old ID can vote twice in a term. `daemon etcd` has the others
+remove that ID and add a new one before it executes etcd. Joining as a learner was considered and
+dropped: promotion needs a supervisor that outlives the `exec`, and the two remaining members must both
+commit the addition, so both already hold every committed entry.
