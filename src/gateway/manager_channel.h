@@ -1,19 +1,12 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-
 #include "base/identifiers.h"
+#include "gateway/auto_unlink_list.h"
 #include "metadata/metadata_store.h"
 #include "rpc/rpc.h"
 #include "runtime/runtime.h"
 
 namespace spindown {
-
-using AutoUnlinkHook =
-    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-
-template <typename T>
-using AutoUnlinkList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
 
 struct RetryPolicy {
   // Doubles after each attempt that times out. Failover does not depend on it.

@@ -171,7 +171,7 @@ Task<Result<std::unique_ptr<VolumeConnection>>> OpenConnection(
   while (attachment && attachment->is_acquiring() && attachment->generation() < generation) {
     co_await attachment->state_changed().Wait();
   }
-  if (!attachment || attachment->generation() < generation) {
+  if (!attachment || attachment->is_lost() || attachment->generation() < generation) {
     if (attachment && attachment->is_held()) attachment->MarkLost();
     attachment = std::make_shared<Attachment>(session->runtime, session->channel, generation);
   }

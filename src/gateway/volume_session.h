@@ -17,7 +17,7 @@ struct VolumeSession {
   RetryPolicy read_retry_policy;
   ManagerChannel channel;
   UnresolvedWrites unresolved_writes;
-  std::shared_ptr<Attachment> attachment;  // The one with the highest generation.
+  std::shared_ptr<Attachment> attachment;  // Of the latest connection.
 };
 
 // Notes the volume's size and attachment generation, and returns a new connection.

@@ -33,11 +33,8 @@ class Replay {
         connected_(std::ssize(workloads)) {}
 
   Result<ApiJson> RunLoad(std::span<const std::string> nbd_uris) {
-    for (const std::string& uri : nbd_uris) {
-      SPINDOWN_ASSIGN_OR_RETURN(context_.endpoints.emplace_back(),
-                                LoadNbdEndpoint(uri, options_.certificate_directory));
-    }
     SPINDOWN_ASSIGN_OR_RETURN(const auto api, options_.connect_api());
+    SPINDOWN_RETURN_IF_ERROR(AssignGateways(*api, nbd_uris));
     PowerSampler sampler(*api);
     std::this_thread::sleep_for(options_.start_delay);
     SPINDOWN_RETURN_IF_ERROR(sampler.WaitForSpinUps(kSpinUpTimeout));
@@ -49,6 +46,22 @@ class Replay {
   }
 
  private:
+  // Distributes the volumes over the running gateways.
+  Result<> AssignGateways(ApiClient& api, std::span<const std::string> nbd_uris) {
+    SPINDOWN_ASSIGN_OR_RETURN(ApiJson status, api.Call({.target = "/v1/status"}));
+    std::vector<std::string> addresses;
+    for (ApiJson& gateway : status["gateways"]) {
+      if (!gateway["pid"].is_null()) addresses.push_back(gateway["address"]);
+    }
+    for (size_t index = 0; index < nbd_uris.size(); ++index) {
+      SPINDOWN_ASSIGN_OR_RETURN(NbdEndpoint endpoint,
+                                LoadNbdEndpoint(nbd_uris[index], options_.certificate_directory));
+      if (!addresses.empty()) endpoint.address = addresses[index % addresses.size()];
+      context_.endpoints.push_back(std::move(endpoint));
+    }
+    return {};
+  }
+
   Result<> StartWorkers(PowerSampler& sampler) {
     for (size_t index = 0; index < workloads_.size(); ++index) {
       workers_.push_back(std::async(std::launch::async, &Replay::RunWorker, this, index));

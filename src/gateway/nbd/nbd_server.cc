@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/auto_unlink_list.h"
 #include "gateway/nbd/handshake.h"
 #include "gateway/nbd/transmission.h"
 
@@ -44,6 +45,11 @@ class NbdServer {
   }
 
  private:
+  struct OpenExport : AutoUnlinkHook {
+    VolumeId volume;
+    ByteStream& stream;
+  };
+
   Task<> ServeConnection(std::unique_ptr<ByteStream> stream) {
     ++connection_count_;
     const Result<> result = co_await RunSession(*stream);
@@ -58,6 +64,10 @@ class NbdServer {
     Result<nbd::NegotiatedExport> negotiated = co_await NegotiateWithinTimeout(stream);
     if (!negotiated) co_return ForwardError(negotiated);
 
+    OpenExport open_export{{}, negotiated->volume->volume_id(), stream};
+    CloseAbandonedConnections(open_export.volume);
+    open_exports_.push_back(open_export);
+
     const Promise<Result<>> first_result;
     TaskScope scope;
     scope.Spawn(SetPromise(FailWhenDetached(*negotiated->volume), first_result));
@@ -66,6 +76,14 @@ class NbdServer {
                                                  config_.connection_buffer_size}),
                            first_result));
     co_return co_await first_result.GetFuture();
+  }
+
+  // A client that reconnects may have left unread writes in the socket of its old connection. They
+  // must not be executed after the writes of the new one.
+  void CloseAbandonedConnections(VolumeId volume) {
+    for (const OpenExport& other : open_exports_) {
+      if (other.volume == volume && !other.stream.IsOpen()) other.stream.Close();
+    }
   }
 
   Task<Result<nbd::NegotiatedExport>> NegotiateWithinTimeout(ByteStream& stream) {
@@ -97,6 +115,7 @@ class NbdServer {
   nbd::ExportDirectory exports_;
   Semaphore shared_buffer_;
   uint32_t connection_count_ = 0;
+  AutoUnlinkList<OpenExport> open_exports_;
   TaskScope scope_;
 };
 

@@ -31,7 +31,8 @@ class NbdServerTest : public testing::Test, public FakeCluster {
     auto connection = listener.Connect();
     SendBytes(*connection,
               ConcatenateBytes(Uint32(kFixedNewstyleFlag),
-                               OptionHeader{.type = kOptionExportName, .length = name.size()}) + name);
+                               OptionHeader{.type = kOptionExportName, .length = name.size()}) +
+                  name);
     connection->to_client.clear();
     return connection;
   }
@@ -103,6 +104,16 @@ TEST_F(NbdServerTest, DelayedWriteOfClosedConnectionIsDropped) {
   connection->is_closed_by_client = true;
   world.RunFor(1min);
   EXPECT_EQ(received_writes.size(), 1024);
+}
+
+TEST_F(NbdServerTest, ReconnectingDiscardsUnreadWritesOfTheClosedConnection) {
+  const auto abandoned = OpenExport();
+  // Without a notification, as if the event loop had not yet polled this socket.
+  abandoned->to_server = ViewBytes(Request{.type = kCommandTrim, .length = kSectorSize});
+  abandoned->is_closed_by_client = true;
+  SendRequest(*OpenExport(), kCommandWrite, kSectorSize, std::string(kSectorSize, 'a'));
+  SendBytes(*abandoned, {});
+  EXPECT_EQ(received_writes.size(), 1);
 }
 
 class StalledClientTest : public NbdServerTest, public testing::WithParamInterface<CommandType> {};
