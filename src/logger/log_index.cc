@@ -70,4 +70,22 @@ std::optional<uint64_t> StreamIndex::FindEndIndex(SegmentSequence sequence) cons
   return std::prev(next)->end_index;
 }
 
+LogStream& LogIndex::FindOrAddStream(StreamKey key) {
+  LogStream*& stream = stream_lookup_[PackKey(key)];
+  if (stream == nullptr) {
+    stream = &streams_[key];
+    stream->generation = ++last_generation_;
+  }
+  return *stream;
+}
+
+void LogIndex::TruncateStream(StreamKey key, uint64_t start_index) {
+  LogStream* stream = FindStream(key);
+  if (stream == nullptr) return;
+  stream->index.TruncateRecords(start_index, segments_);
+  if (start_index != TruncateLogRequest::kRemoveStream) return;
+  stream_lookup_.erase(PackKey(key));
+  streams_.erase(key);
+}
+
 }  // namespace spindown

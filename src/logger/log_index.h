@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -66,16 +68,29 @@ struct LogStream {
 };
 
 // The in-memory state of one log.
-struct LogIndex {
-  explicit LogIndex(const LogGeometry& geometry) : segments(geometry.segment_count()) {}
+class LogIndex {
+ public:
+  explicit LogIndex(const LogGeometry& geometry) : segments_(geometry.segment_count()) {}
+
+  SegmentAllocator& segments() { return segments_; }
+  const SegmentAllocator& segments() const { return segments_; }
+  const std::map<StreamKey, LogStream>& streams() const { return streams_; }
 
   LogStream* FindStream(StreamKey key) {
-    const auto entry = streams.find(key);
-    return entry == streams.end() ? nullptr : &entry->second;
+    const auto entry = stream_lookup_.find(PackKey(key));
+    return entry == stream_lookup_.end() ? nullptr : entry->second;
   }
+  LogStream& FindOrAddStream(StreamKey key);
+  // Ignores an unknown stream. TruncateLogRequest::kRemoveStream removes the stream.
+  void TruncateStream(StreamKey key, uint64_t start_index);
 
-  SegmentAllocator segments;
-  std::map<StreamKey, LogStream> streams;
+ private:
+  static uint64_t PackKey(StreamKey key) { return (uint64_t{key.volume} << 32U) | key.stream; }
+
+  SegmentAllocator segments_;
+  std::map<StreamKey, LogStream> streams_;  // Ordered, for deterministic iteration.
+  absl::flat_hash_map<uint64_t, LogStream*> stream_lookup_;
+  uint64_t last_generation_ = 0;
 };
 
 }  // namespace spindown

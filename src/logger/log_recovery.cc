@@ -209,7 +209,7 @@ class LogRecovery {
         if (!scanner) co_return ForwardError(scanner);
         RestoreSegment(segment, scanner->groups());
       }
-      index_.segments.SealSegment(segment.summary);
+      index_.segments().SealSegment(segment.summary);
       summaries.remove_prefix(AlignUp(segment.summary.length, kSectorSize));
     }
     co_return {};
@@ -228,11 +228,11 @@ class LogRecovery {
   }
 
   void RestoreSegment(const SegmentDescriptor& segment, const GroupList& groups) {
-    index_.segments.RestoreSegment(segment);
+    index_.segments().RestoreSegment(segment);
     for (const GroupTrailer& group : groups) {
       for (const RecordDescriptor& record : group.records) {
         if (!IsPlausible(record, segment.index)) continue;
-        index_.streams[record.key].index.AddRecord(record, index_.segments);
+        index_.FindOrAddStream(record.key).index.AddRecord(record, index_.segments());
       }
     }
   }

@@ -24,7 +24,7 @@ LogWriter::LogWriter(uint64_t capacity, uint64_t max_group_size, LogIndex& index
       runtime_(runtime) {}
 
 uint64_t LogWriter::GetAvailableSize(AppendClass append_class) const {
-  const uint64_t free_count = index_.segments.GetFreeCount();
+  const uint64_t free_count = index_.segments().GetFreeCount();
   const uint64_t reserved_count = GetReservedSegmentCount(append_class);
   if (free_count < reserved_count) return 0;
   return ((free_count - reserved_count) * (geometry_.segment_size() - max_stored_record_size_)) +
@@ -55,7 +55,7 @@ bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
 
 std::vector<WritePiece> LogWriter::FinishGroup() {
   group_.log_sector = (head_.offset + group_data_.size()) / kSectorSize;
-  const Payload frame = encoder_.EncodeFrame(index_.segments.FindOpenSegment()->nonce, group_);
+  const Payload frame = encoder_.EncodeFrame(index_.segments().open_segment()->nonce, group_);
   SPINDOWN_CHECK(frame.size() <= group_.records.size() * kMaxRecordDescriptorSize);
   head_.summary.Append(frame);
   group_data_.Append(frame);
@@ -67,7 +67,7 @@ std::vector<WritePiece> LogWriter::FinishGroup() {
 void LogWriter::CommitGroup() {
   for (const RecordDescriptor& record : group_.records) {
     if (LogStream* stream = index_.FindStream(record.key)) {
-      stream->index.AddRecord(record, index_.segments);
+      stream->index.AddRecord(record, index_.segments());
     }
   }
   group_.records.clear();
@@ -75,14 +75,14 @@ void LogWriter::CommitGroup() {
 }
 
 bool LogWriter::IsTableStale() const {
-  return index_.segments.freed_count() - freed_count_in_table_ > kMaxFreedSegmentCountInTable;
+  return index_.segments().freed_count() - freed_count_in_table_ > kMaxFreedSegmentCountInTable;
 }
 
 std::vector<WritePiece> LogWriter::EncodeTable() {
-  freed_count_in_table_ = index_.segments.freed_count();
+  freed_count_in_table_ = index_.segments().freed_count();
   const SegmentTable table{.sequence = ++head_.table_sequence,
                            .capacity = capacity_,
-                           .segments = index_.segments.ListSegments()};
+                           .segments = index_.segments().ListSegments()};
   const Payload frame = PadToSector(FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
   std::vector<WritePiece> pieces;
   for (uint32_t copy_index = 0; copy_index < LogGeometry::kTableCopyCount; ++copy_index) {
@@ -94,8 +94,8 @@ std::vector<WritePiece> LogWriter::EncodeTable() {
 }
 
 uint64_t LogWriter::GetOpenSegmentSpace() const {
-  const SegmentDescriptor* segment = index_.segments.FindOpenSegment();
-  if (segment == nullptr) return 0;
+  const std::optional<SegmentDescriptor>& segment = index_.segments().open_segment();
+  if (!segment) return 0;
   return geometry_.GetSegmentRange(segment->index).end() - head_.offset - head_.summary.size();
 }
 
@@ -112,15 +112,15 @@ uint64_t LogWriter::GetReservedSegmentCount(AppendClass append_class) const {
 // recovery either uses the previous table or scans the segment whose summary is damaged.
 void LogWriter::SwitchSegment() {
   const WritePiece summary{head_.offset, PadToSector(head_.summary)};
-  if (index_.segments.FindOpenSegment() != nullptr) {
-    index_.segments.SealSegment({head_.offset, head_.summary.size()});
+  if (index_.segments().open_segment()) {
+    index_.segments().SealSegment({head_.offset, head_.summary.size()});
     if (++sealed_count_ % geometry_.segment_count() == 0) {
       runtime_.probes.RecordHit("logger.log_wrap");
     }
   }
   // A nonzero nonce differs from unwritten sectors.
-  index_.segments.OpenSegment(runtime_.random() | 1U);
-  head_.offset = geometry_.GetSegmentRange(index_.segments.FindOpenSegment()->index).offset;
+  index_.segments().OpenSegment(runtime_.random() | 1U);
+  head_.offset = geometry_.GetSegmentRange(index_.segments().open_segment()->index).offset;
   head_.summary = {};
   group_pieces_ = EncodeTable();
   const ByteRange new_segment{head_.offset, geometry_.segment_size()};

@@ -98,24 +98,22 @@ void Logger::ResumeDeferredWork() {
 
 void Logger::TruncateStream(StreamKey key, uint64_t start_index) {
   // The node collects garbage after the index has been rebuilt, which repeats a skipped truncation.
-  LogStream* stream = is_loaded() ? index_.FindStream(key) : nullptr;
-  if (stream == nullptr) return;
-  stream->index.TruncateRecords(start_index, index_.segments);
-  if (start_index == TruncateLogRequest::kRemoveStream) index_.streams.erase(key);
+  if (!is_loaded()) return;
+  index_.TruncateStream(key, start_index);
   work_available_.NotifyOne();
 }
 
 std::vector<StreamKey> Logger::ListStreams() const {
   std::vector<StreamKey> keys;
   if (!is_loaded()) return keys;
-  for (const auto& [key, stream] : index_.streams) keys.push_back(key);
+  for (const auto& [key, stream] : index_.streams()) keys.push_back(key);
   return keys;
 }
 
 uint64_t Logger::GetLiveBytes() const {
   if (!is_loaded()) return 0;
   uint64_t live_bytes = 0;
-  for (const auto& [key, stream] : index_.streams) live_bytes += stream.index.live_bytes();
+  for (const auto& [key, stream] : index_.streams()) live_bytes += stream.index.live_bytes();
   return live_bytes;
 }
 
@@ -132,8 +130,8 @@ std::vector<ReleaseLogRequest> Logger::ListReleaseRequests() const {
   const double excess = fill_fraction - options_.config.release_fill_fraction;
   if (excess < 0) return requests;
   const double segment_count = (excess + kReleaseHysteresis) * writer_.geometry().segment_count();
-  const SegmentSequence newest = index_.segments.FindOldestSealed(std::ceil(segment_count));
-  for (const auto& [key, stream] : index_.streams) {
+  const SegmentSequence newest = index_.segments().FindOldestSealed(std::ceil(segment_count));
+  for (const auto& [key, stream] : index_.streams()) {
     if (const std::optional<uint64_t> end_index = stream.index.FindEndIndex(newest)) {
       requests.push_back({.volume = key.volume,
                           .stream = key.stream,
@@ -216,10 +214,7 @@ Result<> Logger::AcceptRecords(AppendLogRequest& request) {
                      queued_size, size_limit);
   }
 
-  if (stream == nullptr) {
-    stream = &index_.streams[key];
-    stream->generation = ++last_generation_;
-  }
+  if (stream == nullptr) stream = &index_.FindOrAddStream(key);
   stream->next_index = *next_index + request.records.size();
   queued_size_ = queued_size;
   return {};
@@ -243,7 +238,7 @@ Task<> Logger::RunWriter() {
   Result<> result;
   while (result) {
     if (IsShortOfSpace()) options_.log_filled.NotifyAll();
-    if (released_segment_count_ != index_.segments.freed_count() &&
+    if (released_segment_count_ != index_.segments().freed_count() &&
         IsSpinning(options_.device.GetState())) {
       result = co_await ReleaseFreedSegments();
     } else if (!queued_appends_.empty()) {
@@ -303,10 +298,10 @@ size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
 }
 
 Task<Result<>> Logger::ReleaseFreedSegments() {
-  released_segment_count_ = index_.segments.freed_count();
+  released_segment_count_ = index_.segments().freed_count();
   // Discarding frees the simulator's memory. A real file syncs faster if it keeps its blocks.
   while (options_.runtime.storage.HoldsTags()) {
-    const std::optional<uint32_t> segment_index = index_.segments.TakeFreedSegment();
+    const std::optional<uint32_t> segment_index = index_.segments().TakeFreedSegment();
     if (!segment_index) break;
     const Result<> discarded = co_await options_.device.Discard(
         writer_.geometry().GetSegmentRange(*segment_index), IoPriority::kLogAppend);

@@ -87,7 +87,6 @@ class Logger {
   LogWriter writer_;
   State state_ = State::kUnloaded;
   std::optional<Error> failure_;
-  uint64_t last_generation_ = 0;
 
   std::vector<PendingAppend> queued_appends_;
   std::vector<PendingAppend> writing_appends_;

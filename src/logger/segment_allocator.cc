@@ -31,6 +31,7 @@ void SegmentAllocator::RestoreSegment(const SegmentDescriptor& descriptor) {
   SPINDOWN_CHECK(descriptor.index < is_used_.size() && !is_used_[descriptor.index]);
   is_used_[descriptor.index] = true;
   freed_indexes_.erase(descriptor.index);
+  open_segment_ = descriptor;
   used_[++last_sequence_] = {.descriptor = descriptor, .pin_count = 1};
 }
 

@@ -21,10 +21,8 @@ class SegmentAllocator {
   explicit SegmentAllocator(uint32_t segment_count) : is_used_(segment_count) {}
 
   uint64_t GetFreeCount() const { return is_used_.size() - used_.size(); }
-  // Null until the first segment is opened.
-  const SegmentDescriptor* FindOpenSegment() const {
-    return used_.empty() ? nullptr : &used_.rbegin()->second.descriptor;
-  }
+  // Unset until the first segment is opened.
+  const std::optional<SegmentDescriptor>& open_segment() const { return open_segment_; }
   SegmentSequence last_sequence() const { return last_sequence_; }
   uint64_t freed_count() const { return freed_count_; }
   // Oldest first.
@@ -52,6 +50,7 @@ class SegmentAllocator {
   };
 
   absl::btree_map<SegmentSequence, UsedSegment> used_;
+  std::optional<SegmentDescriptor> open_segment_;
   std::vector<bool> is_used_;
   absl::btree_set<uint32_t> freed_indexes_;
   SegmentSequence last_sequence_ = 0;

@@ -1,1 +1,1 @@
-spindown_add_module(rpc DEPENDS spindown_runtime)
+spindown_add_module(rpc DEPENDS spindown_runtime absl::node_hash_map)

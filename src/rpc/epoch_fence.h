@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <cstdint>
 #include <memory>
-#include <unordered_map>
 
 #include "base/result.h"
 #include "rpc/storage_messages.h"
@@ -42,7 +43,7 @@ class EpochFence {
 
  private:
   BootId boot_id_;
-  std::unordered_map<VolumeId, VolumeFence> volumes_;
+  absl::node_hash_map<VolumeId, VolumeFence> volumes_;
 };
 
 }  // namespace spindown

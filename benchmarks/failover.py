@@ -1,0 +1,71 @@
+"""Measures the slowest requests of checked load while one node of a volume fails."""
+
+import argparse
+import time
+
+from benchmarks.systems import run_cluster
+from benchmarks.tables import format_spread, print_header, print_row
+from harness.cluster import Cluster, JsonObject
+from harness.faults import interrupt_processes
+from harness.load import run_checked_load
+from harness.ports import reserve_ports
+from harness.waiting import wait_until
+
+ROLES = ("manager", "logger", "home")
+FAULTS = ("kill", "pause", "power-cut")
+WARM_UP_SECONDS = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="failed nodes")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, help="faults")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each row")
+    return parser.parse_args()
+
+
+def select_node(cluster: Cluster, role: str) -> str:
+    """Return a node of the volume after the warm-up. A logger is one that takes the appends."""
+    before = cluster.get_nodes()
+    time.sleep(WARM_UP_SECONDS)
+    after = cluster.get_nodes()
+    volume = cluster.get_volume("share")
+    if role == "manager":
+        return str(volume["manager"])
+    names: set[str] = set(volume[f"{role}s"]) - {volume["manager"]}
+    return max(
+        names, key=lambda name: after[name]["live_log_bytes"] - before[name]["live_log_bytes"]
+    )
+
+
+def are_all_disks_spinning(cluster: Cluster) -> bool:
+    disks = cluster.run_json("disk", "list")["disks"]
+    return all(disk["state"] in ("active", "idle") for disk in disks)
+
+
+def measure_failover(cluster: Cluster, role: str, fault: str) -> JsonObject:
+    wait_until(lambda: are_all_disks_spinning(cluster), "every disk spins")
+    with run_checked_load(cluster.get_uri("share"), rate=150) as report:
+        interrupt_processes(cluster, fault, select_node(cluster, role))
+    return report
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with reserve_ports() as port, run_cluster(
+        port, {"node.cache_size": 0}, nodes=8, disks_per_node=2, policy="always-on"
+    ) as cluster:
+        cluster.create_volume("share", "1G", "--preallocate")
+        print_header(["Failed node", "Fault", "Slowest read, ms", "Slowest write, ms"])
+        for role in arguments.roles:
+            for fault in arguments.faults:
+                reports = [measure_failover(cluster, role, fault) for _ in range(arguments.repeats)]
+                fields = ("read_max_ms", "write_max_ms")
+                spreads = [format_spread([report[field] for report in reports]) for field in fields]
+                print_row([role, fault, *spreads])
+
+
+if __name__ == "__main__":
+    main()

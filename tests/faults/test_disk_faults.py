@@ -1,0 +1,129 @@
+"""Loss, rollback and corruption of one machine's disks under recorded load."""
+
+import random
+import re
+import shutil
+
+import nbd
+import pytest
+
+from harness.faults import (
+    flip_bits,
+    get_data_directory,
+    inject_fault,
+    pause_processes,
+    replace_directory,
+    wait_for_redundancy,
+)
+from harness.load import run_checked_load
+from harness.waiting import wait_until
+
+
+def erase_nodes(cluster, *nodes):
+    directories = [get_data_directory(cluster, node) for node in nodes]
+    with inject_fault(cluster, "kill", *nodes):
+        for directory in directories:
+            shutil.rmtree(directory)
+
+
+def wait_for_rebuild(cluster, cold_volume, node):
+    message = rf"volume {cold_volume.get_status()['id']}: home \d+ on disk \d+ of {node} is lost"
+    wait_until(
+        lambda: re.search(message, "".join(cluster.read_logs().values())),
+        f"the loss of the home on {node} is detected",
+    )
+    wait_for_redundancy(cluster)
+
+
+@pytest.mark.sanitize
+def test_each_home_in_turn_returns_empty_and_is_rebuilt(cluster, uris, cold_volume):
+    cold_volume.truncate_logs()
+    with run_checked_load(*uris):
+        for node in cold_volume.get_status()["homes"]:
+            erase_nodes(cluster, node)
+            cold_volume.verify_contents()
+            wait_for_rebuild(cluster, cold_volume, node)
+    cold_volume.verify_contents()
+
+
+def test_each_home_in_turn_is_rolled_back_and_rebuilt(cluster, uris, cold_volume, tmp_path):
+    with run_checked_load(*uris):
+        for node in cold_volume.get_status()["homes"]:
+            cold_volume.wait_for_reclaim()
+            directory = get_data_directory(cluster, node)
+            with pause_processes(cluster, node):
+                replace_directory(directory, tmp_path / "snapshot")
+            cold_volume.overwrite_contents()
+            cold_volume.truncate_logs()
+            with inject_fault(cluster, "kill", node):
+                replace_directory(tmp_path / "snapshot", directory)
+            cold_volume.verify_contents()
+            wait_for_rebuild(cluster, cold_volume, node)
+    cold_volume.verify_contents()
+
+
+def test_recovery_does_not_trust_a_rolled_back_logger(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, policy="always-on", settings={"node.cache_size": 0})
+    cluster.create_volume("share")
+    connection = cluster.connect("share")
+    connection.pwrite(b"a" * 512, 0)
+    nodes = cluster.get_nodes()
+    rolled_back, partner = [name for name in nodes if nodes[name]["live_log_bytes"] > 0][:2]
+    directory = get_data_directory(cluster, rolled_back)
+    replace_directory(directory, tmp_path / "snapshot")
+    connection.pwrite(b"b" * 512, 0)
+
+    buffer = nbd.Buffer(512)
+    with pause_processes(cluster, partner):
+        for node in nodes.keys() - {partner}:
+            cluster.kill_process(node)
+        replace_directory(tmp_path / "snapshot", directory)
+        for node in nodes.keys() - {partner}:
+            cluster.run("node", "restart", node)
+        cookie = connection.aio_pread(buffer, 0)
+        wait_until(
+            lambda: partner in (cluster.get_volume("share")["blocked_reason"] or ""),
+            f"the recovery waits for {partner}",
+        )
+    while not connection.aio_command_completed(cookie):
+        connection.poll(-1)
+    assert buffer.to_bytearray() == b"b" * 512
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_bit_flips_on_one_machine_reach_no_client(cluster, uris, cold_volume, fault):
+    generator = random.Random(1)
+    with run_checked_load(*uris):
+        node = cold_volume.get_status()["homes"][0]
+        directory = get_data_directory(cluster, node)
+        for _ in range(3):
+            cold_volume.wait_for_reclaim()
+            with inject_fault(cluster, fault, node):
+                for path in sorted(directory.glob("disk*")):
+                    flip_bits(path, generator)
+            cold_volume.verify_contents()
+            cold_volume.overwrite_contents()
+
+
+def test_dead_node_is_removed_and_its_copies_are_rebuilt(cluster, uris, cold_volume):
+    with run_checked_load(*uris):
+        cold_volume.truncate_logs()
+        for node in cold_volume.get_status()["homes"]:
+            cluster.kill_process(node)
+            wait_until(
+                lambda: cluster.get_nodes()[node]["power_state"] == "failed", f"{node} has failed"
+            )
+            cluster.run("node", "remove", node)
+            wait_for_redundancy(cluster)
+    cold_volume.verify_contents()
+
+
+def test_read_fails_if_every_copy_is_destroyed(cluster, cold_volume):
+    wait_until(
+        lambda: not any(node["live_log_bytes"] for node in cluster.get_nodes().values()),
+        "the logs are empty",
+    )
+    erase_nodes(cluster, *cold_volume.get_status()["homes"])
+    with pytest.raises(nbd.Error) as failure:
+        cold_volume.verify_contents()
+    assert failure.value.errno == "EIO"
