@@ -9,8 +9,10 @@
 namespace spindown {
 namespace {
 
-// The share of a day's start/stop budget that a disk starts with. The rest accrues during the day.
-constexpr double kInitialCycleShare = 0.25;
+// The share of a day's start/stop budget that a disk starts with. It repays that on its first day.
+constexpr double kInitialCycleShare = 0.4;
+// The share of the budget that accrues. The rest is left for spin-ups that no plan foresees.
+constexpr double kPlannedCycleShare = 0.95;
 constexpr double kUrgentBacklogFraction = 0.6;
 
 PolicyKind GetPolicyKind(std::string_view name) {
@@ -49,12 +51,14 @@ void InitializeVolume(const ClusterModel& model, VolumeModel& volume) {
 void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.age += model.elapsed;
   node.has_streams = false;
+  node.continuous_size = 0;
   node.manager_count = 0;
   node.demand = NodeDemand::kNone;
   node.is_capped = false;
   const double daily_cycles = model.config.policy.max_disk_cycles_per_day;
+  const double accrued_share = kPlannedCycleShare - (node.age < 24h ? kInitialCycleShare : 0);
   const double accrued_cycles =
-      (1 - kInitialCycleShare) * daily_cycles * ToSeconds(model.elapsed) / ToSeconds(24h);
+      accrued_share * daily_cycles * ToSeconds(model.elapsed) / ToSeconds(24h);
   for (DiskModel& disk : node.disks) {
     const auto cycle_count =
         static_cast<double>(disk.spin_up_counter.TakeIncrement(disk.report.spin_up_count));

@@ -45,6 +45,7 @@ struct DiskModel {
   uint64_t pending_bytes = 0;
   Duration pending_age{};
   bool is_backlog_urgent = false;
+  std::optional<TimePoint> last_urgent_time;
   std::optional<TimePoint> turn_start;  // Set during a reclaim turn.
 
   bool has_busy_volume = false;  // It serves a volume that is awake regardless of the stall budget.
@@ -78,7 +79,7 @@ struct NodeModel {
   bool is_permanent = false;  // Only a cap powers it off.
   // Core nodes host the managers and logs, and are never part of the shed reserve.
   bool is_core = false;
-  double serving_share = 0;  // Moving average of the time in which it serves an awake volume.
+  double continuous_size = 0;  // The bytes that it serves of volumes read around the clock.
   NodeDemand demand = NodeDemand::kNone;
   bool is_capped = false;  // It is in demand, but a cap keeps it off.
 
@@ -104,8 +105,8 @@ struct VolumeModel {
   RateEstimator read_rate{10min};
   RateEstimator home_read_rate{30s};
   RateEstimator queued_slow_read_rate{1min};
-  RateEstimator write_rate{5min};
-  RateEstimator written_byte_rate{5min};
+  RateEstimator write_rate{2min};
+  RateEstimator written_byte_rate{2min};
   std::optional<TimePoint> last_stall_time;
   std::optional<TimePoint> last_overload_time;
 

@@ -1,109 +1,100 @@
 #include "policy/load_balancer.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace spindown {
 namespace {
 
-// A disk sheds load if its peak five-minute read rate exceeds this share of its limit.
-constexpr double kOverloadShare = 0.9;
-// A move must leave its target at most this share of the load that its source keeps.
+// Spreading starts above kOverload. Moves prefer to leave a target below kModerateLoad.
+constexpr double kOverload = 0.9;
+constexpr double kModerateLoad = 0.7;
+// Spreading must leave a target at most this share of the load that the source keeps.
 constexpr double kMaxTargetShare = 0.8;
+// Consolidation waits until the daily peak of a volume is likely to be known.
+constexpr Duration kMinObservedTime = 20h;
 
-struct Run {
-  VolumeId volume = 0;
-  uint32_t index = 0;
-  uint64_t size = 0;
-  double load = 0;
-
-  double GetDensity() const { return load / static_cast<double>(size); }
-};
-
-struct DiskLoad {
-  DiskId id;
-  double load = 0;
-  bool is_copying = false;
-  std::vector<Run> runs;
-};
-
-using NodeLoad = std::vector<DiskLoad>;
-
-void AddVolumeLoad(const VolumeModel& volume, std::vector<NodeLoad>& nodes) {
-  const auto get_disk = [&](DiskId id) -> DiskLoad& { return nodes[id.node][id.index]; };
-  const VolumeRecord& record = volume.observation->record;
-  for (uint32_t index = 0; index < record.runs.size(); ++index) {
-    const RunPlacement& run = record.runs[index];
-    const double load = volume.history.peak_home_read_rate() *
-                        static_cast<double>(run.range.length) /
-                        static_cast<double>(record.runs.back().range.end());
-    DiskLoad& disk = get_disk(run.disks.front());
-    disk.load += load;
-    disk.runs.push_back({record.id, index, run.range.length, load});
-  }
-  for (const HomeGroup& group : volume.layout.groups) {
-    if (group.copy_targets.empty()) continue;
-    for (const DiskId id : group.copy_targets) get_disk(id).is_copying = true;
-    for (const DiskId id : group.readable_disks) get_disk(id).is_copying = true;
-  }
-}
-
-HomeMove StartMove(const Run& run, DiskLoad& source, DiskLoad& target, std::string reason) {
-  source.is_copying = true;
-  target.is_copying = true;
-  return {run.volume, run.index, source.id, target.id, std::move(reason)};
-}
-
-// Prefers a target that already holds the volume, then one that holds others: both spin anyway.
-DiskLoad* FindTarget(const ClusterModel& model, const SpaceMap& space, const DiskLoad& source,
-                     const Run& run, NodeLoad& node) {
-  const double max_load = kMaxTargetShare * (source.load - run.load);
-  const double preferred_load = kMaxTargetShare * kOverloadShare * model.max_disk_read_rate;
+// Prefers a target that already holds the volume, then one that spins whenever the run is read.
+DiskLoad* FindSpreadingTarget(const DiskLoad& source, const RunLoad& run,
+                              std::vector<DiskLoad>& node) {
   const auto get_rank = [&](const DiskLoad& disk) {
-    return std::tuple(disk.load + run.load > preferred_load,
-                      std::ranges::count(disk.runs, run.volume, &Run::volume) == 0,
-                      disk.runs.empty(), disk.load);
+    const double load = disk.load + run.load;
+    return std::tuple(std::max(load, kModerateLoad),
+                      std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
+                      run.is_continuous != (disk.continuous_size > 0), disk.runs.empty(), load);
   };
   DiskLoad* target = nullptr;
   for (DiskLoad& disk : node) {
-    if (disk.is_copying || !space.AcceptsHomes(disk.id) || disk.load + run.load > max_load)
+    if (!disk.can_start_move || disk.load + run.load > kMaxTargetShare * (source.load - run.load))
       continue;
     if (target == nullptr || get_rank(disk) < get_rank(*target)) target = &disk;
   }
   return target;
 }
 
-std::optional<HomeMove> RelieveDisk(const ClusterModel& model, const SpaceMap& space,
-                                    DiskLoad& source, NodeLoad& node) {
-  const Run busiest = std::ranges::max(source.runs, {}, &Run::load);
-  DiskLoad* const target = FindTarget(model, space, source, busiest, node);
-  if (target == nullptr) return std::nullopt;
-  if (space.GetFreeSize(target->id) >= busiest.size)
-    return StartMove(busiest, source, *target, "its disk is overloaded");
-  if (target->runs.empty()) return std::nullopt;
-  const Run quietest = std::ranges::min(target->runs, {}, &Run::GetDensity);
-  if (space.GetFreeSize(source.id) < quietest.size) return std::nullopt;
-  return StartMove(quietest, *target, source, "it makes room for a busy run");
+std::optional<HomeMove> ConsolidateRun(const SpaceMap& space, const RunLoad& run, DiskLoad& source,
+                                       std::span<DiskLoad* const> targets) {
+  for (DiskLoad* target : targets) {
+    if (target == &source) break;
+    if (!target->can_start_move || target->load + run.load > kModerateLoad) continue;
+    if (auto move = StartMove(
+            space, run, source, *target, [](const RunLoad& other) { return !other.is_continuous; },
+            "its volume is read around the clock")) {
+      return move;
+    }
+  }
+  return std::nullopt;
+}
+
+bool IsMostlyIdle(const ClusterModel& model) {
+  const auto used_count = std::ranges::count_if(
+      model.volumes, [](const auto& entry) { return entry.second.history.is_in_use(); });
+  return 2 * static_cast<size_t>(used_count) < model.volumes.size();
 }
 
 }  // namespace
 
-std::vector<HomeMove> PlanLoadMoves(const ClusterModel& model, const SpaceMap& space) {
-  std::vector<NodeLoad> nodes(model.nodes.size());
-  for (const NodeModel& node : model.nodes) {
-    for (const DiskModel& disk : node.disks) nodes[node.id].push_back({.id = disk.id});
-  }
-  for (const auto& [id, volume] : model.volumes) AddVolumeLoad(volume, nodes);
-
-  std::vector<HomeMove> moves;
-  for (NodeLoad& node : nodes) {
-    for (DiskLoad& disk : node) {
-      if (disk.is_copying || disk.load <= kOverloadShare * model.max_disk_read_rate ||
-          !model.nodes[disk.id.node].is_running())
-        continue;
-      if (auto move = RelieveDisk(model, space, disk, node)) moves.push_back(*std::move(move));
+void PlanSpreadingMoves(const SpaceMap& space, ClusterLoad& cluster, std::vector<HomeMove>& moves) {
+  for (std::vector<DiskLoad>& node : cluster) {
+    for (DiskLoad& source : node) {
+      if (!source.can_start_move || source.load <= kOverload) continue;
+      const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
+      DiskLoad* const target = FindSpreadingTarget(source, busiest, node);
+      if (target == nullptr) continue;
+      if (auto move = StartMove(
+              space, busiest, source, *target, [](const RunLoad& /*run*/) { return true; },
+              "its disk is overloaded")) {
+        moves.push_back(*std::move(move));
+      }
     }
   }
-  return moves;
+}
+
+// Runs move only toward the front of one order of the disks, so the moves end.
+void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
+                            std::vector<HomeMove>& moves) {
+  if (model.kind != PolicyKind::kAdaptive || !model.config.policy.can_sleep_volumes || model.cap ||
+      !IsMostlyIdle(model))
+    return;
+  std::vector<DiskLoad*> disks;
+  for (DiskLoad& disk : cluster | std::views::join) disks.push_back(&disk);
+  const auto is_core = [&](const DiskLoad* disk) { return model.nodes[disk->id.node].is_core; };
+  std::ranges::stable_sort(disks, std::greater(), [&](const DiskLoad* disk) {
+    return std::pair(is_core(disk), disk->continuous_size);
+  });
+  const auto targets = std::span(disks).first(std::ranges::count_if(disks, is_core));
+
+  for (DiskLoad* source : disks | std::views::reverse) {
+    if (!source->can_start_move) continue;
+    const auto run = std::ranges::find_if(source->runs, [&](const RunLoad& candidate) {
+      return candidate.is_continuous &&
+             model.volumes.at(candidate.volume).history.schedule().observed_time() >=
+                 kMinObservedTime;
+    });
+    if (run == source->runs.end()) continue;
+    if (auto move = ConsolidateRun(space, *run, *source, targets))
+      moves.push_back(*std::move(move));
+  }
 }
 
 }  // namespace spindown

@@ -2,13 +2,17 @@
 
 #include <vector>
 
-#include "policy/space_map.h"
+#include "policy/disk_load.h"
 
 namespace spindown {
 
-// Returns moves that spread the first homes of busy volumes over more disks of their server, so
-// that one spinning copy holds the latency target. The moves stay within a server, which keeps it
-// mirrored to one partner. Quiet runs move in the opposite direction to make room.
-std::vector<HomeMove> PlanLoadMoves(const ClusterModel& model, const SpaceMap& space);
+// Appends moves that spread the first homes of busy volumes over more disks of their server, so
+// that one spinning copy holds the latency target.
+void PlanSpreadingMoves(const SpaceMap& space, ClusterLoad& cluster, std::vector<HomeMove>& moves);
+
+// Appends moves that pack the first homes of volumes that are read around the clock onto few disks
+// of the core nodes. The other disks can then sleep, and the other nodes join the shed reserve.
+void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
+                            std::vector<HomeMove>& moves);
 
 }  // namespace spindown

@@ -8,7 +8,9 @@ namespace spindown {
 namespace {
 
 constexpr size_t kGroupSize = 4;
-// What one group should take: a share of the disks' transfer rate, and a rate of writes.
+// What one group should take: a share of the disks' transfer rate, a rate of writes, and a
+// byte rate that leaves time to spin up the next disks before a log fills.
+constexpr Duration kMinFillTime = 2min;
 constexpr double kGroupTransferShare = 0.25;
 constexpr double kGroupWritesPerSecond = 5000;
 // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
@@ -30,8 +32,10 @@ double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) {
           ? volume.written_byte_rate.per_second() /
                 (kGroupTransferShare * model.profile.transfer_bytes_per_second)
           : 0;
-  return std::max(
-      {kMinVolumeLoad, transfer_load, volume.write_rate.per_second() / kGroupWritesPerSecond});
+  const double space_load = volume.written_byte_rate.per_second() * ToSeconds(kMinFillTime) /
+                            static_cast<double>(model.profile.log_capacity);
+  return std::max({kMinVolumeLoad, transfer_load, space_load,
+                   volume.write_rate.per_second() / kGroupWritesPerSecond});
 }
 
 bool IsEligible(const ClusterModel& model, DiskId id) {

@@ -10,9 +10,8 @@ namespace {
 constexpr size_t kMinCoreCount = 3;
 // A new node stays powered for this long, since its first volumes usually follow.
 constexpr Duration kInitialPowerTime = 10min;
-constexpr Duration kServingShareTimeConstant = 48h;
-// A node replaces a core node only if its serving share is higher by this much.
-constexpr double kCoreHysteresis = 0.03;
+// A node replaces a core node only if its continuous size is higher by this share of a disk.
+constexpr double kCoreHysteresis = 0.5;
 
 void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
   for (const DiskId disk : group.copy_targets)
@@ -21,6 +20,9 @@ void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup
   if (!serving_disk) return;
   NodeModel& server = model.nodes[serving_disk->node];
   if (volume.is_awake()) server.RaiseDemand(NodeDemand::kServing);
+  if (volume.history.schedule().is_continuous()) {
+    server.continuous_size += group.share * static_cast<double>(volume.observation->record.size);
+  }
   if (!group.copy_targets.empty()) server.RaiseDemand(NodeDemand::kRepair);
   if (volume.volume_class() != VolumeClass::kArchive) {
     server.RaiseDemand(NodeDemand::kStandbyHome);
@@ -52,16 +54,14 @@ size_t GetShedCount(const ClusterModel& model, size_t powered_count) {
   return DivideRoundingUp(powered_count * model.config.policy.shed_reserve_percent, 100);
 }
 
-// The core is the part of the permanently powered nodes that serves awake volumes most often. The
+// The core is the part of the permanently powered nodes that is needed around the clock. The
 // others are free of logs and managers, so they join the shed reserve when their volumes sleep.
 void SelectCoreNodes(ClusterModel& model) {
   std::vector<NodeModel*> candidates;
   size_t permanent_count = 0;
-  const double decay = GetDecayFactor(model.elapsed, kServingShareTimeConstant);
+  const double hysteresis = kCoreHysteresis * static_cast<double>(model.profile.capacity);
   const bool has_core = std::ranges::any_of(model.nodes, &NodeModel::is_core);
   for (NodeModel& node : model.nodes) {
-    node.serving_share =
-        std::lerp(node.demand >= NodeDemand::kServing ? 1 : 0, node.serving_share, decay);
     // A new controller infers the core from the managers.
     node.is_core =
         node.is_usable && !node.is_evacuating && (has_core ? node.is_core : node.manager_count > 0);
@@ -72,7 +72,7 @@ void SelectCoreNodes(ClusterModel& model) {
   std::ranges::stable_sort(candidates, std::greater(), [&](const NodeModel* node) {
     return std::tuple(std::ranges::any_of(node->disks, &DiskModel::is_usable),
                       !model.cap || node->is_running(), node->is_permanent, node->is_running(),
-                      node->serving_share + (node->is_core ? kCoreHysteresis : 0));
+                      node->continuous_size + (node->is_core ? hysteresis : 0));
   });
   const size_t core_count = std::max(
       kMinCoreCount, permanent_count - GetShedCount(model, model.cap ? 0 : permanent_count));

@@ -65,8 +65,11 @@ class PlanningPolicy final : public PowerPolicy {
     model_.UpdateMembership(cluster);
     SpaceMap space(model_, cluster, lost_disks);
     std::vector<HomeMove> moves = PlanReplacements(model_, lost_disks, space);
-    if (moves.empty() && model_.config.policy.rebalances_homes && !cluster.should_reclaim_all)
-      return PlanLoadMoves(model_, space);
+    if (!moves.empty() || cluster.should_reclaim_all) return moves;
+    ClusterLoad load = BuildClusterLoad(model_, space);
+    if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(space, load, moves);
+    if (model_.config.policy.consolidates_volumes)
+      PlanConsolidatingMoves(model_, space, load, moves);
     return moves;
   }
 

@@ -65,7 +65,7 @@ void ReadHistory::Restore(const std::string& saved) {
   if (!decoded) return;
   is_restored_ = true;
   learned_ = decoded->learned;
-  schedule_.set_levels(decoded->levels);
+  schedule_.RestoreLevels(decoded->levels);
 }
 
 bool ReadHistory::IsSteady() const {

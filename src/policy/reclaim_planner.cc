@@ -8,7 +8,11 @@ namespace {
 // A backlog below this share of one log waits for kSmallBacklogFactor reclaim intervals.
 constexpr double kSmallBacklogShare = 0.02;
 constexpr int kSmallBacklogFactor = 5;
-constexpr double kUrgentLogFill = 0.5;
+// Every backlog is urgent if the logs of the core exceed this fill, or would within kLogHorizon.
+constexpr double kUrgentLogFill = 0.6;
+constexpr Duration kLogHorizon = 10min;
+// A disk that has cleared an urgent backlog keeps spinning this long while the logs are filling.
+constexpr Duration kUrgentHoldTime = 5min;
 // One in this many servers may be powered only for a turn that is not urgent.
 constexpr size_t kServersPerTurn = 8;
 
@@ -22,6 +26,10 @@ bool AreLogsFilling(const ClusterModel& model) {
       total_fill += disk.report.log_fill_fraction;
       disk_count += 1;
     }
+  }
+  for (const auto& [id, volume] : model.volumes) {
+    const double logged_size = 2 * volume.written_byte_rate.per_second() * ToSeconds(kLogHorizon);
+    total_fill += logged_size / static_cast<double>(model.profile.log_capacity);
   }
   return total_fill > kUrgentLogFill * disk_count;
 }
@@ -58,7 +66,12 @@ bool StartImmediateTurns(const ClusterModel& model, bool is_cluster_urgent, Node
     const double due_age = IsSpinning(disk.report.state) ? 0.25 : 1;
     if (is_urgent || (stays_powered && GetRelativeAge(model, disk) >= due_age))
       disk.StartTurn(model.time);
-    is_node_urgent = is_node_urgent || (is_urgent && disk.turn_start);
+    if (is_urgent && disk.is_usable) disk.last_urgent_time = model.time;
+    if ((is_urgent || is_cluster_urgent) &&
+        model.IsWithin(disk.last_urgent_time, model.should_reclaim_all ? 1ns : kUrgentHoldTime)) {
+      disk.is_needed_for_homes = true;
+      is_node_urgent = true;
+    }
   }
   return is_node_urgent;
 }

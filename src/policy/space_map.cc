@@ -50,16 +50,20 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
   }
 }
 
+bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
+  const std::string_view rack = nodes_[node].rack;
+  return std::ranges::none_of(homes, [&](DiskId home) {
+    return home.node == node || (!rack.empty() && nodes_[home.node].rack == rack);
+  });
+}
+
 std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request) const {
   const NodeId partner = FindPartner(request);
   std::optional<std::tuple<bool, Fit, bool, int, uint64_t, NodeId>> best;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const NodeSpace& node = nodes_[id];
     if (std::ranges::count(request.other_homes, id, &DiskId::node) > 0) continue;
-    const bool shares_rack =
-        !node.rack.empty() && std::ranges::any_of(request.other_homes, [&](DiskId other) {
-          return nodes_[other.node].rack == node.rack;
-        });
+    const bool shares_rack = !IsSeparate(id, request.other_homes);
     // `always-on` gains nothing from packing, so it spreads the load over the nodes.
     auto rank = std::tuple(shares_rack, Fit::kGood, id != partner,
                            GetRoleMismatch(node, request, partner != 0),

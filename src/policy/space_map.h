@@ -32,6 +32,8 @@ class SpaceMap {
   // 0 for a disk that accepts no homes.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
 
+  // True if `node` shares neither a server nor a labelled rack with `homes`.
+  bool IsSeparate(NodeId node, std::span<const DiskId> homes) const;
   std::optional<DiskId> FindDisk(const HomeRequest& request) const;
   void Reserve(const HomeRequest& request, DiskId disk, uint64_t size);
 

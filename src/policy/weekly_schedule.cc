@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSlotDuration = Duration(24h) / WeeklySchedule::kSlotsPerDay;
 constexpr Duration kLeadTime = 10min;
 constexpr Duration kSuspensionDelay = 45min;
+constexpr int64_t kContinuousPercent = 80;
 
 // Levels are part of the metadata format.
 constexpr uint8_t kUnobserved = 0;
@@ -62,6 +63,11 @@ std::optional<double> WeeklySchedule::GetForecast() const {
   return std::exp2((forecast_level_ - kBusy) / kLevelsPerDoubling) - 1;
 }
 
+void WeeklySchedule::RestoreLevels(const Levels& levels) {
+  levels_ = levels;
+  SummarizeLevels();
+}
+
 uint8_t& WeeklySchedule::GetLevel(int64_t slot) {
   return levels_[((slot % kSlotCount) + kSlotCount) % kSlotCount];
 }
@@ -81,6 +87,15 @@ void WeeklySchedule::FinishSlot() {
     level = EncodeRate(static_cast<double>(slot_home_read_count_) / ToSeconds(kSlotDuration));
   is_slot_busy_ = false;
   slot_home_read_count_ = 0;
+  SummarizeLevels();
+}
+
+void WeeklySchedule::SummarizeLevels() {
+  const int64_t observed_count = kSlotCount - std::ranges::count(levels_, kUnobserved);
+  const int64_t busy_count =
+      std::ranges::count_if(levels_, [](uint8_t level) { return level >= kBusy; });
+  observed_time_ = observed_count * kSlotDuration;
+  is_continuous_ = 100 * busy_count > kContinuousPercent * observed_count;
 }
 
 }  // namespace spindown

@@ -28,15 +28,22 @@ class WeeklySchedule {
   // True if this time of day has been observed before.
   bool is_time_known() const { return is_time_known_; }
 
+  Duration observed_time() const { return observed_time_; }
+  // True if the volume was busy for nearly all of the observed time.
+  bool is_continuous() const { return is_continuous_; }
+
   const Levels& levels() const { return levels_; }
-  void set_levels(const Levels& levels) { levels_ = levels; }
+  void RestoreLevels(const Levels& levels);
 
  private:
   uint8_t& GetLevel(int64_t slot);
   uint8_t GetDailyMaximum(int64_t slot);
   void FinishSlot();
+  void SummarizeLevels();
 
   Levels levels_{};
+  Duration observed_time_{};
+  bool is_continuous_ = false;
   std::optional<int64_t> slot_;
   bool is_slot_busy_ = false;
   uint64_t slot_home_read_count_ = 0;

@@ -16,7 +16,8 @@ struct PolicyConfig {
   bool can_sleep_volumes = true;
   bool can_power_off_servers = true;
   bool uses_forecast = true;
-  bool rebalances_homes = true;
+  bool spreads_volumes = true;
+  bool consolidates_volumes = true;
   bool separates_archives = true;
   uint32_t stripe_width = 1;
 
@@ -44,8 +45,11 @@ struct PolicyConfig {
                       "Lets the adaptive policy power off servers without a cap.");
     visitor.VisitFlag("policy.use_forecast", uses_forecast,
                       "Lets the adaptive policy wake volumes ahead of their learned schedules.");
-    visitor.VisitFlag("policy.rebalance_homes", rebalances_homes,
-                      "Migrates homes according to their read load.");
+    visitor.VisitFlag("policy.spread_volumes", spreads_volumes,
+                      "Migrates a busy volume to more disks.");
+    visitor.VisitFlag(
+        "policy.consolidate_volumes", consolidates_volumes,
+        "Lets the adaptive policy migrate volumes that are read around the clock to few disks.");
     visitor.VisitFlag("policy.separate_archives", separates_archives,
                       "Places volumes of class archive on their own servers.");
     visitor.VisitCount("policy.stripe_width", stripe_width, {1, 64},

@@ -1,0 +1,68 @@
+#include "policy/disk_load.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+void AddVolumeLoad(const ClusterModel& model, const VolumeModel& volume, ClusterLoad& cluster) {
+  const auto get_disk = [&](DiskId id) -> DiskLoad& { return cluster[id.node][id.index]; };
+  const VolumeRecord& record = volume.observation->record;
+  const double volume_load = volume.history.peak_home_read_rate() / model.max_disk_read_rate;
+  const bool is_continuous = volume.history.schedule().is_continuous();
+  for (uint32_t index = 0; index < record.runs.size(); ++index) {
+    const RunPlacement& run = record.runs[index];
+    const double load = volume_load * static_cast<double>(run.range.length) /
+                        static_cast<double>(record.runs.back().range.end());
+    DiskLoad& disk = get_disk(run.disks.front());
+    disk.load += load;
+    if (is_continuous) disk.continuous_size += run.range.length;
+    disk.runs.push_back({record.id, index, &run, load, is_continuous});
+  }
+  for (const HomeGroup& group : volume.layout.groups) {
+    if (group.copy_targets.empty()) continue;
+    for (const DiskId id : group.copy_targets) get_disk(id).can_start_move = false;
+    for (const DiskId id : group.readable_disks) get_disk(id).can_start_move = false;
+  }
+}
+
+}  // namespace
+
+ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
+  ClusterLoad cluster(model.nodes.size());
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
+      cluster[node.id].push_back(
+          {.id = disk.id, .can_start_move = node.is_running() && space.AcceptsHomes(disk.id)});
+    }
+  }
+  for (const auto& [id, volume] : model.volumes) AddVolumeLoad(model, volume, cluster);
+  return cluster;
+}
+
+std::optional<HomeMove> StartMove(const SpaceMap& space, const RunLoad& run, DiskLoad& source,
+                                  DiskLoad& target, bool (*can_evict)(const RunLoad&),
+                                  std::string_view reason) {
+  const auto is_separate = [&](const RunLoad& moved, const DiskLoad& disk) {
+    return source.id.node == target.id.node ||
+           space.IsSeparate(disk.id.node, std::span(moved.placement->disks).subspan(1));
+  };
+  if (!is_separate(run, target)) return std::nullopt;
+  HomeMove move = {run.volume, run.index, source.id, target.id, std::string(reason)};
+  if (space.GetFreeSize(target.id) < run.size()) {
+    const RunLoad* evicted = nullptr;
+    for (const RunLoad& other : target.runs) {
+      if (!can_evict(other) || other.volume == run.volume ||
+          other.size() > space.GetFreeSize(source.id) || !is_separate(other, source))
+        continue;
+      if (evicted == nullptr || other.GetDensity() < evicted->GetDensity()) evicted = &other;
+    }
+    if (evicted == nullptr) return std::nullopt;
+    move = {evicted->volume, evicted->index, target.id, source.id, "it makes room for another run"};
+  }
+  source.can_start_move = false;
+  target.can_start_move = false;
+  return move;
+}
+
+}  // namespace spindown

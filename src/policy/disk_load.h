@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "policy/space_map.h"
+
+namespace spindown {
+
+// The first home of a run.
+struct RunLoad {
+  VolumeId volume = 0;
+  uint32_t index = 0;
+  const RunPlacement* placement = nullptr;
+  double load = 0;  // Its peak five-minute read rate, as a share of what a disk sustains.
+  bool is_continuous = false;
+
+  uint64_t size() const { return placement->range.length; }
+  double GetDensity() const { return load / static_cast<double>(size()); }
+};
+
+// The first homes on one disk.
+struct DiskLoad {
+  DiskId id;
+  bool can_start_move = false;  // Its node is running, and it is not part of another move.
+  double load = 0;
+  uint64_t continuous_size = 0;
+  std::vector<RunLoad> runs;
+};
+
+// Indexed by node ID and disk index.
+using ClusterLoad = std::vector<std::vector<DiskLoad>>;
+
+ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space);
+
+// Returns the next step of moving `run` from `source` to `target`: that move, or, if `target` is
+// full, the opposite move of its quietest run that `can_evict` accepts.
+std::optional<HomeMove> StartMove(const SpaceMap& space, const RunLoad& run, DiskLoad& source,
+                                  DiskLoad& target, bool (*can_evict)(const RunLoad&),
+                                  std::string_view reason);
+
+}  // namespace spindown
