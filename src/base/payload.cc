@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/check.h"
-
 namespace spindown {
 
 BufferPtr Buffer::Allocate(size_t size) {
@@ -17,10 +15,23 @@ Payload Payload::FromBytes(std::string_view bytes) {
   return FromBuffer(std::move(buffer), 0, bytes.size());
 }
 
-Payload Payload::Slice(uint64_t offset, uint64_t length) const {
-  SPINDOWN_CHECK(offset + length <= size());
+void Payload::AppendToNonempty(Segment&& segment) {
+  const uint64_t new_size = size() + segment.length;
+  if (Segment& last = parts_ ? parts_->back() : whole_; last.IsContinuedBy(segment)) {
+    last.length += segment.length;
+  } else {
+    if (!parts_) {
+      parts_ = std::make_unique<Segments>();
+      parts_->push_back(std::exchange(whole_, {}));
+    }
+    parts_->push_back(std::move(segment));
+  }
+  whole_.length = new_size;
+}
+
+Payload Payload::SliceParts(uint64_t offset, uint64_t length) const {
   Payload slice;
-  for (const Segment& segment : segments_) {
+  for (const Segment& segment : segments()) {
     if (length == 0) break;
     if (offset >= segment.length) {
       offset -= segment.length;
@@ -37,7 +48,7 @@ Payload Payload::Slice(uint64_t offset, uint64_t length) const {
 void Payload::CopyTo(std::span<char> destination) const {
   SPINDOWN_CHECK(destination.size() == size());
   char* output = destination.data();
-  for (const Segment& segment : segments_) {
+  for (const Segment& segment : segments()) {
     SPINDOWN_CHECK(segment.tag == 0);
     if (segment.buffer) {
       segment.bytes().copy(output, segment.length);

@@ -5,9 +5,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
+
+#include "base/check.h"
 
 namespace spindown {
 
@@ -62,6 +66,17 @@ class Payload {
  public:
   Payload() = default;
   explicit Payload(Segment segment) { Append(std::move(segment)); }
+  Payload(const Payload& other)
+      : whole_(other.whole_),
+        parts_(other.parts_ ? std::make_unique<Segments>(*other.parts_) : nullptr) {}
+  // Leaves `other` empty.
+  Payload(Payload&& other) noexcept
+      : whole_(std::exchange(other.whole_, {})), parts_(std::move(other.parts_)) {}
+  Payload& operator=(Payload other) noexcept {
+    whole_ = std::move(other.whole_);
+    parts_ = std::move(other.parts_);
+    return *this;
+  }
 
   static Payload FromBytes(std::string_view bytes);
   static Payload FromBuffer(BufferPtr buffer, uint64_t offset, uint64_t length) {
@@ -72,33 +87,44 @@ class Payload {
     return Payload({.tag = tag, .position = position, .length = length});
   }
 
-  uint64_t size() const { return empty() ? 0 : size_; }
-  bool empty() const { return segments_.empty(); }
-  std::span<const Segment> segments() const { return {segments_.data(), segments_.size()}; }
+  uint64_t size() const { return whole_.length; }
+  bool empty() const { return whole_.length == 0; }
+  std::span<const Segment> segments() const {
+    if (parts_) return {parts_->data(), parts_->size()};
+    return {&whole_, empty() ? 0U : 1U};
+  }
 
   void Append(Segment segment) {
     if (segment.length == 0) return;
-    size_ = size() + segment.length;
-    if (!empty() && segments_.back().IsContinuedBy(segment)) {
-      segments_.back().length += segment.length;
+    if (empty()) {
+      whole_ = std::move(segment);
     } else {
-      segments_.push_back(std::move(segment));
+      AppendToNonempty(std::move(segment));
     }
   }
   void Append(const Payload& other) {
-    for (const Segment& segment : other.segments_) Append(segment);
+    for (const Segment& segment : other.segments()) Append(segment);
   }
 
   // Requires offset + length <= size(). Linear in the segment count.
-  Payload Slice(uint64_t offset, uint64_t length) const;
+  Payload Slice(uint64_t offset, uint64_t length) const {
+    SPINDOWN_CHECK(offset + length <= size());
+    return parts_ ? SliceParts(offset, length) : Payload(whole_.Slice(offset, length));
+  }
 
   // Both require a payload without tags. CopyTo requires destination.size() == size().
   void CopyTo(std::span<char> destination) const;
   std::string ToString() const;
 
  private:
-  absl::InlinedVector<Segment, 1> segments_;
-  uint64_t size_ = 0;  // Meaningless while `segments_` is empty, such as after a move.
+  using Segments = absl::InlinedVector<Segment, 3>;
+
+  void AppendToNonempty(Segment&& segment);
+  Payload SliceParts(uint64_t offset, uint64_t length) const;
+
+  // The only segment. With several segments, only its length is set, and `parts_` holds them.
+  Segment whole_;
+  std::unique_ptr<Segments> parts_;
 };
 
 }  // namespace spindown

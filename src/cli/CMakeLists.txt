@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 spindown_add_module(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
+  spindown_allocator
   spindown_config
   spindown_controller_api
   spindown_deployment

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/allocator/allocator.h"
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "cli/config_options.h"
@@ -173,6 +174,7 @@ Result<> RunSimulate(const SimulateOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(html.Open(options.html_path));
   SPINDOWN_RETURN_IF_ERROR(timeline.Open(options.timeline_path));
   SPINDOWN_RETURN_IF_ERROR(event_log.Open(options.event_log_path));
+  EnableHugePages();
   spdlog::set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::critical);
 
   SPINDOWN_ASSIGN_OR_RETURN(

@@ -3,7 +3,6 @@
 #include <boost/icl/interval_set.hpp>
 
 #include <algorithm>
-#include <map>
 #include <vector>
 
 namespace spindown {
@@ -11,64 +10,89 @@ namespace {
 
 using OffsetSet = boost::icl::interval_set<uint64_t>;
 
-OffsetSet::interval_type ConvertToInterval(ByteRange range) {
-  return OffsetSet::interval_type::right_open(range.offset, range.end());
+// A part of a file in which the data of one volume is at a fixed distance from its volume offsets,
+// such as a home or a log record.
+struct StoredCopy {
+  const VirtualStorage* storage = nullptr;
+  const SparseContents* file = nullptr;
+  ByteRange volume_range;
+  uint64_t displacement = 0;  // The file offset minus the volume offset, modulo 2^64.
+};
+
+// Returns the copies of each volume, server by server.
+std::vector<std::vector<StoredCopy>> FindStoredCopies(
+    std::span<const VirtualStorage* const> storages, size_t volume_count) {
+  std::vector<std::vector<StoredCopy>> copies_by_volume(volume_count);
+  for (const VirtualStorage* storage : storages) {
+    for (const std::string& name : storage->ListFiles()) {
+      const SparseContents* const file = &storage->GetContents(name);
+      file->VisitSegments([&](uint64_t offset, const Segment& stored) {
+        if (stored.tag == 0) return;
+        std::vector<StoredCopy>& copies = copies_by_volume[stored.tag >> kTagSuffixBits];
+        const uint64_t displacement = offset - stored.position;
+        if (copies.empty() || copies.back().file != file ||
+            copies.back().displacement != displacement) {
+          copies.push_back({storage, file, {.offset = stored.position}, displacement});
+        }
+        ByteRange& range = copies.back().volume_range;
+        range.length = stored.position + stored.length - range.offset;
+      });
+    }
+  }
+  return copies_by_volume;
 }
 
-// Collects the parts of each volume in which one server has every written sector up to date.
-class CoverageBuilder {
- public:
-  explicit CoverageBuilder(std::span<const SparseContents> lower_bounds)
-      : lower_bounds_(lower_bounds) {}
-
-  void AddFile(const SparseContents& file) {
-    for (const ByteRange range : file.ListStoredRanges()) {
-      const Payload data = file.Read(range);
-      if (const Segment& stored = data.segments().front(); stored.tag != 0) AddSegment(stored);
-    }
-  }
-
-  std::map<size_t, OffsetSet> Finish() {
-    FlushPendingRange();
-    return std::move(coverage_);
-  }
-
- private:
-  static constexpr uint64_t kMaxBridgedGap = 256 * kMiB;
-
-  void AddSegment(const Segment& stored) {
-    const size_t volume_index = stored.tag >> kTagSuffixBits;
-    const Payload bounds = lower_bounds_[volume_index].Read({stored.position, stored.length});
-    for (const Segment& bound : bounds.segments()) {
-      if (!bound.is_zero() && bound.tag <= stored.tag) {
-        AddRange(volume_index, {bound.position, bound.length});
-      }
-    }
-  }
-
-  // Bridging the gaps that were never written reduces an up-to-date home to a few intervals.
-  void AddRange(size_t volume_index, ByteRange range) {
-    const ByteRange gap{pending_range_.end(), range.offset - pending_range_.end()};
-    if (volume_index == pending_volume_index_ && gap.length <= kMaxBridgedGap &&
-        std::ranges::all_of(lower_bounds_[volume_index].Read(gap).segments(), &Segment::is_zero)) {
-      pending_range_.length += gap.length + range.length;
-      return;
-    }
-    FlushPendingRange();
-    pending_volume_index_ = volume_index;
-    pending_range_ = range;
-  }
-
-  void FlushPendingRange() {
-    if (pending_range_.length == 0) return;
-    coverage_[pending_volume_index_].add(ConvertToInterval(pending_range_));
-  }
-
-  std::span<const SparseContents> lower_bounds_;
-  size_t pending_volume_index_ = 0;
-  ByteRange pending_range_;
-  std::map<size_t, OffsetSet> coverage_;  // By volume index.
+struct WrittenRange : ByteRange {
+  WriteValue value = 0;
 };
+
+// Adds the parts of `copy` in which every written sector is up to date. They extend across the
+// unwritten gaps, so an up-to-date home is one interval.
+void AddCoverage(const StoredCopy& copy, std::span<const WrittenRange> written_ranges,
+                 OffsetSet& coverage) {
+  uint64_t valid_offset = copy.volume_range.offset;
+  const auto first = std::ranges::upper_bound(written_ranges, valid_offset, {}, &ByteRange::end);
+  for (const WrittenRange& written : std::span(first, written_ranges.end())) {
+    if (written.offset >= copy.volume_range.end()) break;
+    uint64_t offset = std::max(written.offset, copy.volume_range.offset);
+    const uint64_t length = std::min(written.end(), copy.volume_range.end()) - offset;
+    const Payload data = copy.file->Read({offset + copy.displacement, length});
+    for (const ValueRun stored : IdentifySectors(offset, data)) {
+      if (stored.value < written.value || stored.value == kCorruptValue) {
+        coverage.add(OffsetSet::interval_type::right_open(valid_offset, offset));
+        valid_offset = offset + stored.length;
+      }
+      offset += stored.length;
+    }
+  }
+  coverage.add(OffsetSet::interval_type::right_open(valid_offset, copy.volume_range.end()));
+}
+
+void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy> copies,
+                 StoredCopyAudit& audit) {
+  std::vector<WrittenRange> written_ranges;
+  lower_bounds.VisitSegments([&](uint64_t offset, const Segment& bound) {
+    written_ranges.push_back({{offset, bound.length}, bound.tag});
+  });
+
+  OffsetSet on_one_server;
+  OffsetSet on_two_servers;
+  for (auto copy = copies.begin(); copy != copies.end();) {
+    OffsetSet coverage;
+    for (const auto first = copy; copy != copies.end() && copy->storage == first->storage; ++copy) {
+      AddCoverage(*copy, written_ranges, coverage);
+    }
+    on_two_servers += on_one_server & coverage;
+    on_one_server += coverage;
+  }
+
+  audit.range_count += written_ranges.size();
+  for (const WrittenRange& written : written_ranges) {
+    const auto interval = OffsetSet::interval_type::right_open(written.offset, written.end());
+    if (contains(on_two_servers, interval)) continue;
+    ++(contains(on_one_server, interval) ? audit.single_copy_range_count : audit.lost_range_count);
+  }
+}
 
 Task<> ReadBackRanges(LoadDriver& driver, uint32_t volume_index, std::vector<ByteRange> ranges,
                       ReadBackAudit& audit) {
@@ -85,27 +109,10 @@ Task<> ReadBackRanges(LoadDriver& driver, uint32_t volume_index, std::vector<Byt
 
 StoredCopyAudit AuditStoredCopies(std::span<const VirtualStorage* const> storages,
                                   std::span<const SparseContents> lower_bounds) {
-  std::vector<OffsetSet> on_one_server(lower_bounds.size());
-  std::vector<OffsetSet> on_two_servers(lower_bounds.size());
-  for (const VirtualStorage* storage : storages) {
-    CoverageBuilder builder(lower_bounds);
-    for (const std::string& name : storage->ListFiles()) {
-      builder.AddFile(storage->GetContents(name));
-    }
-    for (const auto& [volume_index, coverage] : builder.Finish()) {
-      on_two_servers[volume_index] += on_one_server[volume_index] & coverage;
-      on_one_server[volume_index] += coverage;
-    }
-  }
-
+  const auto copies_by_volume = FindStoredCopies(storages, lower_bounds.size());
   StoredCopyAudit audit;
-  for (size_t volume_index = 0; volume_index < lower_bounds.size(); ++volume_index) {
-    for (const ByteRange range : lower_bounds[volume_index].ListStoredRanges()) {
-      ++audit.range_count;
-      if (contains(on_two_servers[volume_index], ConvertToInterval(range))) continue;
-      const bool has_copy = contains(on_one_server[volume_index], ConvertToInterval(range));
-      ++(has_copy ? audit.single_copy_range_count : audit.lost_range_count);
-    }
+  for (size_t index = 0; index < lower_bounds.size(); ++index) {
+    AuditVolume(lower_bounds[index], copies_by_volume[index], audit);
   }
   return audit;
 }
@@ -115,9 +122,11 @@ Task<ReadBackAudit> ReadBackWrites(LoadDriver& driver, std::span<const SparseCon
   ReadBackAudit audit;
   TaskScope readers;
   for (uint32_t volume_index = 0; volume_index < lower_bounds.size(); ++volume_index) {
-    const std::vector<ByteRange> ranges = lower_bounds[volume_index].ListStoredRanges();
     std::vector<ByteRange> sample;
-    for (size_t index = 0; index < ranges.size(); index += stride) sample.push_back(ranges[index]);
+    uint64_t range_index = 0;
+    lower_bounds[volume_index].VisitSegments([&](uint64_t offset, const Segment& bound) {
+      if (range_index++ % stride == 0) sample.push_back({offset, bound.length});
+    });
     readers.Spawn(ReadBackRanges(driver, volume_index, std::move(sample), audit));
   }
   co_await readers.Join();

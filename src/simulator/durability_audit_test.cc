@@ -18,13 +18,14 @@ class StoredCopyAuditTest : public testing::Test {
             .value()
             ->WriteDurably({{range.offset, MakeSectorTags(value, range)}});
       }
+      storage->SharePages(checker_.lower_bounds());
     }
   }
   StoredCopyAudit RunAudit() { return AuditStoredCopies(storages_, checker_.lower_bounds()); }
 
   VirtualWorld world_;
   ReadChecker checker_{1};
-  VirtualStorageOptions options_{.max_latency = 0s, .reference_contents = checker_.lower_bounds()};
+  VirtualStorageOptions options_{.max_latency = 0s};
   VirtualStorage first_storage_{world_, options_};
   VirtualStorage second_storage_{world_, options_};
   std::array<VirtualStorage*, 2> storages_{&first_storage_, &second_storage_};

@@ -61,6 +61,16 @@ void EnergyAccount::RecordRunStart() {
 void EnergyAccount::RecordRunEnd() {
   run_end_ = ReadClusterMeters(cluster_);
   end_usage_ = SumDiskUsage();
+  const Leader* const leader = cluster_.FindLeader();
+  if (leader == nullptr) return;
+  for (const auto& [id, node] : leader->plan().nodes) {
+    for (size_t index = (id - 1) * node.disks.size(); const DiskPlan& disk : node.disks) {
+      if (disk.reclaim_mode == ReclaimMode::kEager && !disk.is_read_preferred) {
+        reclaiming_disk_indexes_.insert(index);
+      }
+      ++index;
+    }
+  }
 }
 
 Json EnergyAccount::BuildReport() const {
@@ -70,7 +80,9 @@ Json EnergyAccount::BuildReport() const {
   uint64_t max_spin_up_count = 0;
   for (size_t index = 0; index < run_end_.disks.size(); ++index) {
     const DiskMeterReading& disk = run_end_.disks[index];
-    const double resting_watts = std::min(disk.watts, profile_.idle_watts);
+    const bool spins_for_reclaim = reclaiming_disk_indexes_.contains(index) ||
+                                   reclaim_end_.disks[index].spin_up_count > disk.spin_up_count;
+    const double resting_watts = spins_for_reclaim ? 0 : std::min(disk.watts, profile_.idle_watts);
     reclaim_disk_joules += std::max(
         0.0, reclaim_end_.disks[index].joules - disk.joules - (resting_watts * reclaim_seconds));
     const uint64_t disk_spin_up_count = disk.spin_up_count - run_start_.disks[index].spin_up_count;

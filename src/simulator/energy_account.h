@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include <set>
 #include <vector>
 
 #include "simulator/cluster/simulated_cluster.h"
@@ -29,8 +30,9 @@ class EnergyAccount {
   void RecordRunEnd();
   void RecordReclaimEnd() { reclaim_end_ = ReadClusterMeters(cluster_); }
 
-  // Returns the energy fields of `simulate --json`. The final reclaim costs what each disk and
-  // server draws above its state at the end of the run, so its duration favours no policy.
+  // Returns the energy fields of `simulate --json`. During the final reclaim, a disk that spins for
+  // that reclaim counts in full. Any other disk, and a server, counts with what it draws above its
+  // state at the end of the run, so that the extra time does not inflate the `always-on` baseline.
   nlohmann::ordered_json BuildReport() const;
 
  private:
@@ -54,6 +56,7 @@ class EnergyAccount {
   MeterSnapshot run_start_;
   MeterSnapshot run_end_;
   MeterSnapshot reclaim_end_;
+  std::set<size_t> reclaiming_disk_indexes_;  // Spinning only to reclaim at the end of the run.
 };
 
 }  // namespace spindown

@@ -11,7 +11,7 @@ constexpr double kMaxWriteP99Milliseconds = 30;
 constexpr double kMaxViolatedWindowFraction = 0.01;
 constexpr double kMaxDiskCyclesPerDay = 12;
 // A wake-up can take a server out of the reserve faster than a replacement boots.
-constexpr double kMinReserveHeldFraction = 0.99;
+constexpr double kMinReserveHeldFraction = 0.999;
 
 }  // namespace
 

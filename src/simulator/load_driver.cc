@@ -73,11 +73,14 @@ std::vector<VolumeId> LoadDriver::ListRecentlyReadVolumes(Duration period) const
 }
 
 void LoadDriver::PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_requests) const {
-  if (upcoming_requests.size() < 3) return;
-  const WorkloadRequest& next = upcoming_requests[1];
-  const WorkloadRequest& after_next = upcoming_requests[2];
-  checker_.lower_bounds()[next.volume_index].PrefetchPage(next.range.offset);
-  checker_.lower_bounds()[after_next.volume_index].PrefetchIndex(after_next.range.offset);
+  if (upcoming_requests.size() < 4) return;
+  const auto prefetch = [&](size_t distance, void (SparseContents::*stage)(uint64_t) const) {
+    const WorkloadRequest& request = upcoming_requests[distance];
+    (checker_.lower_bounds()[request.volume_index].*stage)(request.range.offset);
+  };
+  prefetch(3, &SparseContents::PrefetchIndex);
+  prefetch(2, &SparseContents::PrefetchPage);
+  prefetch(1, &SparseContents::PrefetchRuns);
 }
 
 Task<> LoadDriver::MeasureRequest(WorkloadRequest request) {

@@ -22,6 +22,7 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kSetupDuration = 60s;
 constexpr Duration kSetupTimeout = 6h;
 constexpr Duration kStepDuration = 1s;
+constexpr Duration kPageSharingInterval = 12h;
 // Of the waits after the run: for the last replies, and for progress of the final reclaim.
 constexpr Duration kStallTimeout = 30min;
 // A volume counts as awake for this long after a read, whatever the policy says.
@@ -82,11 +83,9 @@ class Simulation {
 
  private:
   SimulatedClusterOptions BuildClusterOptions() {
-    SimulatedClusterOptions options{
-        .config = scenario_.config,
-        .node_count = scenario_.node_count,
-        .storage = {
-            .holds_tags = true, .max_latency = 0s, .reference_contents = checker_.lower_bounds()}};
+    SimulatedClusterOptions options{.config = scenario_.config,
+                                    .node_count = scenario_.node_count,
+                                    .storage = {.holds_tags = true, .max_latency = 0s}};
     if (scenario_.preparation) {
       options.make_policy = [this](const Config& config) {
         return scenario_.preparation->WrapPolicy(MakePowerPolicy(config));
@@ -177,6 +176,11 @@ class Simulation {
       if (recorder_.GetDisturbance(elapsed - 1ns) == Disturbance::kNone) {
         ++reserve_sample_counts_[CheckShedReserve(
             cluster_, driver_.ListRecentlyReadVolumes(kAwakeTimeAfterRead))];
+      }
+      if (elapsed % kPageSharingInterval == 0s) {
+        for (SimulatedServer& server : cluster_.servers()) {
+          server.storage().SharePages(checker_.lower_bounds());
+        }
       }
       if (elapsed % row_interval != 0s && elapsed < workload_.duration) continue;
       timeline_.push_back(sampler.SampleRow(driver_.TakeRecentStatistics()));

@@ -28,8 +28,7 @@ void MixedPage::Write(uint64_t offset, const Segment& segment) {
 
 void MixedPage::Read(ByteRange range, Payload& output) const {
   uint64_t offset = range.offset;
-  const auto first = std::ranges::upper_bound(runs_, offset, {}, &Run::end);
-  for (const Run& run : std::span(first, runs_.end())) {
+  for (const Run& run : FindRunsEndingAfter(offset)) {
     const uint64_t start = std::max<uint64_t>(run.offset, offset);
     if (start >= range.end()) break;
     output.Append(Segment{.length = start - offset});
@@ -45,6 +44,18 @@ void MixedPage::Read(ByteRange range, Payload& output) const {
 void MixedPage::ShrinkToFit() {
   runs_.shrink_to_fit();
   if (arena_free_size_ > 0) ReallocateArena(CountStoredBytes());
+}
+
+std::span<const MixedPage::Run> MixedPage::FindRunsEndingAfter(uint64_t offset) const {
+  size_t low = EstimateRunIndex(offset);
+  size_t high = low;
+  for (size_t step = 2; low > 0 && runs_[low].end > offset; step *= 2) low -= std::min(low, step);
+  for (size_t step = 2; high < runs_.size() && runs_[high].end <= offset; step *= 2) {
+    high = std::min(high + step, runs_.size());
+  }
+  return {
+      std::ranges::upper_bound(runs_.begin() + low, runs_.begin() + high, offset, {}, &Run::end),
+      runs_.end()};
 }
 
 std::vector<MixedPage::Run>::iterator MixedPage::EraseRange(uint32_t offset, uint32_t end) {

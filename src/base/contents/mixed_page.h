@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/contents/tag_page.h"
 #include "base/payload.h"
 #include "base/units.h"
 
@@ -19,6 +20,7 @@ class MixedPage {
   void Write(uint64_t offset, const Segment& segment);
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
+  void PrefetchRun(uint64_t offset) const { __builtin_prefetch(&runs_[EstimateRunIndex(offset)]); }
   // Frees the memory that is reserved for further writes.
   void ShrinkToFit();
   bool empty() const { return runs_.empty(); }
@@ -31,6 +33,11 @@ class MixedPage {
     uint64_t position = 0;  // Of the tag, or of the bytes in `arena_`.
   };
 
+  // Interpolates, since the runs of a log are spread evenly. Requires a nonempty page.
+  size_t EstimateRunIndex(uint64_t offset) const {
+    return offset * runs_.size() / kContentsPageSize;
+  }
+  std::span<const Run> FindRunsEndingAfter(uint64_t offset) const;
   // Zeroes [offset, end), and returns the first run after it.
   std::vector<Run>::iterator EraseRange(uint32_t offset, uint32_t end);
   uint64_t CountStoredBytes() const;

@@ -51,36 +51,52 @@ Payload SparseContents::Read(ByteRange range) const {
   return data;
 }
 
-std::vector<ByteRange> SparseContents::ListStoredRanges() const {
-  std::vector<uint64_t> page_indexes;
-  page_indexes.reserve(tag_pages_.size() + mixed_pages_.size());
-  for (const auto& [page_index, page] : tag_pages_) page_indexes.push_back(page_index);
-  for (const auto& [page_index, page] : mixed_pages_) page_indexes.push_back(page_index);
-  std::ranges::sort(page_indexes);
+void SparseContents::VisitSegments(absl::FunctionRef<void(uint64_t, const Segment&)> visit) const {
+  constexpr size_t kPrefetchDistance = 8;
+  std::vector<uint64_t> page_offsets;
+  page_offsets.reserve(tag_pages_.size() + mixed_pages_.size());
+  for (const auto& [index, page] : tag_pages_) page_offsets.push_back(index * kContentsPageSize);
+  for (const auto& [index, page] : mixed_pages_) page_offsets.push_back(index * kContentsPageSize);
+  std::ranges::sort(page_offsets);
 
-  std::vector<ByteRange> ranges;
-  for (const uint64_t page_index : page_indexes) {
-    uint64_t offset = page_index * kContentsPageSize;
+  for (size_t index = 0; index < page_offsets.size(); ++index) {
+    PrefetchPage(page_offsets[std::min(index + kPrefetchDistance, page_offsets.size() - 1)]);
+    uint64_t offset = page_offsets[index];
     const Payload data = Read({offset, kContentsPageSize});
     for (const Segment& segment : data.segments()) {
-      if (!segment.is_zero()) ranges.push_back({offset, segment.length});
+      if (!segment.is_zero()) visit(offset, segment);
       offset += segment.length;
     }
   }
+}
+
+std::vector<ByteRange> SparseContents::ListStoredRanges() const {
+  std::vector<ByteRange> ranges;
+  VisitSegments(
+      [&](uint64_t offset, const Segment& segment) { ranges.push_back({offset, segment.length}); });
   return ranges;
 }
 
-void SparseContents::SharePage(uint64_t offset, std::span<const SparseContents> references) {
-  const auto entry = tag_pages_.find(offset / kContentsPageSize);
-  if (entry == tag_pages_.end() || entry->second->tag_prefix() >= references.size()) return;
-  const TagPage& page = *entry->second;
-  const TagPage* const reference =
-      references[page.tag_prefix()].FindTagPage(page.origin() / kContentsPageSize);
-  if (reference != nullptr && reference != &page && *reference == page) entry->second = reference;
+void SparseContents::SharePages(std::span<const SparseContents> references) {
+  for (auto& [index, page] : tag_pages_) {
+    if (page->is_shared() || page->tag_prefix() >= references.size()) continue;
+    const TagPage* const reference =
+        references[page->tag_prefix()].FindTagPage(page->origin() / kContentsPageSize);
+    if (reference != nullptr && *reference == *page) page = reference;
+  }
 }
 
 void SparseContents::PrefetchPage(uint64_t offset) const {
-  __builtin_prefetch(FindTagPage(offset / kContentsPageSize));
+  const uint64_t page_index = offset / kContentsPageSize;
+  if (const TagPage* const tag_page = FindTagPage(page_index)) {
+    __builtin_prefetch(tag_page);
+  } else if (const auto page = mixed_pages_.find(page_index); page != mixed_pages_.end()) {
+    page->second.PrefetchRun(offset % kContentsPageSize);
+  }
+}
+
+void SparseContents::PrefetchRuns(uint64_t offset) const {
+  if (const TagPage* const page = FindTagPage(offset / kContentsPageSize)) page->PrefetchRuns();
 }
 
 const TagPage* SparseContents::FindTagPage(uint64_t page_index) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <span>
@@ -22,17 +23,19 @@ class SparseContents {
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
   Payload Read(ByteRange range) const;
+  // Calls `visit(offset, segment)` in offset order for each segment that is not zero.
+  void VisitSegments(absl::FunctionRef<void(uint64_t, const Segment&)> visit) const;
   // Returns the range of each stored segment in order. Everything outside them is zero.
   std::vector<ByteRange> ListStoredRanges() const;
 
   // Saves memory without changing the contents. `references[prefix]` holds the tags with that
-  // prefix at their own positions. The page at `offset` is shared if its reference has an equal
-  // one.
-  void SharePage(uint64_t offset, std::span<const SparseContents> references);
+  // prefix at their own positions. Each page that equals a page of its reference is shared.
+  void SharePages(std::span<const SparseContents> references);
 
   // Cache hints for an access at `offset`. Issue them in this order, with other work between them.
   void PrefetchIndex(uint64_t offset) const { tag_pages_.prefetch(offset / kContentsPageSize); }
   void PrefetchPage(uint64_t offset) const;
+  void PrefetchRuns(uint64_t offset) const;
 
  private:
   const TagPage* FindTagPage(uint64_t page_index) const;

@@ -90,9 +90,9 @@ TEST(SparseContentsTest, SharedPageKeepsItsOldTagWhenTheReferenceChanges) {
   SparseContents home;
   references[0].Write(0, Payload::FromTag(1, 0, kCellSize * 2));
   home.Write(kGiB, Payload::FromTag(1, 0, kCellSize * 2));
-  home.SharePage(kGiB, references);
+  home.SharePages(references);
   references[0].Write(0, Payload::FromTag(2, 0, kCellSize * 2));
-  home.SharePage(kGiB, references);
+  home.SharePages(references);
   EXPECT_THAT(ConvertToCells(home.Read({kGiB, kCellSize})), ElementsAre(Cell(1, 0)));
 }
 

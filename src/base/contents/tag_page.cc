@@ -53,6 +53,7 @@ TagPagePtr TagPage::Overwrite(const TagPage* page, uint64_t offset, const Segmen
 }
 
 void TagPage::Read(ByteRange range, Payload& output) const {
+  PrefetchRuns();
   uint64_t offset = range.offset;
   const auto first = std::ranges::partition_point(
       runs(), [&](Run run) { return run.end_sector * kSectorSize <= offset; });
@@ -66,6 +67,16 @@ void TagPage::Read(ByteRange range, Payload& output) const {
                           .length = offset - start});
   }
   output.Append(Segment{.length = range.end() - offset});
+}
+
+void TagPage::PrefetchRuns() const {
+  constexpr size_t kRunsPerCacheLine = 8;
+  constexpr size_t kMaxLineCount = 16;
+  const size_t stride = std::max(kRunsPerCacheLine, run_count_ / kMaxLineCount);
+  for (size_t index = stride - 1; index < run_count_; index += stride) {
+    __builtin_prefetch(&runs()[index]);
+  }
+  __builtin_prefetch(&runs().back());
 }
 
 bool TagPage::operator==(const TagPage& other) const {

@@ -31,7 +31,10 @@ class TagPage {
 
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
+  // Makes the cache misses of a search overlap.
+  void PrefetchRuns() const;
 
+  bool is_shared() const { return reference_count_ > 1; }
   uint32_t tag_prefix() const { return tag_prefix_; }
   // The position that corresponds to offset 0, modulo 2^64.
   uint64_t origin() const { return origin_; }

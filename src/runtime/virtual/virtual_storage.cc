@@ -4,6 +4,21 @@
 #include <utility>
 
 namespace spindown {
+namespace {
+
+// Calls `access` for each of `pieces`, while the cache misses of the next pieces are in progress.
+template <typename Piece, typename Access>
+void AccessWithPrefetch(const SparseContents& contents, std::span<const Piece> pieces,
+                        Access access) {
+  for (; !pieces.empty(); pieces = pieces.subspan(1)) {
+    if (pieces.size() > 9) contents.PrefetchIndex(pieces[9].offset);
+    if (pieces.size() > 6) contents.PrefetchPage(pieces[6].offset);
+    if (pieces.size() > 3) contents.PrefetchRuns(pieces[3].offset);
+    access(pieces.front());
+  }
+}
+
+}  // namespace
 
 class VirtualStorage::Handle final : public File {
  public:
@@ -92,6 +107,10 @@ std::vector<std::string> VirtualStorage::ListFiles() const {
   return names;
 }
 
+void VirtualStorage::SharePages(std::span<const SparseContents> references) {
+  for (auto& [name, file] : files_) file.contents.SharePages(references);
+}
+
 void VirtualStorage::FlipBit(const std::string& name, uint64_t offset) {
   FlipStoredBit(files_.at(name).contents, offset);
 }
@@ -106,7 +125,8 @@ void VirtualStorage::FlipRandomBit(const std::string& name) {
 Result<Payload> VirtualStorage::ReadNow(const StoredFile& file, std::span<const ByteRange> ranges) {
   if (file.faults.should_fail_reads) return MakeError(ErrorCode::kIoError, "injected read error");
   Payload data;
-  for (const ByteRange range : ranges) file.contents.Read(range, data);
+  AccessWithPrefetch(file.contents, ranges,
+                     [&](ByteRange range) { file.contents.Read(range, data); });
   return data;
 }
 
@@ -117,11 +137,8 @@ Result<> VirtualStorage::WriteNow(const PendingWrite& write) {
                     : MakeError(ErrorCode::kIoError, "injected sync error");
   }
   SparseContents& contents = write.file->contents;
-  for (const WritePiece& piece : write.pieces) contents.PrefetchPage(piece.offset);
-  for (const WritePiece& piece : write.pieces) contents.Write(piece.offset, piece.data);
-  for (const WritePiece& piece : write.pieces) {
-    contents.SharePage(piece.offset, options_.reference_contents);
-  }
+  AccessWithPrefetch(contents, std::span(write.pieces),
+                     [&](const WritePiece& piece) { contents.Write(piece.offset, piece.data); });
   return {};
 }
 

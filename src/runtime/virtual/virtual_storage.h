@@ -19,8 +19,6 @@ struct VirtualStorageOptions {
   bool holds_tags = false;
   // Each operation takes a random time up to this. With 0 it completes within the call.
   Duration max_latency = 100us;
-  // See SparseContents::SharePage. They must outlive the storage.
-  std::span<const SparseContents> reference_contents;
 };
 
 struct FileFaults {
@@ -51,6 +49,8 @@ class VirtualStorage final : public Storage {
   // Makes every file read as zeros.
   void EraseAllFiles();
   std::vector<std::string> ListFiles() const;
+  // Applies SparseContents::SharePages to every file.
+  void SharePages(std::span<const SparseContents> references);
 
   // The methods below require that the file `name` exists.
 
