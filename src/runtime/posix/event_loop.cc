@@ -69,8 +69,8 @@ void EventLoop::Run(Task<> task) {
     // Input precedes timers, so that a response that arrived during a stall is not a timeout.
     RunReadyCoroutines();
     reactor_->FireExpiredTimers();
-    while (!end_of_iteration_.empty()) {
-      end_of_iteration_.NotifyOne();
+    while (!end_of_iteration_.empty() || !output_submitted_.empty()) {
+      (end_of_iteration_.empty() ? output_submitted_ : end_of_iteration_).NotifyOne();
       RunReadyCoroutines();
     }
     if (scope.empty()) return;

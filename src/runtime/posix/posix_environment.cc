@@ -27,10 +27,12 @@ void RaiseDescriptorLimit() {
 class ProcessEnvironment final : public PosixEnvironment {
  public:
   ProcessEnvironment(EventLoop& loop, const PosixOptions& options)
-      : model_clock_(loop.clock(), options.time_scale),
+      : scaled_clock_(loop.clock(), options.time_scale),
         storage_(loop),
         network_(loop, options.tls),
-        runtime_{loop.clock(), model_clock_, network_, storage_, random_, probes_} {}
+        runtime_{loop.clock(), options.time_scale == 1 ? loop.clock() : scaled_clock_,
+                 network_,     storage_,
+                 random_,      probes_} {}
 
   Result<> AcquireResources(const PosixOptions& options) {
     if (!options.data_directory.empty()) {
@@ -43,7 +45,7 @@ class ProcessEnvironment final : public PosixEnvironment {
   Runtime& runtime() override { return runtime_; }
 
  private:
-  ScaledClock model_clock_;
+  ScaledClock scaled_clock_;
   PosixStorage storage_;
   TcpNetwork network_;
   Random random_{DrawSeed()};
