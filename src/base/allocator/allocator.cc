@@ -16,13 +16,14 @@ namespace {
 
 // mimalloc hands out every other free block of a page before a block that was just freed, so
 // short-lived objects would sweep the processor's cache. These stacks reuse such blocks first. The
-// blocks in the stacks of a thread, at most 488 KiB, are not freed when it exits.
+// blocks in the stacks of a thread, at most 1 MiB, are not freed when it exits.
 struct FreeStack {
   size_t size = 0;
   std::array<void*, 15> blocks{};
 };
 
-constexpr size_t kGranularity = 16;
+// mimalloc rounds sizes to a multiple of this, also in the forms of operator new that it defines.
+constexpr size_t kGranularity = 8;
 constexpr size_t kMaxCachedSize = 1024;
 
 constinit thread_local std::array<FreeStack, (kMaxCachedSize / kGranularity) + 1> free_stacks;
@@ -34,7 +35,7 @@ size_t GetSizeClass(size_t size) { return (size + kGranularity - 1) / kGranulari
 void* operator new(size_t size) {
   if (size > kMaxCachedSize) return mi_new(size);
   FreeStack& stack = free_stacks[GetSizeClass(size)];
-  return stack.size > 0 ? stack.blocks[--stack.size] : mi_new(GetSizeClass(size) * kGranularity);
+  return stack.size > 0 ? stack.blocks[--stack.size] : mi_new(size);
 }
 
 void operator delete(void* block) noexcept { mi_free(block); }
