@@ -1,13 +1,17 @@
 #include "manager/block_cache.h"
 
+#include <bit>
+
 #include "manager/byte_ranges.h"
 #include "manager/payload_compaction.h"
+#include "manager/payload_cursor.h"
 
 namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kBlockOverhead = 192;  // Bytes of table and queue entries for each block.
 constexpr uint64_t kProbationPercent = 10;
+constexpr size_t kPrefetchDistance = 4;
 constexpr uint8_t kMaxFrequency = 3;
 constexpr uint8_t kPromotionFrequency = 2;
 
@@ -26,7 +30,7 @@ std::optional<Payload> BlockCache::Read(OwnerId owner, ByteRange range) {
     Block& block = entry->second;
     if (block.frequency < kMaxFrequency) ++block.frequency;
     const ByteRange part = IntersectRanges(range, {start, block_size_});
-    data.Append(block.data.Slice(part.offset - start, part.length));
+    PayloadCursor(block.data).Skip(part.offset - start).AppendTo(data, part.length);
   }
   return data;
 }
@@ -37,7 +41,7 @@ void BlockCache::Insert(OwnerId owner, uint64_t offset, const Payload& data) {
     const auto [entry, is_new] = blocks_.try_emplace(key);
     if (!is_new) continue;
     entry->second.data = CompactPayload(data.Slice(position, block_size_));
-    (ghosts_.contains(key) ? main_queue_ : probation_queue_).push_back(key);
+    (GetGhost(key) == GetFingerprint(key) ? main_queue_ : probation_queue_).push_back(key);
   }
   EvictExcessBlocks();
 }
@@ -49,9 +53,11 @@ void BlockCache::Update(OwnerId owner, uint64_t offset, const Payload& data) {
     if (entry == blocks_.end()) continue;
     Payload& cached = entry->second.data;
     const ByteRange part = IntersectRanges(range, {start, block_size_});
-    Payload updated = cached.Slice(0, part.offset - start);
-    updated.Append(data.Slice(part.offset - offset, part.length));
-    updated.Append(cached.Slice(updated.size(), block_size_ - updated.size()));
+    Payload updated;
+    PayloadCursor old_data(cached);
+    old_data.AppendTo(updated, part.offset - start);
+    PayloadCursor(data).Skip(part.offset - offset).AppendTo(updated, part.length);
+    old_data.Skip(part.length).AppendTo(updated, block_size_ - updated.size());
     cached = CompactPayload(std::move(updated));
   }
 }
@@ -66,25 +72,27 @@ void BlockCache::EvictExcessBlocks() {
   }
 }
 
+BlockCache::Key BlockCache::PopKey(std::deque<Key>& queue) {
+  if (queue.size() > kPrefetchDistance) blocks_.prefetch(queue[kPrefetchDistance]);
+  const Key key = queue.front();
+  queue.pop_front();
+  return key;
+}
+
 void BlockCache::AdvanceProbationQueue() {
-  const Key key = probation_queue_.front();
-  probation_queue_.pop_front();
+  const Key key = PopKey(probation_queue_);
   const auto entry = blocks_.find(key);
   if (std::exchange(entry->second.frequency, 0) >= kPromotionFrequency) {
     main_queue_.push_back(key);
     return;
   }
   blocks_.erase(entry);
-  if (ghosts_.insert(key).second) ghost_queue_.push_back(key);
-  while (ghost_queue_.size() > blocks_.size()) {
-    ghosts_.erase(ghost_queue_.front());
-    ghost_queue_.pop_front();
-  }
+  if (ghosts_.size() < blocks_.size()) ghosts_.assign(std::bit_ceil(blocks_.size()), 0);
+  GetGhost(key) = GetFingerprint(key);
 }
 
 void BlockCache::AdvanceMainQueue() {
-  const Key key = main_queue_.front();
-  main_queue_.pop_front();
+  const Key key = PopKey(main_queue_);
   const auto entry = blocks_.find(key);
   if (entry->second.frequency == 0) {
     blocks_.erase(entry);

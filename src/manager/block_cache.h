@@ -1,14 +1,15 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <deque>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/payload.h"
+#include "base/random.h"
 #include "base/units.h"
 
 namespace spindown::manager {
@@ -37,13 +38,24 @@ class BlockCache {
   void Update(OwnerId owner, uint64_t offset, const Payload& data);
 
  private:
-  using Key = std::pair<OwnerId, uint64_t>;  // The second element is the block's offset.
+  struct Key {
+    OwnerId owner = 0;
+    uint64_t offset = 0;
+    bool operator==(const Key&) const = default;
+  };
+  // Unlike absl::Hash it is the same in every process, which keeps simulations deterministic.
+  struct KeyHash {
+    size_t operator()(const Key& key) const { return Random(key.offset + key.owner)(); }
+  };
   struct Block {
     Payload data;
     uint8_t frequency = 0;
   };
 
   uint64_t GetBlockOffset(uint64_t offset) const { return offset & ~(block_size_ - 1); }
+  uint16_t& GetGhost(const Key& key) { return ghosts_[KeyHash()(key) & (ghosts_.size() - 1)]; }
+  static uint16_t GetFingerprint(const Key& key) { return KeyHash()(key) >> 48U; }
+  Key PopKey(std::deque<Key>& queue);
   void EvictExcessBlocks();
   void AdvanceProbationQueue();
   void AdvanceMainQueue();
@@ -51,12 +63,12 @@ class BlockCache {
   uint64_t block_size_;
   uint64_t capacity_ = 0;
   OwnerId next_owner_id_ = 0;
-  absl::flat_hash_map<Key, Block> blocks_;
+  absl::flat_hash_map<Key, Block, KeyHash> blocks_;
   std::deque<Key> probation_queue_;
   std::deque<Key> main_queue_;
-  // Keys recently evicted from the probationary queue.
-  absl::flat_hash_set<Key> ghosts_;
-  std::deque<Key> ghost_queue_;
+  // Fingerprints of keys that the probationary queue evicted, indexed by hash. Newer ones overwrite
+  // older ones, which approximates a queue with one memory access.
+  std::vector<uint16_t> ghosts_{0};
 };
 
 }  // namespace spindown::manager

@@ -26,6 +26,7 @@ struct DiskStatus {
   PeerId peer{};  // Valid if IsNodeRunning() has ever been true.
   TimePoint spinning_since;
 
+  double log_fill_fraction = 0;  // From the last append response.
   uint32_t outstanding_read_count = 0;
   TimePoint slow_until;         // A read was overdue.
   TimePoint unreachable_until;  // A request failed.

@@ -128,7 +128,6 @@ Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
   }
   active_targets_.erase(target.id);
   volume_.conditions_changed.Notify();
-  volume_.reclaim_requested.Notify();
 }
 
 Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
@@ -142,8 +141,9 @@ Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
         co_return MakeError(ErrorCode::kConflict, "the placement has changed");
       }
       HomeBatch batch;
-      batch.AddRange(IntersectRanges(allocated, {offset, kCopyBatchSize}));
-      writer.GetHome().copied_size += batch.data_size;
+      const ByteRange range = IntersectRanges(allocated, {offset, kCopyBatchSize});
+      batch.AddRange(range);
+      writer.GetHome().copied_size += range.length;
       if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
     }
   }

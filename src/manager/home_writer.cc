@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "manager/byte_ranges.h"
-#include "manager/payload_cursor.h"
 #include "manager/range_reader.h"
 
 namespace spindown::manager {
@@ -16,9 +15,15 @@ constexpr int kMaxAttemptCount = 3;
 
 }  // namespace
 
-void HomeBatch::AddRange(ByteRange range, bool is_zero) {
-  AppendMerged(is_zero ? zero_ranges : data_ranges, range);
-  if (!is_zero) data_size += range.length;
+void HomeBatch::AddRange(ByteRange range) {
+  AppendMerged(data_ranges_, range);
+  data_size_ += range.length;
+}
+
+void HomeBatch::AddEntry(const Redirect& entry) {
+  AppendMerged(entry.is_zero ? zero_ranges_ : data_ranges_, entry.range());
+  data_size_ += entry.data_size();
+  entries_.push_back(entry);
 }
 
 HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority)
@@ -27,7 +32,8 @@ HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority
       home_id_(home.id),
       disk_(*home.status),
       boot_id_(disk_.boot_id),
-      request_{.home = run.MakeReference(home), .priority = priority} {
+      reference_(run.MakeReference(home)),
+      priority_(priority) {
   SPINDOWN_CHECK(!home.has_writer);
   home.has_writer = true;
 }
@@ -39,29 +45,38 @@ Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark
 }
 
 Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, Version new_watermark) {
-  RangeReader reader(volume_, request_.priority);
-  reader.ExcludeSource({.disk = &disk_, .run = &run_, .home = home_id_});
-  const Result<Payload> data = co_await reader.Read(batch.data_ranges);
-  if (!data) co_return ForwardError(data);
+  Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
+  if (!pieces) co_return ForwardError(pieces);
   if (call_) {
     if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
   }
-
-  request_.pieces.clear();
-  PayloadCursor cursor(*data);
-  for (const ByteRange range : batch.data_ranges) {
-    request_.pieces.push_back({range.offset, cursor.Take(range.length)});
-  }
-  request_.zero_ranges = std::move(batch.zero_ranges);
-  request_.new_watermark = new_watermark;
-  SendRequest();
+  sent_batch_ = std::move(batch);
+  sent_watermark_ = new_watermark;
+  SendRequest(*std::move(pieces));
   co_return {};
 }
 
-void HomeWriter::SendRequest() {
-  request_.sequence = ++GetHome().write_sequence;
-  const Duration disk_time = kMaxSpinUpWait + (kTimeoutPerPiece * request_.pieces.size());
-  call_ = volume_.CallNode(disk_, boot_id_, request_,
+Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
+  RangeReader reader(volume_, priority_);
+  reader.ExcludeSource({.disk = &disk_, .run = &run_, .home = home_id_});
+  if (batch.entries_.empty()) {
+    for (const ByteRange range : batch.data_ranges_) reader.AddRange(range);
+  } else {
+    reader.AddEntries(run_, std::exchange(batch.entries_, {}));
+  }
+  if (const Result<> read = co_await reader.Read(); !read) co_return ForwardError(read);
+  co_return reader.TakePieces();
+}
+
+void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
+  const Duration disk_time = kMaxSpinUpWait + (kTimeoutPerPiece * pieces.size());
+  call_ = volume_.CallNode(disk_, boot_id_,
+                           WriteHomeRequest{.home = reference_,
+                                            .priority = priority_,
+                                            .sequence = ++GetHome().write_sequence,
+                                            .pieces = std::move(pieces),
+                                            .zero_ranges = sent_batch_.zero_ranges_,
+                                            .new_watermark = sent_watermark_},
                            kBaseTimeout + volume_.host.ToRealDuration(disk_time));
 }
 
@@ -84,7 +99,9 @@ Task<Result<>> HomeWriter::AwaitResponse() {
       co_return ForwardError(response);
     }
     volume_.RecordProbe("manager.home_write_retried");
-    SendRequest();
+    Result<std::vector<WritePiece>> pieces = co_await ReadBatch(sent_batch_);
+    if (!pieces) co_return ForwardError(pieces);
+    SendRequest(*std::move(pieces));
   }
 }
 

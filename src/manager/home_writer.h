@@ -8,20 +8,28 @@
 
 namespace spindown::manager {
 
-// Sorted and disjoint ranges of one WriteHomeRequest.
-struct HomeBatch {
+// The contents of one WriteHomeRequest: either ranges, or entries of the redirect map.
+class HomeBatch {
+ public:
+  // Both require ascending offsets. Ranges may overlap.
+  void AddRange(ByteRange range);
+  // The caller must not suspend before it passes the batch to a HomeWriter.
+  void AddEntry(const Redirect& entry);
+  bool IsFull() const {
+    return data_size_ >= kMaxDataSize ||
+           data_ranges_.size() + zero_ranges_.size() >= kMaxRangeCount;
+  }
+
+ private:
+  friend class HomeWriter;
+
   static constexpr uint64_t kMaxDataSize = 8 * kMiB;
   static constexpr size_t kMaxRangeCount = 1024;
 
-  std::vector<ByteRange> data_ranges;
-  std::vector<ByteRange> zero_ranges;
-  uint64_t data_size = 0;
-
-  // Requires ranges in offset order. Merges adjacent ones.
-  void AddRange(ByteRange range, bool is_zero = false);
-  bool IsFull() const {
-    return data_size >= kMaxDataSize || data_ranges.size() + zero_ranges.size() >= kMaxRangeCount;
-  }
+  std::vector<ByteRange> data_ranges_;
+  std::vector<ByteRange> zero_ranges_;
+  std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
+  uint64_t data_size_ = 0;
 };
 
 // Copies the current contents of ranges to one home, reading each batch while the previous one is
@@ -45,7 +53,8 @@ class HomeWriter {
 
  private:
   Task<Result<>> SendBatch(HomeBatch batch, Version new_watermark);
-  void SendRequest();
+  Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
+  void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();
   bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
 
@@ -54,7 +63,11 @@ class HomeWriter {
   HomeId home_id_;
   DiskStatus& disk_;
   BootId boot_id_;
-  WriteHomeRequest request_;
+  HomeReference reference_;
+  IoPriority priority_;
+  // The request in flight.
+  HomeBatch sent_batch_;
+  Version sent_watermark_;
   std::optional<PendingCall<EmptyResponse>> call_;
 };
 

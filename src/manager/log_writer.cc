@@ -19,7 +19,8 @@ uint64_t GetWindowCost(const LogRecord& record) {
 
 }  // namespace
 
-LogWriter::LogWriter(Volume& volume) : volume_(volume) {
+LogWriter::LogWriter(Volume& volume, StateCommitter& committer)
+    : volume_(volume), committer_(committer) {
   tasks_.Spawn(RunSendLoop());
   tasks_.Spawn(RunHedgeLoop());
 }
@@ -51,6 +52,7 @@ StreamAppender* LogWriter::SelectStream(TimePoint now) const {
   StreamAppender* best = nullptr;
   Rank best_rank;
   for (const auto& appender : appenders_) {
+    appender->WatchFillFraction();
     const StreamHealth health = appender->GetHealth(now);
     if (health == StreamHealth::kFailing) continue;
     const double fill = appender->fill_fraction();
@@ -98,6 +100,8 @@ Task<> LogWriter::AwaitCommits() {
 void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) {
   // A stream skips only positions that have committed, so commits arrive in queue order.
   SPINDOWN_CHECK(first_position <= first_position_);
+  // No reclaim follows a redundant copy, so nothing else would truncate it.
+  if (first_position < first_position_) committer_.ScheduleCommit();
   while (first_position_ < first_position + count) {
     const LogLocation location{first.stream, first.index + (first_position_ - first_position)};
     const QueuedRecord committed = std::move(queue_.front());

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "manager/state_committer.h"
 #include "manager/stream_appender.h"
 
 namespace spindown::manager {
@@ -24,7 +25,7 @@ class CommitListener {
 // the first commit counts. A queued record is never given up.
 class LogWriter final : private StreamAppender::Observer {
  public:
-  explicit LogWriter(Volume& volume);
+  LogWriter(Volume& volume, StateCommitter& committer);
 
   // In order of preference.
   const std::vector<std::unique_ptr<StreamAppender>>& appenders() const { return appenders_; }
@@ -72,6 +73,7 @@ class LogWriter final : private StreamAppender::Observer {
   void SendBatch(StreamAppender& appender, TimePoint now);
 
   Volume& volume_;
+  StateCommitter& committer_;
   std::deque<QueuedRecord> queue_;
   uint64_t first_position_ = 0;  // Of the front of `queue_`.
   uint64_t sent_end_position_ = 0;

@@ -14,21 +14,28 @@ class PayloadCursor {
  public:
   explicit PayloadCursor(const Payload& payload) : segments_(payload.segments()) {}
 
-  // Requires that `length` bytes remain.
+  // Each of these consumes `length` bytes, which must remain.
   Payload Take(uint64_t length) {
     Payload part;
-    while (part.size() < length) {
-      SPINDOWN_CHECK(!segments_.empty());
-      const Segment& segment = segments_.front();
-      const uint64_t slice_length = std::min(length - part.size(), segment.length - position_);
-      part.Append(segment.Slice(position_, slice_length));
-      position_ += slice_length;
-      if (position_ == segment.length) {
-        segments_ = segments_.subspan(1);
-        position_ = 0;
-      }
-    }
+    AppendTo(part, length);
     return part;
+  }
+  void AppendTo(Payload& output, uint64_t length) {
+    while (length > 0) {
+      SPINDOWN_CHECK(!segments_.empty());
+      const uint64_t slice_length = std::min(length, segments_.front().length - position_);
+      output.Append(segments_.front().Slice(position_, slice_length));
+      Skip(slice_length);
+      length -= slice_length;
+    }
+  }
+  PayloadCursor& Skip(uint64_t length) {
+    position_ += length;
+    while (!segments_.empty() && position_ >= segments_.front().length) {
+      position_ -= segments_.front().length;
+      segments_ = segments_.subspan(1);
+    }
+    return *this;
   }
 
  private:

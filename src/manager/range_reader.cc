@@ -22,10 +22,44 @@ constexpr uint32_t kMaxFastFailureCount = 4;
 
 }  // namespace
 
-Task<Result<Payload>> RangeReader::Read(std::span<const ByteRange> ranges, TimePoint deadline) {
-  start_version_ = volume_.committed_version;
-  for (const ByteRange range : ranges) planner_.PlanRange(range, plan_);
+void RangeReader::AddEntries(Run& run, std::span<const Redirect> entries) {
+  for (const Redirect& entry : entries) volume_.write_buffer.Prefetch(entry.version);
+  plan_.reserve(plan_.size() + entries.size());
+  for (const Redirect& entry : entries) {
+    if (!entry.is_zero) planner_.PlanLoggedRange(run, entry, plan_);
+  }
+}
 
+bool RangeReader::NeedsOnlyHomeOf(ByteRange range) const {
+  const auto* const needed = std::ranges::find_if(plan_, [&](const ReadPiece& piece) {
+    return piece.source.home != 0 && piece.range.Overlaps(range);
+  });
+  return needed != plan_.end() && std::ranges::all_of(plan_, [&](const ReadPiece& piece) {
+           return !piece.data.empty() || piece.source == needed->source;
+         });
+}
+
+Payload RangeReader::TakeData() {
+  if (plan_.size() == 1) return std::move(plan_.front().data);
+  Payload data;
+  for (const ReadPiece& piece : plan_) data.Append(piece.data);
+  return data;
+}
+
+std::vector<WritePiece> RangeReader::TakePieces() {
+  std::vector<WritePiece> pieces;
+  pieces.reserve(plan_.size());
+  for (ReadPiece& piece : plan_) {
+    if (!pieces.empty() && pieces.back().offset + pieces.back().data.size() == piece.range.offset) {
+      pieces.back().data.Append(piece.data);
+    } else {
+      pieces.push_back({piece.range.offset, std::move(piece.data)});
+    }
+  }
+  return pieces;
+}
+
+Task<Result<>> RangeReader::Read(TimePoint deadline) {
   while (const std::optional<SourceRank> worst_rank = FindWorstRank()) {
     if (*worst_rank > SourceRank::kUnreachable || failure_count_ >= kMaxFastFailureCount) {
       const Result<> prepared = co_await PrepareRetry(*worst_rank, deadline);
@@ -41,10 +75,7 @@ Task<Result<Payload>> RangeReader::Read(std::span<const ByteRange> ranges, TimeP
     }
     PlanMissingPieces();
   }
-
-  Payload data;
-  for (const ReadPiece& piece : plan_) data.Append(piece.data);
-  co_return data;
+  co_return {};
 }
 
 std::optional<SourceRank> RangeReader::FindWorstRank() const {
@@ -229,9 +260,9 @@ Task<Result<>> RangeReader::ReadDamagedPieces(TimePoint deadline) {
     const uint64_t middle = range.offset + AlignDown(range.length / 2, kSectorSize);
     for (const ByteRange half : {MakeRange(range.offset, middle), MakeRange(middle, range.end())}) {
       RangeReader reader(volume_, priority_);
-      const Result<Payload> data = co_await reader.Read({&half, 1}, deadline);
-      if (!data) co_return ForwardError(data);
-      piece.data.Append(*data);
+      reader.AddRange(half);
+      if (const Result<> read = co_await reader.Read(deadline); !read) co_return read;
+      piece.data.Append(reader.TakeData());
     }
   }
   co_return {};

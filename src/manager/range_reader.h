@@ -16,15 +16,27 @@ namespace spindown::manager {
 class RangeReader {
  public:
   RangeReader(Volume& volume, IoPriority priority)
-      : volume_(volume), priority_(priority), planner_(volume, priority) {}
+      : volume_(volume),
+        priority_(priority),
+        planner_(volume, priority),
+        start_version_(volume.committed_version) {}
 
+  // The caller must not suspend between the constructor, these calls and Read.
   void ExcludeSource(const Source& source) { planner_.ExcludeSource(source); }
+  void AddRange(ByteRange range) { planner_.PlanRange(range, plan_); }
+  // Equivalent to AddRange for each of these current entries of `run` that has data, but faster.
+  void AddEntries(Run& run, std::span<const Redirect> entries);
+  // True if the read needs exactly one source, which is a home that a part of `range` needs too.
+  bool NeedsOnlyHomeOf(ByteRange range) const;
 
-  // Returns the concatenated contents of `ranges`, which must outlive the task. Fails with kIoError
-  // if a sector has no intact copy. If no copy is reachable, a client read waits until `deadline`,
-  // in model time, and then fails with kIoError; any other read fails with kUnavailable. Call it
-  // once.
-  Task<Result<Payload>> Read(std::span<const ByteRange> ranges, TimePoint deadline = {});
+  // Fails with kIoError if a sector has no intact copy. If no copy is reachable, a client read
+  // waits until `deadline`, in model time, and then fails with kIoError; any other read fails with
+  // kUnavailable. Call it once.
+  Task<Result<>> Read(TimePoint deadline = {});
+
+  // After a successful Read: the contents of the added ranges, concatenated or with their offsets.
+  Payload TakeData();
+  std::vector<WritePiece> TakePieces();
 
   bool has_read_home() const { return has_read_home_; }
   // True if the read waited for a spin-up or a boot.

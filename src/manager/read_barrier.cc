@@ -31,7 +31,7 @@ Task<> ReadBarrier::RunRounds() {
     while (HasPassed(requested_round_)) co_await round_requested_.Wait();
     const uint64_t round = ++started_round_;
     if (const Stream* const stream = SelectStream()) {
-      const StreamId stream_id = stream->id;
+      next_stream_id_ = stream->id;
       const auto first_call = SendConfirmation(*stream, 0, timeout);
       const auto second_call = SendConfirmation(*stream, 1, timeout);
       Result<EmptyResponse> confirmed = co_await first_call;
@@ -42,7 +42,7 @@ Task<> ReadBarrier::RunRounds() {
         continue;
       }
       if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
-      failed_stream_id_ = stream_id;
+      ++next_stream_id_;
       timeout = std::min(timeout * 2, kMaxRoundTimeout);
     }
     if (metadata_round_.empty()) metadata_round_.Spawn(RunMetadataRound(++started_round_));
@@ -60,17 +60,17 @@ void ReadBarrier::CompleteRound(uint64_t round) {
   round_passed_.NotifyAll();
 }
 
-// Returns the first open stream after the one that failed last, cyclically. The removal of a sealed
-// stream may have committed, in which case a recovery does not fence its members.
+// Returns the first open stream from `next_stream_id_`, cyclically. The removal of a sealed stream
+// may have committed, in which case a recovery does not fence its members.
 const Stream* ReadBarrier::SelectStream() const {
-  const Stream* first = nullptr;
-  for (const auto& [stream_id, stream] : volume_.streams) {
-    if (!stream.IsOpen() || !std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning))
-      continue;
-    if (stream_id > failed_stream_id_) return &stream;
-    if (first == nullptr) first = &stream;
-  }
-  return first;
+  const auto is_usable = [](const auto& entry) {
+    const Stream& stream = entry.second;
+    return stream.IsOpen() && std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning);
+  };
+  const auto& streams = volume_.streams;
+  auto entry = std::find_if(streams.lower_bound(next_stream_id_), streams.end(), is_usable);
+  if (entry == streams.end()) entry = std::ranges::find_if(streams, is_usable);
+  return entry == streams.end() ? nullptr : &entry->second;
 }
 
 PendingCall<EmptyResponse> ReadBarrier::SendConfirmation(const Stream& stream, size_t member,

@@ -37,7 +37,7 @@ class ReadBarrier {
   uint64_t requested_round_ = 0;
   uint64_t started_round_ = 0;
   uint64_t passed_round_ = 0;
-  StreamId failed_stream_id_ = 0;
+  StreamId next_stream_id_ = 0;
   WaitQueue round_requested_;
   WaitQueue round_passed_;
   TaskScope metadata_round_;

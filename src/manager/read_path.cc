@@ -59,26 +59,34 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
     }
   }
 
-  if (const std::optional<ByteRange> fill_range = SelectFillRange(range, sequential_length)) {
-    RangeReader reader(volume_, IoPriority::kClientRead);
-    CacheFill fill{.range = *fill_range, .reader = &reader};
+  RangeReader fill_reader(volume_, IoPriority::kClientRead);
+  CacheFill fill{.range = SelectFillRange(range, sequential_length), .reader = &fill_reader};
+  fill_reader.AddRange(fill.range);
+  if (fill_reader.NeedsOnlyHomeOf(range)) {
     fills_.push_front(fill);
     const Version start_version = volume_.committed_version;
-    const Result<Payload> data = co_await reader.Read({&fill.range, 1}, deadline);
+    const Result<> read = co_await fill_reader.Read(deadline);
+    fill.unlink();
     fill.completed.NotifyAll();
-    if (data) {
+    if (read) {
+      const Payload data = fill_reader.TakeData();
       if (!volume_.FindRun(range.offset).MayHaveChanged(fill.range, start_version)) {
-        cache.Insert(volume_.cache_owner, fill.range.offset, *data);
+        cache.Insert(volume_.cache_owner, fill.range.offset, data);
       }
-      co_return {data->Slice(range.offset - fill.range.offset, range.length), true,
-                 reader.has_stalled()};
+      co_return {data.Slice(range.offset - fill.range.offset, range.length), true,
+                 fill_reader.has_stalled()};
     }
   }
-
   // This also follows a failed fill, whose destroyed sector may be outside of `range`.
+  co_return co_await ReadWithoutCache(range, deadline);
+}
+
+Task<ReadPath::ReadResult> ReadPath::ReadWithoutCache(ByteRange range, TimePoint deadline) {
   RangeReader reader(volume_, IoPriority::kClientRead);
-  Result<Payload> data = co_await reader.Read({&range, 1}, deadline);
-  co_return {std::move(data), reader.has_read_home(), reader.has_stalled()};
+  reader.AddRange(range);
+  const Result<> read = co_await reader.Read(deadline);
+  co_return {read ? Result<Payload>(reader.TakeData()) : ForwardError(read), reader.has_read_home(),
+             reader.has_stalled()};
 }
 
 uint64_t ReadPath::TrackSequence(ByteRange range) {
@@ -90,25 +98,14 @@ uint64_t ReadPath::TrackSequence(ByteRange range) {
   return length;
 }
 
-std::optional<ByteRange> ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
+ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
   const HostContext& host = volume_.host;
   const ByteRange run = volume_.FindRun(range.offset).range();
   const uint64_t read_ahead = std::clamp(sequential_length, host.read_ahead_size,
                                          host.read_ahead_size * kMaxReadAheadFactor);
   const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
   const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), host.cache.block_size());
-  if (!run.Contains(fill) || fill.length > host.config.node.cache_size) return std::nullopt;
-
-  ReadPlan plan;
-  ReadPlanner(volume_, IoPriority::kClientRead).PlanRange(fill, plan);
-  const auto needed = std::ranges::find_if(plan, [&](const ReadPiece& piece) {
-    return piece.source.home != 0 && piece.range.Overlaps(range);
-  });
-  const bool needs_one_home =
-      needed != plan.end() && std::ranges::all_of(plan, [&](const ReadPiece& piece) {
-        return !piece.data.empty() || piece.source == needed->source;
-      });
-  return needs_one_home ? std::optional(fill) : std::nullopt;
+  return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};
 }
 
 void ReadPath::CountRead(const ReadResult& result, Duration latency) {

@@ -38,9 +38,11 @@ class ReadPath {
 
   Task<> ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply);
   Task<ReadResult> ServeMiss(ByteRange range, uint64_t sequential_length, TimePoint deadline);
+  Task<ReadResult> ReadWithoutCache(ByteRange range, TimePoint deadline);
   // Returns the length of the sequence of recent reads that `range` continues.
   uint64_t TrackSequence(ByteRange range);
-  std::optional<ByteRange> SelectFillRange(ByteRange range, uint64_t sequential_length);
+  // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
+  ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);
   void CountRead(const ReadResult& result, Duration latency);
 
   Volume& volume_;

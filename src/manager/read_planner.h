@@ -53,6 +53,8 @@ class ReadPlanner {
   // Appends pieces that cover `range` in offset order. Unallocated, zeroed and buffered parts get
   // their data at once. A piece has no source if every copy is destroyed or excluded.
   void PlanRange(ByteRange range, ReadPlan& plan) const;
+  // Likewise for a current entry of `run`.
+  void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;
   SourceRank RankSource(const Source& source) const;
 
   void ExcludeSource(const Source& source) { excluded_sources_.push_back(source); }
@@ -60,7 +62,6 @@ class ReadPlanner {
 
  private:
   void PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) const;
-  void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;
   // Considers the readable homes whose watermark has reached `version`, and the members of
   // `stream` unless it is 0.
   Source SelectSource(Run& run, Version version, StreamId stream) const;

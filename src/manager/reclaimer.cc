@@ -10,11 +10,11 @@ namespace {
 
 // With two, a disk writes one home while the data for the next one is read.
 constexpr uint32_t kMaxWorkersPerDisk = 2;
-constexpr double kLazyBacklogFraction = 0.5;
 constexpr Duration kRetryDelay = 2s;
+constexpr Duration kMinCheckInterval = 20ms;
 // In model time.
 constexpr Duration kEagerBatchAge = 1s;
-constexpr Duration kLazyCheckInterval = 10s;
+constexpr Duration kLargeBacklogBatchAge = 30s;
 
 bool IsRepairDue(const Home& home) {
   return !home.damaged_ranges.empty() &&
@@ -27,21 +27,34 @@ Task<> Reclaimer::RunLoop() {
   ChangeSignal::Subscription requests(volume_.reclaim_requested, volume_.model_clock);
   while (true) {
     DropReclaimedBuffers();
-    const std::optional<Duration> interval = StartDueWorkers();
-    co_await (interval ? requests.WaitFor(*interval) : requests.Wait());
+    AdvanceLazyVersion();
+    const bool needs_polling = StartDueWorkers();
+    co_await volume_.clock.SleepFor(kMinCheckInterval);
+    co_await (needs_polling ? requests.WaitFor(kEagerBatchAge)
+                            : requests.WaitUntil(next_lazy_time_));
   }
 }
 
-std::optional<Duration> Reclaimer::StartDueWorkers() {
-  bool has_work = volume_.backlog.entry_count > 0;
-  Duration interval = std::min(kLazyCheckInterval, volume_.config().lazy_reclaim_age);
+void Reclaimer::AdvanceLazyVersion() {
+  const TimePoint now = volume_.model_clock.GetTime();
+  const Duration interval = volume_.GetBacklogFraction() >= kLazyBacklogThreshold
+                                ? std::min(kLargeBacklogBatchAge, volume_.config().lazy_reclaim_age)
+                                : volume_.config().lazy_reclaim_age;
+  if (now >= next_lazy_time_) {
+    lazy_version_ = volume_.committed_version;
+    next_lazy_time_ = TimePoint::max();
+  }
+  if (volume_.backlog.entry_count > 0) next_lazy_time_ = std::min(next_lazy_time_, now + interval);
+}
+
+bool Reclaimer::StartDueWorkers() {
+  bool needs_polling = false;
   const TimePoint now = volume_.clock.GetTime();
   for (const Run& run : volume_.runs) {
     for (const Home& home : run.homes()) {
-      has_work |= !home.damaged_ranges.empty();
-      if (home.status->view.reclaim_mode == ReclaimMode::kEager || now < home.retry_time) {
-        interval = kEagerBatchAge;
-      }
+      needs_polling |=
+          now < home.retry_time || (volume_.backlog.entry_count > 0 &&
+                                    home.status->view.reclaim_mode == ReclaimMode::kEager);
       if (!HasDueWork(run, home)) continue;
       uint32_t& worker_count = worker_counts_[home.disk];
       if (worker_count < kMaxWorkersPerDisk) {
@@ -49,7 +62,7 @@ std::optional<Duration> Reclaimer::StartDueWorkers() {
       }
     }
   }
-  return has_work ? std::optional(interval) : std::nullopt;
+  return needs_polling || volume_.IsUnderWritePressure();
 }
 
 // Drops the records that every home has, and the flushed ones that only sleeping homes lack.
@@ -71,12 +84,10 @@ bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (volume_.IsReclaimForced(run, home)) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
-  const Duration max_age =
-      mode == ReclaimMode::kEager ? kEagerBatchAge : volume_.config().lazy_reclaim_age;
-  return volume_.model_clock.GetTime() - home.pending_since >= max_age ||
-         home.watermark < run.urgent_version ||
-         home.pending_after < volume_.write_buffer.flush_version() ||
-         (volume_.GetBacklogFraction() >= kLazyBacklogFraction && volume_.CanReclaim(run));
+  return home.watermark < run.urgent_version ||
+         home.pending_after < std::max(lazy_version_, volume_.write_buffer.flush_version()) ||
+         (mode == ReclaimMode::kEager &&
+          volume_.model_clock.GetTime() - home.pending_since >= kEagerBatchAge);
 }
 
 bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
@@ -120,7 +131,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
     HomeBatch batch;
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
-      batch.AddRange(entry.range(), entry.is_zero);
+      batch.AddEntry(entry);
       remaining = MakeRange(entry.end(), remaining.end());
       return !batch.IsFull();
     });
@@ -134,6 +145,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   if (!written || !writer.GetHome().is_readable) co_return written;
   run.CompletePass(writer.GetHome());
   committer_.ScheduleCommit();
+  volume_.relog_requested.Notify();
   co_return {};
 }
 

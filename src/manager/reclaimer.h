@@ -22,8 +22,9 @@ class Reclaimer {
   Task<> RunLoop();
 
  private:
-  // Returns the model time until the next check, or nothing if no data is pending or damaged.
-  std::optional<Duration> StartDueWorkers();
+  void AdvanceLazyVersion();
+  // Returns true if more work can become due without a notification.
+  bool StartDueWorkers();
   void DropReclaimedBuffers();
   bool IsPassDue(const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
@@ -35,6 +36,9 @@ class Reclaimer {
 
   Volume& volume_;
   StateCommitter& committer_;
+  // The kLazy homes are due if they lack a version up to this one.
+  Version lazy_version_;
+  TimePoint next_lazy_time_ = TimePoint::max();  // Model time.
   std::map<DiskId, uint32_t> worker_counts_;
   TaskScope workers_;
 };

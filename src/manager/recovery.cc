@@ -21,7 +21,7 @@ Task<> Recovery::RecoverVolume() {
   TaskScope recoveries;
   for (Stream* const stream : old_streams) recoveries.Spawn(RecoverStream(*stream));
   co_await recoveries.Join();
-  co_await writer_.AwaitCommits();
+  co_await RelogTails();
   co_await RebuildRedirectMaps();
 
   for (Stream* const stream : old_streams) stream->end_index = stream->committed_end_index;
@@ -40,9 +40,20 @@ Task<> Recovery::RecoverStream(Stream& stream) {
   }
   for (const LogRecord& record : recovered.tail) {
     if (IsReclaimed(record.range, record.version)) continue;
+    tail_records_[{record.version, record.range}] = record;
+  }
+}
+
+Task<> Recovery::RelogTails() {
+  for (const auto& [stream_id, records] : records_) {
+    for (const Redirect& record : records) tail_records_.erase({record.version, record.range()});
+  }
+  for (const auto& [key, record] : tail_records_) {
     volume_.RecordProbe("manager.recovery_relogged");
+    if (writer_.IsWindowFull()) co_await writer_.AwaitCommits();
     writer_.AppendCopy(record, AppendClass::kRecovery, *this);
   }
+  co_await writer_.AwaitCommits();
 }
 
 void Recovery::HandleCommit(const LogRecord& record, LogLocation location) {

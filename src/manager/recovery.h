@@ -21,6 +21,7 @@ class Recovery final : private CommitListener {
 
  private:
   Task<> RecoverStream(Stream& stream);
+  Task<> RelogTails();
   void HandleCommit(const LogRecord& record, LogLocation location) override;
   bool IsReclaimed(ByteRange range, Version version) const;
   Task<> RebuildRedirectMaps();
@@ -29,6 +30,9 @@ class Recovery final : private CommitListener {
   StateCommitter& committer_;
   LogWriter& writer_;
   std::map<StreamId, std::vector<Redirect>> records_;  // In index order.
+  // Hedging and interrupted recoveries leave several copies of a record. One committed copy
+  // suffices.
+  std::map<std::pair<Version, ByteRange>, LogRecord> tail_records_;
 };
 
 }  // namespace spindown::manager

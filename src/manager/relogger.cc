@@ -9,10 +9,13 @@
 namespace spindown::manager {
 namespace {
 
-constexpr Duration kProgressCheckInterval = 100ms;
+constexpr Duration kMinCheckInterval = 100ms;
+constexpr Duration kMaxCheckInterval = 1s;
 constexpr Duration kReleaseValidity = 5s;  // A logger repeats its request every second.
 constexpr Duration kForcedReclaimDelay = 5s;
 constexpr size_t kMaxStreamCount = 256;  // Bounds the fan-out of a recovery.
+// Each release scans the redirect maps, so a stream is released in few steps.
+constexpr uint64_t kMaxReleaseStepCount = 32;
 constexpr size_t kMaxBatchEntryCount = 1024;
 constexpr uint64_t kBatchSizeInRecords = 4;
 // Client writes queue behind this much re-logged data at most, plus one record.
@@ -26,15 +29,19 @@ void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
   volume_.RecordProbe("manager.log_release_requested");
   committer_.ResendTruncation(request.stream);
   const TimePoint now = volume_.clock.GetTime();
-  stream->release_end_index = std::max(stream->release_end_index, request.end_index);
+  if (request.end_index > std::max(stream->release_end_index, stream->start_index)) {
+    const uint64_t min_count =
+        (stream->committed_end_index - stream->start_index) / kMaxReleaseStepCount;
+    stream->release_end_index = std::max(request.end_index, stream->start_index + min_count);
+  }
   stream->release_expiry = now + kReleaseValidity;
   if (request.fill_fraction >= kThrottleThreshold)
     stream->forced_release_expiry = now + kReleaseValidity;
-  volume_.conditions_changed.Notify();
+  volume_.relog_requested.Notify();
 }
 
 Task<> Relogger::RunLoop() {
-  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.relog_requested, volume_.clock);
   while (true) {
     const Releases releases = PlanReleases();
     if (releases.empty()) {
@@ -43,7 +50,8 @@ Task<> Relogger::RunLoop() {
     }
     for (Run* const run : RequestReclaim(releases)) co_await RelogRun(*run);
     if (CanTruncate(releases)) committer_.RequestCommit();
-    co_await volume_.clock.SleepFor(kProgressCheckInterval);
+    co_await volume_.clock.SleepFor(kMinCheckInterval);
+    co_await changes.WaitFor(kMaxCheckInterval);
   }
 }
 
@@ -125,14 +133,12 @@ Task<> Relogger::RelogRun(Run& run) {
   for (ByteRange remaining = run.range(); remaining.length > 0;) {
     const Releases releases = PlanReleases();
     std::vector<Redirect> entries;
-    std::vector<ByteRange> data_ranges;
     uint64_t data_size = 0;
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       const auto release = releases.find(entry.stream);
       if (release != releases.end() && release->second.can_relog &&
           entry.index < release->second.end_index) {
         entries.push_back(entry);
-        if (!entry.is_zero) data_ranges.push_back(entry.range());
         data_size += entry.data_size();
       }
       return entries.size() < kMaxBatchEntryCount &&
@@ -142,19 +148,19 @@ Task<> Relogger::RelogRun(Run& run) {
     remaining = MakeRange(entries.back().end(), remaining.end());
 
     RangeReader reader(volume_, IoPriority::kUrgentReclaim);
-    const Result<Payload> data = co_await reader.Read(data_ranges);
-    if (data) {
-      co_await AppendCopies(run, entries, *data);
+    reader.AddEntries(run, entries);
+    if (const Result<> read = co_await reader.Read()) {
+      co_await AppendCopies(run, entries, reader.TakeData());
     } else {
       volume_.RecordProbe("manager.relog_read_failed");
-      co_await volume_.clock.SleepFor(kProgressCheckInterval);
-      if (HasError(data, ErrorCode::kUnavailable)) break;
+      co_await volume_.clock.SleepFor(kMinCheckInterval);
+      if (HasError(read, ErrorCode::kUnavailable)) break;
     }
   }
   run.RecomputePins();
 }
 
-Task<> Relogger::AppendCopies(Run& run, const std::vector<Redirect>& entries, const Payload& data) {
+Task<> Relogger::AppendCopies(Run& run, const std::vector<Redirect>& entries, Payload data) {
   volume_.RecordProbe("manager.relogged");
   PayloadCursor cursor(data);
   uint64_t uncommitted_size = 0;
@@ -178,6 +184,7 @@ Task<> Relogger::AppendCopies(Run& run, const std::vector<Redirect>& entries, co
 }
 
 void Relogger::HandleCommit(const LogRecord& record, LogLocation location) {
+  committer_.ScheduleCommit();  // The record may have been reclaimed meanwhile.
   volume_.FindRun(record.range.offset)
       .RelocateRecord(Redirect::Make(record.range, record.data.empty(), record.version, location));
 }

@@ -39,7 +39,7 @@ class Relogger final : private CommitListener {
   bool CanTruncate(const Releases& releases) const;
 
   Task<> RelogRun(Run& run);
-  Task<> AppendCopies(Run& run, const std::vector<Redirect>& entries, const Payload& data);
+  Task<> AppendCopies(Run& run, const std::vector<Redirect>& entries, Payload data);
   void HandleCommit(const LogRecord& record, LogLocation location) override;
 
   Volume& volume_;

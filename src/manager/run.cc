@@ -56,7 +56,7 @@ void Run::MakeUnreadable(Home& home, TimePoint model_time) {
 }
 
 void Run::RemoveHome(HomeId id) {
-  std::erase_if(homes_, [&](const Home& home) { return home.id == id; });
+  homes_.erase(FindHome(id));
   EraseReclaimedEntries();
 }
 
@@ -147,7 +147,10 @@ void Run::EraseReclaimedEntries() {
   SPINDOWN_CHECK(lowest >= min_watermark_);
   if (lowest == min_watermark_) return;
   min_watermark_ = lowest;
-  UpdateRedirects([&] { redirects_.EraseThrough(lowest); });
+  UpdateRedirects([&] {
+    if (lowest >= last_version_) redirects_ = {};
+    redirects_.EraseThrough(lowest);
+  });
   RecomputePins();
 }
 

@@ -102,7 +102,7 @@ class Run {
   Backlog& backlog_;
   RedirectMap redirects_;
   absl::InlinedVector<LogLocation, 2> pins_;
-  std::vector<Home> homes_;
+  absl::InlinedVector<Home, 2> homes_;
   Version last_version_;
   Version min_watermark_;
 };

@@ -10,6 +10,7 @@ constexpr Duration kAppendTimeout = 2s;
 constexpr Duration kFailingAge = 1500ms;
 constexpr Duration kRetryDelayStep = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
+constexpr uint32_t kMaxRefusalCount = 20;
 constexpr Duration kFillProbeInterval = 2s;
 constexpr Duration kFullLogProbeInterval = 200ms;
 
@@ -71,7 +72,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
     for (size_t member = 0; member < stream_.members.size();) {
       const Result<AppendLogResponse> response = co_await *batches_.front().calls[member];
       if (response) {
-        fill_fractions_[member++] = response->fill_fraction;
+        stream_.disks[member++]->log_fill_fraction = response->fill_fraction;
         continue;
       }
       HandleAppendError(member, response.error());
@@ -86,7 +87,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
 void StreamAppender::CommitOldestBatch() {
   const TimePoint now = volume_.clock.GetTime();
   if (now >= GetHedgeTime()) slow_until_ = now + DiskStatus::kPenaltyDuration;
-  if (fill_fraction() >= kRelocationLimit) log_filled_.NotifyOne();
+  WatchFillFraction();
   failure_count_ = 0;
 
   const uint64_t first_position = batches_.front().first_position;
@@ -102,7 +103,7 @@ void StreamAppender::HandleAppendError(size_t member, const Error& error) {
   // A timeout is normal during a spin-up. GetHealth judges it by the age of the append.
   if (error.code == ErrorCode::kTimeout) return;
   volume_.HandleDiskError(*stream_.disks[member], error);
-  if (error.code == ErrorCode::kNoSpace) fill_fractions_[member] = 1;
+  if (error.code == ErrorCode::kNoSpace) stream_.disks[member]->log_fill_fraction = 1;
   if (error.code == ErrorCode::kNoSpace && batches_.front().append_class == AppendClass::kClient) {
     // A write that was sent can no longer be refused, so it may use the relocation reserve.
     volume_.RecordProbe("manager.append_used_reserve");
@@ -112,7 +113,9 @@ void StreamAppender::HandleAppendError(size_t member, const Error& error) {
   } else {
     ++failure_count_;
   }
-  is_broken_ = error.code == ErrorCode::kWrongBoot || error.code == ErrorCode::kIoError ||
+  // Removing a stream with a full member frees the records that only its partner has accepted.
+  is_broken_ = (error.code == ErrorCode::kNoSpace && failure_count_ >= kMaxRefusalCount) ||
+               error.code == ErrorCode::kWrongBoot || error.code == ErrorCode::kIoError ||
                error.code == ErrorCode::kFenced;
   if (is_broken_) volume_.conditions_changed.Notify();
   observer_.HandleStreamChange();
@@ -126,7 +129,7 @@ Task<> StreamAppender::RefreshFillFractions() {
                                                                   : kFillProbeInterval);
     for (size_t member = 0; member < stream_.members.size() && batches_.empty(); ++member) {
       const Result<AppendLogResponse> response = co_await SendBatch({}, member);
-      if (response) fill_fractions_[member] = response->fill_fraction;
+      if (response) stream_.disks[member]->log_fill_fraction = response->fill_fraction;
     }
     observer_.HandleStreamChange();
   }

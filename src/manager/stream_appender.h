@@ -40,13 +40,20 @@ class StreamAppender {
   Stream& stream() const { return stream_; }
   // The queue position after the last record that was sent to this stream.
   uint64_t end_position() const { return end_position_; }
-  double fill_fraction() const { return std::max(fill_fractions_[0], fill_fractions_[1]); }
-  // True if a member has restarted or its disk has failed, so that no append can commit.
+  double fill_fraction() const {
+    return std::max(stream_.disks[0]->log_fill_fraction, stream_.disks[1]->log_fill_fraction);
+  }
+  // True if a member has restarted, has failed or has no space left. The stream must be sealed.
   bool IsBroken() const { return is_broken_ || stream_.HasRestarted(0) || stream_.HasRestarted(1); }
   bool WasRecentlySlow(TimePoint now) const { return now < slow_until_; }
   StreamHealth GetHealth(TimePoint now) const;
   // The time at which the oldest uncommitted append is overdue, or TimePoint::max().
   TimePoint GetHedgeTime() const;
+
+  // Call when fill_fraction() may have risen, which an append of any volume can cause.
+  void WatchFillFraction() {
+    if (fill_fraction() >= kRelocationLimit) log_filled_.NotifyOne();
+  }
 
   // Sends `records`, which are at consecutive positions of the LogWriter's queue.
   void Append(uint64_t first_position, Records records, AppendClass append_class, TimePoint now);
@@ -73,7 +80,6 @@ class StreamAppender {
   std::deque<Batch> batches_;
   uint64_t next_index_ = 0;
   uint64_t end_position_ = 0;
-  std::array<double, 2> fill_fractions_{};
   uint32_t failure_count_ = 0;  // Since the last commit.
   bool is_broken_ = false;
   TimePoint slow_until_;

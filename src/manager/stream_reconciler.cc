@@ -29,6 +29,11 @@ bool StreamReconciler::ShouldSealAll() const {
   return volume_.directive.should_quiesce && writer_.IsIdle();
 }
 
+bool StreamReconciler::IsOpen(const LogPair& pair) const {
+  return std::ranges::any_of(
+      writer_.appenders(), [&](const auto& appender) { return appender->stream().IsOnPair(pair); });
+}
+
 bool StreamReconciler::IsDirected(const Stream& stream) const {
   return std::ranges::any_of(volume_.directive.log_pairs,
                              [&](const LogPair& pair) { return stream.IsOnPair(pair); });
@@ -81,10 +86,7 @@ std::vector<LogPair> StreamReconciler::SelectPairsToOpen() {
   if (ShouldSealAll()) return pairs;
   const auto is_usable = [&](DiskId disk) { return IsUsable(volume_.host.cluster.GetDisk(disk)); };
   for (const LogPair& pair : volume_.directive.log_pairs) {
-    const bool is_open = std::ranges::any_of(writer_.appenders(), [&](const auto& appender) {
-      return appender->stream().IsOnPair(pair);
-    });
-    if (!is_open && pair[0].node != pair[1].node && std::ranges::all_of(pair, is_usable)) {
+    if (!IsOpen(pair) && pair[0].node != pair[1].node && std::ranges::all_of(pair, is_usable)) {
       pairs.push_back(pair);
     }
   }
@@ -99,8 +101,8 @@ std::vector<LogPair> StreamReconciler::SelectPairsToOpen() {
   return pairs;
 }
 
-// Prefers nodes outside the failing streams, and then spinning disks. Ties are broken at random,
-// so that repeated attempts find a pair that works.
+// Prefers logs with space, nodes outside the failing streams, and then spinning disks. Ties are
+// broken at random, so that repeated attempts find a pair that works.
 std::optional<LogPair> StreamReconciler::SelectFallbackPair() {
   std::map<NodeId, int> failing_stream_counts;
   for (const auto& appender : writer_.appenders()) {
@@ -109,16 +111,17 @@ std::optional<LogPair> StreamReconciler::SelectFallbackPair() {
     if (!IsUsable(*stream.disks[0]) || !IsUsable(*stream.disks[1])) continue;
     for (const StreamMember& member : stream.members) ++failing_stream_counts[member.disk.node];
   }
-  std::vector<std::tuple<int, bool, uint64_t, DiskId>> candidates;
+  std::vector<std::tuple<bool, int, bool, uint64_t, DiskId>> candidates;
   for (const auto& [id, disk] : volume_.host.cluster.disks()) {
     if (!IsUsable(disk)) continue;
-    candidates.emplace_back(failing_stream_counts[id.node], !disk.IsSpinning(),
+    candidates.emplace_back(disk.log_fill_fraction >= kFullThreshold,
+                            failing_stream_counts[id.node], !disk.IsSpinning(),
                             volume_.host.runtime.random(), id);
   }
   std::ranges::sort(candidates);
   for (const auto& candidate : candidates) {
     const LogPair pair{std::get<DiskId>(candidates.front()), std::get<DiskId>(candidate)};
-    if (pair[0].node != pair[1].node) return pair;
+    if (pair[0].node != pair[1].node && !IsOpen(pair)) return pair;
   }
   return std::nullopt;
 }
@@ -133,6 +136,7 @@ Task<> StreamReconciler::OpenStreams(std::vector<LogPair> pairs) {
   for (const StreamId stream_id : stream_ids) {
     if (Stream* const stream = volume_.FindStream(stream_id)) writer_.AddStream(*stream);
   }
+  volume_.relog_requested.Notify();
 }
 
 // Adds no stream if the metadata store is unavailable or a member is not in the state kOn.

@@ -21,6 +21,7 @@ class StreamReconciler {
 
  private:
   bool ShouldSealAll() const;
+  bool IsOpen(const LogPair& pair) const;
   bool IsDirected(const Stream& stream) const;
   bool IsHealthy(const StreamAppender& appender) const;
   bool IsUsable(const DiskStatus& disk) const;

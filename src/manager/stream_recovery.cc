@@ -159,6 +159,7 @@ void StreamRecovery::VerifyMembers() {
 
 void StreamRecovery::ReportWaits() {
   volume_.RecordProbe("manager.recovery_blocked");
+  if (lacks_committed_records_) volume_.recovery_ended.NotifyAll();
   for (size_t member = 0; member < waits_.size(); ++member) {
     const DiskStatus& disk = *stream_.disks[member];
     if (lacks_committed_records_) {

@@ -103,9 +103,11 @@ struct Volume {
   Backlog backlog;
   bool is_short_of_log_space = false;
 
-  // A view, the directive, the record or the condition of a stream or home has changed.
-  ChangeSignal conditions_changed;
   ChangeSignal reclaim_requested;
+  ChangeSignal relog_requested;
+  // A view, the directive, the record or the condition of a stream or home has changed.
+  ChangeSignal conditions_changed{{&reclaim_requested, &relog_requested}};
+  WaitQueue recovery_ended;  // The volume serves, or has lost records.
   BlockCache::OwnerId cache_owner;
   WriteBuffer write_buffer;
 

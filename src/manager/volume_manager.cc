@@ -6,11 +6,6 @@
 #include "manager/volume_report.h"
 
 namespace spindown::manager {
-namespace {
-
-constexpr Duration kRecoveryPollInterval = 1s;
-
-}  // namespace
 
 VolumeManager::VolumeManager(HostContext& host, VolumeDirective directive, ChangeSignal& stopped)
     : volume_(host, std::move(directive), stopped) {
@@ -29,10 +24,7 @@ void VolumeManager::ApplyDirective(const VolumeDirective& directive) {
   volume_.conditions_changed.Notify();
 }
 
-void VolumeManager::HandleViewChange() {
-  volume_.conditions_changed.Notify();
-  volume_.reclaim_requested.Notify();
-}
+void VolumeManager::HandleViewChange() { volume_.conditions_changed.Notify(); }
 
 Task<> VolumeManager::RecoverAndServe() {
   const TimePoint start_time = volume_.clock.GetTime();
@@ -46,7 +38,7 @@ Task<> VolumeManager::RecoverAndServe() {
                volume_.backlog.entry_count, volume_.epoch(),
                ToSeconds(volume_.clock.GetTime() - start_time));
   volume_.phase = ManagerPhase::kServing;
-  recovered_.NotifyAll();
+  volume_.recovery_ended.NotifyAll();
   volume_.host.request_report();
   tasks_.Spawn(FollowVolumeRecord());
   tasks_.Spawn(reclaimer_.RunLoop());
@@ -78,7 +70,7 @@ Task<Result<>> VolumeManager::AwaitRecovery() {
     if (request_count_ > kMaxQueuedRequestCount || volume_.model_clock.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable, "volume {} is recovering", volume_.id());
     }
-    co_await volume_.clock.WaitFor(recovered_, kRecoveryPollInterval);
+    co_await volume_.model_clock.WaitUntil(volume_.recovery_ended, deadline);
   }
   co_return {};
 }

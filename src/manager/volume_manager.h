@@ -76,7 +76,7 @@ class VolumeManager {
 
   Volume volume_;
   StateCommitter committer_{volume_};
-  LogWriter writer_{volume_};
+  LogWriter writer_{volume_, committer_};
   StreamReconciler stream_reconciler_{volume_, committer_, writer_};
   WritePath write_path_{volume_, committer_, writer_};
   ReadBarrier barrier_{volume_, committer_};
@@ -87,7 +87,6 @@ class VolumeManager {
   CopyVerifier verifier_{volume_};
 
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
-  WaitQueue recovered_;
   TaskScope tasks_;
 };
 

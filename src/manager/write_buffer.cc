@@ -50,9 +50,9 @@ void WriteBuffer::Append(const LogRecord& record) {
 }
 
 std::optional<Payload> WriteBuffer::Read(Version version, ByteRange range) const {
-  if (records_.empty() || version < first_version_) return std::nullopt;
-  const Record& record = records_[version.value - first_version_.value];
-  return record.data.Slice(range.offset - record.offset, range.length);
+  const Record* const record = FindRecord(version);
+  if (record == nullptr) return std::nullopt;
+  return record->data.Slice(range.offset - record->offset, range.length);
 }
 
 void WriteBuffer::DropThrough(Version version) {

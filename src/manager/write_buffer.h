@@ -51,6 +51,8 @@ class WriteBuffer {
   void Append(const LogRecord& record);
   // Returns the part `range` of the record with `version`, if it is buffered.
   std::optional<Payload> Read(Version version, ByteRange range) const;
+  // Hides the memory latency of a later Read.
+  void Prefetch(Version version) const { __builtin_prefetch(FindRecord(version)); }
   void DropThrough(Version version);
 
  private:
@@ -61,6 +63,10 @@ class WriteBuffer {
     Payload data;
   };
 
+  const Record* FindRecord(Version version) const {
+    if (records_.empty() || version < first_version_) return nullptr;
+    return &records_[version.value - first_version_.value];
+  }
   void RequestFlush();
   void DropOldestRecord();
 

@@ -112,11 +112,8 @@ void WritePath::AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<Emp
   } else if (status == WriteStatus::kRefused) {
     reply.Send(std::unexpected(MakeNoSpaceError()));
   } else {
-    const auto original = std::ranges::find_if(writes_, [&](const AcceptedWrite& write) {
-      return write.id == write_id && write.generation == volume_.attachment_generation;
-    });
-    SPINDOWN_CHECK(original != writes_.end());
-    original->duplicate_reply = std::move(reply);
+    duplicate_replies_.insert_or_assign({volume_.attachment_generation, write_id},
+                                        std::move(reply));
   }
 }
 
@@ -126,7 +123,9 @@ void WritePath::CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>&
         result ? WriteStatus::kCommitted : WriteStatus::kRefused;
   }
   write.reply.Send(result);
-  if (write.duplicate_reply) write.duplicate_reply->Send(result);
+  if (auto duplicate = duplicate_replies_.extract({write.generation, write.id})) {
+    duplicate.mapped().Send(result);
+  }
 }
 
 void WritePath::RefuseUnsentWrites(TimePoint arrival_time, const Error& error) {
@@ -237,8 +236,12 @@ void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
   } else {
     cache.Update(volume_.cache_owner, record.range.offset, record.data);
   }
-  if (previous_fraction == 0 || (previous_fraction < kThrottleThreshold &&
-                                 volume_.GetBacklogFraction() >= kThrottleThreshold)) {
+  const double fraction = volume_.GetBacklogFraction();
+  const auto has_reached = [&](double threshold) {
+    return previous_fraction < threshold && fraction >= threshold;
+  };
+  if (previous_fraction == 0 || has_reached(kLazyBacklogThreshold) ||
+      has_reached(kThrottleThreshold)) {
     volume_.reclaim_requested.Notify();
   }
 }

@@ -2,7 +2,8 @@
 
 #include <cstdint>
 #include <deque>
-#include <optional>
+#include <map>
+#include <utility>
 
 #include "manager/log_writer.h"
 #include "manager/state_committer.h"
@@ -30,7 +31,6 @@ class WritePath final : private CommitListener {
     Payload data;
     TimePoint arrival_time;  // Model time.
     Reply<EmptyResponse> reply;
-    std::optional<Reply<EmptyResponse>> duplicate_reply;  // Of the latest duplicate.
     uint64_t sent_length = 0;
   };
 
@@ -60,6 +60,8 @@ class WritePath final : private CommitListener {
   std::deque<AcceptedWrite> writes_;
   size_t sent_write_count_ = 0;
   uint64_t last_sequence_ = 0;
+  // The latest duplicate of a write in `writes_`, by generation and write ID.
+  std::map<std::pair<uint64_t, uint64_t>, Reply<EmptyResponse>> duplicate_replies_;
 
   TimePoint next_admission_time_;
   ScopedCount admission_wait_;
