@@ -20,9 +20,16 @@ Longest request under `spindown stress` on 8 real node processes with `passthrou
 each on a busy host: 0.85 s with the manager killed, 1.71 s with it paused, and no client error. The
 client's own functions took about 2% of the samples in a profile of `simulate`.
 
-## Wrong guess
+## Wrong guesses
 
-The first version relied on the attachment generation and the overlap delay alone to keep an old
+To save an etcd write, a new connection first skipped the takeover if its gateway already held the
+volume. The fault simulation reported a replayed write in about 1 seed of 1,000. Gateway A holds
+generation 2. A client connects to B, which notes 2 and pauses with a write unread. The client returns
+to A and writes, still under 2. B resumes, swaps 2 for 3, and overwrites the newer data. Now the first
+write of every connection increments the generation. Writes of the gateway's other connections that
+this rejects are resent under the new generation.
+
+The first version also relied on the attachment generation and the overlap delay alone to keep an old
 write from landing after a new one. Review found a gap: a client that reconnects to the same paused
 gateway gets the same generation, and its old writes are still unread in the old socket, so the
 overlap delay does not know them. With enough of them, the new connection's first write is read

@@ -8,38 +8,43 @@
 
 namespace spindown {
 
-// A gateway's right to write one volume. The connections that noted the same attachment generation
-// share it, together with those that opened after it was acquired.
+// A gateway's right to write one volume: a noted attachment generation, followed by the consecutive
+// generations of its own takeovers. The connections that noted any of them share it.
 class Attachment {
  public:
   Attachment(Runtime& runtime, ManagerChannel& channel, uint64_t noted_generation)
       : runtime_(runtime), channel_(channel), generation_(noted_generation) {}
 
-  // The noted generation at first, and this gateway's own once acquired.
   uint64_t generation() const { return generation_; }
-  bool is_acquiring() const { return state_ == State::kAcquiring; }
-  bool is_held() const { return state_ == State::kHeld; }
-  bool is_lost() const { return state_ == State::kLost; }
+  bool is_taking_over() const { return is_taking_over_; }
+  bool is_lost() const { return is_lost_; }
   WaitQueue& state_changed() { return state_changed_; }
 
-  // Takes the volume over unless that is already done. Fails with kDetached if the generation has
-  // changed. Must not be cancelled while other callers wait.
-  Task<Result<>> Acquire();
-  // Requires a successful Acquire. Retries until the outcome is known, and must not be cancelled.
+  uint64_t takeover_count() const { return takeover_count_; }
+  // The `takeover_count` after a takeover that has not started yet.
+  uint64_t GetNextTakeoverCount() const { return takeover_count_ + (is_taking_over_ ? 2 : 1); }
+
+  // Increments the generation until `takeover_count` reaches `required_count`. Fails with kDetached
+  // if another gateway has changed the generation. Must not be cancelled.
+  Task<Result<>> TakeOver(uint64_t required_count);
+  // Requires a successful TakeOver. Retries until the outcome is known, and must not be cancelled.
   // Empty `data` writes zeros.
   Task<Result<>> SendWrite(ByteRange range, Payload data);
   void MarkLost();
 
  private:
-  enum class State : uint8_t { kNoted, kAcquiring, kHeld, kLost };
+  uint64_t AllocateWriteId();
+  void ResolveWriteId(uint64_t write_id);
 
   Runtime& runtime_;
   ManagerChannel& channel_;
   uint64_t generation_;
-  State state_ = State::kNoted;
+  uint64_t takeover_count_ = 0;
+  bool is_taking_over_ = false;
+  bool is_lost_ = false;
   WaitQueue state_changed_;
   uint64_t resolved_below_ = 0;
-  std::deque<bool> is_resolved_;  // For each write ID from `resolved_below_` on.
+  std::deque<bool> is_resolved_;  // For each write ID of `generation_` from `resolved_below_` on.
 };
 
 }  // namespace spindown

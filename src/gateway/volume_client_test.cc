@@ -138,7 +138,24 @@ TEST_F(VolumeClientTest, ConnectionsOfOneGatewayShareTheAttachment) {
   EXPECT_TRUE(Await(earlier->Write(kSectorSize, MakeData('b'))));
   EXPECT_TRUE(Await(concurrent->Write(kSectorSize, MakeData('c'))));
   EXPECT_TRUE(Await(write));
-  EXPECT_EQ(received_writes.back().attachment_generation, 1);
+  EXPECT_EQ(received_writes.back().attachment_generation, 3);
+}
+
+TEST_F(VolumeClientTest, WriteInFlightSurvivesTakeoverByAnotherConnectionOfItsGateway) {
+  write_delay = 1s;
+  const auto write = connection->Write(0, MakeData('a'));
+  world.RunFor(100ms);
+  EXPECT_TRUE(Await(OpenVolume(gateway)->Write(kSectorSize, MakeData('b'))));
+  EXPECT_TRUE(Await(write));
+  EXPECT_EQ(ReadFirstByte(*connection), 'a');
+}
+
+TEST_F(VolumeClientTest, FirstWriteOnTheHoldingGatewayFencesOtherGateways) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  const auto standby = OpenVolume(gateway);
+  const auto abandoned = OpenVolume(other_gateway);
+  ASSERT_TRUE(Await(standby->Write(0, MakeData('c'))));
+  EXPECT_TRUE(HasError(Await(abandoned->Write(0, MakeData('b'))), ErrorCode::kDetached));
 }
 
 TEST_F(VolumeClientTest, OwnTakeoverWithLostResponseDetachesNoConnection) {

@@ -16,6 +16,9 @@ constexpr RetryPolicy kQueryRetryPolicy{.first_attempt_timeout = 2500ms, .is_io_
 struct ConnectionState {
   std::shared_ptr<VolumeSession> session;
   std::shared_ptr<Attachment> attachment;
+  // Set by the first write. Even on a gateway that holds the volume, that write needs a takeover:
+  // the client may have abandoned a write on another gateway that noted the current generation.
+  uint64_t required_takeover_count = 0;
   bool is_closed = false;
 };
 
@@ -72,9 +75,11 @@ Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange r
   while (WaitQueue* conflict = session.unresolved_writes.FindConflict(range, entry.sequence())) {
     co_await conflict->Wait();
   }
-  if (!attachment.is_held() && !connection->is_closed) {
-    if (Result<> acquired = co_await attachment.Acquire(); !acquired) {
-      promise.SetValue(std::move(acquired));
+  uint64_t& required_count = connection->required_takeover_count;
+  if (required_count == 0) required_count = attachment.GetNextTakeoverCount();
+  if (attachment.takeover_count() < required_count && !connection->is_closed) {
+    if (Result<> result = co_await attachment.TakeOver(required_count); !result) {
+      promise.SetValue(std::move(result));
       co_return;
     }
   }
@@ -168,11 +173,11 @@ Task<Result<std::unique_ptr<VolumeConnection>>> OpenConnection(
   std::shared_ptr<Attachment>& attachment = session->attachment;
   const uint64_t generation = opened->attachment_generation;
   // A higher generation may be the result of this gateway's own takeover in progress.
-  while (attachment && attachment->is_acquiring() && attachment->generation() < generation) {
+  while (attachment && attachment->is_taking_over() && attachment->generation() < generation) {
     co_await attachment->state_changed().Wait();
   }
   if (!attachment || attachment->is_lost() || attachment->generation() < generation) {
-    if (attachment && attachment->is_held()) attachment->MarkLost();
+    if (attachment && attachment->takeover_count() > 0) attachment->MarkLost();
     attachment = std::make_shared<Attachment>(session->runtime, session->channel, generation);
   }
   co_return std::make_unique<SessionConnection>(session, opened->size);
