@@ -43,13 +43,10 @@ Task<Result<AttachVolumeResponse>> WritePath::Attach(AttachVolumeRequest request
     }
     ++volume_.attachment_generation;
     volume_.attachment_token = request.token;
-    statuses_.clear();
-    first_write_id_ = 0;
-    RefuseUnsentWrites(TimePoint::max(),
-                       MakeDetachedError(request.expected_generation, volume_).error());
   }
   const uint64_t generation = volume_.attachment_generation;
   if (committer_.stored_state().attachment_generation < generation) co_await committer_.Commit();
+  EnforceStoredGeneration();
   while (!writes_.empty() && writes_.front().generation < generation) {
     volume_.RecordProbe("manager.attach_awaited_write");
     co_await writer_.committed().Wait();
@@ -57,8 +54,18 @@ Task<Result<AttachVolumeResponse>> WritePath::Attach(AttachVolumeRequest request
   co_return AttachVolumeResponse{generation};
 }
 
+void WritePath::EnforceStoredGeneration() {
+  const uint64_t stored_generation = committer_.stored_state().attachment_generation;
+  if (generation_ == stored_generation) return;
+  RefuseUnsentWrites(TimePoint::max(), MakeDetachedError(generation_, volume_).error());
+  generation_ = stored_generation;
+  statuses_.clear();
+  first_write_id_ = 0;
+}
+
 void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
-  if (request.attachment_generation == volume_.attachment_generation) {
+  EnforceStoredGeneration();
+  if (request.attachment_generation == generation_) {
     ForgetResolvedWrites(request.resolved_below);
   }
   if (const Result<> valid = ValidateWrite(request); !valid) {
@@ -79,7 +86,7 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
 }
 
 Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
-  if (request.attachment_generation != volume_.attachment_generation) {
+  if (request.attachment_generation != generation_) {
     return MakeDetachedError(request.attachment_generation, volume_);
   }
   if (request.write_id < first_write_id_) {
@@ -112,13 +119,12 @@ void WritePath::AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<Emp
   } else if (status == WriteStatus::kRefused) {
     reply.Send(std::unexpected(MakeNoSpaceError()));
   } else {
-    duplicate_replies_.insert_or_assign({volume_.attachment_generation, write_id},
-                                        std::move(reply));
+    duplicate_replies_.insert_or_assign({generation_, write_id}, std::move(reply));
   }
 }
 
 void WritePath::CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>& result) {
-  if (write.generation == volume_.attachment_generation && write.id >= first_write_id_) {
+  if (write.generation == generation_ && write.id >= first_write_id_) {
     statuses_[write.id - first_write_id_] =
         result ? WriteStatus::kCommitted : WriteStatus::kRefused;
   }

@@ -34,6 +34,9 @@ class WritePath final : private CommitListener {
     uint64_t sent_length = 0;
   };
 
+  // The previous generation writes until its successor is stored, so that an attachment during an
+  // outage of the metadata store stalls no other connection.
+  void EnforceStoredGeneration();
   Result<> ValidateWrite(const WriteVolumeRequest& request) const;
   void ForgetResolvedWrites(uint64_t resolved_below);
   void AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<EmptyResponse> reply);
@@ -52,7 +55,8 @@ class WritePath final : private CommitListener {
   StateCommitter& committer_;
   LogWriter& writer_;
 
-  // The status of each write ID of the current generation, from `first_write_id_`.
+  uint64_t generation_ = 0;
+  // The status of each write ID of that generation, from `first_write_id_`.
   std::deque<WriteStatus> statuses_;
   uint64_t first_write_id_ = 0;
 

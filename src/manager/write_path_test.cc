@@ -67,6 +67,16 @@ TEST_F(WritePathTest, AttachmentDetachesTheOldGatewayAcrossAFailover) {
   EXPECT_EQ(Call(OpenVolumeRequest{})->attachment_generation, 1);
 }
 
+TEST_F(WritePathTest, OldGenerationWritesUntilTheAttachmentIsStored) {
+  StartCluster();
+  metadata_.SetFaults({.is_unavailable = true});
+  auto attachment = Send(AttachVolumeRequest{.token = 7});
+  Write(kBlock, 'a');
+  metadata_.SetFaults({});
+  EXPECT_TRUE(world_.RunToCompletion(std::move(attachment)));
+  EXPECT_TRUE(HasError(Call(MakeWrite(kBlock, 'b')), ErrorCode::kDetached));
+}
+
 TEST_F(WritePathTest, PausedLoggerIsHedgedWithoutTheMetadataStore) {
   StartCluster();
   metadata_.SetFaults({.is_unavailable = true});
