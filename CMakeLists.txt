@@ -24,6 +24,7 @@ find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED)
 
 enable_testing()
+include(cmake/precompiled_headers.cmake)
 include(cmake/module.cmake)
 
 file(GLOB_RECURSE module_files CONFIGURE_DEPENDS

@@ -47,8 +47,8 @@ benchmark:
 
 lint:
 	$(INSTALL) build analysis
-	cmake --preset release
-	scripts/lint.sh build/release $(JOBS)
+	cmake --preset develop -B build/lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON
+	scripts/lint.sh build/lint $(JOBS)
 
 format:
 	$(INSTALL) analysis
