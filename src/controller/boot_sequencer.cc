@@ -140,9 +140,16 @@ bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
   return !WouldExceedCap(node) || context_.cluster.observation().cap->is_soft;
 }
 
+// A failed server gives up its power only if the cap is exceeded or delays a planned boot.
 bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
-  return context_.cluster.observation().cap && !context_.planner.ShouldBePowered(node.id()) &&
-         node.SumOccupancy().stream_count == 0;
+  const std::optional<PowerCap>& cap = context_.cluster.observation().cap;
+  if (!cap || context_.planner.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0) {
+    return false;
+  }
+  return node.power_state() != NodePowerState::kFailed || WouldExceedCap(node) ||
+         std::ranges::any_of(context_.cluster.nodes(), [&](const auto& entry) {
+           return ShouldBoot(entry.second) && WouldExceedCap(entry.second);
+         });
 }
 
 // Prefers servers that requests wait for, and then those that are off to those that have failed.

@@ -182,6 +182,7 @@ Task<> CapService::WaitForCap(CapOutcome& outcome) {
 // Returns a powered node that the plan powers off, or null.
 const NodeEntry* CapService::FindExcessNode() const {
   for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (node.power_state() == NodePowerState::kFailed) continue;
     if (context_.cluster.IsPowered(node) && !context_.planner.ShouldBePowered(id)) return &node;
   }
   return nullptr;

@@ -68,6 +68,15 @@ TEST_F(CapTest, CrashedServerIsForcedOffBeforeItsReplacementBoots) {
   EXPECT_EQ(GetNodeState(8), NodePowerState::kOn);
 }
 
+TEST_F(CapTest, CrashedServerIsResetIfTheCapHasRoom) {
+  SetCap({.shed_percent = 30});
+  GetServer(4).Crash();
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
+  script.off_nodes_under_cap.insert(4);
+  EXPECT_FALSE(ExceedsMachineCount(7, 2min));
+  EXPECT_EQ(GetServer(4).start_count, 2);
+}
+
 TEST_F(CapTest, SoftCapIsExceededWithEvent) {
   SetCap({.cap = {.is_soft = true}, .shed_percent = 30});
   script.off_nodes_under_cap = {9, 10};

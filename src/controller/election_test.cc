@@ -52,6 +52,7 @@ TEST_F(ElectionTest, CommitsWithUnknownOutcomesAreAppliedOnce) {
 TEST_F(ElectionTest, EventsHistoryAndPolicySurviveFailover) {
   const VolumeId volume = CreateVolume();
   ASSERT_TRUE(Await(GetLeader().SetPolicy("offload")));
+  world.RunFor(10min);
   script.histories[volume] = "learned";
   world.RunFor(61min);
   script.histories.clear();

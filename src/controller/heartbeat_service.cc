@@ -60,8 +60,9 @@ Task<> HeartbeatService::RegisterBoot(HeartbeatRequest request, Reply<HeartbeatR
 Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
                                                             HeartbeatRequest& request) {
   const NodeRecord& record = node.record();
-  if (request.boot_id != record.boot_id || record.is_removed ||
-      record.power_state == NodePowerState::kOff ||
+  // A removed node exits when it receives its own view.
+  if (record.is_removed) return publisher_.BuildResponse(node, request.known_version);
+  if (request.boot_id != record.boot_id || record.power_state == NodePowerState::kOff ||
       (node.pending_boot && request.boot_id <= node.pending_boot->ignored_boot_id)) {
     return MakeError(ErrorCode::kWrongBoot, "boot {} of node {} has ended", request.boot_id,
                      FormatNodeName(record.id));

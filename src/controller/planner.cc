@@ -11,6 +11,7 @@ namespace spindown {
 namespace {
 
 constexpr Duration kHistorySaveInterval = 1h;
+constexpr Duration kNewHistorySaveInterval = 2min;
 constexpr size_t kHistoryBatchSize = 32;
 
 // The policy that was set online. It lapses when the configured policy changes.
@@ -75,8 +76,11 @@ Task<Result<>> Planner::SetPolicy(std::string name) {
   co_return {};
 }
 
-Task<> Planner::SaveHistory() {
-  for (VolumeId last_id = 0;;) {
+Task<> Planner::SaveHistory() { co_await SaveHistoryAfter(0); }
+
+// Returns the highest ID that it has visited.
+Task<VolumeId> Planner::SaveHistoryAfter(VolumeId last_id) {
+  for (;;) {
     // The mutex keeps the record of a deleted volume from being written again.
     const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
     Transaction batch;
@@ -86,7 +90,7 @@ Task<> Planner::SaveHistory() {
       const HistoryRecord record{last_id, policy_->SaveHistory(last_id)};
       if (!record.history.empty()) batch.puts.push_back(MakePut(last_id, record));
     }
-    if (batch.puts.empty()) co_return;
+    if (batch.puts.empty()) co_return last_id;
     const Result<Revision> saved = co_await store_.Write(std::move(batch));
     if (!saved) spdlog::warn("cannot save the policy's history: {}", saved.error().message);
   }
@@ -125,10 +129,13 @@ Task<Result<>> Planner::InstallPolicy(std::string name) {
   co_return {};
 }
 
+// A new volume is saved sooner, so that the next leader does not treat it as new again.
 Task<> Planner::SaveHistoryPeriodically() {
-  for (;;) {
-    co_await runtime_.model_clock.SleepFor(kHistorySaveInterval);
-    co_await SaveHistory();
+  VolumeId last_saved_id = 0;
+  for (Duration elapsed{};; elapsed += kNewHistorySaveInterval) {
+    co_await runtime_.model_clock.SleepFor(kNewHistorySaveInterval);
+    last_saved_id =
+        co_await SaveHistoryAfter(elapsed % kHistorySaveInterval == 0s ? 0 : last_saved_id);
   }
 }
 

@@ -39,6 +39,7 @@ class Planner {
 
  private:
   Task<Result<>> InstallPolicy(std::string name);
+  Task<VolumeId> SaveHistoryAfter(VolumeId last_id);
   Task<> SaveHistoryPeriodically();
   void RecordVolumeEvents();
 

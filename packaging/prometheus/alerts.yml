@@ -1,0 +1,86 @@
+# Alert rules for the metrics of the controllers. docs/monitoring.md gives the response to each.
+groups:
+  - name: spindown
+    rules:
+      - alert: SpindownNoLeader
+        expr: absent(spindown_controller_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller leads, so failed managers are not replaced.
+      - alert: SpindownMetadataStoreDown
+        expr: spindown_metadata_store_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The leader cannot reach etcd.
+      - alert: SpindownVolumeBlocked
+        expr: spindown_volume_blocked == 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests of volume {{ $labels.volume }} are waiting."
+      - alert: SpindownPowerCapExceeded
+        expr: >
+          spindown_power_watts > spindown_power_cap_watts
+          or spindown_powered_machines > spindown_power_cap_machines
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster exceeds its power cap.
+      - alert: SpindownPowerEmergency
+        expr: spindown_power_emergency == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A power emergency has stopped the cluster.
+      - alert: SpindownVolumeDegraded
+        expr: spindown_volume_missing_replicas > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volume {{ $labels.volume }} lacks a replica."
+      - alert: SpindownNodeFailed
+        expr: spindown_node_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} has failed."
+      - alert: SpindownDiskFailed
+        expr: spindown_disks{state="failed"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disks have failed."
+      - alert: SpindownBmcSilent
+        expr: spindown_node_bmc_silent == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The BMC of node {{ $labels.node }} does not answer."
+      - alert: SpindownLogAlmostFull
+        expr: spindown_node_log_fill_ratio > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A log of node {{ $labels.node }} is almost full."
+      - alert: SpindownReadTargetMissed
+        expr: >
+          sum without (volume) (increase(spindown_volume_slow_reads_total[15m]))
+          / (sum without (volume) (increase(spindown_volume_reads_total[15m])) >= 1000)
+          > 1 - spindown_read_latency_target_ratio
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Too many reads exceed the latency target.
+      - alert: SpindownDiskCyclingTooOften
+        expr: increase(spindown_disk_spin_ups_total[1d]) > 24
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} of node {{ $labels.node }} spins up too often."
+      - alert: SpindownShedReserveLow
+        expr: >
+          spindown_shed_reserve_machines < 0.3 * spindown_powered_machines
+          unless (spindown_power_cap_machines or spindown_power_cap_watts)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Less than 30% of the powered servers can be shed at once.

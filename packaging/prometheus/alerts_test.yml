@@ -1,0 +1,153 @@
+# Run with `promtool test rules alerts_test.yml`. Each alert is silent first and fires later.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_controller_is_leader{instance="a"}', values: 1x9 0x9}
+      - {series: 'spindown_controller_is_leader{instance="b"}', values: 0x19}
+    alert_rule_test:
+      - {alertname: SpindownNoLeader, eval_time: 10m}
+      - alertname: SpindownNoLeader
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No controller leads, so failed managers are not replaced."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_metadata_store_up', values: 1x9 0x9}
+    alert_rule_test:
+      - {alertname: SpindownMetadataStoreDown, eval_time: 10m}
+      - alertname: SpindownMetadataStoreDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The leader cannot reach etcd."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_volume_blocked{volume="share"}', values: 0x9 1x9}
+    alert_rule_test:
+      - {alertname: SpindownVolumeBlocked, eval_time: 12m}
+      - alertname: SpindownVolumeBlocked
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, volume: share}
+            exp_annotations: {summary: "Requests of volume share are waiting."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_power_watts', values: 900x9 1100x9}
+      - {series: 'spindown_power_cap_watts', values: 1000x19}
+    alert_rule_test:
+      - {alertname: SpindownPowerCapExceeded, eval_time: 11m}
+      - alertname: SpindownPowerCapExceeded
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The cluster exceeds its power cap."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_powered_machines', values: 7x9 8x9}
+      - {series: 'spindown_power_cap_machines', values: 7x19}
+    alert_rule_test:
+      - {alertname: SpindownPowerCapExceeded, eval_time: 11m}
+      - alertname: SpindownPowerCapExceeded
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The cluster exceeds its power cap."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_power_emergency', values: 0x9 1x9}
+    alert_rule_test:
+      - {alertname: SpindownPowerEmergency, eval_time: 9m}
+      - alertname: SpindownPowerEmergency
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A power emergency has stopped the cluster."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_volume_missing_replicas{volume="share"}', values: 0x9 1x39}
+    alert_rule_test:
+      - {alertname: SpindownVolumeDegraded, eval_time: 39m}
+      - alertname: SpindownVolumeDegraded
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: share}
+            exp_annotations: {summary: "Volume share lacks a replica."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_node_failed{node="n01"}', values: 0x9 1x9}
+    alert_rule_test:
+      - {alertname: SpindownNodeFailed, eval_time: 14m}
+      - alertname: SpindownNodeFailed
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n01}
+            exp_annotations: {summary: "Node n01 has failed."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_disks{state="failed"}', values: 0x9 2x9}
+      - {series: 'spindown_disks{state="off"}', values: 12x19}
+    alert_rule_test:
+      - {alertname: SpindownDiskFailed, eval_time: 9m}
+      - alertname: SpindownDiskFailed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, state: failed}
+            exp_annotations: {summary: "2 disks have failed."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_node_bmc_silent{node="n01"}', values: 0x9 1x9}
+    alert_rule_test:
+      - {alertname: SpindownBmcSilent, eval_time: 14m}
+      - alertname: SpindownBmcSilent
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n01}
+            exp_annotations: {summary: "The BMC of node n01 does not answer."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_node_log_fill_ratio{node="n01"}', values: 0.8x19 0.9x19}
+    alert_rule_test:
+      - {alertname: SpindownLogAlmostFull, eval_time: 29m}
+      - alertname: SpindownLogAlmostFull
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n01}
+            exp_annotations: {summary: "A log of node n01 is almost full."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_volume_reads_total{volume="share"}', values: 0+1000x90}
+      - {series: 'spindown_volume_slow_reads_total{volume="share"}', values: 0+5x39 200+50x50}
+      - {series: 'spindown_read_latency_target_ratio', values: 0.99x90}
+    alert_rule_test:
+      - {alertname: SpindownReadTargetMissed, eval_time: 40m}
+      - alertname: SpindownReadTargetMissed
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Too many reads exceed the latency target."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_disk_spin_ups_total{node="n01",disk="3"}', values: 0+1x40}
+    alert_rule_test:
+      - {alertname: SpindownDiskCyclingTooOften, eval_time: 12m}
+      - alertname: SpindownDiskCyclingTooOften
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n01, disk: "3"}
+            exp_annotations: {summary: "Disk 3 of node n01 spins up too often."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_shed_reserve_machines', values: 0x59}
+      - {series: 'spindown_powered_machines', values: 10x59}
+      - {series: 'spindown_power_cap_machines', values: 10x29 stale}
+    alert_rule_test:
+      - {alertname: SpindownShedReserveLow, eval_time: 40m}
+      - alertname: SpindownShedReserveLow
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Less than 30% of the powered servers can be shed at once."}

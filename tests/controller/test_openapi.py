@@ -1,0 +1,86 @@
+"""Checks docs/openapi.yaml, as the controller serves it, against the controller's behaviour."""
+
+import json
+
+import jsonschema
+import pytest
+import yaml
+from harness.api import ApiClient
+
+ROLES = [None, "read-only", "power", "administrator"]
+VOLUME = {"name": "share", "client": "vm1"}
+NODE = {"name": "n06", "index": 1}
+# Operation ID, path parameters and request body of each operation that changes the cluster.
+SETUP_CALLS = [
+    ("createVolume", {}, {"name": "share", "size_bytes": 2**26, "preallocate": True}),
+    ("updateVolume", VOLUME, {"size_bytes": 2**27, "class": "archive"}),
+    ("grantAccess", VOLUME, None),
+    ("setPolicy", {}, {"name": "offload"}),
+    ("sleepVolume", VOLUME, None),
+    ("wakeVolume", VOLUME, None),
+    ("retireDisk", NODE, None),
+    ("setCap", {}, {"shed_percent": 30, "expires_in_seconds": 600}),
+]
+TEARDOWN_CALLS = [
+    ("restorePower", {}, None),
+    ("restartNode", NODE, None),
+    ("reinstateDisk", NODE, None),
+    ("drainNode", NODE, None),
+    ("undrainNode", NODE, None),
+    ("revokeAccess", VOLUME, None),
+    ("deleteVolume", VOLUME, None),
+    ("cutNodePower", NODE, None),
+    ("removeNode", NODE, None),
+    ("quiesceCluster", {}, None),
+    ("startEmergency", {}, {"deadline_seconds": 600}),
+]
+
+
+class DescribedApi:
+    def __init__(self, cluster):
+        self.client = ApiClient(cluster)
+        self.description = yaml.safe_load(self.client.send_request("GET", "/v1/openapi.yaml").text)
+        self.operations = {
+            operation["operationId"]: (method.upper(), path, operation)
+            for path, item in self.description["paths"].items()
+            for method, operation in item.items()
+            if method != "parameters"
+        }
+
+    def validate_value(self, value, media_type):
+        schema = {**media_type["schema"], "components": self.description["components"]}
+        jsonschema.Draft202012Validator(schema).validate(value)
+
+    def call_operation(self, operation_id, parameters, body):
+        """Validate a call with the documented role, and its refusal with each lower role."""
+        method, path, operation = self.operations[operation_id]
+        target, role = path.format(**parameters), operation.get("x-role")
+        if body is not None:
+            self.validate_value(body, operation["requestBody"]["content"]["application/json"])
+        error_content = self.description["components"]["responses"]["Error"]["content"]
+        for lower_role in ROLES[: ROLES.index(role)]:
+            response = self.client.send_request(method, target, body, lower_role)
+            assert response.status == (403 if lower_role else 401), operation_id
+            self.validate_value(json.loads(response.text), error_content[response.content_type])
+
+        response = self.client.send_request(method, target, body, role)
+        assert response.status == 200, f"{operation_id}: {response.text}"
+        is_json = response.content_type == "application/json"
+        self.validate_value(
+            json.loads(response.text) if is_json else response.text,
+            operation["responses"]["200"]["content"][response.content_type],
+        )
+
+
+@pytest.mark.sanitize
+def test_every_operation_matches_its_description(start_cluster):
+    api = DescribedApi(start_cluster())
+    read_calls = [
+        (operation_id, NODE if path.startswith("/v1/nodes") else VOLUME, None)
+        for operation_id, (method, path, _) in api.operations.items()
+        if method == "GET"
+    ]
+    calls = SETUP_CALLS + read_calls + TEARDOWN_CALLS
+    assert {call[0] for call in calls} == set(api.operations)
+    for call in calls:
+        api.call_operation(*call)
