@@ -660,7 +660,7 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [name, id, pid, power_state, reason, address, rack, data_directory, watts,
+      required: [name, id, pid, power_state, reason, address, rack, data_directory, watts, joules,
                  live_log_bytes, log_fill_fraction, home_count, is_evacuating, disks]
       properties:
         name: {type: string}
@@ -672,6 +672,7 @@ components:
         rack: {type: string}
         data_directory: {type: string}
         watts: {type: number}
+        joules: {type: number}
         live_log_bytes: {type: integer}
         log_fill_fraction: {type: number, description: Of its fullest log.}
         home_count: {type: integer}

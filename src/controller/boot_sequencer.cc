@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "controller/directive_publisher.h"
+#include "controller/volume_status.h"
 
 namespace spindown {
 namespace {
@@ -47,17 +48,45 @@ void BootSequencer::ApplyPlan() {
   if (boot_loop_.empty()) boot_loop_.Spawn(StartBoots());
 }
 
+std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
+  if (!context_.cap) return std::nullopt;
+  PowerCap cap = *context_.cap;
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (node.is_running() || node.power_state() == NodePowerState::kBooting || !HasPriority(node))
+      continue;
+    if (cap.max_machine_count > 0) --*cap.max_machine_count;
+    if (cap.max_watts) *cap.max_watts -= meter_.GetBootWatts(node);
+  }
+  return cap;
+}
+
 Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
-  while (commanded_nodes_.contains(node.id())) {
-    co_await context_.runtime.clock.SleepFor(kCommandRetryDelay);
+  const std::string name = FormatNodeName(node.id());
+  if (restarting_nodes_.contains(node.id())) {
+    co_return MakeError(ErrorCode::kConflict, "node {} is already restarting", name);
   }
-  if (!context_.cluster.IsPowered(node) && !IsBootAdmitted(node)) {
-    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap",
-                        FormatNodeName(node.id()));
+  const auto restart = InsertScoped(restarting_nodes_, node.id());
+  const auto can_start = [&] {
+    return !commanded_nodes_.contains(node.id()) &&
+           (context_.cluster.IsPowered(node) || IsBootAdmitted(node));
+  };
+  const Duration timeout = GetBootTimeout(context_.config);
+  if (!co_await context_.planner.WaitUntil(can_start, timeout)) {
+    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap", name);
   }
-  const auto command = InsertScoped(commanded_nodes_, node.id());
-  BeginBoot(node);
-  co_return co_await SendBootCommand(node, ResetType::kForceRestart, "restarted by the operator");
+
+  const BootId boot_id = node.record().boot_id;
+  {
+    const auto command = InsertScoped(commanded_nodes_, node.id());
+    Result<> sent =
+        co_await SendBootCommand(node, ResetType::kForceRestart, "restarted by request");
+    if (!sent) co_return sent;
+  }
+  const auto has_rejoined = [&] { return node.heartbeat_boot_id > boot_id; };
+  co_await context_.planner.WaitUntil([&] { return has_rejoined() || !node.pending_boot; },
+                                      timeout);
+  if (has_rejoined()) co_return {};
+  co_return MakeError(ErrorCode::kTimeout, "node {} did not rejoin after its restart", name);
 }
 
 void BootSequencer::SuperviseBoot(NodeEntry& node) {
@@ -81,16 +110,12 @@ void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
       node.reading_time - node.state_change_time > GetShutdownTimeout(context_.config);
   if ((state == BmcPowerState::kPoweringOn && !backoffs_.contains(node.id())) ||
       is_on_after_shutdown) {
-    BeginBoot(node);
+    node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
     context_.cluster.SetNodeState(node, NodePowerState::kBooting, "the BMC reports a boot");
   } else if (state == BmcPowerState::kOn && node.power_state() == NodePowerState::kFailed &&
              IsCapExcluding(node) && !IsBackingOff(node)) {
     commands_.Spawn(ForceOff(node, "a failed server counts against the power cap"));
   }
-}
-
-void BootSequencer::BeginBoot(NodeEntry& node) {
-  node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
 }
 
 void BootSequencer::FailBoot(NodeEntry& node, const std::string& reason) {
@@ -112,6 +137,20 @@ bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
   return found != backoffs_.end() && context_.GetTime() < found->second.next_attempt_time;
 }
 
+// Managers normally move their streams off a failed node long before its reset.
+bool BootSequencer::HasPriority(const NodeEntry& node) const {
+  if (restarting_nodes_.contains(node.id())) return true;
+  if (node.power_state() != NodePowerState::kFailed) return false;
+  return (IsResetDue(node) && node.SumOccupancy().stream_count > 0) ||
+         HoldsOnlyCopy(context_.cluster, node.id());
+}
+
+bool BootSequencer::IsResetDue(const NodeEntry& node) const {
+  // A server that was already off at the election lost its power together with the controller.
+  if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
+  return context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+}
+
 // Only an emergency leaves streams on a node that is off.
 bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
   return node.power_state() == NodePowerState::kOff && !context_.cluster.IsPowered(node) &&
@@ -119,16 +158,12 @@ bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
 }
 
 bool BootSequencer::ShouldReset(const NodeEntry& node) const {
-  if (node.power_state() != NodePowerState::kFailed || IsCapExcluding(node) || IsBackingOff(node)) {
-    return false;
-  }
-  // A server that was already off at the election lost its power together with the controller.
-  if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
-  return context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+  return node.power_state() == NodePowerState::kFailed && IsResetDue(node) && !IsBackingOff(node) &&
+         !IsCapExcluding(node);
 }
 
 bool BootSequencer::WouldExceedCap(const NodeEntry& node) const {
-  const std::optional<PowerCap>& cap = context_.cluster.observation().cap;
+  const std::optional<PowerCap>& cap = context_.cap;
   if (!cap) return false;
   const uint32_t added_count = context_.cluster.IsPowered(node) ? 0 : 1;
   const double added_watts = meter_.GetBootWatts(node) - meter_.GetNodeWatts(node);
@@ -137,13 +172,14 @@ bool BootSequencer::WouldExceedCap(const NodeEntry& node) const {
 }
 
 bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
-  return !WouldExceedCap(node) || context_.cluster.observation().cap->is_soft;
+  return !WouldExceedCap(node) || context_.cap->is_soft;
 }
 
 // A failed server gives up its power only if the cap is exceeded or delays a planned boot.
 bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
-  const std::optional<PowerCap>& cap = context_.cluster.observation().cap;
-  if (!cap || context_.planner.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0) {
+  const std::optional<PowerCap>& cap = context_.cap;
+  if (!cap || context_.planner.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0 ||
+      HasPriority(node)) {
     return false;
   }
   return node.power_state() != NodePowerState::kFailed || WouldExceedCap(node) ||
@@ -157,7 +193,8 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
   std::vector<NodeEntry*> candidates;
   for (auto& [id, node] : context_.cluster.nodes()) {
     if (node.is_running() || node.pending_boot || node.record().is_removed ||
-        node.record().bmc_url.empty() || commanded_nodes_.contains(id)) {
+        node.record().bmc_url.empty() || commanded_nodes_.contains(id) ||
+        restarting_nodes_.contains(id)) {
       continue;
     }
     if (ShouldBoot(node) || ShouldReset(node)) candidates.push_back(&node);
@@ -165,7 +202,8 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
   if (candidates.empty()) return nullptr;
   const std::set<NodeId> awaited = FindAwaitedNodes(context_.cluster);
   std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* node) {
-    return std::pair(node->power_state() == NodePowerState::kFailed, !awaited.contains(node->id()));
+    return std::tuple(!HasPriority(*node), node->power_state() == NodePowerState::kFailed,
+                      !awaited.contains(node->id()));
   });
   // If the cap refuses the first candidate, it admits only the reset of a powered server.
   const auto admitted = std::ranges::find_if(candidates, [&](const NodeEntry* node) {
@@ -193,7 +231,6 @@ Task<> BootSequencer::BootNode(NodeEntry& node) {
   const auto command = InsertScoped(commanded_nodes_, node.id());
   const NodePlan* const plan = context_.planner.FindNodePlan(node.id());
   const bool is_planned = plan != nullptr && plan->should_be_powered;
-  BeginBoot(node);
   std::ignore = co_await SendBootCommand(
       node, ResetType::kOn, is_planned ? plan->reason : "the server holds live log records");
 }
@@ -208,7 +245,6 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
   }
   context_.runtime.probes.RecordHit("controller.failed_node_reset");
   context_.events.RecordEvent("node_reset", FormatNodeName(node.id()), node.state_reason);
-  BeginBoot(node);
   std::ignore = co_await SendBootCommand(
       node, is_powered ? ResetType::kForceRestart : ResetType::kOn, std::nullopt);
 }
@@ -229,6 +265,7 @@ Task<bool> BootSequencer::IsProcessLost(const NodeEntry& node) {
 Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
                                               std::optional<std::string> booting_reason) {
   const BootId boot_id = node.record().boot_id;
+  node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
   Result<> sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
   // Only kOn is idempotent.
   for (int attempt = 1; !sent && type == ResetType::kOn && attempt < kPowerOnAttemptCount;

@@ -16,17 +16,21 @@ class BootSequencer {
   BootSequencer(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
 
   void ApplyPlan();
-  // Power-cycles `node` in any state, unless that would exceed a hard cap. Does not wait for it.
+  // Returns the cap less the share of servers that must boot although the policy does not plan
+  // them: those of RestartNode, and failed ones that a volume cannot do without.
+  std::optional<PowerCap> GetPolicyCap() const;
+  // Power-cycles `node` in any state, once a hard cap has room, and waits until it has rejoined.
   Task<Result<>> RestartNode(NodeEntry& node);
 
  private:
   void SuperviseBoot(NodeEntry& node);
   void SuperviseStoppedNode(NodeEntry& node);
-  void BeginBoot(NodeEntry& node);
   void FailBoot(NodeEntry& node, const std::string& reason);
   void PostponeReset(const NodeEntry& node);
 
   bool IsBackingOff(const NodeEntry& node) const;
+  bool HasPriority(const NodeEntry& node) const;
+  bool IsResetDue(const NodeEntry& node) const;
   bool ShouldBoot(const NodeEntry& node) const;
   bool ShouldReset(const NodeEntry& node) const;
   bool WouldExceedCap(const NodeEntry& node) const;
@@ -38,7 +42,7 @@ class BootSequencer {
   Task<> BootNode(NodeEntry& node);
   Task<> ResetFailedNode(NodeEntry& node);
   Task<bool> IsProcessLost(const NodeEntry& node);
-  // Requires BeginBoot. Sets kBooting on success if there is a `booting_reason`.
+  // Sets kBooting on success if there is a `booting_reason`.
   Task<Result<>> SendBootCommand(NodeEntry& node, ResetType type,
                                  std::optional<std::string> booting_reason);
   Task<> ForceOff(NodeEntry& node, std::string reason);
@@ -52,6 +56,7 @@ class BootSequencer {
   PowerMeter& meter_;
   std::map<NodeId, ResetBackoff> backoffs_;
   std::set<NodeId> commanded_nodes_;  // A BMC command for each is in progress.
+  std::set<NodeId> restarting_nodes_;
   TaskScope commands_;
   TaskScope boot_loop_;
 };

@@ -129,7 +129,7 @@ Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::st
 
 void CapService::ApplyRecord(std::optional<CapRecord> record) {
   record_ = record;
-  context_.cluster.observation().cap = record ? std::optional(record->cap) : std::nullopt;
+  context_.cap = record ? std::optional(record->cap) : std::nullopt;
   context_.cluster.changed().Set();
   record_changed_.Set();
 }
@@ -161,7 +161,7 @@ Task<> CapService::WaitForCap(CapOutcome& outcome) {
   const auto is_met = [&] {
     return IsWithinCap(outcome.cap, cluster.CountPoweredNodes(), meter_.GetClusterWatts());
   };
-  const auto is_replaced = [&] { return cluster.observation().cap != outcome.cap; };
+  const auto is_replaced = [&] { return context_.cap != outcome.cap; };
   co_await context_.planner.WaitUntil(
       [&] {
         // A watt cap is met durably only once the plan has been executed.

@@ -77,6 +77,24 @@ TEST_F(CapTest, CrashedServerIsResetIfTheCapHasRoom) {
   EXPECT_EQ(GetServer(4).start_count, 2);
 }
 
+TEST_F(CapTest, RestartPowersAnotherServerOffFirst) {
+  SetCap({.shed_percent = 30});
+  script.off_nodes_by_machine_cap = {{7, 6}};
+  const auto restart = GetLeader().ApplyNodeAction(9, NodeAction::kRestart);
+  EXPECT_FALSE(ExceedsMachineCount(7, 3min));
+  EXPECT_TRUE(Await(restart));
+}
+
+TEST_F(CapTest, FailedServerWithNeededLogGetsRoomInTheCap) {
+  AddStream(CreateVolume(), 3, 4);
+  SetCap({.shed_percent = 30});
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(4, NodeAction::kPowerCut)));
+  script.off_nodes_under_cap = {4, 9, 10};
+  script.off_nodes_by_machine_cap = {{7, 6}};
+  EXPECT_FALSE(ExceedsMachineCount(7, 3min));
+  EXPECT_EQ(GetServer(4).start_count, 2);
+}
+
 TEST_F(CapTest, SoftCapIsExceededWithEvent) {
   SetCap({.cap = {.is_soft = true}, .shed_percent = 30});
   script.off_nodes_under_cap = {9, 10};

@@ -119,7 +119,7 @@ bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& pu
 
 // Shares among the running nodes what a hard watt cap leaves when every awake disk is active.
 uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
-  const std::optional<PowerCap>& cap = context_.cluster.observation().cap;
+  const std::optional<PowerCap>& cap = context_.cap;
   if (!cap || !cap->max_watts || cap->is_soft) return 0;
   const NodeConfig& server = context_.config.node;
   const DiskProfile& profile = context_.disk_profile;

@@ -139,6 +139,7 @@ Task<> Leader::RunControlLoop() {
   Clock& clock = context_.runtime.clock;
   for (;;) {
     const TimePoint next_plan_time = clock.GetTime() + context_.ToClockDuration(kPlanInterval);
+    context_.cluster.observation().cap = boots_.GetPolicyCap();
     context_.planner.UpdatePlan();
     shutdown_.ApplyPlan();
     assigner_.ApplyPlan();

@@ -52,6 +52,8 @@ struct LeaderContext {
   EventLog events{runtime, store};
   ClusterState cluster{runtime, config, store, events};
   Planner planner;
+  // The operator's cap. ClusterObservation::cap can be lower; see BootSequencer::GetPolicyCap.
+  std::optional<PowerCap> cap;
   ShutdownPhase shutdown_phase = ShutdownPhase::kNone;
 };
 

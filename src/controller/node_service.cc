@@ -73,24 +73,11 @@ Result<> NodeService::CheckEvacuation(const NodeEntry& node) const {
   return {};
 }
 
-bool NodeService::HoldsOnlyIntactHome(const NodeEntry& node) const {
-  const auto is_local = [&](const HomeRecord& home) { return home.disk.node == node.id(); };
-  const auto is_remote_copy = [&](const HomeRecord& home) {
-    return !is_local(home) && IsIntact(context_.cluster, home);
-  };
-  return std::ranges::any_of(context_.cluster.volumes(), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.observation.state.runs, [&](const RunState& run) {
-      return std::ranges::any_of(run.homes, is_local) &&
-             std::ranges::none_of(run.homes, is_remote_copy);
-    });
-  });
-}
-
 bool NodeService::IsRemovable(const NodeEntry& node) const {
   if (node.power_state() == NodePowerState::kFailed) return true;
   const DiskOccupancy occupancy = node.SumOccupancy();
   if (occupancy.stream_count > 0) return false;
-  if (!node.is_running()) return !HoldsOnlyIntactHome(node);
+  if (!node.is_running()) return !HoldsOnlyCopy(context_.cluster, node.id());
   return occupancy.home_count == 0 && occupancy.placed_bytes == 0 && node.manager_count == 0;
 }
 
@@ -128,14 +115,7 @@ Task<Result<>> NodeService::RemoveNode(NodeEntry& node) {
 
 Task<Result<>> NodeService::RestartNode(NodeEntry& node) {
   if (Result<> has_bmc = RequireBmc(node); !has_bmc) co_return has_bmc;
-  const BootId boot_id = node.record().boot_id;
-  if (Result<> sent = co_await boots_.RestartNode(node); !sent) co_return sent;
-  const auto has_rejoined = [&] { return node.heartbeat_boot_id > boot_id; };
-  co_await context_.planner.WaitUntil([&] { return has_rejoined() || !node.pending_boot; },
-                                      GetBootTimeout(context_.config));
-  if (has_rejoined()) co_return {};
-  co_return MakeError(ErrorCode::kTimeout, "node {} did not rejoin after its restart",
-                      FormatNodeName(node.id()));
+  co_return co_await boots_.RestartNode(node);
 }
 
 Task<Result<>> NodeService::CutPower(NodeEntry& node) {

@@ -17,7 +17,6 @@ class NodeService {
  private:
   Result<NodeEntry*> GetNode(NodeId id) const;
   Result<> CheckEvacuation(const NodeEntry& node) const;
-  bool HoldsOnlyIntactHome(const NodeEntry& node) const;
   bool IsRemovable(const NodeEntry& node) const;
 
   Task<Result<>> SetEvacuating(NodeEntry& node, bool is_evacuating);

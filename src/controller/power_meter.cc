@@ -70,7 +70,7 @@ Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {
   if (node.power_state() == NodePowerState::kOff && context_.cluster.IsPowered(node)) {
     return kShutdownPollInterval;
   }
-  const std::optional<PowerCap>& cap = context_.cluster.observation().cap;
+  const std::optional<PowerCap>& cap = context_.cap;
   return cap && cap->max_watts ? kWattCapPollInterval : kSteadyPollInterval;
 }
 

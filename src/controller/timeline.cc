@@ -42,7 +42,7 @@ void Timeline::Update() {
       .time = context_.runtime.clock.GetWallTime(),
       .watts = meter_.GetClusterWatts(),
       .powered_count = context_.cluster.CountPoweredNodes(),
-      .cap = cluster.cap.value_or(PowerCap{}),
+      .cap = context_.cap.value_or(PowerCap{}),
       .read_latency = EstimatePercentile(counts, context_.config.policy.target_percentile)};
   for (const auto& [id, node] : cluster.nodes) {
     for (const DiskReport& disk : node.disks) {

@@ -50,6 +50,19 @@ bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
          cluster.GetDiskState(home.disk) != DiskState::kFailed;
 }
 
+bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
+  const auto is_local = [&](const HomeRecord& home) { return home.disk.node == node; };
+  const auto is_remote_copy = [&](const HomeRecord& home) {
+    return !is_local(home) && IsIntact(cluster, home);
+  };
+  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.observation.state.runs, [&](const RunState& run) {
+      return std::ranges::any_of(run.homes, is_local) &&
+             std::ranges::none_of(run.homes, is_remote_copy);
+    });
+  });
+}
+
 VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& volume) {
   const VolumeRecord& record = volume.record();
   const VolumeState& state = volume.observation.state;

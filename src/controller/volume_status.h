@@ -30,5 +30,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
 
 // True if `home` is readable and neither its disk nor its node has failed or been removed.
 bool IsIntact(const ClusterState& cluster, const HomeRecord& home);
+// True if `node` has a home of a run that has no intact home elsewhere.
+bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node);
 
 }  // namespace spindown

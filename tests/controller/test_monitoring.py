@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import time
+from urllib.parse import urlsplit
 
 import pytest
 from harness.api import ApiClient
@@ -35,6 +36,7 @@ def cluster(start_module_cluster):
 
 @pytest.fixture
 def browser(cluster, tmp_path):
+    url = cluster.get_status()["leader_url"]
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     for feature in ("gpu", "quic", "background-networking", "component-update", "sync"):
@@ -43,13 +45,13 @@ def browser(cluster, tmp_path):
     options.add_argument("--no-first-run")
     options.add_argument("--disable-dev-shm-usage")
     options.add_argument("--no-proxy-server")
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    options.add_argument(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {urlsplit(url).hostname}")
     options.add_argument(f"--user-data-dir={tmp_path}")
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium does not start as root without it.
     options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        driver.get(cluster.get_status()["leader_url"])
+        driver.get(url)
         yield driver
 
 
@@ -90,7 +92,9 @@ def test_dashboard_follows_a_shed_and_requests_only_its_origin(cluster, browser)
     wait_for_text(browser, "server-detail", "off (power cap)")
     cluster.run("power", "restore")
 
-    urls = browser.execute_script("return performance.getEntriesByType('resource').map(e => e.name)")
+    urls = browser.execute_script(
+        "return performance.getEntriesByType('resource').map(e => e.name)"
+    )
     assert urls and all(url.startswith(browser.current_url) for url in urls)
     assert browser.get_log("browser") == []
 
@@ -113,7 +117,6 @@ def test_dashboard_shows_markup_as_text(cluster, browser):
 def test_monitoring_wakes_no_disk_and_keeps_none_awake(start_cluster):
     cluster = start_cluster(policy="idle-timeout")
     cluster.create_volume("share")
-    cluster.run("volume", "wake", "share")
     api = ApiClient(cluster)
 
     def poll_standby_disks():

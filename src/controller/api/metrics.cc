@@ -55,7 +55,7 @@ void AddPowerMetrics(MetricSet& metrics, const Leader& leader) {
   metrics.AddSample("powered_machines", "Servers that count against a machine cap.",
                     leader.context().cluster.CountPoweredNodes());
   metrics.AddSample("power_emergency", "1 during a power emergency.", leader.is_emergency());
-  const PowerCap cap = leader.observation().cap.value_or(PowerCap{});
+  const PowerCap cap = leader.context().cap.value_or(PowerCap{});
   if (cap.max_watts) metrics.AddSample("power_cap_watts", "The watt cap.", *cap.max_watts);
   if (cap.max_machine_count) {
     metrics.AddSample("power_cap_machines", "The machine cap.", *cap.max_machine_count);

@@ -47,6 +47,7 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"rack", record.rack},
           {"data_directory", record.data_directory},
           {"watts", leader.meter().GetNodeWatts(node)},
+          {"joules", node.reading ? node.reading->joules : 0},
           {"live_log_bytes", status.live_log_bytes},
           {"log_fill_fraction", status.max_log_fill_fraction},
           {"home_count", node.SumOccupancy().home_count},

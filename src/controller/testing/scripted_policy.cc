@@ -5,12 +5,11 @@
 namespace spindown {
 
 const PowerPlan& ScriptedPolicy::UpdatePlan(const ClusterObservation& cluster) {
-  return plan_ = MakePlan(cluster, cluster.cap.has_value());
+  return plan_ = MakePlan(cluster, cluster.cap);
 }
 
-PowerPlan ScriptedPolicy::PreviewCap(const ClusterObservation& cluster,
-                                     const PowerCap& /*cap*/) const {
-  return MakePlan(cluster, true);
+PowerPlan ScriptedPolicy::PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const {
+  return MakePlan(cluster, cap);
 }
 
 Result<std::vector<RunPlacement>> ScriptedPolicy::PlaceRuns(const ClusterObservation& /*cluster*/,
@@ -34,7 +33,17 @@ std::vector<HomeMove> ScriptedPolicy::PlanMoves(const ClusterObservation& cluste
   return moves;
 }
 
-PowerPlan ScriptedPolicy::MakePlan(const ClusterObservation& cluster, bool is_capped) const {
+bool ScriptedPolicy::ShouldBeOff(NodeId node, const std::optional<PowerCap>& cap) const {
+  if (script_.off_nodes.contains(node)) return true;
+  if (!cap) return false;
+  const auto threshold = script_.off_nodes_by_machine_cap.find(node);
+  return script_.off_nodes_under_cap.contains(node) ||
+         (threshold != script_.off_nodes_by_machine_cap.end() &&
+          cap->max_machine_count <= threshold->second);
+}
+
+PowerPlan ScriptedPolicy::MakePlan(const ClusterObservation& cluster,
+                                   const std::optional<PowerCap>& cap) const {
   const auto is_sleeping = [](const auto& entry) {
     return entry.second.command && entry.second.command->should_sleep;
   };
@@ -44,8 +53,7 @@ PowerPlan ScriptedPolicy::MakePlan(const ClusterObservation& cluster, bool is_ca
   PowerPlan plan{.cap_obstacle = script_.cap_obstacle};
   NodeId manager = 0;
   for (const auto& [id, node] : cluster.nodes) {
-    const bool is_off =
-        script_.off_nodes.contains(id) || (is_capped && script_.off_nodes_under_cap.contains(id));
+    const bool is_off = ShouldBeOff(id, cap);
     plan.nodes[id] = {!is_off, "scripted", std::vector(node.disks.size(), disk_plan)};
     if (is_off || node.power_state != NodePowerState::kOn || node.record.is_evacuating) continue;
     if (manager == 0 || id == script_.preferred_manager) manager = id;

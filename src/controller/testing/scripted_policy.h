@@ -13,6 +13,8 @@ namespace spindown {
 struct PolicyScript {
   std::set<NodeId> off_nodes;
   std::set<NodeId> off_nodes_under_cap;
+  // Each is off while the machine cap is at most the mapped value.
+  std::map<NodeId, uint32_t> off_nodes_by_machine_cap;
   std::string cap_obstacle;
   NodeId preferred_manager = 1;
   std::map<VolumeId, std::string> histories;
@@ -36,7 +38,8 @@ class ScriptedPolicy final : public PowerPolicy {
   }
 
  private:
-  PowerPlan MakePlan(const ClusterObservation& cluster, bool is_capped) const;
+  PowerPlan MakePlan(const ClusterObservation& cluster, const std::optional<PowerCap>& cap) const;
+  bool ShouldBeOff(NodeId node, const std::optional<PowerCap>& cap) const;
 
   PolicyScript& script_;
   PowerPlan plan_;
