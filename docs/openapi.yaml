@@ -588,6 +588,7 @@ components:
         class: {$ref: "#/components/schemas/VolumeClass"}
         replicas: {enum: [2, 3], default: 2}
         preallocate: {type: boolean}
+        wait_until_awake: {type: boolean, default: true}
     VolumeUpdate:
       type: object
       additionalProperties: false

@@ -56,6 +56,8 @@ struct NodeEntry {
   uint32_t process_id = 0;
   TimePoint heartbeat_time;
   std::optional<TimePoint> report_time;  // Of the last report of the current boot.
+  // The version of the node's latest directive, until a heartbeat acknowledges it.
+  std::optional<ControlVersion> unacknowledged_version;
 
   std::optional<BmcReading> reading;
   TimePoint reading_time;  // When `reading` was requested.

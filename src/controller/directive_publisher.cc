@@ -21,10 +21,11 @@ PendingCall<EmptyResponse> RequestHeartbeat(LeaderContext& context, const NodeEn
 void DirectivePublisher::PublishPlan() {
   for (const auto& [id, volume] : context_.cluster.volumes()) DraftVolumeDirective(volume);
   const uint32_t spin_up_limit = ComputeSpinUpLimit();
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (auto& [id, node] : context_.cluster.nodes()) {
     Publication& publication = publications_[id];
     PublishView(node, publication);
     if (PublishDirective(node, publication, spin_up_limit) && node.is_running()) {
+      node.unacknowledged_version = {context_.term, sequence_};
       RequestHeartbeat(context_, node);
     }
   }

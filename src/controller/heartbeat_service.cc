@@ -75,6 +75,10 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
     context_.cluster.SetNodeState(node, record.power_state,
                                   is_first ? "booted" : "heartbeats resumed");
   }
+  if (node.unacknowledged_version && request.known_version >= node.unacknowledged_version) {
+    node.unacknowledged_version.reset();
+    if (context_.planner.has_waiters()) context_.cluster.changed().Set();
+  }
   if (request.report) {
     if (!std::exchange(node.report_time, node.heartbeat_time)) context_.cluster.changed().Set();
     ApplyDiskReports(node, std::move(request.report->disks));

@@ -45,7 +45,7 @@ Future<Result<T>> Leader::StartStoreOperation(Task<Result<T>> operation) {
 }
 
 Task<Result<>> Leader::Start(WallTime process_start_time) {
-  if (Result<> loaded = co_await Load(process_start_time); !loaded) co_return loaded;
+  if (Result<> loaded = co_await Load(); !loaded) co_return loaded;
   is_loaded_ = true;
   context_.events.RecordEvent(
       "leader_elected", kClusterSubject,
@@ -53,6 +53,7 @@ Task<Result<>> Leader::Start(WallTime process_start_time) {
   co_await failure_detector_.Start();
   co_await meter_.CollectReadings(context_.GetTime() + kRefreshTimeout);
   meter_.StartPolling();
+  shutdown_.ResumeEmergency(process_start_time);
   tasks_.Spawn(RunControlLoop());
   co_return {};
 }
@@ -124,11 +125,10 @@ Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
   return StartStoreOperation(ReadLedger(first, last));
 }
 
-Task<Result<>> Leader::Load(WallTime process_start_time) {
-  std::array steps = {context_.events.Load(),  context_.cluster.Load(),
-                      context_.planner.Load(), gateways_.Load(),
-                      ledger_.Load(),          caps_.Load(),
-                      volumes_.Load(),         shutdown_.Load(process_start_time)};
+Task<Result<>> Leader::Load() {
+  std::array steps = {context_.events.Load(), context_.cluster.Load(), context_.planner.Load(),
+                      gateways_.Load(),       ledger_.Load(),          caps_.Load(),
+                      volumes_.Load(),        shutdown_.Load()};
   for (Task<Result<>>& step : steps) {
     if (Result<> loaded = co_await step; !loaded) co_return loaded;
   }

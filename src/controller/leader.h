@@ -87,7 +87,7 @@ class Leader {
   template <typename T>
   Future<Result<T>> StartStoreOperation(Task<Result<T>> operation);
 
-  Task<Result<>> Load(WallTime process_start_time);
+  Task<Result<>> Load();
   Task<> RunControlLoop();
   Task<Result<>> CollectReports();
   Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last);

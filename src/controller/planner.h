@@ -27,6 +27,7 @@ class Planner {
   Task<Result<>> SetPolicy(std::string name);
   Task<> SaveHistory();
 
+  bool has_waiters() const { return !planned_.empty(); }
   PowerPolicy& policy() { return *policy_; }
   const std::string& policy_name() const { return config_.policy.name; }
   const PowerPlan& plan() const { return *plan_; }

@@ -23,25 +23,30 @@ Task<> RequestGracefulShutdown(BmcClient& bmc, std::string bmc_url) {
 
 }  // namespace
 
-Task<Result<>> ShutdownService::Load(WallTime process_start_time) {
-  if (Result<> loaded = co_await context_.store.LoadSingleton(emergency_); !loaded || !emergency_) {
-    co_return loaded;
+void ShutdownService::ResumeEmergency(WallTime process_start_time) {
+  if (!emergency_) return;
+  const bool has_surviving_node = std::ranges::any_of(emergency_->boots, [&](const NodeBoot& boot) {
+    return context_.cluster.nodes().at(boot.node).heartbeat_boot_id == boot.boot_id;
+  });
+  if (has_surviving_node || process_start_time <= emergency_->start_time) {
+    procedure_.Spawn(RunEmergency());
+  } else {
+    tasks_.Spawn(HandlePowerReturn("the controller and the nodes have restarted"));
   }
-  if (process_start_time > emergency_->start_time &&
-      context_.runtime.clock.GetWallTime() >= emergency_->deadline) {
-    co_return co_await EndEmergency("a controller has started after the shutdown");
-  }
-  procedure_.Spawn(RunEmergency());
-  co_return {};
 }
 
 void ShutdownService::ApplyPlan() {
   if (context_.shutdown_phase != ShutdownPhase::kPoweringOff) return;
+  if (context_.runtime.clock.GetWallTime() >=
+      emergency_->deadline + context_.config.controller.emergency_hold_time) {
+    tasks_.Spawn(HandlePowerReturn("the controller still has power long after the deadline"));
+    return;
+  }
   for (const auto& [id, node] : context_.cluster.nodes()) {
     if (!context_.cluster.IsPowered(node)) {
       unpowered_nodes_.insert(id);
     } else if (unpowered_nodes_.contains(id)) {
-      tasks_.Spawn(HandlePowerReturn());
+      tasks_.Spawn(HandlePowerReturn("a server has powered on without a command"));
       return;
     }
   }
@@ -69,6 +74,9 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline)
     context_.events.RecordEvent("emergency_started", kClusterSubject,
                                 fmt::format("the deadline is in {} s", ToSeconds(deadline)));
     emergency_ = {.start_time = now, .deadline = now + timeout};
+    for (const auto& [id, node] : context_.cluster.nodes()) {
+      emergency_->boots.push_back({id, node.record().boot_id});
+    }
     tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
     procedure_.CancelAll();
     procedure_.Spawn(RunEmergency());
@@ -121,11 +129,6 @@ Task<> ShutdownService::RunEmergency() {
       tasks_.Spawn(RequestGracefulShutdown(context_.bmc, node.record().bmc_url));
     }
   }
-  if (co_await planner.WaitUntil([&] { return FindPoweredNode().empty(); },
-                                 GetShutdownTimeout(context_.config))) {
-    emergency_->deadline = context_.runtime.clock.GetWallTime();
-    tasks_.Spawn(SaveState());
-  }
 }
 
 Task<> ShutdownService::ResumeAfterQuiesce() {
@@ -133,9 +136,9 @@ Task<> ShutdownService::ResumeAfterQuiesce() {
   SetPhase(ShutdownPhase::kNone);
 }
 
-Task<> ShutdownService::HandlePowerReturn() {
+Task<> ShutdownService::HandlePowerReturn(const char* evidence) {
   context_.runtime.probes.RecordHit("controller.power_returned");
-  const Result<> ended = co_await EndEmergency("a server has powered on without a command");
+  const Result<> ended = co_await EndEmergency(evidence);
   if (!ended) spdlog::error("cannot end the emergency: {}", ended.error().message);
 }
 

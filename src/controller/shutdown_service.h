@@ -13,13 +13,16 @@ namespace spindown {
 // Stops the whole cluster: for a power emergency, or before a planned shutdown.
 //
 // An emergency survives a failover. It ends with EndEmergency, or with evidence that power has
-// returned: a server boots without a command, or a controller starts after the shutdown.
+// returned: a server boots without a command, a new controller process finds no node from before
+// the emergency, or the leader outlives the deadline by controller.emergency_hold_seconds.
 class ShutdownService {
  public:
   ShutdownService(LeaderContext& context, EnergyLedger& ledger)
       : context_(context), ledger_(ledger) {}
 
-  Task<Result<>> Load(WallTime process_start_time);
+  Task<Result<>> Load() { return context_.store.LoadSingleton(emergency_); }
+  // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
+  void ResumeEmergency(WallTime process_start_time);
   void ApplyPlan();
 
   Task<Result<ShutdownOutcome>> Quiesce();
@@ -29,18 +32,23 @@ class ShutdownService {
   bool is_emergency() const { return emergency_.has_value(); }
 
  private:
+  struct NodeBoot {
+    NodeId node = 0;
+    BootId boot_id = 0;
+  };
   // Exists during an emergency.
   struct EmergencyRecord {
     static constexpr std::string_view kKeyPrefix = "emergency";
 
     WallTime start_time;
-    WallTime deadline;  // Lowered to the time at which the last server is off.
+    WallTime deadline;
+    std::vector<NodeBoot> boots;  // At `start_time`.
   };
 
   void SetPhase(ShutdownPhase phase);
   Task<> RunEmergency();
   Task<> ResumeAfterQuiesce();
-  Task<> HandlePowerReturn();
+  Task<> HandlePowerReturn(const char* evidence);
   Task<Result<>> SaveEmergency();
   Task<> SaveState();
   bool HasReclaimableData() const;

@@ -26,7 +26,7 @@ class ShutdownTest : public ControllerFixture {
 TEST_F(ShutdownTest, EmergencySealsAndStaysOffUntilRestored) {
   RunEmergency();
   EXPECT_TRUE(PeekRecord<VolumeState>(metadata, volume).record.streams[0].end_index);
-  world.RunFor(10min);
+  world.RunFor(5min);
   std::erase_if(controllers, [](auto& process) { return process->controller.leader() != nullptr; });
   world.RunFor(1min);
   EXPECT_EQ(CountPoweredServers(), 0);
@@ -68,6 +68,23 @@ TEST_F(ShutdownTest, ControllerThatStartsAfterTheShutdownBootsTheCluster) {
   world.RunFor(1s);
   controllers.clear();
   StartController();
+  ExpectServing();
+}
+
+TEST_F(ShutdownTest, PowerThatFailsAndReturnsBeforeTheDeadlineEndsEmergency) {
+  GetServer(1).reports[volume].home_disks = {{.disk = {1, 0}, .pending_bytes = kGiB}};
+  world.RunFor(1s);
+  const auto emergency = GetLeader().StartEmergency(10min);
+  world.RunFor(1s);
+  controllers.clear();
+  for (FakeServer& server : servers) server.power().Reset(ResetType::kForceRestart);
+  StartController();
+  ExpectServing();
+}
+
+TEST_F(ShutdownTest, EmergencyEndsIfPowerNeverFails) {
+  RunEmergency();
+  world.RunFor(2min + config.controller.emergency_hold_time);
   ExpectServing();
 }
 

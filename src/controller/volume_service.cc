@@ -101,6 +101,12 @@ Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specifica
                volume.state_revision >= volume.observation.report.layout_revision;
       });
   if (!serving) co_return ForwardError(serving);
+  if (specification.should_wait_until_awake) {
+    // The volume serves even if a cap keeps it from waking.
+    std::ignore = co_await WaitForVolume(
+        id, "wake", GetWakeTimeout(),
+        [&](const VolumeEntry& volume) { return IsAwake(volume) || IsSleeping(volume); });
+  }
   co_return id;
 }
 
@@ -156,9 +162,7 @@ Task<Result<>> VolumeService::SleepVolume(VolumeId id) {
   (*volume)->observation.command = {true, context_.runtime.model_clock.GetTime()};
   Result<> slept = co_await WaitForVolume(
       id, "go to sleep", context_.ToClockDuration(kSleepTimeout) + kOperationSlack,
-      [&](const VolumeEntry& entry) {
-        return GetVolumeStatus(context_, entry).condition == VolumeCondition::kSleeping;
-      });
+      [&](const VolumeEntry& entry) { return IsSleeping(entry); });
   if (!slept) co_return slept;
   // The I/O of other volumes can keep a disk spinning, so a timeout is no failure.
   std::ignore = co_await WaitForVolume(
@@ -232,19 +236,30 @@ Result<> VolumeService::PlaceRuns(VolumeRecord& record) const {
 
 bool VolumeService::AreIdleDisksInStandby(const VolumeEntry& volume) const {
   return std::ranges::all_of(GetVolumeStatus(context_, volume).home_disks, [&](DiskId disk) {
+    // An earlier directive that is still in flight can spin the disk up.
+    const NodeEntry& node = context_.cluster.nodes().at(disk.node);
+    if (node.is_running() && node.unacknowledged_version) return false;
     const DiskState state = context_.cluster.GetDiskState(disk);
     return state == DiskState::kStandby || state == DiskState::kOff ||
            state == DiskState::kFailed || context_.planner.ShouldSpin(disk);
   });
 }
 
+bool VolumeService::IsSleeping(const VolumeEntry& volume) const {
+  return GetVolumeStatus(context_, volume).condition == VolumeCondition::kSleeping;
+}
+
+// Also requires the disks of the preferred log pair, so that a write does not stall either.
 bool VolumeService::IsAwake(const VolumeEntry& volume) const {
-  const VolumeStatus status = GetVolumeStatus(context_, volume);
+  VolumeStatus status = GetVolumeStatus(context_, volume);
   if (status.condition != VolumeCondition::kActive &&
       status.condition != VolumeCondition::kReduced) {
     return false;
   }
-  return std::ranges::all_of(status.home_disks, [&](DiskId disk) {
+  const std::vector<LogPair>& pairs = context_.planner.plan().volumes.at(volume.id()).log_pairs;
+  std::set<DiskId> disks = std::move(status.home_disks);
+  if (!pairs.empty()) disks.insert(pairs.front().begin(), pairs.front().end());
+  return std::ranges::all_of(disks, [&](DiskId disk) {
     return IsSpinning(context_.cluster.GetDiskState(disk)) || !context_.planner.ShouldSpin(disk) ||
            !IsIntact(context_.cluster, {.disk = disk});
   });

@@ -39,6 +39,7 @@ class VolumeService {
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
   Result<> PlaceRuns(VolumeRecord& record) const;
   bool AreIdleDisksInStandby(const VolumeEntry& volume) const;
+  bool IsSleeping(const VolumeEntry& volume) const;
   bool IsAwake(const VolumeEntry& volume) const;
   // Fails with kTimeout and a message that contains `goal`, or with kNotFound after a deletion.
   Task<Result<>> WaitForVolume(VolumeId id, std::string_view goal, Duration timeout,

@@ -10,6 +10,7 @@ struct ControllerConfig {
   Duration reset_delay = 30s;
   Duration repair_delay = 15min;
   Duration boot_interval = 200ms;
+  Duration emergency_hold_time = 10min;
   uint32_t max_concurrent_recoveries = 256;
   uint32_t handovers_per_second = 16;
 
@@ -25,6 +26,10 @@ struct ControllerConfig {
                           "Time from the failure of a node to the rebuild of its homes elsewhere.");
     visitor.VisitDuration("controller.boot_interval_ms", boot_interval, {0ms, 10min},
                           "Shortest time between the power-on commands for two servers.");
+    visitor.VisitDuration(
+        "controller.emergency_hold_seconds", emergency_hold_time, {1s, 8760h},
+        "Time after the deadline of an emergency at which a controller that still "
+        "runs boots the cluster. Not divided by cluster.time_scale.");
     visitor.VisitCount("controller.max_concurrent_recoveries", max_concurrent_recoveries,
                        {1, 100000}, "Volume managers that may recover at the same time.");
     visitor.VisitCount("controller.handovers_per_second", handovers_per_second, {1, 100000},

@@ -87,13 +87,14 @@ Result<ApiJson> ViewExplanation(const Leader& leader, const ApiCall& call) {
 }
 
 Task<Result<HttpResponse>> CreateVolume(const ApiCall& call) {
-  VolumeSpecification specification;
+  VolumeSpecification specification{.should_wait_until_awake = true};
   BodyReader reader(call.body);
   reader.ReadRequired("name", specification.name);
   reader.ReadRequired("size_bytes", specification.size);
   reader.ReadOptional("class", specification.volume_class);
   reader.ReadOptional("replicas", specification.replica_count);
   reader.ReadOptional("preallocate", specification.is_preallocated);
+  reader.ReadOptional("wait_until_awake", specification.should_wait_until_awake);
   if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
   const Result<VolumeId> id = co_await call.controller.leader()->CreateVolume(specification);
   if (!id) co_return ForwardError(id);
