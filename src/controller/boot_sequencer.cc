@@ -249,17 +249,18 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
       node, is_powered ? ResetType::kForceRestart : ResetType::kOn, std::nullopt);
 }
 
-// If most nodes are silent, the fault is more likely in the network of this controller.
-Task<bool> BootSequencer::IsProcessLost(const NodeEntry& node) {
+// A timeout is no evidence: a paused or partitioned node can still hold a needed copy.
+Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
   const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
-  if (response || !co_await context_.store.ConfirmTerm() || node.is_running()) co_return false;
-  if (response.error().code == ErrorCode::kUnavailable) co_return true;
-  int running_surplus = 0;
-  for (const auto& [id, other] : context_.cluster.nodes()) {
-    if (other.is_running()) ++running_surplus;
-    if (other.power_state() == NodePowerState::kFailed) --running_surplus;
+  const TimePoint probe_time = context_.GetTime();
+  co_await meter_.ReadNode(node);
+  if (response || !context_.store.IsTermConfirmed() || node.is_running()) co_return false;
+  if (node.reading && node.reading_time >= probe_time) {
+    if (node.reading->power_state != BmcPowerState::kOn) co_return true;
+    // Only the BMC simulator reports disks and the process.
+    if (!node.reading->disks.empty()) co_return node.reading->process_id == 0;
   }
-  co_return running_surplus >= 0;
+  co_return response.error().code == ErrorCode::kUnavailable;
 }
 
 Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,

@@ -10,7 +10,8 @@
 namespace spindown {
 
 // Boots the servers that the plan needs, staggered and within a hard cap. Resets failed servers,
-// with exponential backoff. It forces off only servers whose node process is not serving.
+// with exponential backoff. Except in RestartNode, it forces off only a server without a node
+// process.
 class BootSequencer {
  public:
   BootSequencer(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
@@ -41,7 +42,7 @@ class BootSequencer {
   Task<> StartBoots();
   Task<> BootNode(NodeEntry& node);
   Task<> ResetFailedNode(NodeEntry& node);
-  Task<bool> IsProcessLost(const NodeEntry& node);
+  Task<bool> IsProcessLost(NodeEntry& node);
   // Sets kBooting on success if there is a `booting_reason`.
   Task<Result<>> SendBootCommand(NodeEntry& node, ResetType type,
                                  std::optional<std::string> booting_reason);

@@ -24,9 +24,9 @@ TEST_F(BootTest, CrashedNodeIsResetAfterTheDelay) {
   EXPECT_EQ(GetServer(4).power_cut_count, 1);
 }
 
-TEST_F(BootTest, ControllerThatLosesMostNodesResetsNone) {
-  const std::string controller = GetLeaderProcess().process.network().GetLocalAddress();
-  for (NodeId id = 1; id <= 6; ++id) world.fabric().Partition(controller, GetServer(id).address());
+TEST_F(BootTest, PausedOrPartitionedNodeIsNeverReset) {
+  GetServer(4).process().Pause();
+  world.fabric().Isolate(GetServer(5).address());
   world.RunFor(5min);
   EXPECT_THAT(servers, testing::Each(testing::Field(&FakeServer::power_cut_count, 0)));
 }

@@ -194,7 +194,13 @@ std::string CapService::FindObstacle() const {
     return obstacle.empty() ? FormatNodeName(node->id()) + " has not powered off" : obstacle;
   }
   const std::string& obstacle = context_.planner.plan().cap_obstacle;
-  return obstacle.empty() ? "the servers that the policy keeps powered exceed the cap" : obstacle;
+  if (!obstacle.empty()) return obstacle;
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (node.power_state() == NodePowerState::kFailed && context_.cluster.IsPowered(node)) {
+      return FormatNodeName(id) + " has failed, but may still run or hold needed data";
+    }
+  }
+  return "the servers that the policy keeps powered exceed the cap";
 }
 
 Task<> CapService::ExpireCaps() {
