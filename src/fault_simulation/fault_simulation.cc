@@ -42,6 +42,8 @@ class FaultSimulation {
     RunPhase("the creation of the volumes", CreateVolumes());
     RunPhase("the fault phase", InjectFaults());
     RunPhase("the operator's commands", RestoreCluster(context_, faults_.is_machine_destroyed()));
+    TaskScope operator_tasks;
+    operator_tasks.Spawn(ReplaceAwaitedDisks(context_));
     RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
     RunPhase("reclaim and repair", WaitForConvergence());
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
@@ -75,7 +77,10 @@ class FaultSimulation {
   }
 
   void TraceProbes() {
-    for (const auto& [name, count] : context_.world.probes().hit_counts()) {
+    const auto& hit_counts = context_.world.probes().hit_counts();
+    const auto get_count = [](const auto& entry) { return entry.second; };
+    if (std::ranges::equal(hit_counts, traced_hit_counts_, {}, get_count, get_count)) return;
+    for (const auto& [name, count] : hit_counts) {
       if (std::exchange(traced_hit_counts_[name], count) != count) spdlog::debug("probe {}", name);
     }
   }

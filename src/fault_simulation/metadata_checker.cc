@@ -5,6 +5,8 @@
 namespace spindown::fault_simulation {
 namespace {
 
+constexpr int kMaxOpenStreamCount = 16;
+
 std::string FormatDisk(DiskId disk) {
   return fmt::format("{}/{}", FormatNodeName(disk.node), disk.index);
 }
@@ -55,6 +57,9 @@ void MetadataChecker::CheckVolumeState(const VolumeState& previous, const Volume
               current.next_home_id >= previous.next_home_id &&
               current.attachment_generation >= previous.attachment_generation,
           current.id, "counters never decrease");
+  Require(std::ranges::count(current.streams, std::optional<uint64_t>(),
+                             &StreamRecord::end_index) <= kMaxOpenStreamCount,
+          current.id, "the open streams are bounded");
   for (const StreamRecord& stream : current.streams) CheckStream(previous, stream);
   for (const RunState& run : current.runs) {
     Require(std::ranges::any_of(run.homes, &HomeRecord::is_readable), current.id,

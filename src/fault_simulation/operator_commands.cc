@@ -6,6 +6,7 @@
 namespace spindown::fault_simulation {
 namespace {
 
+constexpr Duration kOperatorResponseTime = 3min;
 constexpr size_t kMaxServerCount = 10;
 constexpr uint64_t kResizeStep = 36 * kKiB;
 constexpr uint64_t kMaxVolumeSize = kMiB;
@@ -90,6 +91,19 @@ constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.reclaim_all", SetReclaimAll, 0.4},
 });
 
+void ReplaceAwaitedMember(SimulationContext& context, Leader& leader, const StreamRecord& stream) {
+  const auto& nodes = leader.observation().nodes;
+  for (size_t index = 0; index < stream.members.size(); ++index) {
+    const DiskId disk = stream.members[index].disk;
+    const StreamMember& partner = stream.members[1 - index];
+    if (nodes.at(disk.node).disks[disk.index].state == DiskState::kFailed &&
+        nodes.at(partner.disk.node).record.boot_id != partner.boot_id) {
+      context.world.probes().RecordHit("operator.replace_awaited_disk");
+      leader.SetDiskRetired(disk, true);
+    }
+  }
+}
+
 // `send` is Future<Result<>>(Leader&).
 template <typename Send>
 Task<> RetryCommand(SimulationContext& context, Send send) {
@@ -128,6 +142,18 @@ Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
     const NodeAction action = should_remove ? NodeAction::kRemove : NodeAction::kUndrain;
     co_await RetryCommand(context,
                           [&](Leader& leader) { return leader.ApplyNodeAction(node.id, action); });
+  }
+}
+
+Task<> ReplaceAwaitedDisks(SimulationContext& context) {
+  while (true) {
+    co_await context.clock.SleepFor(kOperatorResponseTime);
+    Leader* leader = co_await context.cluster.WaitForLeader();
+    for (const VolumeState& volume : context.ListMetadata<VolumeState>()) {
+      for (const StreamRecord& stream : volume.streams) {
+        if (!stream.end_index) ReplaceAwaitedMember(context, *leader, stream);
+      }
+    }
   }
 }
 

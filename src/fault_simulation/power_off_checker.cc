@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // A volume that wakes after a power-off was ordered has to wait for the boot.
 constexpr Duration kMinAwakeDuration = 10s;
+// A BMC command cannot be conditional, so it may hit a process that started after the last probe.
+constexpr Duration kMinProcessAge = 1s;
 
 }  // namespace
 
@@ -15,22 +17,30 @@ PowerOffChecker::PowerOffChecker(SimulationContext& context, DurabilityChecker& 
     : context_(context), durability_(durability) {
   context.cluster.AddProcessEndObserver(
       [this](SimulatedServer& server, ProcessEndCause cause) { CheckProcessEnd(server, cause); });
-  tasks_.Spawn(TrackAwakeVolumes());
+  tasks_.Spawn(SampleCluster());
 }
 
-Task<> PowerOffChecker::TrackAwakeVolumes() {
+Task<> PowerOffChecker::SampleCluster() {
   while (true) {
     co_await context_.clock.SleepFor(kSampleInterval);
-    const Leader* leader = context_.cluster.FindLeader();
-    if (leader == nullptr) continue;
-    for (const auto& [id, plan] : leader->plan().volumes) {
-      Duration& duration = awake_durations_[id];
-      duration = plan.power_state == VolumePowerState::kSleeping ? 0s : duration + kSampleInterval;
+    UpdateAwakeDurations(kSampleInterval);
+    for (SimulatedServer& server : context_.cluster.servers()) {
+      if (server.is_running()) process_ages_[server.id()] += kSampleInterval;
     }
   }
 }
 
+void PowerOffChecker::UpdateAwakeDurations(Duration elapsed) {
+  const Leader* leader = context_.cluster.FindLeader();
+  if (leader == nullptr) return awake_durations_.clear();
+  for (const auto& [id, plan] : leader->plan().volumes) {
+    Duration& duration = awake_durations_[id];
+    duration = plan.power_state == VolumePowerState::kSleeping ? 0s : duration + elapsed;
+  }
+}
+
 void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause) {
+  const Duration process_age = std::exchange(process_ages_[server.id()], {});
   if (cause == ProcessEndCause::kRefusal && server.id() != context_.damaged_node) {
     context_.ReportViolation("{} refuses to run: {}", server.address(),
                              server.refusal().value_or(Error()).message);
@@ -40,7 +50,7 @@ void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause c
     durability_.CheckTwoCopies();
   }
   if (context_.is_emergency_possible) return;
-  if (cause == ProcessEndCause::kBmcReset) {
+  if (cause == ProcessEndCause::kBmcReset && process_age >= kMinProcessAge) {
     context_.ReportViolation("P3: the controller forced the live node {} off", server.address());
   } else if (cause == ProcessEndCause::kPowerOff) {
     context_.world.probes().RecordHit("checker.power_off");
@@ -58,6 +68,7 @@ void PowerOffChecker::CheckAwakeVolumesKeepAHome(NodeId node) {
     return home.is_readable &&
            context_.GetMetadata<NodeRecord>(home.disk.node).power_state != NodePowerState::kOff;
   };
+  UpdateAwakeDurations(0s);
   for (const VolumeState& volume : context_.ListMetadata<VolumeState>()) {
     if (awake_durations_[volume.id] < kMinAwakeDuration) continue;
     for (const RunState& run : volume.runs) {

@@ -13,13 +13,15 @@ class PowerOffChecker {
   PowerOffChecker(SimulationContext& context, DurabilityChecker& durability);
 
  private:
-  Task<> TrackAwakeVolumes();
+  Task<> SampleCluster();
+  void UpdateAwakeDurations(Duration elapsed);
   void CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause);
   void CheckAwakeVolumesKeepAHome(NodeId node);
 
   SimulationContext& context_;
   DurabilityChecker& durability_;
   std::map<VolumeId, Duration> awake_durations_;  // Uninterrupted, in the leader's plan.
+  std::map<NodeId, Duration> process_ages_;
   TaskScope tasks_;
 };
 
