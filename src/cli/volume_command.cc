@@ -14,6 +14,7 @@ struct VolumeOptions : ClientOptions {
   std::string volume_class = "standard";
   uint32_t replica_count = 2;
   bool should_preallocate = false;
+  bool should_return_immediately = false;
   std::string client_name;
 
   std::string GetTarget() const { return "/v1/volumes/" + EncodeUrlComponent(name); }
@@ -67,7 +68,8 @@ Result<> CreateVolume(const VolumeOptions& options) {
                 {"size_bytes", size},
                 {"class", options.volume_class},
                 {"replicas", options.replica_count},
-                {"preallocate", options.should_preallocate}},
+                {"preallocate", options.should_preallocate},
+                {"wait_until_awake", !options.should_return_immediately}},
        .is_idempotent = false},
       [](const ApiJson& volume) { fmt::print("{}\n", FormatValue(volume.at("nbd_uri"))); });
 }
@@ -153,6 +155,8 @@ void AddVolumeCommand(Command root) {
       .RequireRange(2, 3);
   create.command.AddFlag("--preallocate", create.options.should_preallocate,
                          "Allocate every extent, so that every read reaches a disk.");
+  create.command.AddFlag("--no-wait", create.options.should_return_immediately,
+                         "Return before the volume's disks have spun up.");
   AddClientCommand(group, "list", ListVolumes, "List the volumes.");
   AddNamedCommand(group, "show", ShowVolume, "Show a volume.");
   AddNamedCommand(group, "explain", ExplainVolume,
