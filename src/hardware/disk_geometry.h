@@ -15,7 +15,8 @@ struct PlatterPosition {
 };
 
 // Maps sectors to tracks of equal length. Track skew is ideal: a sequential transfer crosses tracks
-// without a delay.
+// without a delay. The log, which has the lowest offsets, occupies the middle tracks, where the
+// seeks between it and the homes are shortest.
 class DiskGeometry {
  public:
   // Requires profile.has_mechanics.
@@ -23,7 +24,9 @@ class DiskGeometry {
       : rotation_time_(profile.rotation_time),
         track_seek_time_(profile.track_seek_time),
         sectors_per_track_(std::llround(profile.transfer_bytes_per_second *
-                                        ToSeconds(rotation_time_) / kSectorSize)) {
+                                        ToSeconds(rotation_time_) / kSectorSize)),
+        log_size_(profile.log_capacity),
+        outer_home_size_(AlignDown((profile.capacity - log_size_) / 2, kSectorSize)) {
     const int64_t full_stroke = LocateSector((profile.capacity / kSectorSize) - 1).track;
     seek_coefficient_ns_ =
         static_cast<double>((profile.full_seek_time - track_seek_time_).count()) /
@@ -31,6 +34,13 @@ class DiskGeometry {
   }
 
   Duration rotation_time() const { return rotation_time_; }
+
+  bool IsLogOffset(uint64_t offset) const { return offset < log_size_; }
+
+  int64_t MapToSector(uint64_t offset) const {
+    if (IsLogOffset(offset)) return (offset + outer_home_size_) / kSectorSize;
+    return (offset - log_size_ < outer_home_size_ ? offset - log_size_ : offset) / kSectorSize;
+  }
 
   PlatterPosition LocateSector(int64_t sector) const {
     return {sector / sectors_per_track_,
@@ -57,6 +67,8 @@ class DiskGeometry {
   Duration rotation_time_;
   Duration track_seek_time_;
   int64_t sectors_per_track_;
+  uint64_t log_size_;
+  uint64_t outer_home_size_;
   double seek_coefficient_ns_ = 0;
 };
 

@@ -25,7 +25,7 @@ DiskMechanism::AccessAwaiter::AccessAwaiter(DiskMechanism& mechanism,
   mechanism.usage_.access_counts[std::to_underlying(priority)] += ranges.size();
   request_.arrival_time = mechanism.clock_.GetTime();
   mechanism.scheduler_->Enqueue(request_, ranges, base_offset, priority);
-  if (!mechanism.is_armed()) mechanism.StartSlice();
+  if (!mechanism.slice_) mechanism.StartSlice();
 }
 
 DiskMechanism::DiskMechanism(DiskEnclosure& enclosure, uint32_t index)
@@ -79,6 +79,7 @@ void DiskMechanism::Fail(const std::string& reason) {
 
 void DiskMechanism::Halt() {
   if (is_armed()) clock_.Disarm(*this);
+  slice_.reset();
 }
 
 DiskReport DiskMechanism::BuildReport() const {
@@ -154,19 +155,25 @@ Task<> DiskMechanism::WaitForIdleTimeout() {
 }
 
 void DiskMechanism::StartSlice() {
-  slice_ = scheduler_->PlanSlice(fault_.access_delay);
-  clock_.Arm(*this, slice_.end_time);
+  if (is_armed()) clock_.Disarm(*this);
+  const TimePoint start_time = scheduler_->GetNextStartTime();
+  if (start_time <= clock_.GetTime()) slice_ = scheduler_->PlanSlice(fault_.access_delay);
+  clock_.Arm(*this, slice_ ? slice_->end_time : start_time);
+}
+
+void DiskMechanism::FinishSlice(const DiskSlice& slice) {
+  const DiskProfile& profile = enclosure_.profile;
+  const Duration duration = slice.end_time - slice.start_time;
+  meter_.AddJoules((profile.active_watts - profile.idle_watts) * ToSeconds(duration));
+  report_.busy_time += duration;
+  usage_.busy_times[std::to_underlying(slice.priority)] += duration;
+  if (slice.completed_request != nullptr) MakeReady(*slice.completed_request);
+
+  slow_slice_count_ = duration >= kSlowSliceDuration ? slow_slice_count_ + 1 : 0;
 }
 
 void DiskMechanism::Fire() {
-  const DiskProfile& profile = enclosure_.profile;
-  const Duration duration = slice_.end_time - slice_.start_time;
-  meter_.AddJoules((profile.active_watts - profile.idle_watts) * ToSeconds(duration));
-  report_.busy_time += duration;
-  usage_.busy_times[std::to_underlying(slice_.priority)] += duration;
-  if (slice_.completed_request != nullptr) MakeReady(*slice_.completed_request);
-
-  slow_slice_count_ = duration >= kSlowSliceDuration ? slow_slice_count_ + 1 : 0;
+  if (slice_) FinishSlice(*std::exchange(slice_, std::nullopt));
   if (slow_slice_count_ == kMaxSlowSliceCount) {
     Fail(fmt::format("{} consecutive accesses took at least {} ms", kMaxSlowSliceCount,
                      kSlowSliceDuration / 1ms));

@@ -43,7 +43,7 @@ class DiskMechanism final : private Timer {
   ~DiskMechanism() override { Halt(); }
 
   DiskId GetId() const { return {enclosure_.node, index_}; }
-  DiskState GetState() const { return is_armed() ? DiskState::kActive : report_.state; }
+  DiskState GetState() const { return slice_ ? DiskState::kActive : report_.state; }
   // Notified when the disk changes its state, other than between kActive and kIdle.
   WaitQueue& state_changed() { return state_changed_; }
   const std::optional<Error>& failure() const { return failure_; }
@@ -76,13 +76,14 @@ class DiskMechanism final : private Timer {
   Task<> SpinUp();
   Task<> WaitForIdleTimeout();
   void StartSlice();
+  void FinishSlice(const DiskSlice& slice);
   void Fire() override;
 
   DiskEnclosure& enclosure_;
   Clock& clock_;
   uint32_t index_;
   std::optional<DiskScheduler> scheduler_;  // Unset for a profile without mechanics.
-  DiskSlice slice_;                         // In progress while the timer is armed.
+  std::optional<DiskSlice> slice_;          // In progress. Without one, the timer ends a deferral.
   uint32_t slow_slice_count_ = 0;           // Consecutive.
   DiskReport report_;                       // Its state is never kActive.
   DiskUsage usage_;  // Up to `state_change_time_`, with the active time counted as idle.

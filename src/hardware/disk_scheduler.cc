@@ -10,6 +10,8 @@ namespace {
 // The longest time that a priority gets no service, indexed by IoPriority.
 constexpr std::array<Duration, 4> kStarvationLimits = {Duration::max(), 50ms, 100ms, 500ms};
 constexpr uint32_t kMaxBypassCount = 64;
+constexpr Duration kAnticipationTime = 25ms;
+constexpr Duration kBurstInterval = 100ms;
 
 DiskRequest& GetRequest(Waiter& waiter) { return static_cast<DiskRequest&>(waiter); }
 
@@ -27,10 +29,11 @@ bool DiskScheduler::empty() const {
 
 void DiskScheduler::Enqueue(DiskRequest& request, std::span<const ByteRange> ranges,
                             uint64_t base_offset, IoPriority priority) {
+  request.is_in_log = geometry_.IsLogOffset(base_offset);
   request.transfers.reserve(ranges.size());
   for (const ByteRange range : ranges) {
     if (range.length == 0) continue;
-    const auto sector = static_cast<int64_t>((base_offset + range.offset) / kSectorSize);
+    const int64_t sector = geometry_.MapToSector(base_offset + range.offset);
     request.transfers.push_back(
         {sector, static_cast<int64_t>(range.length / kSectorSize), geometry_.LocateSector(sector)});
   }
@@ -41,16 +44,42 @@ void DiskScheduler::Enqueue(DiskRequest& request, std::span<const ByteRange> ran
 }
 
 DiskSlice DiskScheduler::PlanSlice(Duration added_delay) {
+  time_ = GetNextStartTime();
   const size_t queue_index = SelectQueue();
   Queue& queue = queues_[queue_index];
-  time_ = std::max(time_, GetRequest(queue.requests.front()).arrival_time);
+  const bool is_burst = IsDeferrable(queue_index) && time_ < anticipation_end_;
   DiskSlice slice{.priority = static_cast<IoPriority>(queue_index), .start_time = time_};
   const bool should_yield = slice.priority >= IoPriority::kUrgentReclaim && !IsStarved(queue_index);
   time_ += added_delay;
-  slice.completed_request =
-      should_yield ? ServeUntil(queue, time_ + slice_duration_) : ServeUninterrupted(queue);
+  if (is_burst || !should_yield) slice.completed_request = ServeUninterrupted(queue);
+  if ((is_burst || should_yield) && slice.completed_request == nullptr) {
+    slice.completed_request = ServeUntil(
+        queue, is_burst ? slice.start_time + 2 * slice_duration_ : time_ + slice_duration_);
+  }
+  if (slice.priority == IoPriority::kLogAppend) anticipation_end_ = time_ + kAnticipationTime;
   slice.end_time = time_;
   return slice;
+}
+
+TimePoint DiskScheduler::GetNextStartTime() const {
+  TimePoint earliest = TimePoint::max();
+  for (size_t index = 0; index < queues_.size(); ++index)
+    earliest = std::min(earliest, GetEligibleTime(index));
+  return std::max(time_, earliest);
+}
+
+bool DiskScheduler::IsDeferrable(size_t queue_index) const {
+  return queue_index >= std::to_underlying(IoPriority::kUrgentReclaim) &&
+         !static_cast<const DiskRequest&>(queues_[queue_index].requests.front()).is_in_log;
+}
+
+TimePoint DiskScheduler::GetEligibleTime(size_t queue_index) const {
+  const Queue& queue = queues_[queue_index];
+  if (queue.requests.empty()) return TimePoint::max();
+  const TimePoint arrival_time =
+      static_cast<const DiskRequest&>(queue.requests.front()).arrival_time;
+  if (!IsDeferrable(queue_index)) return arrival_time;
+  return std::max(arrival_time, std::min(anticipation_end_, queue.waiting_since + kBurstInterval));
 }
 
 bool DiskScheduler::IsStarved(size_t queue_index) const {
@@ -60,7 +89,7 @@ bool DiskScheduler::IsStarved(size_t queue_index) const {
 size_t DiskScheduler::SelectQueue() const {
   size_t most_urgent = queues_.size();
   for (size_t index = 0; index < queues_.size(); ++index) {
-    if (queues_[index].requests.empty()) continue;
+    if (GetEligibleTime(index) > time_) continue;
     if (IsStarved(index)) return index;
     most_urgent = std::min(most_urgent, index);
   }

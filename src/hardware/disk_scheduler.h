@@ -19,6 +19,7 @@ struct DiskRequest : Waiter {
   };
 
   TimePoint arrival_time;
+  bool is_in_log = false;
   absl::InlinedVector<Transfer, 1> transfers;  // The remaining ones, in descending sector order.
 };
 
@@ -36,6 +37,9 @@ struct DiskSlice {
 // Priorities are strict, except that a starved one gets a slice. Within a priority, the transfer
 // with the shortest positioning time among the oldest disk.scheduler_window goes first. Reclaim and
 // background requests also yield during their rotational delay. A seek is never interrupted.
+//
+// While appends keep arriving, the head stays over the log between them: reclaim and background
+// requests for homes are deferred, and served in short bursts.
 class DiskScheduler {
  public:
   // `initial_angle` is the platter's position at the clock's epoch, as a fraction of a rotation.
@@ -45,7 +49,10 @@ class DiskScheduler {
   // Requires at least one sector in `ranges`, whose offsets are relative to `base_offset`.
   void Enqueue(DiskRequest& request, std::span<const ByteRange> ranges, uint64_t base_offset,
                IoPriority priority);
-  // Plans the slice that follows the previous one. Requires a queued request.
+  // The start of the next slice, which is in the future if every request is deferred. Requires a
+  // queued request.
+  TimePoint GetNextStartTime() const;
+  // Plans the slice that starts at GetNextStartTime().
   DiskSlice PlanSlice(Duration added_delay = {});
 
  private:
@@ -61,6 +68,8 @@ class DiskScheduler {
     Duration positioning_time = Duration::max();
   };
 
+  bool IsDeferrable(size_t queue_index) const;
+  TimePoint GetEligibleTime(size_t queue_index) const;
   bool IsStarved(size_t queue_index) const;
   size_t SelectQueue() const;
   Candidate FindNearest(Queue& queue) const;
@@ -74,8 +83,9 @@ class DiskScheduler {
   Duration slice_duration_;
   Duration initial_angle_;
   std::array<Queue, 4> queues_;  // Indexed by IoPriority.
-  int64_t head_track_ = 0;
-  TimePoint time_;  // The end of the planned work.
+  int64_t head_track_ = geometry_.LocateSector(geometry_.MapToSector(0)).track;
+  TimePoint anticipation_end_ = TimePoint::min();  // Until then another append is expected.
+  TimePoint time_;                                 // The end of the planned work.
 };
 
 }  // namespace spindown

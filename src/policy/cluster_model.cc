@@ -74,6 +74,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
     disk.was_needed_for_homes = std::exchange(disk.is_needed_for_homes, false);
     disk.is_needed_for_log = false;
     disk.has_steady_volume = false;
+    disk.is_copying = false;
     disk.is_commanded_asleep = false;
     disk.should_reclaim_eagerly = false;
   }

@@ -56,6 +56,7 @@ struct DiskModel {
   bool was_needed_for_homes = false;
   bool is_needed_for_log = false;
   bool has_steady_volume = false;  // It serves a volume that is likely to stay awake.
+  bool is_copying = false;         // It is the source or target of a repair or migration.
   bool is_commanded_asleep = false;
   bool should_reclaim_eagerly = false;
   std::optional<TimePoint> last_log_time;  // When it was last a member of a planned log pair.

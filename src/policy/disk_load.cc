@@ -32,8 +32,9 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
   ClusterLoad cluster(model.nodes.size());
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
-      cluster[node.id].push_back(
-          {.id = disk.id, .can_start_move = node.is_running() && space.AcceptsHomes(disk.id)});
+      cluster[node.id].push_back({.id = disk.id,
+                                  .can_start_move = node.is_running() && !disk.is_needed_for_log &&
+                                                    space.AcceptsHomes(disk.id)});
     }
   }
   for (const auto& [id, volume] : model.volumes) AddVolumeLoad(model, volume, cluster);

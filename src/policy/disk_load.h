@@ -22,7 +22,7 @@ struct RunLoad {
 // The first homes on one disk.
 struct DiskLoad {
   DiskId id;
-  bool can_start_move = false;  // Its node is running, and it is not part of another move.
+  bool can_start_move = false;  // Its node is running, and it is not busy with a move or a log.
   double load = 0;
   uint64_t continuous_size = 0;
   std::vector<RunLoad> runs;

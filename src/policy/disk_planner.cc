@@ -16,7 +16,7 @@ constexpr Duration kSteadyAge = 30min;
 
 void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
   const bool is_copying = !group.copy_targets.empty();
-  for (const DiskId id : group.copy_targets) model.GetDisk(id).is_needed_for_homes = true;
+  for (const DiskId id : group.copy_targets) model.GetDisk(id).is_copying = true;
   // Under `idle-timeout` only I/O keeps a disk spinning.
   const bool holds_disks =
       volume.is_awake() &&
@@ -35,7 +35,8 @@ void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& 
                         volume.power_state == VolumePowerState::kActive;
     has_home = true;
     has_spinning_home = has_spinning_home || is_spinning;
-    if (serves && (holds_disks || is_copying)) disk.is_needed_for_homes = true;
+    if (serves && holds_disks) disk.is_needed_for_homes = true;
+    if (serves && is_copying) disk.is_copying = true;
     if (serves) disk.is_read_preferred = true;
     if (serves && is_steady) disk.has_steady_volume = true;
     if (volume.should_reclaim_eagerly) disk.should_reclaim_eagerly = true;
@@ -62,7 +63,8 @@ void MarkUnreclaimedLogs(ClusterModel& model, const VolumeObservation& volume) {
 }
 
 bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
-  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.turn_start) return true;
+  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_copying || disk.turn_start)
+    return true;
   if (disk.is_commanded_asleep) return false;
   if (model.kind == PolicyKind::kAlwaysOn) return true;
   return model.kind == PolicyKind::kAdaptive && disk.cycle_credit < 1 &&

@@ -50,6 +50,8 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   if (disk.is_commanded_asleep ||
       (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby))
     cost += kSharedDiskCost;
+  if (disk.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks))
+    cost += kFullLogCost / 2;
   if (!model.CanHostLog(disk)) cost += 2 * kFullLogCost;
   const double fill = disk.report.log_fill_fraction;
   return cost + (fill * (fill > kFullLogFraction ? kFullLogCost : kReplacementMargin / 2));

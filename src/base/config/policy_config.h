@@ -19,6 +19,7 @@ struct PolicyConfig {
   bool spreads_volumes = true;
   bool consolidates_volumes = true;
   bool separates_archives = true;
+  bool dedicates_log_disks = false;
   uint32_t stripe_width = 1;
 
   void VisitSettings(SettingVisitor& visitor) {
@@ -52,6 +53,8 @@ struct PolicyConfig {
         "Lets the adaptive policy migrate volumes that are read around the clock to few disks.");
     visitor.VisitFlag("policy.separate_archives", separates_archives,
                       "Places volumes of class archive on their own servers.");
+    visitor.VisitFlag("policy.dedicate_log_disks", dedicates_log_disks,
+                      "Logs on disks without homes wherever the core servers have any.");
     visitor.VisitCount("policy.stripe_width", stripe_width, {1, 64},
                        "Disks of one server over which each copy of a new volume is striped.");
   }
