@@ -13,7 +13,6 @@ constexpr uint64_t kBlockOverhead = 192;  // Bytes of table and queue entries fo
 constexpr uint64_t kProbationPercent = 10;
 constexpr size_t kPrefetchDistance = 4;
 constexpr uint8_t kMaxFrequency = 3;
-constexpr uint8_t kPromotionFrequency = 2;
 
 }  // namespace
 
@@ -22,13 +21,13 @@ void BlockCache::SetCapacity(uint64_t capacity) {
   EvictExcessBlocks();
 }
 
-std::optional<Payload> BlockCache::Read(OwnerId owner, ByteRange range) {
+std::optional<Payload> BlockCache::Read(OwnerId owner, ByteRange range, bool is_sequential) {
   Payload data;
   for (uint64_t start = GetBlockOffset(range.offset); start < range.end(); start += block_size_) {
     const auto entry = blocks_.find(Key(owner, start));
     if (entry == blocks_.end()) return std::nullopt;
     Block& block = entry->second;
-    if (block.frequency < kMaxFrequency) ++block.frequency;
+    if (!is_sequential && block.frequency < kMaxFrequency) ++block.frequency;
     const ByteRange part = IntersectRanges(range, {start, block_size_});
     PayloadCursor(block.data).Skip(part.offset - start).AppendTo(data, part.length);
   }
@@ -82,7 +81,7 @@ BlockCache::Key BlockCache::PopKey(std::deque<Key>& queue) {
 void BlockCache::AdvanceProbationQueue() {
   const Key key = PopKey(probation_queue_);
   const auto entry = blocks_.find(key);
-  if (std::exchange(entry->second.frequency, 0) >= kPromotionFrequency) {
+  if (std::exchange(entry->second.frequency, 0) > 0) {
     main_queue_.push_back(key);
     return;
   }

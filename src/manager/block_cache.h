@@ -30,8 +30,9 @@ class BlockCache {
   // Evicts blocks until they occupy at most `capacity` bytes.
   void SetCapacity(uint64_t capacity);
 
-  // Returns the contents of `range` if all of its blocks are cached.
-  std::optional<Payload> Read(OwnerId owner, ByteRange range);
+  // Returns the contents of `range` if all of its blocks are cached. A read that continues the
+  // previous one does not make a block more likely to be read again, so it is not counted.
+  std::optional<Payload> Read(OwnerId owner, ByteRange range, bool is_sequential = false);
   // Caches the whole blocks of `data`, which starts at the block boundary `offset`.
   void Insert(OwnerId owner, uint64_t offset, const Payload& data);
   // Applies a write to the cached blocks that it overlaps.

@@ -28,7 +28,8 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   const TimePoint arrival_time = volume_.model_clock.GetTime();
   const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
   const uint64_t sequential_length = TrackSequence(range);
-  std::optional<Payload> cached = volume_.host.cache.Read(volume_.cache_owner, range);
+  std::optional<Payload> cached =
+      volume_.host.cache.Read(volume_.cache_owner, range, sequential_length > 0);
   ReadResult result;
   if (cached) {
     result.data = *std::move(cached);

@@ -49,7 +49,7 @@ Task<> Relogger::RunLoop() {
       continue;
     }
     for (Run* const run : RequestReclaim(releases)) co_await RelogRun(*run);
-    if (CanTruncate(releases)) committer_.RequestCommit();
+    RequestTruncation(releases);
     co_await volume_.clock.SleepFor(kMinCheckInterval);
     co_await changes.WaitFor(kMaxCheckInterval);
   }
@@ -122,11 +122,18 @@ std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
   return runs_to_relog;
 }
 
-bool Relogger::CanTruncate(const Releases& releases) const {
-  return std::ranges::any_of(volume_.ComputeStartIndexes(), [&](const auto& entry) {
-    const auto& [stream_id, start_index] = entry;
-    return releases.contains(stream_id) && start_index > volume_.streams.at(stream_id).start_index;
-  });
+void Relogger::RequestTruncation(const Releases& releases) {
+  for (const auto [stream_id, start_index] : volume_.ComputeStartIndexes()) {
+    const auto release = releases.find(stream_id);
+    const Stream& stream = volume_.streams.at(stream_id);
+    if (release == releases.end() || start_index == stream.start_index) continue;
+    if (release->second.is_forced ||
+        start_index >= std::min(release->second.end_index, stream.committed_end_index)) {
+      committer_.RequestCommit();
+    } else {
+      committer_.ScheduleCommit();
+    }
+  }
 }
 
 Task<> Relogger::RelogRun(Run& run) {

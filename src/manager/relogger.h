@@ -36,7 +36,7 @@ class Relogger final : private CommitListener {
   bool IsCompactionUseful() const;
   // Requests urgent or forced reclaim, and returns the runs whose records must be re-logged.
   std::vector<Run*> RequestReclaim(const Releases& releases);
-  bool CanTruncate(const Releases& releases) const;
+  void RequestTruncation(const Releases& releases);
 
   Task<> RelogRun(Run& run);
   Task<> AppendCopies(Run& run, const std::vector<Redirect>& entries, Payload data);
