@@ -35,9 +35,10 @@ def select_node(cluster: Cluster, role: str) -> str:
     if role == "manager":
         return str(volume["manager"])
     names: set[str] = set(volume[f"{role}s"]) - {volume["manager"]}
-    return max(
-        names, key=lambda name: after[name]["live_log_bytes"] - before[name]["live_log_bytes"]
-    )
+    growth = [
+        (after[name]["live_log_bytes"] - before[name]["live_log_bytes"], name) for name in names
+    ]
+    return max(growth)[1]
 
 
 def are_all_disks_spinning(cluster: Cluster) -> bool:

@@ -51,10 +51,10 @@ def measure_map_rebuild(cluster: Cluster, arguments: argparse.Namespace) -> list
     command_line = Path("/proc", str(cluster.get_process_id("n01")), "cmdline").read_text()
     etcd_url = re.findall(r"--etcd.(http://[\d.:]+)", command_line)[0]
     loader = BINARY.parent / "benchmarks/log_loader/log_loader"
-    run_program(loader, etcd_url, volume["id"], arguments.ranges, *logger_ids)
 
     connection = cluster.connect("share")
     spin_up_count = count_spin_ups(cluster, volume["homes"])
+    run_program(loader, etcd_url, volume["id"], arguments.ranges, *logger_ids)
     cluster.kill_process(volume["manager"])
     outage_seconds = measure_seconds(lambda: connection.pread(SECTOR_SIZE, 0))
     spin_up_count = count_spin_ups(cluster, volume["homes"]) - spin_up_count

@@ -42,7 +42,8 @@ verify_bounds 2 1 2
 verify_bounds 2 2 1
 verify_bounds 3 1 1
 
-for bug in $(grep -o 'BUG_[A-Z_]\+' "$model" | sort -u); do
+mapfile -t bugs < <(grep -o 'BUG_[A-Z_]\+' "$model" | sort -u)
+for bug in "${bugs[@]}"; do
   finds_violation "$bug" 2 1 2 || finds_violation "$bug" 2 2 0 || finds_violation "$bug" 3 1 0 ||
     fail_check "$bug violates no assertion"
   echo "caught $bug"

@@ -22,6 +22,8 @@
 namespace spindown {
 namespace {
 
+// Above the ID of any stream that the manager opens meanwhile.
+constexpr StreamId kFirstStreamId = 1000;
 constexpr size_t kBatchRecordCount = 512;
 // The records of each stream that no later append marks as committed.
 constexpr size_t kTailRecordCount = 8;
@@ -66,16 +68,16 @@ Result<> LoadLogs(const std::vector<std::string>& arguments) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto environment, PosixEnvironment::Create(loop, {}));
   SPINDOWN_ASSIGN_OR_RETURN(const auto store, CreateEtcdStore(loop, {.endpoints = {arguments[0]}}));
   SPINDOWN_ASSIGN_OR_RETURN(const auto stored, loop.Run(GetRecord<EpochRecord>(*store, volume)));
-  SPINDOWN_ASSIGN_OR_RETURN(auto state, loop.Run(GetRecord<VolumeState>(*store, volume)));
 
   Network& network = environment->runtime().network;
   const Epoch epoch = stored.record.epoch;
   auto node_argument = arguments.begin() + 3;
   const auto stream_records = MakeRecords(epoch, record_count, (arguments.size() - 3) / 2);
+  std::vector<StreamRecord> streams;
   Result<> appended;
   TaskScope appends;
   for (const std::vector<LogRecord>& records : stream_records) {
-    StreamRecord& stream = state.record.streams.emplace_back(state.record.next_stream_id++, epoch);
+    StreamRecord& stream = streams.emplace_back(kFirstStreamId + streams.size(), epoch);
     for (StreamMember& member : stream.members) {
       SPINDOWN_ASSIGN_OR_RETURN(const NodeId id, ParseUnsigned(*node_argument++));
       SPINDOWN_ASSIGN_OR_RETURN(const auto node, loop.Run(GetRecord<NodeRecord>(*store, id)));
@@ -87,6 +89,10 @@ Result<> LoadLogs(const std::vector<std::string>& arguments) {
   }
   loop.Run(appends.Join());
   SPINDOWN_RETURN_IF_ERROR(appended);
+
+  SPINDOWN_ASSIGN_OR_RETURN(auto state, loop.Run(GetRecord<VolumeState>(*store, volume)));
+  state.record.streams.insert(state.record.streams.end(), streams.begin(), streams.end());
+  state.record.next_stream_id = streams.back().id + 1;
   const std::string key = MakeKey<VolumeState>(volume);
   SPINDOWN_RETURN_IF_ERROR(loop.Run(store->Commit(
       {.comparisons = {{key, state.revision}}, .puts = {{key, EncodeRecord(state.record)}}})));
