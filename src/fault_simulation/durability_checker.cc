@@ -63,7 +63,6 @@ void DurabilityChecker::CheckTwoCopies() {
 }
 
 void DurabilityChecker::CheckLogsAreUnneeded(NodeId node) {
-  if (node == context_.damaged_node) return;
   for (const Sector* sector : LocateCopies()) {
     if (sector->log_nodes[node] && sector->log_nodes.count() <= 2 &&
         sector->home_nodes.count() < 2) {

@@ -57,9 +57,12 @@ void MetadataChecker::CheckVolumeState(const VolumeState& previous, const Volume
               current.next_home_id >= previous.next_home_id &&
               current.attachment_generation >= previous.attachment_generation,
           current.id, "counters never decrease");
-  Require(std::ranges::count(current.streams, std::optional<uint64_t>(),
-                             &StreamRecord::end_index) <= kMaxOpenStreamCount,
-          current.id, "the open streams are bounded");
+  // The streams of earlier epochs stay open until a recovery completes.
+  const auto is_open = [&](const StreamRecord& stream) {
+    return !stream.end_index && stream.epoch == current.streams.back().epoch;
+  };
+  Require(std::ranges::count_if(current.streams, is_open) <= kMaxOpenStreamCount, current.id,
+          "the open streams of a manager are bounded");
   for (const StreamRecord& stream : current.streams) CheckStream(previous, stream);
   for (const RunState& run : current.runs) {
     Require(std::ranges::any_of(run.homes, &HomeRecord::is_readable), current.id,

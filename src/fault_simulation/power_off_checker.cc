@@ -52,7 +52,7 @@ void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause c
   if (context_.is_emergency_possible) return;
   if (cause == ProcessEndCause::kBmcReset && process_age >= kMinProcessAge) {
     context_.ReportViolation("P3: the controller forced the live node {} off", server.address());
-  } else if (cause == ProcessEndCause::kPowerOff) {
+  } else if (cause == ProcessEndCause::kPowerOff && server.id() != context_.damaged_node) {
     context_.world.probes().RecordHit("checker.power_off");
     durability_.CheckLogsAreUnneeded(server.id());
     CheckAwakeVolumesKeepAHome(server.id());
