@@ -29,8 +29,8 @@ def run_replay(node_count: int, policy: str, load: list[str]) -> JsonObject:
         run_cluster(port, SETTINGS, nodes=node_count, disks_per_node=12, policy=policy) as cluster,
     ):
         command = [str(BINARY), "replay", f"--dir={cluster.directory}", "--json", *load]
-        # The simulator starts the load 60 s after the cluster.
-        return dict(json.loads(subprocess.check_output([*command, "--start-delay=55"])))
+        # As in the simulator, the load starts shortly before the 60 s idle timers expire.
+        return dict(json.loads(subprocess.check_output([*command, "--start-delay=50"])))
 
 
 def run_simulation(node_count: int, policy: str, load: list[str]) -> JsonObject:

@@ -24,7 +24,8 @@ Result<> ReplayVolumes::CreateAll() {
                              .body = {{"name", volume.name},
                                       {"size_bytes", volume.size},
                                       {"class", FormatEnum(volume.volume_class)},
-                                      {"preallocate", true}},
+                                      {"preallocate", true},
+                                      {"wait_until_awake", false}},
                              .is_idempotent = false};
     SPINDOWN_ASSIGN_OR_RETURN(ApiJson created, api.Call(request));
     if (!created["nbd_uri"].is_string()) {
