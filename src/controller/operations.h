@@ -16,7 +16,8 @@ struct VolumeSpecification {
   VolumeClass volume_class = VolumeClass::kStandard;
   uint32_t replica_count = 2;
   bool is_preallocated = false;
-  bool should_wait_until_awake = false;  // Also wait for the spin-up of its homes and logs.
+  // Also wait for the spin-up of its homes and logs, except during a bulk creation.
+  bool should_wait_until_awake = false;
 };
 
 // Unset fields keep their values.

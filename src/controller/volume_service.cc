@@ -18,6 +18,9 @@ namespace {
 
 constexpr Duration kOperationSlack = 30s;
 constexpr Duration kGarbageHintTimeout = 5s;
+// Only the first creations of a burst wait for spin-ups; see journal/controller.md.
+constexpr uint32_t kMaxAwaitedCreationCount = 8;
+constexpr Duration kCreationBurstGap = 1min;
 // Model time.
 constexpr Duration kSleepTimeout = 5min;
 constexpr Duration kStandbyTimeout = 75s;
@@ -94,6 +97,7 @@ Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specifica
   context_.events.RecordEvent("volume_created", record->name, DescribeVolume(*record));
   context_.cluster.ApplyVolumeRecord({*std::move(record), *revision});
   permit = {};
+  const bool is_bulk = CountCreation() > kMaxAwaitedCreationCount;
 
   const Result<> serving =
       co_await WaitForVolume(id, "start serving", GetWakeTimeout(), [&](const VolumeEntry& volume) {
@@ -101,7 +105,7 @@ Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specifica
                volume.state_revision >= volume.observation.report.layout_revision;
       });
   if (!serving) co_return ForwardError(serving);
-  if (specification.should_wait_until_awake) {
+  if (specification.should_wait_until_awake && !is_bulk) {
     // The volume serves even if a cap keeps it from waking.
     std::ignore = co_await WaitForVolume(
         id, "wake", GetWakeTimeout(),
@@ -177,6 +181,13 @@ Task<Result<>> VolumeService::WakeVolume(VolumeId id) {
   (*volume)->observation.command = {false, context_.runtime.model_clock.GetTime()};
   co_return co_await WaitForVolume(id, "wake", GetWakeTimeout(),
                                    [&](const VolumeEntry& entry) { return IsAwake(entry); });
+}
+
+// Returns the number of creations in the current burst, including this one.
+uint32_t VolumeService::CountCreation() {
+  if (context_.GetTime() > burst_end_time_) burst_creation_count_ = 0;
+  burst_end_time_ = context_.GetTime() + kCreationBurstGap;
+  return ++burst_creation_count_;
 }
 
 Result<VolumeEntry*> VolumeService::GetVolume(VolumeId id) const {

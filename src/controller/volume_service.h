@@ -34,6 +34,7 @@ class VolumeService {
  private:
   using VolumePredicate = std::function<bool(const VolumeEntry&)>;
 
+  uint32_t CountCreation();
   Result<VolumeEntry*> GetVolume(VolumeId id) const;
   Result<VolumeRecord> MakeRecord(const VolumeSpecification& specification) const;
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
@@ -49,6 +50,8 @@ class VolumeService {
   LeaderContext& context_;
   ManagerAssigner& assigner_;
   VolumeId last_id_ = 0;
+  uint32_t burst_creation_count_ = 0;
+  TimePoint burst_end_time_;
 };
 
 }  // namespace spindown
