@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstdint>
 #include <vector>
 
-#include "base/units.h"
+#include "manager/range_set.h"
 
 namespace spindown::manager {
 
@@ -17,20 +15,20 @@ class AllocationMap {
 
   // `ranges` are sorted and disjoint.
   explicit AllocationMap(uint64_t extent_size, std::vector<ByteRange> ranges = {})
-      : granularity_(extent_size), ranges_(std::move(ranges)) {}
+      : granularity_(extent_size), allocated_(std::move(ranges)) {}
 
-  const std::vector<ByteRange>& ranges() const { return ranges_; }
+  const std::vector<ByteRange>& ranges() const { return allocated_.ranges(); }
 
   void MarkWritten(ByteRange range);
   void MarkZeroed(ByteRange range);
   // Returns the allocated parts of `range` in offset order.
-  absl::InlinedVector<ByteRange, 1> FindAllocated(ByteRange range) const;
+  RangeSet::Ranges FindAllocated(ByteRange range) const { return allocated_.FindPresent(range); }
 
  private:
   void BoundRangeCount();
 
   uint64_t granularity_;
-  std::vector<ByteRange> ranges_;
+  RangeSet allocated_;
 };
 
 }  // namespace spindown::manager

@@ -14,20 +14,16 @@ constexpr Duration kRetryInterval = 2s;
 constexpr Duration kReadTimeout = 5s;
 constexpr uint64_t kScrubReadSize = kMiB;
 
-// Returns the parts of `range` that `home` is not about to get from a log. A power cut during
-// reclaim may have torn the other sectors, which is no damage.
-absl::InlinedVector<ByteRange, 1> FindReclaimedRanges(const Run& run, const Home& home,
-                                                      ByteRange range) {
-  absl::InlinedVector<ByteRange, 1> ranges;
-  uint64_t offset = range.offset;
+// Returns the parts of `range` that `home` must hold intact. A power cut during reclaim may have
+// torn the sectors that it is about to get from a log, which is no damage.
+RangeSet::Ranges FindIntactRanges(const Volume& volume, const Run& run, const Home& home,
+                                  ByteRange range) {
+  RangeSet skipped_ranges = volume.lost_ranges;
   run.redirects().VisitRange(range, [&](const Redirect& entry) {
-    if (entry.version <= home.watermark) return true;
-    if (offset < entry.offset) ranges.push_back(MakeRange(offset, entry.offset));
-    offset = entry.end();
+    if (entry.version > home.watermark) skipped_ranges.Insert(entry.range());
     return true;
   });
-  if (offset < range.end()) ranges.push_back(MakeRange(offset, range.end()));
-  return ranges;
+  return skipped_ranges.FindAbsent(range);
 }
 
 bool NeedsWatermarkCheck(const Home& home) {
@@ -101,7 +97,7 @@ Task<bool> CopyVerifier::ReadHome(Run& run, HomeId home_id, ByteRange range) {
   const BootId boot_id = home->status->boot_id;
   const ReadHomeRequest request{.home = run.MakeReference(*home),
                                 .priority = IoPriority::kBackground,
-                                .ranges = FindReclaimedRanges(run, *home, range)};
+                                .ranges = FindIntactRanges(volume_, run, *home, range)};
   const auto response = co_await volume_.CallNode(*home->status, boot_id, request, kReadTimeout);
   home = run.FindHome(home_id);
   if (response && home != nullptr) home->verified_boot_id = boot_id;

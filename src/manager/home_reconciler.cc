@@ -95,8 +95,8 @@ bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) cons
   if (!target.AllowsBackgroundIo() && !is_forced) return false;
   const bool has_source = std::ranges::any_of(
       run.homes(), [](const Home& home) { return home.is_readable && home.status->IsAvailable(); });
-  // A run without a home can still be rebuilt if all of its allocated data is in logs.
-  return has_source || CountReadableHomes(run) == 0 ||
+  // A run without a readable home is rebuilt from what its logs hold.
+  return has_source || std::ranges::none_of(run.homes(), &Home::is_readable) ||
          volume_.allocation.FindAllocated(run.range()).empty();
 }
 

@@ -74,6 +74,23 @@ TEST_F(HomeReconcilerTest, LostHomeHoldsBackTruncationUntilItIsReplaced) {
   EXPECT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
 }
 
+TEST_F(HomeReconcilerTest, CorruptSectorOfTheOnlySourceDoesNotPreventTheRepair) {
+  RemoveNode(2);
+  CorruptSector(1, 'a', 1);
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  ASSERT_TRUE(WaitUntil([&] { return GetHomes()[1].disk.node == 7 && GetHomes()[1].is_readable; }));
+  KillNode(1);
+  FailOver();
+  ASSERT_EQ(GetStoredState().lost_ranges.size(), 1);
+  const ByteRange lost_range = GetStoredState().lost_ranges[0];
+  EXPECT_EQ(lost_range.length, kSectorSize);
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = lost_range}), ErrorCode::kIoError));
+  Write(lost_range, 'b');
+  FailOver();
+  EXPECT_EQ(Read({lost_range.offset - kSectorSize, 4 * kKiB}), "abaaaaaa");
+}
+
 TEST_F(HomeReconcilerTest, HomesOfAnAppendedRunAreReadableWithoutACopy) {
   record_.size += kRunSize;
   record_.runs.push_back({{2 * kRunSize, kRunSize}, {{1, 0}, {2, 0}}});

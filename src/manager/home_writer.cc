@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "manager/byte_ranges.h"
-#include "manager/range_reader.h"
 
 namespace spindown::manager {
 namespace {
@@ -11,6 +10,7 @@ namespace {
 constexpr Duration kBaseTimeout = 5s;
 constexpr Duration kTimeoutPerPiece = 30ms;  // Model time.
 constexpr Duration kTargetPollInterval = 1s;
+constexpr Duration kLossConfirmationDelay = 20ms;
 constexpr int kMaxAttemptCount = 3;
 
 }  // namespace
@@ -57,15 +57,33 @@ Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, Version new_watermark) {
 }
 
 Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
-  RangeReader reader(volume_, priority_);
-  reader.ExcludeSource({.disk = &disk_, .run = &run_, .home = home_id_});
-  if (batch.entries_.empty()) {
-    for (const ByteRange range : batch.data_ranges_) reader.AddRange(range);
-  } else {
-    reader.AddEntries(run_, std::exchange(batch.entries_, {}));
+  std::optional<ByteRange> suspected_range;
+  while (true) {
+    RangeReader reader(volume_, priority_);
+    PlanBatch(batch, reader);
+    const Result<> read = co_await reader.Read();
+    if (read) co_return reader.TakePieces();
+    const std::optional<ByteRange> lost_range = reader.newly_lost_range();
+    if (!lost_range) co_return ForwardError(read);
+    // A loss is final, and one checksum failure can also be due to a concurrent repair.
+    if (std::exchange(suspected_range, lost_range) != lost_range) {
+      co_await volume_.clock.SleepFor(kLossConfirmationDelay);
+    } else if (!volume_.MarkLost(*lost_range)) {
+      co_return ForwardError(read);
+    }
   }
-  if (const Result<> read = co_await reader.Read(); !read) co_return ForwardError(read);
-  co_return reader.TakePieces();
+}
+
+void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {
+  if (GetHome().is_readable) reader.AvoidSource({.disk = &disk_, .run = &run_, .home = home_id_});
+  const std::vector<Redirect> entries = std::exchange(batch.entries_, {});
+  if (!entries.empty() && volume_.lost_ranges.ranges().empty()) {
+    reader.AddEntries(run_, entries);
+    return;
+  }
+  for (const ByteRange range : batch.data_ranges_) {
+    for (const ByteRange part : volume_.lost_ranges.FindAbsent(range)) reader.AddRange(part);
+  }
 }
 
 void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "manager/volume.h"
+#include "manager/range_reader.h"
 
 namespace spindown::manager {
 
@@ -35,6 +35,7 @@ class HomeBatch {
 // Copies the current contents of ranges to one home, reading each batch while the previous one is
 // written. It is the home's only writer while it exists. All of its requests name one boot of the
 // home's node, so a watermark is never raised over batches that a restart could have lost.
+// It marks a range without an intact copy as lost, and skips it.
 class HomeWriter {
  public:
   // Requires a `home` without a writer.
@@ -54,6 +55,7 @@ class HomeWriter {
  private:
   Task<Result<>> SendBatch(HomeBatch batch, Version new_watermark);
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
+  void PlanBatch(HomeBatch& batch, RangeReader& reader);
   void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();
   bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }

@@ -26,7 +26,12 @@ void RangeReader::AddEntries(Run& run, std::span<const Redirect> entries) {
   for (const Redirect& entry : entries) volume_.write_buffer.Prefetch(entry.version);
   plan_.reserve(plan_.size() + entries.size());
   for (const Redirect& entry : entries) {
-    if (!entry.is_zero) planner_.PlanLoggedRange(run, entry, plan_);
+    if (entry.is_zero) continue;
+    if (volume_.lost_ranges.ranges().empty()) {
+      planner_.PlanLoggedRange(run, entry, plan_);
+    } else {
+      AddRange(entry.range());
+    }
   }
 }
 
@@ -250,18 +255,24 @@ Task<Result<>> RangeReader::ReadDamagedPieces(TimePoint deadline) {
     if (!piece.data.empty() || piece.source.disk != nullptr) continue;
     const ByteRange range = piece.range;
     if (!planner_.HasExcludedSource() ||
-        (range.length == kSectorSize && plan_.size() == 1 &&
+        (range.length == kSectorSize && is_bisection_ && plan_.size() == 1 &&
          !volume_.FindRun(range.offset).MayHaveChanged(range, start_version_))) {
       volume_.RecordProbe("manager.read_without_copy");
+      if (volume_.lost_ranges.FindPresent(range).empty()) newly_lost_range_ = range;
       co_return MakeError(ErrorCode::kIoError, "every copy of offset {} of volume {} is destroyed",
                           range.offset, volume_.id());
     }
     volume_.RecordProbe("manager.read_bisected");
     const uint64_t middle = range.offset + AlignDown(range.length / 2, kSectorSize);
     for (const ByteRange half : {MakeRange(range.offset, middle), MakeRange(middle, range.end())}) {
+      if (half.length == 0) continue;
       RangeReader reader(volume_, priority_);
+      reader.is_bisection_ = true;
       reader.AddRange(half);
-      if (const Result<> read = co_await reader.Read(deadline); !read) co_return read;
+      if (const Result<> read = co_await reader.Read(deadline); !read) {
+        newly_lost_range_ = reader.newly_lost_range_;
+        co_return read;
+      }
       piece.data.Append(reader.TakeData());
     }
   }

@@ -22,7 +22,8 @@ class RangeReader {
         start_version_(volume.committed_version) {}
 
   // The caller must not suspend between the constructor, these calls and Read.
-  void ExcludeSource(const Source& source) { planner_.ExcludeSource(source); }
+  // `source` is read only where no other copy is intact.
+  void AvoidSource(const Source& source) { planner_.ExcludeSource(source); }
   void AddRange(ByteRange range) { planner_.PlanRange(range, plan_); }
   // Equivalent to AddRange for each of these current entries of `run` that has data, but faster.
   void AddEntries(Run& run, std::span<const Redirect> entries);
@@ -38,6 +39,8 @@ class RangeReader {
   Payload TakeData();
   std::vector<WritePiece> TakePieces();
 
+  // After kIoError: a range without an intact copy that is not yet in Volume::lost_ranges.
+  std::optional<ByteRange> newly_lost_range() const { return newly_lost_range_; }
   bool has_read_home() const { return has_read_home_; }
   // True if the read waited for a spin-up or a boot.
   bool has_stalled() const { return has_stalled_; }
@@ -78,7 +81,9 @@ class RangeReader {
   ReadPlan plan_;
   Version start_version_;
   std::vector<ScopedCount> node_waits_;
+  std::optional<ByteRange> newly_lost_range_;
   uint32_t failure_count_ = 0;
+  bool is_bisection_ = false;
   bool has_read_home_ = false;
   bool has_stalled_ = false;
 };

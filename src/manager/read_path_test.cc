@@ -129,6 +129,9 @@ TEST_F(ReadPathTest, TwoEmptyHomesGiveAnErrorInsteadOfZeros) {
   world_.RunFor(1min);
   FailOver();
   EXPECT_THAT(Read(kBlock), HasSubstr("destroyed"));
+  Write(kBlock, 'b');
+  ReclaimEverything();
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
 TEST_F(ReadPathTest, SequentialReadsMostlyHitTheReadAhead) {

@@ -25,6 +25,10 @@ SourceRank RankUnavailableDisk(NodePowerState power_state) {
 }  // namespace
 
 void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan) const {
+  if (!volume_.lost_ranges.FindPresent(range).empty()) {
+    plan.push_back({.range = range});
+    return;
+  }
   for (uint64_t offset = range.offset; offset < range.end();) {
     Run& run = volume_.FindRun(offset);
     const ByteRange part = IntersectRanges(range, run.range());

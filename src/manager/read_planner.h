@@ -53,7 +53,7 @@ class ReadPlanner {
   // Appends pieces that cover `range` in offset order. Unallocated, zeroed and buffered parts get
   // their data at once. A piece has no source if every copy is destroyed or excluded.
   void PlanRange(ByteRange range, ReadPlan& plan) const;
-  // Likewise for a current entry of `run`.
+  // Likewise for a current entry of `run` that overlaps no lost range.
   void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;
   SourceRank RankSource(const Source& source) const;
 

@@ -115,7 +115,9 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
                     is_urgent ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
   const Result<> result =
       co_await (IsRepairDue(home) ? RepairDamage(run, writer) : RunPass(run, writer));
-  if (!result) {
+  if (result) {
+    committer_.ScheduleCommit();
+  } else {
     volume_.RecordProbe("manager.reclaim_failed");
     writer.GetHome().retry_time = volume_.clock.GetTime() + kRetryDelay;
   }
@@ -144,7 +146,6 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
   if (!written || !writer.GetHome().is_readable) co_return written;
   run.CompletePass(writer.GetHome());
-  committer_.ScheduleCommit();
   volume_.relog_requested.Notify();
   co_return {};
 }
@@ -159,10 +160,6 @@ Task<Result<>> Reclaimer::RepairDamage(Run& run, HomeWriter& writer) {
   }
   const Result<> written = co_await writer.WriteLastBatch(std::move(batch), {});
   if (written) volume_.RecordProbe("manager.home_repaired");
-  if (HasError(written, ErrorCode::kIoError)) {
-    // The search for an intact copy has reported the damage again.
-    for (Home& home : run.homes()) home.damaged_ranges.clear();
-  }
   co_return written;
 }
 

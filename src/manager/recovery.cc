@@ -10,6 +10,7 @@ namespace {
 
 // The event loop serves heartbeats and other volumes after this many records.
 constexpr size_t kRecordsPerTimeSlice = 65536;
+constexpr Duration kTimeSliceGap = 100us;
 
 }  // namespace
 
@@ -68,22 +69,26 @@ bool Recovery::IsReclaimed(ByteRange range, Version version) const {
 
 Task<> Recovery::RebuildRedirectMaps() {
   // Of the copies of one version the last is kept: that in the newest stream with intact members.
-  std::vector<Redirect> records;
+  std::vector<std::vector<Redirect>> run_records(volume_.runs.size());
   for (const bool needs_evacuation : {true, false}) {
-    for (auto& [stream_id, stream_records] : records_) {
+    for (auto& [stream_id, records] : records_) {
       if (volume_.streams.at(stream_id).NeedsEvacuation() != needs_evacuation) continue;
-      records.insert(records.end(), stream_records.begin(), stream_records.end());
-      stream_records = std::vector<Redirect>();
+      for (const Redirect& record : std::exchange(records, {})) {
+        run_records[volume_.FindRunIndex(record.offset)].push_back(record);
+      }
     }
-  }
-  if (!std::ranges::is_sorted(records, {}, &Redirect::version)) {
-    std::ranges::stable_sort(records, {}, &Redirect::version);
   }
   const TimePoint model_time = volume_.model_clock.GetTime();
   size_t applied_count = 0;
-  for (const Redirect& record : records) {
-    volume_.ApplyRecord(record, model_time);
-    if (++applied_count % kRecordsPerTimeSlice == 0) co_await volume_.clock.SleepFor(1us);
+  for (std::vector<Redirect>& records : run_records) {
+    if (!std::ranges::is_sorted(records, {}, &Redirect::version)) {
+      std::ranges::stable_sort(records, {}, &Redirect::version);
+    }
+    for (const Redirect& record : std::exchange(records, {})) {
+      volume_.ApplyRecord(record, model_time);
+      if (++applied_count % kRecordsPerTimeSlice == 0)
+        co_await volume_.clock.SleepFor(kTimeSliceGap);
+    }
   }
 }
 

@@ -162,6 +162,9 @@ Task<> Relogger::RelogRun(Run& run) {
       volume_.RecordProbe("manager.relog_read_failed");
       co_await volume_.clock.SleepFor(kMinCheckInterval);
       if (HasError(read, ErrorCode::kUnavailable)) break;
+      // Only reclaim can give up a record that has no intact copy.
+      run.forced_version = run.last_version();
+      volume_.reclaim_requested.Notify();
     }
   }
   run.RecomputePins();

@@ -60,6 +60,17 @@ TEST_F(ReloggerTest, CorruptRecordIsCopiedFromThePartner) {
   ExpectRelogged();
 }
 
+TEST_F(ReloggerTest, RecordCorruptOnBothMembersFailsInsteadOfExposingAnOlderVersion) {
+  StartWithLoggedRecords();
+  CorruptSector(3, 'b');
+  CorruptSector(4, 'b');
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredState().streams.at(0).id > 1; }));
+  FailOver();
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = {512, 512}}), ErrorCode::kIoError));
+  EXPECT_EQ(Read({1024, 1536}), "a0a");
+}
+
 TEST_F(ReloggerTest, CompactionLetsLogsWrapWhileTheHomesSleep) {
   config_.disk.log_capacity = 2 * kMiB;
   directive_.log_pairs.pop_back();

@@ -73,6 +73,8 @@ Task<> StateCommitter::LoadVolume() {
   volume_.attachment_token = stored_state_.attachment_token;
   volume_.allocation = AllocationMap(volume_.host.config.disk.extent_size, stored_state_.allocated);
   if (volume_.record.is_preallocated) volume_.allocation.MarkWritten(kAllOffsets);
+  volume_.lost_ranges = RangeSet(stored_state_.lost_ranges);
+  volume_.loss_version = stored_state_.loss_version;
   volume_.AppendRuns(stored_state_.runs);
   for (const StreamRecord& stream : stored_state_.streams) volume_.AddStream(stream);
   tasks_.Spawn(RunCommitLoop());
@@ -208,7 +210,9 @@ VolumeState StateCommitter::BuildSnapshot() const {
                        .next_stream_id = volume_.next_stream_id,
                        .next_home_id = volume_.next_home_id,
                        .attachment_generation = volume_.attachment_generation,
-                       .attachment_token = volume_.attachment_token};
+                       .attachment_token = volume_.attachment_token,
+                       .lost_ranges = volume_.lost_ranges.ranges(),
+                       .loss_version = volume_.loss_version};
   for (const auto& [stream_id, stream] : volume_.streams) snapshot.streams.push_back(stream);
   for (const Run& run : volume_.runs) {
     snapshot.runs.push_back({.homes = {run.homes().begin(), run.homes().end()}});

@@ -47,15 +47,22 @@ void Volume::AppendRuns(std::span<const RunState> stored_runs) {
   }
 }
 
-Run& Volume::FindRun(uint64_t offset) {
+size_t Volume::FindRunIndex(uint64_t offset) const {
+  // Runs usually have equal sizes.
+  const size_t index = offset / run_end_offsets_.front();
+  if (index == 0 || (index < run_end_offsets_.size() && run_end_offsets_[index - 1] <= offset &&
+                     offset < run_end_offsets_[index])) {
+    return index;
+  }
   const auto end_offset = std::ranges::upper_bound(run_end_offsets_, offset);
   SPINDOWN_CHECK(end_offset != run_end_offsets_.end());
-  return runs[end_offset - run_end_offsets_.begin()];
+  return end_offset - run_end_offsets_.begin();
 }
 
 void Volume::ApplyRecord(const Redirect& entry, TimePoint model_time) {
   FindRun(entry.offset).ApplyRecord(entry, model_time);
   if (!entry.is_zero) allocation.MarkWritten(entry.range());
+  if (entry.version > loss_version) lost_ranges.Erase(entry.range());
 }
 
 Stream& Volume::AddStream(const StreamRecord& stream_record) {
@@ -148,6 +155,16 @@ void Volume::MarkStreamDamaged(Stream& stream) {
   RecordProbe("manager.damaged_stream");
   spdlog::warn("volume {}: a member of stream {} has lost committed records", id(), stream.id);
   conditions_changed.Notify();
+}
+
+bool Volume::MarkLost(ByteRange range) {
+  if (lost_ranges.ranges().size() >= kMaxLostRangeCount) return false;
+  RecordProbe("manager.range_lost");
+  spdlog::error("volume {}: every copy of offset={} length={} is destroyed", id(), range.offset,
+                range.length);
+  lost_ranges.Insert(range);
+  loss_version = committed_version;
+  return true;
 }
 
 void Volume::Stop(std::string_view reason) {

@@ -18,6 +18,7 @@ namespace spindown::manager {
 
 // Bounds the reads, the writes and the other requests that one manager holds.
 inline constexpr size_t kMaxQueuedRequestCount = 65536;
+inline constexpr size_t kMaxLostRangeCount = 16384;
 
 // The state of one volume in one epoch, shared by the components of its manager. It is the source
 // of truth: the VolumeState in the metadata store is an earlier snapshot of it.
@@ -38,7 +39,8 @@ struct Volume {
   // has never had a home gets its desired homes, which are readable at once.
   void AppendRuns(std::span<const RunState> stored_runs);
   // Requires an `offset` within a run.
-  Run& FindRun(uint64_t offset);
+  size_t FindRunIndex(uint64_t offset) const;
+  Run& FindRun(uint64_t offset) { return runs[FindRunIndex(offset)]; }
 
   // Applies a committed record to its run and to the allocation map, in version order.
   void ApplyRecord(const Redirect& entry, TimePoint model_time);
@@ -78,6 +80,9 @@ struct Volume {
   void InvalidateHome(Run& run, Home& home);
   // Has the live records of `stream` copied elsewhere.
   void MarkStreamDamaged(Stream& stream);
+  // Gives up `range`, whose latest version has no intact copy, so that reclaim and repair of the
+  // rest of its run can complete. Returns false if too many ranges are lost.
+  bool MarkLost(ByteRange range);
   // The host destroys the manager soon afterwards, never inline.
   void Stop(std::string_view reason);
 
@@ -95,6 +100,8 @@ struct Volume {
   StreamId next_stream_id = 1;
   HomeId next_home_id = 1;
   AllocationMap allocation;
+  RangeSet lost_ranges;
+  Version loss_version;
   uint64_t attachment_generation = 0;
   uint64_t attachment_token = 0;
 

@@ -59,6 +59,11 @@ VolumeReport BuildVolumeReport(const Volume& volume) {
       if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
     }
   }
+  if (const std::vector<ByteRange>& lost = volume.lost_ranges.ranges(); !lost.empty()) {
+    report.blocked_reason = fmt::format(
+        "reads of {} lost ranges fail until they are overwritten, the first at offset={} length={}",
+        lost.size(), lost.front().offset, lost.front().length);
+  }
   volume.waits.AddToReport(report);
   std::erase_if(report.needed_nodes, [&](NodeId node) {
     return volume.host.cluster.GetDisk({node, 0}).IsNodeRunning();

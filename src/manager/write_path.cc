@@ -97,6 +97,12 @@ Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
       writes_.size() >= kMaxQueuedRequestCount) {
     return MakeError(ErrorCode::kUnavailable, "the write queue of volume {} is full", volume_.id());
   }
+  if (volume_.lost_ranges.ranges().size() >= kMaxLostRangeCount &&
+      volume_.lost_ranges.Contains({request.range.offset - 1, request.range.length + 2})) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "a write at offset={} would split one of too many lost ranges of volume {}",
+                     request.range.offset, volume_.id());
+  }
   if (request.data.empty()) return volume_.ValidateRange(request.range, volume_.size);
   if (request.data.size() != request.range.length) {
     return MakeError(ErrorCode::kInvalidArgument, "a write of length={} has {} bytes of data",

@@ -126,6 +126,9 @@ struct VolumeState {
   std::vector<ByteRange> allocated;   // Sorted superset of the ranges with data in a home.
   uint64_t attachment_generation = 0;
   uint64_t attachment_token = 0;  // Of the AttachVolumeRequest that set the generation.
+  // Sorted ranges whose every copy was destroyed. Reads of them fail until they are overwritten.
+  std::vector<ByteRange> lost_ranges;
+  Version loss_version;  // `lost_ranges` reflects every write up to this version.
 };
 
 }  // namespace spindown

@@ -31,7 +31,7 @@ ManagerFixture::ManagerProcess::ManagerProcess(ManagerFixture& fixture, Epoch ep
           {process.runtime(), metadata, server, fixture.config_, kManagerNode, epoch, [] {}})) {}
 
 ManagerFixture::ManagerFixture() {
-  spdlog::set_level(spdlog::level::err);
+  spdlog::set_level(spdlog::level::off);
   config_.node.disk_count = 1;
   config_.node.cache_size = 0;
   config_.disk.capacity = 256 * kMiB;

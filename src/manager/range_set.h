@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <utility>
+#include <vector>
+
+#include "base/units.h"
+
+namespace spindown::manager {
+
+// A small set of bytes, as sorted ranges that neither overlap nor touch.
+class RangeSet {
+ public:
+  using Ranges = absl::InlinedVector<ByteRange, 1>;
+
+  RangeSet() = default;
+  explicit RangeSet(std::vector<ByteRange> ranges) : ranges_(std::move(ranges)) {}
+
+  const std::vector<ByteRange>& ranges() const { return ranges_; }
+
+  // Both require a nonempty `range`.
+  void Insert(ByteRange range);
+  void Erase(ByteRange range);
+
+  bool Contains(ByteRange range) const;
+  // These return the parts of `range` that are in the set, and those that are not.
+  Ranges FindPresent(ByteRange range) const;
+  Ranges FindAbsent(ByteRange range) const;
+
+ private:
+  std::vector<ByteRange> ranges_;
+};
+
+}  // namespace spindown::manager
