@@ -87,10 +87,15 @@ function renderChart(id, samples, { getValue, getLimit, format }) {
 function renderPower({ watts, powered_machines, machine_count, cap, shed_reserve }, samples) {
   const maxWatts = cap?.max_watts ?? Infinity;
   const maxMachines = cap?.max_machines ?? Infinity;
-  const describeCap = (limit, format) =>
-    limit === Infinity ? "no cap" : `${cap.soft ? "soft" : "hard"} cap ${format(limit)}`;
+  const describeCap = (kind, limit, format) =>
+    limit === Infinity ? `no ${kind} cap` : `${cap.soft ? "soft" : "hard"} cap ${format(limit)}`;
 
-  renderCard("watts", formatWatts(watts), describeCap(maxWatts, formatWatts), watts > maxWatts);
+  renderCard(
+    "watts",
+    formatWatts(watts),
+    describeCap("watt", maxWatts, formatWatts),
+    watts > maxWatts,
+  );
   renderChart("watts", samples, {
     getValue: (sample) => sample.watts,
     getLimit: (sample) => sample.max_watts,
@@ -99,7 +104,7 @@ function renderPower({ watts, powered_machines, machine_count, cap, shed_reserve
   renderCard(
     "machines",
     `${powered_machines} of ${machine_count}`,
-    describeCap(maxMachines, String),
+    describeCap("machine", maxMachines, String),
     powered_machines > maxMachines,
   );
   renderChart("machines", samples, {

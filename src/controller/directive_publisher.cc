@@ -38,7 +38,8 @@ void DirectivePublisher::PublishDiskStates(const NodeEntry& node) {
 
 HeartbeatResponse DirectivePublisher::BuildResponse(const NodeEntry& node,
                                                     ControlVersion known_version) const {
-  HeartbeatResponse response{.version = {context_.term, sequence_}};
+  HeartbeatResponse response{.version = {context_.term, sequence_},
+                             .is_term_unconfirmed = !context_.store.IsTermConfirmed()};
   if (known_version == response.version) return response;
   const uint64_t known_sequence = known_version.term == context_.term ? known_version.sequence : 0;
   for (auto view = views_by_sequence_.upper_bound(known_sequence); view != views_by_sequence_.end();

@@ -108,7 +108,7 @@ class Leader {
   CapService caps_{context_, meter_};
   ShutdownService shutdown_{context_, ledger_};
   VolumeService volumes_{context_, assigner_};
-  NodeService nodes_{context_, boots_};
+  NodeService nodes_{context_, meter_, boots_};
   bool is_loaded_ = false;
   TaskScope tasks_;
 };

@@ -126,6 +126,7 @@ Task<Result<>> NodeService::CutPower(NodeEntry& node) {
   // The fault is detected like any other.
   co_await context_.planner.WaitUntil([&] { return !node.is_running(); },
                                       2 * context_.config.controller.failure_timeout);
+  co_await meter_.ReadNode(node);
   co_return {};
 }
 

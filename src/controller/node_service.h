@@ -9,7 +9,8 @@ namespace spindown {
 // The operations on nodes and disks; see Leader.
 class NodeService {
  public:
-  NodeService(LeaderContext& context, BootSequencer& boots) : context_(context), boots_(boots) {}
+  NodeService(LeaderContext& context, PowerMeter& meter, BootSequencer& boots)
+      : context_(context), meter_(meter), boots_(boots) {}
 
   Task<Result<>> ApplyAction(NodeId id, NodeAction action);
   Task<Result<>> SetDiskRetired(DiskId disk, bool is_retired);
@@ -25,6 +26,7 @@ class NodeService {
   Task<Result<>> CutPower(NodeEntry& node);
 
   LeaderContext& context_;
+  PowerMeter& meter_;
   BootSequencer& boots_;
 };
 

@@ -152,6 +152,8 @@ struct HeartbeatResponse {
   ControlVersion version;
   std::vector<NodeView> changed_nodes;     // Since `known_version`; all of them in a new term.
   std::optional<NodeDirective> directive;  // Unset if unchanged since `known_version`.
+  // The sender cannot reach the metadata store, so the node also looks for a newer leader.
+  bool is_term_unconfirmed = false;
 };
 
 struct NodeReport {
