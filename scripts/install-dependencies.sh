@@ -4,6 +4,8 @@
 set -euo pipefail
 
 list_directory="$(dirname "$0")/../packaging/dependencies"
+# These packages start a system service. The project only uses their programs.
+declare -A package_services=([etcd-server]=etcd [postgresql-common]=postgresql [prometheus]=prometheus)
 
 run_as_root() {
   if [[ $EUID -eq 0 ]]; then "$@"; else sudo "$@"; fi
@@ -13,13 +15,12 @@ is_installed() {
   [[ "$(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null)" == installed* ]]
 }
 
-# The etcd-server package starts a system-wide etcd. `spindown cluster up` starts its own members.
-disable_system_etcd() {
+disable_service() {
   if [[ -d /run/systemd/system ]]; then
-    run_as_root systemctl disable --now etcd.service
+    run_as_root systemctl disable --now "$1.service"
   else
-    run_as_root /etc/init.d/etcd stop
-    run_as_root /usr/sbin/update-rc.d etcd disable
+    run_as_root "/etc/init.d/$1" stop
+    run_as_root /usr/sbin/update-rc.d "$1" disable
   fi
 }
 
@@ -42,11 +43,16 @@ if [[ $EUID -ne 0 ]] && ! command -v sudo >/dev/null; then
   exit 1
 fi
 
+# A service that the user had installed keeps running.
+for package in "${!package_services[@]}"; do
+  if is_installed "$package"; then unset "package_services[$package]"; fi
+done
+
 echo "Installing ${missing_packages[*]}" >&2
 # An unreachable third-party repository fails the update but does not prevent the installation.
 run_as_root apt-get update --quiet || echo "apt-get update failed; using the existing index." >&2
 run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --quiet \
   --no-install-recommends --option DPkg::Lock::Timeout=600 "${missing_packages[@]}"
-if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
-  disable_system_etcd
-fi
+for package in "${!package_services[@]}"; do
+  if is_installed "$package"; then disable_service "${package_services[$package]}"; fi
+done
