@@ -29,6 +29,7 @@ FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workloa
       {"fault.flip_bits", &FaultInjector::FlipBits},
       {"fault.roll_back_disks", &FaultInjector::RollBackDisks},
       {"fault.erase_disks", &FaultInjector::EraseDisks},
+      {"fault.insert_foreign_disk", &FaultInjector::InsertForeignDisk},
       {"fault.fail_disk", &FaultInjector::FailDisk},
       {"fault.fail_host_storage", &FaultInjector::FailHostStorage},
       {"fault.destroy_machine", &FaultInjector::DestroyMachine},
@@ -289,6 +290,18 @@ Task<> FaultInjector::EraseDisks() {
     for (const std::string& name : storage.ListFiles()) {
       if (!random_.DrawBernoulli(spared_fraction)) storage.EraseFile(name);
     }
+  });
+  co_return;
+}
+
+Task<> FaultInjector::InsertForeignDisk() {
+  VirtualStorage::Snapshot snapshot = context_.DrawServer().storage().TakeSnapshot();
+  std::erase_if(snapshot, [](const auto& file) { return !file.first.starts_with("disk00."); });
+  ChangeStorage([&](VirtualStorage& storage) {
+    const std::vector<std::string> names = storage.ListFiles();
+    std::erase_if(snapshot,
+                  [&](const auto& file) { return std::ranges::count(names, file.first) == 0; });
+    storage.RestoreSnapshot(snapshot);
   });
   co_return;
 }

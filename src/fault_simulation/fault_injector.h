@@ -53,6 +53,7 @@ class FaultInjector {
   Task<> FlipBits();
   Task<> RollBackDisks();
   Task<> EraseDisks();
+  Task<> InsertForeignDisk();
   Task<> FailDisk();
   Task<> FailHostStorage();
   Task<> DestroyMachine();

@@ -43,7 +43,7 @@ class FaultSimulation {
     RunPhase("the fault phase", InjectFaults());
     RunPhase("the operator's commands", RestoreCluster(context_, faults_.is_machine_destroyed()));
     TaskScope operator_tasks;
-    operator_tasks.Spawn(ReplaceAwaitedDisks(context_));
+    operator_tasks.Spawn(SuperviseRecovery(context_));
     RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
     RunPhase("reclaim and repair", WaitForConvergence());
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());

@@ -60,6 +60,13 @@ void DrainNode(SimulationContext& context, Leader& leader) {
                                    : NodeAction::kDrain);
 }
 
+void RetireDisk(SimulationContext& context, Leader& leader) {
+  const auto node = context.GetMetadata<NodeRecord>(context.DrawServer().id());
+  leader.SetDiskRetired({node.id, 0}, node.retired_disks.empty());
+}
+
+void Quiesce(SimulationContext& /*context*/, Leader& leader) { leader.Quiesce(); }
+
 void AddNode(SimulationContext& context, Leader& /*leader*/) {
   if (context.cluster.servers().size() < kMaxServerCount) context.cluster.AddServer();
 }
@@ -86,6 +93,8 @@ constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.restore", RestorePower, 0.8},
     {"operator.emergency", StartEmergency, 0.1},
     {"operator.drain", DrainNode, 0.4},
+    {"operator.retire_disk", RetireDisk, 0.2},
+    {"operator.quiesce", Quiesce, 0.1},
     {"operator.add_node", AddNode, 0.15},
     {"operator.policy", SetPolicy, 0.15},
     {"operator.reclaim_all", SetReclaimAll, 0.4},
@@ -110,7 +119,8 @@ Task<> RetryCommand(SimulationContext& context, Send send) {
   while (true) {
     Leader* leader = co_await context.cluster.WaitForLeader();
     const Result<> result = co_await send(*leader);
-    if (result) co_return;
+    // kNotFound: an earlier attempt has removed the node.
+    if (result || HasError(result, ErrorCode::kNotFound)) co_return;
     spdlog::info("the command failed: {}", result.error().message);
     co_await context.clock.SleepFor(1s);
   }
@@ -138,6 +148,8 @@ Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
   co_await RetryCommand(context, [](Leader& leader) { return leader.RestorePower(); });
   if (is_machine_destroyed) context.cluster.AddServer();
   for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
+    co_await RetryCommand(
+        context, [&](Leader& leader) { return leader.SetDiskRetired({node.id, 0}, false); });
     const bool should_remove = is_machine_destroyed && node.id == context.damaged_node;
     const NodeAction action = should_remove ? NodeAction::kRemove : NodeAction::kUndrain;
     co_await RetryCommand(context,
@@ -145,10 +157,12 @@ Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
   }
 }
 
-Task<> ReplaceAwaitedDisks(SimulationContext& context) {
+Task<> SuperviseRecovery(SimulationContext& context) {
   while (true) {
     co_await context.clock.SleepFor(kOperatorResponseTime);
     Leader* leader = co_await context.cluster.WaitForLeader();
+    // A cap of the fault phase can be committed after the first restore.
+    if (leader->observation().cap) leader->RestorePower();
     for (const VolumeState& volume : context.ListMetadata<VolumeState>()) {
       for (const StreamRecord& stream : volume.streams) {
         if (!stream.end_index) ReplaceAwaitedMember(context, *leader, stream);

@@ -12,9 +12,9 @@ Task<> SendOperatorCommands(SimulationContext& context);
 // damaged machine if `is_machine_destroyed`. Retries until every command has succeeded.
 Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed);
 
-// Runs until cancelled. A recovery needs an operator if one member of an open log pair has
-// restarted and the other never returns. This sends `disk replace` for a failed disk in exactly
-// that case.
-Task<> ReplaceAwaitedDisks(SimulationContext& context);
+// Runs until cancelled, and clears late caps. A recovery needs an operator if one member of an open
+// log pair has restarted and the other never returns. This sends `disk replace` for a failed disk
+// in exactly that case.
+Task<> SuperviseRecovery(SimulationContext& context);
 
 }  // namespace spindown::fault_simulation
