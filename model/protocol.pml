@@ -15,12 +15,12 @@
 #define RESTART_COUNT 1
 #endif
 
-#define NODE_COUNT 3
+#define MACHINE_COUNT 3
 #define NO_NODE 255
 
 /* The manager of epoch e opens stream e - 1. Copy c is member c % 2 of stream c / 2. */
 #define COPY(stream, member) (2 * (stream) + (member))
-#define LOG_NODE(copy) (((copy) / 2 + (copy) % 2) % NODE_COUNT)
+#define LOG_NODE(copy) (((copy) / 2 + (copy) % 2) % MACHINE_COUNT)
 #define HOME_NODE(home) (2 * (home))
 #define SLOT(stream, index) (WRITE_COUNT * (stream) + (index))
 #define MIN(a, b) (((a) < (b)) -> (a) : (b))
@@ -31,7 +31,7 @@ mtype = { OPEN, SEALED };
 
 /* The metadata store. */
 byte stored_epoch;
-byte boot_id[NODE_COUNT];
+byte boot_id[MACHINE_COUNT];
 mtype stream_state[EPOCH_COUNT];
 byte start_index[EPOCH_COUNT];
 byte sealed_end_index[EPOCH_COUNT];
@@ -45,7 +45,7 @@ byte accepted_end[2 * EPOCH_COUNT];
 byte durable_end[2 * EPOCH_COUNT];
 
 /* The nodes. Fences are in memory. */
-byte log_fence[NODE_COUNT];
+byte log_fence[MACHINE_COUNT];
 byte home_fence[2];
 byte home_version[2];
 byte home_watermark[2];

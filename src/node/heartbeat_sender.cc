@@ -29,7 +29,9 @@ Task<> HeartbeatSender::SendHeartbeats() {
       HandleResponse(*response);
     } else {
       next_report_time_ = TimePoint::min();
-      if (leader_lookup.empty()) leader_lookup.Spawn(FindLeader());
+    }
+    if ((!response || response->is_term_unconfirmed) && leader_lookup.empty()) {
+      leader_lookup.Spawn(FindLeader());
     }
 
     if ((response && is_report_requested_) ||

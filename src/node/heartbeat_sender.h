@@ -22,7 +22,8 @@ struct HeartbeatSenderOptions {
 };
 
 // The node's side of rpc/control_messages.h. It keeps calling the last known leader while the
-// metadata store is unavailable, and looks the leader up again after each failed call.
+// metadata store is unavailable, and looks the leader up again after each failed call or
+// unconfirmed term.
 class HeartbeatSender {
  public:
   explicit HeartbeatSender(HeartbeatSenderOptions options) : options_(std::move(options)) {}

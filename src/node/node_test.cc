@@ -192,6 +192,14 @@ TEST_F(NodeTest, NewLeaderReceivesAReport) {
   EXPECT_EQ(controller_->heartbeats[0].report.value().disks.size(), 2U);
 }
 
+TEST_F(NodeTest, LeaderWithAnUnconfirmedTermIsLeftForItsSuccessor) {
+  StartNode();
+  FakeController successor(world_, "controller:2", 2);
+  PutRecord("", LeaderRecord{.term = 2, .address = "controller:2"});
+  controller_->response.is_term_unconfirmed = true;
+  EXPECT_TRUE(world_.RunUntil([&] { return !successor.heartbeats.empty(); }, 600ms));
+}
+
 TEST_F(NodeTest, DirectiveOfALowerVersionIsIgnored) {
   StartNode();
   controller_->response = {.version = {.term = 0}, .directive = NodeDirective{.disks = {{}, {}}}};

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -48,12 +49,17 @@ class Database:
 
     @contextmanager
     def run_server(self):
-        options = f"-c listen_addresses= -k {self.directory} -c shared_buffers=1MB"
-        self.run_program("pg_ctl", "start", "--log=server.log", "--timeout=300", "-o", options)
-        try:
-            yield
-        finally:
-            self.run_program("pg_ctl", "stop", "--mode=immediate", exit_code=None)
+        options = ["--listen_addresses=", "--shared_buffers=1MB", "-k", self.directory]
+        with subprocess.Popen(self.make_command("postgres", *options)) as server:
+            try:
+                wait_until(lambda: self.is_ready(server), "PostgreSQL accepts connections")
+                yield
+            finally:
+                server.send_signal(signal.SIGQUIT)  # An immediate shutdown, without a checkpoint.
+
+    def is_ready(self, server):
+        assert server.poll() is None, "PostgreSQL has exited; its log is in the captured stderr"
+        return run_program(*self.make_command("pg_isready"), exit_code=None).returncode == 0
 
     @contextmanager
     def run_transactions(self):
