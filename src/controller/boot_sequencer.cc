@@ -15,6 +15,7 @@ namespace {
 constexpr uint32_t kMaxBackoffExponent = 3;
 constexpr int kPowerOnAttemptCount = 3;
 constexpr Duration kCommandRetryDelay = 1s;
+constexpr Duration kMaxEvidenceAge = 1500ms;  // Includes the timeout of RequestHeartbeat.
 
 // Keeps `node` in `nodes` until the returned object is destroyed.
 auto InsertScoped(std::set<NodeId>& nodes, NodeId node) {
@@ -251,10 +252,13 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
 
 // A timeout is no evidence: a paused or partitioned node can still hold a needed copy.
 Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
+  const TimePoint start_time = context_.GetTime();
   const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
   const TimePoint probe_time = context_.GetTime();
   co_await meter_.ReadNode(node);
   if (response || !context_.store.IsTermConfirmed() || node.is_running()) co_return false;
+  // The node may have started during a pause of this process.
+  if (context_.GetTime() - start_time > kMaxEvidenceAge) co_return false;
   if (node.reading && node.reading_time >= probe_time) {
     if (node.reading->power_state != BmcPowerState::kOn) co_return true;
     // Only the BMC simulator reports disks and the process.

@@ -251,14 +251,27 @@ void ClusterState::EraseVolume(VolumeId id) {
 Task<Result<>> ClusterState::RefreshVolumeState(VolumeId id) {
   Result<Stored<VolumeState>> stored = co_await store_.Get<VolumeState>(id);
   if (!stored) co_return ForwardError(stored);
-  ApplyVolumeState(*std::move(stored));
-  co_return {};
+  co_return co_await AdoptVolumeState(*std::move(stored));
 }
 
 Task<Result<>> ClusterState::RefreshVolumeStates() {
   auto states = co_await store_.List<VolumeState>();
   if (!states) co_return ForwardError(states);
-  for (Stored<VolumeState>& state : *states) ApplyVolumeState(std::move(state));
+  for (Stored<VolumeState>& state : *states) {
+    if (Result<> adopted = co_await AdoptVolumeState(std::move(state)); !adopted) co_return adopted;
+  }
+  co_return {};
+}
+
+// A deposed leader can tell managers of a new node before this one has received its heartbeat.
+Task<Result<>> ClusterState::AdoptVolumeState(Stored<VolumeState> stored) {
+  for (const StreamRecord& stream : stored.record.streams) {
+    for (const StreamMember& member : stream.members) {
+      if (nodes_.contains(member.disk.node)) continue;
+      if (Result<> loaded = co_await RefreshNode(member.disk.node); !loaded) co_return loaded;
+    }
+  }
+  ApplyVolumeState(std::move(stored));
   co_return {};
 }
 

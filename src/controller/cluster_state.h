@@ -146,6 +146,8 @@ class ClusterState {
  private:
   void AddNode(const NodeRecord& record);
   void ApplyNodeRecord(Stored<NodeRecord> stored);
+  // Loads the unknown nodes that `stored` names, and then applies it.
+  Task<Result<>> AdoptVolumeState(Stored<VolumeState> stored);
   void ApplyVolumeState(Stored<VolumeState> stored);
   // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskOccupancy and of manager counts.
   void CountOccupancy(const VolumeEntry& volume, int sign);

@@ -31,6 +31,16 @@ TEST_F(FailureDetectorTest, NodeThatDiedWithTheLeaderIsDetected) {
   EXPECT_EQ(GetNodeState(4), NodePowerState::kFailed);
 }
 
+TEST_F(FailureDetectorTest, NodeThatOnlyStreamNamesIsLoadedAndMonitored) {
+  const VolumeId volume = CreateVolume();
+  PutRecord(metadata, NodeRecord{.id = 11, .address = "n11:1", .disk_count = 1, .boot_id = 1});
+  AddStream(volume, 1, 11);
+  GetServer(1).reports[volume].layout_revision = metadata.revision();
+  world.RunFor(5s);
+  EXPECT_EQ(GetNodeState(11), NodePowerState::kFailed);
+  EXPECT_EQ(GetLeader().context().cluster.nodes().at(11).SumOccupancy().stream_count, 1);
+}
+
 TEST_F(FailureDetectorTest, OnlyTheChangedViewIsSent) {
   const uint32_t initial_count = GetServer(1).received_view_count;
   GetServer(4).Crash();

@@ -111,6 +111,8 @@ void HeartbeatService::ApplyDiskReports(NodeEntry& node, std::vector<DiskReport>
 void HeartbeatService::ApplyVolumeReport(VolumeReport report) {
   VolumeEntry* const volume = context_.cluster.FindVolume(report.volume);
   if (volume == nullptr || report.epoch != volume->epoch.epoch) return;
+  std::erase_if(report.needed_nodes,
+                [&](NodeId id) { return !context_.cluster.nodes().contains(id); });
   if (IsUrgentChange(volume->observation.report, report)) context_.cluster.changed().Set();
   AddCounters(volume->previous_report, report);
   const bool is_layout_stale = report.layout_revision > volume->state_revision;
