@@ -75,6 +75,14 @@ Option& Option::RequireChoice(const std::vector<std::string>& choices) {
   return SetValueName(fmt::to_string(fmt::join(choices, "|")));
 }
 
+Option& Option::RequirePathSegment() {
+  option_->check(MakeValidator([](std::string_view text) -> Result<> {
+    if (!text.empty() && !text.contains('/')) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "'{}' is empty or contains '/'", text);
+  }));
+  return *this;
+}
+
 Option& Option::Exclude(Option other) {
   option_->excludes(other.option_);
   return *this;

@@ -25,6 +25,8 @@ class Option {
   Option& Require();
   Option& RequireRange(double minimum, double maximum);
   Option& RequireChoice(const std::vector<std::string>& choices);
+  // Rejects a value that is empty or has a slash.
+  Option& RequirePathSegment();
   Option& Exclude(Option other);
   // Makes each occurrence of a list option take exactly one value.
   Option& RequireSingleValue();

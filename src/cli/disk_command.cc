@@ -62,7 +62,7 @@ void AddDiskCommand(Command root) {
   AddClientCommand(group, "list", ListDisks, "List the disks.");
   auto [command, options] = AddClientCommand(
       group, "replace", ReplaceDisk, "Move a disk's data away, so that it can be exchanged.");
-  command.AddOption("NODE", options.node_name, "Name of the node.").Require();
+  command.AddOption("NODE", options.node_name, "Name of the node.").RequirePathSegment().Require();
   command.AddOption("DISK", options.disk_index, "Index of the disk in `disk list`.").Require();
   command.AddFlag("--done", options.is_done, "Return the exchanged disk to service.");
 }

@@ -9,6 +9,9 @@ namespace spindown {
 Result<ApiJson> WaitUntilEvacuated(const ClientOptions& options, const ApiRequest& request) {
   constexpr Duration kPollInterval = 500ms;
   SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
+  fmt::print(stderr,
+             "The migration continues if this command is interrupted. It needs free space on other "
+             "disks.\n");
   uint64_t reported_count = 0;
   while (true) {
     SPINDOWN_ASSIGN_OR_RETURN(ApiJson response, client->Call(request));

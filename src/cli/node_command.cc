@@ -113,7 +113,9 @@ ClientCommand<NodeCommandOptions> AddNamedCommand(Command group, const std::stri
                                                   Result<> (*action)(const NodeCommandOptions&),
                                                   const std::string& help) {
   auto added = AddClientCommand(group, name, action, help);
-  added.command.AddOption("NAME", added.options.name, "Name of the node, such as n01.").Require();
+  added.command.AddOption("NAME", added.options.name, "Name of the node, such as n01.")
+      .RequirePathSegment()
+      .Require();
   return added;
 }
 

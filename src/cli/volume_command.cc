@@ -122,7 +122,9 @@ ClientCommand<VolumeOptions> AddNamedCommand(Command group, const std::string& n
                                              Result<> (*action)(const VolumeOptions&),
                                              const std::string& help) {
   auto added = AddClientCommand(group, name, action, help);
-  added.command.AddOption("NAME", added.options.name, "Name of the volume.").Require();
+  added.command.AddOption("NAME", added.options.name, "Name of the volume.")
+      .RequirePathSegment()
+      .Require();
   return added;
 }
 
@@ -140,6 +142,7 @@ Option AddClassOption(ClientCommand<VolumeOptions> added, const std::string& nam
 
 void AddClientArgument(ClientCommand<VolumeOptions> added) {
   added.command.AddOption("CLIENT", added.options.client_name, "Common name of its certificate.")
+      .RequirePathSegment()
       .Require();
 }
 

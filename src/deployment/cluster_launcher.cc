@@ -29,8 +29,8 @@ std::string DescribeExit(const ClusterProcess& process) {
   std::ifstream log(process.specification.log_path);
   std::string last_line = "no output";
   for (std::string line; std::getline(log, line);) last_line = line;
-  return fmt::format("{} exited: {} (see {})", process.name, last_line,
-                     process.specification.log_path.string());
+  return fmt::format("{} is not running; {} ends with: {}", process.name,
+                     process.specification.log_path.string(), last_line);
 }
 
 Result<> StopProcesses(const std::vector<ClusterProcess>& processes, int signal_number) {

@@ -23,6 +23,7 @@ def test_version_and_help_go_to_standard_output():
         ("volume create v --size 1G --class fast", "not one of standard, latency, archive"),
         ("volume create v --size 1G --replicas 1", "outside the range 2 to 3"),
         ("volume create v --size 1G --replicas -2", "--replicas"),
+        ("volume delete v/clients/vm1", "contains '/'"),
         ("power shed 130%", "not a percentage"),
         ("power cap", "--machines or --watts is required"),
         ("status", "--dir or --endpoint is required"),
