@@ -89,6 +89,24 @@ TEST_F(RecoveryTest, UncommittedRecordOfALateMemberStaysInvisible) {
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 
+TEST_F(RecoveryTest, UncommittedRecordOfAMemberThatIsRemovedAfterItsFetchIsDropped) {
+  StartCluster();
+  Write(kBlock, 'a');
+  for (const NodeId node : {4, 5, 6}) {
+    world_.fabric().Partition(GetManagerAddress(1), GetNodeAddress(node));
+  }
+  Send(MakeWrite(kBlock, 'b'));
+  world_.RunFor(50ms);
+  KillManager();
+  GetDisk(3).ApplyDirective({1s});
+  world_.RunFor(10s);
+  StartManager();
+  world_.RunFor(1s);
+  ASSERT_EQ(GetReport().phase, ManagerPhase::kRecovering);
+  RemoveNode(3);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 TEST_F(RecoveryTest, ReclaimedRecordDoesNotHideItsTruncatedSuccessor) {
   record_.runs[1].disks = {{1, 0}, {7, 0}};
   StartCluster();

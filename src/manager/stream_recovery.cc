@@ -37,6 +37,8 @@ Task<RecoveredStream> StreamRecovery::Recover() {
 Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
   while (true) {
     const DiskStatus& disk = *stream_.disks[member];
+    // Its records can no longer be read, so the member counts as if it had never answered.
+    if (disk.is_removed || disk.HasFailed()) indexes_[member].reset();
     if (!IsSettled(member) && disk.HasFailed()) {
       const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.id.node);
       is_retired_[member] =
@@ -51,10 +53,14 @@ Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
   }
 }
 
-bool StreamRecovery::IsSettled(size_t member) const {
+bool StreamRecovery::IsDestroyed(size_t member) const {
   const DiskStatus& disk = *stream_.disks[member];
-  return disk.is_removed || (disk.HasFailed() && is_retired_[member]) ||
-         (indexes_[member] && indexes_[member]->boot_id == disk.boot_id);
+  return disk.is_removed || (disk.HasFailed() && is_retired_[member]);
+}
+
+bool StreamRecovery::IsSettled(size_t member) const {
+  return IsDestroyed(member) ||
+         (indexes_[member] && indexes_[member]->boot_id == stream_.disks[member]->boot_id);
 }
 
 bool StreamRecovery::IsTailKnown() const {
@@ -136,6 +142,9 @@ Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& resu
         co_return;
       }
       if (HasError(response, ErrorCode::kNotFound) || HasError(response, ErrorCode::kCorrupt)) {
+        // With the partner destroyed, the record may have been acknowledged and is now lost.
+        lacks_committed_records_ |=
+            HasError(response, ErrorCode::kCorrupt) && IsDestroyed(1 - member);
         continue;
       }
     }

@@ -32,6 +32,7 @@ class StreamRecovery {
 
  private:
   Task<> KeepIndexCurrent(size_t member);
+  bool IsDestroyed(size_t member) const;
   // True if the member has answered in its current boot, or never will.
   bool IsSettled(size_t member) const;
   bool IsTailKnown() const;
