@@ -104,8 +104,8 @@ struct VolumeModel {
   VolumeCounters counters;
   ReadHistory history;
   RateEstimator read_rate{10min};
-  RateEstimator home_read_rate{30s};
-  RateEstimator queued_slow_read_rate{1min};
+  RateEstimator home_read_rate{1min};
+  RateEstimator queued_slow_read_rate{5min};
   RateEstimator write_rate{2min};
   RateEstimator written_byte_rate{2min};
   std::optional<TimePoint> last_stall_time;

@@ -43,7 +43,7 @@ TEST_F(PowerPolicyTest, OverloadActivatesSecondHomeAtOnceAndReleasesItLazily) {
   read_rates_[volume] = 5;
   RunFor(20min);
   EXPECT_EQ(GetState(volume), kReduced);
-  read_rates_[volume] = 100;
+  read_rates_[volume] = 200;
   RunFor(20s);
   EXPECT_EQ(GetState(volume), kActive);
   EXPECT_TRUE(IsSpinning(GetDisk(GetHome(volume, 1)).state));

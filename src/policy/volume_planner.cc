@@ -13,11 +13,15 @@ constexpr Duration kSleepCommandHoldTime = 1h;
 constexpr Duration kInitialActiveTime = 2min;
 constexpr Duration kUnreadHoldTime = 20min;
 constexpr Duration kBurstHoldTime = 30s;
-constexpr Duration kOverloadHoldTime = 30min;
+constexpr Duration kOverloadHoldTime = 20min;
 // Converts a forecast 15-minute mean to the rate of its busier minutes.
 constexpr double kForecastPeakFactor = 1.5;
-// The share of a disk's load limit, or of the cluster's slow reads, that makes a volume a cause.
-constexpr double kSignificantShare = 0.25;
+// Second homes are activated when a disk exceeds this multiple of its sustainable read rate, or
+// when queueing uses this share of the cluster's allowed slow reads.
+constexpr double kOverloadFactor = 1.75;
+constexpr double kMaxQueueingShare = 0.6;
+// The share of either limit that makes a volume one of the causes.
+constexpr double kSignificantShare = 0.2;
 
 struct Decision {
   VolumePowerState state;
@@ -164,28 +168,33 @@ double GetExpectedHomeReadRate(const ClusterModel& model, const VolumeModel& vol
 
 // The queue model detects overload before reads are slow. The feedback covers what it cannot see,
 // such as skew within a volume.
-bool IsOverloaded(ClusterModel& model, const VolumeModel& volume) {
+bool IsOverloaded(ClusterModel& model, const VolumeModel& volume, double total_slow_rate) {
   const double read_rate = GetExpectedHomeReadRate(model, volume);
   const double significant_rate = kSignificantShare * model.max_disk_read_rate;
   if (read_rate <= significant_rate) return false;
+  const double allowed_slow_rate = model.stall_budget.GetAllowedSlowRate();
   bool is_overloaded =
-      volume.queued_slow_read_rate.per_second() > model.stall_budget.GetAllowedSlowRate();
+      total_slow_rate > kMaxQueueingShare * allowed_slow_rate &&
+      volume.queued_slow_read_rate.per_second() > kSignificantShare * allowed_slow_rate;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
-    if (disk.read_rate > model.max_disk_read_rate && read_rate * share > significant_rate)
+    if (disk.read_rate > kOverloadFactor * model.max_disk_read_rate &&
+        read_rate * share > significant_rate)
       is_overloaded = true;
   });
   return is_overloaded;
 }
 
 void ActivateSecondHomes(ClusterModel& model) {
+  double total_slow_rate = 0;
   for (const auto& [id, volume] : model.volumes) {
+    total_slow_rate += volume.queued_slow_read_rate.per_second();
     const double read_rate = GetExpectedHomeReadRate(model, volume);
     VisitServingDisks(model, volume,
                       [&](DiskModel& disk, double share) { disk.read_rate += read_rate * share; });
   }
   if (model.kind != PolicyKind::kAdaptive) return;
   for (auto& [id, volume] : model.volumes) {
-    if (IsOverloaded(model, volume)) volume.last_overload_time = model.time;
+    if (IsOverloaded(model, volume, total_slow_rate)) volume.last_overload_time = model.time;
     if (volume.is_awake() && model.IsWithin(volume.last_overload_time, kOverloadHoldTime)) {
       volume.power_state = kActive;
       volume.reason = "its read load needs every home";
