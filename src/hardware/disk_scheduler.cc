@@ -8,7 +8,7 @@ namespace spindown {
 namespace {
 
 // The longest time that a priority gets no service, indexed by IoPriority.
-constexpr std::array<Duration, 4> kStarvationLimits = {Duration::max(), 50ms, 100ms, 500ms};
+constexpr std::array<Duration, 4> kStarvationLimits = {Duration::max(), 12ms, 100ms, 500ms};
 constexpr uint32_t kMaxBypassCount = 64;
 constexpr Duration kAnticipationTime = 25ms;
 constexpr Duration kBurstInterval = 100ms;

@@ -13,7 +13,6 @@ namespace spindown::manager {
 namespace {
 
 constexpr size_t kMaxCopiesPerVolume = 4;
-constexpr uint64_t kCopyBatchSize = 4 * kMiB;
 constexpr Duration kMinRetryDelay = 2s;
 constexpr Duration kMaxRetryDelay = 1min;
 
@@ -136,12 +135,13 @@ Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
   Run::BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
   // A range that is allocated later holds only versions above `new_watermark`, and zeros.
   for (const ByteRange allocated : volume_.allocation.FindAllocated(run.range())) {
-    for (uint64_t offset = allocated.offset; offset < allocated.end(); offset += kCopyBatchSize) {
+    const uint64_t batch_size = volume_.host.background_batch_size;
+    for (uint64_t offset = allocated.offset; offset < allocated.end(); offset += batch_size) {
       if (std::ranges::count(volume_.record.runs[run_index].disks, writer.GetHome().disk) == 0) {
         co_return MakeError(ErrorCode::kConflict, "the placement has changed");
       }
-      HomeBatch batch;
-      const ByteRange range = IntersectRanges(allocated, {offset, kCopyBatchSize});
+      HomeBatch batch(batch_size);
+      const ByteRange range = IntersectRanges(allocated, {offset, batch_size});
       batch.AddRange(range);
       writer.GetHome().copied_size += range.length;
       if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;

@@ -11,21 +11,23 @@ namespace spindown::manager {
 // The contents of one WriteHomeRequest: either ranges, or entries of the redirect map.
 class HomeBatch {
  public:
+  explicit HomeBatch(uint64_t max_data_size) : max_data_size_(max_data_size) {}
+
   // Both require ascending offsets. Ranges may overlap.
   void AddRange(ByteRange range);
   // The caller must not suspend before it passes the batch to a HomeWriter.
   void AddEntry(const Redirect& entry);
   bool IsFull() const {
-    return data_size_ >= kMaxDataSize ||
+    return data_size_ >= max_data_size_ ||
            data_ranges_.size() + zero_ranges_.size() >= kMaxRangeCount;
   }
 
  private:
   friend class HomeWriter;
 
-  static constexpr uint64_t kMaxDataSize = 8 * kMiB;
   static constexpr size_t kMaxRangeCount = 1024;
 
+  uint64_t max_data_size_;
   std::vector<ByteRange> data_ranges_;
   std::vector<ByteRange> zero_ranges_;
   std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
@@ -68,7 +70,7 @@ class HomeWriter {
   HomeReference reference_;
   IoPriority priority_;
   // The request in flight.
-  HomeBatch sent_batch_;
+  HomeBatch sent_batch_{0};
   Version sent_watermark_;
   std::optional<PendingCall<EmptyResponse>> call_;
 };

@@ -21,6 +21,7 @@ HostContext::HostContext(ManagerHostOptions options)
     : ManagerHostOptions(std::move(options)),
       cluster(runtime),
       read_ahead_size(HasRotatingDisks(config) ? config.manager.read_ahead_size : 0),
+      background_batch_size(HasRotatingDisks(config) ? 512 * kKiB : 8 * kMiB),
       cache(GetCacheBlockSize(config)),
       memory(cache, config.node.cache_size, config.manager.write_buffer_fraction) {}
 

@@ -21,6 +21,8 @@ struct HostContext : ManagerHostOptions {
 
   ClusterView cluster;
   uint64_t read_ahead_size;
+  // Bounds the data in one reclaim or repair message, which delays client traffic on both links.
+  uint64_t background_batch_size;
   BlockCache cache;
   MemoryBudget memory;
 

@@ -130,7 +130,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
-    HomeBatch batch;
+    HomeBatch batch(volume_.host.background_batch_size);
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
       batch.AddEntry(entry);
@@ -154,7 +154,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 Task<Result<>> Reclaimer::RepairDamage(Run& run, HomeWriter& writer) {
   std::vector<ByteRange>& damaged_ranges = writer.GetHome().damaged_ranges;
   std::ranges::sort(damaged_ranges, std::greater());
-  HomeBatch batch;
+  HomeBatch batch(volume_.host.background_batch_size);
   for (; !damaged_ranges.empty() && !batch.IsFull(); damaged_ranges.pop_back()) {
     batch.AddRange(damaged_ranges.back());
   }

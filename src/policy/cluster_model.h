@@ -76,8 +76,9 @@ struct NodeModel {
   uint32_t manager_count = 0;
   std::vector<DiskModel> disks;
 
-  Duration age{};             // Since the first observation.
-  bool is_permanent = false;  // Only a cap powers it off.
+  Duration age{};               // Since the first observation.
+  bool has_last_homes = false;  // It has serving homes of volumes other than archives.
+  bool is_permanent = false;    // Only a cap powers it off.
   // Core nodes host the managers and logs, and are never part of the shed reserve.
   bool is_core = false;
   double continuous_size = 0;  // The bytes that it serves of volumes read around the clock.

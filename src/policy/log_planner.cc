@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <ranges>
 
 namespace spindown {
 namespace {
@@ -67,7 +68,8 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
       return disk.last_log_time == model.time;
     };
     const auto group_count = static_cast<double>(std::ranges::count_if(node.disks, is_in_group));
-    for (const DiskModel& disk : node.disks) {
+    // Placement fills the disks of a node from the first.
+    for (const DiskModel& disk : std::views::reverse(node.disks)) {
       // A disk outside the core only completes a first pair.
       if (!disk.is_usable || is_in_group(disk) || (members.size() >= 2 && !model.CanHostLog(disk)))
         continue;

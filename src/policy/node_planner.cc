@@ -27,6 +27,7 @@ void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup
   if (volume.volume_class() != VolumeClass::kArchive) {
     server.RaiseDemand(NodeDemand::kStandbyHome);
     server.is_permanent = true;
+    server.has_last_homes = true;
   }
 
   for (const DiskId disk : group.readable_disks) {
@@ -71,8 +72,8 @@ void SelectCoreNodes(ClusterModel& model) {
   }
   std::ranges::stable_sort(candidates, std::greater(), [&](const NodeModel* node) {
     return std::tuple(std::ranges::any_of(node->disks, &DiskModel::is_usable),
-                      !model.cap || node->is_running(), node->is_permanent, node->is_running(),
-                      node->continuous_size + (node->is_core ? hysteresis : 0));
+                      !model.cap || node->is_running(), node->has_last_homes, node->is_permanent,
+                      node->is_running(), node->continuous_size + (node->is_core ? hysteresis : 0));
   });
   const size_t core_count = std::max(
       kMinCoreCount, permanent_count - GetShedCount(model, model.cap ? 0 : permanent_count));
@@ -142,6 +143,7 @@ void PlanNodeDemands(ClusterModel& model) {
   const bool powers_off =
       model.kind == PolicyKind::kAdaptive && model.config.policy.can_power_off_servers;
   for (NodeModel& node : model.nodes) {
+    node.has_last_homes = false;
     node.is_permanent = !powers_off || !node.can_power_off;
     const bool is_new = node.is_running() && node.age < kInitialPowerTime;
     if (node.is_permanent || is_new) node.RaiseDemand(NodeDemand::kReserve);

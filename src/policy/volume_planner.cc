@@ -12,7 +12,9 @@ constexpr Duration kWakeCommandHoldTime = 10min;
 constexpr Duration kSleepCommandHoldTime = 1h;
 constexpr Duration kInitialActiveTime = 2min;
 constexpr Duration kUnreadHoldTime = 20min;
-constexpr Duration kBurstHoldTime = 30s;
+constexpr Duration kBurstHoldTime = 60s;
+// An awake volume takes its servers out of the shed reserve.
+constexpr Duration kReserveBurstHoldTime = 6s;
 constexpr Duration kOverloadHoldTime = 20min;
 // Converts a forecast 15-minute mean to the rate of its busier minutes.
 constexpr double kForecastPeakFactor = 1.5;
@@ -137,6 +139,17 @@ SleepCandidate BuildCandidate(ClusterModel& model, const VolumeModel& volume,
   return candidate;
 }
 
+bool IsInBurst(ClusterModel& model, const VolumeModel& volume) {
+  if (!model.IsWithin(volume.last_stall_time, 2 * kBurstHoldTime)) return false;
+  Duration hold_time = kBurstHoldTime;
+  VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
+    const NodeModel& node = model.nodes[disk.id.node];
+    if (node.is_permanent && !node.is_core) hold_time = kReserveBurstHoldTime;
+  });
+  return model.IsWithin(volume.last_stall_time, hold_time) ||
+         volume.history.idle_time() < hold_time;
+}
+
 void SpendStallBudget(ClusterModel& model, const std::vector<VolumeModel*>& idle_volumes) {
   std::map<VolumeClass, WakeStatistics> populations;
   for (const auto& [id, volume] : model.volumes)
@@ -151,11 +164,10 @@ void SpendStallBudget(ClusterModel& model, const std::vector<VolumeModel*>& idle
   for (const VolumeId id : model.stall_budget.SelectSleepers(std::move(candidates))) {
     VolumeModel& volume = model.volumes.at(id);
     volume.is_within_stall_budget = true;
-    const bool is_in_burst = model.IsWithin(volume.last_stall_time, kBurstHoldTime) ||
-                             (volume.history.idle_time() < kBurstHoldTime &&
-                              model.IsWithin(volume.last_stall_time, 2min));
-    Apply(is_in_burst ? Decision{kReduced, "read miss"}
-                      : Decision{kSleeping, "idle, and its expected stalls fit the stall budget"},
+
+    Apply(IsInBurst(model, volume)
+              ? Decision{kReduced, "read miss"}
+              : Decision{kSleeping, "idle, and its expected stalls fit the stall budget"},
           volume);
   }
 }
