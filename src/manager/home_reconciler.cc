@@ -147,7 +147,7 @@ Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
       if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
     }
   }
-  const Result<> written = co_await writer.WriteLastBatch({}, new_watermark);
+  const Result<> written = co_await writer.WriteLastBatch(HomeBatch(0), new_watermark);
   if (!written) co_return written;
   writer.GetHome().is_readable = true;
   run.CompletePass(writer.GetHome());

@@ -173,10 +173,16 @@ size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {
   });
 }
 
+double ClusterModel::CountFilledLogs(Duration duration) const {
+  double byte_rate = 0;
+  for (const auto& [id, volume] : volumes) byte_rate += volume.written_byte_rate.per_second();
+  return 2 * byte_rate * ToSeconds(duration) / static_cast<double>(profile.log_capacity);
+}
+
 bool ClusterModel::CanHostLog(const DiskModel& disk) const {
   const NodeModel& node = nodes[disk.id.node];
   return !disk.is_retired && !node.is_evacuating &&
-         (node.is_core || kind == PolicyKind::kIdleTimeout);
+         (node.is_log_host || kind == PolicyKind::kIdleTimeout);
 }
 
 std::optional<DiskId> ClusterModel::FindServingDisk(const HomeGroup& group) const {

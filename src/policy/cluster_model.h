@@ -81,6 +81,8 @@ struct NodeModel {
   bool is_permanent = false;    // Only a cap powers it off.
   // Core nodes host the managers and logs, and are never part of the shed reserve.
   bool is_core = false;
+  // A core node, or one that serves volumes while writes outgrow the quiet disks of the core.
+  bool is_log_host = false;
   double continuous_size = 0;  // The bytes that it serves of volumes read around the clock.
   NodeDemand demand = NodeDemand::kNone;
   bool is_capped = false;  // It is in demand, but a cap keeps it off.
@@ -136,6 +138,8 @@ struct ClusterModel {
   // Returns the first home of `group` that has not failed.
   std::optional<DiskId> FindServingDisk(const HomeGroup& group) const;
   size_t CountSpinningDisks(const VolumeModel& volume) const;
+  // The number of logs that the current writes fill within `duration`.
+  double CountFilledLogs(Duration duration) const;
   bool CanHostLog(const DiskModel& disk) const;
   bool IsWithin(std::optional<TimePoint> event_time, Duration duration) const {
     return event_time && time - *event_time < duration;

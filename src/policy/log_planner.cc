@@ -170,7 +170,7 @@ void LogPlanner::ResizeGroups(const ClusterModel& model) {
   for (const auto& [id, volume] : model.volumes) load += GetVolumeLoad(model, volume);
   size_t disk_count = 0;
   for (const NodeModel& node : model.nodes) {
-    if (node.is_core && node.is_available()) disk_count += node.disks.size();
+    if (node.is_log_host && node.is_available()) disk_count += node.disks.size();
   }
   const auto minimum = static_cast<size_t>(std::ceil(load));
   const auto maximum = static_cast<size_t>(std::ceil(load / kShrinkLoad));

@@ -8,7 +8,7 @@
 namespace spindown {
 
 // Chooses the log pairs. A disk that takes appends is busy nearly all the time, whatever their
-// rate, so many volumes share a few log groups. A group has up to four disks on different core
+// rate, so many volumes share a few log groups. A group has up to four disks on different
 // nodes: an active pair, and spares that take over when it fails or fills.
 class LogPlanner {
  public:

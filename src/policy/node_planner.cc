@@ -12,6 +12,7 @@ constexpr size_t kMinCoreCount = 3;
 constexpr Duration kInitialPowerTime = 10min;
 // A node replaces a core node only if its continuous size is higher by this share of a disk.
 constexpr double kCoreHysteresis = 0.5;
+constexpr double kQuietDiskShare = 0.08;
 
 void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
   for (const DiskId disk : group.copy_targets)
@@ -85,6 +86,23 @@ void SelectCoreNodes(ClusterModel& model) {
   }
 }
 
+// Appends and reads delay each other, so logs belong on quiet disks. A server that volumes keep out
+// of the shed reserve anyway offers its quiet disks too, and is drained when they go to sleep.
+void SelectLogHosts(ClusterModel& model) {
+  double core_disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_core) core_disk_count += static_cast<double>(node.disks.size());
+  }
+  const bool outgrows_core = model.CountFilledLogs(model.config.policy.reclaim_interval) >
+                             kQuietDiskShare * core_disk_count;
+  for (NodeModel& node : model.nodes) {
+    const bool is_busy = node.demand >= NodeDemand::kServing &&
+                         std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
+    node.is_log_host =
+        node.is_core || (node.has_last_homes && is_busy && (outgrows_core || node.is_log_host));
+  }
+}
+
 bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
   const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
   const bool has_started = hour >= policy.shed_reserve_start_hour;
@@ -153,6 +171,7 @@ void PlanNodeDemands(ClusterModel& model) {
     DemandWaitedNodes(model, volume.observation->report);
   }
   SelectCoreNodes(model);
+  SelectLogHosts(model);
 }
 
 std::vector<NodeId> PlanShedReserve(ClusterModel& model) {

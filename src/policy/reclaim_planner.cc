@@ -8,7 +8,7 @@ namespace {
 // A backlog below this share of one log waits for kSmallBacklogFactor reclaim intervals.
 constexpr double kSmallBacklogShare = 0.02;
 constexpr int kSmallBacklogFactor = 5;
-// Every backlog is urgent if the logs of the core exceed this fill, or would within kLogHorizon.
+// Every backlog is urgent if the usable logs exceed this fill, or would within kLogHorizon.
 constexpr double kUrgentLogFill = 0.6;
 constexpr Duration kLogHorizon = 10min;
 // A disk that has cleared an urgent backlog keeps spinning this long while the logs are filling.
@@ -20,18 +20,14 @@ bool AreLogsFilling(const ClusterModel& model) {
   double total_fill = 0;
   double disk_count = 0;
   for (const NodeModel& node : model.nodes) {
-    if (!node.is_core) continue;
+    if (!node.is_log_host) continue;
     for (const DiskModel& disk : node.disks) {
       if (!disk.is_usable) continue;
       total_fill += disk.report.log_fill_fraction;
       disk_count += 1;
     }
   }
-  for (const auto& [id, volume] : model.volumes) {
-    const double logged_size = 2 * volume.written_byte_rate.per_second() * ToSeconds(kLogHorizon);
-    total_fill += logged_size / static_cast<double>(model.profile.log_capacity);
-  }
-  return total_fill > kUrgentLogFill * disk_count;
+  return total_fill + model.CountFilledLogs(kLogHorizon) > kUrgentLogFill * disk_count;
 }
 
 // Returns the age of the disk's backlog as a multiple of the age at which its turn is due.
