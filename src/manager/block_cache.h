@@ -35,6 +35,10 @@ class BlockCache {
   std::optional<Payload> Read(OwnerId owner, ByteRange range, bool is_sequential = false);
   // Caches the whole blocks of `data`, which starts at the block boundary `offset`.
   void Insert(OwnerId owner, uint64_t offset, const Payload& data);
+  // Hides the memory latency of a later Update at `offset`.
+  void Prefetch(OwnerId owner, uint64_t offset) const {
+    blocks_.prefetch(Key(owner, GetBlockOffset(offset)));
+  }
   // Applies a write to the cached blocks that it overlaps.
   void Update(OwnerId owner, uint64_t offset, const Payload& data);
 

@@ -17,9 +17,10 @@ constexpr size_t kMaxStreamCount = 256;  // Bounds the fan-out of a recovery.
 // Each release scans the redirect maps, so a stream is released in few steps.
 constexpr uint64_t kMaxReleaseStepCount = 32;
 constexpr size_t kMaxBatchEntryCount = 1024;
-constexpr uint64_t kBatchSizeInRecords = 4;
+constexpr uint64_t kMaxBatchSize = kMiB;
+constexpr uint64_t kMaxBatchSizeInRecords = 4;
 // Client writes queue behind this much re-logged data at most, plus one record.
-constexpr uint64_t kMaxUncommittedSize = 512 * kKiB;
+constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
 
 }  // namespace
 
@@ -34,9 +35,10 @@ void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
         (stream->committed_end_index - stream->start_index) / kMaxReleaseStepCount;
     stream->release_end_index = std::max(request.end_index, stream->start_index + min_count);
   }
-  stream->release_expiry = now + kReleaseValidity;
-  if (request.fill_fraction >= kThrottleThreshold)
-    stream->forced_release_expiry = now + kReleaseValidity;
+  if (request.fill_fraction >= stream->release_fill_fraction || now >= stream->release_expiry) {
+    stream->release_fill_fraction = request.fill_fraction;
+    stream->release_expiry = now + kReleaseValidity;
+  }
   volume_.relog_requested.Notify();
 }
 
@@ -69,7 +71,7 @@ Relogger::Releases Relogger::PlanReleases() {
       releases[stream_id] = {UINT64_MAX, can_relog, !can_relog && now >= forced_reclaim_time_};
     } else if (now < stream.release_expiry && stream.start_index < stream.release_end_index) {
       releases[stream_id] = {stream.release_end_index, CanRelog(stream, false),
-                             now < stream.forced_release_expiry};
+                             stream.release_fill_fraction >= kThrottleThreshold};
     }
   }
   forced_reclaim_time_ =
@@ -149,7 +151,8 @@ Task<> Relogger::RelogRun(Run& run) {
         data_size += entry.data_size();
       }
       return entries.size() < kMaxBatchEntryCount &&
-             data_size < kBatchSizeInRecords * writer_.GetMaxRecordSize();
+             data_size <
+                 std::min(kMaxBatchSize, kMaxBatchSizeInRecords * writer_.GetMaxRecordSize());
     });
     if (entries.empty()) break;
     remaining = MakeRange(entries.back().end(), remaining.end());

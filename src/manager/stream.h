@@ -29,8 +29,8 @@ struct Stream : StreamRecord {
 
   // From the last ReleaseLogRequests.
   uint64_t release_end_index = 0;
+  double release_fill_fraction = 0;  // Of the fuller member.
   TimePoint release_expiry;
-  TimePoint forced_release_expiry;  // Of a request from a log above kThrottleThreshold.
 
   bool IsOpen() const { return !opening_node_revisions && !end_index; }
   bool NeedsEvacuation() const {

@@ -203,6 +203,7 @@ void WritePath::SendNextRecord(AcceptedWrite& write) {
     record.data = write.data.Slice(write.sent_length, length);
   }
   write.sent_length += length;
+  volume_.host.cache.Prefetch(volume_.cache_owner, offset);
   writer_.Append(std::move(record), AppendClass::kClient, *this);
 }
 
