@@ -15,7 +15,7 @@ namespace {
 
 // The index stores sector numbers in 32 bits.
 constexpr uint64_t kMaxUsedCapacity = 2 * kTiB;
-constexpr uint64_t kMaxSegmentSize = 32 * kMiB;
+constexpr uint64_t kMaxSegmentSize = 128 * kMiB;
 constexpr uint64_t kPreferredSegmentCount = 256;
 constexpr uint64_t kMinRecordCountPerSegment = 4;
 constexpr uint64_t kMaxTableHeaderSize = 48;
