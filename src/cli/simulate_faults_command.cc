@@ -27,7 +27,7 @@ struct SimulateFaultsOptions {
 struct Summary {
   void AddResult(const SeedResult& result) {
     request_count += result.request_count;
-    simulated_hours += result.simulated_time / 1.0h;
+    simulated_time += std::chrono::round<std::chrono::milliseconds>(result.simulated_time);
     for (const std::string& name : result.hit_probes) ++probe_seed_counts[name];
     if (!result.violation.empty()) {
       failed_seeds.insert(result.seed);
@@ -41,7 +41,7 @@ struct Summary {
     const nlohmann::ordered_json json = {{"seed_count", seed_count},
                                          {"failed_seeds", failed_seeds},
                                          {"request_count", request_count},
-                                         {"simulated_hours", simulated_hours},
+                                         {"simulated_hours", simulated_time / 1.0h},
                                          {"probe_seed_counts", probe_seed_counts}};
     fmt::print("{}\n", json.dump(2));
   }
@@ -50,13 +50,13 @@ struct Summary {
     fmt::print("{:>7}  PROBE\n", "SEEDS");
     for (const auto& [name, count] : probe_seed_counts) fmt::print("{:>7}  {}\n", count, name);
     fmt::print("\n{} seeds, {} failed, {} requests, {:.1f} simulated hours\n", seed_count,
-               failed_seeds.size(), request_count, simulated_hours);
+               failed_seeds.size(), request_count, simulated_time / 1.0h);
   }
 
   uint64_t seed_count = 0;
   std::set<uint64_t> failed_seeds;
   uint64_t request_count = 0;
-  double simulated_hours = 0;
+  std::chrono::milliseconds simulated_time{};
   std::map<std::string, uint64_t> probe_seed_counts;
 };
 

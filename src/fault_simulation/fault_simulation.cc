@@ -41,9 +41,9 @@ class FaultSimulation {
     spdlog::info("{}", DescribeScenario(context_.scenario));
     RunPhase("the creation of the volumes", CreateVolumes());
     RunPhase("the fault phase", InjectFaults());
-    RunPhase("the operator's commands", RestoreCluster(context_, faults_.is_machine_destroyed()));
     TaskScope operator_tasks;
-    operator_tasks.Spawn(SuperviseRecovery(context_));
+    operator_tasks.Spawn(ReplaceAwaitedDisks(context_));
+    RunPhase("the operator's commands", EndIncident());
     RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
     RunPhase("reclaim and repair", WaitForConvergence());
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
@@ -93,17 +93,25 @@ class FaultSimulation {
   Task<> InjectFaults() {
     workload_.StartClients();
     faults_.Start();
-    TaskScope commands;
-    commands.Spawn(SendOperatorCommands(context_));
+    TaskScope command_sender;
+    command_sender.Spawn(SendOperatorCommands(context_, commands_));
     for (int count = 0; count < kDurabilityCheckCount; ++count) {
       co_await context_.clock.SleepFor(context_.scenario.fault_phase_duration /
                                        kDurabilityCheckCount);
       durability_.CheckTwoCopies();
     }
-    commands.CancelAll();
+    command_sender.CancelAll();
     co_await faults_.Stop();
     co_await context_.clock.SleepFor(DrawDuration(context_.random, 10ms, 20s));
     workload_.StopClients();
+  }
+
+  Task<> EndIncident() {
+    if (faults_.is_machine_destroyed()) context_.cluster.AddServer();
+    co_await RestoreCluster(context_, faults_.is_machine_destroyed());
+    // A command of the fault phase can take effect after the first restore.
+    co_await commands_.Join();
+    co_await RestoreCluster(context_, faults_.is_machine_destroyed());
   }
 
   Task<> WaitForConvergence() {
@@ -130,6 +138,7 @@ class FaultSimulation {
   PowerOffChecker power_off_checker_{context_, durability_};
   ClientWorkload workload_{context_, durability_};
   FaultInjector faults_{context_, workload_};
+  TaskScope commands_;
 };
 
 }  // namespace

@@ -15,26 +15,27 @@ VolumeId DrawVolume(SimulationContext& context) {
   return 1 + context.random.DrawBelow(context.scenario.volumes.size());
 }
 
-void SetVolumeSleeping(SimulationContext& context, Leader& leader) {
+Task<> SetVolumeSleeping(SimulationContext& context, Leader& leader) {
   const VolumeId volume = DrawVolume(context);
-  leader.SetVolumeSleeping(volume, context.random.DrawBernoulli(0.7));
+  std::ignore = co_await leader.SetVolumeSleeping(volume, context.random.DrawBernoulli(0.7));
 }
 
-void ResizeVolume(SimulationContext& context, Leader& leader) {
+Task<> ResizeVolume(SimulationContext& context, Leader& leader) {
   const auto volume = context.GetMetadata<VolumeRecord>(DrawVolume(context));
-  leader.UpdateVolume(volume.id, {.size = std::min(volume.size + kResizeStep, kMaxVolumeSize)});
+  std::ignore = co_await leader.UpdateVolume(
+      volume.id, {.size = std::min(volume.size + kResizeStep, kMaxVolumeSize)});
 }
 
-void CreateOrDeleteVolume(SimulationContext& context, Leader& leader) {
+Task<> CreateOrDeleteVolume(SimulationContext& context, Leader& leader) {
   const VolumeId last_id = context.ListMetadata<VolumeRecord>().back().id;
   if (last_id > context.scenario.volumes.size()) {
-    leader.DeleteVolume(last_id);
+    std::ignore = co_await leader.DeleteVolume(last_id);
   } else {
-    leader.CreateVolume({.name = "temporary", .size = kResizeStep});
+    std::ignore = co_await leader.CreateVolume({.name = "temporary", .size = kResizeStep});
   }
 }
 
-void SetCap(SimulationContext& context, Leader& leader) {
+Task<> SetCap(SimulationContext& context, Leader& leader) {
   Random& random = context.random;
   const uint32_t machine_count = 1 + random.DrawBelow(context.cluster.servers().size());
   const double watts = machine_count * context.cluster.config().node.boot_watts;
@@ -43,45 +44,51 @@ void SetCap(SimulationContext& context, Leader& leader) {
                                                  {.cap = {.max_watts = watts}}});
   request.cap.is_soft = random.DrawBernoulli(0.2);
   if (random.DrawBernoulli(0.5)) request.expires_after = DrawDuration(random, 1s, 2min);
-  leader.SetCap(request);
+  std::ignore = co_await leader.SetCap(request);
 }
 
-void RestorePower(SimulationContext& /*context*/, Leader& leader) { leader.RestorePower(); }
+Task<> RestorePower(SimulationContext& /*context*/, Leader& leader) {
+  std::ignore = co_await leader.RestorePower();
+}
 
-void StartEmergency(SimulationContext& context, Leader& leader) {
+Task<> StartEmergency(SimulationContext& context, Leader& leader) {
   context.is_emergency_possible = true;
-  leader.StartEmergency(DrawDuration(context.random, 5s, 2min));
+  std::ignore = co_await leader.StartEmergency(DrawDuration(context.random, 5s, 2min));
 }
 
-void DrainNode(SimulationContext& context, Leader& leader) {
+Task<> DrainNode(SimulationContext& context, Leader& leader) {
   const NodeId node = context.DrawServer().id();
-  leader.ApplyNodeAction(node, context.GetMetadata<NodeRecord>(node).is_evacuating
-                                   ? NodeAction::kUndrain
-                                   : NodeAction::kDrain);
+  std::ignore = co_await leader.ApplyNodeAction(
+      node, context.GetMetadata<NodeRecord>(node).is_evacuating ? NodeAction::kUndrain
+                                                                : NodeAction::kDrain);
 }
 
-void RetireDisk(SimulationContext& context, Leader& leader) {
+Task<> RetireDisk(SimulationContext& context, Leader& leader) {
   const auto node = context.GetMetadata<NodeRecord>(context.DrawServer().id());
-  leader.SetDiskRetired({node.id, 0}, node.retired_disks.empty());
+  std::ignore = co_await leader.SetDiskRetired({node.id, 0}, node.retired_disks.empty());
 }
 
-void Quiesce(SimulationContext& /*context*/, Leader& leader) { leader.Quiesce(); }
+Task<> Quiesce(SimulationContext& /*context*/, Leader& leader) {
+  std::ignore = co_await leader.Quiesce();
+}
 
-void AddNode(SimulationContext& context, Leader& /*leader*/) {
+Task<> AddNode(SimulationContext& context, Leader& /*leader*/) {
   if (context.cluster.servers().size() < kMaxServerCount) context.cluster.AddServer();
+  co_return;
 }
 
-void SetPolicy(SimulationContext& context, Leader& leader) {
-  leader.SetPolicy(DrawPolicyName(context.random));
+Task<> SetPolicy(SimulationContext& context, Leader& leader) {
+  std::ignore = co_await leader.SetPolicy(DrawPolicyName(context.random));
 }
 
-void SetReclaimAll(SimulationContext& context, Leader& leader) {
+Task<> SetReclaimAll(SimulationContext& context, Leader& leader) {
   leader.SetReclaimAll(context.random.DrawBernoulli(0.5));
+  co_return;
 }
 
 struct CommandType {
   std::string_view probe_name;
-  void (*send)(SimulationContext&, Leader&);
+  Task<> (*send)(SimulationContext&, Leader&);
   double enabled_probability;
 };
 
@@ -128,7 +135,7 @@ Task<> RetryCommand(SimulationContext& context, Send send) {
 
 }  // namespace
 
-Task<> SendOperatorCommands(SimulationContext& context) {
+Task<> SendOperatorCommands(SimulationContext& context, TaskScope& commands) {
   Random& random = context.random;
   std::vector<CommandType> types;
   std::ranges::copy_if(kCommandTypes, std::back_inserter(types), [&](const CommandType& type) {
@@ -140,13 +147,12 @@ Task<> SendOperatorCommands(SimulationContext& context) {
     Leader* leader = co_await context.cluster.WaitForLeader();
     const CommandType& type = types[random.DrawBelow(types.size())];
     context.world.probes().RecordHit(type.probe_name);
-    type.send(context, *leader);
+    commands.Spawn(type.send(context, *leader));
   }
 }
 
 Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
   co_await RetryCommand(context, [](Leader& leader) { return leader.RestorePower(); });
-  if (is_machine_destroyed) context.cluster.AddServer();
   for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
     co_await RetryCommand(
         context, [&](Leader& leader) { return leader.SetDiskRetired({node.id, 0}, false); });
@@ -157,12 +163,10 @@ Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
   }
 }
 
-Task<> SuperviseRecovery(SimulationContext& context) {
+Task<> ReplaceAwaitedDisks(SimulationContext& context) {
   while (true) {
     co_await context.clock.SleepFor(kOperatorResponseTime);
     Leader* leader = co_await context.cluster.WaitForLeader();
-    // A cap of the fault phase can be committed after the first restore.
-    if (leader->observation().cap) leader->RestorePower();
     for (const VolumeState& volume : context.ListMetadata<VolumeState>()) {
       for (const StreamRecord& stream : volume.streams) {
         if (!stream.end_index) ReplaceAwaitedMember(context, *leader, stream);

@@ -8,8 +8,8 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // A volume that wakes after a power-off was ordered has to wait for the boot.
 constexpr Duration kMinAwakeDuration = 10s;
-// A BMC command cannot be conditional, so it may hit a process that started after the last probe.
-constexpr Duration kMinProcessAge = 1s;
+// A BMC command cannot be conditional, so it may hit a node that began to serve after its probe.
+constexpr Duration kMinServingDuration = 1s;
 
 }  // namespace
 
@@ -25,7 +25,10 @@ Task<> PowerOffChecker::SampleCluster() {
     co_await context_.clock.SleepFor(kSampleInterval);
     UpdateAwakeDurations(kSampleInterval);
     for (SimulatedServer& server : context_.cluster.servers()) {
-      if (server.is_running()) process_ages_[server.id()] += kSampleInterval;
+      VirtualFabric& fabric = context_.world.fabric();
+      if (fabric.GetHost(fabric.ResolveHost(server.address())).handler != nullptr) {
+        serving_durations_[server.id()] += kSampleInterval;
+      }
     }
   }
 }
@@ -40,7 +43,7 @@ void PowerOffChecker::UpdateAwakeDurations(Duration elapsed) {
 }
 
 void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause) {
-  const Duration process_age = std::exchange(process_ages_[server.id()], {});
+  const Duration serving_duration = std::exchange(serving_durations_[server.id()], {});
   if (cause == ProcessEndCause::kRefusal && server.id() != context_.damaged_node) {
     context_.ReportViolation("{} refuses to run: {}", server.address(),
                              server.refusal().value_or(Error()).message);
@@ -50,7 +53,7 @@ void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause c
     durability_.CheckTwoCopies();
   }
   if (context_.is_emergency_possible) return;
-  if (cause == ProcessEndCause::kBmcReset && process_age >= kMinProcessAge) {
+  if (cause == ProcessEndCause::kBmcReset && serving_duration >= kMinServingDuration) {
     context_.ReportViolation("P3: the controller forced the live node {} off", server.address());
   } else if (cause == ProcessEndCause::kPowerOff && server.id() != context_.damaged_node) {
     context_.world.probes().RecordHit("checker.power_off");
@@ -63,9 +66,9 @@ void PowerOffChecker::CheckAwakeVolumesKeepAHome(NodeId node) {
   const auto is_on_node = [&](const HomeRecord& home) {
     return home.is_readable && home.disk.node == node;
   };
-  // A server that an injected fault has stopped counts as powered.
+  // A home that an injected fault has stopped or destroyed counts as powered.
   const auto is_powered = [&](const HomeRecord& home) {
-    return home.is_readable &&
+    return (home.is_readable || home.disk.node == context_.damaged_node) &&
            context_.GetMetadata<NodeRecord>(home.disk.node).power_state != NodePowerState::kOff;
   };
   UpdateAwakeDurations(0s);

@@ -21,7 +21,7 @@ class PowerOffChecker {
   SimulationContext& context_;
   DurabilityChecker& durability_;
   std::map<VolumeId, Duration> awake_durations_;  // Uninterrupted, in the leader's plan.
-  std::map<NodeId, Duration> process_ages_;
+  std::map<NodeId, Duration> serving_durations_;
   TaskScope tasks_;
 };
 

@@ -1,0 +1,57 @@
+"""The fixed seeds of the fault simulation."""
+
+import json
+import os
+import re
+
+import pytest
+
+from harness.commands import REPOSITORY_ROOT, run_spindown
+
+FIXED_SEED_COUNT = 4000
+# The seeds above FIXED_SEED_COUNT that have failed. Add each new one.
+REGRESSION_SEEDS = (REPOSITORY_ROOT / "tests/faults/regression_seeds.txt").read_text().split()
+# Branches that are outside the fault model, or too rare for the fixed seeds to reach reliably.
+RARE_PROBES = {
+    "extent_store.no_space",
+    "manager.read_bisected",
+    "manager.read_without_copy",
+    "manager.recovery_dropped_record",
+    "node.outdated_heartbeat_response",
+}
+
+
+def simulate_seeds(first_seed, seed_count):
+    job_count = min(len(os.sched_getaffinity(0)), 4)
+    arguments = [f"--seed={first_seed}", f"--count={seed_count}", f"--jobs={job_count}"]
+    summary = json.loads(run_spindown("simulate-faults", *arguments, "--json").stdout)
+    assert (summary["seed_count"], summary["failed_seeds"]) == (seed_count, [])
+    return summary
+
+
+def list_probes_in_sources():
+    sources = (path.read_text() for path in (REPOSITORY_ROOT / "src").rglob("*.cc"))
+    return set(re.findall(r'Record(?:Hit|Probe)\(\s*"([a-z_.]+)"', "".join(sources)))
+
+
+def test_fixed_seeds_pass_and_reach_the_rare_branches():
+    summary = simulate_seeds(1, FIXED_SEED_COUNT)
+    assert list_probes_in_sources() - RARE_PROBES - summary["probe_seed_counts"].keys() == set()
+
+
+@pytest.mark.sanitize
+def test_seeds_that_have_failed_pass():
+    for seed in REGRESSION_SEEDS:
+        simulate_seeds(seed, 1)
+
+
+@pytest.mark.sanitize
+def test_summary_is_reproducible():
+    first, second = simulate_seeds(1, 50), simulate_seeds(1, 50)
+    assert first == second
+
+
+def test_trace_replays_the_same_execution():
+    traced = run_spindown("simulate-faults", "--seed=7", "--trace", "--json")
+    assert json.loads(traced.stdout) == simulate_seeds(7, 1)
+    assert "start of the fault phase" in traced.stderr
