@@ -109,24 +109,30 @@ void AddStressCommand(Command root) {
   Command command = root.AddSubcommand(
       "stress", "Run concurrent random NBD requests and check that their history is linearizable.");
   StressOptions& options = command.BindAction(RunStress);
-  command.AddOption("URI", options.uris, "NBD URIs. Those with one name are gateways of one volume.")
+  command
+      .AddOption("URI", options.uris, "NBD URIs. Those with one name are gateways of one volume.")
       .Require();
-  command.AddFlag("--overwrite", options.may_overwrite, "Confirm that the volumes' data is destroyed.")
+  command
+      .AddFlag("--overwrite", options.may_overwrite, "Confirm that the volumes' data is destroyed.")
       .Require();
   command.AddOption("--clients", options.client_count, "Connections to each volume.")
       .RequireRange(1, 1024);
   command.AddOption("--rate", options.request_rate, "Most requests per second, over all clients.")
       .RequireRange(0.1, 1e9);
-  command.AddOption("--seconds", options.seconds, "Duration. SIGINT or SIGTERM ends the load early.")
+  command
+      .AddOption("--seconds", options.seconds, "Duration. SIGINT or SIGTERM ends the load early.")
       .RequireRange(0, 1e7);
-  command.AddOption("--timeout", options.timeout_seconds,
-                    "Seconds after which a client abandons a request and reconnects.")
+  command
+      .AddOption("--timeout", options.timeout_seconds,
+                 "Seconds after which a client abandons a request and reconnects.")
       .RequireRange(0.001, 1e7);
-  command.AddOption("--move-every", options.move_seconds,
-                    "Seconds between moves to the next gateway. 0 moves only after a failure.")
+  command
+      .AddOption("--move-every", options.move_seconds,
+                 "Seconds between moves to the next gateway. 0 moves only after a failure.")
       .RequireRange(0, 1e7);
-  command.AddOption("--region-size", options.region_size,
-                    "Size of each of the 16 regions of a volume that get the requests.")
+  command
+      .AddOption("--region-size", options.region_size,
+                 "Size of each of the 16 regions of a volume that get the requests.")
       .SetValueName("SIZE");
   command.AddOption("--seed", options.seed, "Seed of the random requests.");
   command.AddOption("--history", options.history_path, "Write every operation to this CSV file.")

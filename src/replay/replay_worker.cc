@@ -37,8 +37,8 @@ Task<Result<>> ReplayWorker::SendRequests(Workload& workload, TimePoint start_ti
   }
   co_await WaitUntil(context_.ScaleTime(workload.description().duration));
   while (!request_scope_.empty() && !context_.should_stop) {
-co_await loop_.clock().SleepFor(kStopCheckInterval);
-}
+    co_await loop_.clock().SleepFor(kStopCheckInterval);
+  }
   co_return Result<>();
 }
 

@@ -44,7 +44,8 @@ TEST(HistoryCheckerTest, ReadAfterOverwriteIsStale) {
 TEST(HistoryCheckerTest, ZerosAfterAcknowledgedWriteNeedZeroingWrite) {
   EXPECT_THAT(FindViolations({MakeWrite(0, 0, 1), MakeWrite(1, 2, 3), MakeRead(0, 4, 5)}),
               ElementsAre(HasSubstr("lost write")));
-  EXPECT_THAT(FindViolations({MakeWrite(0, 0, 2), MakeWrite(1, 2, 3), MakeRead(0, 4, 5)}), IsEmpty());
+  EXPECT_THAT(FindViolations({MakeWrite(0, 0, 2), MakeWrite(1, 2, 3), MakeRead(0, 4, 5)}),
+              IsEmpty());
 }
 
 TEST(HistoryCheckerTest, ValueFromAnotherVolumeIsCorrupt) {

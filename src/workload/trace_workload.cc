@@ -70,7 +70,7 @@ class TraceWorkload final : public Workload {
   Result<> ParseVolumeRow(const CsvReader& csv) {
     SPINDOWN_RETURN_IF_ERROR(csv.CheckFieldCount(2));
     SPINDOWN_ASSIGN_OR_RETURN(const std::string_view identifier, csv.GetIdentifier(0));
-std::string device_id(identifier);
+    std::string device_id(identifier);
     absl::AsciiStrToLower(&device_id);
     if (volume_indexes_.contains(device_id)) {
       return csv.MakeFieldError(0, "an identifier that no earlier row has");

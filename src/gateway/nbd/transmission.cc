@@ -193,7 +193,7 @@ class Transmission {
       co_await options_.clock.SleepFor(kStallTimeout);
     } while (completed_transfer_count_ != previous_count || !IsSharedBufferExhausted());
     spdlog::warn("disconnected NBD client {}: it is stalled and gateway.buffer_size is exhausted",
- stream_.GetPeerAddress());
+                 stream_.GetPeerAddress());
     stream_.Close();
   }
 

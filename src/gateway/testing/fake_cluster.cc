@@ -7,10 +7,10 @@ namespace spindown {
 
 FakeCluster::FakeCluster() {
   const VolumeRecord volume{.id = kVolumeId, .name = kVolumeName, .allowed_clients = {"alice"}};
-  SPINDOWN_CHECK(metadata.Commit(
-      {.puts = {{MakeKey<VolumeRecord>(kVolumeId), EncodeRecord(volume)},
-                {MakeKey<VolumeNameRecord>(kVolumeName),
-                 EncodeRecord(VolumeNameRecord{kVolumeName, kVolumeId})}}}));
+  SPINDOWN_CHECK(
+      metadata.Commit({.puts = {{MakeKey<VolumeRecord>(kVolumeId), EncodeRecord(volume)},
+                                {MakeKey<VolumeNameRecord>(kVolumeName),
+                                 EncodeRecord(VolumeNameRecord{kVolumeName, kVolumeId})}}}));
   StartManager();
 }
 
@@ -34,7 +34,8 @@ void FakeCluster::StartManager() {
   RegisterMethod<ReadVolumeRequest>(manager);
   RegisterMethod<WriteVolumeRequest>(manager);
   RegisterMethod<GetAllocationRequest>(manager);
-  SPINDOWN_CHECK(metadata.Commit({.puts = {{MakeKey<EpochRecord>(kVolumeId), EncodeRecord(record)}}}));
+  SPINDOWN_CHECK(
+      metadata.Commit({.puts = {{MakeKey<EpochRecord>(kVolumeId), EncodeRecord(record)}}}));
 }
 
 void FakeCluster::DeleteVolume() {
@@ -81,7 +82,8 @@ Task<Result<EmptyResponse>> FakeCluster::HandleRequest(WriteVolumeRequest reques
   }
   if (write_error) co_return MakeError(*write_error, "injected error");
   if (!applied_write_ids_.insert(request.write_id).second) co_return EmptyResponse{};
-  sectors_.erase(sectors_.lower_bound(request.range.offset), sectors_.lower_bound(request.range.end()));
+  sectors_.erase(sectors_.lower_bound(request.range.offset),
+                 sectors_.lower_bound(request.range.end()));
   for (uint64_t position = 0; position < request.data.size(); position += kSectorSize) {
     sectors_[request.range.offset + position] = request.data.Slice(position, kSectorSize);
   }

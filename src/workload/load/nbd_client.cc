@@ -26,7 +26,8 @@ Task<Result<uint64_t>> NegotiateOption(ByteStream& stream, nbd::OptionType type,
       co_return MakeError(ErrorCode::kPermissionDenied, "the NBD server refused: {}", data);
     }
     if (data.starts_with(nbd::ViewBytes(nbd::Uint16(nbd::kInfoExport)))) {
-      data.copy(nbd::ViewWritableBytes(export_size).data(), sizeof(export_size), sizeof(nbd::Uint16));
+      data.copy(nbd::ViewWritableBytes(export_size).data(), sizeof(export_size),
+                sizeof(nbd::Uint16));
     }
   }
 }

@@ -23,7 +23,9 @@ class NbdClient {
   uint64_t size() const { return size_; }
   bool is_connected() const { return status_.has_value(); }
 
-  Future<Result<Payload>> Read(ByteRange range) { return SendRequest(nbd::kCommandRead, range, {}); }
+  Future<Result<Payload>> Read(ByteRange range) {
+    return SendRequest(nbd::kCommandRead, range, {});
+  }
   // Both yield an empty Payload.
   Future<Result<Payload>> Write(uint64_t offset, const Payload& data) {
     return SendRequest(nbd::kCommandWrite, {offset, data.size()}, data);

@@ -25,10 +25,10 @@ Result<NbdEndpoint> LoadNbdEndpoint(std::string_view uri, std::string certificat
   if (directory.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "{} requires a tls-certificates directory", uri);
   }
-  SPINDOWN_ASSIGN_OR_RETURN(
-      endpoint.tls, TlsContext::Load({.ca_certificate = directory / "ca-cert.pem",
-                                      .certificate = directory / "client-cert.pem",
-                                      .private_key = directory / "client-key.pem"}));
+  SPINDOWN_ASSIGN_OR_RETURN(endpoint.tls,
+                            TlsContext::Load({.ca_certificate = directory / "ca-cert.pem",
+                                              .certificate = directory / "client-cert.pem",
+                                              .private_key = directory / "client-key.pem"}));
   return endpoint;
 }
 

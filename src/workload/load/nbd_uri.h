@@ -15,8 +15,9 @@ struct NbdEndpoint {
   std::optional<TlsContext> tls;
 };
 
-// Parses "nbd://host:port/name" or "nbds://host:port/name?tls-certificates=DIRECTORY". The directory
-// defaults to `certificate_directory`, and holds ca-cert.pem, client-cert.pem and client-key.pem.
+// Parses "nbd://host:port/name" or "nbds://host:port/name?tls-certificates=DIRECTORY". The
+// directory defaults to `certificate_directory`, and holds ca-cert.pem, client-cert.pem and
+// client-key.pem.
 Result<NbdEndpoint> LoadNbdEndpoint(std::string_view uri, std::string certificate_directory = {});
 
 }  // namespace spindown

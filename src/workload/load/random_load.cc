@@ -135,7 +135,8 @@ class RandomLoad {
   // Half of the requests start in the first 3% of a region. Lengths are up to 64 KiB.
   ByteRange DrawRange(const Volume& volume) {
     const ByteRange region = GetRegion(volume, random_.DrawBelow(kRegionCount));
-    const auto position = static_cast<uint64_t>(std::pow(random_.DrawFraction(), 5) * region.length);
+    const auto position =
+        static_cast<uint64_t>(std::pow(random_.DrawFraction(), 5) * region.length);
     const uint64_t offset = region.offset + AlignDown(position, kSectorSize);
     const uint64_t sector_count = 1 + random_.DrawBelow(uint64_t{1} << random_.DrawBelow(8));
     return {offset, std::min(sector_count * kSectorSize, region.end() - offset)};
