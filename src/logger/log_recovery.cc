@@ -50,55 +50,67 @@ std::optional<GroupList> ParseSummary(std::string_view summary, uint64_t nonce) 
   return groups;
 }
 
-// Finds the groups of a segment that has no summary, in contents that arrive in order.
+// Finds the groups of a segment that has no summary, in contents that arrive in order. It retains
+// only a window of contents, from the page in which the last group ends.
 class SegmentScanner {
  public:
-  SegmentScanner(ByteRange segment, uint64_t nonce) : segment_(segment), nonce_(nonce) {}
+  SegmentScanner(ByteRange segment, uint64_t nonce)
+      : segment_(segment),
+        nonce_(nonce),
+        window_offset_(segment.offset),
+        end_offset_(segment.offset) {}
 
   const GroupList& groups() const { return groups_; }
   bool has_dropped_record() const { return has_dropped_record_; }
-  uint64_t GetEndOffset() const { return segment_.offset + groups_end_; }
+  // Of the last group.
+  uint64_t end_offset() const { return end_offset_; }
 
   // Empty once no further trailer can follow, even after one damaged trailer.
   ByteRange GetNextRange() const {
-    const uint64_t limit = std::min(segment_.length, groups_end_ + (2 * kMaxGroupSize));
-    if (bytes_.size() >= limit) return {};
-    return {segment_.offset + bytes_.size(),
-            std::min(kMaxGroupSize, segment_.length - bytes_.size())};
+    const uint64_t offset = GetWindow().end();
+    if (offset >= end_offset_ + (2 * kMaxGroupSize)) return {};
+    return {offset, std::min(kMaxGroupSize, segment_.end() - offset)};
   }
 
   // `contents` are those of GetNextRange().
   void AddContents(const Payload& contents) {
+    const uint64_t parsed_page_count = (end_offset_ - window_offset_) / kScanPageSize;
+    pages_.erase(pages_.begin(), pages_.begin() + parsed_page_count);
+    bytes_.erase(0, parsed_page_count * kScanPageSize);
+    window_offset_ += parsed_page_count * kScanPageSize;
+
     AppendBytes(contents, bytes_);
     for (uint64_t offset = 0; offset < contents.size(); offset += kScanPageSize) {
       pages_.push_back(contents.Slice(offset, std::min(kScanPageSize, contents.size() - offset)));
     }
-    for (uint64_t offset = groups_end_; offset < bytes_.size(); offset += kSectorSize) {
+    for (uint64_t offset = end_offset_; offset < GetWindow().end(); offset += kSectorSize) {
       ParseGroup(offset);
     }
   }
 
  private:
+  ByteRange GetWindow() const { return {window_offset_, bytes_.size()}; }
+
   void ParseGroup(uint64_t offset) {
     const std::optional<LogFrame> frame =
-        ParseFrame(std::string_view(bytes_).substr(offset), nonce_);
+        ParseFrame(std::string_view(bytes_).substr(offset - window_offset_), nonce_);
     if (!frame) return;
     Result<GroupTrailer> group = DecodeFromString<GroupTrailer>(frame->body);
     // The frames of a summary name other sectors.
-    if (!group || group->log_sector * kSectorSize != segment_.offset + offset) return;
+    if (!group || group->log_sector * kSectorSize != offset) return;
     const auto is_damaged = [this](const RecordDescriptor& record) { return !IsIntact(record); };
     if (std::erase_if(group->records, is_damaged) > 0) has_dropped_record_ = true;
     groups_.push_back(*std::move(group));
-    groups_end_ = AlignUp(offset + frame->size, kSectorSize);
+    end_offset_ = std::max(end_offset_, AlignUp(offset + frame->size, kSectorSize));
   }
 
   bool IsIntact(const RecordDescriptor& record) const {
     if (record.data_sector == 0) return true;
     const ByteRange range{record.data_sector * kSectorSize, record.range.length};
-    if (!ByteRange{segment_.offset, bytes_.size()}.Contains(range)) return false;
+    if (!GetWindow().Contains(range)) return false;
     Payload data;
     while (data.size() < range.length) {
-      const uint64_t offset = range.offset - segment_.offset + data.size();
+      const uint64_t offset = range.offset - window_offset_ + data.size();
       const uint64_t page_offset = offset % kScanPageSize;
       const uint64_t length = std::min(kScanPageSize - page_offset, range.length - data.size());
       data.Append(pages_[offset / kScanPageSize].Slice(page_offset, length));
@@ -108,10 +120,11 @@ class SegmentScanner {
 
   ByteRange segment_;
   uint64_t nonce_;
+  uint64_t window_offset_;
   std::string bytes_;
-  std::vector<Payload> pages_;  // The contents again, split because Payload::Slice is linear.
+  std::vector<Payload> pages_;  // The window again, split because Payload::Slice is linear.
   GroupList groups_;
-  uint64_t groups_end_ = 0;
+  uint64_t end_offset_;
   bool has_dropped_record_ = false;
 };
 
@@ -137,7 +150,7 @@ class LogRecovery {
     const Result<SegmentScanner> scanner = co_await ScanSegment(open_segment);
     if (!scanner) co_return ForwardError(scanner);
     RestoreSegment(open_segment, scanner->groups());
-    LogHead head{.table_sequence = table->sequence, .offset = scanner->GetEndOffset()};
+    LogHead head{.table_sequence = table->sequence, .offset = scanner->end_offset()};
     FrameEncoder encoder;
     for (const GroupTrailer& group : scanner->groups()) {
       head.summary.Append(encoder.EncodeFrame(open_segment.nonce, group));

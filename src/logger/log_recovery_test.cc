@@ -90,6 +90,15 @@ TEST_P(LogRecoveryTest, SealedSegmentsAreNotScanned) {
             live_bytes / ResolveDiskProfile(config_.disk).transfer_bytes_per_second / 2);
 }
 
+TEST_P(LogRecoveryTest, ScanFindsGroupsThatCrossItsReads) {
+  config_.disk.log_capacity = 32 * kGiB;
+  record_size_unit_ = 250 * kKiB;
+  RestartLogger();
+  AppendRange(1, 0, 30);
+  RestartLogger();
+  EXPECT_EQ(ListVerifiedIndexes(1), MakeIndexes(0, 30));
+}
+
 TEST_P(LogRecoveryTest, PowerCutsLoseNoAcknowledgedRecordAndRevealNoTornOne) {
   std::vector<uint64_t> previous_indexes;
   for (StreamId stream = 2; stream < 400; ++stream) {
