@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "runtime/posix/asio_completion.h"
+#include "runtime/posix/polling_policy.h"
 #include "runtime/timer_queue.h"
 
 namespace spindown {
@@ -25,8 +26,9 @@ class EventLoop::Reactor final : public Clock {
 
   // Blocks until a descriptor is ready or the earliest deadline passes. Asio handlers only make
   // coroutines ready, so that one iteration processes all available input before it writes.
-  void PollEvents() {
+  void PollEvents(bool may_busy_poll) {
     ScheduleWakeup();
+    if (may_busy_poll && TryBusyPoll()) return;
     io_context_.run_one();
     io_context_.poll();
   }
@@ -40,6 +42,17 @@ class EventLoop::Reactor final : public Clock {
   }
 
  private:
+  // Returns true if an event has arrived.
+  bool TryBusyPoll() {
+    const TimePoint start_time = GetTime();
+    if (!polling_policy_.BeginWait(start_time)) return false;
+    do {
+      if (io_context_.poll() > 0) return true;
+    } while (GetTime() < start_time + PollingPolicy::kPollTimeout);
+    polling_policy_.RecordPollTimeout(start_time);
+    return false;
+  }
+
   // Never postpones the wakeup: most timers are timeouts that get disarmed, and an early wakeup is
   // cheaper than a system call for each of them.
   void ScheduleWakeup() {
@@ -56,6 +69,7 @@ class EventLoop::Reactor final : public Clock {
   asio::steady_timer wakeup_timer_{io_context_};
   TimePoint wakeup_time_ = TimePoint::max();
   TimerQueue timers_;
+  PollingPolicy polling_policy_;
 };
 
 EventLoop::EventLoop() : reactor_(std::make_unique<Reactor>()) { std::signal(SIGPIPE, SIG_IGN); }
@@ -69,12 +83,12 @@ void EventLoop::Run(Task<> task) {
     // Input precedes timers, so that a response that arrived during a stall is not a timeout.
     RunReadyCoroutines();
     reactor_->FireExpiredTimers();
-    while (!end_of_iteration_.empty() || !output_submitted_.empty()) {
-      (end_of_iteration_.empty() ? output_submitted_ : end_of_iteration_).NotifyOne();
+    while (!end_of_iteration_.empty()) {
+      end_of_iteration_.NotifyOne();
       RunReadyCoroutines();
     }
     if (scope.empty()) return;
-    reactor_->PollEvents();
+    reactor_->PollEvents(may_busy_poll_);
   }
 }
 

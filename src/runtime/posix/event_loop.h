@@ -32,11 +32,11 @@ class EventLoop {
   // Resumes when no other coroutine is ready, before the loop polls for events. Awaiting it before
   // a system call batches the work of one iteration.
   WaitQueue::Awaiter WaitForEndOfIteration() { return end_of_iteration_.Wait(); }
-  // Resumes after every waiter of WaitForEndOfIteration, still before the loop polls.
-  WaitQueue::Awaiter WaitUntilOutputIsSubmitted() { return output_submitted_.Wait(); }
   // Completes when `descriptor`, such as a pipe or a pidfd, is readable. Does not close it. A
   // descriptor has at most one waiter.
   Task<> WaitUntilReadable(int descriptor);
+
+  void AllowBusyPolling(bool is_allowed) { may_busy_poll_ = is_allowed; }
 
   Clock& clock();
   boost::asio::io_context& io_context();
@@ -51,7 +51,7 @@ class EventLoop {
 
   std::unique_ptr<Reactor> reactor_;
   WaitQueue end_of_iteration_;
-  WaitQueue output_submitted_;
+  bool may_busy_poll_ = true;
 };
 
 }  // namespace spindown

@@ -152,6 +152,8 @@ void IoRing::ReapCompletions() {
     --submitted_count_;
     if (--batch->pending_count == 0) batch->completed.NotifyOne();
   }
+  // The kernel tends to wake its worker on this core, where polling would delay it.
+  loop_.AllowBusyPolling(submitted_count_ == 0);
 }
 
 }  // namespace spindown

@@ -20,9 +20,19 @@ void SetOption(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof(value));
 }
 
-// Keepalive probes release the connection a minute after its peer's host has disappeared.
-void ConfigureConnection(int socket) {
+// Where BBR is the default, its pacing slows bulk transfers; see journal/event-loop.md. Reno is
+// always available to an unprivileged process.
+void SelectCongestionControl(int socket) {
+  for (const std::string name : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+  }
+}
+
+// Accepted sockets inherit the options of their listener. Keepalive probes release the connection a
+// minute after its peer's host has disappeared.
+void ConfigureSocket(int socket) {
   fcntl(socket, F_SETFD, FD_CLOEXEC);
+  SelectCongestionControl(socket);
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
@@ -43,7 +53,7 @@ class TcpListener final : public Listener {
                                           .resolve(address.host, std::to_string(address.port))
                                           .begin()),
         local_address_(FormatHostPort({address.host, acceptor_.local_endpoint().port()})) {
-    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    ConfigureSocket(acceptor_.native_handle());
     acceptor_.non_blocking(true);
   }
 
@@ -54,7 +64,7 @@ class TcpListener final : public Listener {
       error_code error;
       std::ignore = acceptor_.accept(socket, peer, error);
       if (!error) {
-        ConfigureConnection(socket.native_handle());
+        fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
         co_return std::make_unique<TcpStream>(loop_, std::move(socket), ToHostPort(peer));
       }
       if (error != boost::asio::error::would_block) {
@@ -107,7 +117,7 @@ class Connector {
     socket_ = TcpSocket(loop_.io_context());
     std::ignore = socket_.open(endpoint.protocol(), error);
     if (error) co_return error;
-    ConfigureConnection(socket_.native_handle());
+    ConfigureSocket(socket_.native_handle());
     // Lets a restarting server bind its port even if this socket got it as its ephemeral port.
     SetOption(socket_.native_handle(), SOL_SOCKET, SO_REUSEADDR, 1);
 

@@ -12,9 +12,6 @@ namespace {
 constexpr size_t kReceiveBufferSize = 192 * kKiB;
 // Longer reads bypass the receive buffer.
 constexpr size_t kMinDirectReadSize = 64 * kKiB;
-// A burst of input is forwarded in batches, so that the next process works on one batch while this
-// one works on the next. A message takes one to three reads.
-constexpr uint32_t kReadsPerBatch = 32;
 
 // Converts the return value of a non-blocking system call.
 Result<size_t> CheckTransfer(ssize_t size) {
@@ -37,8 +34,6 @@ TcpStream::TcpStream(EventLoop& loop, TcpSocket socket, HostPort peer)
 TcpStream::~TcpStream() { Close(); }
 
 Task<Result<size_t>> TcpStream::ReadSome(std::span<char> destination) {
-  batched_read_count_ = buffered_input_.empty() ? 1 : batched_read_count_ + 1;
-  if (batched_read_count_ % kReadsPerBatch == 0) co_await loop_.WaitUntilOutputIsSubmitted();
   if (!status_) co_return ForwardError(status_);
   if (!buffered_input_.empty()) co_return TakeBufferedInput(destination);
   // Waiting before each system call keeps a fast peer from starving the other connections.

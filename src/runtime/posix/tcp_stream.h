@@ -64,7 +64,6 @@ class TcpStream final : public ByteStream, private Timer {
 
   BufferPtr receive_buffer_;  // Null while no input is buffered: idle connections hold no memory.
   std::span<const char> buffered_input_;
-  uint32_t batched_read_count_ = 0;
 
   SendQueue send_queue_;
   WaitQueue data_queued_;

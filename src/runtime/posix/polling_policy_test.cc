@@ -1,0 +1,41 @@
+#include "runtime/posix/polling_policy.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace spindown {
+namespace {
+
+class PollingPolicyTest : public testing::Test {
+ protected:
+  // Repeats `waits` for a minute, and returns the share of that time that is spent polling.
+  double MeasurePollingShare(const std::vector<Duration>& waits) {
+    Duration polling_time{};
+    for (const TimePoint end_time = now + 1min; now < end_time;) {
+      for (const Duration wait : waits) {
+        if (policy.BeginWait(now)) {
+          polling_time += std::min(wait, PollingPolicy::kPollTimeout);
+          if (wait > PollingPolicy::kPollTimeout) policy.RecordPollTimeout(now);
+        }
+        now += wait;
+      }
+    }
+    return polling_time / 1.0min;
+  }
+
+  PollingPolicy policy;
+  TimePoint now;
+};
+
+TEST_F(PollingPolicyTest, LowEventRateNeverPolls) {
+  EXPECT_EQ(MeasurePollingShare({10us, 10us, 10us, 5ms}), 0);
+}
+
+TEST_F(PollingPolicyTest, TimeoutsSuspendPollingUntilWaitsAreShort) {
+  EXPECT_LT(MeasurePollingShare({50us, 50us, 50us, 600us}), 0.01);
+  EXPECT_GT(MeasurePollingShare({50us, 200us}), 0.95);
+}
+
+}  // namespace
+}  // namespace spindown
