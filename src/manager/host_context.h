@@ -26,6 +26,8 @@ struct HostContext : ManagerHostOptions {
   BlockCache cache;
   MemoryBudget memory;
 
+  TimePoint next_paced_relog_time;  // In model time.
+
   // These bound the node's concurrent background operations, and thereby their memory.
   Semaphore reclaim_slots{48};
   Semaphore copy_slots{8};

@@ -21,6 +21,16 @@ constexpr uint64_t kMaxBatchSize = kMiB;
 constexpr uint64_t kMaxBatchSizeInRecords = 4;
 // Client writes queue behind this much re-logged data at most, plus one record.
 constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
+// Of all volumes of a node, for re-logging that nothing waits for.
+constexpr double kPacedBytesPerSecond = 2 * kMiB;
+
+// True if the stream is only being moved off a node that stays powered.
+bool IsPlannedDrain(const Stream& stream) {
+  return stream.NeedsEvacuation() && !stream.is_damaged &&
+         std::ranges::all_of(stream.disks, [](const DiskStatus* disk) {
+           return disk->IsAvailable() && disk->power_state == NodePowerState::kOn;
+         });
+}
 
 }  // namespace
 
@@ -141,6 +151,12 @@ void Relogger::RequestTruncation(const Releases& releases) {
 Task<> Relogger::RelogRun(Run& run) {
   for (ByteRange remaining = run.range(); remaining.length > 0;) {
     const Releases releases = PlanReleases();
+    const bool is_paced =
+        !volume_.is_short_of_log_space && std::ranges::all_of(releases, [&](const auto& release) {
+          return IsPlannedDrain(volume_.streams.at(release.first));
+        });
+    const uint64_t max_batch_size = std::min(is_paced ? kMaxUncommittedSize : kMaxBatchSize,
+                                             kMaxBatchSizeInRecords * writer_.GetMaxRecordSize());
     std::vector<Redirect> entries;
     uint64_t data_size = 0;
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
@@ -150,9 +166,7 @@ Task<> Relogger::RelogRun(Run& run) {
         entries.push_back(entry);
         data_size += entry.data_size();
       }
-      return entries.size() < kMaxBatchEntryCount &&
-             data_size <
-                 std::min(kMaxBatchSize, kMaxBatchSizeInRecords * writer_.GetMaxRecordSize());
+      return entries.size() < kMaxBatchEntryCount && data_size < max_batch_size;
     });
     if (entries.empty()) break;
     remaining = MakeRange(entries.back().end(), remaining.end());
@@ -161,6 +175,11 @@ Task<> Relogger::RelogRun(Run& run) {
     reader.AddEntries(run, entries);
     if (const Result<> read = co_await reader.Read()) {
       co_await AppendCopies(run, entries, reader.TakeData());
+      if (!is_paced) continue;
+      TimePoint& next_time = volume_.host.next_paced_relog_time;
+      next_time = std::max(next_time, volume_.model_clock.GetTime()) +
+                  FromSeconds(static_cast<double>(data_size) / kPacedBytesPerSecond);
+      co_await volume_.model_clock.SleepUntil(next_time);
     } else {
       volume_.RecordProbe("manager.relog_read_failed");
       co_await volume_.clock.SleepFor(kMinCheckInterval);

@@ -12,7 +12,7 @@ constexpr size_t kGroupSize = 4;
 // What one group should take: a share of the disks' transfer rate, a rate of writes, and a
 // byte rate that leaves time to spin up the next disks before a log fills.
 constexpr Duration kMinFillTime = 2min;
-constexpr double kGroupTransferShare = 0.25;
+constexpr double kGroupTransferShare = 0.15;
 constexpr double kGroupWritesPerSecond = 5000;
 // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
 constexpr double kMinVolumeLoad = 1.0 / 400;
@@ -23,9 +23,10 @@ constexpr double kEmptyDiskCost = 1;
 constexpr double kSharedDiskCost = 1.75;
 constexpr double kReplacementMargin = 0.5;
 constexpr double kFullLogCost = 100;
-constexpr double kFullLogFraction = 0.75;
+// A log is replaced at this share of the fill at which its logger asks managers to re-log.
+constexpr double kFullLogShare = 0.93;
 // A read rate of this share of a disk's limit costs 1, because appends delay those reads.
-constexpr double kUnitCostReadShare = 0.04;
+constexpr double kUnitCostReadShare = 0.03;
 
 double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) {
   const double transfer_load =
@@ -55,7 +56,8 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
     cost += kFullLogCost / 2;
   if (!model.CanHostLog(disk)) cost += 2 * kFullLogCost;
   const double fill = disk.report.log_fill_fraction;
-  return cost + (fill * (fill > kFullLogFraction ? kFullLogCost : kReplacementMargin / 2));
+  const bool is_full = fill > kFullLogShare * model.config.logger.release_fill_fraction;
+  return cost + (fill * (is_full ? kFullLogCost : kReplacementMargin / 2));
 }
 
 // Returns the cheapest disk that is in no group, on a node that `members` do not use.
