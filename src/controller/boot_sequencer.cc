@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t kMaxBackoffExponent = 3;
 constexpr int kPowerOnAttemptCount = 3;
 constexpr Duration kCommandRetryDelay = 1s;
+// A stream that is still on a failed node after this time cannot be re-logged without that node.
+constexpr Duration kRelogTimeout = 90s;
 constexpr Duration kMaxEvidenceAge = 1500ms;  // Includes the timeout of RequestHeartbeat.
 
 // Keeps `node` in `nodes` until the returned object is destroyed.
@@ -138,18 +140,12 @@ bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
   return found != backoffs_.end() && context_.GetTime() < found->second.next_attempt_time;
 }
 
-// Managers normally move their streams off a failed node long before its reset.
 bool BootSequencer::HasPriority(const NodeEntry& node) const {
   if (restarting_nodes_.contains(node.id())) return true;
   if (node.power_state() != NodePowerState::kFailed) return false;
-  return (IsResetDue(node) && node.SumOccupancy().stream_count > 0) ||
-         HoldsOnlyCopy(context_.cluster, node.id());
-}
-
-bool BootSequencer::IsResetDue(const NodeEntry& node) const {
-  // A server that was already off at the election lost its power together with the controller.
-  if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
-  return context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+  const bool has_needed_log = node.SumOccupancy().stream_count > 0 &&
+                              context_.GetTime() - node.state_change_time >= kRelogTimeout;
+  return has_needed_log || HoldsOnlyCopy(context_.cluster, node.id());
 }
 
 // Only an emergency leaves streams on a node that is off.
@@ -159,8 +155,12 @@ bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
 }
 
 bool BootSequencer::ShouldReset(const NodeEntry& node) const {
-  return node.power_state() == NodePowerState::kFailed && IsResetDue(node) && !IsBackingOff(node) &&
-         !IsCapExcluding(node);
+  if (node.power_state() != NodePowerState::kFailed || IsBackingOff(node) || IsCapExcluding(node)) {
+    return false;
+  }
+  // A server that was already off at the election lost its power together with the controller.
+  if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
+  return context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
 }
 
 bool BootSequencer::WouldExceedCap(const NodeEntry& node) const {
@@ -178,12 +178,11 @@ bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
 
 // A failed server gives up its power only if the cap is exceeded or delays a planned boot.
 bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
-  const std::optional<PowerCap>& cap = context_.cap;
-  if (!cap || context_.planner.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0 ||
-      HasPriority(node)) {
+  if (!context_.cap || context_.planner.ShouldBePowered(node.id()) || HasPriority(node)) {
     return false;
   }
-  return node.power_state() != NodePowerState::kFailed || WouldExceedCap(node) ||
+  if (node.power_state() != NodePowerState::kFailed) return node.SumOccupancy().stream_count == 0;
+  return WouldExceedCap(node) ||
          std::ranges::any_of(context_.cluster.nodes(), [&](const auto& entry) {
            return ShouldBoot(entry.second) && WouldExceedCap(entry.second);
          });

@@ -60,6 +60,7 @@ TEST_F(CapTest, ExchangeUnderHardCapPowersOffFirst) {
 }
 
 TEST_F(CapTest, CrashedServerIsForcedOffBeforeItsReplacementBoots) {
+  AddStream(CreateVolume(), 3, 4);
   SetCap({.shed_percent = 30});
   GetServer(4).Crash();
   ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
