@@ -9,7 +9,7 @@
 namespace spindown {
 namespace {
 
-// Time for the nodes to notice an election and find the new leader.
+// Time for the first node to notice an election and find the new leader.
 constexpr Duration kElectionGracePeriod = 1s;
 constexpr Duration kFirstReportPollInterval = 20ms;
 // Bounds the wait for the first reports while nodes keep joining.
@@ -33,18 +33,18 @@ Task<> FailureDetector::WaitForFirstReports() {
   for (const auto& [id, node] : nodes) {
     if (node.is_running()) RequestHeartbeat(context_, node);
   }
-  const Duration timeout = context_.config.controller.failure_timeout + kElectionGracePeriod;
-  const TimePoint final_deadline = context_.GetTime() + timeout + kMaxFirstReportWait;
-  TimePoint deadline = final_deadline;
-  for (ptrdiff_t previous_count = 0; context_.GetTime() < deadline;) {
-    const ptrdiff_t missing_count = std::ranges::count_if(nodes, [](const auto& entry) {
+  const auto count_missing_reports = [&] {
+    return std::ranges::count_if(nodes, [](const auto& entry) {
       return entry.second.is_running() && !entry.second.report_time;
     });
-    if (missing_count == 0) co_return;
-    if (std::exchange(previous_count, missing_count) != missing_count) {
-      deadline = std::min(final_deadline, context_.GetTime() + timeout);
-    }
+  };
+  const Duration timeout = context_.config.controller.failure_timeout;
+  TimePoint deadline = context_.GetTime() + timeout + kElectionGracePeriod;
+  const TimePoint final_deadline = deadline + kMaxFirstReportWait;
+  for (auto count = count_missing_reports(); count > 0 && context_.GetTime() < deadline;) {
     co_await context_.runtime.clock.SleepFor(kFirstReportPollInterval);
+    const auto previous_count = std::exchange(count, count_missing_reports());
+    if (count != previous_count) deadline = std::min(final_deadline, context_.GetTime() + timeout);
   }
 }
 

@@ -50,8 +50,10 @@ Task<Result<>> Leader::Start(WallTime process_start_time) {
   context_.events.RecordEvent(
       "leader_elected", kClusterSubject,
       fmt::format("{} leads term {}", context_.runtime.network.GetLocalAddress(), context_.term));
-  co_await failure_detector_.Start();
-  co_await meter_.CollectReadings(context_.GetTime() + kRefreshTimeout);
+  TaskScope collections;
+  collections.Spawn(failure_detector_.Start());
+  collections.Spawn(meter_.CollectReadings(context_.GetTime() + kRefreshTimeout));
+  co_await collections.Join();
   meter_.StartPolling();
   shutdown_.ResumeEmergency(process_start_time);
   tasks_.Spawn(RunControlLoop());
@@ -147,6 +149,7 @@ Task<> Leader::RunControlLoop() {
     boots_.ApplyPlan();
     publisher_.PublishPlan();
     repairs_.ApplyPlan();
+    volumes_.ApplyPlan();
     timeline_.Update();
     co_await clock.SleepFor(kMinPlanInterval +
                             kMinPlanIntervalPerNode * std::ssize(context_.cluster.nodes()));

@@ -14,13 +14,19 @@ constexpr Duration kMaxPollDelay = 1s;
 }  // namespace
 
 Task<> PowerMeter::CollectReadings(TimePoint deadline) {
-  for (auto& [id, node] : context_.cluster.nodes()) tasks_.Spawn(ReadNode(node));
+  for (auto& [id, node] : context_.cluster.nodes()) tasks_.Spawn(PollNode(node));
   while (!pending_nodes_.empty()) {
     if (!co_await context_.runtime.clock.WaitUntil(completed_, deadline)) co_return;
   }
 }
 
 Task<> PowerMeter::ReadNode(NodeEntry& node) {
+  while (pending_nodes_.contains(node.id())) co_await completed_.Wait();
+  co_await PollNode(node);
+}
+
+// Does nothing if a reading of `node` is in progress.
+Task<> PowerMeter::PollNode(NodeEntry& node) {
   const NodeRecord& record = node.record();
   const TimePoint start_time = poll_times_[record.id] = context_.GetTime();
   if (record.bmc_url.empty() || record.is_removed || !pending_nodes_.insert(record.id).second) {
@@ -28,7 +34,7 @@ Task<> PowerMeter::ReadNode(NodeEntry& node) {
   }
   Result<BmcReading> reading = co_await context_.bmc.GetReading(record.bmc_url);
   pending_nodes_.erase(record.id);
-  if (pending_nodes_.empty()) completed_.NotifyAll();
+  completed_.NotifyAll();
   if (!std::exchange(node.is_bmc_silent, !reading) && !reading) {
     context_.runtime.probes.RecordHit("controller.bmc_silent");
     context_.events.RecordEvent("bmc_silent", FormatNodeName(record.id), reading.error().message);
@@ -82,7 +88,7 @@ Task<> PowerMeter::PollPeriodically() {
       delay = std::min(delay, interval);
       const TimePoint poll_time = poll_times_[id];
       if (poll_time < node.state_change_time || context_.GetTime() - poll_time >= interval) {
-        tasks_.Spawn(ReadNode(node));
+        tasks_.Spawn(PollNode(node));
       }
     }
     co_await context_.runtime.clock.SleepFor(delay);

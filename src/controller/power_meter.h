@@ -21,7 +21,7 @@ class PowerMeter {
   void StartPolling() { tasks_.Spawn(PollPeriodically()); }
   // Requests a reading from every BMC, and waits for them until `deadline`.
   Task<> CollectReadings(TimePoint deadline);
-  // Does nothing if a reading of `node` is in progress. Keeps the last reading on failure.
+  // Requests a new reading and waits for it. Keeps the last reading on failure.
   Task<> ReadNode(NodeEntry& node);
 
   // These fall back on the configured values without a reading. A pending boot counts in full.
@@ -31,6 +31,7 @@ class PowerMeter {
 
  private:
   Duration GetPollInterval(const NodeEntry& node) const;
+  Task<> PollNode(NodeEntry& node);
   Task<> PollPeriodically();
 
   LeaderContext& context_;

@@ -1,6 +1,7 @@
 #include "controller/volume_service.h"
 
 #include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
@@ -21,9 +22,19 @@ constexpr Duration kGarbageHintTimeout = 5s;
 // Only the first creations of a burst wait for spin-ups; see journal/controller.md.
 constexpr uint32_t kMaxAwaitedCreationCount = 8;
 constexpr Duration kCreationBurstGap = 1min;
+constexpr Duration kCommandRetention = 24h;
 // Model time.
 constexpr Duration kSleepTimeout = 5min;
 constexpr Duration kStandbyTimeout = 75s;
+
+// Keyed by volume ID: the last `volume sleep` or `volume wake`.
+struct CommandRecord {
+  static constexpr std::string_view kKeyPrefix = "commands/";
+
+  VolumeId id = 0;
+  bool should_sleep = false;
+  WallTime time;
+};
 
 Result<> ValidateName(std::string_view kind, std::string_view name) {
   const auto is_allowed = [](char character) {
@@ -78,11 +89,33 @@ Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::st
 
 Task<Result<>> VolumeService::Load() {
   std::optional<VolumeCounterRecord> counter;
-  Result<> loaded = co_await context_.store.LoadSingleton(counter);
+  if (Result<> loaded = co_await context_.store.LoadSingleton(counter); !loaded) co_return loaded;
   if (counter) last_id_ = counter->last_id;
   const auto& volumes = context_.cluster.volumes();
   if (!volumes.empty()) last_id_ = std::max(last_id_, volumes.rbegin()->first);
-  co_return loaded;
+
+  const auto commands = co_await context_.store.List<CommandRecord>();
+  if (!commands) co_return ForwardError(commands);
+  for (const auto& [command, revision] : *commands) {
+    const Duration age =
+        std::max<Duration>(context_.runtime.clock.GetWallTime() - command.time, 0s);
+    if (age > kCommandRetention || !volumes.contains(command.id)) continue;
+    const Duration model_age = FromSeconds(ToSeconds(age) * context_.config.time_scale);
+    context_.cluster.FindVolume(command.id)->observation.command = {
+        command.should_sleep, context_.runtime.model_clock.GetTime() - model_age};
+  }
+  co_return {};
+}
+
+// A later leader must not obey a sleep command that a read has ended.
+void VolumeService::ApplyPlan() {
+  for (auto& [id, volume] : context_.cluster.observation().volumes) {
+    if (volume.command && volume.command->should_sleep &&
+        context_.planner.plan().volumes.at(id).power_state != VolumePowerState::kSleeping) {
+      volume.command.reset();
+      tasks_.Spawn(DeleteCommand(id));
+    }
+  }
 }
 
 Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specification) {
@@ -139,8 +172,8 @@ Task<Result<>> VolumeService::DeleteVolume(VolumeId id) {
   const std::string name = (*volume)->record().name;
   const Result<Revision> deleted = co_await context_.store.Write(
       {.deletes = {MakeKey<VolumeRecord>(id), MakeKey<VolumeNameRecord>(name),
-                   MakeKey<EpochRecord>(id), MakeKey<VolumeState>(id),
-                   MakeKey<HistoryRecord>(id)}});
+                   MakeKey<EpochRecord>(id), MakeKey<VolumeState>(id), MakeKey<HistoryRecord>(id),
+                   MakeKey<CommandRecord>(id)}});
   if (!deleted) co_return ForwardError(deleted);
 
   const VolumeStatus status = GetVolumeStatus(context_, **volume);
@@ -163,10 +196,10 @@ Task<Result<>> VolumeService::SleepVolume(VolumeId id) {
     co_return MakeError(ErrorCode::kConflict, "volume {} has the class latency, which never sleeps",
                         (*volume)->record().name);
   }
-  (*volume)->observation.command = {true, context_.runtime.model_clock.GetTime()};
+  if (Result<> set = co_await SetCommand(id, true); !set) co_return set;
   Result<> slept = co_await WaitForVolume(
       id, "go to sleep", context_.ToClockDuration(kSleepTimeout) + kOperationSlack,
-      [&](const VolumeEntry& entry) { return IsSleeping(entry); });
+      [&](const VolumeEntry& entry) { return IsSleeping(entry) || !entry.observation.command; });
   if (!slept) co_return slept;
   // The I/O of other volumes can keep a disk spinning, so a timeout is no failure.
   std::ignore = co_await WaitForVolume(
@@ -176,11 +209,27 @@ Task<Result<>> VolumeService::SleepVolume(VolumeId id) {
 }
 
 Task<Result<>> VolumeService::WakeVolume(VolumeId id) {
-  const Result<VolumeEntry*> volume = GetVolume(id);
-  if (!volume) co_return ForwardError(volume);
-  (*volume)->observation.command = {false, context_.runtime.model_clock.GetTime()};
+  if (Result<> set = co_await SetCommand(id, false); !set) co_return set;
   co_return co_await WaitForVolume(id, "wake", GetWakeTimeout(),
                                    [&](const VolumeEntry& entry) { return IsAwake(entry); });
+}
+
+Task<Result<>> VolumeService::SetCommand(VolumeId id, bool should_sleep) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<VolumeEntry*> volume = GetVolume(id);
+  if (!volume) co_return ForwardError(volume);
+  const CommandRecord record{id, should_sleep, context_.runtime.clock.GetWallTime()};
+  const Result<Revision> saved = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+  if (!saved) co_return ForwardError(saved);
+  (*volume)->observation.command = {should_sleep, context_.runtime.model_clock.GetTime()};
+  co_return {};
+}
+
+Task<> VolumeService::DeleteCommand(VolumeId id) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const auto deleted = co_await context_.store.Write({.deletes = {MakeKey<CommandRecord>(id)}});
+  if (!deleted)
+    spdlog::warn("cannot delete the command of volume {}: {}", id, deleted.error().message);
 }
 
 // Returns the number of creations in the current burst, including this one.

@@ -25,6 +25,8 @@ class VolumeService {
       : context_(context), assigner_(assigner) {}
 
   Task<Result<>> Load();
+  void ApplyPlan();
+
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
   Task<Result<>> DeleteVolume(VolumeId id);
@@ -34,6 +36,8 @@ class VolumeService {
  private:
   using VolumePredicate = std::function<bool(const VolumeEntry&)>;
 
+  Task<Result<>> SetCommand(VolumeId id, bool should_sleep);
+  Task<> DeleteCommand(VolumeId id);
   uint32_t CountCreation();
   Result<VolumeEntry*> GetVolume(VolumeId id) const;
   Result<VolumeRecord> MakeRecord(const VolumeSpecification& specification) const;
@@ -52,6 +56,7 @@ class VolumeService {
   VolumeId last_id_ = 0;
   uint32_t burst_creation_count_ = 0;
   TimePoint burst_end_time_;
+  TaskScope tasks_;
 };
 
 }  // namespace spindown

@@ -60,6 +60,18 @@ TEST_F(VolumeServiceTest, SleepAndWakeCompleteWhenTheDisksHaveFollowed) {
   EXPECT_EQ(CountEvents("volume_active"), 1);
 }
 
+TEST_F(VolumeServiceTest, SleepCommandSurvivesFailoverUntilTheVolumeWakes) {
+  const VolumeId volume = CreateVolume();
+  ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(volume, true)));
+  ReplaceLeader();
+  EXPECT_EQ(GetLeader().plan().volumes.at(volume).power_state, VolumePowerState::kSleeping);
+  script.ignores_commands = true;
+  world.RunFor(6s);
+  script.ignores_commands = false;
+  ReplaceLeader();
+  EXPECT_EQ(GetLeader().plan().volumes.at(volume).power_state, VolumePowerState::kActive);
+}
+
 TEST_F(VolumeServiceTest, LatencyClassRefusesSleep) {
   const VolumeId volume = CreateVolume();
   ASSERT_TRUE(Await(GetLeader().UpdateVolume(volume, {.volume_class = VolumeClass::kLatency})));

@@ -44,8 +44,8 @@ bool ScriptedPolicy::ShouldBeOff(NodeId node, const std::optional<PowerCap>& cap
 
 PowerPlan ScriptedPolicy::MakePlan(const ClusterObservation& cluster,
                                    const std::optional<PowerCap>& cap) const {
-  const auto is_sleeping = [](const auto& entry) {
-    return entry.second.command && entry.second.command->should_sleep;
+  const auto is_sleeping = [&](const auto& entry) {
+    return !script_.ignores_commands && entry.second.command && entry.second.command->should_sleep;
   };
   DiskPlan disk_plan;
   if (std::ranges::all_of(cluster.volumes, is_sleeping)) disk_plan.directive.idle_timeout = 1s;

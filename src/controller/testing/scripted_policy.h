@@ -16,6 +16,7 @@ struct PolicyScript {
   // Each is off while the machine cap is at most the mapped value.
   std::map<NodeId, uint32_t> off_nodes_by_machine_cap;
   std::string cap_obstacle;
+  bool ignores_commands = false;
   NodeId preferred_manager = 1;
   std::map<VolumeId, std::string> histories;
 };
