@@ -63,8 +63,13 @@ struct Encoder {
   void Write(const Payload& value);
 
   void WriteVarint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7U) fields.push_back(static_cast<char>(value | 0x80U));
-    fields.push_back(static_cast<char>(value));
+    constexpr size_t kMaxVarintSize = 10;
+    size_t size = fields.size();
+    fields.resize_and_overwrite(size + kMaxVarintSize, [&](char* bytes, size_t /*capacity*/) {
+      for (; value >= 0x80; value >>= 7U) bytes[size++] = static_cast<char>(value | 0x80U);
+      bytes[size] = static_cast<char>(value);
+      return size + 1;
+    });
   }
 };
 

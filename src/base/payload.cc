@@ -17,14 +17,14 @@ Payload Payload::FromBytes(std::string_view bytes) {
 
 void Payload::AppendToNonempty(Segment&& segment) {
   const uint64_t new_size = size() + segment.length;
-  if (Segment& last = parts_ ? parts_->back() : whole_; last.IsContinuedBy(segment)) {
+  if (Segment& last = parts_.empty() ? whole_ : parts_.back(); last.IsContinuedBy(segment)) {
     last.length += segment.length;
   } else {
-    if (!parts_) {
-      parts_ = std::make_unique<Segments>();
-      parts_->push_back(std::exchange(whole_, {}));
+    if (parts_.empty()) {
+      parts_.reserve(4);
+      parts_.push_back(std::exchange(whole_, {}));
     }
-    parts_->push_back(std::move(segment));
+    parts_.push_back(std::move(segment));
   }
   whole_.length = new_size;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <boost/container/vector.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 
 #include <cstddef>
@@ -66,15 +67,13 @@ class Payload {
  public:
   Payload() = default;
   explicit Payload(Segment segment) { Append(std::move(segment)); }
-  Payload(const Payload& other)
-      : whole_(other.whole_),
-        parts_(other.parts_ ? std::make_unique<Segments>(*other.parts_) : nullptr) {}
+  Payload(const Payload&) = default;
   // Leaves `other` empty.
   Payload(Payload&& other) noexcept
       : whole_(std::exchange(other.whole_, {})), parts_(std::move(other.parts_)) {}
   Payload& operator=(Payload other) noexcept {
     whole_ = std::move(other.whole_);
-    parts_ = std::move(other.parts_);
+    parts_.swap(other.parts_);
     return *this;
   }
 
@@ -90,7 +89,7 @@ class Payload {
   uint64_t size() const { return whole_.length; }
   bool empty() const { return whole_.length == 0; }
   std::span<const Segment> segments() const {
-    if (parts_) return {parts_->data(), parts_->size()};
+    if (!parts_.empty()) return {parts_.data(), parts_.size()};
     return {&whole_, empty() ? 0U : 1U};
   }
 
@@ -109,7 +108,7 @@ class Payload {
   // Requires offset + length <= size(). Linear in the segment count.
   Payload Slice(uint64_t offset, uint64_t length) const {
     SPINDOWN_CHECK(offset + length <= size());
-    return parts_ ? SliceParts(offset, length) : Payload(whole_.Slice(offset, length));
+    return parts_.empty() ? Payload(whole_.Slice(offset, length)) : SliceParts(offset, length);
   }
 
   // Both require a payload without tags. CopyTo requires destination.size() == size().
@@ -117,14 +116,18 @@ class Payload {
   std::string ToString() const;
 
  private:
-  using Segments = absl::InlinedVector<Segment, 3>;
+  using Segments = boost::container::vector<
+      Segment, std::allocator<Segment>,
+      boost::container::vector_options_t<
+          boost::container::stored_size<uint32_t>,
+          boost::container::growth_factor<boost::container::growth_factor_100>>>;
 
   void AppendToNonempty(Segment&& segment);
   Payload SliceParts(uint64_t offset, uint64_t length) const;
 
   // The only segment. With several segments, only its length is set, and `parts_` holds them.
   Segment whole_;
-  std::unique_ptr<Segments> parts_;
+  Segments parts_;
 };
 
 }  // namespace spindown

@@ -100,7 +100,12 @@ std::vector<std::string> ListPolicies(const SimulateOptions& options, std::strin
 }
 
 std::string DescribeWorkload(const WorkloadOptions& workload) {
-  if (workload.trace_paths.empty()) return "Synthetic workload " + workload.workload_name;
+  if (workload.trace_paths.empty()) {
+    const std::string load = workload.load_factor == 1
+                                 ? ""
+                                 : fmt::format(" at {:g} times its load", workload.load_factor);
+    return fmt::format("Synthetic workload {}{}", workload.workload_name, load);
+  }
   std::vector<std::string> names;
   names.reserve(workload.trace_paths.size());
   for (const std::filesystem::path path : workload.trace_paths) names.push_back(path.filename());

@@ -41,8 +41,10 @@ class TimerQueue {
     uint64_t sequence = 0;
     Timer* timer = nullptr;
 
-    bool Precedes(const Entry& other) const {
-      return deadline != other.deadline ? deadline < other.deadline : sequence < other.sequence;
+    bool Precedes(const Entry& other) const { return GetSortKey() < other.GetSortKey(); }
+    // One wide comparison has no branch to mispredict.
+    __int128_t GetSortKey() const {
+      return (static_cast<__int128_t>(deadline.time_since_epoch().count()) << 64U) | sequence;
     }
   };
 

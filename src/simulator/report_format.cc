@@ -45,7 +45,7 @@ constexpr auto kSummaryRows = std::to_array<SummaryRow>({
     {"Longest read in fault windows, ms", "/fault_windows/read_max_ms", 1},
     {"Recovery after power returned, s", "/power_cut/recovery_seconds", 1},
     {"Most start/stop cycles a day", "/max_disk_cycles_per_day", 1},
-    {"Shed reserve held, %", "/shed_reserve/held_fraction", 1, 100},
+    {"Shed reserve held, %", "/shed_reserve/held_fraction", 2, 100},
     {"Log wraps", "/log_wrap_count"},
     {"Failed reads", "/failed_read_count"},
     {"Stale reads", "/stale_read_count"},

@@ -20,7 +20,7 @@ class MixedPage {
   void Write(uint64_t offset, const Segment& segment);
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
-  void PrefetchRun(uint64_t offset) const { __builtin_prefetch(&runs_[EstimateRunIndex(offset)]); }
+  void PrefetchRun(uint64_t offset) const { PrefetchOnce(&runs_[EstimateRunIndex(offset)]); }
   // Frees the memory that is reserved for further writes.
   void ShrinkToFit();
   bool empty() const { return runs_.empty(); }

@@ -80,7 +80,7 @@ std::vector<ByteRange> SparseContents::ListStoredRanges() const {
 void SparseContents::SharePages(std::span<const SparseContents> references) {
   for (auto& [index, page] : tag_pages_) {
     if (page->is_shared() || page->tag_prefix() >= references.size()) continue;
-    const TagPage* const reference =
+    TagPage* const reference =
         references[page->tag_prefix()].FindTagPage(page->origin() / kContentsPageSize);
     if (reference != nullptr && *reference == *page) page = reference;
   }
@@ -89,7 +89,7 @@ void SparseContents::SharePages(std::span<const SparseContents> references) {
 void SparseContents::PrefetchPage(uint64_t offset) const {
   const uint64_t page_index = offset / kContentsPageSize;
   if (const TagPage* const tag_page = FindTagPage(page_index)) {
-    __builtin_prefetch(tag_page);
+    PrefetchOnce(tag_page);
   } else if (const auto page = mixed_pages_.find(page_index); page != mixed_pages_.end()) {
     page->second.PrefetchRun(offset % kContentsPageSize);
   }
@@ -99,7 +99,7 @@ void SparseContents::PrefetchRuns(uint64_t offset) const {
   if (const TagPage* const page = FindTagPage(offset / kContentsPageSize)) page->PrefetchRuns();
 }
 
-const TagPage* SparseContents::FindTagPage(uint64_t page_index) const {
+TagPage* SparseContents::FindTagPage(uint64_t page_index) const {
   const auto entry = tag_pages_.find(page_index);
   return entry == tag_pages_.end() ? nullptr : entry->second.get();
 }
@@ -120,17 +120,15 @@ void SparseContents::WriteInPage(uint64_t page_index, uint64_t offset, const Seg
 
 bool SparseContents::TryWriteInTagPage(uint64_t page_index, uint64_t offset,
                                        const Segment& segment) {
-  const auto entry = tag_pages_.find(page_index);
-  const TagPage* const old_page = entry == tag_pages_.end() ? nullptr : entry->second.get();
-  if (!TagPage::CanStore(old_page, offset, segment)) return false;
-  TagPagePtr new_page = TagPage::Overwrite(old_page, offset, segment);
-  if (old_page == nullptr) {
-    if (new_page) tag_pages_.emplace(page_index, std::move(new_page));
-  } else if (new_page) {
-    entry->second = std::move(new_page);
-  } else {
-    tag_pages_.erase(entry);
+  auto entry = tag_pages_.find(page_index);
+  const bool exists = entry != tag_pages_.end();
+  if (!TagPage::CanStore(exists ? entry->second.get() : nullptr, offset, segment)) return false;
+  if (!exists) {
+    if (segment.is_zero()) return true;
+    entry = tag_pages_.try_emplace(page_index).first;
   }
+  TagPage::Write(entry->second, offset, segment);
+  if (!entry->second) tag_pages_.erase(entry);
   return true;
 }
 

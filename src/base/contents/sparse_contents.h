@@ -38,7 +38,7 @@ class SparseContents {
   void PrefetchRuns(uint64_t offset) const;
 
  private:
-  const TagPage* FindTagPage(uint64_t page_index) const;
+  TagPage* FindTagPage(uint64_t page_index) const;
   void WriteInPage(uint64_t page_index, uint64_t offset, const Segment& segment);
   bool TryWriteInTagPage(uint64_t page_index, uint64_t offset, const Segment& segment);
   MixedPage ExtractTagPage(uint64_t page_index);

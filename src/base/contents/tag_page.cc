@@ -14,12 +14,13 @@ bool TagPage::CanStore(const TagPage* page, uint64_t offset, const Segment& segm
          segment.position - offset == page->origin_;
 }
 
-TagPagePtr TagPage::Overwrite(const TagPage* page, uint64_t offset, const Segment& segment) {
+void TagPage::Write(TagPagePtr& page, uint64_t offset, const Segment& segment) {
+  if (!page) page = Allocate(segment.position - offset, segment.tag >> kTagSuffixBits, 0);
   Run written{.tag_suffix = segment.tag,
               .first_sector = offset / kSectorSize,
               .end_sector = (offset + segment.length) / kSectorSize};
   // The runs in [first, last) overlap or adjoin the written one.
-  const std::span<const Run> runs = page != nullptr ? page->runs() : std::span<const Run>();
+  const std::span<const Run> runs = page->runs();
   const auto first = std::ranges::partition_point(
       runs, [&](Run run) { return run.end_sector < written.first_sector; });
   const auto last = std::find_if(first, runs.end(),
@@ -41,15 +42,26 @@ TagPagePtr TagPage::Overwrite(const TagPage* page, uint64_t offset, const Segmen
   if (first != last)
     add_replacement({last[-1].tag_suffix, written.end_sector, last[-1].end_sector});
 
-  const size_t run_count = runs.size() - (last - first) + replacements.size();
-  if (run_count == 0) return nullptr;
-  auto* const result = ::new (::operator new(sizeof(TagPage) + (run_count * sizeof(Run))))
-      TagPage(page != nullptr ? page->origin_ : segment.position - offset,
-              page != nullptr ? page->tag_prefix_ : segment.tag >> kTagSuffixBits, run_count);
-  Run* output = std::copy(runs.begin(), first, reinterpret_cast<Run*>(result + 1));
-  for (const Run run : replacements) *output++ = run;
-  std::copy(last, runs.end(), output);
-  return result;
+  ReplaceRuns(page, first - runs.begin(), last - first, {replacements.data(), replacements.size()});
+  if (page->run_count_ == 0) page = nullptr;
+}
+
+void TagPage::ReplaceRuns(TagPagePtr& page, size_t index, size_t count,
+                          std::span<const Run> replacements) {
+  const std::span<const Run> old_runs = page->runs();
+  const size_t run_count = old_runs.size() - count + replacements.size();
+  TagPagePtr old_page;
+  if (page->is_shared() || GetAllocationSize(run_count) != GetAllocationSize(old_runs.size())) {
+    old_page = std::exchange(page, Allocate(page->origin_, page->tag_prefix_, run_count));
+    std::ranges::copy(old_runs.first(index), page->mutable_runs());
+  }
+  Run* const replaced = page->mutable_runs() + index;
+  const std::span<const Run> tail = old_runs.subspan(index + count);
+  if (tail.data() != replaced + replacements.size()) {
+    std::memmove(replaced + replacements.size(), tail.data(), tail.size_bytes());
+  }
+  std::ranges::copy(replacements, replaced);
+  page->run_count_ = run_count;
 }
 
 void TagPage::Read(ByteRange range, Payload& output) const {
@@ -71,12 +83,12 @@ void TagPage::Read(ByteRange range, Payload& output) const {
 
 void TagPage::PrefetchRuns() const {
   constexpr size_t kRunsPerCacheLine = 8;
-  constexpr size_t kMaxLineCount = 16;
+  constexpr size_t kMaxLineCount = 12;
   const size_t stride = std::max(kRunsPerCacheLine, run_count_ / kMaxLineCount);
   for (size_t index = stride - 1; index < run_count_; index += stride) {
-    __builtin_prefetch(&runs()[index]);
+    PrefetchOnce(&runs()[index]);
   }
-  __builtin_prefetch(&runs().back());
+  PrefetchOnce(&runs().back());
 }
 
 bool TagPage::operator==(const TagPage& other) const {

@@ -2,6 +2,7 @@
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -16,18 +17,21 @@ inline constexpr uint64_t kContentsPageSize = 4 * kMiB;
 // The bits of a tag above these are its prefix.
 inline constexpr unsigned kTagSuffixBits = 36;
 
-class TagPage;
-using TagPagePtr = boost::intrusive_ptr<const TagPage>;
+// Loads a cache line that is used once, so it displaces no line that is used often.
+inline void PrefetchOnce(const void* address) { __builtin_prefetch(address, 0, 0); }
 
-// An immutable page of SparseContents that takes 8 bytes for each run of sectors with one tag. All
+class TagPage;
+using TagPagePtr = boost::intrusive_ptr<TagPage>;
+
+// A copy-on-write page of SparseContents that takes 8 bytes a run of sectors with one tag. All
 // its tags have one prefix, and their positions are at one distance from their offsets, as in a
 // home. Offsets are relative to the page.
 class TagPage {
  public:
   // In both functions, a null `page` is a page of zeros.
   static bool CanStore(const TagPage* page, uint64_t offset, const Segment& segment);
-  // Returns `page` with `segment` written at `offset`. Requires CanStore.
-  static TagPagePtr Overwrite(const TagPage* page, uint64_t offset, const Segment& segment);
+  // Replaces `page` if it is shared or its capacity changes. Requires CanStore.
+  static void Write(TagPagePtr& page, uint64_t offset, const Segment& segment);
 
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
@@ -50,23 +54,38 @@ class TagPage {
   TagPage(uint64_t origin, uint32_t tag_prefix, uint16_t run_count)
       : origin_(origin), tag_prefix_(tag_prefix), run_count_(run_count) {}
 
+  // Rounds up to three significant bits, as the allocator does anyway.
+  static size_t GetAllocationSize(size_t run_count) {
+    const size_t size = sizeof(TagPage) + (run_count * sizeof(Run));
+    const size_t mask = (std::bit_floor(size) / 4) - 1;
+    return (size + mask) & ~mask;
+  }
+  // Replaces `count` runs from `index`. Requires a page that is not null.
+  static void ReplaceRuns(TagPagePtr& page, size_t index, size_t count,
+                          std::span<const Run> replacements);
+  static TagPagePtr Allocate(uint64_t origin, uint32_t tag_prefix, size_t run_count) {
+    return ::new (::operator new(GetAllocationSize(run_count)))
+        TagPage(origin, tag_prefix, run_count);
+  }
+
+  Run* mutable_runs() { return reinterpret_cast<Run*>(this + 1); }
   // Sorted and disjoint. They follow the page in memory.
   std::span<const Run> runs() const { return {reinterpret_cast<const Run*>(this + 1), run_count_}; }
 
   // NOLINTBEGIN(readability-identifier-naming): boost::intrusive_ptr requires these names.
-  friend void intrusive_ptr_add_ref(const TagPage* page) {
+  friend void intrusive_ptr_add_ref(TagPage* page) {
     ++page->reference_count_;
     SPINDOWN_CHECK(page->reference_count_ != 0);
   }
-  friend void intrusive_ptr_release(const TagPage* page) {
-    if (--page->reference_count_ == 0) ::operator delete(const_cast<TagPage*>(page));
+  friend void intrusive_ptr_release(TagPage* page) {
+    if (--page->reference_count_ == 0) ::operator delete(page, GetAllocationSize(page->run_count_));
   }
   // NOLINTEND(readability-identifier-naming)
 
   uint64_t origin_;
   uint32_t tag_prefix_;
   uint16_t run_count_;
-  mutable uint16_t reference_count_ = 0;
+  uint16_t reference_count_ = 0;
 };
 
 }  // namespace spindown

@@ -6,20 +6,25 @@ namespace spindown {
 
 ReadChecker::ReadChecker(size_t volume_count) : lower_bounds_(volume_count) {
   for (uint64_t index = 0; index < volume_count; ++index) {
-    last_writes_.push_back({.value = index << kTagSuffixBits});
+    volumes_.push_back({.last_value = index << kTagSuffixBits});
   }
 }
 
 WriteValue ReadChecker::BeginWrite(uint32_t volume_index, ByteRange range) {
   // The writes of a sequential run are disjoint, so they can share a value. That halves the memory.
-  LastWrite& last_write = last_writes_[volume_index];
-  last_write.value += range.offset == last_write.end_offset ? 0 : 1;
-  last_write.end_offset = range.end();
-  return last_write.value;
+  VolumeWrites& volume = volumes_[volume_index];
+  volume.last_value += range.offset == volume.last_end_offset ? 0 : 1;
+  volume.last_end_offset = range.end();
+  return volume.last_value;
 }
 
 void ReadChecker::RecordAcknowledgement(uint32_t volume_index, ByteRange range, WriteValue value) {
   SparseContents& bounds = lower_bounds_[volume_index];
+  if (WriteValue& highest_bound = volumes_[volume_index].highest_bound; value >= highest_bound) {
+    highest_bound = value;
+    bounds.Write(range.offset, MakeSectorTags(value, range));
+    return;
+  }
   const Payload old_bounds = bounds.Read(range);
   Payload new_bounds;
   for (const Segment& bound : old_bounds.segments()) {
@@ -55,7 +60,7 @@ bool ReadChecker::CheckRead(uint32_t volume_index, uint64_t offset, const Payloa
 }
 
 bool ReadChecker::WasWritten(uint32_t volume_index, WriteValue value) const {
-  return value >> kTagSuffixBits == volume_index && value <= last_writes_[volume_index].value;
+  return value >> kTagSuffixBits == volume_index && value <= volumes_[volume_index].last_value;
 }
 
 }  // namespace spindown

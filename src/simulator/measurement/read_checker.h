@@ -35,14 +35,15 @@ class ReadChecker {
   std::span<const SparseContents> lower_bounds() const { return lower_bounds_; }
 
  private:
-  struct LastWrite {
-    WriteValue value = 0;
-    uint64_t end_offset = UINT64_MAX;
+  struct VolumeWrites {
+    WriteValue last_value = 0;
+    uint64_t last_end_offset = UINT64_MAX;
+    WriteValue highest_bound = 0;
   };
 
   bool WasWritten(uint32_t volume_index, WriteValue value) const;
 
-  std::vector<LastWrite> last_writes_;
+  std::vector<VolumeWrites> volumes_;
   std::vector<SparseContents> lower_bounds_;
 };
 
