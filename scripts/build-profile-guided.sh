@@ -1,6 +1,7 @@
 #!/bin/bash
-# Builds build/profile-guided/spindown, which is optimized for long simulations on this machine. It
-# gives the same results as the release build; see docs/simulator.md. Arguments are passed to cmake.
+# Builds build/profile-guided/spindown, which is optimized for long simulations and gives the same
+# results as the release build; see docs/simulator.md. MARCH selects another processor than this
+# machine's. Arguments are passed to cmake.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -20,5 +21,5 @@ llvm-profdata-22 merge --output build/instrumented/simulate.profdata \
   build/instrumented/simulate.profraw
 
 # Fused multiply-add would change the results.
-build_binary build/profile-guided "-gline-tables-only -flto=thin -march=native -ffp-contract=off \
--fprofile-use=$PWD/build/instrumented/simulate.profdata -Wno-backend-plugin" "$@"
+build_binary build/profile-guided "-gline-tables-only -flto=thin -march=${MARCH:-native} \
+-ffp-contract=off -fprofile-use=$PWD/build/instrumented/simulate.profdata -Wno-backend-plugin" "$@"

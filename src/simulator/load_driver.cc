@@ -45,6 +45,21 @@ Task<Result<>> LoadDriver::IssueRequests(Workload& workload) {
                       outstanding_count_, ToSeconds(clock_.GetTime() - start_time_));
 }
 
+Task<Result<>> LoadDriver::WaitForReplies() {
+  const Duration timeout = cluster_.config().manager.request_timeout + 30min;
+  TimePoint deadline;
+  for (uint64_t previous_count = 0; outstanding_count_ > 0;) {
+    if (outstanding_count_ != previous_count) {
+      previous_count = outstanding_count_;
+      deadline = clock_.GetTime() + timeout;
+    } else if (clock_.GetTime() > deadline) {
+      co_return MakeError(ErrorCode::kTimeout, "{} requests never completed", outstanding_count_);
+    }
+    co_await clock_.SleepFor(100ms);
+  }
+  co_return {};
+}
+
 Task<Result<>> LoadDriver::WriteRange(uint32_t volume_index, ByteRange range) {
   const WriteValue value = checker_.BeginWrite(volume_index, range);
   Result<> written =

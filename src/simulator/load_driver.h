@@ -32,6 +32,8 @@ class LoadDriver {
   // Starts and measures each request at its scheduled time from now, whatever is outstanding.
   // Completes after the last start. Fails with kLimitExceeded if the backlog grows without bound.
   Task<Result<>> IssueRequests(Workload& workload);
+  // Fails with kTimeout if the outstanding requests stop completing.
+  Task<Result<>> WaitForReplies();
   // Both are checked and not measured.
   Task<Result<>> WriteRange(uint32_t volume_index, ByteRange range);
   Task<ReadOutcome> ReadRange(uint32_t volume_index, ByteRange range);

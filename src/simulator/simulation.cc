@@ -1,7 +1,5 @@
 #include "simulator/simulation.h"
 
-#include <fmt/chrono.h>
-
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -10,6 +8,8 @@
 #include "base/text.h"
 #include "simulator/durability_audit.h"
 #include "simulator/event_executor.h"
+#include "simulator/event_log_writer.h"
+#include "simulator/final_reclaim.h"
 #include "simulator/gates.h"
 #include "simulator/power_checks.h"
 
@@ -23,8 +23,6 @@ constexpr Duration kSetupDuration = 60s;
 constexpr Duration kSetupTimeout = 6h;
 constexpr Duration kStepDuration = 1s;
 constexpr Duration kPageSharingInterval = 12h;
-// Of the waits after the run: for the last replies, and for progress of the final reclaim.
-constexpr Duration kStallTimeout = 30min;
 // A volume counts as awake for this long after a read, whatever the policy says.
 constexpr Duration kAwakeTimeAfterRead = 10s;
 // The most ranges that are read back after a run without faults, and after one with faults.
@@ -38,20 +36,6 @@ Duration GetSetupDuration(const Scenario& scenario) {
 Duration ChooseRowInterval(Duration run_duration) {
   if (run_duration <= 2h) return 10s;
   return run_duration < 24h ? 1min : 5min;
-}
-
-uint64_t SumOffloadedBytes(const ClusterObservation& observation) {
-  uint64_t offloaded_bytes = 0;
-  for (const auto& [id, volume] : observation.volumes) {
-    offloaded_bytes += volume.report.offloaded_bytes;
-  }
-  return offloaded_bytes;
-}
-
-bool AreAllVolumesServing(const ClusterObservation& observation) {
-  return std::ranges::all_of(observation.volumes, [](const auto& entry) {
-    return entry.second.report.phase == ManagerPhase::kServing;
-  });
 }
 
 class Simulation {
@@ -74,7 +58,7 @@ class Simulation {
   Result<SimulationResult> Run() {
     SPINDOWN_RETURN_IF_ERROR(RunPhase("setup", SetUpCluster(), kSetupTimeout));
     SPINDOWN_RETURN_IF_ERROR(RunPhase("run", RunWorkload()));
-    SPINDOWN_RETURN_IF_ERROR(RunPhase("final reclaim", ReclaimEverything()));
+    SPINDOWN_RETURN_IF_ERROR(RunPhase("final reclaim", FinishRun()));
     // The audit is not part of the measurement.
     const Probes probes = world_.probes();
     SPINDOWN_RETURN_IF_ERROR(RunPhase("audit", AuditWrites()));
@@ -111,7 +95,7 @@ class Simulation {
         return MakeError(ErrorCode::kTimeout, "the {} did not finish in {:.0f} s of virtual time",
                          name, ToSeconds(timeout));
       }
-      WriteNewEvents();
+      if (outputs_.event_log != nullptr) event_log_.WriteNewEvents(cluster_, *outputs_.event_log);
       if (!outputs_.report_progress) continue;
       const Duration elapsed = events_ ? clock().GetTime() - start_time_ : 0s;
       outputs_.report_progress({name, elapsed, workload_.duration, driver_.issued_count()});
@@ -141,6 +125,7 @@ class Simulation {
     start_time_ = clock().GetTime();
     events_.emplace(cluster_, driver_);
     energy_.RecordRunStart();
+    initial_logs_ = SummarizeLogs(cluster_.FindLeader()->observation());
     TaskScope background;
     background.Spawn(ApplyEvents());
     background.Spawn(SampleCluster());
@@ -190,36 +175,11 @@ class Simulation {
     }
   }
 
-  Task<Result<>> WaitForReplies() {
-    TimePoint deadline;
-    for (uint64_t previous_count = 0; driver_.outstanding_count() > 0;) {
-      if (driver_.outstanding_count() != previous_count) {
-        previous_count = driver_.outstanding_count();
-        deadline = clock().GetTime() + scenario_.config.manager.request_timeout + kStallTimeout;
-      } else if (clock().GetTime() > deadline) {
-        co_return MakeError(ErrorCode::kTimeout, "{} requests never completed", previous_count);
-      }
-      co_await clock().SleepFor(100ms);
-    }
-    co_return {};
-  }
-
-  // Ends when nothing is off-loaded, or when the rest stays so because its home is lost.
-  Task<Result<>> ReclaimEverything() {
+  Task<Result<>> FinishRun() {
     events_->RestorePower();
-    const Result<> replied = co_await WaitForReplies();
+    const Result<> replied = co_await driver_.WaitForReplies();
     if (!replied) co_return replied;
-    for (TimePoint deadline = clock().GetTime() + kStallTimeout; clock().GetTime() < deadline;) {
-      Leader* leader = co_await cluster_.WaitForLeader();
-      leader->SetReclaimAll(true);
-      std::ignore = co_await leader->RefreshReports();
-      const ClusterObservation& observation = (co_await cluster_.WaitForLeader())->observation();
-      const uint64_t offloaded_bytes = SumOffloadedBytes(observation);
-      if (offloaded_bytes < unreclaimed_bytes_) deadline = clock().GetTime() + kStallTimeout;
-      unreclaimed_bytes_ = offloaded_bytes;
-      if (offloaded_bytes == 0 && AreAllVolumesServing(observation)) break;
-      co_await clock().SleepFor(kStepDuration);
-    }
+    unreclaimed_bytes_ = co_await ReclaimEverything(cluster_);
     energy_.RecordReclaimEnd();
     co_return {};
   }
@@ -242,21 +202,6 @@ class Simulation {
     if (events_ && events_->is_in_emergency()) return;
     ++power_off_count_;
     if (HoldsNeededCopy(cluster_, server.id())) ++unsafe_power_off_count_;
-  }
-
-  void WriteNewEvents() {
-    const Leader* leader = outputs_.event_log != nullptr ? cluster_.FindLeader() : nullptr;
-    if (leader == nullptr) return;
-    const std::deque<Event>& events = leader->events();
-    auto event = std::ranges::upper_bound(events, last_event_time_, {}, &Event::time);
-    for (; event != events.end(); ++event) {
-      const auto seconds = std::chrono::floor<std::chrono::seconds>(event->time);
-      *outputs_.event_log << fmt::format(
-          "{:%a %T}.{:03} {} {}: {}\n", fmt::gmtime(seconds.time_since_epoch().count()),
-          (event->time - seconds) / 1ms, event->type, event->subject, event->reason);
-      last_event_time_ = event->time;
-    }
-    outputs_.event_log->flush();
   }
 
   Json BuildReserveReport() {
@@ -291,6 +236,7 @@ class Simulation {
                    {"single_copy_write_count", stored_copies_.single_copy_range_count},
                    {"read_back_count", read_back_.read_count},
                    {"unreclaimed_bytes", unreclaimed_bytes_},
+                   {"initial_mean_log_fill", initial_logs_.mean_fill_fraction},
                    {"log_wrap_count", hit_counts.value("logger.log_wrap", uint64_t{0})},
                    {"power_off_count", power_off_count_},
                    {"unsafe_power_off_count", unsafe_power_off_count_},
@@ -313,7 +259,8 @@ class Simulation {
   std::optional<EventExecutor> events_;  // Set from the start of the run.
 
   TimePoint start_time_;
-  WallTime last_event_time_;
+  EventLogWriter event_log_;
+  LogUsage initial_logs_;
   std::vector<TimelineRow> timeline_;
   std::map<ReserveStatus, uint64_t> reserve_sample_counts_;
   uint64_t power_off_count_ = 0;

@@ -17,25 +17,6 @@ uint64_t SubtractSaturating(uint64_t current, uint64_t previous) {
   return current - std::min(current, previous);
 }
 
-void AddLogValues(const ClusterObservation& observation, nlohmann::ordered_json& values) {
-  uint64_t live_bytes = 0;
-  uint64_t log_count = 0;
-  double total_fill = 0;
-  double max_fill = 0;
-  for (const auto& [id, node] : observation.nodes) {
-    if (node.power_state != NodePowerState::kOn) continue;
-    for (const DiskReport& disk : node.disks) {
-      ++log_count;
-      live_bytes += disk.live_log_bytes;
-      total_fill += disk.log_fill_fraction;
-      max_fill = std::max(max_fill, disk.log_fill_fraction);
-    }
-  }
-  values["mean_log_fill"] = RoundForOutput(total_fill / std::max<uint64_t>(log_count, 1));
-  values["max_log_fill"] = RoundForOutput(max_fill);
-  values["live_log_bytes"] = live_bytes;
-}
-
 void AddPlanValues(const PowerPlan& plan, nlohmann::ordered_json& values) {
   const auto count_volumes = [&](VolumePowerState state) {
     return std::ranges::count_if(
@@ -58,6 +39,23 @@ void WriteCsvRow(std::ostream& output, const TimelineRow& row, bool should_write
   }
   if (should_write_header) output << fmt::format("{}\n", fmt::join(names, ","));
   output << fmt::format("{}\n", fmt::join(cells, ",")) << std::flush;
+}
+
+LogUsage SummarizeLogs(const ClusterObservation& observation) {
+  LogUsage usage;
+  double total_fill = 0;
+  uint64_t log_count = 0;
+  for (const auto& [id, node] : observation.nodes) {
+    if (node.power_state != NodePowerState::kOn) continue;
+    for (const DiskReport& disk : node.disks) {
+      ++log_count;
+      total_fill += disk.log_fill_fraction;
+      usage.max_fill_fraction = std::max(usage.max_fill_fraction, disk.log_fill_fraction);
+      usage.live_bytes += disk.live_log_bytes;
+    }
+  }
+  usage.mean_fill_fraction = total_fill / std::max<uint64_t>(log_count, 1);
+  return usage;
 }
 
 TimelineSampler::TimelineSampler(SimulatedCluster& cluster)
@@ -112,7 +110,10 @@ void TimelineSampler::AddReportedValues(nlohmann::ordered_json& values) {
       SubtractSaturating(counters.stalled_read_count, previous_counters_.stalled_read_count);
   values["offloaded_bytes"] = offloaded_bytes;
   previous_counters_ = counters;
-  AddLogValues(observation, values);
+  const LogUsage logs = SummarizeLogs(observation);
+  values["mean_log_fill"] = RoundForOutput(logs.mean_fill_fraction);
+  values["max_log_fill"] = RoundForOutput(logs.max_fill_fraction);
+  values["live_log_bytes"] = logs.live_bytes;
   AddPlanValues(leader ? leader->plan() : empty_plan, values);
 }
 

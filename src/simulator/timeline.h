@@ -19,6 +19,15 @@ struct TimelineRow {
 // Writes `row` as a line of CSV and flushes it.
 void WriteCsvRow(std::ostream& output, const TimelineRow& row, bool should_write_header);
 
+// Of the logs of the running servers, as last reported to the leader.
+struct LogUsage {
+  double mean_fill_fraction = 0;
+  double max_fill_fraction = 0;
+  uint64_t live_bytes = 0;
+};
+
+LogUsage SummarizeLogs(const ClusterObservation& observation);
+
 class TimelineSampler {
  public:
   // The run starts now. `cluster` must outlive the sampler.

@@ -1,0 +1,159 @@
+"""`spindown simulate`, on clusters that are small enough for a few seconds a run."""
+
+import csv
+import json
+import re
+
+import pytest
+
+from harness.commands import run_spindown
+
+SMALL_CLUSTER = ("--nodes", 8, "--disks-per-node", 4, "--set", "disk.capacity=16G")
+OFFICE_HOUR = ("--workload", "office-week", "--start-hour", 58, "--hours", 1, "--load-factor", 0.05)
+IDLE_WATTS = 4.6
+
+
+def run_simulation(*arguments):
+    """Return the report of a run on the small cluster, after asserting the promises."""
+    report = json.loads(run_spindown("simulate", *SMALL_CLUSTER, *arguments, "--json").stdout)
+    for field in ("stale_read", "lost_write", "single_copy_write", "unsafe_power_off"):
+        assert report[f"{field}_count"] == 0
+    return report
+
+
+def write_rows(path, *rows):
+    path.write_text("".join(f"{row}\n" for row in rows))
+    return path
+
+
+@pytest.mark.sanitize
+def test_seed_determines_the_output_and_extra_outputs_do_not(tmp_path):
+    command = ("simulate", *SMALL_CLUSTER, *OFFICE_HOUR, "--json")
+    output = run_spindown(*command).stdout
+    extra_outputs = ("--timeline", tmp_path / "timeline.csv", "--event-log", tmp_path / "events")
+    assert run_spindown(*command, *extra_outputs).stdout == output
+    assert run_spindown(*command, "--seed", 2).stdout != output
+    assert re.search(r"^Wed 10:\S+ node_off n\d+: ", (tmp_path / "events").read_text(), re.M)
+
+
+def test_idle_always_on_cluster_draws_its_idle_power(tmp_path):
+    trace = write_rows(tmp_path / "trace.csv", "1,W,0,4096,0", "1,R,0,4096,7200000000")
+    report = run_simulation("--trace", trace, "--policy", "always-on")
+    assert (report["read_count"], report["write_count"]) == (1, 1)
+    assert report["disk_kwh"] == pytest.approx(2 * 32 * IDLE_WATTS / 1000, rel=1e-3)
+    assert report["cluster_kwh"] - report["disk_kwh"] == pytest.approx(2 * 8 * 95 / 1000, rel=1e-3)
+    assert report["max_disk_cycles_per_day"] == 0
+
+
+def test_energy_is_the_timeline_plus_the_final_reclaim(tmp_path):
+    report = run_simulation(*OFFICE_HOUR, "--timeline", tmp_path / "timeline.csv")
+    rows = list(csv.DictReader((tmp_path / "timeline.csv").read_text().splitlines()))
+    run_kwh = sum(float(row["disk_watts"]) for row in rows) / len(rows) / 1000
+    reclaim_kwh = report["disk_energy"]["final_reclaim_kwh"]
+    assert int(rows[-1]["offloaded_bytes"]) > 0
+    assert reclaim_kwh > 0
+    assert report["unreclaimed_bytes"] == 0
+    assert report["disk_kwh"] == pytest.approx(run_kwh + reclaim_kwh, rel=1e-4)
+
+
+def test_read_of_sleeping_volume_fails_the_latency_gate(tmp_path):
+    trace = write_rows(tmp_path / "trace.csv", "1,R,0,512,0", "1,R,99999744,512,600000000")
+    report = run_simulation("--trace", trace, "--policy", "idle-timeout")
+    assert report["reads_over_1s_count"] == 1
+    assert report["read_max_ms"] == pytest.approx(10_000, abs=100)
+    assert "read_p99_ms" in report["failed_gates"]
+
+
+@pytest.mark.sanitize
+def test_events_are_applied_and_their_windows_are_reported_separately(tmp_path):
+    events = write_rows(
+        tmp_path / "events.csv",
+        "900000000,power_cap_percent,30",
+        "1700000000,power_cap_clear,0",
+        "1810000000,kill_node,8",
+        "1900000000,restart_node,8",
+        "2100000000,power_cut,2",
+        "2200000000,restart_node,2",
+        "2400000000,fail_disk,33",
+    )
+    report = run_simulation(*OFFICE_HOUR, "--events", events)
+    (shed,) = report["sheds"]
+    assert shed["powered_after"] == shed["powered_before"] * 7 // 10
+    assert shed["watts_after"] < shed["watts_before"]
+    assert report["window_count"] == 2
+    assert report["cap_windows"]["window_count"] == report["fault_windows"]["window_count"] == 1
+    assert report["failed_read_count"] == report["refused_write_count"] == 0
+    assert report["probes"]["controller.node_failed"] > 0
+
+
+def test_solar_day_sheds_within_30_seconds():
+    report = run_simulation("--workload", "solar-day", "--load-factor", 0.005)
+    assert len(report["sheds"]) == 5
+    for shed in report["sheds"]:
+        assert shed["seconds"] <= 30
+        assert shed["powered_after"] <= 0.7 * shed["powered_before"]
+    assert report["refused_write_count"] == 0
+
+
+def test_long_cap_holds_while_a_destroyed_server_is_exchanged():
+    report = run_simulation("--workload", "long-cap", "--load-factor", 0.005)
+    (shed,) = report["sheds"]
+    assert shed["max_powered_under_cap"] <= shed["machine_limit"]
+    assert report["fault_windows"]["reads_over_1s_count"] > 0
+    assert report["failed_read_count"] == report["refused_write_count"] == 0
+
+
+@pytest.mark.parametrize(
+    ("workload", "is_warned"), [("power-cut", True), ("power-cut-unwarned", False)]
+)
+def test_power_cut_loses_no_write(workload, is_warned):
+    report = run_simulation("--workload", workload, "--load-factor", 0.05)
+    assert (report["power_cut"]["running_server_count"] == 0) == is_warned
+    assert report["power_cut"]["destroyed_live_log_bytes"] > 0
+    assert 60 <= report["power_cut"]["recovery_seconds"] <= 360
+
+
+def test_morning_surge_starts_with_full_logs_and_wraps_them():
+    report = run_simulation("--workload", "morning-surge", "--load-factor", 0.25)
+    assert report["initial_mean_log_fill"] == pytest.approx(0.85, abs=0.02)
+    assert report["log_wrap_count"] >= 32
+    assert report["reads_over_1s_count"] > 0
+    assert report["failed_read_count"] == report["refused_write_count"] == 0
+
+
+def test_html_report_embeds_every_policy_and_escapes_the_title(tmp_path):
+    trace = write_rows(tmp_path / "<b>.csv", "1,W,0,4096,0", "1,R,0,4096,3600000000")
+    report = run_simulation("--trace", trace, "--compare", "all", "--html", tmp_path / "page.html")
+    html = (tmp_path / "page.html").read_text()
+    page = json.loads(re.findall(r'type="application/json">(.*?)</script>', html)[0])
+    assert [run["report"] for run in page["runs"][1:]] == report["comparisons"]
+    assert len(page["runs"]) == 4
+    assert report["disk_saving"] == 1 - report["disk_kwh"] / report["comparisons"][0]["disk_kwh"]
+    assert page["title"] == "Trace <b>.csv"
+    assert "<b>" not in html
+    assert "://" not in html
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ((), "--workload or --trace is required"),
+        (("--workload", "unknown"), "office-week"),
+        ((*OFFICE_HOUR, "--nodes", 1), "--nodes"),
+        ((*OFFICE_HOUR, "--set", "node.boot_seconds=soon"), "node.boot_seconds"),
+    ],
+)
+def test_invalid_argument_is_named(arguments, message):
+    assert message in run_spindown("simulate", *arguments, exit_code=2).stderr
+
+
+def test_unwritable_output_fails_before_the_run(tmp_path):
+    path = tmp_path / "missing" / "page.html"
+    result = run_spindown("simulate", "--workload", "office-week", "--html", path, exit_code=1)
+    assert str(path) in result.stderr
+
+
+def test_volume_larger_than_the_cluster_is_an_error(tmp_path):
+    trace = write_rows(tmp_path / "trace.csv", f"1,R,{2**42},4096,0")
+    result = run_spindown("simulate", *SMALL_CLUSTER, "--trace", trace, exit_code=1)
+    assert "space" in result.stderr
