@@ -20,6 +20,8 @@ LLVM_PROFILE_FILE=build/instrumented/simulate.profraw build/instrumented/spindow
 llvm-profdata-22 merge --output build/instrumented/simulate.profdata \
   build/instrumented/simulate.profraw
 
+# Objects that were compiled with an earlier profile cannot be linked with new ones.
+rm -rf build/profile-guided
 # Fused multiply-add would change the results.
 build_binary build/profile-guided "-gline-tables-only -flto=thin -march=${MARCH:-native} \
 -ffp-contract=off -fprofile-use=$PWD/build/instrumented/simulate.profdata -Wno-backend-plugin" "$@"

@@ -156,4 +156,4 @@ def test_unwritable_output_fails_before_the_run(tmp_path):
 def test_volume_larger_than_the_cluster_is_an_error(tmp_path):
     trace = write_rows(tmp_path / "trace.csv", f"1,R,{2**42},4096,0")
     result = run_spindown("simulate", *SMALL_CLUSTER, "--trace", trace, exit_code=1)
-    assert "space" in result.stderr
+    assert "size=4.0T exceeds" in result.stderr
