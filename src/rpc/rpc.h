@@ -48,6 +48,7 @@ class PendingCall : public Future<Result<MessagePtr>> {
  public:
   explicit PendingCall(Future future) : Future(std::move(future)) {}
 
+  // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): it unwraps the base's result.
   auto operator co_await() const {
     using Base = decltype(Future::operator co_await());
     struct Awaiter : Base {

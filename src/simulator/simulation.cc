@@ -105,6 +105,7 @@ class Simulation {
 
   Task<Result<>> SetUpCluster() {
     std::vector<VolumeSpecification> volumes;
+    volumes.reserve(workload_.volumes.size());
     for (const WorkloadVolume& volume : workload_.volumes) {
       volumes.push_back({.name = volume.name,
                          .size = volume.size,

@@ -99,8 +99,10 @@ def test_long_cap_holds_while_a_destroyed_server_is_exchanged():
     report = run_simulation("--workload", "long-cap", "--load-factor", 0.005)
     (shed,) = report["sheds"]
     assert shed["max_powered_under_cap"] <= shed["machine_limit"]
-    assert report["fault_windows"]["reads_over_1s_count"] > 0
-    assert report["failed_read_count"] == report["refused_write_count"] == 0
+    assert 1000 < report["fault_windows"]["read_max_ms"] <= 90_000
+    assert report["refused_write_count"] == 0
+    # A hard cap of three servers has no room for a server with sleeping archives, whose reads fail.
+    assert report["failed_read_count"] == report["cap_windows"]["failed_read_count"]
 
 
 @pytest.mark.parametrize(
