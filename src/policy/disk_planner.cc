@@ -14,16 +14,25 @@ constexpr Duration kLogSwitchTime = 30s;
 // Until this age, little is known about the read load of a volume.
 constexpr Duration kSteadyAge = 30min;
 
+// Under `idle-timeout` only I/O keeps the disks of most volumes spinning.
+bool HoldsDisks(const ClusterModel& model, const VolumeModel& volume) {
+  return volume.is_awake() && (model.kind != PolicyKind::kIdleTimeout || volume.is_commanded ||
+                               volume.age < model.profile.spin_up_time ||
+                               volume.volume_class() == VolumeClass::kLatency);
+}
+
+void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
+                     DiskModel& disk) {
+  disk.is_read_preferred = true;
+  if (!group.copy_targets.empty()) disk.is_copying = true;
+  if (!HoldsDisks(model, volume)) return;
+  disk.is_needed_for_homes = true;
+  if (!volume.is_within_stall_budget && !volume.is_commanded && volume.age > kSteadyAge)
+    disk.has_steady_volume = true;
+}
+
 void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
-  const bool is_copying = !group.copy_targets.empty();
   for (const DiskId id : group.copy_targets) model.GetDisk(id).is_copying = true;
-  // Under `idle-timeout` only I/O keeps a disk spinning.
-  const bool holds_disks =
-      volume.is_awake() &&
-      (model.kind != PolicyKind::kIdleTimeout || volume.is_commanded ||
-       volume.age < model.profile.spin_up_time || volume.volume_class() == VolumeClass::kLatency);
-  const bool is_steady = holds_disks && !volume.is_within_stall_budget && !volume.is_commanded &&
-                         volume.age > kSteadyAge;
   bool has_home = false;
   bool has_spinning_home = false;
   for (const DiskId id : group.readable_disks) {
@@ -31,14 +40,12 @@ void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& 
     if (!disk.is_usable || !model.nodes[id.node].is_planned_on()) continue;
     const bool is_spinning = IsSpinning(disk.report.state);
     // A spinning home serves until a preferred one spins.
-    const bool serves = !has_home || (is_spinning && !has_spinning_home) ||
-                        volume.power_state == VolumePowerState::kActive;
+    if (!has_home || (is_spinning && !has_spinning_home) ||
+        volume.power_state == VolumePowerState::kActive) {
+      MarkServingDisk(model, volume, group, disk);
+    }
     has_home = true;
     has_spinning_home = has_spinning_home || is_spinning;
-    if (serves && holds_disks) disk.is_needed_for_homes = true;
-    if (serves && is_copying) disk.is_copying = true;
-    if (serves) disk.is_read_preferred = true;
-    if (serves && is_steady) disk.has_steady_volume = true;
     if (volume.should_reclaim_eagerly) disk.should_reclaim_eagerly = true;
     if (volume.is_commanded && !volume.is_awake()) disk.is_commanded_asleep = true;
   }
