@@ -29,7 +29,7 @@ The difference between the first two rows is the gain from probing a node whose 
 - **Resetting a silent node.** The first version reset a failed node after 30 s if most nodes were still
   reachable. The fault simulation flagged 12 of 100 seeds: a paused or partitioned node was forced off. A
   reset now needs evidence that no process runs. A rarer seed (about 1 in 8,000) paused the leader between
-  the evidence and the command, so evidence expires after 1.5 s. A BMC knows no epochs, so a pause after
+  the evidence and the command, so evidence expires after 2 s. A BMC knows no epochs, so a pause after
   that check can still power-cycle a node that has just started, which is equivalent to a crash.
 - **Ending an emergency by its deadline.** The leader stored the completion time, and a controller that
   started later ended the emergency. Power failed before that write, and the cluster stayed off for good.
@@ -40,7 +40,7 @@ The difference between the first two rows is the gain from probing a node whose 
   needed copy off until the cap ended, so the controller now lowers the cap that the policy sees by the
   servers that it must boot itself. Waiting for a crashed server's streams to be re-logged before freeing
   its slot delayed the partner's boot by 12, 19 and 55 s (`solar-day`, three seeds, 5% load), and protected
-  nothing: its copies were already unavailable.
+  nothing: its copies were already unavailable. Without that wait, the 55 s became 4.5 s.
 - **`volume create` and spin-ups.** Returning when the manager served let the first write stall for 9.4 s.
   Always waiting for the disks created 327 volumes in two minutes on 600 nodes. Now only the first 8 of a
   burst wait, and 2,400 take under 65 s.

@@ -17,7 +17,7 @@ constexpr int kPowerOnAttemptCount = 3;
 constexpr Duration kCommandRetryDelay = 1s;
 // A stream that is still on a failed node after this time cannot be re-logged without that node.
 constexpr Duration kRelogTimeout = 90s;
-constexpr Duration kMaxEvidenceAge = 1500ms;  // Includes the timeout of RequestHeartbeat.
+constexpr Duration kMaxEvidenceAge = 2s;
 
 // Keeps `node` in `nodes` until the returned object is destroyed.
 auto InsertScoped(std::set<NodeId>& nodes, NodeId node) {
@@ -55,8 +55,9 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   if (!context_.cap) return std::nullopt;
   PowerCap cap = *context_.cap;
   for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (node.is_running() || node.power_state() == NodePowerState::kBooting || !HasPriority(node))
+    if (node.is_running() || node.power_state() == NodePowerState::kBooting || !HasPriority(node)) {
       continue;
+    }
     if (cap.max_machine_count > 0) --*cap.max_machine_count;
     if (cap.max_watts) *cap.max_watts -= meter_.GetBootWatts(node);
   }
@@ -253,17 +254,16 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
 Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
   const TimePoint start_time = context_.GetTime();
   const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
-  const TimePoint probe_time = context_.GetTime();
   co_await meter_.ReadNode(node);
   if (response || !context_.store.IsTermConfirmed() || node.is_running()) co_return false;
   // The node may have started during a pause of this process.
-  if (context_.GetTime() - start_time > kMaxEvidenceAge) co_return false;
-  if (node.reading && node.reading_time >= probe_time) {
+  const TimePoint oldest_time = context_.GetTime() - kMaxEvidenceAge;
+  if (node.reading && node.reading_time >= std::max(start_time, oldest_time)) {
     if (node.reading->power_state != BmcPowerState::kOn) co_return true;
     // Only the BMC simulator reports disks and the process.
     if (!node.reading->disks.empty()) co_return node.reading->process_id == 0;
   }
-  co_return response.error().code == ErrorCode::kUnavailable;
+  co_return start_time >= oldest_time&& response.error().code == ErrorCode::kUnavailable;
 }
 
 Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
