@@ -114,7 +114,7 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
   HomeWriter writer(volume_, run, home,
                     is_urgent ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
   const Result<> result =
-      co_await (IsRepairDue(home) ? RepairDamage(run, writer) : RunPass(run, writer));
+      co_await (IsRepairDue(home) ? RepairDamage(writer) : RunPass(run, writer));
   if (result) {
     committer_.ScheduleCommit();
   } else {
@@ -151,7 +151,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 }
 
 // Damage that this fails to repair is reported again by the next read or scrub of it.
-Task<Result<>> Reclaimer::RepairDamage(Run& run, HomeWriter& writer) {
+Task<Result<>> Reclaimer::RepairDamage(HomeWriter& writer) {
   std::vector<ByteRange>& damaged_ranges = writer.GetHome().damaged_ranges;
   std::ranges::sort(damaged_ranges, std::greater());
   HomeBatch batch(volume_.host.background_batch_size);

@@ -32,7 +32,7 @@ class Reclaimer {
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
   Task<> UpdateHome(Run& run, Home& home);
   Task<Result<>> RunPass(Run& run, HomeWriter& writer);
-  Task<Result<>> RepairDamage(Run& run, HomeWriter& writer);
+  Task<Result<>> RepairDamage(HomeWriter& writer);
 
   Volume& volume_;
   StateCommitter& committer_;

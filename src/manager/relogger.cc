@@ -32,6 +32,14 @@ bool IsPlannedDrain(const Stream& stream) {
          });
 }
 
+// Charges `data_size` to the node's paced rate, and returns the model time of the next batch.
+TimePoint ReservePacedTime(Volume& volume, uint64_t data_size) {
+  TimePoint& next_time = volume.host.next_paced_relog_time;
+  next_time = std::max(next_time, volume.model_clock.GetTime()) +
+              FromSeconds(static_cast<double>(data_size) / kPacedBytesPerSecond);
+  return next_time;
+}
+
 }  // namespace
 
 void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
@@ -175,11 +183,7 @@ Task<> Relogger::RelogRun(Run& run) {
     reader.AddEntries(run, entries);
     if (const Result<> read = co_await reader.Read()) {
       co_await AppendCopies(run, entries, reader.TakeData());
-      if (!is_paced) continue;
-      TimePoint& next_time = volume_.host.next_paced_relog_time;
-      next_time = std::max(next_time, volume_.model_clock.GetTime()) +
-                  FromSeconds(static_cast<double>(data_size) / kPacedBytesPerSecond);
-      co_await volume_.model_clock.SleepUntil(next_time);
+      if (is_paced) co_await volume_.model_clock.SleepUntil(ReservePacedTime(volume_, data_size));
     } else {
       volume_.RecordProbe("manager.relog_read_failed");
       co_await volume_.clock.SleepFor(kMinCheckInterval);

@@ -159,7 +159,7 @@ Task<> StateCommitter::RunCommitLoop() {
 }
 
 Task<Result<>> StateCommitter::StoreSnapshot() {
-  if (is_truncation_enabled_) TruncateStreams();
+  TruncateStreams();
   VolumeState snapshot = BuildSnapshot();
   const Result<Revision> revision =
       co_await volume_.host.metadata.Commit(BuildTransaction(snapshot));
@@ -199,6 +199,10 @@ Task<> StateCommitter::ResolveConflict() {
 void StateCommitter::TruncateStreams() {
   for (const auto [stream_id, start_index] : volume_.ComputeStartIndexes()) {
     Stream& stream = volume_.streams.at(stream_id);
+    // During a recovery pins are incomplete, but a stream that failed to take the first re-logged
+    // record must go: the copy on one of its members occupies the recovery reserve.
+    if (!is_truncation_enabled_ && (stream.epoch < volume_.epoch() || stream.end_index != 0))
+      continue;
     SPINDOWN_CHECK(start_index >= stream.start_index);
     stream.start_index = start_index;
     if (stream.end_index == start_index) volume_.streams.erase(stream_id);
