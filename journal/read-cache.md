@@ -1,0 +1,50 @@
+# Read cache and read-ahead
+
+## Problem
+
+Hot volumes read ten times faster than one 10k disk can within 20 ms. Each read that the cache does
+not absorb makes the policy spread a volume or spin its second home, so the miss ratio is paid in
+energy rather than in latency.
+
+## Replacement and fill size
+
+A throwaway driver fed `BlockCache` with 3 million reads of the `office-week` access pattern on one
+1 TiB volume, with a 2 GiB cache, and counted the last 2 million. Disk time is a model: 6 ms a miss
+plus the transfer. Each row changes one thing from the row "S3-FIFO", which has 64 KiB blocks, 64 KiB
+of read-ahead and promotion after two hits.
+
+| Variant | Misses | Mean fill | Disk ms a read |
+| --- | --- | --- | --- |
+| S3-FIFO | 24.0% | 174 KiB | 1.70 |
+| LRU | 28.3% | 174 KiB | 2.00 |
+| 4 KiB blocks, no read-ahead | 44.3% | 35 KiB | 2.75 |
+| No read-ahead | 28.7% | 108 KiB | 1.91 |
+| 128 KiB read-ahead | 22.9% | 233 KiB | 1.70 |
+| 256 KiB read-ahead | 22.4% | 356 KiB | 1.83 |
+| 128 KiB blocks | 23.2% | 235 KiB | 1.73 |
+| No growth of read-ahead in a sequence | 24.1% | 170 KiB | 1.70 |
+| Promotion after one hit | 25.2% | 174 KiB | 1.78 |
+| Four times as many ghosts | 24.6% | 174 KiB | 1.74 |
+| **Promotion after one hit; sequential hits not counted** | **23.1%** | 175 KiB | **1.63** |
+
+Wrong guess: more ghosts were expected to help, and they hurt. A higher promotion threshold helped
+(23.4% with three hits), which pointed at the real effect: a read that continues a sequence hits the
+block that its predecessor fetched, and says nothing about popularity. Growing the read-ahead gains
+almost nothing on this pattern; it stays for long scans.
+
+## In the cluster
+
+`simulate --workload office-week --nodes 12 --start-hour 56 --hours 1.5`, `adaptive`, `sas-10k`,
+virtual time, commit c8dd1e0, seed 1 only. The policy's migrations differ between runs and dominate
+the energy of such a short slice, so differences of 1% mean nothing.
+
+| Setting | Disk accesses for reads | Read p99 | Reads over 20 ms | Disk kWh |
+| --- | --- | --- | --- | --- |
+| Default | 1,218,636 | 15.9 ms | 8,912 | 0.584 |
+| No read-ahead | 1,451,600 | 16.1 ms | 8,642 | 0.596 |
+| 4 KiB blocks, no read-ahead | 2,242,052 | 16.6 ms | 9,109 | 0.645 |
+| 128 KiB blocks | 1,166,062 | 16.4 ms | 11,661 | 0.578 |
+| Write buffer 10% instead of 25% | 1,171,063 | 16.0 ms | 9,044 | 0.579 |
+| Write buffer 50% | 1,293,197 | 16.0 ms | 9,058 | 0.587 |
+
+Larger blocks save accesses but lengthen each one, and add 31% more slow reads, so 64 KiB stays.
