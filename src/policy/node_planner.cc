@@ -13,6 +13,8 @@ constexpr Duration kInitialPowerTime = 10min;
 // A node replaces a core node only if its continuous size is higher by this share of a disk.
 constexpr double kCoreHysteresis = 0.5;
 constexpr double kQuietDiskShare = 0.08;
+constexpr double kOverflowStartFill = 0.6;
+constexpr double kOverflowEndFill = 0.2;
 
 void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
   for (const DiskId disk : group.copy_targets)
@@ -90,16 +92,26 @@ void SelectCoreNodes(ClusterModel& model) {
 // of the shed reserve anyway offers its quiet disks too, and is drained when they go to sleep.
 void SelectLogHosts(ClusterModel& model) {
   double core_disk_count = 0;
+  double min_core_fill = 1;
   for (const NodeModel& node : model.nodes) {
-    if (node.is_core) core_disk_count += static_cast<double>(node.disks.size());
+    for (const DiskModel& disk : node.disks) {
+      if (!node.is_core || !disk.is_usable) continue;
+      core_disk_count += 1;
+      min_core_fill = std::min(min_core_fill, disk.report.log_fill_fraction);
+    }
   }
   const bool outgrows_core = model.CountFilledLogs(model.config.policy.reclaim_interval) >
                              kQuietDiskShare * core_disk_count;
   for (NodeModel& node : model.nodes) {
     const bool is_busy = node.demand >= NodeDemand::kServing &&
                          std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
-    node.is_log_host =
-        node.is_core || (node.has_last_homes && is_busy && (outgrows_core || node.is_log_host));
+    // A refused write is worse than a slow shed, so full logs overflow into the reserve.
+    const bool takes_overflow =
+        node.is_running() &&
+        min_core_fill > (node.is_log_host ? kOverflowEndFill : kOverflowStartFill);
+    node.is_log_host = node.is_core || takes_overflow ||
+                       (node.has_last_homes && is_busy && (outgrows_core || node.is_log_host));
+    if (takes_overflow) node.RaiseDemand(NodeDemand::kReclaim);
   }
 }
 
