@@ -119,10 +119,13 @@ def mount_device(device, directory):
         )
 
 
-def inject_transparent_faults(cluster):
+def inject_transparent_faults(cluster, pgbench):
     interrupt_processes(cluster, "kill", cluster.get_volume("database")["manager"])
     interrupt_processes(cluster, "power-cut", *cluster.get_volume("database")["loggers"])
-    cluster.run("volume", "sleep", "database")
+    # A read would wake the volume at once.
+    pgbench.send_signal(signal.SIGSTOP)
+    cluster.wait_for_volume("database", state="sleeping")
+    pgbench.send_signal(signal.SIGCONT)
     interrupt_processes(cluster, "power-cut", cluster.get_volume("database")["manager"])
     cluster.run("volume", "wake", "database")
     time.sleep(2)
@@ -143,7 +146,7 @@ def test_committed_transactions_survive_faults(start_cluster, database):
     for _ in range(CYCLE_COUNT):
         with attach_device(uri, directory) as device, mount_device(device, directory):
             with database.run_server(), database.run_transactions() as pgbench:
-                inject_transparent_faults(cluster)
+                inject_transparent_faults(cluster, pgbench)
                 assert pgbench.poll() is None, "a node fault aborted pgbench"
                 # The gateway dies too, so the client loses whatever it had not written.
                 cut_cluster_power(cluster)
