@@ -15,6 +15,7 @@ install(FILES spindown@.service DESTINATION lib/systemd/system)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spindown.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spindown.bash RENAME spindown
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/spindown)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(DIRECTORY ../docs TYPE DOC)
