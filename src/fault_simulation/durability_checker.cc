@@ -11,9 +11,9 @@
 namespace spindown::fault_simulation {
 namespace {
 
-uint64_t GetFingerprint(const char* sector) {
+uint64_t GetFingerprint(std::string_view sector) {
   uint64_t fingerprint = 0;
-  std::memcpy(&fingerprint, sector + kSectorSize - sizeof(fingerprint), sizeof(fingerprint));
+  std::memcpy(&fingerprint, &sector[kSectorSize - sizeof(fingerprint)], sizeof(fingerprint));
   return fingerprint;
 }
 
@@ -34,7 +34,7 @@ void DurabilityChecker::RecordWriteStart(const HistoryOperation& write) {
   std::array<char, kSectorSize> bytes{};
   for (Sector& sector : GetSectors(write)) {
     if (value != kZeroValue) FillSectors(value, sector.offset, bytes);
-    sector.candidates.push_back({value, GetFingerprint(bytes.data()), write.client,
+    sector.candidates.push_back({value, GetFingerprint({bytes.data(), bytes.size()}), write.client,
                                  write.start_time, Duration::max(), /*has_succeeded=*/false});
   }
 }
@@ -102,7 +102,7 @@ std::vector<const DurabilityChecker::Sector*> DurabilityChecker::LocateCopies() 
   }
   for (SimulatedServer& server : context_.cluster.servers()) {
     VisitStoredSectors(server.storage(), [&](std::string_view bytes, bool is_log) {
-      const auto entry = sectors_by_fingerprint.find(GetFingerprint(bytes.data()));
+      const auto entry = sectors_by_fingerprint.find(GetFingerprint(bytes));
       if (entry == sectors_by_fingerprint.end()) return;
       (is_log ? entry->second->log_nodes : entry->second->home_nodes).set(server.id());
     });

@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workloa
       {"fault.disturb_metadata", &FaultInjector::DisturbMetadata},
       {"fault.silence_bmc", &FaultInjector::SilenceBmc},
       {"fault.flip_bits", &FaultInjector::FlipBits},
+      {"fault.zero_file_range", &FaultInjector::ZeroFileRange},
       {"fault.roll_back_disks", &FaultInjector::RollBackDisks},
       {"fault.erase_disks", &FaultInjector::EraseDisks},
       {"fault.insert_foreign_disk", &FaultInjector::InsertForeignDisk},
@@ -105,7 +106,7 @@ SimulatedServer& FaultInjector::GetDamagedServer() {
 }
 
 void FaultInjector::PowerOn(SimulatedServer& server) {
-  const bool is_destroyed = is_machine_destroyed_ && server.id() == context_.damaged_node;
+  const bool is_destroyed = context_.is_machine_destroyed && server.id() == context_.damaged_node;
   if (server.power().power_state() != BmcPowerState::kOff || !has_mains_power_ || is_destroyed) {
     return;
   }
@@ -150,7 +151,7 @@ Task<> FaultInjector::CutMainsPower() {
   spdlog::info("restore the mains power");
   has_mains_power_ = true;
   cluster_.SetMainsPower(true);
-  if (is_machine_destroyed_) GetDamagedServer().power().SetMainsPower(false);
+  if (context_.is_machine_destroyed) GetDamagedServer().power().SetMainsPower(false);
 }
 
 Task<> FaultInjector::KillController() {
@@ -274,6 +275,20 @@ Task<> FaultInjector::FlipBits() {
   co_return;
 }
 
+Task<> FaultInjector::ZeroFileRange() {
+  // A disk detects one zeroed range in each file; see docs/formats/disk.md.
+  if (std::exchange(has_zeroed_files_, true)) co_return;
+  VirtualStorage& storage = GetDamagedServer().storage();
+  VirtualStorage::Snapshot snapshot = storage.TakeSnapshot();
+  for (auto& [name, contents] : snapshot) {
+    const std::vector<ByteRange> ranges = contents.ListStoredRanges();
+    if (ranges.empty()) continue;
+    contents.Write(AlignDown(ranges[random_.DrawBelow(ranges.size())].offset, 4 * kKiB),
+                   Payload::FromZeros(DrawChoice(random_, {4 * kKiB, 64 * kKiB, kMiB})));
+  }
+  storage.RestoreSnapshot(snapshot);
+}
+
 Task<> FaultInjector::RollBackDisks() {
   VirtualStorage::Snapshot snapshot = GetDamagedServer().storage().TakeSnapshot();
   const double spared_fraction = DrawChoice(random_, {0.0, 0.5});
@@ -336,7 +351,7 @@ Task<> FaultInjector::FailHostStorage() {
 }
 
 Task<> FaultInjector::DestroyMachine() {
-  is_machine_destroyed_ = true;
+  context_.is_machine_destroyed = true;
   GetDamagedServer().power().SetMainsPower(false);
   co_return;
 }

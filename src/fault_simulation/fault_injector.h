@@ -17,8 +17,6 @@ class FaultInjector {
   void Start() { schedule_.Spawn(RunSchedule()); }
   // Ends every fault except the permanent ones of the damaged machine.
   Task<> Stop();
-  // True if the damaged machine will never return.
-  bool is_machine_destroyed() const { return is_machine_destroyed_; }
 
  private:
   struct FaultType {
@@ -51,6 +49,7 @@ class FaultInjector {
   Task<> DisturbMetadata();
   Task<> SilenceBmc();
   Task<> FlipBits();
+  Task<> ZeroFileRange();
   Task<> RollBackDisks();
   Task<> EraseDisks();
   Task<> InsertForeignDisk();
@@ -66,7 +65,7 @@ class FaultInjector {
   std::vector<FaultType> fault_types_;  // Each as often as its weight.
   bool is_stopped_ = false;
   bool has_mains_power_ = true;
-  bool is_machine_destroyed_ = false;
+  bool has_zeroed_files_ = false;
   WaitQueue stopped_;
   TaskScope faults_;
   TaskScope schedule_;

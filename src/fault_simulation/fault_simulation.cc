@@ -42,7 +42,7 @@ class FaultSimulation {
     RunPhase("the creation of the volumes", CreateVolumes());
     RunPhase("the fault phase", InjectFaults());
     TaskScope operator_tasks;
-    operator_tasks.Spawn(ReplaceAwaitedDisks(context_));
+    operator_tasks.Spawn(DeclareAwaitedMembersLost(context_));
     RunPhase("the operator's commands", EndIncident());
     RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
     RunPhase("reclaim and repair", WaitForConvergence());
@@ -107,14 +107,16 @@ class FaultSimulation {
   }
 
   Task<> EndIncident() {
-    if (faults_.is_machine_destroyed()) context_.cluster.AddServer();
-    co_await RestoreCluster(context_, faults_.is_machine_destroyed());
+    if (context_.is_machine_destroyed) context_.cluster.AddServer();
+    co_await RestoreCluster(context_);
+    if (context_.random.DrawBernoulli(0.5)) co_await RemoveDestroyedMachine(context_);
     // A command of the fault phase can take effect after the first restore.
     co_await commands_.Join();
-    co_await RestoreCluster(context_, faults_.is_machine_destroyed());
+    co_await RestoreCluster(context_);
   }
 
   Task<> WaitForConvergence() {
+    co_await RemoveDestroyedMachine(context_);
     do {
       (co_await context_.cluster.WaitForLeader())->SetReclaimAll(true);
       co_await context_.clock.SleepFor(kConvergenceCheckInterval);

@@ -107,13 +107,19 @@ constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.reclaim_all", SetReclaimAll, 0.4},
 });
 
-void ReplaceAwaitedMember(SimulationContext& context, Leader& leader, const StreamRecord& stream) {
+void DeclareAwaitedMemberLost(SimulationContext& context, Leader& leader,
+                              const StreamRecord& stream) {
   const auto& nodes = leader.observation().nodes;
   for (size_t index = 0; index < stream.members.size(); ++index) {
     const DiskId disk = stream.members[index].disk;
     const StreamMember& partner = stream.members[1 - index];
-    if (nodes.at(disk.node).disks[disk.index].state == DiskState::kFailed &&
-        nodes.at(partner.disk.node).record.boot_id != partner.boot_id) {
+    if (disk.node != context.damaged_node ||
+        context.GetMetadata<NodeRecord>(partner.disk.node).boot_id == partner.boot_id)
+      continue;
+    if (context.is_machine_destroyed) {
+      context.world.probes().RecordHit("operator.remove_awaited_node");
+      leader.ApplyNodeAction(disk.node, NodeAction::kRemove);
+    } else if (nodes.at(disk.node).disks[disk.index].state == DiskState::kFailed) {
       context.world.probes().RecordHit("operator.replace_awaited_disk");
       leader.SetDiskRetired(disk, true);
     }
@@ -151,25 +157,31 @@ Task<> SendOperatorCommands(SimulationContext& context, TaskScope& commands) {
   }
 }
 
-Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed) {
+Task<> RestoreCluster(SimulationContext& context) {
   co_await RetryCommand(context, [](Leader& leader) { return leader.RestorePower(); });
   for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
     co_await RetryCommand(
         context, [&](Leader& leader) { return leader.SetDiskRetired({node.id, 0}, false); });
-    const bool should_remove = is_machine_destroyed && node.id == context.damaged_node;
-    const NodeAction action = should_remove ? NodeAction::kRemove : NodeAction::kUndrain;
-    co_await RetryCommand(context,
-                          [&](Leader& leader) { return leader.ApplyNodeAction(node.id, action); });
+    co_await RetryCommand(context, [&](Leader& leader) {
+      return leader.ApplyNodeAction(node.id, NodeAction::kUndrain);
+    });
   }
 }
 
-Task<> ReplaceAwaitedDisks(SimulationContext& context) {
+Task<> RemoveDestroyedMachine(SimulationContext& context) {
+  if (!context.is_machine_destroyed) co_return;
+  co_await RetryCommand(context, [&](Leader& leader) {
+    return leader.ApplyNodeAction(context.damaged_node, NodeAction::kRemove);
+  });
+}
+
+Task<> DeclareAwaitedMembersLost(SimulationContext& context) {
   while (true) {
     co_await context.clock.SleepFor(kOperatorResponseTime);
     Leader* leader = co_await context.cluster.WaitForLeader();
     for (const VolumeState& volume : context.ListMetadata<VolumeState>()) {
       for (const StreamRecord& stream : volume.streams) {
-        if (!stream.end_index) ReplaceAwaitedMember(context, *leader, stream);
+        if (!stream.end_index) DeclareAwaitedMemberLost(context, *leader, stream);
       }
     }
   }

@@ -8,12 +8,14 @@ namespace spindown::fault_simulation {
 // emergencies, and changes of nodes, disks, volumes and the policy.
 Task<> SendOperatorCommands(SimulationContext& context, TaskScope& commands);
 
-// Does what an operator does after an incident: ends caps, emergencies and drains, and removes the
-// damaged machine if `is_machine_destroyed`. Retries until every command has succeeded.
-Task<> RestoreCluster(SimulationContext& context, bool is_machine_destroyed);
+// Ends caps, emergencies, drains and disk retirements. Retries until every command has succeeded.
+Task<> RestoreCluster(SimulationContext& context);
+
+// Likewise for `node remove`, if the damaged machine never returns.
+Task<> RemoveDestroyedMachine(SimulationContext& context);
 
 // Runs until cancelled. A recovery needs an operator if one member of an open log pair has
-// restarted and the other never returns. This sends `disk replace` for a failed disk in that case.
-Task<> ReplaceAwaitedDisks(SimulationContext& context);
+// restarted and the other never returns. This sends `node remove` or `disk replace` in that case.
+Task<> DeclareAwaitedMembersLost(SimulationContext& context);
 
 }  // namespace spindown::fault_simulation

@@ -22,6 +22,8 @@ Config DrawConfig(Random& random) {
   config.node.cache_size = DrawChoice<uint64_t>(random, {0, 64 * kKiB, 64 * kMiB});
   config.node.boot_time = DrawChoice<Duration>(random, {100ms, 5s, 60s});
   config.node.shutdown_time = DrawChoice<Duration>(random, {100ms, 7s});
+  config.node.garbage_collection_interval = DrawChoice<Duration>(random, {10s, 10min});
+  config.controller.repair_delay = DrawChoice<Duration>(random, {5s, 1min, 5min});
   config.manager = {
       .request_timeout = DrawChoice<Duration>(random, {20s, 10min, 10min}),
       .hedge_delay = DrawChoice<Duration>(random, {5ms, 70ms, 70ms}),

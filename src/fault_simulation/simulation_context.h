@@ -50,6 +50,7 @@ struct SimulationContext {
   const Scenario scenario = DrawScenario(random);
   // The one machine whose disks the fault model lets fail. 0 until the first such fault.
   NodeId damaged_node = 0;
+  bool is_machine_destroyed = false;  // The damaged machine never returns.
   // Set once a forced shutdown has been requested, to which promise P3 does not apply.
   bool is_emergency_possible = false;
   std::string violation;

@@ -9,7 +9,8 @@
 namespace spindown {
 
 // A region of a disk, as its log or its extent store uses it. Offsets are relative to the region
-// and sector-aligned. Each sector has its own checksum. Unwritten sectors read as zeros.
+// and sector-aligned. Each sector has its own checksum. Unwritten sectors read as zeros
+// in a home region, and count as damaged in a log region.
 //
 // An operation on a disk in standby spins it up and waits. kIoError means that the disk has failed.
 // Concurrent operations on overlapping ranges have no defined order, and such a read can fail with

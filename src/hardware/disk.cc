@@ -13,8 +13,8 @@ class SimulatedDisk final : public Disk {
  public:
   SimulatedDisk(DiskEnclosure& enclosure, uint32_t index)
       : mechanism_(enclosure, index),
-        log_region_(enclosure, mechanism_, "log", {0, enclosure.profile.log_capacity}),
-        home_region_(enclosure, mechanism_, "homes",
+        log_region_(enclosure, mechanism_, RegionKind::kLog, {0, enclosure.profile.log_capacity}),
+        home_region_(enclosure, mechanism_, RegionKind::kHomes,
                      {log_region_.GetSize(), enclosure.profile.capacity - log_region_.GetSize()}) {}
 
   DiskRegion& GetLogRegion() override { return log_region_; }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "hardware/superblock.h"
-
 namespace spindown {
 namespace {
 
@@ -11,8 +9,8 @@ constexpr Duration kStallCheckInterval = 1s;
 
 }  // namespace
 
-DiskRegion::Operation::Operation(DiskRegion& owner, FileRanges file_ranges)
-    : region(owner), ranges(std::move(file_ranges)) {
+DiskRegion::Operation::Operation(DiskRegion& owner, ByteRanges region_ranges)
+    : region(owner), ranges(std::move(region_ranges)) {
   region.operations_.push_back(*this);
   region.mechanism_.BeginOperation();
 }
@@ -24,14 +22,18 @@ DiskRegion::Operation::~Operation() {
 
 template <typename T>
 struct DiskRegion::TypedOperation final : Operation {
-  TypedOperation(DiskRegion& owner, FileRanges file_ranges, Promise<Result<T>> result_promise)
-      : Operation(owner, std::move(file_ranges)), promise(std::move(result_promise)) {}
+  TypedOperation(DiskRegion& owner, ByteRanges region_ranges, Promise<Result<T>> result_promise)
+      : Operation(owner, std::move(region_ranges)), promise(std::move(result_promise)) {}
 
   void Abort(const Error& error) override { promise.SetValue(std::unexpected(error)); }
 
   // An error of the host fails the disk: after a failed sync, the file's contents are unknown.
   void Complete(Result<T> host_result) {
-    if (!host_result) region.mechanism_.Fail(host_result.error().message);
+    if (HasError(host_result, ErrorCode::kCorrupt)) {
+      region.enclosure_.runtime.probes.RecordHit("disk.checksum_mismatch");
+    } else if (!host_result) {
+      region.mechanism_.Fail(host_result.error().message);
+    }
     if (region.mechanism_.failure()) Abort(*region.mechanism_.failure());
     promise.SetValue(std::move(host_result));
   }
@@ -39,13 +41,12 @@ struct DiskRegion::TypedOperation final : Operation {
   Promise<Result<T>> promise;
 };
 
-DiskRegion::DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, std::string name,
+DiskRegion::DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, RegionKind kind,
                        ByteRange platter_range)
     : enclosure_(enclosure),
       mechanism_(mechanism),
-      name_(std::move(name)),
       platter_range_(platter_range),
-      format_(!enclosure.runtime.storage.HoldsTags()) {
+      file_(enclosure.runtime.storage, kind, platter_range.length) {
   monitor_tasks_.Spawn(DetectStalledHostIo());
   monitor_tasks_.Spawn(AbortOperationsOnFailure());
 }
@@ -77,7 +78,7 @@ Future<Result<>> DiskRegion::WriteDurably(std::vector<WritePiece> pieces, IoPrio
 
 Future<Result<>> DiskRegion::Discard(ByteRange range, IoPriority priority) {
   return StartOperation<void>(
-      [&](const auto& promise) { return RunDiscard(promise, ToFileRange(range), priority); });
+      [&](const auto& promise) { return RunDiscard(promise, range, priority); });
 }
 
 Task<> DiskRegion::CutPower() {
@@ -85,40 +86,35 @@ Task<> DiskRegion::CutPower() {
   mechanism_.Halt();
   Random& random = enclosure_.runtime.random;
   std::vector<Future<Result<>>> host_writes;
-  std::vector<WritePiece> damage;
+  ByteRanges torn_ranges;
   for (const Operation& operation : operations_) {
     if (!operation.host_write) continue;
     host_writes.push_back(*operation.host_write);
     for (const ByteRange range : operation.ranges) {
       // The sectors of a random prefix have reached the platter.
       const uint64_t written_size = AlignDown(random.DrawBelow(range.length), kSectorSize);
-      const ByteRange torn =
-          format_.GetStoredRange({range.offset + written_size, range.length - written_size});
-      damage.push_back({torn.offset, Payload::FromBytes(std::string(torn.length, '?'))});
+      torn_ranges.push_back({range.offset + written_size, range.length - written_size});
     }
   }
   operation_tasks_.CancelAll();
   for (const Future<Result<>>& host_write : host_writes) std::ignore = co_await host_write;
-  if (!damage.empty()) std::ignore = co_await file_->WriteDurably(std::move(damage));
+  if (!torn_ranges.empty()) std::ignore = co_await file_.DamageSectors(torn_ranges);
 }
 
-ByteRange DiskRegion::ToFileRange(ByteRange range) const {
+void DiskRegion::CheckRange(ByteRange range) const {
   SPINDOWN_CHECK(range.offset % kSectorSize == 0 && range.length % kSectorSize == 0);
   SPINDOWN_CHECK(ByteRange{0, GetSize()}.Contains(range));
-  return {Superblock::kAreaSize + range.offset, range.length};
 }
 
 Future<Result<Payload>> DiskRegion::StartRead(std::span<const ByteRange> ranges,
                                               IoPriority priority, bool should_salvage) {
-  FileRanges file_ranges;
-  file_ranges.reserve(ranges.size());
-  for (const ByteRange range : ranges) file_ranges.push_back(ToFileRange(range));
+  for (const ByteRange range : ranges) CheckRange(range);
   return StartOperation<Payload>([&](const auto& promise) {
-    return RunRead(promise, std::move(file_ranges), priority, should_salvage);
+    return RunRead(promise, ByteRanges(ranges.begin(), ranges.end()), priority, should_salvage);
   });
 }
 
-Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, FileRanges ranges, IoPriority priority,
+Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, ByteRanges ranges, IoPriority priority,
                            bool should_salvage) {
   TypedOperation<Payload> operation(*this, std::move(ranges), std::move(promise));
   const Clock& clock = enclosure_.runtime.model_clock;
@@ -128,34 +124,26 @@ Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, FileRanges ranges, 
   if (!IsReady()) co_await WaitUntilReady(operation, priority);
   if (operation.ranges.empty()) co_return operation.Complete(Payload());
 
-  const Future<Result<Payload>> host_read = format_.ReadStored(*file_, operation.ranges);
+  const Future<Result<Payload>> host_read = file_.Read(operation.ranges, should_salvage);
   co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
   if (!host_read.is_ready()) BeginHostWait(operation);
-  Result<Payload> stored = co_await host_read;
-  if (!stored) co_return operation.Complete(std::move(stored));
-
-  if (priority == IoPriority::kClientRead)
+  Result<Payload> data = co_await host_read;
+  if (priority == IoPriority::kClientRead) {
     mechanism_.CountClientRead(clock.GetTime() > target_time);
-  auto [data, damaged_sector_count] = format_.Decode(operation.ranges, *std::move(stored));
-  if (damaged_sector_count == 0 || should_salvage) co_return operation.Complete(std::move(data));
-  enclosure_.runtime.probes.RecordHit("disk.checksum_mismatch");
-  const DiskId disk = mechanism_.GetId();
-  operation.promise.SetValue(MakeError(
-      ErrorCode::kCorrupt, "checksum mismatch in {} sectors of region {} on disk {} of node {}",
-      damaged_sector_count, name_, disk.index, FormatNodeName(disk.node)));
+  }
+  operation.Complete(std::move(data));
 }
 
 Task<> DiskRegion::RunWrite(Promise<Result<>> promise, std::vector<WritePiece> pieces,
                             IoPriority priority) {
   TypedOperation<void> operation(*this, {}, std::move(promise));
   operation.ranges.reserve(pieces.size());
-  for (WritePiece& piece : pieces) {
-    operation.ranges.push_back(ToFileRange({piece.offset, piece.data.size()}));
-    piece.offset = operation.ranges.back().offset;
+  for (const WritePiece& piece : pieces) {
+    CheckRange(operation.ranges.emplace_back(piece.offset, piece.data.size()));
   }
   if (!IsReady()) co_await WaitUntilReady(operation, priority);
 
-  operation.host_write = file_->WriteDurably(format_.Encode(std::move(pieces)));
+  operation.host_write = file_.WriteDurably(std::move(pieces));
   co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
   if (!operation.host_write->is_ready()) BeginHostWait(operation);
   operation.Complete(co_await *operation.host_write);
@@ -165,7 +153,8 @@ Task<> DiskRegion::RunDiscard(Promise<Result<>> promise, ByteRange range, IoPrio
   TypedOperation<void> operation(*this, {}, std::move(promise));
   if (!IsReady()) co_await WaitUntilReady(operation, priority);
 
-  const Future<Result<>> host_discard = file_->Discard(format_.GetStoredRange(range));
+  CheckRange(range);
+  const Future<Result<>> host_discard = file_.Discard(range);
   if (!host_discard.is_ready()) BeginHostWait(operation);
   operation.Complete(co_await host_discard);
 }
@@ -173,7 +162,7 @@ Task<> DiskRegion::RunDiscard(Promise<Result<>> promise, ByteRange range, IoPrio
 Task<> DiskRegion::WaitUntilReady(Operation& operation, IoPriority priority) {
   mechanism_.Wake(priority);
   // The mount overlaps the spin-up and takes no mechanical time of its own.
-  if (!file_) operation_tasks_.Spawn(Mount());
+  if (!std::exchange(has_started_mount_, true)) operation_tasks_.Spawn(Mount());
   if (!is_mounted_) BeginHostWait(operation);
   while (!is_mounted_) co_await mounted_.Wait();
   operation.host_wait_time.reset();
@@ -181,16 +170,8 @@ Task<> DiskRegion::WaitUntilReady(Operation& operation, IoPriority priority) {
 }
 
 Task<> DiskRegion::Mount() {
-  const DiskId disk = mechanism_.GetId();
-  const std::string file_name = fmt::format("disk{:02}.{}", disk.index, name_);
-  Result<std::unique_ptr<File>> file = enclosure_.runtime.storage.OpenFile(
-      file_name, format_.GetStoredRange(ToFileRange({0, GetSize()})).end());
-  if (!file) co_return mechanism_.Fail(file.error().message);
-  file_ = *std::move(file);
-  const Result<> mounted =
-      co_await MountRegionFile(*file_, format_, {enclosure_.cluster_id, disk, name_, GetSize()});
-  if (!mounted)
-    co_return mechanism_.Fail(fmt::format("{}: {}", file_name, mounted.error().message));
+  const Result<> mounted = co_await file_.Mount(enclosure_.cluster_id, mechanism_.GetId());
+  if (!mounted) co_return mechanism_.Fail(mounted.error().message);
   is_mounted_ = true;
   mounted_.NotifyAll();
 }

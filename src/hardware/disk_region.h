@@ -1,14 +1,12 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <boost/intrusive/list.hpp>
 
-#include <memory>
-#include <string>
+#include <optional>
 
 #include "hardware/block_device.h"
 #include "hardware/disk_mechanism.h"
-#include "hardware/sector_format.h"
+#include "hardware/region_file.h"
 
 namespace spindown {
 
@@ -17,7 +15,7 @@ namespace spindown {
 class DiskRegion final : public BlockDevice {
  public:
   // `platter_range` is the region's position on the disk.
-  DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, std::string name,
+  DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, RegionKind kind,
              ByteRange platter_range);
 
   uint64_t GetSize() const override { return platter_range_.length; }
@@ -31,33 +29,30 @@ class DiskRegion final : public BlockDevice {
   Task<> CutPower();
 
  private:
-  // Relative to the start of the file's superblock area.
-  using FileRanges = absl::InlinedVector<ByteRange, 1>;
-
   // The state of an operation in progress. It prevents the spin-down of the disk.
   struct Operation : boost::intrusive::list_base_hook<> {
-    Operation(DiskRegion& owner, FileRanges file_ranges);
+    Operation(DiskRegion& owner, ByteRanges region_ranges);
     Operation(const Operation&) = delete;
     Operation& operator=(const Operation&) = delete;
     virtual ~Operation();
     virtual void Abort(const Error& error) = 0;
 
     DiskRegion& region;
-    FileRanges ranges;
+    ByteRanges ranges;
     std::optional<Future<Result<>>> host_write;
     std::optional<Duration> host_wait_time;  // Set while only host I/O is outstanding.
   };
   template <typename T>
   struct TypedOperation;
 
-  ByteRange ToFileRange(ByteRange range) const;
+  void CheckRange(ByteRange range) const;
   // Runs `start(promise)`, unless the disk has failed or lost power.
   template <typename T, typename Start>
   Future<Result<T>> StartOperation(Start start);
   Future<Result<Payload>> StartRead(std::span<const ByteRange> ranges, IoPriority priority,
                                     bool should_salvage);
 
-  Task<> RunRead(Promise<Result<Payload>> promise, FileRanges ranges, IoPriority priority,
+  Task<> RunRead(Promise<Result<Payload>> promise, ByteRanges ranges, IoPriority priority,
                  bool should_salvage);
   Task<> RunWrite(Promise<Result<>> promise, std::vector<WritePiece> pieces, IoPriority priority);
   Task<> RunDiscard(Promise<Result<>> promise, ByteRange range, IoPriority priority);
@@ -72,10 +67,9 @@ class DiskRegion final : public BlockDevice {
 
   DiskEnclosure& enclosure_;
   DiskMechanism& mechanism_;
-  std::string name_;
   ByteRange platter_range_;
-  SectorFormat format_;
-  std::unique_ptr<File> file_;  // Set when the mount starts.
+  RegionFile file_;
+  bool has_started_mount_ = false;
   bool is_mounted_ = false;
   bool has_power_ = true;
   WaitQueue mounted_;

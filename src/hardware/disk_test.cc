@@ -46,6 +46,15 @@ class DiskTest : public testing::Test {
     return world_.RunToCompletion(StartWrite(range, fill));
   }
 
+  ByteRange GetLastStoredRange() const {
+    return storage_.GetContents(kFileName).ListStoredRanges().back();
+  }
+  void OverwriteFile(const WritePiece& piece) {
+    VirtualStorage::Snapshot snapshot = storage_.TakeSnapshot();
+    snapshot[kFileName].Write(piece.offset, piece.data);
+    storage_.RestoreSnapshot(snapshot);
+  }
+
   void ExpectFailure(const std::string& reason) {
     const Result<std::string> data = Read();
     ASSERT_TRUE(HasError(data, ErrorCode::kIoError));
@@ -130,7 +139,7 @@ TEST_F(DiskTest, HolesAndDiscardedSectorsReadAsZeros) {
 
 TEST_F(DiskTest, BitFlipDamagesOneSector) {
   ASSERT_TRUE(Write({0, 1024}, 'a'));
-  storage_.FlipBit(kFileName, kFormat.GetStoredRange({Superblock::kAreaSize, 0}).offset + 100);
+  storage_.FlipBit(kFileName, GetLastStoredRange().end() - 1000);
   EXPECT_TRUE(HasError(Read({0, 1024}), ErrorCode::kCorrupt));
   const ByteRange range{0, 1024};
   const auto salvaged = GetDisk().GetHomeRegion().Salvage({&range, 1}, IoPriority::kBackground);
@@ -138,6 +147,28 @@ TEST_F(DiskTest, BitFlipDamagesOneSector) {
             std::string(512, '\0') + std::string(512, 'a'));
   ASSERT_TRUE(Write({0, 512}, 'a'));
   EXPECT_EQ(Read({0, 1024}).value(), std::string(1024, 'a'));
+}
+
+TEST_F(DiskTest, ZeroedSectorIsNotMistakenForAHole) {
+  ASSERT_TRUE(Write({512, 512}, 'a'));
+  const ByteRange stored = GetLastStoredRange();
+  OverwriteFile({stored.offset, Payload::FromZeros(stored.length)});
+  EXPECT_TRUE(HasError(Read({0, 4096}), ErrorCode::kCorrupt));
+  EXPECT_TRUE(Read({1024, 4096}));
+}
+
+TEST_F(DiskTest, HoleInTheLogIsDamaged) {
+  const ByteRange range{0, 512};
+  const auto read = GetDisk().GetLogRegion().Read({&range, 1}, IoPriority::kClientRead);
+  EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kCorrupt));
+}
+
+TEST_F(DiskTest, LargeWriteOfZerosTakesDiskTimeButNoHostSpace) {
+  ASSERT_TRUE(Write({0, 512}, 'a'));
+  ASSERT_TRUE(Write({0, 4 * kMiB}, '\0'));
+  EXPECT_GT(GetDisk().BuildReport().busy_time, 25ms);
+  EXPECT_LT(GetLastStoredRange().end(), Superblock::kAreaSize);
+  EXPECT_EQ(Read().value(), std::string(512, '\0'));
 }
 
 TEST_F(DiskTest, MisdirectedSectorIsDamaged) {
@@ -180,9 +211,7 @@ TEST_F(DiskTest, DamagedSuperblockCopyIsRepaired) {
 TEST_F(DiskTest, NewerFormatIsRefused) {
   ASSERT_TRUE(Read());
   const EnvelopeFormat newer{Superblock::kFormat.magic, Superblock::kFormat.version + 1};
-  const uint64_t size = Superblock::kAreaSize + GetDisk().GetHomeRegion().GetSize();
-  const auto file = storage_.OpenFile(kFileName, kFormat.GetStoredRange({0, size}).length);
-  ASSERT_TRUE(world_.RunToCompletion((*file)->WriteDurably(kFormat.Encode({{0, newer.Wrap("")}}))));
+  OverwriteFile(kFormat.Encode({{0, newer.Wrap("")}}).front());
   Restart();
   ExpectFailure("format version 2, but this release supports version 1");
 }

@@ -1,6 +1,5 @@
 #include "hardware/sector_format.h"
 
-#include <absl/container/inlined_vector.h>
 #include <boost/endian/conversion.hpp>
 
 #include <algorithm>
@@ -26,8 +25,18 @@ uint64_t ComputeTrailer(const char* sector, uint64_t sector_index) {
 bool IsIntact(const char* stored, uint64_t sector_index) {
   uint64_t trailer = 0;
   std::memcpy(&trailer, stored + kSectorSize, kTrailerSize);
-  if (trailer == 0) return std::memcmp(stored, kHole.data(), kHole.size()) == 0;
-  return trailer == ComputeTrailer(stored, sector_index);
+  return trailer != 0 && trailer == ComputeTrailer(stored, sector_index);
+}
+
+// Records a sector that is not intact as a hole or as damaged.
+void ClassifySector(const char* stored, uint64_t offset, SectorFormat::DecodedSectors& decoded) {
+  if (std::memcmp(stored, kHole.data(), kHole.size()) != 0) {
+    ++decoded.damaged_sector_count;
+  } else if (!decoded.holes.empty() && decoded.holes.back().end() == offset) {
+    decoded.holes.back().length += kSectorSize;
+  } else {
+    decoded.holes.push_back({offset, kSectorSize});
+  }
 }
 
 Payload EncodeSectors(const Payload& data, uint64_t sector_index) {
@@ -71,7 +80,7 @@ ByteRange SectorFormat::GetStoredRange(ByteRange range) const {
 Future<Result<Payload>> SectorFormat::ReadStored(File& file,
                                                  std::span<const ByteRange> ranges) const {
   if (!has_checksums_) return file.Read(ranges);
-  absl::InlinedVector<ByteRange, 1> stored_ranges;
+  ByteRanges stored_ranges;
   for (const ByteRange range : ranges) stored_ranges.push_back(GetStoredRange(range));
   return file.Read(stored_ranges);
 }
@@ -81,22 +90,24 @@ SectorFormat::DecodedSectors SectorFormat::Decode(std::span<const ByteRange> ran
   if (!has_checksums_ || stored.empty()) return {std::move(stored)};
   const uint64_t size = stored.size() / kStoredSectorSize * kSectorSize;
   const Segment contiguous = MakeContiguous(stored);
-  if (contiguous.is_zero()) return {Payload::FromZeros(size)};
+  if (contiguous.is_zero())
+    return {.data = Payload::FromZeros(size), .holes = ByteRanges(ranges.begin(), ranges.end())};
 
   BufferPtr buffer = Buffer::Allocate(size);
   const char* input = &contiguous.bytes().front();
   char* output = buffer->bytes().data();
-  uint64_t damaged_sector_count = 0;
+  DecodedSectors decoded;
   for (const ByteRange range : ranges) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
       const bool is_intact = IsIntact(input, offset / kSectorSize);
-      if (!is_intact) ++damaged_sector_count;
+      if (!is_intact) ClassifySector(input, offset, decoded);
       std::memcpy(output, is_intact ? input : kHole.data(), kSectorSize);
       input += kStoredSectorSize;
       output += kSectorSize;
     }
   }
-  return {Payload::FromBuffer(std::move(buffer), 0, size), damaged_sector_count};
+  decoded.data = Payload::FromBuffer(std::move(buffer), 0, size);
+  return decoded;
 }
 
 std::vector<WritePiece> SectorFormat::Encode(std::vector<WritePiece> pieces) const {

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 
 #include "runtime/storage.h"
 
 namespace spindown {
+
+using ByteRanges = absl::InlinedVector<ByteRange, 1>;
 
 // Converts between 512-byte sectors and their stored form, in which an 8-byte trailer with the
 // CRC32C and the sector's index follows each sector; see docs/formats/disk.md. Tags have no bytes
@@ -14,6 +18,7 @@ class SectorFormat {
   struct DecodedSectors {
     Payload data;  // With zeros for the damaged sectors.
     uint64_t damaged_sector_count = 0;
+    ByteRanges holes;  // The unwritten sectors.
   };
 
   explicit SectorFormat(bool has_checksums) : has_checksums_(has_checksums) {}

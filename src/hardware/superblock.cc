@@ -24,10 +24,11 @@ Result<> VerifyCopy(const Payload& copy, const Superblock& expected) {
 
 }  // namespace
 
-Task<Result<>> MountRegionFile(File& file, SectorFormat format, Superblock expected) {
+Task<Result<>> MountRegionFile(File& file, uint64_t end_offset, SectorFormat format,
+                               Superblock expected) {
   Result<Payload> stored = co_await format.ReadStored(file, kCopyRanges);
   if (!stored) co_return ForwardError(stored);
-  const auto [copies, damaged_count] = format.Decode(kCopyRanges, *std::move(stored));
+  const auto [copies, damaged_count, holes] = format.Decode(kCopyRanges, *std::move(stored));
 
   std::vector<WritePiece> missing_copies;
   for (size_t index = 0; index < kCopyRanges.size(); ++index) {
@@ -39,8 +40,8 @@ Task<Result<>> MountRegionFile(File& file, SectorFormat format, Superblock expec
   if (missing_copies.empty()) co_return {};
   if (missing_copies.size() == kCopyRanges.size() && damaged_count > 0) {
     // The owner of the contents is unknown.
-    const Result<> discarded =
-        co_await file.Discard(format.GetStoredRange({Superblock::kAreaSize, expected.region_size}));
+    const Result<> discarded = co_await file.Discard(
+        format.GetStoredRange({Superblock::kAreaSize, end_offset - Superblock::kAreaSize}));
     if (!discarded) co_return discarded;
   }
   co_return co_await file.WriteDurably(format.Encode(std::move(missing_copies)));

@@ -25,7 +25,8 @@ struct Superblock {
 
 // Verifies that `file` has the superblock `expected`. A file without an intact superblock is
 // formatted as an empty region. One with another superblock or format version stays unmodified and
-// yields kConflict or kUnsupportedVersion.
-Task<Result<>> MountRegionFile(File& file, SectorFormat format, Superblock expected);
+// yields kConflict or kUnsupportedVersion. `end_offset` is the file's size without trailers.
+Task<Result<>> MountRegionFile(File& file, uint64_t end_offset, SectorFormat format,
+                               Superblock expected);
 
 }  // namespace spindown
