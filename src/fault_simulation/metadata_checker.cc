@@ -57,6 +57,7 @@ void MetadataChecker::CheckVolumeState(const VolumeState& previous, const Volume
               current.next_home_id >= previous.next_home_id &&
               current.attachment_generation >= previous.attachment_generation,
           current.id, "counters never decrease");
+  Require(current.lost_ranges.empty(), current.id, "no range is declared lost");
   // The streams of earlier epochs stay open until a recovery completes.
   const auto is_open = [&](const StreamRecord& stream) {
     return !stream.end_index && stream.epoch == current.streams.back().epoch;
