@@ -20,7 +20,8 @@ TOLERANCES = {
     "write_p99_ms": None,
     "spin_up_count": None,
 }
-SETTINGS = {"node.cache_size": "256M"}
+# Small disks bound the host space that migrations fill. A default run needs about 20 GB in TMPDIR.
+SETTINGS = {"node.cache_size": "256M", "disk.capacity": "64G"}
 
 
 def run_replay(node_count: int, policy: str, load: list[str]) -> JsonObject:
