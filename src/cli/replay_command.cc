@@ -20,6 +20,7 @@ struct ReplayCommandOptions : ClientOptions {
   double start_delay_seconds = 2;
   std::string max_request_size = FormatExactSize(kMaxWorkloadRequestSize);
   std::string certificate_directory;
+  std::string client_name;
   bool keeps_volumes = false;
 };
 
@@ -60,6 +61,7 @@ Result<ReplayOptions> BuildReplayOptions(const ReplayCommandOptions& options) {
                        .start_delay = FromSeconds(options.start_delay_seconds),
                        .max_request_size = max_request_size,
                        .certificate_directory = options.certificate_directory,
+                       .client_name = options.client_name,
                        .keeps_volumes = options.keeps_volumes,
                        .on_sample = PrintProgress};
   if (workload.workload_name.empty()) {
@@ -114,6 +116,10 @@ void AddReplayCommand(Command root) {
       .AddOption("--tls-certificates", options.certificate_directory,
                  "NBD client credentials, for gateways that require TLS.")
       .SetValueName("DIR");
+  command
+      .AddOption("--tls-client", options.client_name,
+                 "Name in those credentials, which is granted the volumes.")
+      .SetValueName("NAME");
   command.AddFlag("--keep-volumes", options.keeps_volumes, "Do not delete the volumes at the end.");
 }
 

@@ -138,7 +138,8 @@ Result<ApiJson> RunReplay(const ReplayOptions& options) {
     SPINDOWN_ASSIGN_OR_RETURN(workload, options.make_workload());
   }
   ReplayVolumes volumes(options.connect_api, workloads.front()->description().volumes);
-  const Result<> created = volumes.CreateAll();
+  Result<> created = volumes.CreateAll();
+  if (created && !options.client_name.empty()) created = volumes.GrantAll(options.client_name);
   Result<ApiJson> report =
       created ? Replay(options, workloads).RunLoad(volumes.nbd_uris()) : ForwardError(created);
   if (report && options.keeps_volumes) return report;

@@ -19,6 +19,7 @@ struct ReplayOptions {
   Duration start_delay{};  // After the volumes are created.
   uint64_t max_request_size = kMaxWorkloadRequestSize;
   std::string certificate_directory;
+  std::string client_name;  // If not empty, it is granted access to the volumes.
   bool keeps_volumes = false;
   // Receives each element of the report's "timeline" as it is measured.
   std::function<void(const ApiJson& sample)> on_sample;

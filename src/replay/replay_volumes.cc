@@ -36,6 +36,16 @@ Result<> ReplayVolumes::CreateAll() {
   });
 }
 
+Result<> ReplayVolumes::GrantAll(const std::string& client_name) {
+  return RunForEachVolume([&](ApiClient& api, size_t index) -> Result<> {
+    const std::string target =
+        fmt::format("/v1/volumes/{}/clients/{}", EncodeUrlComponent(volumes_[index].name),
+                    EncodeUrlComponent(client_name));
+    SPINDOWN_RETURN_IF_ERROR(api.Call({.method = "PUT", .target = target}));
+    return {};
+  });
+}
+
 Result<> ReplayVolumes::DeleteAll() {
   return RunForEachVolume([this](ApiClient& api, size_t index) -> Result<> {
     if (std::exchange(nbd_uris_[index], {}).empty()) return {};

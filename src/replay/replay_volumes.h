@@ -22,6 +22,7 @@ class ReplayVolumes {
 
   // Creates the volumes preallocated. Fails if a name is in use.
   Result<> CreateAll();
+  Result<> GrantAll(const std::string& client_name);
   // Deletes only the volumes that CreateAll created, also if it failed.
   Result<> DeleteAll();
 

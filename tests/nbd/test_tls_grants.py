@@ -86,3 +86,19 @@ def test_revoking_a_grant_closes_its_connections(cluster):
 
     with pytest.raises(nbd.Error):
         wait_until(lambda: not connection.pread(512, 0), "a read fails")
+
+
+def test_replay_grants_its_volumes_through_a_remote_endpoint(cluster, alice_certificates, tmp_path):
+    trace = tmp_path / "trace.csv"
+    trace.write_text("0,W,0,512,0\n0,R,0,512,1000\n")
+    output = run_spindown(
+        "replay",
+        f"--trace={trace}",
+        f"--endpoint={cluster.get_status()['leader_url']}",
+        f"--token-file={cluster.credentials_directory}/administrator.token",
+        f"--ca-file={cluster.credentials_directory}/ca-cert.pem",
+        f"--tls-certificates={alice_certificates}",
+        "--tls-client=alice",
+        "--json",
+    )
+    assert json.loads(output.stdout)["read_count"] == 1
