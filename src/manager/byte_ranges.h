@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "base/units.h"
@@ -18,6 +19,12 @@ constexpr ByteRange IntersectRanges(ByteRange first, ByteRange second) {
 
 constexpr ByteRange AlignOutward(ByteRange range, uint64_t alignment) {
   return MakeRange(AlignDown(range.offset, alignment), AlignUp(range.end(), alignment));
+}
+
+// Splits at a sector boundary. The first half of a single sector is empty.
+constexpr std::array<ByteRange, 2> SplitInHalves(ByteRange range) {
+  const uint64_t middle = range.offset + AlignDown(range.length / 2, kSectorSize);
+  return {MakeRange(range.offset, middle), MakeRange(middle, range.end())};
 }
 
 // Appends `range` to `ranges`, which are sorted by offset, and merges it with the last element if

@@ -38,6 +38,29 @@ HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority
   home.has_writer = true;
 }
 
+Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) {
+  const ReadHomeRequest request{.home = reference_, .priority = priority_, .ranges = {range}};
+  const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
+  if (response) co_return {};
+  if (!HasError(response, ErrorCode::kCorrupt)) {
+    volume_.HandleHomeError(run_, home_id_, response.error());
+    co_return ForwardError(response);
+  }
+  if (range.length == kSectorSize) {
+    batch.AddRange(range);
+    co_return {};
+  }
+  for (const ByteRange half : SplitInHalves(range)) {
+    if (const Result<> added = co_await AddDamagedSectors(half, batch); !added) co_return added;
+  }
+  co_return {};
+}
+
+Duration HomeWriter::GetTimeout(size_t piece_count) const {
+  return kBaseTimeout +
+         volume_.host.ToRealDuration(kMaxSpinUpWait + (kTimeoutPerPiece * piece_count));
+}
+
 Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark) {
   const Result<> sent = co_await SendBatch(std::move(batch), new_watermark);
   if (!sent) co_return sent;
@@ -87,7 +110,7 @@ void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {
 }
 
 void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
-  const Duration disk_time = kMaxSpinUpWait + (kTimeoutPerPiece * pieces.size());
+  const Duration timeout = GetTimeout(pieces.size());
   call_ = volume_.CallNode(disk_, boot_id_,
                            WriteHomeRequest{.home = reference_,
                                             .priority = priority_,
@@ -95,7 +118,7 @@ void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
                                             .pieces = std::move(pieces),
                                             .zero_ranges = sent_batch_.zero_ranges_,
                                             .new_watermark = sent_watermark_},
-                           kBaseTimeout + volume_.host.ToRealDuration(disk_time));
+                           timeout);
 }
 
 Task<Result<>> HomeWriter::AwaitResponse() {

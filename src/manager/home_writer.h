@@ -17,6 +17,7 @@ class HomeBatch {
   void AddRange(ByteRange range);
   // The caller must not suspend before it passes the batch to a HomeWriter.
   void AddEntry(const Redirect& entry);
+  bool IsEmpty() const { return data_ranges_.empty() && zero_ranges_.empty(); }
   bool IsFull() const {
     return data_size_ >= max_data_size_ ||
            data_ranges_.size() + zero_ranges_.size() >= kMaxRangeCount;
@@ -49,6 +50,9 @@ class HomeWriter {
   // A home with a writer is never dropped.
   Home& GetHome() const { return *run_.FindHome(home_id_); }
 
+  // Adds the sectors of `range` that fail their checksum in the home to `batch`, by bisection.
+  Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
+
   // Completes when `batch` is sent. After a failure, no other call is allowed.
   Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), {}); }
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
@@ -60,6 +64,7 @@ class HomeWriter {
   void PlanBatch(HomeBatch& batch, RangeReader& reader);
   void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();
+  Duration GetTimeout(size_t piece_count) const;
   bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
 
   Volume& volume_;

@@ -263,8 +263,7 @@ Task<Result<>> RangeReader::ReadDamagedPieces(TimePoint deadline) {
                           range.offset, volume_.id());
     }
     volume_.RecordProbe("manager.read_bisected");
-    const uint64_t middle = range.offset + AlignDown(range.length / 2, kSectorSize);
-    for (const ByteRange half : {MakeRange(range.offset, middle), MakeRange(middle, range.end())}) {
+    for (const ByteRange half : SplitInHalves(range)) {
       if (half.length == 0) continue;
       RangeReader reader(volume_, priority_);
       reader.is_bisection_ = true;

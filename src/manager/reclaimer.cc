@@ -152,12 +152,13 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 
 // Damage that this fails to repair is reported again by the next read or scrub of it.
 Task<Result<>> Reclaimer::RepairDamage(HomeWriter& writer) {
-  std::vector<ByteRange>& damaged_ranges = writer.GetHome().damaged_ranges;
-  std::ranges::sort(damaged_ranges, std::greater());
+  const ByteRange range = writer.GetHome().damaged_ranges.back();
+  std::erase_if(writer.GetHome().damaged_ranges,
+                [&](ByteRange other) { return range.Contains(other); });
+  // A power cut can tear what is rewritten, and no log covers it, so intact sectors are left alone.
   HomeBatch batch(volume_.host.background_batch_size);
-  for (; !damaged_ranges.empty() && !batch.IsFull(); damaged_ranges.pop_back()) {
-    batch.AddRange(damaged_ranges.back());
-  }
+  const Result<> searched = co_await writer.AddDamagedSectors(range, batch);
+  if (!searched || batch.IsEmpty()) co_return searched;
   const Result<> written = co_await writer.WriteLastBatch(std::move(batch), {});
   if (written) volume_.RecordProbe("manager.home_repaired");
   co_return written;
