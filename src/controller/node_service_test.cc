@@ -61,6 +61,16 @@ TEST_F(NodeServiceTest, FailedNodeIsRepairedAfterTheDelayDespiteResets) {
   EXPECT_EQ(GetRedundancy(), 2);
 }
 
+TEST_F(NodeServiceTest, FailedNodeThatPinsFillingLogsIsRepairedEarly) {
+  GetServer(2).Crash();
+  GetServer(1).reports[volume].home_disks = {{.disk = {2, 0}, .pending_bytes = kGiB}};
+  world.RunFor(20s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 2));
+  GetServer(1).reports[volume].backlog_fraction = 0.7;
+  world.RunFor(6s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
+}
+
 TEST_F(NodeServiceTest, NodeThatIsOffIsNeitherDegradedNorRepaired) {
   script.off_nodes = {2};
   world.RunFor(2 * config.controller.repair_delay);

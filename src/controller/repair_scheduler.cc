@@ -13,6 +13,34 @@ namespace {
 constexpr Duration kMinInterval = 1s;
 constexpr Duration kMaxInterval = 1min;
 
+// A home on a failed node pins the logs. Above these fractions, its repair must start before
+// controller.repair_delay_seconds, or writes would be refused.
+constexpr double kUrgentLogFill = 0.5;
+constexpr double kUrgentBacklogFraction = 0.7;
+constexpr Duration kUrgentRepairDelay = 10s;
+
+double GetMeanLogFill(const ClusterState& cluster) {
+  double total_fill = 0;
+  double disk_count = 0;
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (!node.is_running() || node.SumOccupancy().stream_count == 0) continue;
+    for (const DiskReport& disk : node.observation.disks) total_fill += disk.log_fill_fraction;
+    disk_count += node.record().disk_count;
+  }
+  return disk_count > 0 ? total_fill / disk_count : 0;
+}
+
+bool IsPinningLogs(const ClusterState& cluster, NodeId node) {
+  const bool are_logs_filling = GetMeanLogFill(cluster) >= kUrgentLogFill;
+  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
+    const VolumeReport& report = entry.second.observation.report;
+    return (are_logs_filling || report.backlog_fraction >= kUrgentBacklogFraction) &&
+           std::ranges::any_of(report.home_disks, [&](const HomeDiskReport& home) {
+             return home.disk.node == node && home.pending_bytes > 0;
+           });
+  });
+}
+
 // Refuses a move that would put two homes of a run on one node.
 bool ApplyMove(VolumeRecord& record, const HomeMove& move) {
   if (move.run_index >= record.runs.size()) return false;
@@ -48,13 +76,18 @@ void RepairScheduler::ApplyPlan() {
   tasks_.Spawn(PlanMoves());
 }
 
+bool RepairScheduler::IsNodeLost(const NodeEntry& node) const {
+  if (node.power_state() != NodePowerState::kFailed) return node.record().is_removed;
+  const Duration failed_time = context_.GetTime() - node.state_change_time;
+  return failed_time >= context_.ToClockDuration(context_.config.controller.repair_delay) ||
+         (failed_time >= context_.ToClockDuration(kUrgentRepairDelay) &&
+          IsPinningLogs(context_.cluster, node.id()));
+}
+
 std::vector<DiskId> RepairScheduler::FindLostDisks() const {
-  const Duration repair_delay = context_.ToClockDuration(context_.config.controller.repair_delay);
   std::vector<DiskId> disks;
   for (const auto& [id, node] : context_.cluster.nodes()) {
-    const bool is_node_lost =
-        node.record().is_removed || (node.power_state() == NodePowerState::kFailed &&
-                                     context_.GetTime() - node.state_change_time >= repair_delay);
+    const bool is_node_lost = IsNodeLost(node);
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
       if (is_node_lost || node.observation.disks[index].state == DiskState::kFailed ||
           node.IsDiskRetired(index)) {

@@ -16,6 +16,7 @@ class RepairScheduler {
   void ApplyPlan();
 
  private:
+  bool IsNodeLost(const NodeEntry& node) const;
   std::vector<DiskId> FindLostDisks() const;
   Task<> PlanMoves();
   // Requires moves of one volume.

@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kMinMachineCount = 2;
 // A volume that was read within this time is being read.
 constexpr Duration kRecentReadTime = 1min;
-// The planned utilization of a spinning disk under a watt cap.
-constexpr double kPlannedUtilization = 0.5;
+// A running node whose homes lack only data younger than this has finished its reclaim turn.
+constexpr Duration kCaughtUpAge = 2min;
 
 // What powering off one node costs, from least to most.
 enum class Loss : uint8_t {
@@ -21,6 +21,10 @@ enum class Loss : uint8_t {
   kBusyVolume,
   kLatencyVolume,
 };
+
+Duration GetBacklogAge(const NodeModel& node) {
+  return std::ranges::max_element(node.disks, {}, &DiskModel::pending_age)->pending_age;
+}
 
 class CapPlanner {
  public:
@@ -35,7 +39,8 @@ class CapPlanner {
     }
     for (const NodeModel& node : model.nodes) {
       if (node.is_planned_on()) ++machine_count_;
-      if (node.is_usable) watts_ += EstimateWatts(node);
+      if (node.is_usable || node.power_state == NodePowerState::kFailed)
+        watts_ += EstimateWatts(node);
     }
   }
 
@@ -65,8 +70,7 @@ class CapPlanner {
     double watts = model_.config.node.idle_watts + profile.spin_up_watts - profile.standby_watts;
     for (const DiskModel& disk : node.disks) {
       const bool can_spin = disk.has_homes || IsSpinning(disk.report.state);
-      watts += can_spin ? std::lerp(profile.idle_watts, profile.active_watts, kPlannedUtilization)
-                        : profile.standby_watts;
+      watts += can_spin ? profile.active_watts : profile.standby_watts;
     }
     return node.is_running() ? watts : std::max(watts, model_.config.node.boot_watts);
   }
@@ -76,27 +80,46 @@ class CapPlanner {
            watts_ <= model_.cap->max_watts.value_or(watts_);
   }
 
-  // Nodes with nothing to drain go first, and among equals those that would have to boot.
+  // The home reads per second of the volumes that share their reads with this node.
+  double GetSharedReadRate(const NodeModel& node) const {
+    double read_rate = 0;
+    for (const auto& [volume, group] : homes_[node.id]) {
+      if (volume->power_state == VolumePowerState::kActive) {
+        read_rate += group->share * volume->home_read_rate.per_second();
+      }
+    }
+    return read_rate;
+  }
+
+  // A lower rank goes first: nodes with nothing to drain, and among equals those that would have to
+  // boot. A node that has caught up gives its slot to the one with the oldest backlog.
+  auto GetRank(const NodeModel& node) const {
+    double read_rate = 0;
+    for (const DiskModel& disk : node.disks) read_rate += disk.read_rate;
+    const bool only_reclaims =
+        node.demand == NodeDemand::kReclaim || node.demand == NodeDemand::kUrgentReclaim;
+    const Duration backlog_age = only_reclaims ? GetBacklogAge(node) : Duration::zero();
+    return std::tuple(node.has_streams, node.demand, backlog_age >= kCaughtUpAge,
+                      node.is_starting_or_running(), backlog_age, read_rate,
+                      GetSharedReadRate(node), node.is_core);
+  }
+
   std::vector<NodeModel*> ListCandidates() const {
     std::vector<NodeModel*> candidates;
     for (NodeModel& node : model_.nodes) {
       if (node.is_planned_on() && node.can_power_off) candidates.push_back(&node);
     }
-    std::ranges::stable_sort(candidates, {}, [](const NodeModel* node) {
-      double read_rate = 0;
-      for (const DiskModel& disk : node->disks) read_rate += disk.read_rate;
-      return std::tuple(node->has_streams, node->demand, node->is_starting_or_running(), read_rate,
-                        node->is_core);
-    });
+    std::ranges::stable_sort(candidates, {}, [&](const NodeModel* node) { return GetRank(*node); });
     return candidates;
   }
 
   bool IsLastHome(const NodeModel& node, const HomeGroup& group) const {
+    const bool is_serving = node.is_running() || node.power_state == NodePowerState::kDraining;
     return std::ranges::none_of(group.readable_disks, [&](DiskId disk) {
       const NodeModel& other = model_.nodes[disk.node];
       // A running home is never exchanged for one that would have to boot.
       return other.id != node.id && model_.GetDisk(disk).is_usable && other.is_planned_on() &&
-             (other.is_running() || !node.is_running());
+             (other.is_running() || !is_serving);
     });
   }
 

@@ -39,8 +39,11 @@ void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup
         volume.volume_class() == VolumeClass::kLatency) {
       node.RaiseDemand(NodeDemand::kSecondHome);
     }
-    // Another home stays powered until the serving node has booted.
-    if (volume.is_awake() && node.is_running() && !server.is_running())
+    // Another home stays powered until the serving node has booted. A draining one does too,
+    // and a cap must count it, or it would wait for a boot that waits for its power-off.
+    const bool is_powered =
+        node.is_running() || (model.cap && node.power_state == NodePowerState::kDraining);
+    if (volume.is_awake() && is_powered && !server.is_running())
       node.RaiseDemand(NodeDemand::kServing);
   }
 }

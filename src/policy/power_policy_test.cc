@@ -155,6 +155,39 @@ TEST_F(PowerCapTest, FailedServerIsExchangedForItsPartner) {
   EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
 }
 
+TEST_F(PowerCapTest, DrainingLastHomeIsNotExchangedForOneThatIsOff) {
+  StartBusyCluster();
+  cluster_.cap = {.max_machine_count = 7};
+  RunFor(1min);
+  cluster_.nodes.at(GetHome(1, 0).node).power_state = NodePowerState::kOff;
+  cluster_.nodes.at(GetHome(1, 1).node).power_state = NodePowerState::kDraining;
+  RunFor(kStep);
+  EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
+  EXPECT_FALSE(IsPowered(GetHome(1, 0).node));
+}
+
+TEST_F(PowerCapTest, FreeSlotRotatesAmongUrgentBacklogs) {
+  StartBusyCluster();
+  cluster_.cap = {.max_machine_count = 7};
+  RunFor(1min);
+  const auto set_backlog_age = [&](VolumeId id, Duration age) {
+    VolumeReport& report = cluster_.volumes.at(id).report;
+    report.backlog_fraction = 0.7;
+    report.home_disks = {{.disk = GetHome(id, 1), .pending_bytes = kGiB, .pending_age = age}};
+  };
+  set_backlog_age(1, 3h);
+  set_backlog_age(6, 2h);
+  cluster_.cap = {.max_machine_count = 8};
+  RunFor(kStep);
+  set_backlog_age(1, 1h);
+  RunFor(kStep);
+  EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
+  set_backlog_age(1, 5s);
+  RunFor(kStep);
+  EXPECT_TRUE(IsPowered(GetHome(6, 1).node));
+  EXPECT_EQ(CountPoweredNodes(), 8);
+}
+
 TEST_F(PowerCapTest, DeepCapPutsLeastActiveVolumesToSleep) {
   StartBusyCluster();
   read_rates_[6] = 10;
