@@ -3,6 +3,7 @@
 #include <boost/icl/interval_set.hpp>
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
 namespace spindown {
@@ -48,11 +49,11 @@ struct WrittenRange : ByteRange {
 
 // Adds the parts of `copy` in which every written sector is up to date. They extend across the
 // unwritten gaps, so an up-to-date home is one interval.
-void AddCoverage(const StoredCopy& copy, std::span<const WrittenRange> written_ranges,
+void AddCoverage(const StoredCopy& copy, const std::deque<WrittenRange>& written_ranges,
                  OffsetSet& coverage) {
   uint64_t valid_offset = copy.volume_range.offset;
   const auto first = std::ranges::upper_bound(written_ranges, valid_offset, {}, &ByteRange::end);
-  for (const WrittenRange& written : std::span(first, written_ranges.end())) {
+  for (const WrittenRange& written : std::ranges::subrange(first, written_ranges.end())) {
     if (written.offset >= copy.volume_range.end()) break;
     uint64_t offset = std::max(written.offset, copy.volume_range.offset);
     const uint64_t length = std::min(written.end(), copy.volume_range.end()) - offset;
@@ -70,7 +71,7 @@ void AddCoverage(const StoredCopy& copy, std::span<const WrittenRange> written_r
 
 void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy> copies,
                  StoredCopyAudit& audit) {
-  std::vector<WrittenRange> written_ranges;
+  std::deque<WrittenRange> written_ranges;
   lower_bounds.VisitSegments([&](uint64_t offset, const Segment& bound) {
     written_ranges.push_back({{offset, bound.length}, bound.tag});
   });

@@ -109,6 +109,7 @@ Task<> LoadDriver::MeasureRequest(WorkloadRequest request) {
     const ReadOutcome outcome = co_await ReadRange(request.volume_index, request.range);
     if (outcome == ReadOutcome::kStale) ReportStaleRead(request);
     has_succeeded = outcome != ReadOutcome::kFailed;
+    if (!has_succeeded) ++failed_read_counts_[request.volume_index];
   }
   --outstanding_count_;
   const Duration completion_time = clock_.GetTime() - start_time_;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -41,6 +42,8 @@ class LoadDriver {
   uint64_t issued_count() const { return issued_count_; }
   uint64_t outstanding_count() const { return outstanding_count_; }
   uint64_t stale_read_count() const { return stale_read_count_; }
+  // By volume index. Volumes without a failed read are absent.
+  const std::map<uint32_t, uint64_t>& failed_read_counts() const { return failed_read_counts_; }
   // Returns the statistics of the requests that completed since the previous call.
   RequestStatistics TakeRecentStatistics() { return std::exchange(recent_statistics_, {}); }
   // Returns the volumes on which a read started within the last `period`.
@@ -62,6 +65,7 @@ class LoadDriver {
   uint64_t issued_count_ = 0;
   uint64_t outstanding_count_ = 0;
   uint64_t stale_read_count_ = 0;
+  std::map<uint32_t, uint64_t> failed_read_counts_;
   RequestStatistics recent_statistics_;
   TaskScope requests_;
 };

@@ -242,6 +242,9 @@ class Simulation {
                    {"power_off_count", power_off_count_},
                    {"unsafe_power_off_count", unsafe_power_off_count_},
                    {"shed_reserve", BuildReserveReport()}});
+    for (const auto& [index, count] : driver_.failed_read_counts()) {
+      report["failed_reads_by_volume"][workload_.volumes[index].name] = count;
+    }
     report.update(events_->BuildReport(recorder_));
     report["failed_gates"] = ListFailedGates(report, config);
     report["probes"] = std::move(hit_counts);

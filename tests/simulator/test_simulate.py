@@ -103,6 +103,7 @@ def test_long_cap_holds_while_a_destroyed_server_is_exchanged():
     assert report["refused_write_count"] == 0
     # A hard cap of three servers has no room for a server with sleeping archives, whose reads fail.
     assert report["failed_read_count"] == report["cap_windows"]["failed_read_count"]
+    assert all(name.startswith("archive-") for name in report.get("failed_reads_by_volume", {}))
 
 
 @pytest.mark.parametrize(

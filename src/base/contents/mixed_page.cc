@@ -1,96 +1,74 @@
 #include "base/contents/mixed_page.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace spindown {
 
-// The free part of the arena stays with `other`.
-MixedPage::MixedPage(const MixedPage& other) : runs_(other.runs_), arena_(other.arena_) {}
+template <typename Source>
+void MixedPage::RunList<Source>::Write(Run run) {
+  auto first = runs.begin() + FindIndex(run.offset);
+  if (first != runs.end() && first->offset < run.offset) {
+    if (first->end > run.end) first = runs.insert(first, *first);
+    first->end = run.offset;
+    ++first;
+  }
+  const auto last =
+      std::find_if(first, runs.end(), [&](const Run& other) { return other.end > run.end; });
+  if (last != runs.end() && last->offset < run.end) {
+    last->position += run.end - last->offset;
+    last->offset = run.end;
+  }
+  const auto successor = runs.erase(first, last);
+  if (run.source) runs.insert(successor, std::move(run));
+}
+
+template <typename Source>
+size_t MixedPage::RunList<Source>::FindIndex(uint64_t offset) const {
+  if (runs.empty() || runs.back().end <= offset) return runs.size();
+  size_t low = EstimateIndex(offset);
+  size_t high = low;
+  for (size_t step = 2; low > 0 && runs[low].end > offset; step *= 2) low -= std::min(low, step);
+  for (size_t step = 2; runs[high].end <= offset; step *= 2) {
+    high = std::min(high + step, runs.size() - 1);
+  }
+  return std::ranges::upper_bound(&runs[low], &runs[high], offset, {}, &Run::end) - runs.data();
+}
+
+template <typename Source>
+void MixedPage::RunList<Source>::VisitRange(ByteRange range, auto visit_run, auto visit_gap) const {
+  uint64_t offset = range.offset;
+  for (const Run& run : std::span(runs).subspan(FindIndex(offset))) {
+    if (run.offset >= range.end()) break;
+    const uint64_t start = std::max<uint64_t>(run.offset, offset);
+    if (start > offset) visit_gap(ByteRange{offset, start - offset});
+    offset = std::min<uint64_t>(run.end, range.end());
+    visit_run(run.source, run.position + (start - run.offset), offset - start);
+  }
+  if (offset < range.end()) visit_gap(ByteRange{offset, range.end() - offset});
+}
 
 void MixedPage::Write(uint64_t offset, const Segment& segment) {
-  Run run{.offset = static_cast<uint32_t>(offset),
-          .end = static_cast<uint32_t>(offset + segment.length),
-          .tag = segment.tag,
-          .position = segment.position};
-  const auto successor = EraseRange(run.offset, run.end);
-  if (segment.is_zero()) return;
-  if (segment.buffer) {
-    if (arena_free_size_ < segment.length) {
-      ReallocateArena(2 * (CountStoredBytes() + segment.length));
-    }
-    run.position = arena_->bytes().size() - arena_free_size_;
-    segment.bytes().copy(&arena_->bytes()[run.position], segment.length);
-    arena_free_size_ -= segment.length;
-  }
-  runs_.insert(successor, run);
+  const auto start = static_cast<uint32_t>(offset);
+  const auto end = static_cast<uint32_t>(offset + segment.length);
+  tags_.Write({start, end, segment.tag, segment.position});
+  bytes_.Write({start, end, segment.buffer, segment.position});
 }
 
 void MixedPage::Read(ByteRange range, Payload& output) const {
-  uint64_t offset = range.offset;
-  for (const Run& run : FindRunsEndingAfter(offset)) {
-    const uint64_t start = std::max<uint64_t>(run.offset, offset);
-    if (start >= range.end()) break;
-    output.Append(Segment{.length = start - offset});
-    offset = std::min<uint64_t>(run.end, range.end());
-    output.Append(Segment{.buffer = run.tag == 0 ? arena_ : nullptr,
-                          .tag = run.tag,
-                          .position = run.position + (start - run.offset),
-                          .length = offset - start});
-  }
-  output.Append(Segment{.length = range.end() - offset});
+  const auto append_tag = [&](uint64_t tag, uint64_t position, uint64_t length) {
+    output.Append(Segment{.tag = tag, .position = position, .length = length});
+  };
+  const auto append_bytes = [&](const BufferPtr& buffer, uint64_t position, uint64_t length) {
+    output.Append(Segment{.buffer = buffer, .position = position, .length = length});
+  };
+  const auto append_zeros = [&](ByteRange gap) { output.Append(Segment{.length = gap.length}); };
+  tags_.VisitRange(range, append_tag,
+                   [&](ByteRange gap) { bytes_.VisitRange(gap, append_bytes, append_zeros); });
 }
 
 void MixedPage::ShrinkToFit() {
-  runs_.shrink_to_fit();
-  if (arena_free_size_ > 0) ReallocateArena(CountStoredBytes());
-}
-
-std::span<const MixedPage::Run> MixedPage::FindRunsEndingAfter(uint64_t offset) const {
-  size_t low = EstimateRunIndex(offset);
-  size_t high = low;
-  for (size_t step = 2; low > 0 && runs_[low].end > offset; step *= 2) low -= std::min(low, step);
-  for (size_t step = 2; high < runs_.size() && runs_[high].end <= offset; step *= 2) {
-    high = std::min(high + step, runs_.size());
-  }
-  return {
-      std::ranges::upper_bound(runs_.begin() + low, runs_.begin() + high, offset, {}, &Run::end),
-      runs_.end()};
-}
-
-std::vector<MixedPage::Run>::iterator MixedPage::EraseRange(uint32_t offset, uint32_t end) {
-  if (empty() || runs_.back().end <= offset) return runs_.end();
-  auto first = std::ranges::upper_bound(runs_, offset, {}, &Run::end);
-  if (first->offset < offset) {
-    if (first->end > end) first = runs_.insert(first, *first);
-    first->end = offset;
-    ++first;
-  }
-  const auto last = std::find_if(first, runs_.end(), [&](const Run& run) { return run.end > end; });
-  if (last != runs_.end() && last->offset < end) {
-    last->position += end - last->offset;
-    last->offset = end;
-  }
-  return runs_.erase(first, last);
-}
-
-uint64_t MixedPage::CountStoredBytes() const {
-  uint64_t size = 0;
-  for (const Run& run : runs_) size += run.tag == 0 ? run.end - run.offset : 0;
-  return size;
-}
-
-void MixedPage::ReallocateArena(uint64_t capacity) {
-  BufferPtr arena = Buffer::Allocate(capacity);
-  uint64_t size = 0;
-  for (Run& run : runs_) {
-    if (run.tag != 0) continue;
-    std::memcpy(&arena->bytes()[size], &arena_->bytes()[run.position], run.end - run.offset);
-    run.position = size;
-    size += run.end - run.offset;
-  }
-  arena_ = std::move(arena);
-  arena_free_size_ = capacity - size;
+  tags_.runs.shrink_to_fit();
+  bytes_.runs.shrink_to_fit();
 }
 
 }  // namespace spindown

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/contents/tag_page.h"
@@ -9,44 +10,47 @@
 
 namespace spindown {
 
-// A page of SparseContents that holds any bytes and tags, such as a part of a log. It copies the
-// bytes, so it retains no buffer of a writer. Offsets are relative to the page.
+// A page of SparseContents that holds any bytes and tags, such as a part of a log. It refers to the
+// writer's buffers, so bytes that are written twice take memory once. Offsets are relative to the
+// page.
 class MixedPage {
  public:
-  MixedPage() = default;
-  MixedPage(const MixedPage& other);
-  MixedPage(MixedPage&&) = default;
-
   void Write(uint64_t offset, const Segment& segment);
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
-  void PrefetchRun(uint64_t offset) const { PrefetchOnce(&runs_[EstimateRunIndex(offset)]); }
+  void PrefetchRun(uint64_t offset) const {
+    PrefetchOnce(tags_.runs.data() + tags_.EstimateIndex(offset));
+  }
   // Frees the memory that is reserved for further writes.
   void ShrinkToFit();
-  bool empty() const { return runs_.empty(); }
+  bool empty() const { return tags_.runs.empty() && bytes_.runs.empty(); }
 
  private:
-  struct Run {
-    uint32_t offset = 0;
-    uint32_t end = 0;
-    uint64_t tag = 0;       // 0 for bytes.
-    uint64_t position = 0;  // Of the tag, or of the bytes in `arena_`.
+  // `Source` is a tag or a buffer.
+  template <typename Source>
+  struct RunList {
+    struct Run {
+      uint32_t offset = 0;
+      uint32_t end = 0;
+      Source source{};
+      uint64_t position = 0;
+    };
+
+    // An empty `run.source` only erases the range.
+    void Write(Run run);
+    // Interpolates, since the runs of a log are spread evenly.
+    size_t EstimateIndex(uint64_t offset) const { return offset * runs.size() / kContentsPageSize; }
+    // Returns the index of the first run that ends after `offset`.
+    size_t FindIndex(uint64_t offset) const;
+    // Covers `range` in order with calls of `visit_run(source, position, length)` and
+    // `visit_gap(range)`.
+    void VisitRange(ByteRange range, auto visit_run, auto visit_gap) const;
+
+    std::vector<Run> runs;  // Sorted and disjoint.
   };
 
-  // Interpolates, since the runs of a log are spread evenly. Requires a nonempty page.
-  size_t EstimateRunIndex(uint64_t offset) const {
-    return offset * runs_.size() / kContentsPageSize;
-  }
-  std::span<const Run> FindRunsEndingAfter(uint64_t offset) const;
-  // Zeroes [offset, end), and returns the first run after it.
-  std::vector<Run>::iterator EraseRange(uint32_t offset, uint32_t end);
-  uint64_t CountStoredBytes() const;
-  // Moves the stored bytes to the start of a new arena.
-  void ReallocateArena(uint64_t capacity);
-
-  std::vector<Run> runs_;  // Sorted and disjoint.
-  BufferPtr arena_;        // Append-only, because payloads and copies of the page refer to it.
-  uint64_t arena_free_size_ = 0;
+  RunList<uint64_t> tags_;
+  RunList<BufferPtr> bytes_;  // Disjoint from `tags_`.
 };
 
 }  // namespace spindown
