@@ -6,15 +6,20 @@
 namespace spindown {
 namespace {
 
-// Calls `access` for each of `pieces`, while the cache misses of the next pieces are in progress.
+// Calls `access` for each of `pieces`. The cache misses of a batch of pieces overlap.
 template <typename Piece, typename Access>
 void AccessWithPrefetch(const SparseContents& contents, std::span<const Piece> pieces,
                         Access access) {
-  for (; !pieces.empty(); pieces = pieces.subspan(1)) {
-    if (pieces.size() > 9) contents.PrefetchIndex(pieces[9].offset);
-    if (pieces.size() > 6) contents.PrefetchPage(pieces[6].offset);
-    if (pieces.size() > 3) contents.PrefetchRuns(pieces[3].offset);
-    access(pieces.front());
+  constexpr size_t kBatchSize = 16;
+  while (!pieces.empty()) {
+    const std::span<const Piece> batch = pieces.first(std::min(pieces.size(), kBatchSize));
+    pieces = pieces.subspan(batch.size());
+    if (batch.size() > 1) {
+      for (const Piece& piece : batch) contents.PrefetchIndex(piece.offset);
+      for (const Piece& piece : batch) contents.PrefetchPage(piece.offset);
+      for (const Piece& piece : batch) contents.PrefetchRuns(piece.offset);
+    }
+    for (const Piece& piece : batch) access(piece);
   }
 }
 
