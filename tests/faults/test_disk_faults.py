@@ -7,6 +7,7 @@ import shutil
 import nbd
 import pytest
 
+from harness.cluster import MIB
 from harness.faults import (
     flip_bits,
     get_data_directory,
@@ -116,6 +117,22 @@ def test_dead_node_is_removed_and_its_copies_are_rebuilt(cluster, uris, cold_vol
             cluster.run("node", "remove", node)
             wait_for_redundancy(cluster)
     cold_volume.verify_contents()
+
+
+def test_dead_home_is_replaced_before_full_logs_refuse_writes(start_cluster):
+    settings = {
+        "disk.log_capacity": "4M",
+        "controller.reset_delay_seconds": 3600,
+        "controller.repair_delay_seconds": 86400,
+    }
+    cluster = start_cluster(nodes=4, settings=settings)
+    cluster.create_volume("share", "64M")
+    connection = cluster.connect("share")
+    cluster.kill_process(cluster.get_volume("share")["homes"][0])
+    for index in range(64):
+        connection.pwrite(bytes([index + 1]) * MIB, index * MIB)
+    for index in range(64):
+        assert set(connection.pread(MIB, index * MIB)) == {index + 1}
 
 
 def test_read_fails_if_every_copy_is_destroyed(cluster, cold_volume):
