@@ -11,8 +11,8 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmarks.clients import start_block_load
-from benchmarks.scenarios import FINAL_VERIFICATION, INITIAL_FILL, Load
-from harness.cluster import Cluster
+from benchmarks.scenarios import Load
+from harness.cluster import KIB, Cluster
 from harness.commands import BINARY, run_spindown
 from harness.waiting import wait_until
 
@@ -20,8 +20,9 @@ PORTS = {"controller": 7001, "bmc": 7003, "etcd": 7379, "node": 8000, "gateway":
 API_PORT = 7443
 CLIENT_NAME = "benchmark"
 VOLUMES_PER_HOST = 16
-VOLUME_SIZE = "16M"
-LOADS = [Load(write_share=0, queue_depth=16), Load(write_share=1, queue_depth=16)]
+VOLUME_SIZE = "4M"
+READS = Load(write_share=0, queue_depth=16)
+WRITES = Load(write_share=1, queue_depth=8)
 LOAD_SECONDS = 10
 ROUND_COUNT = 3
 
@@ -72,12 +73,13 @@ class Host:
         wait_until(lambda: self._count_running_nodes() == node_count, "every node has joined")
         uris = [self._create_volume(index) for index in range(VOLUMES_PER_HOST)]
         with start_block_load(uris) as run_load:
-            run_load(INITIAL_FILL, 0)
+            run_load(Load(1, 1, 16 * KIB, is_sequential=True), 0)
             assert time.time() < start_time, "the preparation ended after --load-at"
-            time.sleep(start_time - time.time())
-            for load in ROUND_COUNT * LOADS:
+            # Meanwhile, the policy adds log disks for the write rate.
+            run_load(WRITES, start_time - time.time())
+            for load in ROUND_COUNT * [WRITES, READS]:
                 print(json.dumps({"load": str(load), **run_load(load, LOAD_SECONDS)}), flush=True)
-            run_load(FINAL_VERIFICATION, 0)
+            run_load(Load(0, 1, 16 * KIB, is_sequential=True), 0)
         time.sleep(2 * LOAD_SECONDS)  # The other hosts verify their volumes through this one.
 
     def _list_daemons(self) -> Iterator[tuple[str, list[str]]]:

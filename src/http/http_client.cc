@@ -9,7 +9,7 @@
 namespace spindown {
 namespace {
 
-constexpr size_t kMaxIdleConnectionsPerOrigin = 8;
+constexpr size_t kMaxIdleConnectionsPerOrigin = 32;
 // Below the timeout of HttpServer, so that a request does not race with the server's close.
 constexpr Duration kIdleTimeout = 30s;
 

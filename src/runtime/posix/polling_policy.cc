@@ -9,14 +9,20 @@ constexpr Duration kWindow = 20ms;
 constexpr Duration kMaxMeanWaitInterval = 2 * PollingPolicy::kPollTimeout;
 constexpr uint32_t kToleratedTimeoutCount = 4;
 constexpr uint32_t kWaitsPerToleratedTimeout = 16;
-constexpr Duration kMaxBackoff = 1s;
+constexpr Duration kMaxBackoff = 32 * kWindow;
+
+// A poll may succeed only while the peers poll too. Aligned windows and backoffs make the processes
+// of one host resume together.
+TimePoint GetNextMultiple(TimePoint time, Duration period) {
+  return time + period - (time.time_since_epoch() % period);
+}
 
 }  // namespace
 
 bool PollingPolicy::BeginWait(TimePoint now) {
-  if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
+  if (now >= GetNextMultiple(window_start_, kWindow)) {
     if (is_polling_) backoff_ /= 2;
-    is_polling_ = now >= resume_time_ && elapsed <= wait_count_ * kMaxMeanWaitInterval;
+    is_polling_ = now >= resume_time_ && now - window_start_ <= wait_count_ * kMaxMeanWaitInterval;
     window_start_ = now;
     wait_count_ = 0;
     timeout_count_ = 0;
@@ -30,7 +36,7 @@ void PollingPolicy::RecordPollTimeout(TimePoint now) {
     return;
   is_polling_ = false;
   backoff_ = std::clamp(2 * backoff_, kWindow, kMaxBackoff);
-  resume_time_ = now + backoff_;
+  resume_time_ = GetNextMultiple(now, backoff_);
 }
 
 }  // namespace spindown

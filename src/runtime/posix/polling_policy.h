@@ -12,7 +12,7 @@ namespace spindown {
 // cores.
 class PollingPolicy {
  public:
-  static constexpr Duration kPollTimeout = 300us;
+  static constexpr Duration kPollTimeout = 400us;
 
   // Counts a wait that starts at `now`, and returns whether it should begin with a poll.
   bool BeginWait(TimePoint now);
