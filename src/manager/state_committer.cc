@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kHintTimeout = 2s;
+// A busy volume truncates early, so that its logs reuse a few segments instead of growing.
+constexpr uint64_t kEarlyCommitSize = 128 * kMiB;
+constexpr Duration kEarlyCommitDelay = 500ms;
 constexpr int kTruncateAttemptCount = 3;
 constexpr ByteRange kAllOffsets{0, uint64_t{1} << 62U};
 
@@ -108,8 +111,13 @@ void StateCommitter::RequestCommit() {
 }
 
 void StateCommitter::ScheduleCommit() {
-  if (scheduled_time_ != TimePoint::max()) return;
-  scheduled_time_ = volume_.model_clock.GetTime() + volume_.config().commit_interval;
+  Duration delay = volume_.config().commit_interval;
+  if (volume_.counters.written_bytes - written_bytes_at_commit_ >= kEarlyCommitSize) {
+    delay = std::min(delay, kEarlyCommitDelay);
+  }
+  const TimePoint commit_time = volume_.model_clock.GetTime() + delay;
+  if (commit_time >= scheduled_time_) return;
+  scheduled_time_ = commit_time;
   requested_.NotifyAll();
 }
 
@@ -142,6 +150,7 @@ Task<> StateCommitter::RunCommitLoop() {
       if (!co_await volume_.model_clock.WaitUntil(requested_, scheduled_time_)) ++requested_count_;
     }
     scheduled_time_ = TimePoint::max();
+    written_bytes_at_commit_ = volume_.counters.written_bytes;
     const uint64_t request_number = requested_count_;
     const Result<> stored = co_await StoreSnapshot();
     if (stored) {

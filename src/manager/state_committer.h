@@ -69,6 +69,7 @@ class StateCommitter {
   uint64_t requested_count_ = 0;
   uint64_t completed_count_ = 0;
   TimePoint scheduled_time_ = TimePoint::max();  // Model time.
+  uint64_t written_bytes_at_commit_ = 0;
   WaitQueue requested_;
   WaitQueue completed_;
   TaskScope tasks_;
