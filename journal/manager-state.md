@@ -34,6 +34,10 @@ Raising the limit of concurrent reclaim passes from 48 to 256 gained nothing (0.
 The first re-logging loop polled every 100 ms and committed after every step; under log pressure that
 took 6% of the simulator's samples. It now waits for events and commits once for each release.
 
+Prefetching a write's map leaf when its append is sent left the manager's share unchanged (30.9%
+against 31.1%), and was dropped. Letting eager batches grow from 1 s to 10 s under continuous writes
+cut the CPU time of 15 peak minutes of `idle-timeout` on 12 servers from 28 to 20 s (one run each).
+
 ## Bugs, and what found them
 
 | Bug | Found by | Fix |

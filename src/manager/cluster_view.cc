@@ -12,6 +12,9 @@ void ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
       DiskStatus& disk = GetDisk({node.id, index});
       if (disk.boot_id != node.boot_id) disk.slow_until = disk.unreachable_until = {};
       if (!disk.IsSpinning()) disk.spinning_since = runtime_.clock.GetTime();
+      if (disk.view.reclaim_mode != node.disks[index].reclaim_mode) {
+        disk.reclaim_mode_since = runtime_.model_clock.GetTime();
+      }
       disk.view = node.disks[index];
       disk.power_state = node.power_state;
       disk.is_removed = node.is_removed;

@@ -25,6 +25,7 @@ struct DiskStatus {
   BootId boot_id = 0;
   PeerId peer{};  // Valid if IsNodeRunning() has ever been true.
   TimePoint spinning_since;
+  TimePoint reclaim_mode_since;  // Model time.
 
   double log_fill_fraction = 0;  // From the last append response.
   uint32_t outstanding_read_count = 0;

@@ -111,7 +111,6 @@ void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocatio
     committed.listener->HandleCommit(committed.record, location);
   }
   stream_wait_.reset();
-  UpdateSpacePressure();
   committed_.NotifyAll();
   if (sent_end_position_ < end_position()) send_requested_.NotifyOne();
 }

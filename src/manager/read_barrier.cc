@@ -10,8 +10,8 @@ constexpr Duration kMaxRoundTimeout = 2s;
 
 }  // namespace
 
-ReadBarrier::ReadBarrier(Volume& volume, StateCommitter& committer)
-    : volume_(volume), committer_(committer) {
+ReadBarrier::ReadBarrier(Volume& volume, StateCommitter& committer, const LogWriter& writer)
+    : volume_(volume), committer_(committer), writer_(writer) {
   tasks_.Spawn(RunRounds());
 }
 
@@ -31,7 +31,6 @@ Task<> ReadBarrier::RunRounds() {
     while (HasPassed(requested_round_)) co_await round_requested_.Wait();
     const uint64_t round = ++started_round_;
     if (const Stream* const stream = SelectStream()) {
-      next_stream_id_ = stream->id;
       const auto first_call = SendConfirmation(*stream, 0, timeout);
       const auto second_call = SendConfirmation(*stream, 1, timeout);
       Result<EmptyResponse> confirmed = co_await first_call;
@@ -42,7 +41,7 @@ Task<> ReadBarrier::RunRounds() {
         continue;
       }
       if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
-      ++next_stream_id_;
+      ++stream_index_;
       timeout = std::min(timeout * 2, kMaxRoundTimeout);
     }
     if (metadata_round_.empty()) metadata_round_.Spawn(RunMetadataRound(++started_round_));
@@ -60,17 +59,16 @@ void ReadBarrier::CompleteRound(uint64_t round) {
   round_passed_.NotifyAll();
 }
 
-// Returns the first open stream from `next_stream_id_`, cyclically. The removal of a sealed stream
+// Returns the first open stream from `stream_index_`, cyclically. The removal of a sealed stream
 // may have committed, in which case a recovery does not fence its members.
-const Stream* ReadBarrier::SelectStream() const {
-  const auto is_usable = [](const auto& entry) {
-    const Stream& stream = entry.second;
-    return stream.IsOpen() && std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning);
-  };
-  const auto& streams = volume_.streams;
-  auto entry = std::find_if(streams.lower_bound(next_stream_id_), streams.end(), is_usable);
-  if (entry == streams.end()) entry = std::ranges::find_if(streams, is_usable);
-  return entry == streams.end() ? nullptr : &entry->second;
+const Stream* ReadBarrier::SelectStream() {
+  const auto& appenders = writer_.appenders();
+  for (size_t count = 0; count < appenders.size(); ++count, ++stream_index_) {
+    if (stream_index_ >= appenders.size()) stream_index_ = 0;
+    const Stream& stream = appenders[stream_index_]->stream();
+    if (std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning)) return &stream;
+  }
+  return nullptr;
 }
 
 PendingCall<EmptyResponse> ReadBarrier::SendConfirmation(const Stream& stream, size_t member,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "manager/log_writer.h"
 #include "manager/state_committer.h"
 
 namespace spindown::manager {
@@ -14,7 +15,7 @@ class ReadBarrier {
  public:
   using Ticket = uint64_t;
 
-  ReadBarrier(Volume& volume, StateCommitter& committer);
+  ReadBarrier(Volume& volume, StateCommitter& committer, const LogWriter& writer);
 
   // Starts the barrier for a request that has arrived. Requires a recovered volume.
   Ticket TakeTicket();
@@ -28,16 +29,17 @@ class ReadBarrier {
   Task<> RunRounds();
   Task<> RunMetadataRound(uint64_t round);
   void CompleteRound(uint64_t round);
-  const Stream* SelectStream() const;
+  const Stream* SelectStream();
   PendingCall<EmptyResponse> SendConfirmation(const Stream& stream, size_t member,
                                               Duration timeout) const;
 
   Volume& volume_;
   StateCommitter& committer_;
+  const LogWriter& writer_;
   uint64_t requested_round_ = 0;
   uint64_t started_round_ = 0;
   uint64_t passed_round_ = 0;
-  StreamId next_stream_id_ = 0;
+  size_t stream_index_ = 0;
   WaitQueue round_requested_;
   WaitQueue round_passed_;
   TaskScope metadata_round_;

@@ -14,6 +14,8 @@ constexpr Duration kRetryDelay = 2s;
 constexpr Duration kMinCheckInterval = 20ms;
 // In model time.
 constexpr Duration kEagerBatchAge = 1s;
+constexpr Duration kMaxEagerBatchAge = 10s;
+constexpr int kMinEagerPassCount = 8;
 constexpr Duration kLargeBacklogBatchAge = 30s;
 
 bool IsRepairDue(const Home& home) {
@@ -29,9 +31,11 @@ Task<> Reclaimer::RunLoop() {
     DropReclaimedBuffers();
     AdvanceLazyVersion();
     const bool needs_polling = StartDueWorkers();
+    const bool has_backlog = volume_.backlog.entry_count > 0;
     co_await volume_.clock.SleepFor(kMinCheckInterval);
     co_await (needs_polling ? requests.WaitFor(kEagerBatchAge)
                             : requests.WaitUntil(next_lazy_time_));
+    if (!has_backlog) backlog_since_ = volume_.model_clock.GetTime();
   }
 }
 
@@ -79,6 +83,13 @@ void Reclaimer::DropReclaimedBuffers() {
   volume_.write_buffer.DropThrough(std::max(reclaimed, flushed));
 }
 
+// Batches grow while eager reclaim fails to empty the backlog, because writes keep arriving.
+Duration Reclaimer::GetEagerBatchAge(const DiskStatus& disk) const {
+  const Duration busy_time =
+      volume_.model_clock.GetTime() - std::max(backlog_since_, disk.reclaim_mode_since);
+  return std::clamp(busy_time / kMinEagerPassCount, kEagerBatchAge, kMaxEagerBatchAge);
+}
+
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (!run.HasPendingData(home)) return false;
   if (volume_.IsReclaimForced(run, home)) return true;
@@ -87,7 +98,7 @@ bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   return home.watermark < run.urgent_version ||
          home.pending_after < std::max(lazy_version_, volume_.write_buffer.flush_version()) ||
          (mode == ReclaimMode::kEager &&
-          volume_.model_clock.GetTime() - home.pending_since >= kEagerBatchAge);
+          volume_.model_clock.GetTime() - home.pending_since >= GetEagerBatchAge(*home.status));
 }
 
 bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {

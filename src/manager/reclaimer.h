@@ -11,9 +11,9 @@ namespace spindown::manager {
 // Writes pending data to the readable homes of a volume, and rewrites their damaged ranges. A pass
 // covers all pending data of one home in offset order. Different disks work in parallel.
 //
-// DiskView::reclaim_mode decides when a pass is due. kEager: at once. kLazy: when the data is old,
-// or when its memory, its log space or its share of the backlog bound is needed. kNone: only if
-// Volume::IsReclaimForced.
+// DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
+// is old, or when its memory, its log space or its share of the backlog bound is needed. kNone:
+// only if Volume::IsReclaimForced.
 class Reclaimer {
  public:
   Reclaimer(Volume& volume, StateCommitter& committer) : volume_(volume), committer_(committer) {}
@@ -26,6 +26,7 @@ class Reclaimer {
   // Returns true if more work can become due without a notification.
   bool StartDueWorkers();
   void DropReclaimedBuffers();
+  Duration GetEagerBatchAge(const DiskStatus& disk) const;
   bool IsPassDue(const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
 
@@ -39,6 +40,7 @@ class Reclaimer {
   // The kLazy homes are due if they lack a version up to this one.
   Version lazy_version_;
   TimePoint next_lazy_time_ = TimePoint::max();  // Model time.
+  TimePoint backlog_since_;                      // Model time.
   std::map<DiskId, uint32_t> worker_counts_;
   TaskScope workers_;
 };

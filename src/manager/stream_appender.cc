@@ -96,6 +96,9 @@ void StreamAppender::CommitOldestBatch() {
   batches_.pop_front();
   stream_.committed_end_index = first_index + count;
   observer_.HandleCommit(first_position, count, {stream_.id, first_index});
+  if (volume_.is_short_of_log_space || fill_fraction() >= kThrottleThreshold) {
+    observer_.HandleStreamChange();
+  }
 }
 
 void StreamAppender::HandleAppendError(size_t member, const Error& error) {

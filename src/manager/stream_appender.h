@@ -26,7 +26,7 @@ class StreamAppender {
    public:
     // The records at `count` consecutive queue positions are durable on both members.
     virtual void HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) = 0;
-    // The health or the fill fraction has changed without a commit.
+    // The health or the fill fraction may have changed.
     virtual void HandleStreamChange() = 0;
 
    protected:

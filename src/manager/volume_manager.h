@@ -79,7 +79,7 @@ class VolumeManager {
   LogWriter writer_{volume_, committer_};
   StreamReconciler stream_reconciler_{volume_, committer_, writer_};
   WritePath write_path_{volume_, committer_, writer_};
-  ReadBarrier barrier_{volume_, committer_};
+  ReadBarrier barrier_{volume_, committer_, writer_};
   ReadPath read_path_{volume_, barrier_};
   Reclaimer reclaimer_{volume_, committer_};
   Relogger relogger_{volume_, committer_, writer_};

@@ -193,7 +193,8 @@ bool WritePath::AdmitWrite(const AcceptedWrite& write) {
 
 void WritePath::SendNextRecord(AcceptedWrite& write) {
   const uint64_t offset = write.range.offset + write.sent_length;
-  const uint64_t end_offset = std::min(write.range.end(), volume_.FindRun(offset).range().end());
+  const Run& run = volume_.FindRun(offset);
+  const uint64_t end_offset = std::min(write.range.end(), run.range().end());
   const uint64_t length = std::min(
       end_offset - offset, write.data.empty() ? kMaxRecordLength : writer_.GetMaxRecordSize());
   LogRecord record{Version::Make(volume_.epoch(), ++last_sequence_), {offset, length}};
