@@ -114,6 +114,8 @@ void AddVolumeMetrics(MetricSet& metrics, const LeaderContext& context) {
     add("volume_repair_bytes", "Data left to repair or migrate.", status.repair_bytes);
     add("volume_offloaded_bytes", "Logged data that a home lacks.", report.offloaded_bytes);
     add("volume_reads_total", "Client reads.", report.counters.read_count);
+    add("volume_home_reads_total", "Client reads that reached a home disk.",
+        report.counters.home_read_count);
     add("volume_slow_reads_total", "Reads over the latency target.",
         report.counters.slow_read_count);
     add("volume_stalled_reads_total", "Reads that waited for a spin-up or a boot.",
