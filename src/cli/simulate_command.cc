@@ -31,6 +31,7 @@ struct SimulateOptions {
   std::string events_path;
   std::vector<std::string> compared_policies;
   bool should_print_json = false;
+  bool should_keep_logs = false;
   bool is_verbose = false;
   std::string html_path;
   std::string timeline_path;
@@ -126,6 +127,7 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
   } else {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.workload, OpenTraceWorkload(workload.BuildTraceOptions()));
   }
+  scenario.should_keep_logs = options.should_keep_logs;
   if (!options.events_path.empty()) {
     SPINDOWN_ASSIGN_OR_RETURN(
         const std::vector<WorkloadEvent> events,
@@ -225,6 +227,8 @@ void AddSimulateCommand(Command root) {
       .SetValueName("FILE");
   command.AddOption("--event-log", options.event_log_path, "Write the controller's events.")
       .SetValueName("FILE");
+  command.AddFlag("--keep-logs", options.should_keep_logs,
+                  "Keep truncated log records in memory, as every run with faults does.");
   command.AddFlag("--verbose", options.is_verbose, "Print the logs of the simulated processes.");
 }
 

@@ -50,6 +50,9 @@ struct Scenario {
   std::unique_ptr<Workload> workload;
   std::vector<ScenarioEvent> events;         // In any order.
   std::unique_ptr<Preparation> preparation;  // May be null.
+  // Turns the LogPruner off, which makes log recovery after a planned boot exact and can triple the
+  // memory. Use it to confirm a result; see journal/simulator-memory.md.
+  bool should_keep_logs = false;
 };
 
 // The workloads of workload/catalog.h, and those that include caps or faults.

@@ -11,6 +11,7 @@
 #include "simulator/event_log_writer.h"
 #include "simulator/final_reclaim.h"
 #include "simulator/gates.h"
+#include "simulator/log_pruner.h"
 #include "simulator/power_checks.h"
 
 namespace spindown {
@@ -22,7 +23,8 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kSetupDuration = 60s;
 constexpr Duration kSetupTimeout = 6h;
 constexpr Duration kStepDuration = 1s;
-constexpr Duration kPageSharingInterval = 12h;
+constexpr Duration kLogPruningInterval = 30min;
+constexpr Duration kPageSharingInterval = 6h;
 // A volume counts as awake for this long after a read, whatever the policy says.
 constexpr Duration kAwakeTimeAfterRead = 10s;
 // The most ranges that are read back after a run without faults, and after one with faults.
@@ -79,6 +81,10 @@ class Simulation {
   }
 
   Clock& clock() { return world_.clock(); }
+  bool HasFaults() const {
+    return std::ranges::count(scenario_.events, Disturbance::kFault, &ScenarioEvent::disturbance) >
+           0;
+  }
 
   static Task<> StoreOutcome(Task<Result<>> task, std::optional<Result<>>& outcome) {
     outcome = co_await task;
@@ -127,6 +133,8 @@ class Simulation {
     events_.emplace(cluster_, driver_);
     energy_.RecordRunStart();
     initial_logs_ = SummarizeLogs(cluster_.FindLeader()->observation());
+    TaskScope memory_limiter;
+    memory_limiter.Spawn(LimitMemory());
     TaskScope background;
     background.Spawn(ApplyEvents());
     background.Spawn(SampleCluster());
@@ -163,15 +171,27 @@ class Simulation {
         ++reserve_sample_counts_[CheckShedReserve(
             cluster_, driver_.ListRecentlyReadVolumes(kAwakeTimeAfterRead))];
       }
-      if (elapsed % kPageSharingInterval == 0s) {
-        for (SimulatedServer& server : cluster_.servers()) {
-          server.storage().SharePages(checker_.lower_bounds());
-        }
-      }
       if (elapsed % row_interval != 0s && elapsed < workload_.duration) continue;
       timeline_.push_back(sampler.SampleRow(driver_.TakeRecentStatistics()));
       if (outputs_.timeline != nullptr) {
         WriteCsvRow(*outputs_.timeline, timeline_.back(), timeline_.size() == 1);
+      }
+    }
+  }
+
+  // Runs until it is cancelled.
+  Task<> LimitMemory() {
+    std::vector<VolumeId> volume_ids(driver_.volume_count());
+    for (uint32_t index = 0; index < volume_ids.size(); ++index) {
+      volume_ids[index] = driver_.GetConnection(index).volume_id();
+    }
+    LogPruner pruner(cluster_, std::move(volume_ids));
+    for (Duration elapsed = kLogPruningInterval;; elapsed += kLogPruningInterval) {
+      co_await clock().SleepFor(kLogPruningInterval);
+      if (!scenario_.should_keep_logs && !HasFaults()) pruner.PruneLogs();
+      if (elapsed % kPageSharingInterval != 0s) continue;
+      for (SimulatedServer& server : cluster_.servers()) {
+        server.storage().SharePages(checker_.lower_bounds());
       }
     }
   }
@@ -190,9 +210,7 @@ class Simulation {
     for (SimulatedServer& server : cluster_.servers()) storages.push_back(&server.storage());
     stored_copies_ = AuditStoredCopies(storages, checker_.lower_bounds());
 
-    const bool has_faults =
-        std::ranges::count(scenario_.events, Disturbance::kFault, &ScenarioEvent::disturbance) > 0;
-    const uint64_t sample_size = has_faults ? kFaultReadBackSampleSize : kReadBackSampleSize;
+    const uint64_t sample_size = HasFaults() ? kFaultReadBackSampleSize : kReadBackSampleSize;
     read_back_ = co_await ReadBackWrites(driver_, checker_.lower_bounds(),
                                          1 + (stored_copies_.range_count / sample_size));
     co_return {};

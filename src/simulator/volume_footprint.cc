@@ -2,20 +2,10 @@
 
 #include <algorithm>
 
-#include "metadata/records.h"
 #include "metadata/schema.h"
 
 namespace spindown {
 namespace {
-
-template <typename Record>
-std::vector<Record> ReadRecords(const MemoryMetadataServer& metadata) {
-  std::vector<Record> records;
-  for (const KeyValue& entry : metadata.List(std::string(Record::kKeyPrefix))) {
-    records.push_back(DecodeRecord<Record>(entry).value().record);
-  }
-  return records;
-}
 
 VolumeFootprint BuildFootprint(const VolumeState& state) {
   VolumeFootprint footprint;

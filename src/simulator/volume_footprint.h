@@ -5,9 +5,19 @@
 #include <set>
 #include <vector>
 
+#include "metadata/records.h"
 #include "simulator/cluster/simulated_cluster.h"
 
 namespace spindown {
+
+template <typename Record>
+std::vector<Record> ReadRecords(const MemoryMetadataServer& metadata) {
+  std::vector<Record> records;
+  for (const KeyValue& entry : metadata.List(std::string(Record::kKeyPrefix))) {
+    records.push_back(DecodeRecord<Record>(entry).value().record);
+  }
+  return records;
+}
 
 // The nodes that a volume uses, according to the metadata store rather than the controller.
 struct VolumeFootprint {

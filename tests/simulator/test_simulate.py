@@ -36,6 +36,12 @@ def test_seed_determines_the_output_and_extra_outputs_do_not(tmp_path):
     assert re.search(r"^Wed 10:\S+ node_off n\d+: ", (tmp_path / "events").read_text(), re.M)
 
 
+@pytest.mark.sanitize
+def test_log_pruning_changes_no_result():
+    arguments = (*OFFICE_HOUR, "--set", "disk.log_capacity=256M")
+    assert run_simulation(*arguments) == run_simulation(*arguments, "--keep-logs")
+
+
 def test_idle_always_on_cluster_draws_its_idle_power(tmp_path):
     trace = write_rows(tmp_path / "trace.csv", "1,W,0,4096,0", "1,R,0,4096,7200000000")
     report = run_simulation("--trace", trace, "--policy", "always-on")

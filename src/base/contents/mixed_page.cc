@@ -66,6 +66,16 @@ void MixedPage::Read(ByteRange range, Payload& output) const {
                    [&](ByteRange gap) { bytes_.VisitRange(gap, append_bytes, append_zeros); });
 }
 
+void MixedPage::RetainTags(ByteRange range, absl::FunctionRef<bool(uint64_t)> should_retain) {
+  const auto is_in_range = [&](const auto& run) {
+    return run.offset >= range.offset && run.end <= range.end();
+  };
+  std::erase_if(bytes_.runs, is_in_range);
+  std::erase_if(tags_.runs,
+                [&](const auto& run) { return is_in_range(run) && !should_retain(run.source); });
+  ShrinkToFit();
+}
+
 void MixedPage::ShrinkToFit() {
   tags_.runs.shrink_to_fit();
   bytes_.runs.shrink_to_fit();

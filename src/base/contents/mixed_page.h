@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -21,6 +23,8 @@ class MixedPage {
   void PrefetchRun(uint64_t offset) const {
     PrefetchOnce(tags_.runs.data() + tags_.EstimateIndex(offset));
   }
+  // Zeroes each run within `range`, except the tags for which `should_retain` holds.
+  void RetainTags(ByteRange range, absl::FunctionRef<bool(uint64_t)> should_retain);
   // Frees the memory that is reserved for further writes.
   void ShrinkToFit();
   bool empty() const { return tags_.runs.empty() && bytes_.runs.empty(); }

@@ -77,6 +77,15 @@ std::vector<ByteRange> SparseContents::ListStoredRanges() const {
   return ranges;
 }
 
+void SparseContents::RetainTags(ByteRange range, absl::FunctionRef<bool(uint64_t)> should_retain) {
+  VisitPages(range, [&](uint64_t page_index, ByteRange part) {
+    const auto page = mixed_pages_.find(page_index);
+    if (page == mixed_pages_.end()) return;
+    page->second.RetainTags(part, should_retain);
+    if (page->second.empty()) mixed_pages_.erase(page);
+  });
+}
+
 void SparseContents::SharePages(std::span<const SparseContents> references) {
   for (auto& [index, page] : tag_pages_) {
     if (page->is_shared() || page->tag_prefix() >= references.size()) continue;

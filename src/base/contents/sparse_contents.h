@@ -28,6 +28,9 @@ class SparseContents {
   // Returns the range of each stored segment in order. Everything outside them is zero.
   std::vector<ByteRange> ListStoredRanges() const;
 
+  // Saves memory by zeroing bytes and tags in `range`. It keeps at least the tags for which
+  // `should_retain` holds.
+  void RetainTags(ByteRange range, absl::FunctionRef<bool(uint64_t)> should_retain);
   // Saves memory without changing the contents. `references[prefix]` holds the tags with that
   // prefix at their own positions. Each page that equals a page of its reference is shared.
   void SharePages(std::span<const SparseContents> references);

@@ -60,6 +60,7 @@ class VirtualStorage final : public Storage {
   void FlipBit(const std::string& name, uint64_t offset);
   // Flips one bit of the stored data, if there is any.
   void FlipRandomBit(const std::string& name);
+  SparseContents& GetContents(const std::string& name) { return files_.at(name).contents; }
   const SparseContents& GetContents(const std::string& name) const {
     return files_.at(name).contents;
   }
