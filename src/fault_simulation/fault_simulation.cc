@@ -68,6 +68,7 @@ class FaultSimulation {
     phase.Spawn(std::move(task));
     const auto handle_event = [&] {
       metadata_checker_.CheckChanges();
+      power_off_checker_.ObservePlan();
       if (is_tracing_) TraceProbes();
       return phase.empty() || !context_.violation.empty();
     };

@@ -20,6 +20,17 @@ PowerOffChecker::PowerOffChecker(SimulationContext& context, DurabilityChecker& 
   tasks_.Spawn(SampleCluster());
 }
 
+// While a node drains, a volume's sleep counts even if it ends before the next sample.
+void PowerOffChecker::ObservePlan() {
+  const Revision revision = context_.cluster.metadata().revision();
+  if (std::exchange(observed_revision_, revision) != revision) {
+    has_draining_node_ =
+        std::ranges::count(context_.ListMetadata<NodeRecord>(), NodePowerState::kDraining,
+                           &NodeRecord::power_state) > 0;
+  }
+  if (has_draining_node_) UpdateAwakeDurations(0s);
+}
+
 Task<> PowerOffChecker::SampleCluster() {
   while (true) {
     co_await context_.clock.SleepFor(kSampleInterval);

@@ -12,6 +12,9 @@ class PowerOffChecker {
  public:
   PowerOffChecker(SimulationContext& context, DurabilityChecker& durability);
 
+  // Call it after each event.
+  void ObservePlan();
+
  private:
   Task<> SampleCluster();
   void UpdateAwakeDurations(Duration elapsed);
@@ -22,6 +25,8 @@ class PowerOffChecker {
   DurabilityChecker& durability_;
   std::map<VolumeId, Duration> awake_durations_;  // Uninterrupted, in the leader's plan.
   std::map<NodeId, Duration> serving_durations_;
+  Revision observed_revision_ = 0;
+  bool has_draining_node_ = false;
   TaskScope tasks_;
 };
 

@@ -53,13 +53,13 @@ class BmcSimulator {
     RemoveUndefinedServers(definitions);
     std::vector<HostedServer*> startable_servers;
     for (const ServerDefinition& definition : definitions) {
-      const auto [entry, is_new] = servers_.try_emplace(
+      const auto [entry, is_inserted] = servers_.try_emplace(
           definition.name,
           HostedServer::Host{loop_, model_clock_, options_.config, options_.state_directory},
           definition, saved_meters[definition.name]);
       HostedServer& server = entry->second;
       server.SetDefinition(definition);
-      systems_[definition.name] = &server.model();
+      const bool is_new = systems_.emplace(definition.name, &server.model()).second;
       if (!server.has_process() && (is_new || server.model().power_state() == BmcPowerState::kOn)) {
         startable_servers.push_back(&server);
       }
@@ -95,8 +95,11 @@ class BmcSimulator {
       if (std::ranges::binary_search(definitions, name, {}, &ServerDefinition::name)) continue;
       model->Reset(ResetType::kForceOff);
       systems_.erase(name);
-      servers_.erase(name);
     }
+    // A server stays until a later reload if its process has yet to be reaped.
+    std::erase_if(servers_, [&](const auto& entry) {
+      return !systems_.contains(entry.first) && !entry.second.has_process();
+    });
   }
 
   std::filesystem::path GetMetersPath() const { return options_.state_directory / "meters"; }
