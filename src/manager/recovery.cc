@@ -15,6 +15,7 @@ constexpr Duration kTimeSliceGap = 100us;
 }  // namespace
 
 Task<> Recovery::RecoverVolume() {
+  DropStreamsOfInterruptedRecoveries();
   std::vector<Stream*> old_streams;
   for (auto& [stream_id, stream] : volume_.streams) {
     if (stream.epoch < volume_.epoch()) old_streams.push_back(&stream);
@@ -28,6 +29,21 @@ Task<> Recovery::RecoverVolume() {
   for (Stream* const stream : old_streams) stream->end_index = stream->committed_end_index;
   committer_.EnableTruncation();
   co_await committer_.Commit();
+}
+
+// A manager seals all earlier streams before it serves. The streams of epochs after an open one
+// therefore hold only copies of tails that still exist, and would use up the recovery reserve.
+void Recovery::DropStreamsOfInterruptedRecoveries() {
+  Epoch first_open_epoch = volume_.epoch();
+  for (const auto& [stream_id, stream] : volume_.streams) {
+    if (!stream.end_index) first_open_epoch = std::min(first_open_epoch, stream.epoch);
+  }
+  const size_t dropped_count = std::erase_if(volume_.streams, [&](const auto& entry) {
+    return first_open_epoch < entry.second.epoch && entry.second.epoch < volume_.epoch();
+  });
+  if (dropped_count == 0) return;
+  volume_.RecordProbe("manager.interrupted_recovery_dropped");
+  committer_.RequestCommit();
 }
 
 Task<> Recovery::RecoverStream(Stream& stream) {

@@ -20,6 +20,7 @@ class Recovery final : private CommitListener {
   Task<> RecoverVolume();
 
  private:
+  void DropStreamsOfInterruptedRecoveries();
   Task<> RecoverStream(Stream& stream);
   Task<> RelogTails();
   void HandleCommit(const LogRecord& record, LogLocation location) override;

@@ -99,11 +99,29 @@ TEST_F(RecoveryTest, UncommittedRecordOfAMemberThatIsRemovedAfterItsFetchIsDropp
   world_.RunFor(50ms);
   KillManager();
   GetDisk(3).ApplyDirective({1s});
+  GetProcess(4).Pause();
   world_.RunFor(10s);
   StartManager();
   world_.RunFor(1s);
   ASSERT_EQ(GetReport().phase, ManagerPhase::kRecovering);
   RemoveNode(3);
+  KillNode(4);
+  StartNode(4);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, InterruptedRecoveriesDoNotAccumulateStreams) {
+  StartCluster();
+  Write(kBlock, 'a');
+  KillNode(3);
+  GetProcess(4).Pause();
+  for (int count = 0; count < 5; ++count) {
+    KillManager();
+    StartManager();
+    world_.RunFor(1s);
+  }
+  EXPECT_EQ(GetStoredState().streams.size(), 3);
+  GetProcess(4).Resume();
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 

@@ -71,6 +71,16 @@ bool StreamRecovery::IsTailKnown() const {
   return stream_.end_index || is_sufficient(0) || is_sufficient(1);
 }
 
+// A member that has not restarted lists every record that it has acknowledged.
+bool StreamRecovery::IsKnownUncommitted(uint64_t record_index) const {
+  const auto is_missing_from = [&](size_t member) {
+    const std::optional<LogIndex>& index = indexes_[member];
+    return index && index->boot_id == stream_.members[member].boot_id &&
+           (index->entries.empty() || index->entries.back().index < record_index);
+  };
+  return is_missing_from(0) || is_missing_from(1);
+}
+
 uint64_t StreamRecovery::ComputeCommittedEndIndex() const {
   if (stream_.end_index) return *stream_.end_index;
   uint64_t end_index = stream_.start_index;
@@ -98,6 +108,9 @@ Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
   if (!is_complete) co_return std::nullopt;
 
   const size_t committed_count = end_index - stream_.start_index;
+  while (entries.size() > committed_count && IsKnownUncommitted(entries.back().index)) {
+    entries.pop_back();
+  }
   Result<std::vector<LogRecord>> tail =
       co_await ReadTail(std::span(entries).subspan(committed_count));
   if (!tail) co_return std::nullopt;

@@ -36,6 +36,7 @@ class StreamRecovery {
   // True if the member has answered in its current boot, or never will.
   bool IsSettled(size_t member) const;
   bool IsTailKnown() const;
+  bool IsKnownUncommitted(uint64_t record_index) const;
   uint64_t ComputeCommittedEndIndex() const;
   Task<std::optional<RecoveredStream>> TryRecover();
   Task<Result<std::vector<LogRecord>>> ReadTail(std::span<const LogIndexEntry> entries);
