@@ -46,6 +46,7 @@ cut the CPU time of 15 peak minutes of `idle-timeout` on 12 servers from 28 to 2
 | Recovery trusted a restarted member alone if the partner's disk had failed, although a restart often cures such a failure. | review | Only an operator declares a member destroyed. |
 | One corrupt sector on the only source restarted a repair forever and pinned the logs. | review | `VolumeState::lost_ranges`. |
 | With full logs, records that only one member had accepted filled every reserve, and each interrupted recovery multiplied them. | fault simulation | A stream that keeps being refused is sealed and removed, also during recovery. Tails are deduplicated. |
+| Streams of interrupted recoveries kept the recovery reserve. | fault simulation | They are dropped. Writing tails straight to the homes was rejected: after another crash, one home could hold a record that the next recovery discards. |
 | A hedged copy that committed after the last reclaim was never truncated. | fault simulation | It schedules a commit. |
 | Recovery hung if a member was removed between the fetch of its index and the read of its tail. | fault simulation | Such a member counts as if it had never answered. |
 
