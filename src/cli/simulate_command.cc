@@ -228,7 +228,7 @@ void AddSimulateCommand(Command root) {
   command.AddOption("--event-log", options.event_log_path, "Write the controller's events.")
       .SetValueName("FILE");
   command.AddFlag("--keep-logs", options.should_keep_logs,
-                  "Keep truncated log records in memory, as every run with faults does.");
+                  "Keep truncated log records in memory instead of pruning them.");
   command.AddFlag("--verbose", options.is_verbose, "Print the logs of the simulated processes.");
 }
 

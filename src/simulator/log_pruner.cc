@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "hardware/superblock.h"
+#include "simulator/power_checks.h"
 #include "simulator/volume_footprint.h"
 
 namespace spindown {
@@ -14,12 +15,17 @@ ByteRange ToFileRange(ByteRange log_range) {
 
 }  // namespace
 
-LogPruner::LogPruner(SimulatedCluster& cluster, std::vector<VolumeId> volume_ids)
-    : cluster_(cluster),
-      volume_ids_(std::move(volume_ids)),
-      geometry_(ResolveDiskProfile(cluster.config().disk).log_capacity) {}
+LogPruner::LogPruner(SimulatedCluster& cluster)
+    : cluster_(cluster), geometry_(ResolveDiskProfile(cluster.config().disk).log_capacity) {
+  cluster.AddProcessEndObserver([this](SimulatedServer& server, ProcessEndCause cause) {
+    if (cause != ProcessEndCause::kPowerOff || HoldsNeededCopy(cluster_, server.id())) {
+      interrupted_nodes_.insert(server.id());
+    }
+  });
+}
 
-void LogPruner::PruneLogs() {
+void LogPruner::PruneLogs(std::vector<VolumeId> volume_ids) {
+  volume_ids_ = std::move(volume_ids);
   StreamIndexes start_indexes;
   for (const VolumeState& volume : ReadRecords<VolumeState>(cluster_.metadata())) {
     for (const StreamRecord& stream : volume.streams) {
@@ -28,6 +34,7 @@ void LogPruner::PruneLogs() {
   }
   std::map<uint64_t, StreamEnds> pruned_segments;
   for (SimulatedServer& server : cluster_.servers()) {
+    if (interrupted_nodes_.contains(server.id())) continue;
     for (const std::string& name : server.storage().ListFiles()) {
       if (!name.ends_with(".log")) continue;
       SparseContents& file = server.storage().GetContents(name);

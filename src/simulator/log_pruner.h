@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -13,14 +14,15 @@ namespace spindown {
 // simulated logs would otherwise hold a day of truncated records.
 //
 // From sealed segments, it erases the data of each volume that has no live record there, and all
-// trailers and summaries. Only a node that restarts with live records needs those, so it must not
-// be used in a run with faults. It can cause a failed check but never hide one.
+// trailers and summaries. Only a node that restarts with live records needs those, so it skips the
+// servers that have had a fault. It can cause a failed check but never hide one.
 class LogPruner {
  public:
-  // `volume_ids` is by volume index. `cluster` must outlive the pruner.
-  LogPruner(SimulatedCluster& cluster, std::vector<VolumeId> volume_ids);
+  // `cluster` must outlive the pruner, and end no process after the pruner is destroyed.
+  explicit LogPruner(SimulatedCluster& cluster);
 
-  void PruneLogs();
+  // Requires that no fault follows. `volume_ids` is by volume index.
+  void PruneLogs(std::vector<VolumeId> volume_ids);
 
  private:
   using StreamIndexes = std::map<StreamKey, uint64_t>;
@@ -35,6 +37,7 @@ class LogPruner {
   SimulatedCluster& cluster_;
   std::vector<VolumeId> volume_ids_;
   LogGeometry geometry_;
+  std::set<NodeId> interrupted_nodes_;
   std::map<uint64_t, StreamEnds> pruned_segments_;  // By nonce.
 };
 

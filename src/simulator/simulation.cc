@@ -53,6 +53,7 @@ class Simulation {
                                              scenario_.config.policy.target_latency}),
         cluster_(world_, BuildClusterOptions()),
         energy_(cluster_),
+        pruner_(cluster_),
         driver_(cluster_, checker_, recorder_) {
     cluster_.AddProcessEndObserver(std::bind_front(&Simulation::CheckProcessEnd, this));
   }
@@ -81,9 +82,10 @@ class Simulation {
   }
 
   Clock& clock() { return world_.clock(); }
-  bool HasFaults() const {
-    return std::ranges::count(scenario_.events, Disturbance::kFault, &ScenarioEvent::disturbance) >
-           0;
+  bool HasFaultFrom(Duration time) const {
+    return std::ranges::any_of(scenario_.events, [&](const ScenarioEvent& event) {
+      return event.disturbance == Disturbance::kFault && event.disturbance_end >= time;
+    });
   }
 
   static Task<> StoreOutcome(Task<Result<>> task, std::optional<Result<>>& outcome) {
@@ -185,10 +187,9 @@ class Simulation {
     for (uint32_t index = 0; index < volume_ids.size(); ++index) {
       volume_ids[index] = driver_.GetConnection(index).volume_id();
     }
-    LogPruner pruner(cluster_, std::move(volume_ids));
     for (Duration elapsed = kLogPruningInterval;; elapsed += kLogPruningInterval) {
       co_await clock().SleepFor(kLogPruningInterval);
-      if (!scenario_.should_keep_logs && !HasFaults()) pruner.PruneLogs();
+      if (!scenario_.should_keep_logs && !HasFaultFrom(elapsed)) pruner_.PruneLogs(volume_ids);
       if (elapsed % kPageSharingInterval != 0s) continue;
       for (SimulatedServer& server : cluster_.servers()) {
         server.storage().SharePages(checker_.lower_bounds());
@@ -210,7 +211,7 @@ class Simulation {
     for (SimulatedServer& server : cluster_.servers()) storages.push_back(&server.storage());
     stored_copies_ = AuditStoredCopies(storages, checker_.lower_bounds());
 
-    const uint64_t sample_size = HasFaults() ? kFaultReadBackSampleSize : kReadBackSampleSize;
+    const uint64_t sample_size = HasFaultFrom(0s) ? kFaultReadBackSampleSize : kReadBackSampleSize;
     read_back_ = co_await ReadBackWrites(driver_, checker_.lower_bounds(),
                                          1 + (stored_copies_.range_count / sample_size));
     co_return {};
@@ -277,6 +278,7 @@ class Simulation {
   LatencyRecorder recorder_;
   SimulatedCluster cluster_;
   EnergyAccount energy_;
+  LogPruner pruner_;
   LoadDriver driver_;
   std::optional<EventExecutor> events_;  // Set from the start of the run.
 
