@@ -103,7 +103,8 @@ class Host:
     def _define_node(self, index: int) -> None:
         """Register a node with the BMC simulator. Its rack is its host, the unit of failure."""
         address, hosts = self._options.address, self._options.hosts
-        name = f"n{index * len(hosts) + hosts.index(address) + 1:02}"
+        # Gears alternate with node IDs, so the rotation gives each host nodes of both.
+        name = f"n{index * len(hosts) + (hosts.index(address) + index) % len(hosts) + 1:02}"
         arguments = [
             f"--name={name}",
             f"--dir={self._directory / name}",
