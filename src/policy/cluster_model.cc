@@ -179,6 +179,12 @@ double ClusterModel::CountFilledLogs(Duration duration) const {
   return 2 * byte_rate * ToSeconds(duration) / static_cast<double>(profile.log_capacity);
 }
 
+bool ClusterModel::IsMostlyIdle() const {
+  const auto used_count = std::ranges::count_if(
+      volumes, [](const auto& entry) { return entry.second.history.is_in_use(); });
+  return 2 * static_cast<size_t>(used_count) < volumes.size();
+}
+
 bool ClusterModel::CanHostLog(const DiskModel& disk) const {
   const NodeModel& node = nodes[disk.id.node];
   return !disk.is_retired && !node.is_evacuating &&

@@ -113,6 +113,7 @@ struct VolumeModel {
   RateEstimator written_byte_rate{2min};
   std::optional<TimePoint> last_stall_time;
   std::optional<TimePoint> last_overload_time;
+  Duration overload_hold_time{};
 
   VolumePowerState power_state = VolumePowerState::kActive;
   std::string_view reason;
@@ -140,6 +141,8 @@ struct ClusterModel {
   size_t CountSpinningDisks(const VolumeModel& volume) const;
   // The number of logs that the current writes fill within `duration`.
   double CountFilledLogs(Duration duration) const;
+  // True if fewer than half of the volumes are in use.
+  bool IsMostlyIdle() const;
   bool CanHostLog(const DiskModel& disk) const;
   bool IsWithin(std::optional<TimePoint> event_time, Duration duration) const {
     return event_time && time - *event_time < duration;

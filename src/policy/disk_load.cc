@@ -5,10 +5,13 @@
 namespace spindown {
 namespace {
 
-void AddVolumeLoad(const ClusterModel& model, const VolumeModel& volume, ClusterLoad& cluster) {
+// Spreading a large volume takes hours. Until its daily peak is known, a volume that is read
+// steadily while most are idle is therefore assumed to be this much busier at that peak.
+constexpr double kUnknownPeakFactor = 3;
+
+void AddVolumeLoad(const VolumeModel& volume, double volume_load, ClusterLoad& cluster) {
   const auto get_disk = [&](DiskId id) -> DiskLoad& { return cluster[id.node][id.index]; };
   const VolumeRecord& record = volume.observation->record;
-  const double volume_load = volume.history.peak_home_read_rate() / model.max_disk_read_rate;
   const bool is_continuous = volume.history.schedule().is_continuous();
   for (uint32_t index = 0; index < record.runs.size(); ++index) {
     const RunPlacement& run = record.runs[index];
@@ -37,7 +40,15 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
                                                     space.AcceptsHomes(disk.id)});
     }
   }
-  for (const auto& [id, volume] : model.volumes) AddVolumeLoad(model, volume, cluster);
+  const bool is_off_peak = model.IsMostlyIdle();
+  for (const auto& [id, volume] : model.volumes) {
+    const WeeklySchedule& schedule = volume.history.schedule();
+    const bool is_peak_unknown =
+        is_off_peak && schedule.is_continuous() && !schedule.is_day_known();
+    const double peak_rate =
+        volume.history.peak_home_read_rate() * (is_peak_unknown ? kUnknownPeakFactor : 1);
+    AddVolumeLoad(volume, peak_rate / model.max_disk_read_rate, cluster);
+  }
   return cluster;
 }
 

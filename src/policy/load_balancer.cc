@@ -11,23 +11,26 @@ constexpr double kOverload = 0.9;
 constexpr double kModerateLoad = 0.7;
 // Spreading must leave a target at most this share of the load that the source keeps.
 constexpr double kMaxTargetShare = 0.8;
-// Consolidation waits until the daily peak of a volume is likely to be known.
-constexpr Duration kMinObservedTime = 20h;
 
-// Prefers a target that already holds the volume, then one that spins whenever the run is read.
-DiskLoad* FindSpreadingTarget(const DiskLoad& source, const RunLoad& run,
-                              std::vector<DiskLoad>& node) {
-  const auto get_rank = [&](const DiskLoad& disk) {
-    const double load = disk.load + run.load;
-    return std::tuple(std::max(load, kModerateLoad),
-                      std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
-                      run.is_continuous != (disk.continuous_size > 0), disk.runs.empty(), load);
-  };
+// Of the targets that stay at a moderate load, prefers the same server, which keeps it mirrored to
+// one partner, then a disk that already holds the volume, then one that spins when the run is read.
+DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source, const RunLoad& run,
+                              ClusterLoad& cluster) {
   DiskLoad* target = nullptr;
-  for (DiskLoad& disk : node) {
-    if (!disk.can_start_move || disk.load + run.load > kMaxTargetShare * (source.load - run.load))
+  std::tuple<double, bool, bool, bool, bool, double> best_rank;
+  for (DiskLoad& disk : cluster | std::views::join) {
+    const double load = disk.load + run.load;
+    const bool is_remote = disk.id.node != source.id.node;
+    if (!disk.can_start_move || load > kMaxTargetShare * (source.load - run.load) ||
+        (is_remote && !model.nodes[disk.id.node].has_last_homes)) {
       continue;
-    if (target == nullptr || get_rank(disk) < get_rank(*target)) target = &disk;
+    }
+    const std::tuple rank(std::max(load, kModerateLoad), is_remote,
+                          std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
+                          run.is_continuous != (disk.continuous_size > 0), disk.runs.empty(), load);
+    if (target != nullptr && rank >= best_rank) continue;
+    target = &disk;
+    best_rank = rank;
   }
   return target;
 }
@@ -46,26 +49,19 @@ std::optional<HomeMove> ConsolidateRun(const SpaceMap& space, const RunLoad& run
   return std::nullopt;
 }
 
-bool IsMostlyIdle(const ClusterModel& model) {
-  const auto used_count = std::ranges::count_if(
-      model.volumes, [](const auto& entry) { return entry.second.history.is_in_use(); });
-  return 2 * static_cast<size_t>(used_count) < model.volumes.size();
-}
-
 }  // namespace
 
-void PlanSpreadingMoves(const SpaceMap& space, ClusterLoad& cluster, std::vector<HomeMove>& moves) {
-  for (std::vector<DiskLoad>& node : cluster) {
-    for (DiskLoad& source : node) {
-      if (!source.can_start_move || source.load <= kOverload) continue;
-      const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
-      DiskLoad* const target = FindSpreadingTarget(source, busiest, node);
-      if (target == nullptr) continue;
-      if (auto move = StartMove(
-              space, busiest, source, *target, [](const RunLoad& /*run*/) { return true; },
-              "its disk is overloaded")) {
-        moves.push_back(*std::move(move));
-      }
+void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
+                        std::vector<HomeMove>& moves) {
+  for (DiskLoad& source : cluster | std::views::join) {
+    if (!source.can_start_move || source.load <= kOverload) continue;
+    const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
+    DiskLoad* const target = FindSpreadingTarget(model, source, busiest, cluster);
+    if (target == nullptr) continue;
+    if (auto move = StartMove(
+            space, busiest, source, *target, [](const RunLoad& /*run*/) { return true; },
+            "its disk is overloaded")) {
+      moves.push_back(*std::move(move));
     }
   }
 }
@@ -74,7 +70,7 @@ void PlanSpreadingMoves(const SpaceMap& space, ClusterLoad& cluster, std::vector
 void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
                             std::vector<HomeMove>& moves) {
   if (model.kind != PolicyKind::kAdaptive || !model.config.policy.can_sleep_volumes || model.cap ||
-      !IsMostlyIdle(model))
+      !model.IsMostlyIdle())
     return;
   std::vector<DiskLoad*> disks;
   for (DiskLoad& disk : cluster | std::views::join) disks.push_back(&disk);
@@ -88,8 +84,7 @@ void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, Cl
     if (!source->can_start_move) continue;
     const auto run = std::ranges::find_if(source->runs, [&](const RunLoad& candidate) {
       return candidate.is_continuous &&
-             model.volumes.at(candidate.volume).history.schedule().observed_time() >=
-                 kMinObservedTime;
+             model.volumes.at(candidate.volume).history.schedule().is_day_known();
     });
     if (run == source->runs.end()) continue;
     if (auto move = ConsolidateRun(space, *run, *source, targets))

@@ -6,9 +6,10 @@
 
 namespace spindown {
 
-// Appends moves that spread the first homes of busy volumes over more disks of their server, so
-// that one spinning copy holds the latency target.
-void PlanSpreadingMoves(const SpaceMap& space, ClusterLoad& cluster, std::vector<HomeMove>& moves);
+// Appends moves that spread the first homes of busy volumes over more disks, so that
+// one spinning copy holds the latency target.
+void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
+                        std::vector<HomeMove>& moves);
 
 // Appends moves that pack the first homes of volumes that are read around the clock onto few disks
 // of the core nodes. The other disks can then sleep, and the other nodes join the shed reserve.

@@ -67,7 +67,7 @@ class PlanningPolicy final : public PowerPolicy {
     std::vector<HomeMove> moves = PlanReplacements(model_, lost_disks, space);
     if (!moves.empty() || cluster.should_reclaim_all) return moves;
     ClusterLoad load = BuildClusterLoad(model_, space);
-    if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(space, load, moves);
+    if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(model_, space, load, moves);
     if (model_.config.policy.consolidates_volumes)
       PlanConsolidatingMoves(model_, space, load, moves);
     return moves;

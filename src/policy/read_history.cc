@@ -32,10 +32,9 @@ void ReadHistory::Observe(const Sample& sample) {
   schedule_.Observe(sample.wall_time, sample.read_count > 0 && IsSteady(), sample.home_read_count);
 }
 
-WakeRisk ReadHistory::EstimateBurstRisk(const WakeStatistics& population) const {
-  if (population.wake_count <= 0 || population.idle_seconds <= 0) return {};
-  const double prior_rate = population.wake_count / population.idle_seconds;
-  const double prior_size = population.early_read_count / population.wake_count;
+WakeRisk ReadHistory::EstimateBurstRisk(const WakeRisk& prior) const {
+  const auto [prior_rate, prior_size] = prior;
+  if (prior_rate <= 0) return {};
   const WakeStatistics& own = learned_.bursts;
   if (!has_been_read()) {
     const double typical_likelihood = std::exp(-prior_rate * own.idle_seconds);

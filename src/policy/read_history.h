@@ -56,8 +56,8 @@ class ReadHistory {
   // The highest five-minute rate of home reads in recent days.
   double peak_home_read_rate() const { return learned_.peak_home_read_rate; }
 
-  // `population` is the sum of bursts() over comparable volumes, and serves as the prior.
-  WakeRisk EstimateBurstRisk(const WakeStatistics& population) const;
+  // `prior` is the burst risk of a typical comparable volume.
+  WakeRisk EstimateBurstRisk(const WakeRisk& prior) const;
   // The risk of a steady episode that the schedule does not forecast.
   WakeRisk EstimateUnscheduledRisk() const;
 

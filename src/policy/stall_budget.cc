@@ -105,7 +105,9 @@ void StallBudget::FinishWindow() {
       std::max(0.0, static_cast<double>(window_.slow_read_count) - stall_count);
   const double allowance =
       (slow_share_ * static_cast<double>(window_.read_count)) - other_slow_count;
-  recent_allowances_.push_back(allowance * kWindowSeconds / ToSeconds(window_.elapsed));
+  // Waking idle volumes does not relieve queueing, so stalls keep half of the allowance.
+  const double stall_allowance = std::max(allowance, (allowance + other_slow_count) / 2);
+  recent_allowances_.push_back(stall_allowance * kWindowSeconds / ToSeconds(window_.elapsed));
   if (recent_allowances_.size() > kRecentWindowCount) recent_allowances_.pop_front();
 
   const bool is_violated_by_stalls = allowance >= 0 && stall_count > allowance;

@@ -16,6 +16,7 @@ constexpr Duration kBurstHoldTime = 60s;
 // An awake volume takes its servers out of the shed reserve.
 constexpr Duration kReserveBurstHoldTime = 6s;
 constexpr Duration kOverloadHoldTime = 20min;
+constexpr Duration kRecurringOverloadHoldTime = 1h;
 // Converts a forecast 15-minute mean to the rate of its busier minutes.
 constexpr double kForecastPeakFactor = 1.5;
 // Second homes are activated when a disk exceeds this multiple of its sustainable read rate, or
@@ -119,14 +120,16 @@ void VisitServingDisks(ClusterModel& model, const VolumeModel& volume, Visitor v
 
 // A disk that spins for another reason neither saves energy nor stalls a read.
 SleepCandidate BuildCandidate(ClusterModel& model, const VolumeModel& volume,
-                              const WakeStatistics& population) {
+                              const WakeRisk& prior) {
   const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
-  const double disk_watts =
-      model.profile.idle_watts - (is_archive ? 0 : model.profile.standby_watts);
+  const double disk_watts = model.profile.idle_watts - model.profile.standby_watts;
   SleepCandidate candidate = {.volume = volume.observation->record.id,
                               .is_sleeping = volume.is_within_stall_budget,
-                              .bursts = volume.history.EstimateBurstRisk(population),
+                              .bursts = volume.history.EstimateBurstRisk(prior),
                               .unscheduled_starts = volume.history.EstimateUnscheduledRisk()};
+  // An awake archive also keeps its server, and thus the other disks of it, powered.
+  if (is_archive)
+    candidate.saved_watts = model.config.node.disk_count * model.profile.standby_watts;
   double exposed_share = 0;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
     if (disk.has_busy_volume) return;
@@ -150,14 +153,29 @@ bool IsInBurst(ClusterModel& model, const VolumeModel& volume) {
          volume.history.idle_time() < hold_time;
 }
 
+// The rate is that of the class. The size is that of all classes, since one has too few samples.
+std::map<VolumeClass, WakeRisk> EstimateTypicalBursts(const ClusterModel& model) {
+  WakeStatistics total;
+  std::map<VolumeClass, WakeStatistics> class_totals;
+  for (const auto& [id, volume] : model.volumes) {
+    total += volume.history.bursts();
+    class_totals[volume.volume_class()] += volume.history.bursts();
+  }
+  std::map<VolumeClass, WakeRisk> risks;
+  for (const auto& [volume_class, bursts] : class_totals) {
+    if (bursts.wake_count <= 0 || bursts.idle_seconds <= 0) continue;
+    risks[volume_class] = {bursts.wake_count / bursts.idle_seconds,
+                           total.early_read_count / total.wake_count};
+  }
+  return risks;
+}
+
 void SpendStallBudget(ClusterModel& model, const std::vector<VolumeModel*>& idle_volumes) {
-  std::map<VolumeClass, WakeStatistics> populations;
-  for (const auto& [id, volume] : model.volumes)
-    populations[volume.volume_class()] += volume.history.bursts();
+  std::map<VolumeClass, WakeRisk> priors = EstimateTypicalBursts(model);
 
   std::vector<SleepCandidate> candidates;
   for (VolumeModel* volume : idle_volumes) {
-    candidates.push_back(BuildCandidate(model, *volume, populations[volume->volume_class()]));
+    candidates.push_back(BuildCandidate(model, *volume, priors[volume->volume_class()]));
     volume->is_within_stall_budget = false;
     Apply({kReduced, "idle, but its expected stalls exceed the stall budget"}, *volume);
   }
@@ -196,6 +214,15 @@ bool IsOverloaded(ClusterModel& model, const VolumeModel& volume, double total_s
   return is_overloaded;
 }
 
+// An overload that recurs soon after the second homes were released holds them longer.
+void RecordOverload(const ClusterModel& model, VolumeModel& volume) {
+  if (!model.IsWithin(volume.last_overload_time, volume.overload_hold_time)) {
+    const bool has_recurred = model.IsWithin(volume.last_overload_time, kRecurringOverloadHoldTime);
+    volume.overload_hold_time = has_recurred ? kRecurringOverloadHoldTime : kOverloadHoldTime;
+  }
+  volume.last_overload_time = model.time;
+}
+
 void ActivateSecondHomes(ClusterModel& model) {
   double total_slow_rate = 0;
   for (const auto& [id, volume] : model.volumes) {
@@ -206,8 +233,8 @@ void ActivateSecondHomes(ClusterModel& model) {
   }
   if (model.kind != PolicyKind::kAdaptive) return;
   for (auto& [id, volume] : model.volumes) {
-    if (IsOverloaded(model, volume, total_slow_rate)) volume.last_overload_time = model.time;
-    if (volume.is_awake() && model.IsWithin(volume.last_overload_time, kOverloadHoldTime)) {
+    if (IsOverloaded(model, volume, total_slow_rate)) RecordOverload(model, volume);
+    if (volume.is_awake() && model.IsWithin(volume.last_overload_time, volume.overload_hold_time)) {
       volume.power_state = kActive;
       volume.reason = "its read load needs every home";
     }

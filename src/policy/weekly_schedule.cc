@@ -94,7 +94,7 @@ void WeeklySchedule::SummarizeLevels() {
   const int64_t observed_count = kSlotCount - std::ranges::count(levels_, kUnobserved);
   const int64_t busy_count =
       std::ranges::count_if(levels_, [](uint8_t level) { return level >= kBusy; });
-  observed_time_ = observed_count * kSlotDuration;
+  is_day_known_ = observed_count * kSlotDuration >= 20h;
   is_continuous_ = 100 * busy_count > kContinuousPercent * observed_count;
 }
 

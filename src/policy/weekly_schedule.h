@@ -28,7 +28,8 @@ class WeeklySchedule {
   // True if this time of day has been observed before.
   bool is_time_known() const { return is_time_known_; }
 
-  Duration observed_time() const { return observed_time_; }
+  // True once the observed time is likely to include the daily peak.
+  bool is_day_known() const { return is_day_known_; }
   // True if the volume was busy for nearly all of the observed time.
   bool is_continuous() const { return is_continuous_; }
 
@@ -42,7 +43,7 @@ class WeeklySchedule {
   void SummarizeLevels();
 
   Levels levels_{};
-  Duration observed_time_{};
+  bool is_day_known_ = false;
   bool is_continuous_ = false;
   std::optional<int64_t> slot_;
   bool is_slot_busy_ = false;
