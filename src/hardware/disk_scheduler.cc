@@ -108,7 +108,8 @@ DiskScheduler::Candidate DiskScheduler::FindNearest(Queue& queue) const {
       DiskRequest::Transfer& transfer = request.transfers[index];
       const Duration seek_time = geometry_.GetSeekTime(head_track_, transfer.position.track);
       Duration positioning_time = transfer.position.angle - head_angle;
-      while (positioning_time < seek_time) positioning_time += rotation_time;
+      const Duration ready_time = std::max(seek_time, request.arrival_time + 1us - time_);
+      while (positioning_time < ready_time) positioning_time += rotation_time;
       if (positioning_time < nearest.positioning_time) {
         nearest = {&request, &transfer, seek_time, positioning_time};
       }

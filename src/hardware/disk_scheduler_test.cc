@@ -45,6 +45,13 @@ TEST(DiskSchedulerTest, SynchronousAppendWaitsForItsSector) {
   EXPECT_NEAR((second - first) / 1.0ms, 6.024, 0.001);
 }
 
+TEST(DiskSchedulerTest, AppendIssuedAtTheCompletionOfThePreviousOneMissesItsSector) {
+  DiskScheduler scheduler({}, 0.3);
+  const TimePoint first = ServeRequest(scheduler, {{0, 4096}}, IoPriority::kLogAppend);
+  const TimePoint second = ServeRequest(scheduler, {{4096, 4096}}, IoPriority::kLogAppend, first);
+  EXPECT_NEAR((second - first) / 1.0ms, 6.024, 0.001);
+}
+
 TEST(DiskSchedulerTest, SlicedSequentialStreamReachesTheTransferRate) {
   DiskScheduler scheduler({}, 0.5);
   std::vector<ByteRange> ranges(160);
