@@ -32,3 +32,7 @@ No bound produced a counterexample to the design. Two deliberate bugs survived t
 The model has one sector and no allocation map. Reading the manager against the invariants found two
 losses that it cannot express: recovery did not mark recovered records as allocated, and it treated a
 disk that had failed temporarily as destroyed.
+
+Two later rules of recovery were added to the model: drop the streams of epochs after an open stream, and
+drop a tail record that a member lacks although it has not restarted. All four bounds still pass, with
+slightly fewer states than in the table.

@@ -53,7 +53,7 @@ byte home_watermark[2];
 /* The specification: the highest version that was acknowledged or returned by a read. */
 byte visible_version;
 byte write_count;
-hidden byte i, j;
+hidden byte i;
 
 /* The steps below run inside Manager and use its variables. */
 
@@ -63,8 +63,8 @@ inline queue_record(version) {
   sent_end++
 }
 
-#define ADMITS(copy) \
-  (log_fence[LOG_NODE(copy)] <= epoch && boot_id[LOG_NODE(copy)] == opening_boot_id[copy])
+#define HAS_RESTARTED(copy) (boot_id[LOG_NODE(copy)] != opening_boot_id[copy])
+#define ADMITS(copy) (log_fence[LOG_NODE(copy)] <= epoch && !HAS_RESTARTED(copy))
 
 #ifdef BUG_ACKNOWLEDGE_BEFORE_SYNC
 #define REPORTED_END(copy) accepted_end[copy]
@@ -126,14 +126,20 @@ inline fetch_index(member) {
 #endif
        !is_fetched[member] ->
        is_fetched[member] = true;
-       fetched_end = MAX(fetched_end, durable_end[COPY(stream, member)]);
+       if /* A record that is missing from a member that has not restarted is uncommitted. */
+       :: stream_state[stream] == OPEN && !HAS_RESTARTED(COPY(stream, member)) ->
+          fetched_end = (is_complete -> MIN(fetched_end, durable_end[COPY(stream, member)]) :
+                         durable_end[COPY(stream, member)])
+       :: stream_state[stream] == OPEN && HAS_RESTARTED(COPY(stream, member)) && is_complete
+       :: else -> fetched_end = MAX(fetched_end, durable_end[COPY(stream, member)])
+       fi;
 #ifdef BUG_TRUST_RESTARTED_LOG
        is_complete = true
 #else
        is_complete = is_complete || is_fetched[1 - member] ||
            (stream_state[stream] == SEALED ->
             durable_end[COPY(stream, member)] >= sealed_end_index[stream] :
-            boot_id[LOG_NODE(COPY(stream, member))] == opening_boot_id[COPY(stream, member)])
+            !HAS_RESTARTED(COPY(stream, member)))
 #endif
      }
   fi
@@ -150,14 +156,9 @@ inline merge_stream() {
      seal_index[stream] = MAX(i, start_index[stream])
   fi;
   for (i : start_index[stream] .. fetched_end - 1) {
-    j = 0;
-    do
-    :: j < sent_end && record_version[SLOT(OWN, j)] != record_version[SLOT(stream, i)] -> j++
-    :: else -> break
-    od;
     if
 #ifndef BUG_SKIP_RELOG
-    :: i >= seal_index[stream] && j == sent_end -> queue_record(record_version[SLOT(stream, i)])
+    :: i >= seal_index[stream] -> queue_record(record_version[SLOT(stream, i)])
 #endif
     :: else -> mapped_version = MAX(mapped_version, record_version[SLOT(stream, i)])
     fi
@@ -241,7 +242,9 @@ proctype Manager(byte epoch) {
   :: d_step { stream < OWN && stream_state[stream] == 0 -> stream++ }
   :: fetch_index(0)
   :: fetch_index(1)
-  :: d_step { is_complete -> merge_stream(); stream++ }
+  :: d_step { /* The epochs after an open stream never served, so their streams are skipped. */
+       is_complete -> merge_stream(); stream = (stream_state[stream] == OPEN -> OWN : stream + 1)
+     }
   od;
 
   atomic { /* Every transaction compares the epoch. */
@@ -261,6 +264,7 @@ proctype Manager(byte epoch) {
        !is_serving && committed_end == sent_end && stored_epoch == epoch ->
        for (i : 0 .. OWN - 1) {
          if
+         /* A skipped stream is sealed at index 0, which drops it. */
          :: stream_state[i] == OPEN -> stream_state[i] = SEALED; sealed_end_index[i] = seal_index[i]
          :: else
          fi
