@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "http/http_connection.h"
+#include "runtime/future.h"
 #include "runtime/posix/tcp.h"
 
 namespace spindown {
@@ -20,17 +21,24 @@ class PooledHttpClient final : public HttpClient {
 
   Task<Result<HttpResponse>> Send(std::string origin, HttpRequest request,
                                   Duration timeout) override {
-    const TimePoint deadline = loop_.clock().GetTime() + timeout;
-    Result<HttpConnection> connection = co_await AcquireConnection(origin, deadline);
-    if (!connection) co_return ForwardError(connection);
-    connection->stream().SetDeadline(deadline);
-    connection->SendRequest(std::move(request));
-    Result<HttpResponse> response = co_await connection->ReadResponse(kMaxResponseSize);
-    ReleaseConnection(origin, *std::move(connection));
-    co_return std::move(response);
+    const Promise<Result<HttpResponse>> response;
+    exchanges_.Spawn(RunExchange(std::move(origin), std::move(request),
+                                 loop_.clock().GetTime() + timeout, response));
+    co_return co_await response.GetFuture();
   }
 
  private:
+  // Continues if its caller is cancelled, so that the connection stays usable.
+  Task<> RunExchange(std::string origin, HttpRequest request, TimePoint deadline,
+                     Promise<Result<HttpResponse>> response) {
+    Result<HttpConnection> connection = co_await AcquireConnection(origin, deadline);
+    if (!connection) co_return response.SetValue(ForwardError(connection));
+    connection->stream().SetDeadline(deadline);
+    connection->SendRequest(std::move(request));
+    response.SetValue(co_await connection->ReadResponse(kMaxResponseSize));
+    ReleaseConnection(origin, *std::move(connection));
+  }
+
   Task<Result<HttpConnection>> AcquireConnection(const std::string& origin, TimePoint deadline) {
     for (std::vector<HttpConnection>& pool = idle_connections_[origin]; !pool.empty();) {
       HttpConnection connection = std::move(pool.back());
@@ -65,6 +73,7 @@ class PooledHttpClient final : public HttpClient {
   EventLoop& loop_;
   std::optional<TlsContext> tls_;
   std::map<std::string, std::vector<HttpConnection>> idle_connections_;
+  TaskScope exchanges_;
 };
 
 }  // namespace

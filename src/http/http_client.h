@@ -22,7 +22,7 @@ class HttpClient {
   virtual ~HttpClient() = default;
 
   // Sends `request` at most once, and returns the response whatever its status. After kUnavailable
-  // or kTimeout, the server may have received the request.
+  // or kTimeout, the server may have received the request. Cancellation does not withdraw it.
   virtual Task<Result<HttpResponse>> Send(std::string origin, HttpRequest request,
                                           Duration timeout) = 0;
 };

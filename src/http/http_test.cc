@@ -83,6 +83,21 @@ TEST_F(HttpTest, TimedOutConnectionIsNotReused) {
   EXPECT_EQ(SendRequest({.target = "/next"}).value().body, "/next");
 }
 
+TEST_F(HttpTest, CancelledRequestKeepsItsConnection) {
+  const auto listener = ListenTcp(loop, "127.0.0.1:0").value();
+  const auto send_request = [&]() -> Task<> {
+    co_await client->Send("http://" + listener->GetLocalAddress(), {.target = "/"}, 1min);
+  };
+  TaskScope caller;
+  caller.Spawn(send_request());
+  HttpConnection connection(loop.Run(listener->Accept()));
+  ASSERT_TRUE(loop.Run(connection.ReadRequest(kKiB)));
+  caller.CancelAll();
+  connection.SendResponse({});
+  RunLoopFor(loop, 10ms);
+  EXPECT_TRUE(connection.stream().IsOpen());
+}
+
 TEST_F(HttpTest, InvalidRequestsGetErrorStatus) {
   EXPECT_THAT(ExchangeBytes("\1\2\3\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   EXPECT_EQ(SendRequest({.target = "/", .body = std::string(9 * kMiB, 'x')}).value().status, 413U);

@@ -12,12 +12,14 @@ namespace {
 
 // Of a Get, a Commit or one page of a List. It outlasts an etcd election.
 constexpr Duration kOperationTimeout = 6s;
+constexpr Duration kQueueTimeout = 3s;
 // Of the first attempt of a read. It doubles for each further endpoint.
 constexpr Duration kInitialReadTimeout = 1s;
 // A transaction goes only to an endpoint that has responded this recently.
 constexpr Duration kMaxResponseAge = 500ms;
 constexpr uint32_t kPageSize = 1000;
-constexpr uint64_t kMaxConcurrentOperations = 32;
+// Each needs its own connection, whose TLS handshake costs etcd far more than a request.
+constexpr uint64_t kMaxConcurrentOperations = 8;
 constexpr size_t kMaxQuotedBodySize = 200;
 
 class EtcdStore final : public MetadataStore {
@@ -55,8 +57,9 @@ class EtcdStore final : public MetadataStore {
   }
 
   Task<Result<Revision>> Commit(Transaction transaction) override {
+    const Result<Semaphore::Permit> permit = co_await AcquireSlot();
+    if (!permit) co_return ForwardError(permit);
     const TimePoint deadline = clock_.GetTime() + kOperationTimeout;
-    const Semaphore::Permit permit = co_await operation_slots_.Acquire();
     // A transaction cannot fail over, because it may have been applied. A read can, and so selects
     // a member that has a quorum.
     if (clock_.GetTime() >= endpoint_expiry_) {
@@ -70,9 +73,20 @@ class EtcdStore final : public MetadataStore {
   }
 
  private:
+  // The wait does not count against kOperationTimeout. Otherwise, under overload, each request
+  // would start just before its deadline, time out, and cost its connection.
+  Task<Result<Semaphore::Permit>> AcquireSlot() {
+    const TimePoint deadline = clock_.GetTime() + kQueueTimeout;
+    Semaphore::Permit permit = co_await operation_slots_.Acquire();
+    if (clock_.GetTime() < deadline) co_return std::move(permit);
+    co_return MakeError(ErrorCode::kUnavailable, "etcd is overloaded: a request waited over {} s",
+                        ToSeconds(kQueueTimeout));
+  }
+
   Task<Result<EtcdRangeResponse>> ReadRange(EtcdRangeRequest request) {
+    const Result<Semaphore::Permit> permit = co_await AcquireSlot();
+    if (!permit) co_return ForwardError(permit);
     const TimePoint deadline = clock_.GetTime() + kOperationTimeout;
-    const Semaphore::Permit permit = co_await operation_slots_.Acquire();
     const Result<std::string> body = co_await PostWithFailover(std::move(request), deadline);
     co_return body ? DecodeEtcdRange(*body) : ForwardError(body);
   }
