@@ -52,7 +52,7 @@ Task<> EventExecutor::SendToLeader(Operation operation) {
 }
 
 void EventExecutor::RestorePower() {
-  for (Shed& shed : sheds_) shed.restore_time = std::min(shed.restore_time, GetElapsedTime());
+  EndCurrentShed();
   tasks_.Spawn(SendToLeader([](Leader& leader) { return leader.RestorePower(); }));
 }
 
@@ -170,7 +170,7 @@ void EventExecutor::DestroyServer(NodeId node) {
 }
 
 Task<> EventExecutor::RunShed(double percent) {
-  for (Shed& shed : sheds_) shed.restore_time = std::min(shed.restore_time, GetElapsedTime());
+  EndCurrentShed();
   Shed& shed = sheds_.emplace_back(Shed{.start_time = GetElapsedTime(),
                                         .powered_before = CountPoweredServers(),
                                         .watts_before = SumWatts()});
@@ -189,6 +189,15 @@ Task<> EventExecutor::RunShed(double percent) {
   shed.elapsed = GetElapsedTime() - shed.start_time;
   shed.powered_after = CountPoweredServers();
   shed.watts_after = SumWatts();
+  tasks_.Spawn(MonitorCap(shed));
+}
+
+void EventExecutor::EndCurrentShed() {
+  if (sheds_.empty()) return;
+  sheds_.back().restore_time = std::min(sheds_.back().restore_time, GetElapsedTime());
+}
+
+Task<> EventExecutor::MonitorCap(Shed& shed) {
   while (GetElapsedTime() < shed.restore_time) {
     shed.max_powered_under_cap = std::max(shed.max_powered_under_cap, CountPoweredServers());
     co_await clock_.SleepFor(kPollInterval);

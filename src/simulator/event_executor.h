@@ -18,7 +18,8 @@ class EventExecutor {
   // The run starts now. The arguments must outlive the executor.
   EventExecutor(SimulatedCluster& cluster, LoadDriver& driver);
 
-  void ShedPower(double percent) { tasks_.Spawn(RunShed(percent)); }
+  void ShedPower(double percent) { sheds_in_progress_.Spawn(RunShed(percent)); }
+  Task<> WaitForSheds() { return sheds_in_progress_.Join(); }
   void RestorePower();
 
   void KillNode(uint64_t index) { GetServer(index).KillProcess(); }
@@ -74,6 +75,8 @@ class EventExecutor {
   template <typename Operation>
   Task<> SendToLeader(Operation operation);
   Task<> RunShed(double percent);
+  Task<> MonitorCap(Shed& shed);
+  void EndCurrentShed();
   Task<> MeasureRecoveryTime();
 
   SimulatedCluster& cluster_;
@@ -85,6 +88,7 @@ class EventExecutor {
   bool is_in_emergency_ = false;
   std::set<NodeId> destroyed_nodes_;
   TaskScope tasks_;
+  TaskScope sheds_in_progress_;
 };
 
 }  // namespace spindown

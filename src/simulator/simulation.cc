@@ -73,6 +73,7 @@ class Simulation {
     SimulatedClusterOptions options{.config = scenario_.config,
                                     .node_count = scenario_.node_count,
                                     .storage = {.holds_tags = true, .max_latency = 0s}};
+    options.config.time_scale = 1;  // Virtual time has no use for it.
     if (scenario_.preparation) {
       options.make_policy = [this](const Config& config) {
         return scenario_.preparation->WrapPolicy(MakePowerPolicy(config));
@@ -198,6 +199,7 @@ class Simulation {
   }
 
   Task<Result<>> FinishRun() {
+    co_await events_->WaitForSheds();
     events_->RestorePower();
     const Result<> replied = co_await driver_.WaitForReplies();
     if (!replied) co_return replied;

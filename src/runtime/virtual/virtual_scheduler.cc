@@ -41,7 +41,6 @@ bool VirtualScheduler::RunNextEvent(TimePoint limit) {
     group.expired_timers.Push(timer, now_);
     return true;
   }
-  ++event_count_;
   timer.Fire();
   RunReadyCoroutines();
   return true;

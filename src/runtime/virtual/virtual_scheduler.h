@@ -28,7 +28,6 @@ class VirtualScheduler {
   ~VirtualScheduler();
 
   TimePoint now() const { return now_; }
-  uint64_t event_count() const { return event_count_; }
 
   // See Clock::Arm and Clock::Disarm.
   void Arm(Timer& timer, TimePoint deadline, TimerGroupId group) {
@@ -59,7 +58,6 @@ class VirtualScheduler {
   static constexpr Duration kMessageTierDelay = 500us;
 
   TimePoint now_;
-  uint64_t event_count_ = 0;
   // By descending delay at the time of arming, which keeps the frequent timers in small heaps. Of
   // two timers with equal deadlines, the one in the earlier tier was armed first.
   std::array<TimerQueue, 3> tiers_;
