@@ -1,0 +1,48 @@
+# Fault simulation
+
+## Design
+
+A history checker sees a missing second copy only if the first is then destroyed. So the durability checker
+scans the bytes on the simulated disks, which identify their write, and needs no second fault: "acknowledge
+after one copy" fails 386 of 1,000 seeds. Bugs that need a particular interleaving are far rarer: "skip the
+read barrier" fails 7, even with a fault built for it (a manager and one gateway cut off together).
+
+Volumes are at most 512 KiB, so a seed takes about 60 ms of CPU time. Each runs in a forked process, so an
+assertion fails one seed instead of the sweep.
+
+## What it found
+
+| Bug | Component | Failing seeds |
+| --- | --- | --- |
+| Wrong data: a paused gateway replayed an abandoned write, because the client's new gateway already held the attachment and did not increment it | gateway | 1 of 1,000 |
+| Wrong data: a zeroed range of a disk file read as valid zeros (`disk-model.md`) | disk | 39 of 1,500 |
+| A silent but live node was power-cycled after a timeout | controller | 12 of 100 |
+| Records that only one member accepted filled every log, and open streams grew without bound | manager | 73 of 1,000 |
+| A hedged record that committed late was never truncated | manager | 12 of 1,000 |
+| A reset was sent on evidence from before a pause | controller | 1 of 8,000 |
+| Abort on a disk of a node that the leader had not loaded | controller | 1 of 8,000 |
+| Recovery waited forever for a member removed after its index was fetched | manager | 1 of 8,000 |
+| Failed re-logging used up the recovery reserve | manager | 2 of 150,000 |
+| Interrupted recoveries used up the recovery reserve | manager | 4 of 150,000 |
+| A migration dropped the last powered home while its target was powering off | manager | 1 of 250,000 |
+| A late commit recreated the epoch record of a deleted volume | controller | 1 of 250,000 |
+
+Every traced full-log deadlock had 64 KiB logs. The zeroed-range bug passed 150,000 seeds unnoticed, because
+no fault produced it: a sweep says nothing about faults that it does not inject.
+
+## Checks that were changed after they failed
+
+These edits relaxed a check. No second helper has reviewed them, so each is listed with its reason.
+
+- "Open streams are bounded" counted earlier epochs, whose streams must stay open until a recovery
+  completes. It now counts one epoch.
+- "No reset of a live node" now exempts a process that has not served for 1 s. A BMC command cannot be
+  conditional, and a process that is still registering refuses connections like a dead one.
+- "Last powered home" used a plan sampled every 100 ms and missed a sleep that began just before the
+  power-off. It now sees every plan during a drain. It exempts the damaged machine and counts its homes as
+  present, because their loss can be discovered milliseconds before the power-off.
+- A recovery whose open pair has a failed disk and a restarted partner waits for `disk replace`. I first
+  reported that as a hang. It is the design's one operator case (a member never returns), so the simulated
+  operator acts on exactly that condition, checked every 3 minutes.
+- Caps and drains of the fault phase could commit after the operator's restore and block convergence. The
+  operator now waits for them and restores again.
