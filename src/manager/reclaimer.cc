@@ -127,10 +127,21 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
   const Result<> result =
       co_await (IsRepairDue(home) ? RepairDamage(writer) : RunPass(run, writer));
   if (result) {
-    committer_.ScheduleCommit();
+    CommitProgress(*writer.GetHome().status);
   } else {
     volume_.RecordProbe("manager.reclaim_failed");
     writer.GetHome().retry_time = volume_.clock.GetTime() + kRetryDelay;
+  }
+}
+
+// When a wake-up or a turn has emptied the backlog, the logs are emptied at once too. That happens
+// once for each change of the reclaim mode, so the commit rate stays independent of the write rate.
+void Reclaimer::CommitProgress(const DiskStatus& disk) {
+  if (volume_.backlog.entry_count == 0 && disk.reclaim_mode_since > prompt_commit_time_) {
+    prompt_commit_time_ = volume_.model_clock.GetTime();
+    committer_.RequestCommit();
+  } else {
+    committer_.ScheduleCommit();
   }
 }
 

@@ -32,6 +32,7 @@ class Reclaimer {
 
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
   Task<> UpdateHome(Run& run, Home& home);
+  void CommitProgress(const DiskStatus& disk);
   Task<Result<>> RunPass(Run& run, HomeWriter& writer);
   Task<Result<>> RepairDamage(HomeWriter& writer);
 
@@ -41,6 +42,7 @@ class Reclaimer {
   Version lazy_version_;
   TimePoint next_lazy_time_ = TimePoint::max();  // Model time.
   TimePoint backlog_since_;                      // Model time.
+  TimePoint prompt_commit_time_;                 // Model time.
   std::map<DiskId, uint32_t> worker_counts_;
   TaskScope workers_;
 };

@@ -18,6 +18,17 @@ TEST_F(ReclaimerTest, LogsAreTruncatedOnlyWhenEveryHomeHasTheData) {
   EXPECT_EQ(GetStoredState().streams[0].start_index, 1);
 }
 
+TEST_F(ReclaimerTest, OnlyTheFirstReclaimAfterAWakeUpIsTruncatedAtOnce) {
+  StartCluster();
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
+  for (int count = 0; count < 3; ++count) {
+    Write(kBlock, 'a');
+    ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+    world_.RunFor(100ms);
+    EXPECT_EQ(GetStoredState().streams[0].start_index, 1);
+  }
+}
+
 TEST_F(ReclaimerTest, LazyHomeWaitsForTheAgeLimit) {
   StartCluster();
   GetView(1).reclaim_mode = ReclaimMode::kLazy;
