@@ -85,6 +85,11 @@ DiskState ClusterState::GetDiskState(DiskId disk) const {
   return node->second.disks[disk.index].state;
 }
 
+bool ClusterState::IsDiskReachable(DiskId disk) const {
+  const DiskState state = GetDiskState(disk);
+  return state != DiskState::kOff && state != DiskState::kFailed;
+}
+
 bool ClusterState::IsPowered(const NodeEntry& node) const {
   if (node.record().is_removed) return false;
   if (node.is_running() || node.pending_boot) return true;

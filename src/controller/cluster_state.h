@@ -112,6 +112,8 @@ class ClusterState {
   VolumeEntry* FindVolume(VolumeId id);
   // Returns kOff for an unknown disk.
   DiskState GetDiskState(DiskId disk) const;
+  // False if the disk has failed or its node is not running.
+  bool IsDiskReachable(DiskId disk) const;
   // True unless the server is known to be off: what a cap counts.
   bool IsPowered(const NodeEntry& node) const;
   uint32_t CountPoweredNodes() const;

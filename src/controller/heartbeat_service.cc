@@ -35,10 +35,21 @@ Task<> HeartbeatService::CollectReports(TimePoint deadline) {
     if (node.is_running()) RequestHeartbeat(context_, node);
   }
   for (const auto& [id, node] : context_.cluster.nodes()) {
-    while (node.is_running() && node.report_time <= start_time) {
-      if (!co_await context_.runtime.clock.WaitUntil(reported_, deadline)) co_return;
-    }
+    if (!co_await WaitForReport(node, start_time, deadline)) co_return;
   }
+}
+
+Task<> HeartbeatService::CollectReport(const NodeEntry& node, TimePoint deadline) {
+  RequestHeartbeat(context_, node);
+  co_await WaitForReport(node, context_.GetTime(), deadline);
+}
+
+Task<bool> HeartbeatService::WaitForReport(const NodeEntry& node, TimePoint start_time,
+                                           TimePoint deadline) {
+  while (node.is_running() && node.report_time <= start_time) {
+    if (!co_await context_.runtime.clock.WaitUntil(reported_, deadline)) co_return false;
+  }
+  co_return true;
 }
 
 Task<> HeartbeatService::RegisterBoot(HeartbeatRequest request, Reply<HeartbeatResponse> reply) {

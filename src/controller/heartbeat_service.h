@@ -18,8 +18,10 @@ class HeartbeatService {
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   // Requests a report from every running node, and waits for them until `deadline`.
   Task<> CollectReports(TimePoint deadline);
+  Task<> CollectReport(const NodeEntry& node, TimePoint deadline);
 
  private:
+  Task<bool> WaitForReport(const NodeEntry& node, TimePoint start_time, TimePoint deadline);
   Task<> RegisterBoot(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   Result<HeartbeatResponse> AcceptHeartbeat(NodeEntry& node, HeartbeatRequest& request);
   void ApplyDiskReports(NodeEntry& node, std::vector<DiskReport> disks);

@@ -107,7 +107,7 @@ class Leader {
   RepairScheduler repairs_{context_};
   CapService caps_{context_, meter_};
   ShutdownService shutdown_{context_, ledger_};
-  VolumeService volumes_{context_, assigner_};
+  VolumeService volumes_{context_, heartbeats_, assigner_};
   NodeService nodes_{context_, meter_, boots_};
   bool is_loaded_ = false;
   TaskScope tasks_;

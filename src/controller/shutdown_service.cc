@@ -160,8 +160,7 @@ bool ShutdownService::HasReclaimableData() const {
   return std::ranges::any_of(context_.cluster.volumes(), [&](const auto& entry) {
     return std::ranges::any_of(
         entry.second.observation.report.home_disks, [&](const HomeDiskReport& home) {
-          const DiskState state = context_.cluster.GetDiskState(home.disk);
-          return home.pending_bytes > 0 && state != DiskState::kOff && state != DiskState::kFailed;
+          return home.pending_bytes > 0 && context_.cluster.IsDiskReachable(home.disk);
         });
   });
 }

@@ -18,12 +18,15 @@ namespace spindown {
 namespace {
 
 constexpr Duration kOperationSlack = 30s;
+constexpr Duration kReportTimeout = 500ms;
+constexpr Duration kReclaimPollInterval = 100ms;
 constexpr Duration kGarbageHintTimeout = 5s;
 // Only the first creations of a burst wait for spin-ups; see journal/controller.md.
 constexpr uint32_t kMaxAwaitedCreationCount = 8;
 constexpr Duration kCreationBurstGap = 1min;
 constexpr Duration kCommandRetention = 24h;
 // Model time.
+constexpr Duration kReclaimTimeout = 1min;
 constexpr Duration kSleepTimeout = 5min;
 constexpr Duration kStandbyTimeout = 75s;
 
@@ -70,6 +73,13 @@ Result<> UpdateClients(VolumeRecord& record, const VolumeUpdate& update) {
   }
   record.allowed_clients.assign(clients.begin(), clients.end());
   return {};
+}
+
+bool CanFinishReclaim(const ClusterState& cluster, const VolumeReport& report) {
+  return report.offloaded_bytes > 0 &&
+         std::ranges::all_of(report.home_disks, [&](const HomeDiskReport& home) {
+           return cluster.IsDiskReachable(home.disk);
+         });
 }
 
 std::string DescribeVolume(const VolumeRecord& record) {
@@ -196,6 +206,7 @@ Task<Result<>> VolumeService::SleepVolume(VolumeId id) {
     co_return MakeError(ErrorCode::kConflict, "volume {} has the class latency, which never sleeps",
                         (*volume)->record().name);
   }
+  if (Result<> reclaimed = co_await ReclaimBeforeSleep(id); !reclaimed) co_return reclaimed;
   if (Result<> set = co_await SetCommand(id, true); !set) co_return set;
   Result<> slept = co_await WaitForVolume(
       id, "go to sleep", context_.ToClockDuration(kSleepTimeout) + kOperationSlack,
@@ -214,6 +225,25 @@ Task<Result<>> VolumeService::WakeVolume(VolumeId id) {
                                    [&](const VolumeEntry& entry) { return IsAwake(entry); });
 }
 
+// A wake command makes the policy reclaim at once. This boots no server, does not wake a sleeping
+// volume, and gives up on a volume that keeps being written.
+Task<Result<>> VolumeService::ReclaimBeforeSleep(VolumeId id) {
+  const TimePoint deadline = context_.GetTime() + context_.ToClockDuration(kReclaimTimeout);
+  for (bool is_commanded = false; context_.GetTime() < deadline; is_commanded = true) {
+    const VolumeEntry* volume = context_.cluster.FindVolume(id);
+    if (volume == nullptr || !context_.cluster.IsServing(*volume) || IsSleeping(*volume)) break;
+    co_await heartbeats_.CollectReport(context_.cluster.nodes().at(volume->epoch.manager),
+                                       context_.GetTime() + kReportTimeout);
+    volume = context_.cluster.FindVolume(id);
+    if (volume == nullptr || !CanFinishReclaim(context_.cluster, volume->observation.report)) break;
+    if (!is_commanded) {
+      if (Result<> set = co_await SetCommand(id, false); !set) co_return set;
+    }
+    co_await context_.runtime.clock.SleepFor(kReclaimPollInterval);
+  }
+  co_return {};
+}
+
 Task<Result<>> VolumeService::SetCommand(VolumeId id, bool should_sleep) {
   const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
   const Result<VolumeEntry*> volume = GetVolume(id);
@@ -222,6 +252,7 @@ Task<Result<>> VolumeService::SetCommand(VolumeId id, bool should_sleep) {
   const Result<Revision> saved = co_await context_.store.Write({.puts = {MakePut(id, record)}});
   if (!saved) co_return ForwardError(saved);
   (*volume)->observation.command = {should_sleep, context_.runtime.model_clock.GetTime()};
+  context_.cluster.changed().Set();
   co_return {};
 }
 
@@ -299,9 +330,8 @@ bool VolumeService::AreIdleDisksInStandby(const VolumeEntry& volume) const {
     // An earlier directive that is still in flight can spin the disk up.
     const NodeEntry& node = context_.cluster.nodes().at(disk.node);
     if (node.is_running() && node.unacknowledged_version) return false;
-    const DiskState state = context_.cluster.GetDiskState(disk);
-    return state == DiskState::kStandby || state == DiskState::kOff ||
-           state == DiskState::kFailed || context_.planner.ShouldSpin(disk);
+    return context_.cluster.GetDiskState(disk) == DiskState::kStandby ||
+           !context_.cluster.IsDiskReachable(disk) || context_.planner.ShouldSpin(disk);
   });
 }
 

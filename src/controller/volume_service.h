@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "controller/heartbeat_service.h"
 #include "controller/leader_context.h"
 #include "controller/manager_assigner.h"
 #include "controller/operations.h"
@@ -21,8 +22,8 @@ Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::st
 // The operations on volumes; see Leader.
 class VolumeService {
  public:
-  VolumeService(LeaderContext& context, ManagerAssigner& assigner)
-      : context_(context), assigner_(assigner) {}
+  VolumeService(LeaderContext& context, HeartbeatService& heartbeats, ManagerAssigner& assigner)
+      : context_(context), heartbeats_(heartbeats), assigner_(assigner) {}
 
   Task<Result<>> Load();
   void ApplyPlan();
@@ -36,6 +37,7 @@ class VolumeService {
  private:
   using VolumePredicate = std::function<bool(const VolumeEntry&)>;
 
+  Task<Result<>> ReclaimBeforeSleep(VolumeId id);
   Task<Result<>> SetCommand(VolumeId id, bool should_sleep);
   Task<> DeleteCommand(VolumeId id);
   uint32_t CountCreation();
@@ -52,6 +54,7 @@ class VolumeService {
   Duration GetWakeTimeout() const;
 
   LeaderContext& context_;
+  HeartbeatService& heartbeats_;
   ManagerAssigner& assigner_;
   VolumeId last_id_ = 0;
   uint32_t burst_creation_count_ = 0;

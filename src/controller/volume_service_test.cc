@@ -72,6 +72,19 @@ TEST_F(VolumeServiceTest, SleepCommandSurvivesFailoverUntilTheVolumeWakes) {
   EXPECT_EQ(GetLeader().plan().volumes.at(volume).power_state, VolumePowerState::kActive);
 }
 
+TEST_F(VolumeServiceTest, SleepWaitsForReclaimButNotForever) {
+  const VolumeId reclaimed = CreateVolume("reclaimed");
+  const VolumeId written = CreateVolume("written");
+  for (auto& [id, report] : GetServer(1).reports) report.offloaded_bytes = kMiB;
+  const auto first_sleep = GetLeader().SetVolumeSleeping(reclaimed, true);
+  const auto second_sleep = GetLeader().SetVolumeSleeping(written, true);
+  world.RunFor(10s);
+  EXPECT_FALSE(first_sleep.is_ready());
+  GetServer(1).reports[reclaimed].offloaded_bytes = 0;
+  EXPECT_TRUE(world.RunToCompletion(first_sleep, 2s));
+  EXPECT_TRUE(world.RunToCompletion(second_sleep, 1min));
+}
+
 TEST_F(VolumeServiceTest, LatencyClassRefusesSleep) {
   const VolumeId volume = CreateVolume();
   ASSERT_TRUE(Await(GetLeader().UpdateVolume(volume, {.volume_class = VolumeClass::kLatency})));

@@ -34,6 +34,20 @@ VolumeCondition GetCondition(const LeaderContext& context, const VolumeEntry& vo
   return condition;
 }
 
+std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState& state) {
+  std::set<NodeId> members;
+  std::set<NodeId> holders;
+  for (const StreamRecord& stream : state.streams) {
+    for (const StreamMember& member : stream.members) {
+      const auto [node, index] = member.disk;
+      members.insert(node);
+      const std::vector<DiskReport>& disks = cluster.nodes().at(node).observation.disks;
+      if (index < disks.size() && disks[index].live_log_bytes > 0) holders.insert(node);
+    }
+  }
+  return holders.size() >= 2 ? holders : members;
+}
+
 bool HasConverged(const RunState& actual, const RunPlacement& desired) {
   return actual.homes.size() == desired.disks.size() &&
          std::ranges::all_of(actual.homes, [&](const HomeRecord& home) {
@@ -84,9 +98,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
-  for (const StreamRecord& stream : state.streams) {
-    for (const StreamMember& member : stream.members) status.logger_nodes.insert(member.disk.node);
-  }
+  status.logger_nodes = FindLoggerNodes(context.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;
 }

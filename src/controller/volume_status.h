@@ -17,8 +17,8 @@ constexpr auto GetEnumNames(VolumeCondition /*tag*/) {
 
 struct VolumeStatus {
   VolumeCondition condition = VolumeCondition::kRecovering;
-  std::set<DiskId> home_disks;  // Actual and desired.
-  std::set<NodeId> logger_nodes;
+  std::set<DiskId> home_disks;    // Actual and desired.
+  std::set<NodeId> logger_nodes;  // Omits empty logs once a pair holds records.
   // The fewest readable homes of any run, not counting those on failed disks or nodes.
   uint32_t redundancy = 0;
   bool is_migrating = false;  // The actual homes differ from the desired ones.
