@@ -1,6 +1,12 @@
 #include "controller/leader_store.h"
 
 namespace spindown {
+namespace {
+
+// Rewritten by every transaction of a leader that deletes a key.
+constexpr const char* kDeletionKey = "deletion";
+
+}  // namespace
 
 Task<Result<>> LeaderStore::ConfirmTerm() {
   constexpr Duration kTimeout = 5s;  // Outlasts an election within etcd.
@@ -21,10 +27,11 @@ Task<Result<Revision>> LeaderStore::Commit(Transaction transaction) {
 }
 
 // Comparing the revision of the first key keeps an attempt that timed out from being applied after
-// a later write.
+// a later write. A deletion restores revision 0, so a creation also compares kDeletionKey.
 Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
   const bool is_deletion = transaction.puts.empty();
   const std::string key = is_deletion ? transaction.deletes.front() : transaction.puts.front().key;
+  if (!transaction.deletes.empty()) transaction.puts.push_back({kDeletionKey, ""});
   for (std::optional<Revision> compared_revision;; co_await runtime_.clock.SleepFor(kRetryDelay)) {
     const Result<KeyValue> entry = co_await Retry([&] { return metadata_.Get(key); });
     if (!entry) co_return ForwardError(entry);
@@ -36,6 +43,11 @@ Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
     }
     compared_revision = entry->revision;
     transaction.comparisons = {{key, entry->revision}};
+    if (entry->revision == 0) {
+      const Result<KeyValue> deletion = co_await Retry([&] { return metadata_.Get(kDeletionKey); });
+      if (!deletion) co_return ForwardError(deletion);
+      transaction.comparisons.push_back({kDeletionKey, deletion->revision});
+    }
     Result<Revision> revision = co_await Commit(transaction);
     if (!HasError(revision, ErrorCode::kConflict)) co_return revision;
   }
