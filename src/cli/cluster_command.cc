@@ -72,6 +72,9 @@ Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
   remove(directory.GetBootstrapMarkerPath());
   SPINDOWN_RETURN_IF_ERROR(launcher.StartServices());
   SPINDOWN_RETURN_IF_ERROR(TolerateTimeout(launcher.WaitForNodes(nodes), is_new_cluster));
+  if (!IsAnyRunning(ListNodeProcesses(directory))) {
+    return MakeError(ErrorCode::kUnavailable, "no node is running");
+  }
   SPINDOWN_RETURN_IF_ERROR(TolerateTimeout(launcher.WaitForVolumes(), is_new_cluster));
   launcher.KeepRunning();
   fmt::print("The cluster serves NBD on {}. Dashboard and API: {}\n",

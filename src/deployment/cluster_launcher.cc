@@ -207,6 +207,9 @@ Result<> ClusterLauncher::StartServices() {
   const std::vector<ClusterProcess> gateways = ListGatewayProcesses(directory_);
   SPINDOWN_RETURN_IF_ERROR(StartProcesses(gateways));
   const ClusterProcess bmc = GetBmcProcess(directory_);
+  // A new BMC simulator powers every server on, like the return of the mains after an emergency.
+  if (!IsAnyRunning(ListNodeProcesses(directory_)))
+    SPINDOWN_RETURN_IF_ERROR(StopProcesses({bmc}, SIGTERM));
   // SIGHUP makes a running BMC simulator start its new and crashed nodes.
   if (auto handle = bmc.Find()) handle->SendSignal(SIGHUP);
   SPINDOWN_RETURN_IF_ERROR(StartProcesses({bmc}));
@@ -225,6 +228,11 @@ Result<> ClusterLauncher::WaitForNodes(const std::vector<NodeId>& nodes) {
   const TimePoint spawn_deadline = GetTime() + kNodeSpawnTimeout + (nodes.size() * 100ms);
   Result<> outcome;
   SPINDOWN_RETURN_IF_ERROR(WaitForStatus(kStartTimeout, [&](const ApiJson& status) -> Result<> {
+    // The emergency ends when the controller notices the first server that has powered on.
+    if (status.at("power").at("is_emergency") == true) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "a power emergency is in effect; `spindown power restore` ends it");
+    }
     outcome = {};
     for (const NodeId node : nodes) {
       Result<> checked = CheckNode(GetNodeProcess(directory_, node), status);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/result_macros.h"
@@ -121,17 +122,16 @@ std::vector<ClusterProcess> ListNodeProcesses(const ClusterDirectory& directory)
   return processes;
 }
 
+bool IsAnyRunning(const std::vector<ClusterProcess>& processes) {
+  return std::ranges::any_of(processes,
+                             [](const auto& process) { return process.Find() != nullptr; });
+}
+
 bool IsClusterRunning(const ClusterDirectory& directory) {
-  for (const auto& processes : {ListEtcdProcesses(directory),
-                                ListControllerProcesses(directory),
-                                ListGatewayProcesses(directory),
-                                ListNodeProcesses(directory),
-                                {GetBmcProcess(directory)}}) {
-    for (const ClusterProcess& process : processes) {
-      if (process.Find()) return true;
-    }
-  }
-  return false;
+  return IsAnyRunning(ListEtcdProcesses(directory)) ||
+         IsAnyRunning(ListControllerProcesses(directory)) ||
+         IsAnyRunning(ListGatewayProcesses(directory)) ||
+         IsAnyRunning(ListNodeProcesses(directory)) || IsAnyRunning({GetBmcProcess(directory)});
 }
 
 }  // namespace spindown

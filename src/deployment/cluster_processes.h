@@ -36,6 +36,7 @@ ClusterProcess GetNodeProcess(const ClusterDirectory& directory, NodeId node);
 // Empty if the definitions are unreadable.
 std::vector<ClusterProcess> ListNodeProcesses(const ClusterDirectory& directory);
 
+bool IsAnyRunning(const std::vector<ClusterProcess>& processes);
 // True if any process of the cluster is running.
 bool IsClusterRunning(const ClusterDirectory& directory);
 

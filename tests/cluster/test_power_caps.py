@@ -58,7 +58,8 @@ def test_watt_cap_holds_until_it_expires(start_cluster):
     assert cluster.get_status()["power"]["cap"] is None
 
 
-def test_cluster_returns_after_an_emergency(start_cluster):
+@pytest.mark.parametrize("should_stop_controllers", [False, True])
+def test_cluster_returns_after_an_emergency(start_cluster, should_stop_controllers):
     cluster = start_cluster(time_scale=5)
     cluster.create_volume("share")
     data = random.randbytes(MIB)
@@ -66,7 +67,8 @@ def test_cluster_returns_after_an_emergency(start_cluster):
 
     cluster.run("power", "emergency", "--deadline=120")
     assert count_running_nodes(cluster) == 0
-    cluster.stop()
+    if should_stop_controllers:
+        cluster.stop()
     cluster.start()
     connection = cluster.connect("share")
     assert connection.pread(MIB, 0) == data
