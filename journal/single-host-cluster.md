@@ -31,8 +31,3 @@ Real processes on one 32-core host that was running other builds, one run each, 
 | First `cluster up` | 2.9 s | 6.4 s |
 | `cluster down` | 0.1 s | 0.3 s |
 | `cluster up` again | | 5.4 s |
-
-## TLS to etcd
-
-The plan was one authority, with etcd's `--client-cert-allowed-hostname` keeping NBD clients out. In
-etcd 3.4 that flag fails every request through the JSON gateway. NBD clients got a second authority.

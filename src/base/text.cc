@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <limits>
 #include <optional>
 
 namespace spindown {
@@ -85,6 +84,21 @@ Result<NodeId> ParseNodeName(std::string_view name) {
   const auto node = name.starts_with('n') ? ParseEntireText<NodeId>(name.substr(1)) : std::nullopt;
   if (node && *node != 0) return *node;
   return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a node name such as n01", name);
+}
+
+Result<> CheckName(std::string_view kind, std::string_view name,
+                   std::string_view allowed_punctuation) {
+  const auto is_allowed = [allowed_punctuation](char character) {
+    return absl::ascii_isalnum(character) || allowed_punctuation.contains(character);
+  };
+  if (!name.empty() && name.size() <= kMaxNameSize && absl::ascii_isalnum(name.front()) &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "invalid {} name {:?}: expected 1 to {} letters, digits or characters of {:?}, "
+                   "starting with a letter or a digit",
+                   kind, name.substr(0, 2 * kMaxNameSize), kMaxNameSize, allowed_punctuation);
 }
 
 Result<size_t> ParseChoice(std::string_view text, std::span<const std::string_view> choices) {

@@ -28,6 +28,12 @@ std::string FormatExactSize(uint64_t size);
 // The inverse of FormatNodeName.
 Result<NodeId> ParseNodeName(std::string_view name);
 
+inline constexpr size_t kMaxNameSize = 64;
+
+// Checks the name of a volume, an NBD client or a host. `kind` is for the error message.
+Result<> CheckName(std::string_view kind, std::string_view name,
+                   std::string_view allowed_punctuation = "._-");
+
 // Returns the index of `text` in `choices`.
 Result<size_t> ParseChoice(std::string_view text, std::span<const std::string_view> choices);
 

@@ -45,4 +45,14 @@ ClientCommand<Options> AddClientCommand(Command parent, const std::string& name,
   return {command, options};
 }
 
+// Like AddClientCommand, with the argument NAME for Options::name.
+template <typename Options>
+ClientCommand<Options> AddNamedCommand(Command parent, const std::string& name,
+                                       Result<> (*action)(const Options&),
+                                       const std::string& help) {
+  auto [command, options] = AddClientCommand(parent, name, action, help);
+  command.AddOption("NAME", options.name, Options::kNameHelp).RequirePathSegment().Require();
+  return {command, options};
+}
+
 }  // namespace spindown

@@ -13,6 +13,8 @@ namespace spindown {
 namespace {
 
 struct NodeCommandOptions : ClientOptions {
+  static constexpr const char* kNameHelp = "Name of the node, such as n01.";
+
   std::string name;
   bool should_return_immediately = false;
 };
@@ -107,16 +109,6 @@ Result<> RestartNodesInTurn(const ClientOptions& options) {
   }
   SPINDOWN_RETURN_IF_ERROR(WaitForFullRedundancy(*client));
   return ListNodes(options);
-}
-
-ClientCommand<NodeCommandOptions> AddNamedCommand(Command group, const std::string& name,
-                                                  Result<> (*action)(const NodeCommandOptions&),
-                                                  const std::string& help) {
-  auto added = AddClientCommand(group, name, action, help);
-  added.command.AddOption("NAME", added.options.name, "Name of the node, such as n01.")
-      .RequirePathSegment()
-      .Require();
-  return added;
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace spindown {
 namespace {
 
 struct VolumeOptions : ClientOptions {
+  static constexpr const char* kNameHelp = "Name of the volume.";
+
   std::string name;
   std::string size;
   std::string volume_class = "standard";
@@ -116,16 +118,6 @@ Result<> GrantAccess(const VolumeOptions& options) {
 
 Result<> RevokeAccess(const VolumeOptions& options) {
   return options.CallAndPrint({"DELETE", options.GetClientTarget()}, PrintVolume);
-}
-
-ClientCommand<VolumeOptions> AddNamedCommand(Command group, const std::string& name,
-                                             Result<> (*action)(const VolumeOptions&),
-                                             const std::string& help) {
-  auto added = AddClientCommand(group, name, action, help);
-  added.command.AddOption("NAME", added.options.name, "Name of the volume.")
-      .RequirePathSegment()
-      .Require();
-  return added;
 }
 
 void AddSizeOption(ClientCommand<VolumeOptions> added) {

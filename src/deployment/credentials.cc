@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/result_macros.h"
+#include "base/text.h"
 #include "deployment/certificates.h"
 #include "http/http_message.h"
 #include "runtime/posix/address.h"
@@ -25,7 +26,6 @@ constexpr std::string_view kAuthorityRole = "ca";
 constexpr std::string_view kClientAuthorityRole = "client-ca";
 constexpr std::string_view kMemberRole = "member";
 constexpr std::string_view kClientRole = "client";
-constexpr size_t kMaxCommonNameLength = 64;
 
 fs::path GetCertificatePath(const fs::path& directory, std::string_view role) {
   return directory / fmt::format("{}-cert.pem", role);
@@ -46,21 +46,6 @@ Result<> CreateSecret(const fs::path& path) {
   std::array<uint8_t, 32> secret{};
   if (getentropy(secret.data(), secret.size()) != 0) return MakeFileError("generate", path);
   return WritePrivateFile(path, fmt::format("{:02x}\n", fmt::join(secret, "")));
-}
-
-// A name becomes a directory name and part of a certificate extension.
-Result<> ValidateName(const std::string& name) {
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("-_.:").contains(character);
-  };
-  if (!name.empty() && name.size() <= kMaxCommonNameLength && !name.starts_with('.') &&
-      std::ranges::all_of(name, is_allowed)) {
-    return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "name '{}' must have 1 to {} letters, digits, '-', '_', '.' or ':', and must "
-                   "not start with '.'",
-                   name, kMaxCommonNameLength);
 }
 
 Result<KeyPair> LoadKeyPair(const fs::path& directory, std::string_view role) {
@@ -97,7 +82,9 @@ Result<> CreateClusterCredentials(const fs::path& directory) {
 
 Result<fs::path> CreateHostCredentials(const fs::path& directory,
                                        std::vector<std::string> host_names) {
-  for (const std::string& name : host_names) SPINDOWN_RETURN_IF_ERROR(ValidateName(name));
+  for (const std::string& name : host_names) {
+    SPINDOWN_RETURN_IF_ERROR(CheckName("host", name, "._-:"));
+  }
   fs::path host_directory = directory / "hosts" / host_names.at(0);
   host_names.emplace_back(kMemberDnsName);
   SPINDOWN_ASSIGN_OR_RETURN(const KeyPair authority, LoadKeyPair(directory, kAuthorityRole));
@@ -115,7 +102,7 @@ Result<fs::path> CreateHostCredentials(const fs::path& directory,
 
 Result<fs::path> CreateClientCredentials(const fs::path& directory,
                                          const std::string& client_name) {
-  SPINDOWN_RETURN_IF_ERROR(ValidateName(client_name));
+  SPINDOWN_RETURN_IF_ERROR(CheckName("client", client_name));
   fs::path client_directory = directory / "clients" / client_name;
   SPINDOWN_ASSIGN_OR_RETURN(const KeyPair authority, LoadKeyPair(directory, kClientAuthorityRole));
   SPINDOWN_ASSIGN_OR_RETURN(const KeyPair client, IssueCertificate(authority, client_name, {}));

@@ -69,7 +69,7 @@ def test_credentials_are_private_and_survive_repetition(tmp_path):
 
 def test_credential_name_with_path_separator_is_rejected(tmp_path):
     result = run_spindown("credentials", "create", "--dir", tmp_path, "--client=a/b", exit_code=2)
-    assert "name 'a/b'" in result.stderr
+    assert 'invalid client name "a/b"' in result.stderr
 
 
 @pytest.mark.parametrize("page, path", [("commands", "cli.md"), ("settings", "settings.md")])
