@@ -48,7 +48,7 @@ void LogWriter::SortStreams() {
 }
 
 StreamAppender* LogWriter::SelectStream(TimePoint now) const {
-  using Rank = std::tuple<bool, StreamHealth, bool, bool>;
+  using Rank = std::tuple<bool, StreamHealth, bool, bool, bool>;
   StreamAppender* best = nullptr;
   Rank best_rank;
   for (const auto& appender : appenders_) {
@@ -57,7 +57,7 @@ StreamAppender* LogWriter::SelectStream(TimePoint now) const {
     if (health == StreamHealth::kFailing) continue;
     const double fill = appender->fill_fraction();
     const Rank rank(fill >= kFullThreshold, health, fill >= kThrottleThreshold,
-                    appender->WasRecentlySlow(now));
+                    appender->WasRecentlySlow(now), fill >= kRelocationLimit);
     if (rank == Rank()) return appender.get();
     if (best == nullptr || rank < best_rank) {
       best = appender.get();

@@ -159,6 +159,7 @@ struct ClusterModel {
   WallTime wall_time;
   std::optional<PowerCap> cap;
   bool should_reclaim_all = false;
+  std::optional<TimePoint> last_log_pressure_time;
   std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.
   std::map<VolumeId, VolumeModel> volumes;
   StallBudget stall_budget;

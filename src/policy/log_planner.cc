@@ -17,6 +17,7 @@ constexpr double kGroupWritesPerSecond = 5000;
 // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
 constexpr double kMinVolumeLoad = 1.0 / 400;
 constexpr double kShrinkLoad = 0.6;
+constexpr size_t kMaxGroupsPerVolume = 12;
 
 // Costs of logging on a disk. 1 is the cost of keeping an empty disk spinning.
 constexpr double kEmptyDiskCost = 1;
@@ -28,15 +29,19 @@ constexpr double kFullLogShare = 0.93;
 // A read rate of this share of a disk's limit costs 1, because appends delay those reads.
 constexpr double kUnitCostReadShare = 0.03;
 
+double GetSpaceLoad(const ClusterModel& model, const VolumeModel& volume) {
+  return volume.written_byte_rate.per_second() * ToSeconds(kMinFillTime) /
+         static_cast<double>(model.profile.log_capacity);
+}
+
 double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) {
   const double transfer_load =
       model.profile.has_mechanics
           ? volume.written_byte_rate.per_second() /
                 (kGroupTransferShare * model.profile.transfer_bytes_per_second)
           : 0;
-  const double space_load = volume.written_byte_rate.per_second() * ToSeconds(kMinFillTime) /
-                            static_cast<double>(model.profile.log_capacity);
-  return std::max({kMinVolumeLoad, transfer_load, space_load,
+
+  return std::max({kMinVolumeLoad, transfer_load, GetSpaceLoad(model, volume),
                    volume.write_rate.per_second() / kGroupWritesPerSecond});
 }
 
@@ -155,11 +160,19 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
   is_group_used[0] = !logs_on_homes;
   for (const auto& [id, volume] : model.volumes) {
     std::vector<LogPair>& pairs = plan.volumes[id].log_pairs;
+    pairs.clear();
     if (logs_on_homes) pairs = BuildHomePairs(model, volume);
-    if (logs_on_homes && !pairs.empty()) continue;
-    const size_t index = group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
-    pairs = group_pairs[index];
-    is_group_used[index] = true;
+    if (!pairs.empty()) continue;
+    const size_t first_index =
+        group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
+    // A volume that fills logs faster than its group replaces them overflows into further groups.
+    const size_t group_count = std::min({1 + static_cast<size_t>(GetSpaceLoad(model, volume)),
+                                         kMaxGroupsPerVolume, groups_.size()});
+    for (size_t offset = 0; offset < group_count; ++offset) {
+      const size_t index = (first_index + offset) % groups_.size();
+      pairs.insert(pairs.end(), group_pairs[index].begin(), group_pairs[index].end());
+      is_group_used[index] = true;
+    }
   }
   for (size_t index = 0; index < groups_.size(); ++index) {
     if (!is_group_used[index]) continue;

@@ -11,7 +11,8 @@ constexpr int kSmallBacklogFactor = 5;
 // Every backlog is urgent if the usable logs exceed this fill, or would within kLogHorizon.
 constexpr double kUrgentLogFill = 0.6;
 constexpr Duration kLogHorizon = 10min;
-// A disk that has cleared an urgent backlog keeps spinning this long while the logs are filling.
+// Urgency outlasts its cause by this long, since the logs may fill again faster than a server
+// boots.
 constexpr Duration kUrgentHoldTime = 5min;
 // One in this many servers may be powered only for a turn that is not urgent.
 constexpr size_t kServersPerTurn = 8;
@@ -86,7 +87,9 @@ double GetTurnPriority(const ClusterModel& model, const NodeModel& node) {
 }  // namespace
 
 void PlanReclaimTurns(ClusterModel& model) {
-  const bool is_cluster_urgent = model.should_reclaim_all || AreLogsFilling(model);
+  if (AreLogsFilling(model)) model.last_log_pressure_time = model.time;
+  const bool is_cluster_urgent =
+      model.should_reclaim_all || model.IsWithin(model.last_log_pressure_time, kUrgentHoldTime);
   size_t turn_count = 0;
   std::vector<std::pair<double, NodeId>> due_nodes;
   for (NodeModel& node : model.nodes) {
