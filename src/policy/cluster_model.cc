@@ -75,7 +75,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
     disk.is_needed_for_log = false;
     disk.has_steady_volume = false;
     disk.is_copying = false;
-    disk.is_commanded_asleep = false;
+    disk.has_sleep_command = false;
     disk.should_reclaim_eagerly = false;
   }
 }

@@ -3,6 +3,7 @@
 // The state that the planning steps share: what follows from the observations so far, and what
 // earlier steps of the current plan have decided. It is copyable, for previews.
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -57,7 +58,7 @@ struct DiskModel {
   bool is_needed_for_log = false;
   bool has_steady_volume = false;  // It serves a volume that is likely to stay awake.
   bool is_copying = false;         // It is the source or target of a repair or migration.
-  bool is_commanded_asleep = false;
+  bool has_sleep_command = false;
   bool should_reclaim_eagerly = false;
   std::optional<TimePoint> last_log_time;  // When it was last a member of a planned log pair.
 
@@ -87,6 +88,7 @@ struct NodeModel {
   NodeDemand demand = NodeDemand::kNone;
   bool is_capped = false;  // It is in demand, but a cap keeps it off.
 
+  bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
   bool is_running() const { return is_usable && power_state == NodePowerState::kOn; }
   bool is_planned_on() const { return is_usable && demand != NodeDemand::kNone && !is_capped; }
   bool is_available() const { return is_running() && is_planned_on(); }

@@ -70,7 +70,8 @@ std::optional<HomeMove> StartMove(const SpaceMap& space, const RunLoad& run, Dis
       if (evicted == nullptr || other.GetDensity() < evicted->GetDensity()) evicted = &other;
     }
     if (evicted == nullptr) return std::nullopt;
-    move = {evicted->volume, evicted->index, target.id, source.id, "it makes room for another run"};
+    move = {evicted->volume, evicted->index, target.id, source.id,
+            "it frees space for another run"};
   }
   source.can_start_move = false;
   target.can_start_move = false;

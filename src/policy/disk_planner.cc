@@ -47,7 +47,7 @@ void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& 
     has_home = true;
     has_spinning_home = has_spinning_home || is_spinning;
     if (volume.should_reclaim_eagerly) disk.should_reclaim_eagerly = true;
-    if (volume.is_commanded && !volume.is_awake()) disk.is_commanded_asleep = true;
+    if (volume.is_commanded && !volume.is_awake()) disk.has_sleep_command = true;
   }
 }
 
@@ -72,7 +72,7 @@ void MarkUnreclaimedLogs(ClusterModel& model, const VolumeObservation& volume) {
 bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
   if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_copying || disk.turn_start)
     return true;
-  if (disk.is_commanded_asleep) return false;
+  if (disk.has_sleep_command) return false;
   if (model.kind == PolicyKind::kAlwaysOn) return true;
   return model.kind == PolicyKind::kAdaptive && disk.cycle_credit < 1 &&
          (IsSpinning(disk.report.state) || disk.report.state == DiskState::kSpinningUp);
@@ -98,7 +98,7 @@ void MarkNeededHomeDisks(ClusterModel& model) {
 DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
   const NodeModel& node = model.nodes[disk.id.node];
   const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
-  DiskPlan plan = {.directive = {.idle_timeout = logs_on_homes && !disk.is_commanded_asleep
+  DiskPlan plan = {.directive = {.idle_timeout = logs_on_homes && !disk.has_sleep_command
                                                      ? kFixedIdleTimeout
                                                      : kReleasedIdleTimeout},
                    .is_read_preferred = disk.is_read_preferred,

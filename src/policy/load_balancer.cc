@@ -6,9 +6,10 @@
 namespace spindown {
 namespace {
 
-// Spreading starts above kOverload. Moves prefer to leave a target below kModerateLoad.
-constexpr double kOverload = 0.9;
-constexpr double kModerateLoad = 0.7;
+// Spreading starts above kOverloadFraction. Moves prefer to leave a target below
+// kModerateLoadFraction.
+constexpr double kOverloadFraction = 0.9;
+constexpr double kModerateLoadFraction = 0.7;
 // Spreading must leave a target at most this share of the load that the source keeps.
 constexpr double kMaxTargetShare = 0.8;
 
@@ -25,7 +26,7 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
         (is_remote && !model.nodes[disk.id.node].has_last_homes)) {
       continue;
     }
-    const std::tuple rank(std::max(load, kModerateLoad), is_remote,
+    const std::tuple rank(std::max(load, kModerateLoadFraction), is_remote,
                           std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
                           run.is_continuous != (disk.continuous_size > 0), disk.runs.empty(), load);
     if (target != nullptr && rank >= best_rank) continue;
@@ -39,7 +40,7 @@ std::optional<HomeMove> ConsolidateRun(const SpaceMap& space, const RunLoad& run
                                        std::span<DiskLoad* const> targets) {
   for (DiskLoad* target : targets) {
     if (target == &source) break;
-    if (!target->can_start_move || target->load + run.load > kModerateLoad) continue;
+    if (!target->can_start_move || target->load + run.load > kModerateLoadFraction) continue;
     if (auto move = StartMove(
             space, run, source, *target, [](const RunLoad& other) { return !other.is_continuous; },
             "its volume is read around the clock")) {
@@ -54,7 +55,7 @@ std::optional<HomeMove> ConsolidateRun(const SpaceMap& space, const RunLoad& run
 void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
                         std::vector<HomeMove>& moves) {
   for (DiskLoad& source : cluster | std::views::join) {
-    if (!source.can_start_move || source.load <= kOverload) continue;
+    if (!source.can_start_move || source.load <= kOverloadFraction) continue;
     const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
     DiskLoad* const target = FindSpreadingTarget(model, source, busiest, cluster);
     if (target == nullptr) continue;

@@ -20,6 +20,7 @@ constexpr double kShrinkLoad = 0.6;
 constexpr size_t kMaxGroupsPerVolume = 12;
 
 // Costs of logging on a disk. 1 is the cost of keeping an empty disk spinning.
+constexpr double kEmptyNodeCost = 0.9;
 constexpr double kEmptyDiskCost = 1;
 constexpr double kSharedDiskCost = 1.75;
 constexpr double kReplacementMargin = 0.5;
@@ -51,11 +52,11 @@ bool IsEligible(const ClusterModel& model, DiskId id) {
 
 double GetCost(const ClusterModel& model, const DiskModel& disk) {
   double cost = disk.has_homes ? kSharedDiskCost : kEmptyDiskCost;
+  if (!disk.has_homes && !model.nodes[disk.id.node].has_homes()) cost = kEmptyNodeCost;
   // Only the adaptive policy can predict that a disk keeps spinning for its homes.
   if (model.kind == PolicyKind::kAdaptive && disk.has_steady_volume) cost = 0;
   cost += disk.read_rate / (kUnitCostReadShare * model.max_disk_read_rate);
-  if (disk.is_commanded_asleep ||
-      (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby))
+  if (disk.has_sleep_command || (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby))
     cost += kSharedDiskCost;
   if (disk.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks))
     cost += kFullLogCost / 2;
@@ -69,13 +70,13 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
 std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members) {
   std::optional<DiskId> best;
   double best_cost = std::numeric_limits<double>::infinity();
-  for (const NodeModel& node : model.nodes) {
+  // Placement fills nodes and their disks from the first.
+  for (const NodeModel& node : std::views::reverse(model.nodes)) {
     if (!node.is_available() || std::ranges::count(members, node.id, &DiskId::node) > 0) continue;
     const auto is_in_group = [&](const DiskModel& disk) {
       return disk.last_log_time == model.time;
     };
     const auto group_count = static_cast<double>(std::ranges::count_if(node.disks, is_in_group));
-    // Placement fills the disks of a node from the first.
     for (const DiskModel& disk : std::views::reverse(node.disks)) {
       // A disk outside the core only completes a first pair.
       if (!disk.is_usable || is_in_group(disk) || (members.size() >= 2 && !model.CanHostLog(disk)))

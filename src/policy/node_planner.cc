@@ -76,9 +76,15 @@ void SelectCoreNodes(ClusterModel& model) {
     candidates.push_back(&node);
     if (node.is_permanent && (!model.cap || node.is_running())) ++permanent_count;
   }
+  // A single server with homes is left out, so that all its disks can sleep. Ties go to the last
+  // nodes, since placement fills the first.
+  const bool prefers_homes = model.kind == PolicyKind::kAlwaysOn ||
+                             std::ranges::count_if(candidates, &NodeModel::has_last_homes) > 1;
+  if (!prefers_homes) std::ranges::reverse(candidates);
   std::ranges::stable_sort(candidates, std::greater(), [&](const NodeModel* node) {
     return std::tuple(std::ranges::any_of(node->disks, &DiskModel::is_usable),
-                      !model.cap || node->is_running(), node->has_last_homes, node->is_permanent,
+                      !model.cap || node->is_running(),
+                      prefers_homes ? node->has_last_homes : !node->has_homes(), node->is_permanent,
                       node->is_running(), node->continuous_size + (node->is_core ? hysteresis : 0));
   });
   const size_t core_count = std::max(

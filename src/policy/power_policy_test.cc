@@ -102,6 +102,16 @@ TEST_F(PowerPolicyTest, AnyOneFailureLeavesOneLogPair) {
   }
 }
 
+TEST_F(PowerPolicyTest, SleepingVolumeDoesNotLogOnItsOnlyServers) {
+  StartCluster(6, 1);
+  RunFor(kStep);
+  const VolumeId volume = CreateVolume(kGiB);
+  cluster_.volumes.at(volume).command = {.should_sleep = true, .time = cluster_.time};
+  RunFor(30s);
+  EXPECT_EQ(GetDisk(GetHome(volume, 0)).state, DiskState::kStandby);
+  EXPECT_EQ(GetDisk(GetHome(volume, 1)).state, DiskState::kStandby);
+}
+
 TEST_F(PowerPolicyTest, OffloadSleepsSixtySecondsAfterTheLastRead) {
   config_.policy.name = "offload";
   StartCluster(6, 2);

@@ -76,20 +76,21 @@ void StallBudget::Observe(const Sample& sample) {
     FinishWindow();
 }
 
-std::vector<VolumeId> StallBudget::SelectSleepers(std::vector<SleepCandidate> candidates) const {
+std::vector<VolumeId> StallBudget::SelectVolumesToSleep(
+    std::vector<SleepCandidate> candidates) const {
   std::ranges::stable_sort(candidates, {}, GetStallsPerJoule);
   const double max_probability = kPlannedViolationRate * std::exp2(violation_credit_);
   ViolationModel accepted(GetStallAllowance());
-  std::vector<VolumeId> sleepers;
+  std::vector<VolumeId> selected_volumes;
   for (const SleepCandidate& candidate : candidates) {
     ViolationModel extended = accepted;
     extended.Add(candidate);
     if (extended.GetProbability() > max_probability / (candidate.is_sleeping ? 1 : kHysteresis))
       continue;
     accepted = extended;
-    sleepers.push_back(candidate.volume);
+    selected_volumes.push_back(candidate.volume);
   }
-  return sleepers;
+  return selected_volumes;
 }
 
 // The minimum over recent windows ignores a temporary rise of the read rate, such as a backup job.

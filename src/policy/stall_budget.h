@@ -34,7 +34,7 @@ class StallBudget {
   // Takes the reads of the whole cluster.
   void Observe(const Sample& sample);
   // Returns the volumes that sleep: those with the fewest expected stalls for each joule saved.
-  std::vector<VolumeId> SelectSleepers(std::vector<SleepCandidate> candidates) const;
+  std::vector<VolumeId> SelectVolumesToSleep(std::vector<SleepCandidate> candidates) const;
   // The slow reads per second that the target allows at the current read rate.
   double GetAllowedSlowRate() const { return slow_share_ * read_rate_.per_second(); }
 

@@ -23,24 +23,25 @@ StallBudget MakeBudget(uint64_t reads_per_second, uint64_t stalls_per_second = 0
 }
 
 TEST(StallBudgetTest, BusyClusterLetsEveryIdleVolumeSleep) {
-  EXPECT_EQ(MakeBudget(100).SelectSleepers(MakeCandidates()).size(), 60);
+  EXPECT_EQ(MakeBudget(100).SelectVolumesToSleep(MakeCandidates()).size(), 60);
 }
 
 TEST(StallBudgetTest, SmallBudgetGoesToTheLargestSavings) {
-  const std::vector<VolumeId> sleepers = MakeBudget(15).SelectSleepers(MakeCandidates());
-  ASSERT_THAT(sleepers.size(), testing::AllOf(testing::Gt(0), testing::Lt(60)));
-  EXPECT_THAT(sleepers, testing::Each(testing::Gt(60 - sleepers.size())));
+  const std::vector<VolumeId> selected_volumes =
+      MakeBudget(15).SelectVolumesToSleep(MakeCandidates());
+  ASSERT_THAT(selected_volumes.size(), testing::AllOf(testing::Gt(0), testing::Lt(60)));
+  EXPECT_THAT(selected_volumes, testing::Each(testing::Gt(60 - selected_volumes.size())));
 }
 
 TEST(StallBudgetTest, VolumeWithoutExpectedReadsSleepsWithoutBudget) {
   std::vector<SleepCandidate> candidates = MakeCandidates();
   candidates.push_back({.volume = 99});
-  EXPECT_THAT(MakeBudget(0).SelectSleepers(candidates), testing::ElementsAre(99));
+  EXPECT_THAT(MakeBudget(0).SelectVolumesToSleep(candidates), testing::ElementsAre(99));
 }
 
 TEST(StallBudgetTest, ViolatedWindowsReduceSleeping) {
-  EXPECT_LT(MakeBudget(20, 1).SelectSleepers(MakeCandidates()).size(),
-            MakeBudget(20).SelectSleepers(MakeCandidates()).size());
+  EXPECT_LT(MakeBudget(20, 1).SelectVolumesToSleep(MakeCandidates()).size(),
+            MakeBudget(20).SelectVolumesToSleep(MakeCandidates()).size());
 }
 
 }  // namespace

@@ -179,7 +179,7 @@ void SpendStallBudget(ClusterModel& model, const std::vector<VolumeModel*>& idle
     volume->is_within_stall_budget = false;
     Apply({kReduced, "idle, but its expected stalls exceed the stall budget"}, *volume);
   }
-  for (const VolumeId id : model.stall_budget.SelectSleepers(std::move(candidates))) {
+  for (const VolumeId id : model.stall_budget.SelectVolumesToSleep(std::move(candidates))) {
     VolumeModel& volume = model.volumes.at(id);
     volume.is_within_stall_budget = true;
 
