@@ -20,6 +20,14 @@ Longest request under `spindown stress` on 8 real node processes with `passthrou
 each on a busy host: 0.85 s with the manager killed, 1.71 s with it paused, and no client error. The
 client's own functions took about 2% of the samples in a profile of `simulate`.
 
+## Load on etcd
+
+On 600 real nodes, 2,400 overdue volumes each asked for five reads a second, which starved the attachment
+commits that they were waiting for. A backoff by the request's age was rejected by reasoning: a volume
+with one read that waits for a boot would notice a failover up to 2 s late. The interval is instead 16
+times the latency of the last read, at most 1 s, so it grows only when etcd is slow. A unit test covers it;
+its effect on 600 nodes was not measured.
+
 ## Wrong guesses
 
 To save an etcd write, a new connection first skipped the takeover if its gateway already held the

@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kOverdueAge = 500ms;
 constexpr Duration kWatchdogInterval = 200ms;
 constexpr Duration kMinRefreshInterval = 50ms;
+constexpr Duration kMaxRefreshInterval = 1s;
+// The interval is this multiple of a read's latency, so that the refreshes of thousands of overdue
+// volumes do not starve the commits that they wait for.
+constexpr int kRefreshLatencyFactor = 16;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kMaxAttemptTimeout = 40s;
@@ -64,17 +68,18 @@ Task<> ManagerChannel::WaitBeforeRetry(ErrorCode code, CallState& call) {
 }
 
 void ManagerChannel::StartRouteRefresh() {
-  const TimePoint now = runtime_.clock.GetTime();
-  if (is_refreshing_ || now < next_refresh_time_) return;
-  next_refresh_time_ = now + kMinRefreshInterval;
+  if (runtime_.clock.GetTime() < next_refresh_time_) return;
+  next_refresh_time_ = TimePoint::max();
   scope_.Spawn(RefreshRoute());
 }
 
 Task<> ManagerChannel::RefreshRoute() {
-  is_refreshing_ = true;
+  const TimePoint start_time = runtime_.clock.GetTime();
   // After a failure the last known route stays in use, and the watchdog tries again.
   if (!co_await LoadRoute()) runtime_.probes.RecordHit("gateway.route_refresh_failed");
-  is_refreshing_ = false;
+  const TimePoint now = runtime_.clock.GetTime();
+  next_refresh_time_ = now + std::clamp(kRefreshLatencyFactor * (now - start_time),
+                                        kMinRefreshInterval, kMaxRefreshInterval);
 }
 
 void ManagerChannel::InterruptCalls() {

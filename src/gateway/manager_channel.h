@@ -79,8 +79,7 @@ class ManagerChannel : public AutoUnlinkHook {
   Epoch epoch_ = 0;
   PeerId manager_{};
   bool is_deleted_ = false;
-  bool is_refreshing_ = false;
-  TimePoint next_refresh_time_ = TimePoint::min();
+  TimePoint next_refresh_time_ = TimePoint::min();  // The maximum during a refresh.
   TimePoint route_change_time_;
   AutoUnlinkList<CallState> calls_;  // Oldest first.
   WaitQueue route_changed_;

@@ -125,6 +125,18 @@ TEST_F(VolumeClientTest, OpenVolumeWorksWithoutMetadataStore) {
   EXPECT_EQ(ReadFirstByte(*OpenVolume(gateway)), 'b');
 }
 
+TEST_F(VolumeClientTest, SlowMetadataStoreIsPolledLessOften) {
+  read_delay = 1h;
+  const auto count_refreshes = [&](Duration max_latency) {
+    metadata.SetFaults({.is_unavailable = true, .max_extra_latency = max_latency});
+    EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector)), ErrorCode::kTimeout));
+    return world.probes().hit_counts().at("gateway.route_refresh_failed");
+  };
+  const uint64_t fast_store_count = count_refreshes(0ms);
+  const uint64_t slow_store_count = count_refreshes(150ms) - fast_store_count;
+  EXPECT_LT(4 * slow_store_count, fast_store_count);
+}
+
 TEST_F(VolumeClientTest, DeletedVolumeFailsRequests) {
   DeleteVolume();
   EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector)), ErrorCode::kNotFound));
