@@ -141,6 +141,8 @@ TEST_P(LogRecoveryTest, FuzzedFramesWithValidChecksumsAreSurvived) {
     return random.DrawBernoulli(0.1) ? draw_number() : value;
   };
   const ByteRange segment = GetGeometry().GetSegmentRange(0);
+  // A mutated record can name any sector of the segment, and an unwritten one reads as corrupt.
+  OverwriteLog(segment.offset, Payload::FromBytes(std::string(segment.length, 'x')));
   for (int iteration = 0; iteration < 500; ++iteration) {
     GroupTrailer group{.log_sector = mutate(segment.offset / kSectorSize)};
     for (uint64_t index = 0; index < 4; ++index) {
@@ -161,7 +163,7 @@ TEST_P(LogRecoveryTest, FuzzedFramesWithValidChecksumsAreSurvived) {
     ASSERT_LE(index.entries.size(), group.records.size());
     for (const LogIndexEntry& entry : index.entries) {
       const auto read = world_.RunToCompletion(ReadPiece(1, {entry.index, entry.range}));
-      EXPECT_EQ(read.has_value() || HasError(read, ErrorCode::kCorrupt), !entry.is_zero);
+      EXPECT_EQ(read.has_value(), !entry.is_zero);
     }
     RestartLogger();
   }
