@@ -32,7 +32,7 @@ def test_failure_of_the_only_powered_home_exchanges_servers_within_the_cap(start
             connection.poll(200)
 
 
-def test_tiny_logs_under_a_cap_refuse_writes_and_keep_the_acknowledged_ones(start_cluster):
+def test_full_logs_under_a_cap_refuse_writes_and_keep_the_acknowledged_ones(start_cluster):
     settings = {"disk.log_capacity": "256K", "manager.request_timeout_seconds": 100}
     cluster = start_cluster(nodes=3, policy="always-on", settings=settings)
     cluster.create_volume("share", "64M", "--replicas=3")

@@ -43,9 +43,9 @@ class RandomLoad {
 
   Task<> RunClients(SignalSet& signals) {
     end_time_ = clock_.GetTime() + options_.duration;
-    TaskScope helpers;
-    helpers.Spawn(StopOnSignal(signals));
-    if (options_.move_interval > 0s) helpers.Spawn(MovePeriodically());
+    TaskScope control_tasks;
+    control_tasks.Spawn(StopOnSignal(signals));
+    if (options_.move_interval > 0s) control_tasks.Spawn(MovePeriodically());
     TaskScope clients;
     for (auto& [name, volume] : volumes_) {
       for (uint32_t number = 1; number <= options_.clients_per_volume; ++number) {
