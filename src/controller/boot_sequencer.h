@@ -31,7 +31,6 @@ class BootSequencer {
 
   bool IsBackingOff(const NodeEntry& node) const;
   bool HasPriority(const NodeEntry& node) const;
-  bool IsResetDue(const NodeEntry& node) const;
   bool ShouldBoot(const NodeEntry& node) const;
   bool ShouldReset(const NodeEntry& node) const;
   bool WouldExceedCap(const NodeEntry& node) const;

@@ -85,8 +85,8 @@ Future<Result<>> Leader::DeleteVolume(VolumeId volume) {
 }
 
 Future<Result<>> Leader::SetVolumeSleeping(VolumeId volume, bool should_sleep) {
-  return StartStoreOperation(should_sleep ? volumes_.SleepVolume(volume)
-                                          : volumes_.WakeVolume(volume));
+  return StartStoreOperation(should_sleep ? sleeps_.SleepVolume(volume)
+                                          : sleeps_.WakeVolume(volume));
 }
 
 Future<Result<>> Leader::ApplyNodeAction(NodeId node, NodeAction action) {
@@ -130,7 +130,7 @@ Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
 Task<Result<>> Leader::Load() {
   std::array steps = {context_.events.Load(), context_.cluster.Load(), context_.planner.Load(),
                       gateways_.Load(),       ledger_.Load(),          caps_.Load(),
-                      volumes_.Load(),        shutdown_.Load()};
+                      volumes_.Load(),        sleeps_.Load(),          shutdown_.Load()};
   for (Task<Result<>>& step : steps) {
     if (Result<> loaded = co_await step; !loaded) co_return loaded;
   }
@@ -149,7 +149,7 @@ Task<> Leader::RunControlLoop() {
     boots_.ApplyPlan();
     publisher_.PublishPlan();
     repairs_.ApplyPlan();
-    volumes_.ApplyPlan();
+    sleeps_.ApplyPlan();
     timeline_.Update();
     co_await clock.SleepFor(kMinPlanInterval +
                             kMinPlanIntervalPerNode * std::ssize(context_.cluster.nodes()));

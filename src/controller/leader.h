@@ -18,6 +18,7 @@
 #include "controller/power_off_sequencer.h"
 #include "controller/repair_scheduler.h"
 #include "controller/shutdown_service.h"
+#include "controller/sleep_service.h"
 #include "controller/timeline.h"
 #include "controller/volume_service.h"
 #include "runtime/future.h"
@@ -107,7 +108,8 @@ class Leader {
   RepairScheduler repairs_{context_};
   CapService caps_{context_, meter_};
   ShutdownService shutdown_{context_, ledger_};
-  VolumeService volumes_{context_, heartbeats_, assigner_};
+  VolumeService volumes_{context_, assigner_};
+  SleepService sleeps_{context_, heartbeats_};
   NodeService nodes_{context_, meter_, boots_};
   bool is_loaded_ = false;
   TaskScope tasks_;

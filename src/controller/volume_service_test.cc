@@ -74,13 +74,15 @@ TEST_F(VolumeServiceTest, SleepCommandSurvivesFailoverUntilTheVolumeWakes) {
 
 TEST_F(VolumeServiceTest, SleepWaitsForReclaimButNotForever) {
   const VolumeId reclaimed = CreateVolume("reclaimed");
-  const VolumeId written = CreateVolume("written");
-  for (auto& [id, report] : GetServer(1).reports) report.offloaded_bytes = kMiB;
+  const VolumeId stuck = CreateVolume("stuck");
+  for (auto& [id, report] : GetServer(1).reports) {
+    report.home_disks = {{.disk = {1, 0}, .pending_bytes = kMiB, .pending_age = 1h}};
+  }
   const auto first_sleep = GetLeader().SetVolumeSleeping(reclaimed, true);
-  const auto second_sleep = GetLeader().SetVolumeSleeping(written, true);
+  const auto second_sleep = GetLeader().SetVolumeSleeping(stuck, true);
   world.RunFor(10s);
   EXPECT_FALSE(first_sleep.is_ready());
-  GetServer(1).reports[reclaimed].offloaded_bytes = 0;
+  GetServer(1).reports[reclaimed].home_disks[0].pending_age = 1s;  // Only later writes remain.
   EXPECT_TRUE(world.RunToCompletion(first_sleep, 2s));
   EXPECT_TRUE(world.RunToCompletion(second_sleep, 1min));
 }
