@@ -56,10 +56,17 @@ void HomeReconciler::DropObsoleteHomes(size_t run_index) {
     const Home* const home = run.FindReadableHome(disk);
     return home != nullptr && !home->status->HasFailed();
   });
+  // A draining node may have been allowed to power off because the undesired home is powered.
+  const bool has_powered_home = std::ranges::any_of(disks, [&](DiskId disk) {
+    return volume_.host.cluster.GetDisk(disk).power_state == NodePowerState::kOn;
+  });
+  const auto is_replaced = [&](const Home& home) {
+    return is_complete && std::ranges::count(disks, home.disk) == 0 &&
+           (has_powered_home || !home.status->IsAvailable());
+  };
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    return home.is_readable ? is_complete && std::ranges::count(disks, home.disk) == 0
-                            : CountReadableHomes(run) >= disks.size();
+    return home.is_readable ? is_replaced(home) : CountReadableHomes(run) >= disks.size();
   });
   run.SortHomes(disks);
 }
