@@ -73,6 +73,19 @@ TEST_F(RecoveryTest, LossOfBothMembersFailsReads) {
   EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
 }
 
+TEST_F(RecoveryTest, TwoErasedMembersAreNotMistakenForAnUnusedStream) {
+  StartCluster();
+  Write(kBlock, 'a');
+  KillManager();
+  for (const NodeId node : {3, 4}) {
+    KillNode(node);
+    GetStorage(node).EraseAllFiles();
+    StartNode(node);
+  }
+  StartManager();
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
+}
+
 TEST_F(RecoveryTest, UncommittedRecordOfALateMemberStaysInvisible) {
   StartCluster();
   Write(kBlock, 'a');

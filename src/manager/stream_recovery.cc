@@ -44,13 +44,25 @@ Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
       is_retired_[member] =
           node && std::ranges::count(node->record.retired_disks, disk.id.index) > 0;
     } else if (!IsSettled(member) && disk.IsAvailable()) {
-      if (Result<LogIndex> index = co_await FetchLogIndex(volume_, stream_, member)) {
-        indexes_[member] = *std::move(index);
-        index_fetched_.Notify();
-      }
+      co_await FetchIndex(member);
     }
     co_await volume_.clock.SleepFor(kRetryDelay);
   }
+}
+
+Task<> StreamRecovery::FetchIndex(size_t member) {
+  Result<LogIndex> index = co_await FetchLogIndex(volume_, stream_, member);
+  if (!index) co_return;
+  const auto [disk, opening_boot_id] = stream_.members[member];
+  bool was_erased = false;
+  if (index->entries.empty() && index->boot_id != opening_boot_id) {
+    const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
+    if (!node) co_return;
+    was_erased = node->record.directory_boot_id > opening_boot_id;
+  }
+  was_erased_[member] = was_erased;
+  indexes_[member] = *std::move(index);
+  index_fetched_.Notify();
 }
 
 bool StreamRecovery::IsDestroyed(size_t member) const {
@@ -65,7 +77,7 @@ bool StreamRecovery::IsSettled(size_t member) const {
 
 bool StreamRecovery::IsTailKnown() const {
   const auto is_sufficient = [&](size_t member) {
-    return indexes_[member] &&
+    return indexes_[member] && !was_erased_[member] &&
            (indexes_[member]->boot_id == stream_.members[member].boot_id || IsSettled(1 - member));
   };
   return stream_.end_index || is_sufficient(0) || is_sufficient(1);

@@ -32,6 +32,7 @@ class StreamRecovery {
 
  private:
   Task<> KeepIndexCurrent(size_t member);
+  Task<> FetchIndex(size_t member);
   bool IsDestroyed(size_t member) const;
   // True if the member has answered in its current boot, or never will.
   bool IsSettled(size_t member) const;
@@ -49,6 +50,9 @@ class StreamRecovery {
   Stream& stream_;
   std::array<std::optional<LogIndex>, 2> indexes_;
   std::array<bool, 2> is_retired_{};
+  // The node has lost its data directory, so its empty index does not show that the stream was
+  // unused.
+  std::array<bool, 2> was_erased_{};
   std::array<ScopedCount, 2> waits_;
   bool lacks_committed_records_ = false;
   ChangeSignal index_fetched_;

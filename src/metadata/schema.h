@@ -32,6 +32,7 @@ struct NodeRecord {
   bool is_evacuating = false;                        // `node drain`: its homes migrate elsewhere.
   bool is_removed = false;  // `node remove`: declared destroyed. It can never start again.
   std::vector<uint32_t> retired_disks;  // `disk replace`: their homes and logs migrate elsewhere.
+  BootId directory_boot_id = 0;         // The last boot that found an empty data directory.
 };
 
 // A contiguous, extent-aligned part of a volume: the unit of placement, reclaim and repair. Runs

@@ -109,11 +109,13 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   return record;
 }
 
-Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node) {
+Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node,
+                                         bool is_directory_empty) {
   const Result<Stored<NodeRecord>> previous = co_await LoadNodeRecord(options, node);
   if (!previous) co_return ForwardError(previous);
   Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
   if (!record) co_return record;
+  if (is_directory_empty) record->directory_boot_id = record->boot_id;
   const Result<Revision> committed = co_await SwapRecord(
       options.metadata, record->id, Stored<NodeRecord>{*record, previous->revision});
   if (!committed) co_return ForwardError(committed);
@@ -151,8 +153,8 @@ Task<Result<Registration>> RegisterNode(const NodeOptions& options) {
   const Result<uint64_t> cluster_id =
       co_await RetryTransientErrors(runtime, [&] { return JoinCluster(options, identity); });
   if (!cluster_id) co_return ForwardError(cluster_id);
-  const Result<NodeRecord> record =
-      co_await RetryTransientErrors(runtime, [&] { return IncrementBootId(options, node); });
+  const Result<NodeRecord> record = co_await RetryTransientErrors(
+      runtime, [&] { return IncrementBootId(options, node, !identity); });
   if (!record) co_return ForwardError(record);
   if (!identity) {
     const Result<> written = co_await WriteDirectoryIdentity(
