@@ -11,7 +11,18 @@ namespace {
 constexpr std::array<Duration, 4> kStarvationLimits = {Duration::max(), 12ms, 100ms, 500ms};
 constexpr uint32_t kMaxBypassCount = 64;
 constexpr Duration kAnticipationTime = 25ms;
-constexpr Duration kBurstInterval = 100ms;
+
+// How deferred requests are served while appends keep arriving. Urgent reclaim frees the space that
+// those appends need, so it must keep up with them.
+struct BurstPattern {
+  Duration interval;
+  int slice_count;
+};
+
+constexpr BurstPattern GetBurstPattern(size_t queue_index) {
+  return queue_index == std::to_underlying(IoPriority::kUrgentReclaim) ? BurstPattern{0ms, 3}
+                                                                       : BurstPattern{100ms, 2};
+}
 
 DiskRequest& GetRequest(Waiter& waiter) { return static_cast<DiskRequest&>(waiter); }
 
@@ -54,7 +65,9 @@ DiskSlice DiskScheduler::PlanSlice(Duration added_delay) {
   if (is_burst || !should_yield) slice.completed_request = ServeUninterrupted(queue);
   if ((is_burst || should_yield) && slice.completed_request == nullptr) {
     slice.completed_request = ServeUntil(
-        queue, is_burst ? slice.start_time + 2 * slice_duration_ : time_ + slice_duration_);
+        queue, is_burst
+                   ? slice.start_time + GetBurstPattern(queue_index).slice_count * slice_duration_
+                   : time_ + slice_duration_);
   }
   if (slice.priority == IoPriority::kLogAppend) anticipation_end_ = time_ + kAnticipationTime;
   slice.end_time = time_;
@@ -79,7 +92,9 @@ TimePoint DiskScheduler::GetEligibleTime(size_t queue_index) const {
   const TimePoint arrival_time =
       static_cast<const DiskRequest&>(queue.requests.front()).arrival_time;
   if (!IsDeferrable(queue_index)) return arrival_time;
-  return std::max(arrival_time, std::min(anticipation_end_, queue.waiting_since + kBurstInterval));
+  return std::max(
+      arrival_time,
+      std::min(anticipation_end_, queue.waiting_since + GetBurstPattern(queue_index).interval));
 }
 
 bool DiskScheduler::IsStarved(size_t queue_index) const {
