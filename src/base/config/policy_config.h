@@ -19,7 +19,11 @@ struct PolicyConfig {
   bool spreads_volumes = true;
   bool consolidates_volumes = true;
   bool separates_archives = true;
+  // Shortens the write latency tail. Off because each dedicated disk spins only for its log. Turn
+  // it on where the powered servers have empty disks. See journal/log-placement.md.
   bool dedicates_log_disks = false;
+  // Wider stripes need less spreading but keep more disks spinning. Raise it where new volumes are
+  // busy at once. See journal/power-policy.md.
   uint32_t stripe_width = 1;
 
   void VisitSettings(SettingVisitor& visitor) {
