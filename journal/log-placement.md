@@ -8,7 +8,8 @@ last section understate by one rotation; see [simulator-agreement.md](simulator-
 Dedicated disks need spare disks on powered servers. Tight packing leaves about three, and a weekday
 needs 15 or more logs between reclaim turns. Two extra servers for logs, with the reserve that they
 add, would cost an estimated 5 points of saving. Logs therefore share the disks with the fewest reads.
-`policy.dedicate_log_disks` prefers empty disks where there are any.
+`policy.dedicate_log_disks` prefers empty disks where there are any. Over the first five
+hours of seed 201 it cost 0.5% more energy for the same write p99, because too few are empty.
 
 ## Write p99
 
