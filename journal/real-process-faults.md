@@ -29,7 +29,8 @@ a test that only overwrites hot sectors can hide a lost write behind the next on
   the logs still held everything. It now commits the watermarks first.
 - The test of a failure under a cap assumed that a 4 GiB volume has two homes. It is striped over all nodes.
 - `volume sleep` under `pgbench` timed out in one of nine cycles, because a read miss woke the volume at
-  once. The test now pauses `pgbench` until the volume sleeps.
+  once. Pausing `pgbench` instead was a wrong guess: the timeout was a product bug. The test now does both;
+  see [the review](test-review.md).
 - The first regression test for the repair delay could pass without the fix, when the logs filled slowly
   enough. It now sets the delay to a day.
 

@@ -122,7 +122,8 @@ def mount_device(device, directory):
 def inject_transparent_faults(cluster, pgbench):
     interrupt_processes(cluster, "kill", cluster.get_volume("database")["manager"])
     interrupt_processes(cluster, "power-cut", *cluster.get_volume("database")["loggers"])
-    # A read would wake the volume at once.
+    cluster.run("volume", "sleep", "database")
+    # A read can end that sleep at once, so the next fault needs one without load.
     pgbench.send_signal(signal.SIGSTOP)
     cluster.wait_for_volume("database", state="sleeping")
     pgbench.send_signal(signal.SIGCONT)
