@@ -32,17 +32,20 @@ no fault produced it: a sweep says nothing about faults that it does not inject.
 
 ## Checks that were changed after they failed
 
-These edits relaxed a check. No second helper has reviewed them, so each is listed with its reason.
+These edits relaxed a check. [test-review.md](test-review.md) has a second review of each.
 
 - "Open streams are bounded" counted earlier epochs, whose streams must stay open until a recovery
-  completes. It now counts one epoch.
+  completes. It now counts one epoch. That was a wrong guess: the accumulating streams were the bug
+  "interrupted recoveries used up the recovery reserve", which the check had caught in 67 of 4,000 seeds
+  and which I then found again in only 4 of 150,000. Open streams must now span at most two epochs.
 - "No reset of a live node" now exempts a process that has not served for 1 s. A BMC command cannot be
   conditional, and a process that is still registering refuses connections like a dead one.
 - "Last powered home" used a plan sampled every 100 ms and missed a sleep that began just before the
   power-off. It now sees every plan during a drain. It exempts the damaged machine and counts its homes as
   present, because their loss can be discovered milliseconds before the power-off.
 - A recovery whose open pair has a failed disk and a restarted partner waits for `disk replace`. I first
-  reported that as a hang. It is the design's one operator case (a member never returns), so the simulated
+  reported that as a hang. It is the operator case of `docs/guarantees.md`
+  (a member never returns), so the simulated
   operator acts on exactly that condition, checked every 3 minutes.
 - Caps and drains of the fault phase could commit after the operator's restore and block convergence. The
   operator now waits for them and restores again.

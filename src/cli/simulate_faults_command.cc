@@ -37,11 +37,13 @@ struct Summary {
     if (++seed_count % kProgressInterval == 0) fmt::print(stderr, "{} seeds done\n", seed_count);
   }
 
+  double GetSimulatedHours() const { return simulated_time / 1.0h; }
+
   void PrintJson() const {
     const nlohmann::ordered_json json = {{"seed_count", seed_count},
                                          {"failed_seeds", failed_seeds},
                                          {"request_count", request_count},
-                                         {"simulated_hours", simulated_time / 1.0h},
+                                         {"simulated_hours", GetSimulatedHours()},
                                          {"probe_seed_counts", probe_seed_counts}};
     fmt::print("{}\n", json.dump(2));
   }
@@ -50,7 +52,7 @@ struct Summary {
     fmt::print("{:>7}  PROBE\n", "SEEDS");
     for (const auto& [name, count] : probe_seed_counts) fmt::print("{:>7}  {}\n", count, name);
     fmt::print("\n{} seeds, {} failed, {} requests, {:.1f} simulated hours\n", seed_count,
-               failed_seeds.size(), request_count, simulated_time / 1.0h);
+               failed_seeds.size(), request_count, GetSimulatedHours());
   }
 
   uint64_t seed_count = 0;

@@ -1,6 +1,7 @@
 #include "fault_simulation/metadata_checker.h"
 
 #include <algorithm>
+#include <set>
 
 namespace spindown::fault_simulation {
 namespace {
@@ -64,7 +65,12 @@ void MetadataChecker::CheckVolumeState(const VolumeState& previous, const Volume
   };
   Require(std::ranges::count_if(current.streams, is_open) <= kMaxOpenStreamCount, current.id,
           "the open streams of a manager are bounded");
-  for (const StreamRecord& stream : current.streams) CheckStream(previous, stream);
+  std::set<Epoch> open_epochs;
+  for (const StreamRecord& stream : current.streams) {
+    CheckStream(previous, stream);
+    if (!stream.end_index) open_epochs.insert(stream.epoch);
+  }
+  Require(open_epochs.size() <= 2, current.id, "the open streams span at most two epochs");
   for (const RunState& run : current.runs) {
     Require(std::ranges::any_of(run.homes, &HomeRecord::is_readable), current.id,
             "each run has a readable home");

@@ -64,12 +64,23 @@ void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause c
     durability_.CheckTwoCopies();
   }
   if (context_.is_emergency_possible) return;
+  if (cause == ProcessEndCause::kPowerOff) CheckNoStreamRemains(server.id());
   if (cause == ProcessEndCause::kBmcReset && serving_duration >= kMinServingDuration) {
     context_.ReportViolation("P3: the controller forced the live node {} off", server.address());
   } else if (cause == ProcessEndCause::kPowerOff && server.id() != context_.damaged_node) {
     context_.world.probes().RecordHit("checker.power_off");
     durability_.CheckLogsAreUnneeded(server.id());
     CheckAwakeVolumesKeepAHome(server.id());
+  }
+}
+
+void PowerOffChecker::CheckNoStreamRemains(NodeId node) {
+  for (const VolumeState& volume : context_.ListMetadata<VolumeState>()) {
+    for (const StreamRecord& stream : volume.streams) {
+      if (stream.members[0].disk.node != node && stream.members[1].disk.node != node) continue;
+      context_.ReportViolation("P3: {} powers off with stream {} of volume {}",
+                               FormatNodeName(node), stream.id, volume.id);
+    }
   }
 }
 
