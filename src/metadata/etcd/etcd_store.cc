@@ -10,7 +10,7 @@
 namespace spindown {
 namespace {
 
-// Of a Get, a Commit or one page of a List. It outlasts an etcd election.
+// Of a Get or a Commit. It outlasts an etcd election.
 constexpr Duration kOperationTimeout = 6s;
 constexpr Duration kQueueTimeout = 3s;
 // Of the first attempt of a read. It doubles for each further endpoint.
@@ -18,6 +18,8 @@ constexpr Duration kInitialReadTimeout = 1s;
 // A transaction goes only to an endpoint that has responded this recently.
 constexpr Duration kMaxResponseAge = 500ms;
 constexpr uint32_t kPageSize = 1000;
+// Pages are slow when all nodes start at once, and abandoning one would only add to etcd's load.
+constexpr int kPageTimeoutFactor = 6;
 // Each needs its own connection, whose TLS handshake costs etcd far more than a request.
 constexpr uint64_t kMaxConcurrentOperations = 8;
 constexpr size_t kMaxQuotedBodySize = 200;
@@ -63,7 +65,7 @@ class EtcdStore final : public MetadataStore {
     // A transaction cannot fail over, because it may have been applied. A read can, and so selects
     // a member that has a quorum.
     if (clock_.GetTime() >= endpoint_expiry_) {
-      const auto probed = co_await PostWithFailover({.key = options_.key_prefix}, deadline);
+      const auto probed = co_await PostWithFailover({.key = options_.key_prefix});
       if (!probed) co_return ForwardError(probed);
     }
     const Result<std::string> body =
@@ -86,15 +88,16 @@ class EtcdStore final : public MetadataStore {
   Task<Result<EtcdRangeResponse>> ReadRange(EtcdRangeRequest request) {
     const Result<Semaphore::Permit> permit = co_await AcquireSlot();
     if (!permit) co_return ForwardError(permit);
-    const TimePoint deadline = clock_.GetTime() + kOperationTimeout;
-    const Result<std::string> body = co_await PostWithFailover(std::move(request), deadline);
+    const Result<std::string> body = co_await PostWithFailover(std::move(request));
     co_return body ? DecodeEtcdRange(*body) : ForwardError(body);
   }
 
-  Task<Result<std::string>> PostWithFailover(EtcdRangeRequest request, TimePoint deadline) {
+  Task<Result<std::string>> PostWithFailover(EtcdRangeRequest request) {
+    const int timeout_factor = request.range_end.empty() ? 1 : kPageTimeoutFactor;
+    const TimePoint deadline = clock_.GetTime() + (timeout_factor * kOperationTimeout);
     const size_t endpoint_count = options_.endpoints.size();
     const size_t first_index = endpoint_index_;
-    Duration timeout = kInitialReadTimeout;
+    Duration timeout = timeout_factor * kInitialReadTimeout;
     for (size_t attempt = 0;; ++attempt, timeout *= 2) {
       const bool is_last = attempt + 1 == endpoint_count;
       Result<std::string> body = co_await PostRequest(
