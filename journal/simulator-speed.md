@@ -1,0 +1,55 @@
+# The simulator's speed
+
+## Problem
+
+A week on 24 servers is 794 million requests through the real gateway, manager, logger, extent store
+and disk code. We planned on 2 µs a request, or half an hour a week. The first version took about 8 µs.
+The final one takes about the same over a whole workday, so that plan was wrong by a factor of four.
+
+## The limit is memory latency
+
+The profile is flat: no source line has more than 2.4%. The test machine is an AMD EPYC virtual machine
+with 1 MiB of L2 a core and a shared L3. A dependent random load costs:
+
+| Working set | 256 KiB | 2 MiB | 4 MiB | 16 MiB | 1 GiB |
+| --- | --- | --- | --- | --- | --- |
+| ns | 6 | 16 | 42 | 137 | 214 |
+
+At 140 to 210 ns a miss, 2 µs allow about ten misses and no computation. A request passes about eight
+events in four processes, and touches the redirect map, the block cache, two log indexes, the checker and
+later two homes. Those accesses also evict the small per-volume objects, so even the lookup of a manager
+shows as 1% of the profile. The machine has no hardware counters; this is inferred from where samples land.
+
+The largest shares at hour 1.3 of a peak were the redirect map (12%), the virtual files and the checker
+(8%), payload handling (6%), the timer heaps (4%) and the block cache (4%).
+
+## What each change gains
+
+These runs alternated on one virtual machine. Each is 15 minutes of peak load on 24 servers, 3.24 million
+requests, including the setup, the final reclaim and the audit.
+
+| Build | Seconds |
+| --- | --- |
+| Release (link-time optimization, huge pages) | 30.0, 30.8, 30.4 |
+| Profile-guided, for x86-64-v3 | 23.6, 25.7, 29.2 |
+| Profile-guided without huge pages | 32.0, 33.6, 29.9 |
+
+The two builds print identical reports. On the shared host, one binary varied from 22 to 34 s.
+
+- mimalloc with huge pages instead of glibc: 35 s instead of 44 s of CPU, in one pair of early runs.
+- A payload without a container for one segment, stacks of freed blocks in front of mimalloc, prefetching
+  in the virtual files, in-place tag pages and a branch-free timer comparison each removed or shrank a
+  profile entry of 1 to 4%. I could not measure them one by one: the noise was larger, and the
+  product changed between builds.
+- The stacks of freed blocks first used 16-byte size classes and corrupted the heap. mimalloc defines the
+  nothrow `operator new` and rounds to 8 bytes. I had pushed after the unit tests, which do not link the
+  allocator.
+
+## Rejected on paper
+
+- Parallel discrete-event simulation. The lookahead is the 0.1 ms network delay, in which 24 servers
+  receive 0.36 requests.
+- The checker and the generator on a second thread. They are about 10% of the profile, and cores were
+  scarcer than time.
+- Symbolic home reads that another thread resolves. I estimated 30%, but the check would depend on
+  tracking what every cache still holds.
