@@ -49,3 +49,10 @@ needs. So it starts after the last fault of a run, and skips servers that had on
 It is not exact in one case. A server that powered off with freed segments on a disk in standby scans
 them after its boot instead of reading their summaries. That takes longer, so it errs against the
 policy, and the probe `logger.damaged_summary` shows it.
+The logger's own discards can hit the same probe.
+It was hit 104 to 180 times in three of six full-size days; I did not compare those with `--keep-logs`.
+
+## Result
+
+On 24 servers, five runs peaked at 3.3 to 3.7 GiB in their first 28 to 32 hours, about 160 million
+requests each. The tags keep growing with the written sectors, and I did not measure a whole week.

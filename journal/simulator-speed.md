@@ -3,8 +3,8 @@
 ## Problem
 
 A week on 24 servers is 794 million requests through the real gateway, manager, logger, extent store
-and disk code. We planned on 2 µs a request, or half an hour a week. The first version took about 8 µs.
-The final one takes about the same over a whole workday, so that plan was wrong by a factor of four.
+and disk code. We planned on 2 µs a request, or half an hour a week. The first version took 11 µs in a short run.
+The final one takes 8 µs over a whole workday, so that plan was wrong by a factor of four.
 
 ## The limit is memory latency
 

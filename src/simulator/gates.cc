@@ -25,6 +25,8 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
                             "refused_write_count", "unsafe_power_off_count"}) {
     require(field, std::equal_to(), 0);
   }
+  // Without a window, the latency gates below would hold vacuously.
+  require("window_count", std::greater(), 0);
   require("read_max_ms", std::less_equal(),
           1000 * ToSeconds(config.node.boot_time + kMaxReadTimeWithoutBoot));
   require("read_p99_ms", std::less(), 1000 * ToSeconds(config.policy.target_latency));
