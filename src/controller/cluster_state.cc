@@ -199,7 +199,9 @@ void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
     const bool was_draining = node.power_state() == NodePowerState::kDraining;
     SetNodeState(node, NodePowerState::kOff, was_draining ? node.state_reason : "drained");
   } else if (node.is_running()) {
-    SetNodeState(node, record.power_state, is_new_boot ? "restarted" : node.state_reason);
+    const bool is_draining = record.power_state == NodePowerState::kDraining;
+    SetNodeState(node, record.power_state,
+                 is_draining ? node.state_reason : "the power-off was cancelled");
   }
 }
 

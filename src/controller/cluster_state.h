@@ -63,7 +63,8 @@ struct NodeEntry {
   TimePoint reading_time;  // When `reading` was requested.
   bool is_bmc_silent = false;
   std::optional<PendingBoot> pending_boot;
-  Revision power_off_revision = 0;  // The revision of the record for which P3 was verified.
+  std::optional<TimePoint> rejoin_time;  // After the last failure or restart.
+  Revision power_off_revision = 0;       // The revision of the record for which P3 was verified.
 
   std::vector<DiskOccupancy> occupancy;
   uint32_t manager_count = 0;

@@ -82,6 +82,10 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
   node.heartbeat_time = context_.GetTime();
   node.process_id = request.process_id;
   if (!node.is_running()) {
+    if (node.power_state() == NodePowerState::kFailed ||
+        (node.pending_boot && node.pending_boot->ignored_boot_id != 0)) {
+      node.rejoin_time = node.heartbeat_time;
+    }
     node.pending_boot.reset();
     context_.cluster.SetNodeState(node, record.power_state,
                                   is_first ? "booted" : "heartbeats resumed");

@@ -57,7 +57,7 @@ class Leader {
   Future<Result<CapOutcome>> SetCap(CapRequest request);
   // Clears the cap and ends an emergency. Does not wait for boots.
   Future<Result<>> RestorePower();
-  // Completes when every server is off, or at `deadline` (model time from now). It is the only
+  // Completes when every server is off, or at `deadline` (unscaled, from now). It is the only
   // operation that does not need the metadata store.
   Future<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
   // Stops writes and seals every stream. Writes resume after a minute or in the next term.

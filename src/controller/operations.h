@@ -57,7 +57,7 @@ struct CapOutcome {
 };
 
 struct ShutdownOutcome {
-  Duration elapsed{};            // Model time.
+  Duration elapsed{};            // Unscaled time.
   uint64_t offloaded_bytes = 0;  // Left in the logs.
   std::string obstacle;          // Names an unsealed volume or a running node. Empty on success.
 };

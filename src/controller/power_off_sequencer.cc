@@ -9,6 +9,9 @@
 namespace spindown {
 namespace {
 
+// Time for managers to verify the homes of a node that has rejoined, and to report if they need it.
+constexpr Duration kRejoinHoldTime = 10s;
+
 // A draining partner does not count: an earlier leader may have permitted its power-off.
 bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, NodeId node) {
   bool has_home = false;
@@ -75,17 +78,20 @@ void PowerOffSequencer::ApplyPlan() {
 
 bool PowerOffSequencer::ShouldPowerOff(const NodeEntry& node) const {
   if (node.record().bmc_url.empty()) return false;
-  return context_.shutdown_phase == ShutdownPhase::kPoweringOff ||
-         !context_.planner.ShouldBePowered(node.id());
+  if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) return true;
+  if (!context_.cap && node.rejoin_time > context_.GetTime() - kRejoinHoldTime) return false;
+  return !context_.planner.ShouldBePowered(node.id());
 }
 
 Task<> PowerOffSequencer::CommitPowerState(NodeEntry& node, NodePowerState state) {
   if (state == NodePowerState::kOn) context_.runtime.probes.RecordHit("controller.drain_cancelled");
   committing_nodes_.insert(node.id());
   node.power_off_revision = 0;
-  node.state_reason = context_.shutdown_phase == ShutdownPhase::kPoweringOff
-                          ? "power emergency"
-                          : context_.planner.plan().nodes.at(node.id()).reason;
+  if (state == NodePowerState::kDraining) {
+    node.state_reason = context_.shutdown_phase == ShutdownPhase::kPoweringOff
+                            ? "power emergency"
+                            : context_.planner.plan().nodes.at(node.id()).reason;
+  }
   NodeRecord record = node.record();
   record.power_state = state;
   const Result<> swapped = co_await context_.cluster.SwapNodeRecord(std::move(record));

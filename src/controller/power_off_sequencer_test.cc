@@ -16,6 +16,14 @@ TEST_F(PowerOffTest, NodePowersItselfOffAndIsNotTreatedAsFailed) {
   EXPECT_EQ(CountEvents("node_failed"), 0);
 }
 
+TEST_F(PowerOffTest, RestartedNodeIsNotPoweredOffImmediately) {
+  script.off_nodes = {5};
+  world.RunFor(20s);
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(5, NodeAction::kRestart)));
+  EXPECT_FALSE(WaitForNodeState(5, NodePowerState::kDraining, 9s));
+  EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kOff, 10s));
+}
+
 TEST_F(PowerOffTest, UnreportedStreamBlocksPowerOff) {
   const VolumeId volume = CreateVolume();
   AddStream(volume, 5, 6);

@@ -53,7 +53,7 @@ void ShutdownService::ApplyPlan() {
 }
 
 Task<Result<ShutdownOutcome>> ShutdownService::Quiesce() {
-  const TimePoint start_time = context_.runtime.model_clock.GetTime();
+  const TimePoint start_time = context_.GetTime();
   if (!emergency_) {
     context_.events.RecordEvent("quiesce", kClusterSubject, "planned shutdown");
     procedure_.CancelAll();
@@ -67,13 +67,12 @@ Task<Result<ShutdownOutcome>> ShutdownService::Quiesce() {
 }
 
 Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline) {
-  const TimePoint start_time = context_.runtime.model_clock.GetTime();
+  const TimePoint start_time = context_.GetTime();
   const WallTime now = context_.runtime.clock.GetWallTime();
-  const Duration timeout = context_.ToClockDuration(deadline);
-  if (!emergency_ || now + timeout < emergency_->deadline) {
+  if (!emergency_ || now + deadline < emergency_->deadline) {
     context_.events.RecordEvent("emergency_started", kClusterSubject,
                                 fmt::format("the deadline is in {} s", ToSeconds(deadline)));
-    emergency_ = {.start_time = now, .deadline = now + timeout};
+    emergency_ = {.start_time = now, .deadline = now + deadline};
     for (const auto& [id, node] : context_.cluster.nodes()) {
       emergency_->boots.push_back({id, node.record().boot_id});
     }
@@ -82,7 +81,7 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline)
     procedure_.Spawn(RunEmergency());
   }
   co_await context_.planner.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
-                                      std::max(timeout, deadline));
+                                      deadline);
   const std::string obstacle = FindPoweredNode();
   co_return MakeOutcome(start_time, obstacle.empty() ? FindUnsealedVolume() : obstacle);
 }
@@ -185,7 +184,7 @@ std::string ShutdownService::FindPoweredNode() const {
 }
 
 ShutdownOutcome ShutdownService::MakeOutcome(TimePoint start_time, std::string obstacle) const {
-  ShutdownOutcome outcome{.elapsed = context_.runtime.model_clock.GetTime() - start_time,
+  ShutdownOutcome outcome{.elapsed = context_.GetTime() - start_time,
                           .obstacle = std::move(obstacle)};
   for (const auto& [id, volume] : context_.cluster.volumes()) {
     outcome.offloaded_bytes += volume.observation.report.offloaded_bytes;

@@ -26,7 +26,7 @@ class ShutdownService {
   void ApplyPlan();
 
   Task<Result<ShutdownOutcome>> Quiesce();
-  // `deadline` is model time from now. A repeated call can only bring the deadline forward.
+  // `deadline` is unscaled time from now. A repeated call can only bring the deadline forward.
   Task<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
   Task<Result<>> EndEmergency(std::string reason);
   bool is_emergency() const { return emergency_.has_value(); }

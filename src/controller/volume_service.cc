@@ -1,7 +1,5 @@
 #include "controller/volume_service.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <set>
 #include <tuple>
@@ -23,20 +21,6 @@ constexpr Duration kGarbageHintTimeout = 5s;
 constexpr uint32_t kMaxAwaitedCreationCount = 8;
 constexpr Duration kCreationBurstGap = 1min;
 
-Result<> ValidateName(std::string_view kind, std::string_view name) {
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
-  };
-  if (!name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
-      std::ranges::all_of(name, is_allowed)) {
-    return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "invalid {} name {:?}: expected 1 to {} letters, digits, '.', '_' or '-', "
-                   "starting with a letter or a digit",
-                   kind, name.substr(0, 2 * kMaxNameLength), kMaxNameLength);
-}
-
 Result<> ValidateSize(uint64_t size) {
   if (size != 0 && size % kSectorSize == 0 && size <= kMaxVolumeSize) return {};
   return MakeError(ErrorCode::kInvalidArgument,
@@ -48,7 +32,7 @@ Result<> UpdateClients(VolumeRecord& record, const VolumeUpdate& update) {
   std::set clients(record.allowed_clients.begin(), record.allowed_clients.end());
   if (update.revoked_client) clients.erase(*update.revoked_client);
   if (update.granted_client) {
-    SPINDOWN_RETURN_IF_ERROR(ValidateName("client", *update.granted_client));
+    SPINDOWN_RETURN_IF_ERROR(CheckName("client", *update.granted_client));
     clients.insert(*update.granted_client);
   }
   if (clients.size() > kMaxAllowedClientCount) {
@@ -163,7 +147,7 @@ uint32_t VolumeService::CountCreation() {
 }
 
 Result<VolumeRecord> VolumeService::MakeRecord(const VolumeSpecification& specification) const {
-  SPINDOWN_RETURN_IF_ERROR(ValidateName("volume", specification.name));
+  SPINDOWN_RETURN_IF_ERROR(CheckName("volume", specification.name));
   SPINDOWN_RETURN_IF_ERROR(ValidateSize(specification.size));
   if (specification.replica_count != 2 && specification.replica_count != 3) {
     return MakeError(ErrorCode::kInvalidArgument, "invalid replica count {}: expected 2 or 3",

@@ -9,7 +9,6 @@
 
 namespace spindown {
 
-inline constexpr size_t kMaxNameLength = 64;  // Of a volume or an NBD client.
 inline constexpr uint64_t kMaxVolumeSize = 1024 * kTiB;
 inline constexpr size_t kMaxVolumeCount = 16384;
 inline constexpr size_t kMaxAllowedClientCount = 256;

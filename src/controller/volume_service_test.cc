@@ -1,3 +1,4 @@
+#include "base/text.h"
 #include "controller/testing/controller_fixture.h"
 
 namespace spindown {
@@ -10,7 +11,7 @@ TEST_F(VolumeServiceTest, InvalidSpecificationsAreRejected) {
       {"", kGiB},
       {"a/b", kGiB},
       {"-a", kGiB},
-      {std::string(kMaxNameLength + 1, 'a'), kGiB},
+      {std::string(kMaxNameSize + 1, 'a'), kGiB},
       {"a", 0},
       {"a", 513},
       {"a", kMaxVolumeSize + kSectorSize},

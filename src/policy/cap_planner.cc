@@ -1,6 +1,7 @@
 #include "policy/cap_planner.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace spindown {
@@ -11,25 +12,39 @@ constexpr size_t kMinMachineCount = 2;
 // A volume that was read within this time is being read.
 constexpr Duration kRecentReadTime = 1min;
 // A running node whose homes lack only data younger than this has finished its reclaim turn.
-constexpr Duration kCaughtUpAge = 2min;
+constexpr Duration kCaughtUpAge = 30s;
 
 // What powering off one node costs, from least to most.
 enum class Loss : uint8_t {
   kNothing,
   kIdleVolume,      // The last home of an awake volume that is not being read.
+  kBootForReclaim,  // A node whose backlog delays writes, and that is not powered yet.
+  kUnfinishedTurn,  // A powered node that has not caught up with an urgent backlog.
   kBootForRequest,  // A node that a request waits for, and that is not powered yet.
   kBusyVolume,
   kLatencyVolume,
+  kUndrainableLog,  // A stream of a volume whose recovery is blocked.
 };
 
 Duration GetBacklogAge(const NodeModel& node) {
   return std::ranges::max_element(node.disks, {}, &DiskModel::pending_age)->pending_age;
 }
 
+Loss GetReclaimLoss(const NodeModel& node) {
+  const bool delays_writes = node.demand == NodeDemand::kRequest;
+  if (!node.is_starting_or_running()) return delays_writes ? Loss::kBootForReclaim : Loss::kNothing;
+  const bool is_urgent = delays_writes || node.demand == NodeDemand::kUrgentReclaim;
+  return is_urgent && (!node.is_running() || GetBacklogAge(node) >= kCaughtUpAge)
+             ? Loss::kUnfinishedTurn
+             : Loss::kNothing;
+}
+
 class CapPlanner {
  public:
   explicit CapPlanner(ClusterModel& model) : model_(model), homes_(model.nodes.size()) {
     for (auto& [id, volume] : model.volumes) {
+      AddAwaitedNodes(volume.observation->report);
+      AddUndrainableNodes(*volume.observation);
       if (!volume.is_awake()) continue;
       for (const HomeGroup& group : volume.layout.groups) {
         for (const DiskId disk : group.readable_disks) {
@@ -64,6 +79,27 @@ class CapPlanner {
     const HomeGroup* group;
   };
 
+  // A serving manager also lists the nodes that it needs only for reclaim.
+  void AddAwaitedNodes(const VolumeReport& report) {
+    if (report.phase != ManagerPhase::kServing) {
+      awaited_nodes_.insert(report.needed_nodes.begin(), report.needed_nodes.end());
+    }
+    for (const HomeDiskReport& disk : report.home_disks) {
+      if (disk.waiting_request_count > 0) awaited_nodes_.insert(disk.disk.node);
+    }
+  }
+
+  void AddUndrainableNodes(const VolumeObservation& volume) {
+    if (volume.report.phase != ManagerPhase::kRecovering || volume.report.needed_nodes.empty())
+      return;
+    for (const StreamRecord& stream : volume.state.streams) {
+      for (const StreamMember& member : stream.members) {
+        undrainable_nodes_.insert(member.disk.node);
+        model_.nodes.at(member.disk.node).RaiseDemand(NodeDemand::kRequest);
+      }
+    }
+  }
+
   double EstimateWatts(const NodeModel& node) const {
     if (!node.is_planned_on()) return model_.config.node.off_watts;
     const DiskProfile& profile = model_.profile;
@@ -97,7 +133,8 @@ class CapPlanner {
     double read_rate = 0;
     for (const DiskModel& disk : node.disks) read_rate += disk.read_rate;
     const bool only_reclaims =
-        node.demand == NodeDemand::kReclaim || node.demand == NodeDemand::kUrgentReclaim;
+        node.demand == NodeDemand::kReclaim || node.demand == NodeDemand::kUrgentReclaim ||
+        (node.demand == NodeDemand::kRequest && !awaited_nodes_.contains(node.id));
     const Duration backlog_age = only_reclaims ? GetBacklogAge(node) : Duration::zero();
     return std::tuple(node.has_streams, node.demand, backlog_age >= kCaughtUpAge,
                       node.is_starting_or_running(), backlog_age, read_rate,
@@ -124,9 +161,10 @@ class CapPlanner {
   }
 
   Loss GetLoss(const NodeModel& node) const {
+    if (undrainable_nodes_.contains(node.id)) return Loss::kUndrainableLog;
     const Loss request_loss =
         node.is_starting_or_running() ? Loss::kBusyVolume : Loss::kBootForRequest;
-    Loss loss = node.demand == NodeDemand::kRequest ? request_loss : Loss::kNothing;
+    Loss loss = awaited_nodes_.contains(node.id) ? request_loss : GetReclaimLoss(node);
     for (const auto& [volume, group] : homes_[node.id]) {
       if (!IsLastHome(node, *group)) continue;
       if (volume->volume_class() == VolumeClass::kLatency) return Loss::kLatencyVolume;
@@ -150,6 +188,10 @@ class CapPlanner {
     for (const NodeModel& node : model_.nodes) {
       if (!node.is_planned_on()) continue;
       if (!node.can_power_off) return fmt::format("{} has no BMC", FormatNodeName(node.id));
+      if (GetLoss(node) == Loss::kUndrainableLog) {
+        return fmt::format("{} holds log records of a volume that cannot recover yet",
+                           FormatNodeName(node.id));
+      }
       if (GetLoss(node) == Loss::kLatencyVolume) {
         return fmt::format("{} holds the last powered home of a volume of class latency",
                            FormatNodeName(node.id));
@@ -160,6 +202,8 @@ class CapPlanner {
 
   ClusterModel& model_;
   std::vector<std::vector<Home>> homes_;  // Of awake volumes, indexed by node ID.
+  std::set<NodeId> awaited_nodes_;        // By a read or a recovery.
+  std::set<NodeId> undrainable_nodes_;
   size_t machine_count_ = 0;
   double watts_ = 0;
 };

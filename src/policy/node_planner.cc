@@ -13,6 +13,7 @@ constexpr Duration kInitialPowerTime = 10min;
 // A node replaces a core node only if its continuous size is higher by this share of a disk.
 constexpr double kCoreHysteresis = 0.5;
 constexpr double kQuietDiskShare = 0.08;
+constexpr Duration kMinCapEndurance = 1h;
 constexpr double kOverflowStartFill = 0.6;
 constexpr double kOverflowEndFill = 0.2;
 
@@ -61,6 +62,18 @@ size_t GetShedCount(const ClusterModel& model, size_t powered_count) {
   return DivideRoundingUp(powered_count * model.config.policy.shed_reserve_percent, 100);
 }
 
+bool IsServingVolumes(const NodeModel& node) {
+  return node.is_running() &&
+         (node.has_last_homes || std::ranges::any_of(node.disks, &DiskModel::has_busy_volume));
+}
+
+// Under a cap, the slot of a node that serves no volume rotates among the nodes that must reclaim.
+// It stays free of logs, because full logs cannot be drained.
+bool IsRotationSlot(const ClusterModel& model, const NodeModel& node) {
+  return model.cap && model.kind == PolicyKind::kAdaptive && !IsServingVolumes(node) &&
+         std::ranges::count_if(model.nodes, IsServingVolumes) >= 2;
+}
+
 // The core is the part of the permanently powered nodes that is needed around the clock. The
 // others are free of logs and managers, so they join the shed reserve when their volumes sleep.
 void SelectCoreNodes(ClusterModel& model) {
@@ -84,6 +97,7 @@ void SelectCoreNodes(ClusterModel& model) {
   std::ranges::stable_sort(candidates, std::greater(), [&](const NodeModel* node) {
     return std::tuple(std::ranges::any_of(node->disks, &DiskModel::is_usable),
                       !model.cap || node->is_running(),
+                      model.cap && IsServingVolumes(*node) && prefers_homes,
                       prefers_homes ? node->has_last_homes : !node->has_homes(), node->is_permanent,
                       node->is_running(), node->continuous_size + (node->is_core ? hysteresis : 0));
   });
@@ -93,6 +107,7 @@ void SelectCoreNodes(ClusterModel& model) {
     NodeModel& node = *candidates[index];
     // Under a cap the core does not grow, so that the reserve is intact when the cap ends.
     node.is_core = index < core_count && (!model.cap || node.is_core || index < kMinCoreCount);
+    if (node.is_core && IsRotationSlot(model, node)) node.is_core = false;
     if (node.is_core) node.RaiseDemand(NodeDemand::kCore);
   }
 }
@@ -117,7 +132,8 @@ void SelectLogHosts(ClusterModel& model) {
     // A refused write is worse than a slow shed, so full logs overflow into the reserve.
     const bool takes_overflow =
         node.is_running() &&
-        min_core_fill > (node.is_log_host ? kOverflowEndFill : kOverflowStartFill);
+        min_core_fill > (node.is_log_host ? kOverflowEndFill : kOverflowStartFill) &&
+        !IsRotationSlot(model, node);
     node.is_log_host = node.is_core || takes_overflow ||
                        (node.has_last_homes && is_busy && (outgrows_core || node.is_log_host));
     if (takes_overflow) node.RaiseDemand(NodeDemand::kReclaim);
@@ -152,6 +168,16 @@ std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
   return candidates;
 }
 
+// If the logs would fill early in a cap, the cap must leave a slot for reclaim turns.
+bool NeedsRotationSlot(const ClusterModel& model) {
+  double disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_core || IsServingVolumes(node)) disk_count += node.disks.size();
+  }
+  return model.config.policy.shed_reserve_percent > 0 &&
+         model.CountFilledLogs(kMinCapEndurance) > disk_count;
+}
+
 void FillReserve(ClusterModel& model) {
   size_t powered_count = 0;
   size_t sheddable_count = 0;
@@ -168,8 +194,9 @@ void FillReserve(ClusterModel& model) {
   }
   // A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
   sheddable_count -= DivideRoundingUp(standby_count, 8);
+  const size_t slot_count = NeedsRotationSlot(model) ? 1 : 0;
   for (NodeModel* node : ListReserveCandidates(model)) {
-    if (sheddable_count >= GetShedCount(model, powered_count)) break;
+    if (sheddable_count >= GetShedCount(model, powered_count) + slot_count) break;
     node->RaiseDemand(NodeDemand::kReserve);
     ++powered_count;
     ++sheddable_count;

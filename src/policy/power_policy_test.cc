@@ -198,6 +198,29 @@ TEST_F(PowerCapTest, FreeSlotRotatesAmongUrgentBacklogs) {
   EXPECT_EQ(CountPoweredNodes(), 8);
 }
 
+TEST_F(PowerCapTest, LogsOfBlockedRecoveryStayPowered) {
+  StartBusyCluster();
+  const NodeId node = plan_.shed_reserve.front();
+  VolumeObservation& volume = cluster_.volumes.at(1);
+  volume.state.streams = {{.members = {{{.disk = {node, 0}}, {.disk = GetHome(1, 0)}}}}};
+  volume.report.needed_nodes = {GetHome(1, 0).node};
+  cluster_.cap = {.max_machine_count = 7};
+  RunFor(kStep);
+  EXPECT_TRUE(IsPowered(node));
+  EXPECT_EQ(CountPoweredNodes(), 7);
+}
+
+TEST_F(PowerCapTest, FullLogsDoNotOverflowIntoTheFreeSlot) {
+  StartBusyCluster(VolumeClass::kLatency);
+  cluster_.cap = {.max_machine_count = 8};
+  for (auto& [id, node] : cluster_.nodes) {
+    for (DiskReport& disk : node.disks) disk.log_fill_fraction = 0.7;
+  }
+  RunFor(1min);
+  ASSERT_EQ(plan_.shed_reserve.size(), 1);
+  EXPECT_TRUE(plan_.nodes.at(plan_.shed_reserve.front()).disks.front().should_drain_log);
+}
+
 TEST_F(PowerCapTest, DeepCapPutsLeastActiveVolumesToSleep) {
   StartBusyCluster();
   read_rates_[6] = 10;
