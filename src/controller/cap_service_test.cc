@@ -33,6 +33,13 @@ TEST_F(CapTest, RepeatedShedChangesNothingEvenAfterFailover) {
   EXPECT_EQ(CountEvents("cap_set"), 1);
 }
 
+TEST_F(CapTest, ShedCompletesOnBmcReadingsIfTheMetadataStoreStalls) {
+  const auto shed = GetLeader().SetCap({.shed_percent = 30});
+  world.RunFor(500ms);
+  metadata.SetFaults({.is_unavailable = true});
+  EXPECT_EQ(world.RunToCompletion(shed, 10s).value().powered_after, 7);
+}
+
 TEST_F(CapTest, DryRunChangesNothing) {
   const CapOutcome outcome = SetCap({.shed_percent = 30, .is_dry_run = true});
   EXPECT_THAT(outcome.powered_off_nodes, testing::ElementsAre(8, 9, 10));

@@ -92,7 +92,7 @@ bool ClusterState::IsDiskReachable(DiskId disk) const {
 
 bool ClusterState::IsPowered(const NodeEntry& node) const {
   if (node.record().is_removed) return false;
-  if (node.is_running() || node.pending_boot) return true;
+  if (node.power_state() == NodePowerState::kOn || node.pending_boot) return true;
   if (const auto state = node.GetBmcPowerState()) return *state != BmcPowerState::kOff;
   // A node that has committed kOff shuts down even if its BMC is silent.
   return node.power_state() != NodePowerState::kOff ||

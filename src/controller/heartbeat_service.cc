@@ -141,6 +141,7 @@ Task<> HeartbeatService::RefreshLayout(VolumeId id) {
   for (const VolumeEntry* volume = context_.cluster.FindVolume(id);
        volume != nullptr && volume->observation.report.layout_revision > volume->state_revision;
        volume = context_.cluster.FindVolume(id)) {
+    const Semaphore::Permit permit = co_await layout_reads_.Acquire();
     if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeState(id); !refreshed) {
       spdlog::warn("cannot read the state of volume {}: {}", id, refreshed.error().message);
       break;

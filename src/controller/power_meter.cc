@@ -73,7 +73,9 @@ double PowerMeter::GetBootWatts(const NodeEntry& node) const {
 }
 
 Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {
-  if (node.power_state() == NodePowerState::kOff && context_.cluster.IsPowered(node)) {
+  const bool is_stopping =
+      node.power_state() == NodePowerState::kOff || node.power_off_revision != 0;
+  if (is_stopping && context_.cluster.IsPowered(node)) {
     return kShutdownPollInterval;
   }
   const std::optional<PowerCap>& cap = context_.cap;

@@ -30,9 +30,11 @@ Duration GetBacklogAge(const NodeModel& node) {
   return std::ranges::max_element(node.disks, {}, &DiskModel::pending_age)->pending_age;
 }
 
-Loss GetReclaimLoss(const NodeModel& node) {
+// An unfinished copy pins the logs, as a backlog does.
+Loss GetReclaimLoss(const NodeModel& node, bool are_logs_filling) {
   const bool delays_writes = node.demand == NodeDemand::kRequest;
   if (!node.is_starting_or_running()) return delays_writes ? Loss::kBootForReclaim : Loss::kNothing;
+  if (are_logs_filling && node.demand == NodeDemand::kRepair) return Loss::kUnfinishedTurn;
   const bool is_urgent = delays_writes || node.demand == NodeDemand::kUrgentReclaim;
   return is_urgent && (!node.is_running() || GetBacklogAge(node) >= kCaughtUpAge)
              ? Loss::kUnfinishedTurn
@@ -53,6 +55,10 @@ class CapPlanner {
       }
     }
     for (const NodeModel& node : model.nodes) {
+      if (node.demand == NodeDemand::kUrgentReclaim ||
+          (node.demand == NodeDemand::kRequest && !awaited_nodes_.contains(node.id))) {
+        are_logs_filling_ = true;
+      }
       if (node.is_planned_on()) ++machine_count_;
       if (node.is_usable || node.power_state == NodePowerState::kFailed)
         watts_ += EstimateWatts(node);
@@ -164,7 +170,8 @@ class CapPlanner {
     if (undrainable_nodes_.contains(node.id)) return Loss::kUndrainableLog;
     const Loss request_loss =
         node.is_starting_or_running() ? Loss::kBusyVolume : Loss::kBootForRequest;
-    Loss loss = awaited_nodes_.contains(node.id) ? request_loss : GetReclaimLoss(node);
+    Loss loss =
+        awaited_nodes_.contains(node.id) ? request_loss : GetReclaimLoss(node, are_logs_filling_);
     for (const auto& [volume, group] : homes_[node.id]) {
       if (!IsLastHome(node, *group)) continue;
       if (volume->volume_class() == VolumeClass::kLatency) return Loss::kLatencyVolume;
@@ -204,6 +211,7 @@ class CapPlanner {
   std::vector<std::vector<Home>> homes_;  // Of awake volumes, indexed by node ID.
   std::set<NodeId> awaited_nodes_;        // By a read or a recovery.
   std::set<NodeId> undrainable_nodes_;
+  bool are_logs_filling_ = false;
   size_t machine_count_ = 0;
   double watts_ = 0;
 };
