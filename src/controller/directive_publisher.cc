@@ -61,6 +61,7 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
   view.id = record.id;
   view.address = record.address;
   view.boot_id = record.boot_id;
+  view.unplanned_boot_id = record.unplanned_boot_id;
   view.power_state = node.power_state();
   view.is_removed = record.is_removed;
   view.log_capacity = record.log_capacity;

@@ -48,6 +48,12 @@ std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState&
   return holders.size() >= 2 ? holders : members;
 }
 
+bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report, DiskId disk) {
+  const auto home_disk = std::ranges::find(report.home_disks, disk, &HomeDiskReport::disk);
+  return home_disk != report.home_disks.end() &&
+         home_disk->verified_boot_id < cluster.nodes().at(disk.node).record().unplanned_boot_id;
+}
+
 bool HasConverged(const RunState& actual, const RunPlacement& desired) {
   return actual.homes.size() == desired.disks.size() &&
          std::ranges::all_of(actual.homes, [&](const HomeRecord& home) {
@@ -93,7 +99,10 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     uint32_t intact_count = 0;
     for (const HomeRecord& home : state.runs[index].homes) {
       status.home_disks.insert(home.disk);
-      if (IsIntact(context.cluster, home)) ++intact_count;
+      if (IsIntact(context.cluster, home) &&
+          !AwaitsVerification(context.cluster, report, home.disk)) {
+        ++intact_count;
+      }
     }
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;

@@ -19,6 +19,7 @@ void ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
       disk.power_state = node.power_state;
       disk.is_removed = node.is_removed;
       disk.boot_id = node.boot_id;
+      disk.unplanned_boot_id = node.unplanned_boot_id;
       disk.peer = peer;
     }
   }

@@ -6,6 +6,7 @@
 
 #include "rpc/control_messages.h"
 #include "runtime/runtime.h"
+#include "runtime/semaphore.h"
 
 namespace spindown::manager {
 
@@ -23,11 +24,15 @@ struct DiskStatus {
   NodePowerState power_state = NodePowerState::kOff;
   bool is_removed = false;
   BootId boot_id = 0;
+  BootId unplanned_boot_id = 0;
   PeerId peer{};  // Valid if IsNodeRunning() has ever been true.
   TimePoint spinning_since;
   TimePoint reclaim_mode_since;  // Model time.
 
   double log_fill_fraction = 0;  // From the last append response.
+  // Cache misses of the runs whose first home is here. A longer disk queue would exceed the request
+  // timeouts, and the retries would lengthen it further.
+  Semaphore miss_slots{256};
   uint32_t outstanding_read_count = 0;
   TimePoint slow_until;         // A read was overdue.
   TimePoint unreachable_until;  // A request failed.

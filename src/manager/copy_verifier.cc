@@ -1,6 +1,7 @@
 #include "manager/copy_verifier.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -26,10 +27,15 @@ RangeSet::Ranges FindIntactRanges(const Volume& volume, const Run& run, const Ho
   return skipped_ranges.FindAbsent(range);
 }
 
+bool MayWakeForCheck(const Home& home) {
+  return home.status->IsAvailable() && home.verified_boot_id < home.status->unplanned_boot_id;
+}
+
 bool NeedsWatermarkCheck(const Home& home) {
   const DiskStatus& disk = *home.status;
   return home.verified_boot_id != disk.boot_id && home.is_readable && home.watermark > Version{} &&
-         disk.IsSpinning() && (disk.view.is_kept_spinning || disk.AllowsBackgroundIo());
+         (MayWakeForCheck(home) ||
+          (disk.IsSpinning() && (disk.view.is_kept_spinning || disk.AllowsBackgroundIo())));
 }
 
 bool CanScrub(const Home& home) {
@@ -75,22 +81,31 @@ Task<> CopyVerifier::VerifyHomes() {
   ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
   while (true) {
     std::vector<std::pair<Run*, HomeId>> unverified_homes;
+    std::set<DiskId> woken_disks;
     for (Run& run : volume_.runs) {
       for (const Home& home : run.homes()) {
-        if (NeedsWatermarkCheck(home)) unverified_homes.emplace_back(&run, home.id);
+        if (!NeedsWatermarkCheck(home)) continue;
+        unverified_homes.emplace_back(&run, home.id);
+        // The checks run one at a time, but their spin-ups overlap.
+        if (!home.status->IsSpinning() && woken_disks.insert(home.disk).second) {
+          volume_.CallNode(*home.status, home.status->boot_id,
+                           WakeDisksRequest{.disk_indexes = {home.disk.index}}, kReadTimeout);
+        }
       }
     }
     bool is_verified = true;
     for (const auto& [run, home_id] : unverified_homes) {
       is_verified &= co_await ReadHome(*run, home_id, {run->range().offset, 0});
     }
+    if (!unverified_homes.empty()) committer_.ScheduleCommit();
     co_await (is_verified ? changes.Wait() : changes.WaitFor(kRetryInterval));
   }
 }
 
 Task<bool> CopyVerifier::ReadHome(Run& run, HomeId home_id, ByteRange range) {
   Home* home = run.FindHome(home_id);
-  if (home == nullptr || !home->is_readable || !home->status->IsSpinning() ||
+  if (home == nullptr || !home->is_readable ||
+      !(home->status->IsSpinning() || MayWakeForCheck(*home)) ||
       volume_.clock.GetTime() < home->status->unreachable_until) {
     co_return false;
   }

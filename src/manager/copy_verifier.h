@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "manager/volume.h"
+#include "manager/state_committer.h"
 
 namespace spindown::manager {
 
@@ -10,11 +10,13 @@ namespace spindown::manager {
 // loops never complete, and require a recovered volume.
 class CopyVerifier {
  public:
-  explicit CopyVerifier(Volume& volume) : volume_(volume) {}
+  CopyVerifier(Volume& volume, StateCommitter& committer)
+      : volume_(volume), committer_(committer) {}
 
   // Fetches the index of each member of a sealed stream whose node has restarted.
   Task<> VerifyStreams();
-  // Checks the watermark of each home whose node has restarted, once its disk spins anyway.
+  // Checks the watermark of each home whose node has restarted, once its disk spins anyway. After
+  // an unplanned boot it wakes the disk.
   Task<> VerifyHomes();
   // Reads the allocated ranges cyclically from the homes on disks that are kept spinning.
   Task<> ScrubHomes();
@@ -26,6 +28,7 @@ class CopyVerifier {
   Task<bool> ReadHome(Run& run, HomeId home_id, ByteRange range);
 
   Volume& volume_;
+  StateCommitter& committer_;
 };
 
 }  // namespace spindown::manager

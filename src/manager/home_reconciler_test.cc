@@ -62,6 +62,22 @@ TEST_F(HomeReconcilerTest, RolledBackHomeIsRebuiltWithoutAClientRead) {
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
+TEST_F(HomeReconcilerTest, OnlyAnUnplannedBootWakesASleepingHomeAndOnlyOnce) {
+  for (const NodePowerState state : {NodePowerState::kOff, NodePowerState::kFailed}) {
+    KillNode(2, state);
+    StartNode(2);
+    GetDisk(2).ApplyDirective({5s});
+    world_.RunFor(2min);
+    FailOver();
+    world_.RunFor(2min);
+    EXPECT_EQ(GetDisk(2).BuildReport().spin_up_count, state == NodePowerState::kOff ? 0 : 1);
+  }
+  KillNode(2);
+  GetStorage(2).EraseAllFiles();
+  StartNode(2);
+  EXPECT_TRUE(WaitUntil([&] { return !GetHomes().at(1).is_readable; }));
+}
+
 TEST_F(HomeReconcilerTest, LostHomeHoldsBackTruncationUntilItIsReplaced) {
   RemoveNode(2);
   GetView(1).reclaim_mode = ReclaimMode::kEager;

@@ -50,6 +50,14 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
 Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequential_length,
                                                TimePoint deadline) {
   BlockCache& cache = volume_.host.cache;
+  Semaphore& slots = volume_.FindRun(range.offset).homes().front().status->miss_slots;
+  const bool must_wait = slots.available() == 0;
+  const Semaphore::Permit permit = co_await slots.Acquire();
+  if (std::optional<Payload> cached =
+          must_wait ? cache.Read(volume_.cache_owner, range) : std::nullopt) {
+    co_return {.data = *std::move(cached)};
+  }
+
   const auto covering_fill = std::ranges::find_if(
       fills_, [&](const CacheFill& fill) { return fill.range.Contains(range); });
   if (covering_fill != fills_.end()) {

@@ -92,6 +92,16 @@ TEST_F(ReadPathTest, ConcurrentReadsAreBalancedOverPreferredHomes) {
   EXPECT_EQ(CountAccesses(2, IoPriority::kClientRead) - initial_count, 5);
 }
 
+TEST_F(ReadPathTest, LongBacklogOfMissesReadsEachRangeOnce) {
+  StartWithReclaimedBlock();
+  KillNode(2);
+  world_.RunFor(1s);
+  const uint64_t initial_count = CountAccesses(1, IoPriority::kClientRead);
+  for (int count = 0; count < 3000; ++count) Send(ReadVolumeRequest{.range = kBlock});
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().counters.read_count == 3000; }));
+  EXPECT_EQ(CountAccesses(1, IoPriority::kClientRead) - initial_count, 3000);
+}
+
 TEST_F(ReadPathTest, DifferentCorruptSectorsOfBothHomesAreRepaired) {
   StartWithReclaimedBlock();
   CorruptSector(1, 'a', 2);

@@ -41,7 +41,7 @@ void Run::LoadHomes(std::span<const HomeRecord> records, ClusterView& cluster) {
 }
 
 Home& Run::AddUnreadableHome(HomeId id, DiskStatus& disk, TimePoint model_time) {
-  homes_.push_back({{.id = id, .disk = disk.id}, &disk});
+  homes_.push_back({{.id = id, .disk = disk.id, .verified_boot_id = disk.boot_id}, &disk});
   MakeUnreadable(homes_.back(), model_time);
   return homes_.back();
 }

@@ -33,7 +33,6 @@ struct Home : HomeRecord {
   uint64_t write_sequence = 0;
   TimePoint retry_time;  // Of reclaim or repair after a failure.
   uint64_t copied_size = 0;
-  BootId verified_boot_id = 0;
   std::vector<ByteRange> damaged_ranges;  // Failed their checksum and await repair.
 };
 

@@ -84,7 +84,7 @@ class VolumeManager {
   Reclaimer reclaimer_{volume_, committer_};
   Relogger relogger_{volume_, committer_, writer_};
   HomeReconciler home_reconciler_{volume_, committer_};
-  CopyVerifier verifier_{volume_};
+  CopyVerifier verifier_{volume_, committer_};
 
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
   TaskScope tasks_;

@@ -18,6 +18,9 @@ uint64_t GetWorkSize(uint64_t data_size) { return std::max(data_size, kSectorSiz
 void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeReport& report) {
   for (const Home& home : run.homes()) {
     HomeDiskReport& disk = GetHomeDisk(report, home.disk);
+    if (home.watermark > Version{}) {
+      disk.verified_boot_id = std::min(disk.verified_boot_id, home.verified_boot_id);
+    }
     if (!home.is_readable || !run.HasPendingData(home)) continue;
     disk.pending_bytes += GetWorkSize(home.pending_size);
     disk.pending_age = std::max(disk.pending_age, now - home.pending_since);

@@ -33,6 +33,9 @@ struct NodeRecord {
   bool is_removed = false;  // `node remove`: declared destroyed. It can never start again.
   std::vector<uint32_t> retired_disks;  // `disk replace`: their homes and logs migrate elsewhere.
   BootId directory_boot_id = 0;         // The last boot that found an empty data directory.
+  // The last boot that did so, or that did not follow the state kOff. The node's disks may have
+  // been replaced or rolled back, so each home must be verified in this boot or a later one.
+  BootId unplanned_boot_id = 0;
 };
 
 // A contiguous, extent-aligned part of a volume: the unit of placement, reclaim and repair. Runs
@@ -103,7 +106,8 @@ struct HomeRecord {
   HomeId id = 0;
   DiskId disk;
   Version watermark;
-  bool is_readable = true;  // False until a repair or migration has copied the run to it.
+  bool is_readable = true;      // False until a repair or migration has copied the run to it.
+  BootId verified_boot_id = 0;  // A boot of the node in which the home confirmed its watermark.
 };
 
 struct RunState {

@@ -116,6 +116,9 @@ Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node
   Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
   if (!record) co_return record;
   if (is_directory_empty) record->directory_boot_id = record->boot_id;
+  if (is_directory_empty || previous->record.power_state != NodePowerState::kOff) {
+    record->unplanned_boot_id = record->boot_id;
+  }
   const Result<Revision> committed = co_await SwapRecord(
       options.metadata, record->id, Stored<NodeRecord>{*record, previous->revision});
   if (!committed) co_return ForwardError(committed);

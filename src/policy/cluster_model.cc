@@ -29,6 +29,7 @@ void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, Nod
   node.is_usable = !record.is_removed && observed.power_state != NodePowerState::kFailed &&
                    (node.can_power_off || observed.power_state != NodePowerState::kOff);
   node.is_evacuating = record.is_evacuating;
+  node.unplanned_boot_id = record.unplanned_boot_id;
   node.disks.resize(record.disk_count,
                     {.cycle_credit = kInitialCycleShare * policy.max_disk_cycles_per_day});
   for (uint32_t index = 0; index < record.disk_count; ++index) {

@@ -73,6 +73,7 @@ struct NodeModel {
   bool is_usable = false;  // It is running, or can be powered on.
   bool can_power_off = false;
   bool is_evacuating = false;
+  BootId unplanned_boot_id = 0;
   bool has_streams = false;
   uint32_t manager_count = 0;
   std::vector<DiskModel> disks;

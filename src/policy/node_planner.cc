@@ -17,6 +17,14 @@ constexpr Duration kMinCapEndurance = 1h;
 constexpr double kOverflowStartFill = 0.6;
 constexpr double kOverflowEndFill = 0.2;
 
+// The manager spins these disks up once, to compare their watermarks.
+void DemandUnverifiedHomes(ClusterModel& model, const VolumeModel& volume) {
+  for (const HomeDiskReport& disk : volume.observation->report.home_disks) {
+    NodeModel& node = model.nodes[disk.disk.node];
+    if (disk.verified_boot_id < node.unplanned_boot_id) node.RaiseDemand(NodeDemand::kRepair);
+  }
+}
+
 void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
   for (const DiskId disk : group.copy_targets)
     model.nodes[disk.node].RaiseDemand(NodeDemand::kRepair);
@@ -215,6 +223,7 @@ void PlanNodeDemands(ClusterModel& model) {
     if (node.is_permanent || is_new) node.RaiseDemand(NodeDemand::kReserve);
   }
   for (const auto& [id, volume] : model.volumes) {
+    DemandUnverifiedHomes(model, volume);
     for (const HomeGroup& group : volume.layout.groups) DemandHomes(model, volume, group);
     DemandWaitedNodes(model, volume.observation->report);
   }

@@ -46,6 +46,8 @@ struct HomeDiskReport {
   uint64_t copy_bytes = 0;     // Remaining repair or migration to this disk.
   // Requests that wait for this disk to spin up, or for its node to boot.
   uint32_t waiting_request_count = 0;
+  // The lowest of the homes that hold data; see NodeRecord::unplanned_boot_id.
+  BootId verified_boot_id = UINT64_MAX;
 };
 
 enum class ManagerPhase : uint8_t {
@@ -105,6 +107,7 @@ struct NodeView {
   bool is_removed = false;
   uint64_t log_capacity = 0;
   std::vector<DiskView> disks;
+  BootId unplanned_boot_id = 0;
   bool operator==(const NodeView&) const = default;
 };
 

@@ -66,6 +66,9 @@ void ManagerFixture::StartNode(NodeId node) {
   server.boot = std::make_unique<NodeBoot>(*this, node);
   world_.RunFor(100ms);
   ++server.view.boot_id;
+  if (server.view.power_state != NodePowerState::kOff) {
+    server.view.unplanned_boot_id = server.view.boot_id;
+  }
   server.view.power_state = NodePowerState::kOn;
 }
 
