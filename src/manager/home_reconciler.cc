@@ -37,7 +37,7 @@ Task<> HomeReconciler::RunLoop() {
   while (true) {
     bool is_converged = true;
     for (size_t index = 0; index < volume_.runs.size(); ++index) {
-      DropObsoleteHomes(index);
+      DropObsoleteHomes(index, HasSurplusHome(index) && co_await HasPoweredDesiredHome(index));
       is_converged &= volume_.runs[index].homes().size() == volume_.record.runs[index].disks.size();
     }
     is_converged &= !StartCopies();
@@ -46,7 +46,23 @@ Task<> HomeReconciler::RunLoop() {
   }
 }
 
-void HomeReconciler::DropObsoleteHomes(size_t run_index) {
+bool HomeReconciler::HasSurplusHome(size_t run_index) const {
+  return CountReadableHomes(volume_.runs[run_index]) > volume_.record.runs[run_index].disks.size();
+}
+
+// A draining node may have been allowed to power off because the undesired home is powered. The
+// views can be too old to show that drain, so this reads the metadata store.
+Task<bool> HomeReconciler::HasPoweredDesiredHome(size_t run_index) {
+  const std::vector<DiskId> disks = volume_.record.runs[run_index].disks;
+  for (const DiskId disk : disks) {
+    if (volume_.host.cluster.GetDisk(disk).power_state != NodePowerState::kOn) continue;
+    const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
+    if (node && node->record.power_state == NodePowerState::kOn) co_return true;
+  }
+  co_return false;
+}
+
+void HomeReconciler::DropObsoleteHomes(size_t run_index, bool has_powered_home) {
   Run& run = volume_.runs[run_index];
   for (Home& home : run.homes()) {
     if (home.is_readable && home.status->is_removed) volume_.InvalidateHome(run, home);
@@ -55,10 +71,6 @@ void HomeReconciler::DropObsoleteHomes(size_t run_index) {
   const bool is_complete = std::ranges::all_of(disks, [&](DiskId disk) {
     const Home* const home = run.FindReadableHome(disk);
     return home != nullptr && !home->status->HasFailed();
-  });
-  // A draining node may have been allowed to power off because the undesired home is powered.
-  const bool has_powered_home = std::ranges::any_of(disks, [&](DiskId disk) {
-    return volume_.host.cluster.GetDisk(disk).power_state == NodePowerState::kOn;
   });
   const auto is_replaced = [&](const Home& home) {
     return is_complete && std::ranges::count(disks, home.disk) == 0 &&

@@ -30,7 +30,9 @@ class HomeReconciler {
     TimePoint retry_time;
   };
 
-  void DropObsoleteHomes(size_t run_index);
+  bool HasSurplusHome(size_t run_index) const;
+  Task<bool> HasPoweredDesiredHome(size_t run_index);
+  void DropObsoleteHomes(size_t run_index, bool has_powered_home);
   // Returns true if a desired home is missing.
   bool StartCopies();
   bool CanStartCopy(const Run& run, const DiskStatus& target) const;
