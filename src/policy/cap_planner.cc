@@ -172,6 +172,8 @@ class CapPlanner {
         node.is_starting_or_running() ? Loss::kBusyVolume : Loss::kBootForRequest;
     Loss loss =
         awaited_nodes_.contains(node.id) ? request_loss : GetReclaimLoss(node, are_logs_filling_);
+    // Draining needs free log space, so a logger is never exchanged for a reclaim turn.
+    if (are_logs_filling_ && node.has_streams) loss = std::max(loss, Loss::kBootForRequest);
     for (const auto& [volume, group] : homes_[node.id]) {
       if (!IsLastHome(node, *group)) continue;
       if (volume->volume_class() == VolumeClass::kLatency) return Loss::kLatencyVolume;
