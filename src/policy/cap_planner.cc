@@ -30,11 +30,9 @@ Duration GetBacklogAge(const NodeModel& node) {
   return std::ranges::max_element(node.disks, {}, &DiskModel::pending_age)->pending_age;
 }
 
-// An unfinished copy pins the logs, as a backlog does.
-Loss GetReclaimLoss(const NodeModel& node, bool are_logs_filling) {
+Loss GetReclaimLoss(const NodeModel& node) {
   const bool delays_writes = node.demand == NodeDemand::kRequest;
   if (!node.is_starting_or_running()) return delays_writes ? Loss::kBootForReclaim : Loss::kNothing;
-  if (are_logs_filling && node.demand == NodeDemand::kRepair) return Loss::kUnfinishedTurn;
   const bool is_urgent = delays_writes || node.demand == NodeDemand::kUrgentReclaim;
   return is_urgent && (!node.is_running() || GetBacklogAge(node) >= kCaughtUpAge)
              ? Loss::kUnfinishedTurn
@@ -68,8 +66,8 @@ class CapPlanner {
   std::string MeetCap() {
     const Loss max_loss = model_.cap->is_soft ? Loss::kIdleVolume : Loss::kBusyVolume;
     const std::vector<NodeModel*> candidates = ListCandidates();
-    for (const Loss loss :
-         {Loss::kNothing, Loss::kIdleVolume, Loss::kBootForRequest, Loss::kBusyVolume}) {
+    for (const Loss loss : {Loss::kNothing, Loss::kIdleVolume, Loss::kBootForReclaim,
+                            Loss::kUnfinishedTurn, Loss::kBootForRequest, Loss::kBusyVolume}) {
       for (NodeModel* node : candidates) {
         if (IsCapMet()) return {};
         if (machine_count_ <= kMinMachineCount) return "writes need logs on two powered machines";
@@ -170,8 +168,7 @@ class CapPlanner {
     if (undrainable_nodes_.contains(node.id)) return Loss::kUndrainableLog;
     const Loss request_loss =
         node.is_starting_or_running() ? Loss::kBusyVolume : Loss::kBootForRequest;
-    Loss loss =
-        awaited_nodes_.contains(node.id) ? request_loss : GetReclaimLoss(node, are_logs_filling_);
+    Loss loss = awaited_nodes_.contains(node.id) ? request_loss : GetReclaimLoss(node);
     // Draining needs free log space, so a logger is never exchanged for a reclaim turn.
     if (are_logs_filling_ && node.has_streams) loss = std::max(loss, Loss::kBootForRequest);
     for (const auto& [volume, group] : homes_[node.id]) {

@@ -190,6 +190,8 @@ TEST_F(PowerCapTest, FreeSlotRotatesAmongUrgentBacklogs) {
   cluster_.cap = {.max_machine_count = 8};
   RunFor(kStep);
   set_backlog_age(1, 1h);
+  cluster_.volumes.at(6).report.phase = ManagerPhase::kServing;
+  cluster_.volumes.at(6).report.needed_nodes = {GetHome(6, 1).node};
   RunFor(kStep);
   EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
   set_backlog_age(1, 5s);
