@@ -41,8 +41,12 @@ NodeStatus GetNodeStatus(const LeaderContext& context, const NodeEntry& node) {
   status.disks.resize(node.observation.disks.size());
   for (size_t index = 0; index < status.disks.size(); ++index) {
     const DiskReport& report = node.observation.disks[index];
-    status.live_log_bytes += report.live_log_bytes;
-    status.max_log_fill_fraction = std::max(status.max_log_fill_fraction, report.log_fill_fraction);
+    // The last report of a stopped node can count records that have since been re-logged.
+    if (node.is_running() || node.occupancy[index].stream_count > 0) {
+      status.live_log_bytes += report.live_log_bytes;
+      status.max_log_fill_fraction =
+          std::max(status.max_log_fill_fraction, report.log_fill_fraction);
+    }
     if (is_reading_current) continue;
     status.disks[index].state = report.state;
     status.disks[index].watts = context.disk_profile.GetWatts(report.state);

@@ -65,7 +65,7 @@ Task<Result<>> SleepService::SleepVolume(VolumeId id) {
     co_return MakeError(ErrorCode::kConflict, "volume {} has the class latency, which never sleeps",
                         (*volume)->record().name);
   }
-  co_await ReclaimBeforeSleep(id);
+  co_await ReclaimEarlierWrites(id);
   if (Result<> set = co_await SetCommand(id, true); !set) co_return set;
   Result<> slept = co_await WaitForVolume(
       context_, id, "go to sleep", context_.ToClockDuration(kSleepTimeout) + kVolumeWaitSlack,
@@ -82,14 +82,16 @@ Task<Result<>> SleepService::SleepVolume(VolumeId id) {
 
 Task<Result<>> SleepService::WakeVolume(VolumeId id) {
   if (Result<> set = co_await SetCommand(id, false); !set) co_return set;
-  co_return co_await WaitForVolume(
+  Result<> woken = co_await WaitForVolume(
       context_, id, "wake", GetWakeTimeout(context_),
       [&](const VolumeEntry& entry) { return IsVolumeAwake(context_, entry); });
+  if (woken) co_await ReclaimEarlierWrites(id);
+  co_return woken;
 }
 
 // A wake command, which is not stored, makes the policy reclaim the earlier writes at once. This
 // boots no server and does not wake a sleeping volume.
-Task<> SleepService::ReclaimBeforeSleep(VolumeId id) {
+Task<> SleepService::ReclaimEarlierWrites(VolumeId id) {
   const Clock& model_clock = context_.runtime.model_clock;
   const TimePoint start_time = model_clock.GetTime();
   for (Duration elapsed{}; elapsed < kReclaimTimeout;

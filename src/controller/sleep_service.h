@@ -28,7 +28,7 @@ class SleepService {
   Task<Result<>> WakeVolume(VolumeId id);
 
  private:
-  Task<> ReclaimBeforeSleep(VolumeId id);
+  Task<> ReclaimEarlierWrites(VolumeId id);
   Task<Result<>> SetCommand(VolumeId id, bool should_sleep);
   Task<> DeleteCommand(VolumeId id);
   bool AreIdleDisksInStandby(const VolumeEntry& volume) const;
