@@ -82,21 +82,9 @@ bool IsRotationSlot(const ClusterModel& model, const NodeModel& node) {
          std::ranges::count_if(model.nodes, IsServingVolumes) >= 2;
 }
 
-// The core is the part of the permanently powered nodes that is needed around the clock. The
-// others are free of logs and managers, so they join the shed reserve when their volumes sleep.
-void SelectCoreNodes(ClusterModel& model) {
-  std::vector<NodeModel*> candidates;
-  size_t permanent_count = 0;
+// The best candidate comes first.
+void SortCoreCandidates(const ClusterModel& model, std::vector<NodeModel*>& candidates) {
   const double hysteresis = kCoreHysteresis * static_cast<double>(model.profile.capacity);
-  const bool has_core = std::ranges::any_of(model.nodes, &NodeModel::is_core);
-  for (NodeModel& node : model.nodes) {
-    // A new controller infers the core from the managers.
-    node.is_core =
-        node.is_usable && !node.is_evacuating && (has_core ? node.is_core : node.manager_count > 0);
-    if (!node.is_usable || node.is_evacuating) continue;
-    candidates.push_back(&node);
-    if (node.is_permanent && (!model.cap || node.is_running())) ++permanent_count;
-  }
   // A single server with homes is left out, so that all its disks can sleep. Ties go to the last
   // nodes, since placement fills the first.
   const bool prefers_homes = model.kind == PolicyKind::kAlwaysOn ||
@@ -109,6 +97,23 @@ void SelectCoreNodes(ClusterModel& model) {
                       prefers_homes ? node->has_last_homes : !node->has_homes(), node->is_permanent,
                       node->is_running(), node->continuous_size + (node->is_core ? hysteresis : 0));
   });
+}
+
+// The core is the part of the permanently powered nodes that is needed around the clock. The
+// others are free of logs and managers, so they join the shed reserve when their volumes sleep.
+void SelectCoreNodes(ClusterModel& model) {
+  std::vector<NodeModel*> candidates;
+  size_t permanent_count = 0;
+  const bool has_core = std::ranges::any_of(model.nodes, &NodeModel::is_core);
+  for (NodeModel& node : model.nodes) {
+    // A new controller infers the core from the managers.
+    node.is_core =
+        node.is_usable && !node.is_evacuating && (has_core ? node.is_core : node.manager_count > 0);
+    if (!node.is_usable || node.is_evacuating) continue;
+    candidates.push_back(&node);
+    if (node.is_permanent && (!model.cap || node.is_running())) ++permanent_count;
+  }
+  SortCoreCandidates(model, candidates);
   const size_t core_count = std::max(
       kMinCoreCount, permanent_count - GetShedCount(model, model.cap ? 0 : permanent_count));
   for (size_t index = 0; index < candidates.size(); ++index) {
