@@ -47,6 +47,9 @@ cut the CPU time of 15 peak minutes of `idle-timeout` on 12 servers from 28 to 2
 | One corrupt sector on the only source restarted a repair forever and pinned the logs. | review | `VolumeState::lost_ranges`. |
 | With full logs, records that only one member had accepted filled every reserve, and each interrupted recovery multiplied them. | fault simulation | A stream that keeps being refused is sealed and removed, also during recovery. Tails are deduplicated. |
 | Streams of interrupted recoveries kept the recovery reserve. | fault simulation | They are dropped. Writing tails straight to the homes was rejected: after another crash, one home could hold a record that the next recovery discards. |
+| Two erased members of an open stream looked like an unused stream, so reads returned an old version. | promise check | `NodeRecord::directory_boot_id`. |
+| An empty or rolled-back home counted as a copy while its disk slept. | promise check | It is woken and checked after an unplanned boot. |
+| After `power-cut-unwarned`, timed-out reads and their retries kept a disk's queue full: 6,010 reads failed. | simulation | At most 256 concurrent misses for each disk: 1,500 fail, all before the volumes serve again. |
 | A hedged copy that committed after the last reclaim was never truncated. | fault simulation | It schedules a commit. |
 | Recovery hung if a member was removed between the fetch of its index and the read of its tail. | fault simulation | Such a member counts as if it had never answered. |
 

@@ -3,12 +3,14 @@
 import random
 import re
 import shutil
+import signal
 
 import nbd
 import pytest
 
 from harness.cluster import MIB
 from harness.faults import (
+    end_processes,
     flip_bits,
     get_data_directory,
     inject_fault,
@@ -140,7 +142,14 @@ def test_read_fails_if_every_copy_is_destroyed(cluster, cold_volume):
         lambda: not any(node["live_log_bytes"] for node in cluster.get_nodes().values()),
         "the logs are empty",
     )
-    erase_nodes(cluster, *cold_volume.get_status()["homes"])
+    connection = cluster.connect(cold_volume.NAME)
+    homes = cold_volume.get_status()["homes"]
+    end_processes(cluster, {cluster.get_process_id(node) for node in homes}, signal.SIGKILL)
+    for node in homes:
+        shutil.rmtree(get_data_directory(cluster, node))
+    # The homes may also be the volume's open log pair, in which case its recovery never ends.
+    for node in homes:
+        cluster.run("node", "restart", node)
     with pytest.raises(nbd.Error) as failure:
-        cold_volume.verify_contents()
+        connection.pread(cold_volume.SIZE, 0)
     assert failure.value.errno == "EIO"
