@@ -13,3 +13,22 @@ connection to the server, and every request then fails. NBD clients have a secon
 burst above that paid a handshake for each further request. On 600 nodes behind 30 BMC simulators, each
 `status` sent 20 requests to every simulator; the controller stayed at 100% of a core and missed its
 gateways' heartbeats. The pool now keeps 32.
+
+## A metastable overload
+
+600 nodes on 30 machines, with TLS. When 2,400 volumes began to write at once, etcd went to six cores
+and stayed there: it accepted hundreds of connections a second and committed no transaction in 100 s.
+Gateways reread the route of each overdue volume, and the client's queue used up most of each
+request's timeout. Requests then started just before their deadlines, timed out, and closed their
+connections, so etcd did little but handshakes.
+
+Three changes, measured only together: a timeout starts when the request does; a cancelled request keeps
+its connection; and a process has 8 requests in flight, not 32. The same load then reached its full
+rate within 20 s, with etcd at one to two cores.
+
+## Restarting 1,000 nodes
+
+Every node lists every volume's epoch when it starts, so a restart of the whole cluster costs etcd the
+product of both counts. On 8 cores, 600 nodes with 2,400 volumes took 27 s. With 1,000 nodes and 4,000
+volumes, no controller had become the leader after 120 s. The guess that abandoned pages caused this was
+wrong or incomplete: six times longer page timeouts did not change the result.

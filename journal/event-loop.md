@@ -60,3 +60,7 @@ rose from 300 to 400 µs. These two changes were not measured apart.
 
 Several event loops in one process. One volume is ordered by one manager, and more volumes can use more
 gateway processes. A gateway's single thread is the limit for 1 MiB reads.
+
+Polling has a cost when the client is the bottleneck. Under fio, which reaches 66,000 reads a second,
+the servers poll between its requests and use 74 µs of CPU time for each; they use 37 µs under a client
+that reaches 114,000.

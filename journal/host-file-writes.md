@@ -36,3 +36,9 @@ share one device. Reclaim runs in bursts, in which its 8 MiB writes compete with
 Not used. With fio on a busy machine, synced 4.5 KiB overwrites ran at 4,131 a second through the page
 cache and 4,153 with `O_DIRECT`; appends at 1,866 and 3,759. Logs overwrite in their steady state, and
 520-byte sectors would need read-modify-write cycles to be aligned.
+
+## Open
+
+With a 64 MiB cache, which makes reclaim continuous, the same load ran at 425 writes a second with a p99
+of 101 ms (one run), against 277 and 487 ms with the default cache. Starting reclaim by size on disks
+without seeks is the next thing to try.

@@ -1,7 +1,8 @@
-// Measures the primitives of the roofline with blocking system calls, and prints the microseconds
+// Measures the primitives of the roofline with plain system calls, and prints the microseconds
 // of elapsed time and of CPU time for each as JSON. Its files are in $TMPDIR.
 
 #include <fcntl.h>
+#include <poll.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
@@ -57,6 +58,12 @@ void MeasureMemory(uint64_t size, Json& costs) {
       MeasureOperation([&] { source.copy(block.data(), size, DrawOffset(random, size)); });
 }
 
+// Busy-polls, so that a round trip includes no wakeup.
+void PollUntilReadable(tcp::socket& socket) {
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLIN};
+  while (poll(&descriptor, 1, 0) == 0) std::this_thread::yield();
+}
+
 // Sends `size` bytes to another thread over loopback, and waits for `reply_size` bytes.
 Json MeasureSocket(uint64_t size, uint64_t reply_size) {
   asio::io_context context;
@@ -69,11 +76,13 @@ Json MeasureSocket(uint64_t size, uint64_t reply_size) {
     std::string request(size, '\0');
     for (boost::system::error_code error; asio::read(server, asio::buffer(request), error) > 0;) {
       asio::write(server, asio::buffer(request, reply_size));
+      PollUntilReadable(server);
     }
   });
   std::string block(size, 'x');
   Json cost = MeasureOperation([&] {
     asio::write(client, asio::buffer(block));
+    if (reply_size > 0) PollUntilReadable(client);
     asio::read(client, asio::buffer(block, reply_size));
   });
   client.close();
