@@ -27,6 +27,10 @@ assertion fails one seed instead of the sweep.
 | A migration dropped the last powered home while its target was powering off | manager | 1 of 250,000 |
 | A late commit recreated the epoch record of a deleted volume | controller | 1 of 250,000 |
 
+All are fixed, except that the migration race keeps a window of a few milliseconds: the manager reads the
+node's record but does not compare its revision. It costs a boot and no data. Seeds 1 to 100,000 pass at
+2046eb4.
+
 Every traced full-log deadlock had 64 KiB logs. The zeroed-range bug passed 150,000 seeds unnoticed, because
 no fault produced it: a sweep says nothing about faults that it does not inject.
 
