@@ -11,6 +11,8 @@ namespace {
 
 // Longer than a spin-down plus a spin-up, because a manager executes each duplicate of a read.
 constexpr Duration kFirstReadTimeout = 20s;
+// One metadata read can time out while etcd replaces a paused leader.
+constexpr int kMaxLookupCount = 3;
 
 class SessionClient final : public VolumeClient {
  public:
@@ -25,6 +27,12 @@ class SessionClient final : public VolumeClient {
 
   Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string name) override {
     Result<std::shared_ptr<VolumeSession>> session = co_await LookUpSession(name);
+    for (int count = 1;
+         count < kMaxLookupCount && !session && !HasError(session, ErrorCode::kNotFound) &&
+         !FindSession(sessions_by_name_, name);
+         ++count) {
+      session = co_await LookUpSession(name);
+    }
     if (HasError(session, ErrorCode::kNotFound)) {
       co_return MakeError(ErrorCode::kNotFound, "volume \"{}\" does not exist", name);
     }
