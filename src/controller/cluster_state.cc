@@ -28,7 +28,7 @@ void AddCounters(const VolumeReport& source, VolumeReport& target) {
 }
 
 std::optional<BmcPowerState> NodeEntry::GetBmcPowerState() const {
-  if (!reading || reading_time < state_change_time) return std::nullopt;
+  if (!reading || reading_time < min_reading_time) return std::nullopt;
   return reading->power_state;
 }
 
@@ -120,8 +120,14 @@ VolumeReport ClusterState::SumVolumeCounters() const {
 }
 
 void ClusterState::SetNodeState(NodeEntry& node, NodePowerState state, std::string reason) {
-  if (std::exchange(node.observation.power_state, state) == state) return;
+  const NodePowerState previous = std::exchange(node.observation.power_state, state);
+  if (previous == state) return;
   node.state_change_time = runtime_.clock.GetTime();
+  // The BMC can report a shutdown before the controller learns of it.
+  const bool stays_off = previous == NodePowerState::kDraining &&
+                         (state == NodePowerState::kOff || state == NodePowerState::kFailed) &&
+                         node.GetBmcPowerState() == BmcPowerState::kOff;
+  if (!stays_off) node.min_reading_time = node.state_change_time;
   node.state_reason = reason;
   node.power_off_revision = 0;
   if (!node.is_running()) node.report_time.reset();

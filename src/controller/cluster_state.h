@@ -50,6 +50,7 @@ struct NodeEntry {
   Revision record_revision = 0;
   PeerId peer{};
   TimePoint state_change_time;
+  TimePoint min_reading_time;  // An earlier BMC reading may predate a change of power.
   std::string state_reason;
 
   BootId heartbeat_boot_id = 0;  // 0 before the first heartbeat of this term.

@@ -1,6 +1,7 @@
 """Sheds, caps and emergencies on real processes."""
 
 import random
+import time
 
 import pytest
 
@@ -73,3 +74,11 @@ def test_cluster_returns_after_an_emergency(start_cluster, should_stop_controlle
     connection = cluster.connect("share")
     assert connection.pread(MIB, 0) == data
     connection.pwrite(data, MIB)
+
+
+def test_emergency_holds_if_servers_are_off_before_the_controller_notices(start_cluster):
+    cluster = start_cluster(time_scale=20)
+    cluster.run("power", "emergency", "--deadline=30")
+    time.sleep(3)
+    assert count_running_nodes(cluster) == 0
+    assert "emergency_ended" not in str(cluster.run_json("events"))
