@@ -23,7 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("--nodes", type=int, nargs="+", default=[100, 600, 1000], help="sizes")
+    parser.add_argument("--nodes", type=int, nargs="+", default=[100, 600], help="sizes")
     parser.add_argument("--seconds", type=float, default=20, help="measured idle time")
     parser.add_argument("--policy", default="adaptive", help="power policy")
     parser.add_argument("--base-port", type=int, default=11000, help="first of the used ports")
