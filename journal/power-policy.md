@@ -1,11 +1,12 @@
 # The adaptive policy
 
 All figures are virtual time, 24 servers, `sas-10k`, `office-week`. Seeds 1 to 6 and 101 to 105 were
-used for tuning. Seeds 201 to 205 were not. The tag `baseline` is commit `bf0d09b`.
+used for tuning. Seeds 201 to 205 were not: the headline runs started before the ablations
+on seed 201. The tag `baseline` is commit `bf0d09b`.
 
 ## Where decisions are made
 
-The starting design had each manager decide its own sleep against a published price. The unit that
+The first plan had each manager decide its own sleep against a published price. The unit that
 sleeps is a disk, though, and the unit that powers off is a server. Both are shared between volumes,
 and the start/stop budget, the reserve and caps need the whole picture anyway. So one pure function
 in the controller plans everything, and managers are mechanism only. Wake-ups do not depend on it.
