@@ -47,3 +47,10 @@ A shed of exactly the reserve can leave only servers that are being read. Then n
 reclaim turn, and the cap lasts only as long as the logs: `512M` logs filled after 3.3 hours at 3% load.
 Exchanging a serving server for its partner would stall its reads for a boot, and needs free log space to
 drain it first.
+
+## A shed that waits for a drain (open)
+
+`solar-day` seed 2 at `96e2c72`: the 19:30 shed took 120.2 s. At 19:28 a former core node, n19, had begun to
+drain its logs. The cap planner counts only nodes that are planned on, so it took n19 as off, and let n16
+finish a boot for a reclaim turn. Aborting that boot would have met the cap in 7 s. The likely fix is to
+count a draining node that still has streams as powered while a cheaper node can go. It is untried.
