@@ -48,8 +48,8 @@ at least 222.6 kWh.
 
 Consolidation was estimated at 3 to 5 points and gives 0.3 on this seed. Choosing as the core the
 servers that already hold the night readers gets most of it without moving data. The forecast costs
-energy; it exists for the first reads of nightly jobs, which at full load violated one window on the
-first night of three seeds in five.
+energy; it exists for the first reads of nightly jobs. At full load, stalls violated one window on the
+first night of three seeds in five. Unforecast jobs are the likely cause, which was not confirmed.
 
 The gap to an oracle has not been measured. A lower bound for any policy that keeps the classes and
 the reserve: 90 disks spinning and 54 in standby for 60 hours, and 12 spinning and 84 in standby for
