@@ -180,6 +180,10 @@ double ClusterModel::CountFilledLogs(Duration duration) const {
   return 2 * byte_rate * ToSeconds(duration) / static_cast<double>(profile.log_capacity);
 }
 
+size_t ClusterModel::GetShedCount(size_t powered_count) const {
+  return DivideRoundingUp(powered_count * config.policy.shed_reserve_percent, 100);
+}
+
 bool ClusterModel::IsMostlyIdle() const {
   const auto used_count = std::ranges::count_if(
       volumes, [](const auto& entry) { return entry.second.history.is_in_use(); });

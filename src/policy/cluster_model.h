@@ -85,6 +85,9 @@ struct NodeModel {
   bool is_core = false;
   // A core node, or one that serves volumes while writes outgrow the quiet disks of the core.
   bool is_log_host = false;
+  // Under a cap, the slot of a node that serves no volume rotates among the nodes that must
+  // reclaim. It stays free of logs, because full logs cannot be drained.
+  bool is_rotation_slot = false;
   double continuous_size = 0;  // The bytes that it serves of volumes read around the clock.
   NodeDemand demand = NodeDemand::kNone;
   bool is_capped = false;  // It is in demand, but a cap keeps it off.
@@ -95,6 +98,10 @@ struct NodeModel {
   bool is_available() const { return is_running() && is_planned_on(); }
   bool is_starting_or_running() const {
     return is_running() || power_state == NodePowerState::kBooting;
+  }
+  bool is_serving_volumes() const {
+    return is_running() &&
+           (has_last_homes || std::ranges::any_of(disks, &DiskModel::has_busy_volume));
   }
   void RaiseDemand(NodeDemand minimum) { demand = std::max(demand, minimum); }
 };
@@ -144,6 +151,8 @@ struct ClusterModel {
   size_t CountSpinningDisks(const VolumeModel& volume) const;
   // The number of logs that the current writes fill within `duration`.
   double CountFilledLogs(Duration duration) const;
+  // The number of nodes that a shed of the reserve's percentage takes from `powered_count`.
+  size_t GetShedCount(size_t powered_count) const;
   // True if fewer than half of the volumes are in use.
   bool IsMostlyIdle() const;
   bool CanHostLog(const DiskModel& disk) const;

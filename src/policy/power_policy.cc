@@ -2,6 +2,7 @@
 
 #include "policy/cap_planner.h"
 #include "policy/cluster_model.h"
+#include "policy/core_planner.h"
 #include "policy/disk_planner.h"
 #include "policy/load_balancer.h"
 #include "policy/log_planner.h"
@@ -9,6 +10,7 @@
 #include "policy/node_planner.h"
 #include "policy/placement.h"
 #include "policy/reclaim_planner.h"
+#include "policy/reserve_planner.h"
 #include "policy/volume_planner.h"
 
 namespace spindown {
@@ -93,6 +95,7 @@ class PlanningPolicy final : public PowerPolicy {
 
     PlanVolumeStates(model_);
     PlanNodeDemands(model_);
+    PlanCoreNodes(model_);
     PlanReclaimTurns(model_);
     plan_.shed_reserve = PlanShedReserve(model_);
     plan_.cap_obstacle = ApplyPowerCap(model_);
