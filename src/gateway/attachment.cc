@@ -34,13 +34,13 @@ Task<Result<>> Attachment::TakeOver(uint64_t required_count) {
                       channel_.volume());
 }
 
-Task<Result<>> Attachment::SendWrite(ByteRange range, Payload data) {
+Task<Result<>> Attachment::SendWrite(ByteRange range, Payload data, TimePoint issue_time) {
   WriteVolumeRequest request{.range = range, .data = std::move(data)};
   while (true) {
     request.attachment_generation = generation_;
     request.write_id = AllocateWriteId();
     request.resolved_below = resolved_below_;
-    const auto response = co_await channel_.Call(request, kUpdateRetryPolicy);
+    const auto response = co_await channel_.Call(request, kUpdateRetryPolicy, issue_time);
     if (request.attachment_generation == generation_) ResolveWriteId(request.write_id);
     if (response) co_return Result<>();
     if (!HasError(response, ErrorCode::kDetached)) co_return ForwardError(response);

@@ -28,8 +28,8 @@ class Attachment {
   // if another gateway has changed the generation. Must not be cancelled.
   Task<Result<>> TakeOver(uint64_t required_count);
   // Requires a successful TakeOver. Retries until the outcome is known, and must not be cancelled.
-  // Empty `data` writes zeros.
-  Task<Result<>> SendWrite(ByteRange range, Payload data);
+  // Empty `data` writes zeros. `issue_time` is in model time.
+  Task<Result<>> SendWrite(ByteRange range, Payload data, TimePoint issue_time);
   void MarkLost();
 
  private:

@@ -39,20 +39,22 @@ void ManagerChannel::RegisterCall(CallState& call) {
   if (!is_linked()) watchdog_.WatchChannel(*this);
 }
 
-bool ManagerChannel::IsFinal(ErrorCode code, const CallState& call) const {
+bool ManagerChannel::IsFinal(ErrorCode code, const RetryPolicy& policy) {
   switch (code) {
     case ErrorCode::kInvalidArgument:
     case ErrorCode::kNoSpace:
     case ErrorCode::kDetached:
       return true;
     case ErrorCode::kIoError:
-      return call.policy.is_io_error_final;
-    case ErrorCode::kTimeout:
-      return runtime_.clock.GetTime() - std::max(call.start_time, route_change_time_) >=
-             call.policy.total_timeout;
+      return policy.is_io_error_final;
     default:
       return false;
   }
+}
+
+std::unexpected<Error> ManagerChannel::MakeTimeoutError() const {
+  return MakeError(ErrorCode::kTimeout,
+                   "volume {} did not answer within manager.request_timeout_seconds", volume_);
 }
 
 Task<> ManagerChannel::WaitBeforeRetry(ErrorCode code, CallState& call) {

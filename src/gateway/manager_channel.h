@@ -11,7 +11,7 @@ namespace spindown {
 struct RetryPolicy {
   // Doubles after each attempt that times out. Failover does not depend on it.
   Duration first_attempt_timeout{};
-  // An attempt that times out this long after the call started is the last one.
+  // An attempt that fails at this age of the request is the last one. Model time.
   Duration total_timeout = Duration::max();
   bool is_io_error_final = false;
 };
@@ -33,21 +33,32 @@ class ManagerChannel : public AutoUnlinkHook {
   // Fills in the volume and the epoch, and resends `request` until it has a final result.
   template <typename Request>
   Task<Result<typename Request::Response>> Call(Request request, RetryPolicy policy) {
-    CallState call(runtime_.clock.GetTime(), policy);
+    return Call(std::move(request), policy, runtime_.model_clock.GetTime());
+  }
+  // The age of `request` counts from `issue_time`, in model time, across all managers.
+  template <typename Request>
+  Task<Result<typename Request::Response>> Call(Request request, RetryPolicy policy,
+                                                TimePoint issue_time) {
+    CallState call(runtime_.clock.GetTime(), policy.first_attempt_timeout);
     RegisterCall(call);
     request.volume = volume_;
     while (!is_deleted_) {
       request.epoch = epoch_;
+      if constexpr (requires { request.age; }) request.age = GetAge(issue_time);
       const auto attempt = CallPeer(runtime_.network, manager_, request, call.attempt_timeout);
       if (!attempt.is_ready()) {
         call.attempt_completed = &attempt.completed();
         co_await attempt.completed().Wait();
         call.attempt_completed = nullptr;
-        if (!attempt.is_ready()) continue;  // Interrupted by a new route.
       }
-      auto response = co_await attempt;
-      if (response || IsFinal(response.error().code, call)) co_return response;
-      if (request.epoch == epoch_) co_await WaitBeforeRetry(response.error().code, call);
+      ErrorCode code = ErrorCode::kNotManager;  // If a new route has interrupted the attempt.
+      if (attempt.is_ready()) {
+        auto response = co_await attempt;
+        if (response || IsFinal(response.error().code, policy)) co_return response;
+        code = response.error().code;
+      }
+      if (GetAge(issue_time) >= policy.total_timeout) co_return MakeTimeoutError();
+      if (request.epoch == epoch_ && !is_deleted_) co_await WaitBeforeRetry(code, call);
     }
     co_return MakeError(ErrorCode::kNotFound, "volume {} was deleted", volume_);
   }
@@ -56,17 +67,19 @@ class ManagerChannel : public AutoUnlinkHook {
   friend class FailoverWatchdog;
 
   struct CallState : AutoUnlinkHook {
-    CallState(TimePoint now, RetryPolicy retry_policy)
-        : start_time(now), policy(retry_policy), attempt_timeout(policy.first_attempt_timeout) {}
+    CallState(TimePoint now, Duration timeout) : start_time(now), attempt_timeout(timeout) {}
 
     TimePoint start_time;
-    RetryPolicy policy;
     Duration attempt_timeout;
     WaitQueue* attempt_completed = nullptr;  // Set while an attempt is in flight.
   };
 
   void RegisterCall(CallState& call);
-  bool IsFinal(ErrorCode code, const CallState& call) const;
+  Duration GetAge(TimePoint issue_time) const {
+    return runtime_.model_clock.GetTime() - issue_time;
+  }
+  static bool IsFinal(ErrorCode code, const RetryPolicy& policy);
+  std::unexpected<Error> MakeTimeoutError() const;
   Task<> WaitBeforeRetry(ErrorCode code, CallState& call);
   void StartRouteRefresh();
   Task<> RefreshRoute();

@@ -20,8 +20,7 @@ class SessionClient final : public VolumeClient {
       : runtime_(runtime),
         metadata_(metadata),
         read_retry_policy_{.first_attempt_timeout = kFirstReadTimeout,
-                           .total_timeout = std::chrono::duration_cast<Duration>(
-                               config.manager.request_timeout / config.time_scale),
+                           .total_timeout = config.manager.request_timeout,
                            .is_io_error_final = true},
         watchdog_(runtime.clock) {}
 

@@ -31,6 +31,10 @@ class VolumeClientTest : public testing::Test, public FakeCluster {
   std::unique_ptr<VolumeConnection> OpenVolume(Gateway& target) {
     return Await(target.client->Open(kVolumeName)).value();
   }
+  Task<> StartManagerAfter(Duration delay) {
+    co_await world.clock().SleepFor(delay);
+    StartManager();
+  }
   char ReadFirstByte(VolumeConnection& source) {
     return Await(source.Read(kFirstSector)).value().ToString().front();
   }
@@ -115,6 +119,25 @@ TEST_F(VolumeClientTest, UnansweredReadFailsAfterTheRequestTimeout) {
   const TimePoint start_time = world.clock().GetTime();
   EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 11min), ErrorCode::kTimeout));
   EXPECT_GE(world.clock().GetTime() - start_time, gateway.config.manager.request_timeout);
+}
+
+TEST_F(VolumeClientTest, FailoverDoesNotRestartTheRequestTimeout) {
+  read_delay = write_delay = 1h;
+  connection->Write(kMiB, MakeData('a'));
+  TaskScope tasks;
+  tasks.Spawn(StartManagerAfter(9min));
+  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 11min), ErrorCode::kTimeout));
+  EXPECT_GE(received_writes.back().age, 9min);
+}
+
+TEST_F(VolumeClientTest, RequestTimeoutIncludesTheWaitForAnOverlappingWrite) {
+  KillManager();
+  connection->Write(0, MakeData('a'));
+  const auto second_write = connection->Write(0, MakeData('b'));
+  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 11min), ErrorCode::kTimeout));
+  StartManager();
+  ASSERT_TRUE(Await(second_write));
+  EXPECT_GE(received_writes.back().age, 10min);
 }
 
 TEST_F(VolumeClientTest, OpenVolumeWorksWithoutMetadataStore) {

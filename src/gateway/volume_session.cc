@@ -12,6 +12,8 @@ namespace {
 
 // For requests that the manager answers from memory.
 constexpr RetryPolicy kQueryRetryPolicy{.first_attempt_timeout = 2500ms, .is_io_error_final = true};
+// Lets a read outlast an overlapping write that is refused at the request timeout.
+constexpr Duration kWriteRefusalSlack = 20s;
 
 struct ConnectionState {
   std::shared_ptr<VolumeSession> session;
@@ -42,13 +44,16 @@ Task<std::vector<Result<T>>> RunForEachPart(ByteRange range, MakeTask make_task)
   co_return results;
 }
 
-Task<Result<ReadVolumeResponse>> SendRead(VolumeSession& session, ByteRange range) {
-  return session.channel.Call(ReadVolumeRequest{.range = range}, session.read_retry_policy);
+Task<Result<ReadVolumeResponse>> SendRead(VolumeSession& session, ByteRange range,
+                                          TimePoint issue_time) {
+  return session.channel.Call(ReadVolumeRequest{.range = range}, session.read_retry_policy,
+                              issue_time);
 }
 
-Task<Result<ReadVolumeResponse>> SendSplitRead(VolumeSession& session, ByteRange range) {
+Task<Result<ReadVolumeResponse>> SendSplitRead(VolumeSession& session, ByteRange range,
+                                               TimePoint issue_time) {
   const auto parts = co_await RunForEachPart<ReadVolumeResponse>(
-      range, [&](ByteRange part) { return SendRead(session, part); });
+      range, [&](ByteRange part) { return SendRead(session, part, issue_time); });
   ReadVolumeResponse response;
   for (const auto& part : parts) {
     if (!part) co_return ForwardError(part);
@@ -57,9 +62,11 @@ Task<Result<ReadVolumeResponse>> SendSplitRead(VolumeSession& session, ByteRange
   co_return response;
 }
 
-Task<Result<>> SendSplitWrite(Attachment& attachment, ByteRange range, Payload data) {
+Task<Result<>> SendSplitWrite(Attachment& attachment, ByteRange range, Payload data,
+                              TimePoint issue_time) {
   const auto parts = co_await RunForEachPart<void>(range, [&](ByteRange part) {
-    return attachment.SendWrite(part, data.Slice(part.offset - range.offset, part.length));
+    return attachment.SendWrite(part, data.Slice(part.offset - range.offset, part.length),
+                                issue_time);
   });
   for (const Result<>& part : parts) {
     if (!part) co_return part;
@@ -71,6 +78,7 @@ Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange r
                 Promise<Result<>> promise) {
   VolumeSession& session = *connection->session;
   Attachment& attachment = *connection->attachment;
+  const TimePoint issue_time = session.runtime.model_clock.GetTime();
   UnresolvedWrites::Entry entry(session.unresolved_writes, range);
   while (WaitQueue* conflict = session.unresolved_writes.FindConflict(range, entry.sequence())) {
     co_await conflict->Wait();
@@ -87,9 +95,9 @@ Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange r
     session.runtime.probes.RecordHit("gateway.unsent_write_dropped");
     promise.SetValue(MakeError(ErrorCode::kUnavailable, "the connection was closed"));
   } else if (data.size() <= kMaxVolumeRequestSize) {
-    promise.SetValue(co_await attachment.SendWrite(range, std::move(data)));
+    promise.SetValue(co_await attachment.SendWrite(range, std::move(data), issue_time));
   } else {
-    promise.SetValue(co_await SendSplitWrite(attachment, range, std::move(data)));
+    promise.SetValue(co_await SendSplitWrite(attachment, range, std::move(data), issue_time));
   }
 }
 
@@ -107,11 +115,18 @@ class SessionConnection final : public VolumeConnection {
   Task<Result<Payload>> Read(ByteRange range) override {
     if (!IsValidRange(range)) co_return MakeRangeError(range);
     const uint64_t sequence = session_.unresolved_writes.next_sequence();
+    Clock& clock = session_.runtime.model_clock;
+    const TimePoint issue_time = clock.GetTime();
     while (WaitQueue* conflict = session_.unresolved_writes.FindConflict(range, sequence)) {
-      co_await conflict->Wait();
+      const Duration timeout = session_.read_retry_policy.total_timeout + kWriteRefusalSlack;
+      if (!co_await clock.WaitUntil(*conflict, issue_time + timeout)) {
+        co_return MakeError(ErrorCode::kTimeout,
+                            "a write that overlaps the read at offset {} is still unresolved",
+                            range.offset);
+      }
     }
     const auto send = range.length <= kMaxVolumeRequestSize ? SendRead : SendSplitRead;
-    Result<ReadVolumeResponse> response = co_await send(session_, range);
+    Result<ReadVolumeResponse> response = co_await send(session_, range, issue_time);
     if (!response) co_return ForwardError(response);
     co_return std::move(response->data);
   }

@@ -45,7 +45,10 @@ class VolumeManager {
 
   template <typename Request>
   Task<> ServeAfterRecovery(Request request, Reply<typename Request::Response> reply) {
+    const TimePoint arrival_time = volume_.model_clock.GetTime();
     if (const Result<> recovered = co_await AwaitRecovery()) {
+      if constexpr (requires { request.age; })
+        request.age += volume_.model_clock.GetTime() - arrival_time;
       ServeRequest(std::move(request), std::move(reply));
     } else {
       reply.Send(ForwardError(recovered));

@@ -8,6 +8,9 @@ namespace {
 
 constexpr uint64_t kMaxUnresolvedWriteCount = 1U << 20U;
 constexpr Duration kAdmissionRetryInterval = 50ms;
+// Each refusal scans the queue, so the writes that expire within this time are refused together.
+constexpr Duration kRefusalBatchInterval = 1s;
+constexpr Duration kMinStallTime = 15s;  // Exceeds the spin-up of a log disk.
 // Just below kFullThreshold, a write takes this long, and again for each kThrottleSizeUnit bytes.
 constexpr Duration kMaxThrottleDelay = 10ms;
 constexpr double kThrottleSizeUnit = 128 * kKiB;
@@ -21,6 +24,10 @@ Duration ComputeThrottleDelay(double fill_fraction, uint64_t data_size) {
 
 Error MakeNoSpaceError() {
   return {ErrorCode::kNoSpace, "no log space within manager.request_timeout_seconds"};
+}
+
+std::unexpected<Error> MakeQueueFullError(const Volume& volume) {
+  return MakeError(ErrorCode::kUnavailable, "the write queue of volume {} is full", volume.id());
 }
 
 std::unexpected<Error> MakeDetachedError(uint64_t generation, const Volume& volume) {
@@ -79,9 +86,23 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
     AnswerDuplicate(request.write_id, status, std::move(reply));
     return;
   }
+  const Duration timeout = volume_.config().request_timeout;
+  if (request.age >= timeout && sent_write_count_ < writes_.size() && IsObstructed()) {
+    volume_.RecordProbe("manager.write_refused");
+    status = WriteStatus::kRefused;
+    reply.Send(std::unexpected(MakeNoSpaceError()));
+    return;
+  }
+  if (writes_.size() >= kMaxQueuedRequestCount) {
+    reply.Send(MakeQueueFullError(volume_));
+    return;
+  }
   status = WriteStatus::kInProgress;
+  const TimePoint deadline =
+      volume_.model_clock.GetTime() + timeout - std::clamp(request.age, Duration::zero(), timeout);
+  next_refusal_time_ = std::min(next_refusal_time_, deadline);
   writes_.emplace_back(request.attachment_generation, request.write_id, request.range,
-                       std::move(request.data), volume_.model_clock.GetTime(), std::move(reply));
+                       std::move(request.data), deadline, std::move(reply));
   SendWaitingWrites();
 }
 
@@ -93,9 +114,8 @@ Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
     return MakeError(ErrorCode::kOutOfOrder, "write_id={} is below resolved_below={}",
                      request.write_id, first_write_id_);
   }
-  if (request.write_id - first_write_id_ >= kMaxUnresolvedWriteCount ||
-      writes_.size() >= kMaxQueuedRequestCount) {
-    return MakeError(ErrorCode::kUnavailable, "the write queue of volume {} is full", volume_.id());
+  if (request.write_id - first_write_id_ >= kMaxUnresolvedWriteCount) {
+    return MakeQueueFullError(volume_);
   }
   if (volume_.lost_ranges.ranges().size() >= kMaxLostRangeCount &&
       volume_.lost_ranges.Contains({request.range.offset - 1, request.range.length + 2})) {
@@ -140,15 +160,25 @@ void WritePath::CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>&
   }
 }
 
-void WritePath::RefuseUnsentWrites(TimePoint arrival_time, const Error& error) {
-  auto first = writes_.begin() + sent_write_count_;
-  if (first != writes_.end() && first->sent_length > 0) ++first;
-  auto last = first;
-  for (; last != writes_.end() && last->arrival_time <= arrival_time; ++last) {
-    volume_.RecordProbe("manager.write_refused");
-    CompleteWrite(*last, std::unexpected(error));
+void WritePath::RefuseUnsentWrites(TimePoint max_deadline, const Error& error) {
+  const auto is_refused = [&](const AcceptedWrite& write) {
+    return write.sent_length == 0 && write.deadline <= max_deadline;
+  };
+  next_refusal_time_ = TimePoint::max();
+  for (AcceptedWrite& write : writes_) {
+    if (is_refused(write)) {
+      volume_.RecordProbe("manager.write_refused");
+      CompleteWrite(write, std::unexpected(error));
+    } else if (write.sent_length == 0) {
+      next_refusal_time_ = std::min(next_refusal_time_, write.deadline + kRefusalBatchInterval);
+    }
   }
-  writes_.erase(first, last);
+  std::erase_if(writes_, is_refused);
+}
+
+bool WritePath::IsObstructed() const {
+  return volume_.IsUnderWritePressure() ||
+         (stall_start_time_ && volume_.model_clock.GetTime() - *stall_start_time_ >= kMinStallTime);
 }
 
 void WritePath::SendWaitingWrites() {
@@ -214,20 +244,22 @@ Task<> WritePath::RunBackpressureLoop() {
       admission_wait_.reset();
       co_await backpressure_started_.Wait();
     }
+    if (!stall_start_time_) stall_start_time_ = volume_.model_clock.GetTime();
     const TimePoint now = volume_.clock.GetTime();
     co_await volume_.clock.WaitUntil(writer_.committed(), next_admission_time_ > now
                                                               ? next_admission_time_
                                                               : now + kAdmissionRetryInterval);
     SendWaitingWrites();
-    const TimePoint expired = volume_.model_clock.GetTime() - volume_.config().request_timeout;
-    if (!writes_.empty() && writes_.front().arrival_time <= expired) {
-      RefuseUnsentWrites(expired, MakeNoSpaceError());
+    const TimePoint model_time = volume_.model_clock.GetTime();
+    if (model_time >= next_refusal_time_ && IsObstructed()) {
+      RefuseUnsentWrites(model_time, MakeNoSpaceError());
     }
   }
 }
 
 void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
   ApplyRecord(record, location);
+  stall_start_time_.reset();
   volume_.counters.written_bytes += record.data.size();
   if (record.range.end() != writes_.front().range.end()) return;
   ++volume_.counters.write_count;

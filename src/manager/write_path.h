@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "manager/log_writer.h"
@@ -29,7 +30,7 @@ class WritePath final : private CommitListener {
     uint64_t id = 0;
     ByteRange range;
     Payload data;
-    TimePoint arrival_time;  // Model time.
+    TimePoint deadline;  // Model time.
     Reply<EmptyResponse> reply;
     uint64_t sent_length = 0;
   };
@@ -41,8 +42,11 @@ class WritePath final : private CommitListener {
   void ForgetResolvedWrites(uint64_t resolved_below);
   void AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<EmptyResponse> reply);
   void CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>& result);
-  // Fails the writes that arrived by `arrival_time` and of which no record was sent.
-  void RefuseUnsentWrites(TimePoint arrival_time, const Error& error);
+  // Fails the writes whose deadline is at most `max_deadline` and of which no record was sent.
+  void RefuseUnsentWrites(TimePoint max_deadline, const Error& error);
+  // True if waiting writes are throttled or stalled. Otherwise even those past their deadline are
+  // served, such as the ones that accumulated during an outage.
+  bool IsObstructed() const;
 
   void SendWaitingWrites();
   bool AdmitWrite(const AcceptedWrite& write);
@@ -67,6 +71,8 @@ class WritePath final : private CommitListener {
   // The latest duplicate of a write in `writes_`, by generation and write ID.
   std::map<std::pair<uint64_t, uint64_t>, Reply<EmptyResponse>> duplicate_replies_;
 
+  TimePoint next_refusal_time_ = TimePoint::max();  // Model time.
+  std::optional<TimePoint> stall_start_time_;  // Since then writes have waited and none committed.
   TimePoint next_admission_time_;
   ScopedCount admission_wait_;
   WaitQueue backpressure_started_;

@@ -129,6 +129,31 @@ TEST_F(WritePathTest, FullLogsRefuseWritesAndAcceptThemAgainAfterReclaim) {
   EXPECT_EQ(Read({0, kMiB}), std::string(kMiB / kSectorSize, 'a'));
 }
 
+TEST_F(WritePathTest, RequestTimeoutIncludesTheAgeOfTheWrite) {
+  directive_.should_quiesce = true;
+  StartCluster();
+  const auto new_write = Send(MakeWrite({0, 512}, 'a'));
+  WriteVolumeRequest old_write = MakeWrite({512, 512}, 'b');
+  old_write.age = config_.manager.request_timeout - 1min;
+  const TimePoint start_time = GetTime();
+  world_.RunFor(1s);
+  EXPECT_TRUE(HasError(Call(old_write), ErrorCode::kNoSpace));
+  EXPECT_NEAR(ToSeconds(GetTime() - start_time), 62, 2);
+  EXPECT_FALSE(new_write.is_ready());
+}
+
+TEST_F(WritePathTest, ExpiredWritesOfAnOutageSucceedIfTheLogsHaveSpace) {
+  config_.disk.log_capacity = 64 * kMiB;
+  StartCluster();
+  std::vector<PendingCall<EmptyResponse>> calls;
+  for (int index = 0; index < 24; ++index) {
+    WriteVolumeRequest request = MakeWrite({0, kMiB}, 'a');
+    request.age = 2 * config_.manager.request_timeout;
+    calls.push_back(Send(request));
+  }
+  for (auto& call : calls) EXPECT_TRUE(world_.RunToCompletion(std::move(call)));
+}
+
 TEST_F(WritePathTest, BacklogBoundForcesReclaimToSleepingHomes) {
   config_.manager.max_map_entry_count = 20;
   StartCluster();

@@ -77,6 +77,7 @@ struct WriteVolumeRequest {
   uint64_t attachment_generation = 0;
   uint64_t write_id = 0;        // Consecutive within a generation; unchanged in a retry.
   uint64_t resolved_below = 0;  // The gateway has the result of every lower write ID.
+  Duration age{};               // Model time since the client issued the write.
   ByteRange range;
   Payload data;  // Empty for trim and write-zeroes, whose `range` has no size limit.
 
