@@ -43,6 +43,18 @@ gateway gets the same generation, and its old writes are still unread in the old
 overlap delay does not know them. With enough of them, the new connection's first write is read
 first. Now each new connection closes the volume's connections whose peer has closed (`POLLRDHUP`).
 
-If a partition delays the old connection's close too, the gateway cannot tell it from a parallel
-connection of a multi-connection client. A generation for each connection would close that gap, but
-would break `nbdcopy` and every other client of `NBD_FLAG_CAN_MULTI_CONN`.
+## A delayed write whose close is delayed too
+
+If a partition also delays the old connection's close, its write looks like one of a parallel connection.
+`test_delayed_write_of_unreachable_client_does_not_follow_a_reconnection` read the old data.
+
+| Option | Result |
+| --- | --- |
+| The newest writer closes the older connections | Exact, but breaks `nbdcopy` and every other multi-connection client. Kept as `gateway.multi_conn=false`, for TCP proxies. |
+| The same, except for connections that opened before the first write | Rejected by reasoning: it misses a delayed first write, and a client that reopens one of its connections loses the others. |
+| A TCP keepalive | Rejected by reasoning: a closed socket that still has unsent data answers it. |
+| Send data and await its ACK (chosen) | A closed socket answers data with a reset. |
+
+NBD has no unsolicited message, but a waiting write guarantees a later reply, and all replies start with
+the same magic number if successes are structured too. The probe sends that number early. The write
+is registered before the probe, so a connection that opens during the probe is ordered after it.

@@ -2,6 +2,7 @@
 
 // The transport-independent half of a gateway, shared by the NBD server and the simulator.
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -48,6 +49,13 @@ class VolumeConnection {
   // Completes once this gateway is known to have lost the volume. The owner must then close the
   // connection; a new one can take the volume back.
   virtual Task<> WaitUntilDetached() = 0;
+
+  // Protects a client that has reconnected from the delayed writes of its old connection. Once a
+  // newer connection of the same VolumeClient has written, later writes of this one wait for a call
+  // of `probe`, which must succeed only if the client still uses this connection. Each call has at
+  // least one write waiting for it. Returns the first error of `probe`; the unsent and later writes
+  // then fail with kUnavailable.
+  virtual Task<Error> RunLivenessProbes(std::function<Task<Result<>>()> probe) = 0;
 };
 
 // The volume state of one gateway process.

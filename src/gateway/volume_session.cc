@@ -18,10 +18,16 @@ constexpr Duration kWriteRefusalSlack = 20s;
 struct ConnectionState {
   std::shared_ptr<VolumeSession> session;
   std::shared_ptr<Attachment> attachment;
+  uint64_t number = 0;
   // Set by the first write. Even on a gateway that holds the volume, that write needs a takeover:
   // the client may have abandoned a write on another gateway that noted the current generation.
   uint64_t required_takeover_count = 0;
   bool is_closed = false;
+  // The client used this connection after the connections up to this number had opened. The maximum
+  // disables liveness probes.
+  uint64_t probed_number = UINT64_MAX;
+  uint64_t required_probed_number = 0;
+  WaitQueue probe_state_changed;
 };
 
 template <typename T>
@@ -74,12 +80,25 @@ Task<Result<>> SendSplitWrite(Attachment& attachment, ByteRange range, Payload d
   co_return Result<>();
 }
 
+Task<> WaitForLivenessProbe(ConnectionState& connection) {
+  const uint64_t required_number = connection.session->newest_writer_number;
+  connection.required_probed_number = required_number;
+  connection.probe_state_changed.NotifyAll();
+  while (connection.probed_number < required_number && !connection.is_closed) {
+    co_await connection.probe_state_changed.Wait();
+  }
+}
+
 Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange range, Payload data,
                 Promise<Result<>> promise) {
   VolumeSession& session = *connection->session;
   Attachment& attachment = *connection->attachment;
   const TimePoint issue_time = session.runtime.model_clock.GetTime();
   UnresolvedWrites::Entry entry(session.unresolved_writes, range);
+  session.newest_writer_number = std::max(session.newest_writer_number, connection->number);
+  if (connection->probed_number < session.newest_writer_number) {
+    co_await WaitForLivenessProbe(*connection);
+  }
   while (WaitQueue* conflict = session.unresolved_writes.FindConflict(range, entry.sequence())) {
     co_await conflict->Wait();
   }
@@ -104,10 +123,11 @@ Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange r
 class SessionConnection final : public VolumeConnection {
  public:
   SessionConnection(const std::shared_ptr<VolumeSession>& session, uint64_t size)
-      : state_(boost::make_local_shared<ConnectionState>(session, session->attachment)),
+      : state_(boost::make_local_shared<ConnectionState>(session, session->attachment,
+                                                         ++session->last_connection_number)),
         session_(*session),
         size_(size) {}
-  ~SessionConnection() override { state_->is_closed = true; }
+  ~SessionConnection() override { DropUnsentWrites(); }
 
   VolumeId volume_id() const override { return session_.channel.volume(); }
   uint64_t size() const override { return size_; }
@@ -154,7 +174,28 @@ class SessionConnection final : public VolumeConnection {
     while (!state_->attachment->is_lost()) co_await state_->attachment->state_changed().Wait();
   }
 
+  Task<Error> RunLivenessProbes(std::function<Task<Result<>>()> probe) override {
+    state_->probed_number = state_->number;
+    while (true) {
+      while (state_->probed_number >= state_->required_probed_number) {
+        co_await state_->probe_state_changed.Wait();
+      }
+      const uint64_t last_number = session_.last_connection_number;
+      if (const Result<> probed = co_await probe(); !probed) {
+        DropUnsentWrites();
+        co_return probed.error();
+      }
+      state_->probed_number = last_number;
+      state_->probe_state_changed.NotifyAll();
+    }
+  }
+
  private:
+  void DropUnsentWrites() {
+    state_->is_closed = true;
+    state_->probe_state_changed.NotifyAll();
+  }
+
   bool IsValidRange(ByteRange range) const {
     return range.length > 0 && (range.offset | range.length) % kSectorSize == 0 &&
            ByteRange{0, size_}.Contains(range);

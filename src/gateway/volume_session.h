@@ -18,6 +18,9 @@ struct VolumeSession {
   ManagerChannel channel;
   UnresolvedWrites unresolved_writes;
   std::shared_ptr<Attachment> attachment;  // Of the latest connection.
+  // Connections are numbered from 1, in the order in which they open.
+  uint64_t last_connection_number = 0;
+  uint64_t newest_writer_number = 0;
 };
 
 // Notes the volume's size and attachment generation, and returns a new connection.

@@ -3,6 +3,7 @@
 import random
 import socket
 import struct
+import time
 
 import nbd
 import pytest
@@ -19,6 +20,8 @@ OPTION_GO, OPTION_SET_META_CONTEXT = 7, 10
 REPLY_ACK = 1
 REPLY_UNSUPPORTED, REPLY_POLICY, REPLY_INVALID = 2**31 + 1, 2**31 + 2, 2**31 + 3
 REPLY_UNKNOWN = 2**31 + 6
+REQUEST_MAGIC, COMMAND_WRITE = 0x25609513, 1
+IP_MINTTL = 21
 
 
 @pytest.fixture(scope="module")
@@ -138,3 +141,29 @@ def test_invalid_request_magic_closes_the_connection(raw_stream):
     raw_stream.write(bytes(28))
     raw_stream.flush()
     assert struct.unpack(">QH", raw_stream.read())[0] == VOLUME_SIZE
+
+
+def test_delayed_write_of_unreachable_client_does_not_follow_a_reconnection(shared_cluster, uri):
+    with socket.create_connection(("127.0.0.1", shared_cluster.base_port), timeout=20) as abandoned:
+        abandoned.sendall(CLIENT_FLAGS + encode_option(OPTION_EXPORT_NAME, VOLUME_NAME.encode()))
+        with abandoned.makefile("rb") as stream:
+            stream.read(18 + 10)
+        # The socket now drops every packet, as in a partition, and its close is a reset.
+        abandoned.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
+        abandoned.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        reconnected = shared_cluster.connect(VOLUME_NAME)
+        reconnected.pwrite(SECTOR, 0)
+
+        header = struct.pack(">IHHQQI", REQUEST_MAGIC, 0, COMMAND_WRITE, 0, 0, 512)
+        abandoned.sendall(header + b"o" * 512)
+        time.sleep(0.5)
+
+    assert reconnected.pread(512, 0) == SECTOR
+
+
+def test_older_connection_keeps_writing_beside_newer_ones(shared_cluster, connection):
+    for _ in range(3):
+        newer = shared_cluster.connect(VOLUME_NAME)
+        newer.pwrite(b"n" * 512, 0)
+        connection.pwrite(SECTOR, 0)
+        assert newer.pread(512, 0) == SECTOR

@@ -12,7 +12,7 @@ constexpr uint32_t kMaxStringSize = 4096;
 constexpr size_t kExportNamePaddingSize = 124;
 constexpr uint16_t kTransmissionFlags = kHasFlags | kSendFlush | kSendFua | kRotational |
                                         kSendTrim | kSendWriteZeroes | kSendDontFragment |
-                                        kCanMultiConnect | kSendFastZero;
+                                        kSendFastZero;
 
 // Reads the fields of an option. After an error, reads yield zeros and empty strings.
 class OptionParser {
@@ -43,8 +43,12 @@ class OptionParser {
 
 class Handshake {
  public:
-  Handshake(ByteStream& stream, ExportDirectory& exports, std::optional<TlsContext> tls)
-      : stream_(stream), exports_(exports), tls_(std::move(tls)) {}
+  Handshake(ByteStream& stream, ExportDirectory& exports, const GatewayConfig& config,
+            std::optional<TlsContext> tls)
+      : stream_(stream),
+        exports_(exports),
+        transmission_flags_(kTransmissionFlags | (config.allows_multi_conn ? kCanMultiConnect : 0)),
+        tls_(std::move(tls)) {}
 
   Task<Result<NegotiatedExport>> NegotiateExport() {
     Result<> result = co_await ExchangeFlags();
@@ -130,7 +134,7 @@ class Handshake {
     }
     auto volume = co_await exports_.OpenExport(option_data_, export_.client);
     if (!volume) co_return ForwardError(volume);
-    stream_.Send(ConcatenateBytes(Uint64((*volume)->size()), Uint16(kTransmissionFlags)));
+    stream_.Send(ConcatenateBytes(Uint64((*volume)->size()), Uint16(transmission_flags_)));
     if ((client_flags_ & kNoZeroesFlag) == 0) {
       stream_.Send(Payload::FromZeros(kExportNamePaddingSize));
     }
@@ -160,7 +164,7 @@ class Handshake {
     if (!volume) co_return SendError(kReplyUnknownExport, volume.error().message);
 
     SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoExport), Uint64((*volume)->size()),
-                                           Uint16(kTransmissionFlags)));
+                                           Uint16(transmission_flags_)));
     SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoBlockSize), Uint32(kSectorSize),
                                            Uint32(kPreferredBlockSize), Uint32(kMaxPayloadSize)));
     if (is_name_requested) SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoName)) + name);
@@ -218,6 +222,7 @@ class Handshake {
 
   ByteStream& stream_;
   ExportDirectory& exports_;
+  uint16_t transmission_flags_;
   std::optional<TlsContext> tls_;
   Uint32 client_flags_ = 0;
   uint32_t option_ = 0;
@@ -229,8 +234,9 @@ class Handshake {
 }  // namespace
 
 Task<Result<NegotiatedExport>> RunHandshake(ByteStream& stream, ExportDirectory& exports,
+                                            const GatewayConfig& config,
                                             std::optional<TlsContext> tls) {
-  Handshake handshake(stream, exports, std::move(tls));
+  Handshake handshake(stream, exports, config, std::move(tls));
   co_return co_await handshake.NegotiateExport();
 }
 

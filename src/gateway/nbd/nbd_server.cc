@@ -72,9 +72,9 @@ class NbdServer {
     TaskScope scope;
     scope.Spawn(SetPromise(FailWhenDetached(*negotiated->volume), first_result));
     if (negotiated->client) scope.Spawn(SetPromise(FailWhenRevoked(*negotiated), first_result));
-    scope.Spawn(SetPromise(nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_,
-                                                 config_.connection_buffer_size}),
-                           first_result));
+    scope.Spawn(
+        SetPromise(nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_, config_}),
+                   first_result));
     co_return co_await first_result.GetFuture();
   }
 
@@ -90,7 +90,7 @@ class NbdServer {
     const Promise<Result<nbd::NegotiatedExport>> promise;
     const auto negotiated = promise.GetFuture();
     TaskScope scope;
-    scope.Spawn(SetPromise(nbd::RunHandshake(stream, exports_, options_.tls), promise));
+    scope.Spawn(SetPromise(nbd::RunHandshake(stream, exports_, config_, options_.tls), promise));
     if (!negotiated.is_ready()) {
       co_await clock_.WaitFor(negotiated.completed(), config_.handshake_timeout);
     }

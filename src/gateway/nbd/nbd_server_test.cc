@@ -116,6 +116,55 @@ TEST_F(NbdServerTest, ReconnectingDiscardsUnreadWritesOfTheClosedConnection) {
   EXPECT_EQ(received_writes.size(), 1);
 }
 
+TEST_F(NbdServerTest, WriteThatArrivesAfterReconnectionButBeforeTheCloseIsDropped) {
+  const auto abandoned = OpenExport();
+  abandoned->is_acknowledging = false;
+  SendRequest(*OpenExport(), kCommandWrite, kSectorSize, std::string(kSectorSize, 'a'));
+  SendRequest(*abandoned, kCommandTrim, kSectorSize);
+  abandoned->is_closed_by_client = true;
+  SendBytes(*abandoned, {});
+  EXPECT_EQ(received_writes.size(), 1);
+  EXPECT_TRUE(abandoned->is_closed_by_server);
+}
+
+TEST_F(NbdServerTest, ParallelConnectionIsProbedOnce) {
+  const auto older = OpenExport();
+  const auto newer = OpenExport();
+  for (int index = 0; index < 2; ++index) {
+    SendRequest(*newer, kCommandTrim, kSectorSize);
+    SendRequest(*older, kCommandTrim, kSectorSize);
+    EXPECT_EQ(std::exchange(older->to_client, {}), ViewBytes(SimpleReply{}));
+    older->is_acknowledging = false;
+  }
+}
+
+TEST_F(NbdServerTest, ProbeDoesNotCoverConnectionThatOpensDuringIt) {
+  config.gateway.max_connection_count = 3;
+  write_delay = 1s;
+  const auto older = OpenExport();
+  older->is_acknowledging = false;
+  for (int index = 0; index < 2; ++index) {
+    SendRequest(*OpenExport(), kCommandTrim, kSectorSize);
+    SendRequest(*older, kCommandTrim, kSectorSize);
+  }
+  older->is_acknowledging = true;
+  SendBytes(*older, {});
+  older->is_acknowledging = false;
+  world.RunFor(8s);
+  EXPECT_EQ(older->to_client, ConcatenateBytes(SimpleReply{}, SimpleReply{}.magic));
+}
+
+TEST_F(NbdServerTest, WithoutMultiConnOnlyTheNewestWriterContinues) {
+  config.gateway.allows_multi_conn = false;
+  const auto older = OpenExport();
+  const auto newer = OpenExport();
+  for (const auto& connection : {older, newer, older, newer}) {
+    SendRequest(*connection, kCommandTrim, kSectorSize);
+  }
+  EXPECT_EQ(received_writes.size(), 3);
+  EXPECT_TRUE(older->is_closed_by_server);
+}
+
 class StalledClientTest : public NbdServerTest, public testing::WithParamInterface<CommandType> {};
 
 TEST_P(StalledClientTest, DoesNotBlockOtherConnections) {

@@ -156,6 +156,7 @@ struct SimpleReply {
 };
 
 enum ChunkType : uint16_t {
+  kChunkNone = 0,
   kChunkData = 1,
   kChunkHole = 2,
   kChunkBlockStatus = 5,

@@ -18,6 +18,8 @@ constexpr uint64_t kMaxQueuedReplySize = 256 * kKiB;
 constexpr uint64_t kMaxConcurrentRequestCount = 1024;
 // A client that transfers nothing for this long is disconnected if the shared buffer is exhausted.
 constexpr Duration kStallTimeout = 5s;
+// Also bounds the wait of other connections for a write that needs a liveness probe.
+constexpr Duration kProbeTimeout = 10s;
 
 struct Rejection {
   ErrorValue error;
@@ -74,6 +76,10 @@ ErrorValue ToErrorValue(ErrorCode code) {
   return code == ErrorCode::kNoSpace ? kErrorNoSpace : kErrorIo;
 }
 
+std::unexpected<Error> MakeClosedError() {
+  return MakeError(ErrorCode::kUnavailable, "the client closed the connection");
+}
+
 class Transmission {
  public:
   explicit Transmission(const TransmissionOptions& options)
@@ -81,11 +87,12 @@ class Transmission {
         stream_(options.stream),
         volume_(*options.negotiated.volume),
         replies_(stream_, options.negotiated.has_structured_replies),
-        connection_buffer_(options.connection_buffer_size) {}
+        connection_buffer_(options.config.connection_buffer_size) {}
 
   Task<Result<>> ServeRequests() {
     TaskScope monitor_scope;
     monitor_scope.Spawn(CloseOnStall());
+    monitor_scope.Spawn(CloseWhenAbandoned());
     while (true) {
       Request request;
       Result<> result = co_await stream_.ReadExactly(ViewWritableBytes(request));
@@ -99,6 +106,7 @@ class Transmission {
       result = co_await (rejection ? RejectRequest(request, *rejection) : StartRequest(request));
       if (!result) co_return result;
     }
+    is_disconnecting_ = true;
     co_await request_scope_.Join();
     co_return co_await WaitForClient(stream_.Flush(0));
   }
@@ -123,7 +131,7 @@ class Transmission {
   Task<Result<>> StartRequest(Request request) {
     const uint64_t size = GetPayloadSize(request);
     const uint64_t cost =
-        std::max(size, options_.connection_buffer_size / kMaxConcurrentRequestCount);
+        std::max(size, options_.config.connection_buffer_size / kMaxConcurrentRequestCount);
     const bool may_wait = connection_buffer_.available() < cost || IsSharedBufferExhausted();
     Reservation reservation;
     reservation.connection_bytes = co_await connection_buffer_.Acquire(cost);
@@ -131,9 +139,7 @@ class Transmission {
         size <= private_buffer_.available() ? private_buffer_ : options_.shared_buffer;
     reservation.memory = co_await memory.Acquire(size);
     // The client may have reconnected and written newer data while this request was delayed.
-    if (may_wait && !stream_.IsOpen()) {
-      co_return MakeError(ErrorCode::kUnavailable, "the client closed the connection");
-    }
+    if (may_wait && !stream_.IsOpen()) co_return MakeClosedError();
 
     Result<Payload> data;
     if (request.type == kCommandWrite) data = co_await WaitForClient(stream_.ReadPayload(size));
@@ -197,6 +203,27 @@ class Transmission {
     stream_.Close();
   }
 
+  Task<> CloseWhenAbandoned() {
+    const Error error = co_await volume_.RunLivenessProbes([this] { return ProbeClient(); });
+    spdlog::warn("disconnected NBD client {}, which wrote after a newer connection: {}",
+                 stream_.GetPeerAddress(), error.message);
+    stream_.Close();
+  }
+
+  // NBD has no request from the server, but TCP has: the client's host acknowledges data for an
+  // open socket, and resets the connection if the client has closed it.
+  Task<Result<>> ProbeClient() {
+    if (!options_.config.allows_multi_conn) {
+      co_return MakeError(ErrorCode::kDetached, "gateway.multi_conn is false");
+    }
+    co_await replies_.SendNextMagic();
+    stream_.SetDeadline(options_.clock.GetTime() + kProbeTimeout);
+    const Result<> acknowledged = co_await stream_.WaitUntilAcknowledged();
+    stream_.SetDeadline(TimePoint::max());
+    if (!acknowledged || is_disconnecting_ || stream_.IsOpen()) co_return acknowledged;
+    co_return MakeClosedError();
+  }
+
   bool IsSharedBufferExhausted() const {
     return options_.shared_buffer.available() < kMaxPayloadSize;
   }
@@ -210,6 +237,7 @@ class Transmission {
   uint64_t pending_transfer_count_ = 0;
   uint64_t completed_transfer_count_ = 0;
   WaitQueue transfer_started_;
+  bool is_disconnecting_ = false;  // After NBD_CMD_DISC, a client may shut down its sending side.
   TaskScope request_scope_;
 };
 

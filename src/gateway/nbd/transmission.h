@@ -12,7 +12,7 @@ struct TransmissionOptions {
   ByteStream& stream;
   NegotiatedExport& negotiated;
   Semaphore& shared_buffer;  // Counts the bytes of request data over all connections.
-  uint64_t connection_buffer_size = 0;
+  const GatewayConfig& config;
 };
 
 // Serves requests concurrently. Succeeds once every request before NBD_CMD_DISC is answered. Stops
