@@ -55,6 +55,7 @@ struct GatewayDaemonOptions : DaemonOptions {
 struct BmcDaemonOptions : DaemonOptions {
   std::string server_name = "1";
   std::vector<std::string> server_arguments;
+  std::vector<std::string> other_log_files;
 };
 
 struct EtcdDaemonOptions : DaemonOptions {
@@ -193,7 +194,8 @@ Result<> RunBmc(const BmcDaemonOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(credentials.CheckAddress(options.listen_address));
   BmcSimulatorOptions simulator = {.listen_address = options.listen_address,
                                    .tls = credentials.tls(),
-                                   .state_directory = options.directory};
+                                   .state_directory = options.directory,
+                                   .other_log_files = options.other_log_files};
   SPINDOWN_ASSIGN_OR_RETURN(simulator.config, options.config.Apply());
   SPINDOWN_ASSIGN_OR_RETURN(simulator.credentials.password,
                             credentials.GetSecret(kBmcPasswordFile));
@@ -279,6 +281,9 @@ void AddBmcDaemon(Command group) {
   AddListenerOptions(command, options, "Address of the Redfish service.");
   options.config.AddTo(command);
   command.AddOption("--server", options.server_name, "Redfish ID of the server that runs COMMAND.");
+  command.AddOption("--rotate-log", options.other_log_files, "Also rotate this log file.")
+      .SetValueName("FILE")
+      .RequireSingleValue();
   command.AddOption("COMMAND", options.server_arguments, "Command line of a node, after --.");
 }
 

@@ -74,8 +74,16 @@ std::vector<ClusterProcess> ListGatewayProcesses(const ClusterDirectory& directo
 }
 
 ClusterProcess GetBmcProcess(const ClusterDirectory& directory) {
-  return MakeDaemon(directory, "bmc", "bmc", directory.GetBmcAddress(),
-                    {"--dir", directory.GetBmcDirectory(), "--config", directory.GetConfigPath()});
+  std::vector<std::string> arguments = {"--dir",        directory.GetBmcDirectory(),
+                                        "--config",     directory.GetConfigPath(),
+                                        "--rotate-log", directory.GetLogPath("bmc")};
+  for (const auto& processes : {ListEtcdProcesses(directory), ListControllerProcesses(directory),
+                                ListGatewayProcesses(directory)}) {
+    for (const ClusterProcess& process : processes) {
+      arguments.insert(arguments.end(), {"--rotate-log", process.specification.log_path});
+    }
+  }
+  return MakeDaemon(directory, "bmc", "bmc", directory.GetBmcAddress(), arguments);
 }
 
 ClusterProcess GetNodeProcess(const ClusterDirectory& directory, NodeId node) {

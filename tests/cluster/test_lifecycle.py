@@ -1,5 +1,6 @@
 """`cluster up` and `cluster down`."""
 
+import os
 import random
 import signal
 import socket
@@ -22,7 +23,7 @@ def test_data_survives_down_and_up(start_cluster):
 
     cluster.stop()
     assert cluster.list_process_ids() == set()
-    assert "cannot reach a controller" in cluster.run("status", exit_code=1).stderr
+    assert "no controller is running" in cluster.run("status", exit_code=1).stderr
     cluster.stop()
     cluster.start()
     assert cluster.connect("share").pread(MIB, 512) == data
@@ -111,3 +112,17 @@ def test_files_are_private_and_logs_hold_no_secret(start_cluster):
     logs = "".join(cluster.read_logs().values())
     assert cluster.get_token() not in logs
     assert (cluster.credentials_directory / "bmc.password").read_text().strip() not in logs
+
+
+def test_logs_of_running_processes_are_rotated(start_cluster):
+    cluster = start_cluster(nodes=2)
+    paths = list(cluster.directory.glob("logs/*.log"))
+    for path in paths:
+        os.truncate(path, 9 * MIB)
+    wait_until(lambda: all(path.stat().st_size < MIB for path in paths), "all logs are rotated")
+    for path in paths:
+        rotated = path.with_suffix(".log.1").stat()
+        assert rotated.st_size >= 9 * MIB
+        assert rotated.st_mode == path.stat().st_mode
+    cluster.stop()
+    assert "shutting down" in cluster.read_logs()["n01"][:MIB]

@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "hardware/bmc/hosted_server.h"
+#include "hardware/bmc/log_rotation.h"
 #include "hardware/bmc/redfish_service.h"
 #include "http/http_server.h"
 #include "runtime/posix/signal_set.h"
@@ -17,6 +18,8 @@ namespace spindown {
 namespace {
 
 constexpr Duration kSaveInterval = 10s;
+constexpr Duration kLogRotationInterval = 5s;
+constexpr uint64_t kMaxLogFileSize = 8 * kMiB;
 constexpr Duration kExitPollInterval = 10ms;
 constexpr uint64_t kMaxRequestBodySize = 4 * kKiB;
 
@@ -43,6 +46,7 @@ class BmcSimulator {
                                                 }));
     SPINDOWN_RETURN_IF_ERROR(LoadServers());
     tasks_.Spawn(SaveMetersPeriodically());
+    tasks_.Spawn(RotateLogsPeriodically());
     return {};
   }
 
@@ -129,6 +133,18 @@ class BmcSimulator {
     while (true) {
       co_await loop_.clock().SleepFor(kSaveInterval);
       if (const Result<> saved = SaveMeters(); !saved) spdlog::warn("{}", saved.error().message);
+    }
+  }
+
+  Task<> RotateLogsPeriodically() {
+    while (true) {
+      std::vector<std::string> paths = options_.other_log_files;
+      for (const auto& [name, server] : servers_) paths.push_back(server.definition().log_file);
+      for (const std::string& path : paths) {
+        const Result<> rotated = RotateLogFile(path, kMaxLogFileSize);
+        if (!rotated) spdlog::warn("{}", rotated.error().message);
+      }
+      co_await loop_.clock().SleepFor(kLogRotationInterval);
     }
   }
 

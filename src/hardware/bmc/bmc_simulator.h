@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/config/config.h"
 #include "hardware/bmc/redfish.h"
@@ -20,6 +21,8 @@ struct BmcSimulatorOptions {
   // Holds the server definitions (server_definition.h) and the counters of the meters.
   std::filesystem::path state_directory;
   Config config;
+  // The logs of other processes of this host, which are rotated like those of the servers.
+  std::vector<std::string> other_log_files;
 };
 
 // Starts the process of each defined server without the boot delay, or adopts it if it still runs,

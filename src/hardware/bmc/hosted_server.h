@@ -33,6 +33,7 @@ class HostedServer final : private ServerProcess {
   HostedServer(Host host, ServerDefinition definition, const SavedServerMeters& saved);
 
   ServerPowerModel& model() { return model_; }
+  const ServerDefinition& definition() const { return definition_; }
   bool has_process() const { return process_ != nullptr; }
   // True if the last process, also of a previous BMC simulator, ended deliberately.
   bool HasShutDown();
