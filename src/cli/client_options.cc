@@ -11,23 +11,59 @@
 namespace spindown {
 namespace {
 
-Result<ApiClientOptions> ResolveCluster(const ClientOptions& options) {
-  if (!options.endpoints.empty()) {
-    std::vector<std::string> endpoints = absl::StrSplit(options.endpoints, ',');
-    for (std::string& endpoint : endpoints) {
-      if (endpoint.ends_with('/')) endpoint.pop_back();
-      if (endpoint.starts_with("https:") && options.ca_file.empty()) {
-        return MakeError(ErrorCode::kInvalidArgument, "endpoint {} requires --ca-file", endpoint);
-      }
-    }
-    const char* token = std::getenv("SPINDOWN_TOKEN");
-    return ApiClientOptions{.endpoints = endpoints, .token = token != nullptr ? token : ""};
+// Returns `option_value`, or the value of the environment variable if the option is absent.
+std::string ResolveOption(const std::string& option_value, const char* variable_name) {
+  const char* variable_value = std::getenv(variable_name);
+  return option_value.empty() && variable_value != nullptr ? variable_value : option_value;
+}
+
+Result<> LoadCredentials(const std::string& token_file, const std::string& ca_file,
+                         ApiClientOptions& client) {
+  if (!token_file.empty()) {
+    SPINDOWN_ASSIGN_OR_RETURN(client.token, ReadSecret(token_file));
   }
-  if (options.directory.empty()) {
+  if (!ca_file.empty()) {
+    SPINDOWN_ASSIGN_OR_RETURN(client.tls, TlsContext::Load({.ca_certificate = ca_file}));
+  }
+  return {};
+}
+
+// Ignores the credentials in the environment, which belong to a remote cluster.
+Result<ApiClientOptions> ResolveLocalCluster(const ClientOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
+  if (!IsAnyRunning(ListControllerProcesses(directory))) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "no controller is running; `spindown cluster up --dir {}` starts the cluster",
+                     options.directory);
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions client, LoadApiClientOptions(directory));
+  SPINDOWN_RETURN_IF_ERROR(LoadCredentials(options.token_file, options.ca_file, client));
+  return client;
+}
+
+Result<ApiClientOptions> ResolveRemoteCluster(const ClientOptions& options) {
+  ApiClientOptions client = {
+      .endpoints = absl::StrSplit(ResolveOption(options.endpoints, "SPINDOWN_ENDPOINT"), ',',
+                                  absl::SkipEmpty()),
+      .token = ResolveOption("", "SPINDOWN_TOKEN")};
+  if (client.endpoints.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "--dir or --endpoint is required");
   }
-  SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
-  return LoadApiClientOptions(directory);
+  SPINDOWN_RETURN_IF_ERROR(LoadCredentials(ResolveOption(options.token_file, "SPINDOWN_TOKEN_FILE"),
+                                           ResolveOption(options.ca_file, "SPINDOWN_CA_FILE"),
+                                           client));
+  for (std::string& endpoint : client.endpoints) {
+    if (endpoint.ends_with('/')) endpoint.pop_back();
+    SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(endpoint));
+    if (endpoint.starts_with("https:") && !client.tls) {
+      return MakeError(ErrorCode::kInvalidArgument, "endpoint {} requires --ca-file", endpoint);
+    }
+  }
+  if (client.token.empty()) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "--endpoint requires an API token in --token-file or SPINDOWN_TOKEN");
+  }
+  return client;
 }
 
 }  // namespace
@@ -35,30 +71,31 @@ Result<ApiClientOptions> ResolveCluster(const ClientOptions& options) {
 void ClientOptions::AddTo(Command command) {
   command.AddOption("--dir", directory, "Directory of a cluster on this host.")
       .SetValueName("DIR")
-      .SetEnvironmentVariable("SPINDOWN_DIR");
-  command.AddOption("--endpoint", endpoints, "Controller URLs, comma-separated. Overrides --dir.")
-      .SetValueName("URL");
-  command.AddOption("--token-file", token_file, "API token, unless SPINDOWN_TOKEN holds it.")
+      .SetEnvironmentVariable("SPINDOWN_DIR")
+      .MarkAsClientOption();
+  command
+      .AddOption("--endpoint", endpoints,
+                 "Controllers of a remote cluster. Overrides --dir. Default without --dir: "
+                 "$SPINDOWN_ENDPOINT.")
+      .SetValueName("URL[,URL]")
+      .MarkAsClientOption();
+  command
+      .AddOption("--token-file", token_file,
+                 "API token. Default for a remote cluster: $SPINDOWN_TOKEN_FILE, or the token in "
+                 "$SPINDOWN_TOKEN.")
       .SetValueName("FILE")
-      .SetEnvironmentVariable("SPINDOWN_TOKEN_FILE");
-  command.AddOption("--ca-file", ca_file, "CA certificate of an https endpoint.")
+      .MarkAsClientOption();
+  command
+      .AddOption("--ca-file", ca_file,
+                 "CA certificate. Default for a remote cluster: $SPINDOWN_CA_FILE.")
       .SetValueName("FILE")
-      .SetEnvironmentVariable("SPINDOWN_CA_FILE");
-  command.AddFlag("--json", should_print_json, "Print JSON.");
+      .MarkAsClientOption();
+  command.AddFlag("--json", should_print_json, "Print JSON.").MarkAsClientOption();
 }
 
 Result<std::unique_ptr<ApiClient>> ClientOptions::Connect() const {
-  SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions options, ResolveCluster(*this));
-  if (!token_file.empty()) {
-    SPINDOWN_ASSIGN_OR_RETURN(options.token, ReadSecret(token_file));
-  }
-  if (options.token.empty()) {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     "--endpoint requires an API token in --token-file or SPINDOWN_TOKEN");
-  }
-  if (!ca_file.empty()) {
-    SPINDOWN_ASSIGN_OR_RETURN(options.tls, TlsContext::Load({.ca_certificate = ca_file}));
-  }
+  SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions options,
+                            is_remote() ? ResolveRemoteCluster(*this) : ResolveLocalCluster(*this));
   return std::make_unique<ApiClient>(std::move(options));
 }
 

@@ -20,6 +20,7 @@ struct ClientOptions {
   bool should_print_json = false;
 
   void AddTo(Command command);
+  bool is_remote() const { return !endpoints.empty() || directory.empty(); }
 
   Result<std::unique_ptr<ApiClient>> Connect() const;
   Result<ApiJson> Call(const ApiRequest& request) const;

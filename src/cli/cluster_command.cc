@@ -7,6 +7,7 @@
 #include "base/result_macros.h"
 #include "cli/config_options.h"
 #include "deployment/cluster_launcher.h"
+#include "deployment/credentials.h"
 
 namespace spindown {
 namespace {
@@ -77,8 +78,9 @@ Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
   }
   SPINDOWN_RETURN_IF_ERROR(TolerateTimeout(launcher.WaitForVolumes(), is_new_cluster));
   launcher.KeepRunning();
-  fmt::print("The cluster serves NBD on {}. Dashboard and API: {}\n",
-             directory.GetGatewayAddress(0), directory.MakeUrl(directory.GetApiAddress(0)));
+  fmt::print("The cluster serves NBD on {}. Dashboard and API: {}\nDashboard token: {}\n",
+             directory.GetGatewayAddress(0), directory.MakeUrl(directory.GetApiAddress(0)),
+             (directory.GetCredentialsDirectory() / kReadOnlyTokenFile).string());
   return {};
 }
 
@@ -154,8 +156,8 @@ Result<> RunClusterDown(const DownOptions& options) {
 void AddDirectoryOption(Command command, std::string& directory) {
   command.AddOption("--dir", directory, "Directory of the cluster's data, logs and credentials.")
       .SetValueName("DIR")
-      .SetEnvironmentVariable("SPINDOWN_DIR")
-      .Require();
+      .Require()
+      .SetEnvironmentVariable("SPINDOWN_DIR");
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 #include "cli/command.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdio>
 #include <optional>
 
@@ -14,6 +16,7 @@ namespace {
 constexpr int kExitSuccess = 0;
 constexpr int kExitFailure = 1;
 constexpr int kExitUsage = 2;
+constexpr const char* kClientOptionGroup = "client";
 
 template <typename Parser>
 CLI::Validator MakeValidator(Parser parse) {
@@ -36,19 +39,74 @@ std::string NormalizeUnsigned(std::string& text) {
 template <typename T, typename Value>
 constexpr bool kHolds = std::is_same_v<T, Value> || std::is_same_v<T, std::optional<Value>>;
 
-void PrintUsageError(const CLI::App& root, const CLI::ParseError& error) {
-  const CLI::App* command = &root;
-  std::string path = root.get_name();
-  while (!command->get_subcommands().empty()) {
-    command = command->get_subcommands().front();
-    path += " " + command->get_name();
+OptionDescription DescribeOption(const CLI::Option& option) {
+  // With the validator of RequireChoice, CLI11 returns "VALUE_NAME:|first|second".
+  const std::pair<std::string, std::string> type = absl::StrSplit(option.get_type_name(), ":|");
+  return {.name = option.get_name(),
+          .value_name = option.get_expected_max() == 0 ? "" : type.first,
+          .default_value = option.get_default_str(),
+          .help = option.get_description(),
+          .choices = absl::StrSplit(type.second, '|', absl::SkipEmpty()),
+          .is_required = option.get_required(),
+          .is_repeatable = option.get_expected_max() > 1,
+          .is_client_option = option.get_group() == kClientOptionGroup};
+}
+
+std::string GetCommandPath(const CLI::App& command) {
+  const CLI::App* parent = command.get_parent();
+  return (parent != nullptr ? GetCommandPath(*parent) + " " : "") + command.get_name();
+}
+
+CommandDescription DescribeCommand(const CLI::App& command) {
+  CommandDescription description{.name = command.get_name(),
+                                 .path = GetCommandPath(command),
+                                 .help = command.get_description()};
+  for (const CLI::Option* option : command.get_options()) {
+    if (option != command.get_help_ptr()) description.options.push_back(DescribeOption(*option));
   }
-  // CLI11 reports a missing subcommand or option before the misspelled argument that causes it.
-  const std::vector<std::string> unexpected = root.remaining(/*recurse=*/true);
-  fmt::print(stderr, "spindown: {}\nRun `{} --help` for usage.\n",
-             unexpected.empty() ? error.what()
-                                : fmt::format("unexpected argument '{}'", unexpected.front()),
-             path);
+  for (const CLI::App* subcommand : command.get_subcommands({})) {
+    description.subcommands.push_back(DescribeCommand(*subcommand));
+  }
+  return description;
+}
+
+// CLI11 reports a missing subcommand or option before the misspelled argument that causes it.
+std::string DescribeUsageError(const CommandDescription& command,
+                               const std::vector<std::string>& unexpected_arguments,
+                               const CLI::ParseError& error) {
+  std::vector<std::string> names;
+  std::ranges::transform(command.subcommands, std::back_inserter(names), &CommandDescription::name);
+  const std::string choices = fmt::format("expected one of {}", fmt::join(names, ", "));
+  if (unexpected_arguments.empty()) {
+    return names.empty() ? error.what() : "a command is required; " + choices;
+  }
+  const std::string& argument = unexpected_arguments.front();
+  if (!names.empty()) return fmt::format("unknown command '{}'; {}", argument, choices);
+  const std::string name = argument.substr(0, argument.find('='));
+  if (name.starts_with('-') &&
+      std::ranges::count(command.options, name, &OptionDescription::name) > 0) {
+    return fmt::format("{} must follow `{}`", name, command.path);
+  }
+  return fmt::format("unexpected argument '{}'", argument);
+}
+
+void PrintUsageError(const CLI::App& root, const CLI::ParseError& error) {
+  const CLI::App* selected = &root;
+  while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+  const CommandDescription command = DescribeCommand(*selected);
+  fmt::print(stderr, "spindown: {}\nUsage: {}\nRun `{} --help` for details.\n",
+             DescribeUsageError(command, root.remaining(/*recurse=*/true), error),
+             FormatUsage(command), command.path);
+}
+
+// Rewrites `help COMMAND` as `COMMAND --help`, and returns the reverse order that CLI11 requires.
+std::vector<std::string> PrepareArguments(std::vector<std::string> arguments) {
+  if (!arguments.empty() && arguments.front() == "help") {
+    arguments.erase(arguments.begin());
+    arguments.emplace_back("--help");
+  }
+  std::ranges::reverse(arguments);
+  return arguments;
 }
 
 }  // namespace
@@ -69,10 +127,11 @@ Option& Option::RequireRange(double minimum, double maximum) {
 }
 
 Option& Option::RequireChoice(const std::vector<std::string>& choices) {
-  option_->check(MakeValidator([choices](std::string_view text) {
+  CLI::Validator validator = MakeValidator([choices](std::string_view text) {
     return ParseChoice(text, std::vector<std::string_view>(choices.begin(), choices.end()));
-  }));
-  return SetValueName(fmt::to_string(fmt::join(choices, "|")));
+  });
+  option_->check(validator.description(fmt::format("|{}", fmt::join(choices, "|"))));
+  return *this;
 }
 
 Option& Option::RequirePathSegment() {
@@ -99,7 +158,12 @@ Option& Option::SetValueName(const std::string& name) {
 }
 
 Option& Option::SetEnvironmentVariable(const std::string& name) {
-  option_->envname(name);
+  option_->envname(name)->default_str("$" + name);
+  return *this;
+}
+
+Option& Option::MarkAsClientOption() {
+  option_->group(kClientOptionGroup);
   return *this;
 }
 
@@ -149,30 +213,18 @@ void Command::SetAction(Action action) {
   });
 }
 
-CommandDescription Command::Describe() const {
-  CommandDescription description{.name = app_->get_name(), .help = app_->get_description()};
-  for (const CLI::Option* option : app_->get_options()) {
-    if (option == app_->get_help_ptr()) continue;
-    description.options.push_back(
-        {.name = option->get_name(),
-         .value_name = option->get_expected_max() == 0 ? "" : option->get_type_name(),
-         .default_value = option->get_default_str(),
-         .help = option->get_description(),
-         .is_required = option->get_required()});
-  }
-  for (CLI::App* subcommand : app_->get_subcommands({})) {
-    description.subcommands.push_back(Command(*subcommand).Describe());
-  }
-  return description;
-}
+CommandDescription Command::Describe() const { return DescribeCommand(*app_); }
 
 int RunCommandLine(int argument_count, const char* const* arguments,
                    const std::function<void(Command root)>& add_commands) {
   CLI::App app("Block storage cluster that puts idle disks and servers to sleep.", "spindown");
-  app.set_version_flag("--version", "spindown " SPINDOWN_VERSION);
+  app.set_version_flag("--version", "spindown " SPINDOWN_VERSION, "Print the version.");
+  app.formatter_fn([](const CLI::App* command, const std::string&, CLI::AppFormatMode) {
+    return FormatHelp(DescribeCommand(*command));
+  });
   add_commands(Command(app));
   try {
-    app.parse(argument_count, arguments);
+    app.parse(PrepareArguments({arguments + 1, arguments + argument_count}));
   } catch (const CLI::Success& request) {
     app.exit(request);
   } catch (const CLI::RuntimeError& error) {

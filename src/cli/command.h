@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cli/command_description.h"
 
 namespace CLI {
 class App;
@@ -34,24 +35,11 @@ class Option {
   Option& SetValueName(const std::string& name);
   // Takes the value from the environment variable `name` if the option is absent.
   Option& SetEnvironmentVariable(const std::string& name);
+  // Documents the option apart from those that are specific to its command.
+  Option& MarkAsClientOption();
 
  private:
   CLI::Option* option_;
-};
-
-struct OptionDescription {
-  std::string name;        // "--size", or "NAME" for a positional argument.
-  std::string value_name;  // Empty for a flag or a positional argument.
-  std::string default_value;
-  std::string help;
-  bool is_required = false;
-};
-
-struct CommandDescription {
-  std::string name;
-  std::string help;
-  std::vector<OptionDescription> options;
-  std::vector<CommandDescription> subcommands;
 };
 
 // A non-owning handle of a command. A command has either subcommands or an action.

@@ -10,28 +10,43 @@ namespace {
 
 constexpr std::string_view kConventions =
     "Exit codes are 0 for success, 1 for failure and 2 for invalid usage. Errors and progress go\n"
-    "to standard error. The size suffixes K, M, G and T are powers of 1,024. The environment\n"
-    "variables SPINDOWN_DIR, SPINDOWN_TOKEN_FILE and SPINDOWN_CA_FILE supply defaults for the\n"
-    "cluster directory, the token file and the CA file.";
+    "to standard error. The size suffixes K, M, G and T are powers of 1,024.";
+constexpr std::string_view kClientOptionScope =
+    "The commands status, volume, power, node, disk, events and replay call the HTTP API, and\n"
+    "accept these options.";
 
-// Returns `command` and its descendants in depth-first order, each named by its full path.
+// Returns `command` and its descendants in depth-first order.
 std::vector<CommandDescription> FlattenCommands(const CommandDescription& command) {
   std::vector<CommandDescription> commands = {command};
-  for (CommandDescription subcommand : command.subcommands) {
-    subcommand.name = command.name + " " + subcommand.name;
+  for (const CommandDescription& subcommand : command.subcommands) {
     std::ranges::move(FlattenCommands(subcommand), std::back_inserter(commands));
   }
   return commands;
 }
 
-std::string FormatOptionSyntax(const OptionDescription& option) {
-  return option.value_name.empty() ? option.name : option.name + " " + option.value_name;
-}
+struct ManualSection {
+  std::string heading;
+  std::string usage;
+  std::string help;
+  std::vector<OptionDescription> options;
+};
 
-std::string FormatOptionHelp(const OptionDescription& option) {
-  if (option.is_required) return option.help + " Required.";
-  if (option.default_value.empty()) return option.help;
-  return fmt::format("{} Default: {}.", option.help, option.default_value);
+// Returns a section for the client options, and one for each command that has an action.
+std::vector<ManualSection> ListSections(const CommandDescription& root) {
+  std::vector<ManualSection> sections = {
+      {.heading = "Client options", .help = std::string(kClientOptionScope)}};
+  for (const CommandDescription& command : FlattenCommands(root)) {
+    if (!command.subcommands.empty()) continue;
+    ManualSection section = {
+        .heading = command.path, .usage = FormatUsage(command), .help = command.help};
+    std::vector<OptionDescription> client_options;
+    for (const OptionDescription& option : command.options) {
+      (option.is_client_option ? client_options : section.options).push_back(option);
+    }
+    if (!client_options.empty()) sections.front().options = std::move(client_options);
+    sections.push_back(std::move(section));
+  }
+  return sections;
 }
 
 std::string EscapeRoff(const std::string& text) {
@@ -47,10 +62,10 @@ void PrintManPage(const CommandDescription& root) {
       ".TH SPINDOWN 1\n.SH NAME\nspindown \\- {}\n.SH SYNOPSIS\n.B spindown\n"
       "COMMAND [OPTION]...\n.SH DESCRIPTION\n{}\n.SH COMMANDS\n",
       root.help, kConventions);
-  for (const CommandDescription& command : FlattenCommands(root)) {
-    if (!command.subcommands.empty()) continue;
-    fmt::print(".SS {}\n{}\n", EscapeRoff(command.name), EscapeRoff(command.help));
-    for (const OptionDescription& option : command.options) {
+  for (const ManualSection& section : ListSections(root)) {
+    fmt::print(".SS {}\n{}\n", EscapeRoff(section.usage.empty() ? section.heading : section.usage),
+               EscapeRoff(section.help));
+    for (const OptionDescription& option : section.options) {
       fmt::print(".TP\n.B {}\n{}\n", EscapeRoff(FormatOptionSyntax(option)),
                  EscapeRoff(FormatOptionHelp(option)));
     }
@@ -60,11 +75,11 @@ void PrintManPage(const CommandDescription& root) {
 
 void PrintCommandReference(const CommandDescription& root) {
   fmt::print("# Commands\n\n<!-- `make docs` generates this file. -->\n\n{}\n", kConventions);
-  for (const CommandDescription& command : FlattenCommands(root)) {
-    if (!command.subcommands.empty()) continue;
-    fmt::print("\n## {}\n\n{}\n", command.name, command.help);
-    if (!command.options.empty()) fmt::print("\n| Argument | Meaning |\n| --- | --- |\n");
-    for (const OptionDescription& option : command.options) {
+  for (const ManualSection& section : ListSections(root)) {
+    fmt::print("\n## {}\n\n{}\n", section.heading, section.help);
+    if (!section.usage.empty()) fmt::print("\n    {}\n", section.usage);
+    if (!section.options.empty()) fmt::print("\n| Argument | Meaning |\n| --- | --- |\n");
+    for (const OptionDescription& option : section.options) {
       fmt::print("| `{}` | {} |\n", EscapeTableCell(FormatOptionSyntax(option)),
                  EscapeTableCell(FormatOptionHelp(option)));
     }
@@ -87,21 +102,34 @@ void PrintSettingReference(const CommandDescription& /*root*/) {
   }
 }
 
+void PrintCandidates(const std::string& context, const std::vector<std::string>& words) {
+  fmt::print("    ['{}']='{}'\n", context, fmt::join(words, " "));
+}
+
 void PrintBashCompletion(const CommandDescription& root) {
   fmt::print("_complete_spindown() {{\n  local -A candidates=(\n");
   for (const CommandDescription& command : FlattenCommands(root)) {
     std::vector<std::string> words = {"--help"};
     for (const auto& subcommand : command.subcommands) words.push_back(subcommand.name);
     for (const OptionDescription& option : command.options) {
-      if (option.name.starts_with('-')) words.push_back(option.name);
+      if (option.is_positional()) {
+        words.insert(words.end(), option.choices.begin(), option.choices.end());
+        continue;
+      }
+      words.push_back(option.name);
+      // Without choices, Bash completes the value as a file name.
+      if (!option.value_name.empty())
+        PrintCandidates(command.path + " " + option.name, option.choices);
     }
-    fmt::print("    ['{}']='{}'\n", command.name, fmt::join(words, " "));
+    PrintCandidates(command.path, words);
   }
   fmt::print("{}", R"script(  )
   local path=spindown word
   for word in "${COMP_WORDS[@]:1:COMP_CWORD-1}"; do
-    if [[ -n ${candidates["$path $word"]-} ]]; then path+=" $word"; fi
+    if [[ $word != -* && -n ${candidates["$path $word"]-} ]]; then path+=" $word"; fi
   done
+  word=${COMP_WORDS[COMP_CWORD - 1]}
+  if [[ -n ${candidates["$path $word"]+defined} ]]; then path+=" $word"; fi
   mapfile -t COMPREPLY < <(compgen -W "${candidates[$path]}" -- "${COMP_WORDS[COMP_CWORD]}")
 }
 complete -o default -F _complete_spindown spindown

@@ -30,7 +30,7 @@ Result<> ListNodes(const ClientOptions& options) {
 }
 
 Result<> AddNode(const ClientOptions& options) {
-  if (!options.endpoints.empty()) {
+  if (options.is_remote()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "`node add` requires --dir; on another host, run `spindown daemon node`");
   }
@@ -64,7 +64,7 @@ Result<> RemoveNode(const NodeCommandOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(options.CallAndPrint(
       {.method = "DELETE", .target = GetNodeTarget(options.name), .is_idempotent = false},
       [&](const ApiJson&) { fmt::print("Removed node {}.\n", options.name); }));
-  if (!options.endpoints.empty()) return {};
+  if (options.is_remote()) return {};
   SPINDOWN_ASSIGN_OR_RETURN(const NodeId node, ParseNodeName(options.name));
   SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
   return UndefineNode(directory, node);
@@ -116,14 +116,14 @@ Result<> RestartNodesInTurn(const ClientOptions& options) {
 void AddNodeCommand(Command root) {
   const Command group = root.AddSubcommand("node", "Manage storage servers.");
   AddClientCommand(group, "list", ListNodes, "List the nodes.");
-  AddClientCommand(group, "add", AddNode,
-                   "Start one more node (--dir), or reserve a name for one (--endpoint).");
+  AddClientCommand(group, "add", AddNode, "Start one more node in a cluster on this host.");
   auto drain = AddNamedCommand(group, "drain", DrainNode, "Migrate all data away from a node.");
   drain.command.AddFlag("--no-wait", drain.options.should_return_immediately,
                         "Return before the migration has finished.");
   AddNamedCommand(group, "undrain", UndrainNode, "Let a drained node hold data again.");
   AddNamedCommand(group, "remove", RemoveNode,
-                  "Declare a drained or failed node destroyed. It can never rejoin.");
+                  "Remove a node permanently. Drains a working node first, and declares a failed "
+                  "one destroyed.");
   AddNamedCommand(group, "restart", RestartNode, "Power-cycle a node and wait until it rejoins.");
   AddClientCommand(group, "rolling-restart", RestartNodesInTurn,
                    "Restart each powered node, once every volume has all its copies.");

@@ -1,3 +1,4 @@
+#include "base/config/policy_config.h"
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "cli/client_commands.h"
@@ -170,15 +171,17 @@ void AddPowerCommand(Command root) {
 
   auto report = AddClientCommand(group, "report", ReportEnergy,
                                  "Show energy and the estimated saving by server and by volume.");
-  report.command.AddOption("--from", report.options.first_date, "First day, in UTC.")
+  report.command
+      .AddOption("--from", report.options.first_date,
+                 "First day, in UTC. Default: 29 days before the last.")
       .SetValueName("YYYY-MM-DD");
-  report.command.AddOption("--to", report.options.last_date, "Last day, in UTC.")
+  report.command.AddOption("--to", report.options.last_date, "Last day, in UTC. Default: today.")
       .SetValueName("YYYY-MM-DD");
   report.command.AddFlag("--csv", report.options.should_print_csv, "Print CSV.");
 
   auto policy = AddClientCommand(group, "policy", SetPolicy, "Change the power policy online.");
-  policy.command
-      .AddOption("NAME", policy.options.name, "always-on, idle-timeout, offload or adaptive.")
+  policy.command.AddOption("NAME", policy.options.name, "Power policy.")
+      .RequireChoice({kPolicyNames.begin(), kPolicyNames.end()})
       .Require();
 }
 

@@ -21,9 +21,6 @@
 namespace spindown {
 namespace {
 
-constexpr auto kPolicyNames =
-    std::to_array<const char*>({"always-on", "idle-timeout", "offload", "adaptive"});
-
 struct SimulateOptions {
   WorkloadOptions workload;
   ConfigOptions config;

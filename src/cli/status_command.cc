@@ -7,7 +7,7 @@ namespace spindown {
 namespace {
 
 std::string FormatRepair(const ApiJson& repair) {
-  return fmt::format("{} volumes degraded, {} migrating, {} bytes left to copy",
+  return fmt::format("{} volumes degraded, {} migrating, {} left to copy",
                      FormatValue(repair.at("degraded_volume_count")),
                      FormatValue(repair.at("migrating_volume_count")),
                      FormatSizeValue(repair.at("remaining_bytes")));

@@ -128,7 +128,10 @@ void AddSizeOption(ClientCommand<VolumeOptions> added) {
 
 Option AddClassOption(ClientCommand<VolumeOptions> added, const std::string& name) {
   constexpr auto kClassNames = GetEnumNames(VolumeClass{});
-  return added.command.AddOption(name, added.options.volume_class, "How deeply it may sleep.")
+  return added.command
+      .AddOption(name, added.options.volume_class,
+                 "A standard volume may spin down, a latency volume never sleeps, and the servers "
+                 "of an archive may power off.")
       .RequireChoice({kClassNames.begin(), kClassNames.end()});
 }
 
@@ -145,7 +148,7 @@ void AddVolumeCommand(Command root) {
   auto create = AddNamedCommand(group, "create", CreateVolume,
                                 "Create a thin-provisioned volume and print its NBD URI.");
   AddSizeOption(create);
-  AddClassOption(create, "--class");
+  AddClassOption(create, "--class").SetValueName("CLASS");
   create.command.AddOption("--replicas", create.options.replica_count, "Homes of each extent.")
       .RequireRange(2, 3);
   create.command.AddFlag("--preallocate", create.options.should_preallocate,

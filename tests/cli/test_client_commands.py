@@ -66,3 +66,12 @@ def test_endpoint_requires_a_token_with_sufficient_permissions(shared_cluster):
     assert "token" in run_spindown("status", endpoint, exit_code=1).stderr
     assert json.loads(run_spindown("node", "list", "--json", endpoint, token).stdout)["nodes"]
     assert "token" in run_spindown("power", "restore", endpoint, token, exit_code=1).stderr
+
+
+def test_environment_of_a_remote_cluster_does_not_affect_dir(shared_cluster, monkeypatch):
+    token_path = shared_cluster.credentials_directory / "read-only.token"
+    monkeypatch.setenv("SPINDOWN_ENDPOINT", shared_cluster.get_status()["leader_url"])
+    monkeypatch.setenv("SPINDOWN_TOKEN_FILE", str(token_path))
+    run_spindown("status")
+    run_spindown("power", "restore", exit_code=1)
+    shared_cluster.run("power", "restore")

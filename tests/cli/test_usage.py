@@ -11,13 +11,18 @@ from harness.commands import REPOSITORY_ROOT, run_program, run_spindown
 def test_version_and_help_go_to_standard_output():
     assert re.fullmatch(r"spindown \d+\.\d+\.\d+\n", run_spindown("--version").stdout)
     assert "--size" in run_spindown("volume", "create", "--help").stdout
+    assert "--size" in run_spindown("help", "volume", "create").stdout
+    assert "office-week" in run_spindown("simulate", "--help").stdout
 
 
 @pytest.mark.parametrize(
     "command_line, expected_message",
     [
-        ("", "subcommand is required"),
-        ("volume creat", "unexpected argument 'creat'"),
+        ("", "a command is required; expected one of cluster, status"),
+        ("volume creat", "unknown command 'creat'; expected one of create, list"),
+        ("volume create v 1G", "Usage: spindown volume create NAME --size SIZE"),
+        ("--dir=cluster status", "--dir must follow `spindown status`"),
+        ("status --endpoint 127.0.0.1:1", "is neither http://HOST"),
         ("volume create v", "--size is required"),
         ("volume create v --size 10X", "'10X' is not a size"),
         ("volume create v --size 1G --class fast", "not one of standard, latency, archive"),
@@ -79,7 +84,14 @@ def test_generated_documentation_is_current(page, path):
 
 
 @pytest.mark.parametrize(
-    "words, expected", [("vol", "volume"), ("power sh", "shed"), ("volume create v --si", "--size")]
+    "words, expected",
+    [
+        ("vol", "volume"),
+        ("power sh", "shed"),
+        ("volume create v --si", "--size"),
+        ("volume create v --size 1G --class a", "archive"),
+        ("power policy of", "offload"),
+    ],
 )
 def test_bash_completion(words, expected):
     script = run_spindown("manual", "bash-completion").stdout

@@ -4,6 +4,9 @@
 
 namespace spindown {
 
+inline constexpr std::initializer_list<std::string_view> kPolicyNames = {
+    "always-on", "idle-timeout", "offload", "adaptive"};
+
 struct PolicyConfig {
   std::string name = "adaptive";
   double target_percentile = 99;
@@ -27,8 +30,7 @@ struct PolicyConfig {
   uint32_t stripe_width = 1;
 
   void VisitSettings(SettingVisitor& visitor) {
-    visitor.VisitText("policy.name", name, {"always-on", "idle-timeout", "offload", "adaptive"},
-                      "Power policy.");
+    visitor.VisitText("policy.name", name, kPolicyNames, "Power policy.");
     visitor.VisitNumber("policy.target_percentile", target_percentile, {50, 100},
                         "Percentage of reads that must complete within policy.target_latency_ms.");
     visitor.VisitDuration("policy.target_latency_ms", target_latency, {1ms, 10min},
