@@ -11,6 +11,8 @@ namespace {
 // A disk fails after this many consecutive slices of at least this duration.
 constexpr uint32_t kMaxSlowSliceCount = 16;
 constexpr Duration kSlowSliceDuration = 500ms;
+// The typical part of a client read's latency that is spent outside the disk.
+constexpr Duration kReadNetworkTime = 700us;
 // Prevents the overflow of a deadline.
 constexpr Duration kMaxIdleTimeout = std::chrono::years(10);
 
@@ -24,6 +26,10 @@ DiskMechanism::AccessAwaiter::AccessAwaiter(DiskMechanism& mechanism,
   priority = std::min(priority, IoPriority::kBackground);  // A peer can send any value.
   mechanism.usage_.access_counts[std::to_underlying(priority)] += ranges.size();
   request_.arrival_time = mechanism.clock_.GetTime();
+  if (priority == IoPriority::kClientRead) {
+    request_.deadline = request_.arrival_time + mechanism.enclosure_.config.policy.target_latency -
+                        kReadNetworkTime;
+  }
   mechanism.scheduler_->Enqueue(request_, ranges, base_offset, priority);
   if (!mechanism.slice_) mechanism.StartSlice();
 }

@@ -10,6 +10,8 @@ namespace {
 // The longest time that a priority gets no service, indexed by IoPriority.
 constexpr std::array<Duration, 4> kStarvationLimits = {Duration::max(), 12ms, 100ms, 500ms};
 constexpr uint32_t kMaxBypassCount = 64;
+// A longer queue is an overload, in which throughput matters most.
+constexpr size_t kMaxDeadlineQueueLength = 8;
 constexpr Duration kAnticipationTime = 25ms;
 
 // How deferred requests are served while appends keep arriving. Urgent reclaim frees the space that
@@ -112,30 +114,73 @@ size_t DiskScheduler::SelectQueue() const {
 }
 
 DiskScheduler::Candidate DiskScheduler::FindNearest(Queue& queue) const {
-  const Duration rotation_time = geometry_.rotation_time();
-  const Duration head_angle = (time_.time_since_epoch() + initial_angle_) % rotation_time;
+  const HeadState head = GetHeadState(head_track_, time_);
   uint32_t remaining_count = queue.bypass_count < kMaxBypassCount ? window_size_ : 1;
   Candidate nearest;
   for (Waiter& waiter : queue.requests) {
     DiskRequest& request = GetRequest(waiter);
     if (request.arrival_time > time_) break;
     for (size_t index = request.transfers.size(); index-- > 0;) {
-      DiskRequest::Transfer& transfer = request.transfers[index];
-      const Duration seek_time = geometry_.GetSeekTime(head_track_, transfer.position.track);
-      Duration positioning_time = transfer.position.angle - head_angle;
-      const Duration ready_time = std::max(seek_time, request.arrival_time + 1us - time_);
-      while (positioning_time < ready_time) positioning_time += rotation_time;
-      if (positioning_time < nearest.positioning_time) {
-        nearest = {&request, &transfer, seek_time, positioning_time};
-      }
-      if (--remaining_count == 0 || positioning_time == Duration::zero()) return nearest;
+      const Candidate candidate = BuildCandidate(head, request, request.transfers[index]);
+      if (candidate.positioning_time < nearest.positioning_time) nearest = candidate;
+      if (--remaining_count == 0 || nearest.positioning_time == Duration::zero()) return nearest;
     }
   }
   return nearest;
 }
 
+DiskScheduler::Candidate DiskScheduler::FindFewestDeadlineMisses(Queue& queue) const {
+  const HeadState head = GetHeadState(head_track_, time_);
+  absl::InlinedVector<Candidate, kMaxDeadlineQueueLength> candidates;
+  for (Waiter& waiter : queue.requests) {
+    DiskRequest& request = GetRequest(waiter);
+    if (request.arrival_time > time_) break;
+    for (DiskRequest::Transfer& transfer : request.transfers) {
+      if (candidates.size() == kMaxDeadlineQueueLength) return FindNearest(queue);
+      candidates.push_back(BuildCandidate(head, request, transfer));
+    }
+  }
+  const auto meets_deadline = [&](const HeadState& start, const Candidate& read) {
+    return PredictCompletion(start, BuildCandidate(start, *read.request, *read.transfer)).time <=
+           read.request->deadline;
+  };
+  return *std::ranges::min_element(candidates, {}, [&](const Candidate& first) {
+    const HeadState next_head = PredictCompletion(head, first);
+    const auto miss_count = std::ranges::count_if(candidates, [&](const Candidate& other) {
+      return other.request != first.request && meets_deadline(head, other) &&
+             !meets_deadline(next_head, other);
+    });
+    return std::pair(miss_count, first.positioning_time);
+  });
+}
+
+DiskScheduler::HeadState DiskScheduler::GetHeadState(int64_t track, TimePoint time) const {
+  return {{track, (time.time_since_epoch() + initial_angle_) % geometry_.rotation_time()}, time};
+}
+
+DiskScheduler::Candidate DiskScheduler::BuildCandidate(const HeadState& head, DiskRequest& request,
+                                                       DiskRequest::Transfer& transfer) const {
+  const Duration seek_time = geometry_.GetSeekTime(head.position.track, transfer.position.track);
+  const Duration ready_time = std::max(seek_time, request.arrival_time + 1us - head.time);
+  Duration positioning_time = transfer.position.angle - head.position.angle;
+  while (positioning_time < ready_time) positioning_time += geometry_.rotation_time();
+  return {&request, &transfer, seek_time, positioning_time};
+}
+
+DiskScheduler::HeadState DiskScheduler::PredictCompletion(const HeadState& head,
+                                                          const Candidate& candidate) const {
+  const DiskRequest::Transfer& transfer = *candidate.transfer;
+  const PlatterPosition end = geometry_.LocateSector(transfer.sector + transfer.sector_count);
+  return {end, head.time + candidate.positioning_time +
+                   geometry_.GetTransferTime(transfer.position, end)};
+}
+
 DiskRequest* DiskScheduler::ServeUninterrupted(Queue& queue) {
-  return TransferSectors(queue, FindNearest(queue), slice_duration_);
+  const bool uses_deadlines = GetRequest(queue.requests.front()).deadline != TimePoint::max() &&
+                              queue.bypass_count < kMaxBypassCount;
+  return TransferSectors(queue,
+                         uses_deadlines ? FindFewestDeadlineMisses(queue) : FindNearest(queue),
+                         slice_duration_);
 }
 
 DiskRequest* DiskScheduler::ServeUntil(Queue& queue, TimePoint deadline) {

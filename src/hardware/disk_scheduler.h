@@ -19,6 +19,7 @@ struct DiskRequest : Waiter {
   };
 
   TimePoint arrival_time;
+  TimePoint deadline = TimePoint::max();  // A client read that completes later is slow.
   bool is_in_log = false;
   absl::InlinedVector<Transfer, 1> transfers;  // The remaining ones, in descending sector order.
 };
@@ -37,6 +38,8 @@ struct DiskSlice {
 // Priorities are strict, except that a starved one gets a slice. Within a priority, the transfer
 // with the shortest positioning time among the oldest disk.scheduler_window goes first. Reclaim and
 // background requests also yield during their rotational delay. A seek is never interrupted.
+// In a short queue of client reads, the read that makes the fewest others miss their deadlines
+// goes first.
 //
 // While appends keep arriving, the head stays over the log between them: reclaim and background
 // requests for homes are deferred, and served in short bursts.
@@ -61,6 +64,10 @@ class DiskScheduler {
     TimePoint waiting_since;    // The last transfer, or the arrival at an empty queue.
     uint32_t bypass_count = 0;  // Transfers that have overtaken the oldest one.
   };
+  struct HeadState {
+    PlatterPosition position;
+    TimePoint time;
+  };
   struct Candidate {
     DiskRequest* request = nullptr;
     DiskRequest::Transfer* transfer = nullptr;
@@ -73,6 +80,11 @@ class DiskScheduler {
   bool IsStarved(size_t queue_index) const;
   size_t SelectQueue() const;
   Candidate FindNearest(Queue& queue) const;
+  Candidate FindFewestDeadlineMisses(Queue& queue) const;
+  HeadState GetHeadState(int64_t track, TimePoint time) const;
+  Candidate BuildCandidate(const HeadState& head, DiskRequest& request,
+                           DiskRequest::Transfer& transfer) const;
+  HeadState PredictCompletion(const HeadState& head, const Candidate& candidate) const;
   DiskRequest* ServeUninterrupted(Queue& queue);
   DiskRequest* ServeUntil(Queue& queue, TimePoint deadline);
   // Returns the candidate's request if this completed it.

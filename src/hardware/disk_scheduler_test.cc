@@ -95,6 +95,22 @@ TEST(DiskSchedulerTest, ClientReadsGoFirstButDoNotStarveBackgroundWork) {
   EXPECT_NEAR(slice.end_time.time_since_epoch() / 1.0ms, 515, 15);
 }
 
+TEST(DiskSchedulerTest, NearerReadYieldsOnlyToDeadlineThatCanBeMet) {
+  for (const auto& [deadline, should_yield] :
+       {std::pair(2ms, false), std::pair(8ms, true), std::pair(40ms, false)}) {
+    DiskScheduler scheduler({}, 0);
+    const DiskGeometry geometry(ResolveDiskProfile({}));
+    const uint64_t first_home_offset = ResolveDiskProfile({}).log_capacity;
+    ASSERT_EQ(geometry.MapToSector(first_home_offset), 0);  // Passes the head after 6 ms.
+    DiskRequest distant{.deadline = TimePoint(deadline)};
+    DiskRequest near{.deadline = TimePoint(40ms)};
+    const std::vector<ByteRange> ranges = {{0, 4 * kKiB}};
+    scheduler.Enqueue(distant, ranges, first_home_offset, IoPriority::kClientRead);
+    scheduler.Enqueue(near, ranges, 0, IoPriority::kClientRead);
+    EXPECT_EQ(scheduler.PlanSlice().completed_request, should_yield ? &distant : &near);
+  }
+}
+
 TEST(DiskSchedulerTest, SequentialStreamDoesNotStarveADistantRequest) {
   DiskScheduler scheduler({}, 0);
   DiskRequest distant;
