@@ -5,12 +5,11 @@
 #include "gateway/volume_session.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
+#include "rpc/volume_messages.h"
 
 namespace spindown {
 namespace {
 
-// Longer than a spin-down plus a spin-up, because a manager executes each duplicate of a read.
-constexpr Duration kFirstReadTimeout = 20s;
 // One metadata read can time out while etcd replaces a paused leader.
 constexpr int kMaxLookupCount = 3;
 

@@ -9,6 +9,9 @@ namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kMaxReadAheadFactor = 8;
+// A miss that has waited longer for its disk is refused. Otherwise an overloaded disk serves only
+// reads that the gateway has already resent, and the overload outlasts its cause.
+constexpr Duration kMaxMissQueueTime = kFirstReadTimeout - 3s;
 
 }  // namespace
 
@@ -52,10 +55,17 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
   BlockCache& cache = volume_.host.cache;
   Semaphore& slots = volume_.FindRun(range.offset).homes().front().status->miss_slots;
   const bool must_wait = slots.available() == 0;
+  const TimePoint queue_deadline =
+      must_wait ? volume_.clock.GetTime() + kMaxMissQueueTime : TimePoint::max();
   const Semaphore::Permit permit = co_await slots.Acquire();
   if (std::optional<Payload> cached =
           must_wait ? cache.Read(volume_.cache_owner, range) : std::nullopt) {
     co_return {.data = *std::move(cached)};
+  }
+  if (volume_.clock.GetTime() > queue_deadline) {
+    volume_.RecordProbe("manager.queued_read_refused");
+    co_return {.data = MakeError(ErrorCode::kTimeout, "a home disk of volume {} is overloaded",
+                                 volume_.id())};
   }
 
   const auto covering_fill = std::ranges::find_if(

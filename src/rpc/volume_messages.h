@@ -16,6 +16,10 @@ namespace spindown {
 // Bounds a read and a write of data. The gateway splits larger client requests.
 inline constexpr uint64_t kMaxVolumeRequestSize = kMiB;
 
+// The gateway resends a read after this time at the earliest. It is longer than a spin-down plus a
+// spin-up, because a manager executes each duplicate.
+inline constexpr Duration kFirstReadTimeout = 20s;
+
 struct OpenVolumeResponse {
   uint64_t size = 0;
   uint64_t attachment_generation = 0;
