@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <vector>
 
 #include "rpc/control_messages.h"
 #include "runtime/runtime.h"
@@ -34,6 +35,7 @@ struct DiskStatus {
   // timeouts, and the retries would lengthen it further.
   Semaphore miss_slots{256};
   uint32_t outstanding_read_count = 0;
+  TimePoint last_client_read_time;
   TimePoint slow_until;         // A read was overdue.
   TimePoint unreachable_until;  // A request failed.
 
@@ -52,20 +54,27 @@ struct DiskStatus {
   }
 };
 
+// Keeps a DiskStatus only for the disks that were looked up, so that an update of any other disk
+// costs little time and memory.
 class ClusterView {
  public:
   explicit ClusterView(Runtime& runtime) : runtime_(runtime) {}
 
-  void UpdateNodes(std::span<const NodeView> nodes);
+  // Returns the disks whose DiskStatus has changed.
+  std::vector<DiskId> UpdateNodes(std::span<const NodeView> nodes);
 
   // The reference stays valid and current. An unknown disk is reported as off.
   DiskStatus& GetDisk(DiskId id);
-  const std::map<DiskId, DiskStatus>& disks() const { return disks_; }
+  std::vector<DiskId> ListDisks() const;
   // The capacity of the smallest log. Records are sized for it, so that they fit in every log.
   uint64_t min_log_capacity() const { return min_log_capacity_; }
 
  private:
+  // Returns true if `disk` has changed.
+  bool ApplyView(const NodeView& node, DiskStatus& disk);
+
   Runtime& runtime_;
+  std::vector<NodeView> nodes_;  // Indexed by NodeId.
   std::map<DiskId, DiskStatus> disks_;
   uint64_t min_log_capacity_ = UINT64_MAX;
 };

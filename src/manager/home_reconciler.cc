@@ -89,6 +89,7 @@ bool HomeReconciler::StartCopies() {
   for (size_t index = 0; index < volume_.runs.size(); ++index) {
     for (const DiskId disk : volume_.record.runs[index].disks) {
       if (volume_.runs[index].FindReadableHome(disk) != nullptr) continue;
+      volume_.home_disks.insert(disk);
       missing_homes.emplace_back(CountReadableHomes(volume_.runs[index]), index, disk);
     }
   }

@@ -25,10 +25,10 @@ class Host final : public ManagerHost {
   }
 
   void UpdateNodeViews(std::span<const NodeView> changed_nodes) override {
-    if (changed_nodes.empty()) return;
-    context_.cluster.UpdateNodes(changed_nodes);
+    const std::vector<DiskId> changed_disks = context_.cluster.UpdateNodes(changed_nodes);
+    if (changed_disks.empty()) return;
     for (const auto& [volume, assignment] : assignments_) {
-      if (assignment.manager) assignment.manager->HandleViewChange();
+      if (assignment.manager) assignment.manager->HandleViewChange(changed_disks);
     }
   }
 

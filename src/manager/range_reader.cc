@@ -135,6 +135,7 @@ RangeReader::SourceRead RangeReader::SendRead(const Source& source) {
   const Duration timeout = (kBaseTimeout * (1 + std::min(failure_count_, kMaxFastFailureCount))) +
                            volume_.host.ToRealDuration(disk_time);
   RecordSpinUp(read);
+  if (IsClientRead() && disk.view.is_kept_spinning) disk.last_client_read_time = read.send_time;
   if (source.home == 0) {
     read.call = volume_.CallNode(disk, disk.boot_id, std::move(log_request), timeout);
     return read;

@@ -92,6 +92,29 @@ TEST_F(ReadPathTest, ConcurrentReadsAreBalancedOverPreferredHomes) {
   EXPECT_EQ(CountAccesses(2, IoPriority::kClientRead) - initial_count, 5);
 }
 
+TEST_F(ReadPathTest, HomeThatIsKeptSpinningTakesOnlyReadsThatWouldQueue) {
+  StartWithReclaimedBlock();
+  GetView(1).is_read_preferred = GetView(2).is_kept_spinning = true;
+  world_.RunFor(1s);
+  const uint64_t initial_count = CountAccesses(2, IoPriority::kClientRead);
+  for (int count = 0; count < 3; ++count) Read(kBlock);
+  EXPECT_EQ(CountAccesses(2, IoPriority::kClientRead), initial_count);
+  for (int count = 0; count < 10; ++count) Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(1s);
+  EXPECT_EQ(CountAccesses(2, IoPriority::kClientRead) - initial_count, 5);
+}
+
+TEST_F(ReadPathTest, MissesThatTheGatewayWouldResendAreRefused) {
+  StartWithReclaimedBlock();
+  KillNode(2);
+  world_.RunFor(1s);
+  for (int count = 0; count < 10'000; ++count) Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(kFirstReadTimeout);
+  EXPECT_EQ(GetReport().counters.read_count, 10'000);
+  EXPECT_GT(CountProbeHits("manager.queued_read_refused"), 0);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 TEST_F(ReadPathTest, LongBacklogOfMissesReadsEachRangeOnce) {
   StartWithReclaimedBlock();
   KillNode(2);

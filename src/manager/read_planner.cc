@@ -22,6 +22,21 @@ SourceRank RankUnavailableDisk(NodePowerState power_state) {
   return power_state == NodePowerState::kOff ? SourceRank::kNodeOff : SourceRank::kFailed;
 }
 
+struct SourceCost {
+  SourceRank balancing_rank = SourceRank::kDestroyed;
+  uint32_t outstanding_read_count = 0;
+  SourceRank rank = SourceRank::kDestroyed;
+  TimePoint last_read_time;  // Relieves a narrow home, which competes with each disk of a stripe.
+  auto operator<=>(const SourceCost&) const = default;
+};
+
+// A home that the policy keeps spinning takes the reads that would queue on a preferred one.
+SourceCost GetSourceCost(SourceRank rank, const DiskStatus& disk) {
+  const bool takes_overflow = rank == SourceRank::kSpinningHome && disk.view.is_kept_spinning;
+  return {takes_overflow ? SourceRank::kPreferredHome : rank, disk.outstanding_read_count, rank,
+          disk.last_client_read_time};
+}
+
 }  // namespace
 
 void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan) const {
@@ -72,9 +87,9 @@ void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& pla
 
 Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream) const {
   Source best;
-  std::pair<SourceRank, uint32_t> best_cost(SourceRank::kDestroyed, 0);
+  SourceCost best_cost;
   const auto consider_source = [&](const Source& source) {
-    const std::pair cost(RankSource(source), source.disk->outstanding_read_count);
+    const SourceCost cost = GetSourceCost(RankSource(source), *source.disk);
     if (cost < best_cost && std::ranges::count(excluded_sources_, source) == 0) {
       best = source;
       best_cost = cost;
@@ -85,7 +100,7 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream) con
       consider_source({.disk = home.status, .run = &run, .home = home.id});
     }
   }
-  if (stream != 0 && best_cost.first > SourceRank::kSpinningLog) {
+  if (stream != 0 && best_cost.rank > SourceRank::kSpinningLog) {
     for (DiskStatus* const disk : volume_.streams.at(stream).disks) {
       consider_source({.disk = disk, .stream = stream});
     }

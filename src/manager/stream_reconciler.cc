@@ -112,7 +112,8 @@ std::optional<LogPair> StreamReconciler::SelectFallbackPair() {
     for (const StreamMember& member : stream.members) ++failing_stream_counts[member.disk.node];
   }
   std::vector<std::tuple<bool, int, bool, uint64_t, DiskId>> candidates;
-  for (const auto& [id, disk] : volume_.host.cluster.disks()) {
+  for (const DiskId id : volume_.host.cluster.ListDisks()) {
+    const DiskStatus& disk = volume_.host.cluster.GetDisk(id);
     if (!IsUsable(disk)) continue;
     candidates.emplace_back(disk.log_fill_fraction >= kFullThreshold,
                             failing_stream_counts[id.node], !disk.IsSpinning(),

@@ -42,6 +42,7 @@ void Volume::AppendRuns(std::span<const RunState> stored_runs) {
     } else {
       for (const DiskId disk : placement.disks) homes.push_back({next_home_id++, disk});
     }
+    for (const HomeRecord& home : homes) home_disks.insert(home.disk);
     runs.emplace_back(placement.range, backlog).LoadHomes(homes, host.cluster);
     run_end_offsets_.push_back(placement.range.end());
   }
@@ -92,6 +93,15 @@ std::map<StreamId, uint64_t> Volume::ComputeStartIndexes() const {
     }
   }
   return start_indexes;
+}
+
+bool Volume::UsesDisk(DiskId disk) const {
+  const auto is_in_stream = [&](const auto& entry) {
+    return std::ranges::count(entry.second.members, disk, &StreamMember::disk) > 0;
+  };
+  const auto is_in_pair = [&](const LogPair& pair) { return std::ranges::count(pair, disk) > 0; };
+  return home_disks.contains(disk) || std::ranges::any_of(streams, is_in_stream) ||
+         std::ranges::any_of(directive.log_pairs, is_in_pair);
 }
 
 double Volume::GetBacklogFraction() const {

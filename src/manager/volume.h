@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -49,6 +50,9 @@ struct Volume {
   Stream* FindStream(StreamId stream_id);
   // Returns, for each stream, the index below which the volume needs none of its records.
   std::map<StreamId, uint64_t> ComputeStartIndexes() const;
+
+  // True if `disk` is in `home_disks`, in a stream or in a directed log pair.
+  bool UsesDisk(DiskId disk) const;
 
   double GetBacklogFraction() const;
   // True if writes are delayed, so that reclaim overrides the power policy.
@@ -97,6 +101,7 @@ struct Volume {
   uint64_t size = 0;  // Follows record.size once the homes of new runs are in the metadata store.
   std::deque<Run> runs;                // References stay valid.
   std::map<StreamId, Stream> streams;  // A sealed stream can be erased at any suspension point.
+  std::set<DiskId> home_disks;         // Of all past, present and desired homes in this epoch.
   StreamId next_stream_id = 1;
   HomeId next_home_id = 1;
   AllocationMap allocation;

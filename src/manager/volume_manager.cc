@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "manager/recovery.h"
 #include "manager/volume_report.h"
 
@@ -24,7 +26,15 @@ void VolumeManager::ApplyDirective(const VolumeDirective& directive) {
   volume_.conditions_changed.Notify();
 }
 
-void VolumeManager::HandleViewChange() { volume_.conditions_changed.Notify(); }
+// Each notification rescans every run, and some disk of a large cluster changes all the time.
+void VolumeManager::HandleViewChange(std::span<const DiskId> changed_disks) {
+  const bool may_need_any_disk = volume_.phase != ManagerPhase::kServing ||
+                                 writer_.SelectStream(volume_.clock.GetTime()) == nullptr;
+  if (may_need_any_disk ||
+      std::ranges::any_of(changed_disks, [&](DiskId disk) { return volume_.UsesDisk(disk); })) {
+    volume_.conditions_changed.Notify();
+  }
+}
 
 Task<> VolumeManager::RecoverAndServe() {
   const TimePoint start_time = volume_.clock.GetTime();

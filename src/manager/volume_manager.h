@@ -25,7 +25,7 @@ class VolumeManager {
 
   // Requires the same volume and epoch.
   void ApplyDirective(const VolumeDirective& directive);
-  void HandleViewChange();
+  void HandleViewChange(std::span<const DiskId> changed_disks);
   void ReleaseLog(const ReleaseLogRequest& request) { relogger_.ReleaseLog(request); }
 
   // Serves a request of rpc/volume_messages.h, once the volume is recovered.

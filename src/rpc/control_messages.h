@@ -92,7 +92,7 @@ struct DiskView {
   DiskState state = DiskState::kOff;  // Never kActive, which is published as kIdle.
   ReclaimMode reclaim_mode = ReclaimMode::kNone;
   // Client reads are balanced over the spinning homes that have this flag. Another spinning home
-  // serves them only if there is none.
+  // serves them if there is none, or if it is kept spinning and has fewer outstanding reads.
   bool is_read_preferred = false;
   bool should_drain_log = false;  // Re-log or reclaim its live records and remove its streams.
   bool is_kept_spinning = false;  // Its DiskDirective has no idle timeout.
