@@ -97,7 +97,9 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
   volume.read_rate.AddSample(read_count, model.elapsed);
   volume.home_read_rate.AddSample(home_read_count, model.elapsed);
   volume.write_rate.AddSample(get_increment(&VolumeCounters::write_count), model.elapsed);
-  volume.written_byte_rate.AddSample(get_increment(&VolumeCounters::written_bytes), model.elapsed);
+  const uint64_t written_bytes = get_increment(&VolumeCounters::written_bytes);
+  volume.written_byte_rate.AddSample(written_bytes, model.elapsed);
+  volume.recent_written_byte_rate.AddSample(written_bytes, model.elapsed);
   volume.queued_slow_read_rate.AddSample(slow_count - std::min(slow_count, stalled_count),
                                          model.elapsed);
   if (stalled_count > 0) volume.last_stall_time = model.time;

@@ -121,6 +121,7 @@ struct VolumeModel {
   RateEstimator queued_slow_read_rate{5min};
   RateEstimator write_rate{2min};
   RateEstimator written_byte_rate{2min};
+  RateEstimator recent_written_byte_rate{10s};
   std::optional<TimePoint> last_stall_time;
   std::optional<TimePoint> last_overload_time;
   Duration overload_hold_time{};

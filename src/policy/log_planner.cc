@@ -16,6 +16,7 @@ constexpr double kGroupTransferShare = 0.15;
 constexpr double kGroupWritesPerSecond = 5000;
 // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
 constexpr double kMinVolumeLoad = 1.0 / 400;
+constexpr double kToleratedBurstFactor = 2;
 constexpr double kShrinkLoad = 0.6;
 constexpr size_t kMaxGroupsPerVolume = 12;
 
@@ -30,15 +31,21 @@ constexpr double kFullLogShare = 0.93;
 // A read rate of this share of a disk's limit costs 1, because appends delay those reads.
 constexpr double kUnitCostReadShare = 0.03;
 
+// Ignores ordinary variation, but follows a steep rise before it saturates a log.
+double GetPlannedByteRate(const VolumeModel& volume) {
+  return std::max(volume.written_byte_rate.per_second(),
+                  volume.recent_written_byte_rate.per_second() / kToleratedBurstFactor);
+}
+
 double GetSpaceLoad(const ClusterModel& model, const VolumeModel& volume) {
-  return volume.written_byte_rate.per_second() * ToSeconds(kMinFillTime) /
+  return GetPlannedByteRate(volume) * ToSeconds(kMinFillTime) /
          static_cast<double>(model.profile.log_capacity);
 }
 
 double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) {
   const double transfer_load =
       model.profile.has_mechanics
-          ? volume.written_byte_rate.per_second() /
+          ? GetPlannedByteRate(volume) /
                 (kGroupTransferShare * model.profile.transfer_bytes_per_second)
           : 0;
 
@@ -210,7 +217,8 @@ void LogPlanner::AssignVolumes(const ClusterModel& model) {
     const auto lightest = std::ranges::min_element(groups_, {}, &LogGroup::load);
     if (assigned != group_indexes_.end()) {
       LogGroup& current = groups_[assigned->second];
-      if (lightest->load + load > (current.load - load) * kShrinkLoad) continue;
+      // Compares the load of the other volumes, so that two busy ones are separated too.
+      if (lightest->load >= (current.load - load) * kShrinkLoad) continue;
       current.load -= load;
     }
     lightest->load += load;

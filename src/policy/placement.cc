@@ -13,14 +13,24 @@ constexpr uint64_t kPreferredRunCount = 16;
 constexpr uint64_t kMinRunSize = 256 * kMiB;
 constexpr size_t kMaxReplacementCount = 1024;
 
+// Under `adaptive`, later homes spin only for an overload or for a reclaim turn of their whole
+// node. Striping them thus costs little energy, and gives an overloaded volume every disk of that
+// node.
+bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume) {
+  return (model.kind == PolicyKind::kAdaptive || model.kind == PolicyKind::kAlwaysOn) &&
+         volume.volume_class != VolumeClass::kArchive;
+}
+
 // Places a run of at most `range.length` bytes. A shorter one fills its disks exactly.
-std::optional<RunPlacement> PlaceRun(const VolumeRecord& volume, ByteRange range,
-                                     uint64_t extent_size, SpaceMap& space) {
+std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeRecord& volume,
+                                     ByteRange range, SpaceMap& space) {
+  const uint64_t extent_size = model.config.disk.extent_size;
   RunPlacement run = {.range = range};
   const auto build_request = [&](size_t gear) {
     return HomeRequest{.volume = volume.id,
                        .is_archive = volume.volume_class == VolumeClass::kArchive,
                        .is_first_gear = gear == 0,
+                       .is_striped = gear > 0 && ShouldStripeLaterHomes(model, volume),
                        .min_size = std::min(range.length, AlignUp(range.length / 8, extent_size)),
                        .other_homes = std::span(run.disks).first(gear)};
   };
@@ -102,7 +112,7 @@ Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
   for (uint64_t offset = volume.runs.empty() ? 0 : volume.runs.back().range.end(); offset < end;
        offset = runs.back().range.end()) {
     std::optional<RunPlacement> run =
-        PlaceRun(volume, {offset, std::min(run_size, end - offset)}, extent_size, space);
+        PlaceRun(model, volume, {offset, std::min(run_size, end - offset)}, space);
     if (!run) {
       return MakeError(ErrorCode::kNoSpace,
                        "size={} exceeds the {} that fit with {} replicas on separate nodes",

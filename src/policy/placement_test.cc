@@ -31,6 +31,23 @@ TEST_F(PlacementTest, LargeVolumeFillsFewDisksOfOneMirroredPair) {
   EXPECT_EQ(offset, 2 * kTiB);
 }
 
+TEST_F(PlacementTest, OnlySecondHomesOfNonArchivesAreStriped) {
+  StartCluster(4, 12);
+  const VolumeId volume = CreateVolume(100 * kGiB);
+  EXPECT_EQ(ListDisks(volume, 0).size(), 1);
+  EXPECT_EQ(ListDisks(volume, 1).size(), 12);
+  EXPECT_EQ(ListDisks(CreateVolume(100 * kGiB, VolumeClass::kArchive), 1).size(), 1);
+}
+
+TEST_F(PlacementTest, FullServersKeepOnePartner) {
+  StartCluster(8, 12);
+  for (uint64_t size = 7 * kGiB; size < 2 * kTiB; size += 71 * kGiB) {
+    for (const RunPlacement& run : cluster_.volumes.at(CreateVolume(size)).record.runs) {
+      ASSERT_EQ(run.disks[1].node, run.disks[0].node + 1);
+    }
+  }
+}
+
 TEST_F(PlacementTest, ReplicasAreInDifferentRacks) {
   StartCluster(4, 1);
   for (auto& [id, node] : cluster_.nodes) node.record.rack = id <= 3 ? "a" : "b";

@@ -54,6 +54,32 @@ TEST_F(PowerPolicyTest, OverloadActivatesSecondHomeAtOnceAndReleasesItLazily) {
   EXPECT_EQ(GetState(volume), kReduced);
 }
 
+TEST_F(PowerPolicyTest, QueueingOnManyVolumesActivatesTheirSecondHomes) {
+  constexpr VolumeId kVolumeCount = 100;
+  StartCluster(20, 12);
+  for (VolumeId id = 1; id <= kVolumeCount; ++id) read_rates_[CreateVolume(700 * kGiB)] = 20;
+  for (Duration elapsed{}; elapsed < 20min; elapsed += kStep) {
+    for (VolumeId id = 1; id <= 10; ++id) {
+      cluster_.volumes.at(id).report.counters.slow_read_count += 10;
+    }
+    RunFor(kStep);
+  }
+  EXPECT_EQ(GetState(1), kActive);
+  EXPECT_EQ(GetState(kVolumeCount), kReduced);
+}
+
+TEST_F(PowerPolicyTest, SteepRiseOfWritesSplitsLogGroupWithinTwoReports) {
+  StartCluster(12, 12);
+  const std::array volumes = {CreateVolume(30 * kTiB), CreateVolume(20 * kTiB)};
+  RunFor(1min);
+  ASSERT_EQ(plan_.volumes.at(volumes[0]).log_pairs, plan_.volumes.at(volumes[1]).log_pairs);
+  for (int report_index = 0; report_index < 2; ++report_index) {
+    for (auto& [id, volume] : cluster_.volumes) volume.report.counters.written_bytes += 300 * kMiB;
+    RunFor(kStep);
+  }
+  EXPECT_NE(plan_.volumes.at(volumes[0]).log_pairs, plan_.volumes.at(volumes[1]).log_pairs);
+}
+
 TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
   StartCluster(6, 2);
   const VolumeId volume = CreateVolume(kGiB);

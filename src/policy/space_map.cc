@@ -71,6 +71,8 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request) const {
     if (best && rank > *best) continue;
     Fit& fit = std::get<Fit>(rank) = Fit::kFull;
     for (const DiskSpace& disk : node.disks) fit = std::min(fit, GetFit(disk, request));
+    // Disks fill in another order than those that they mirror, which must not end the partnership.
+    if (request.is_striped && id == partner && fit != Fit::kFull) fit = Fit::kGood;
     if (fit != Fit::kFull && (!best || rank < *best)) best = rank;
   }
   if (!best) return std::nullopt;
@@ -100,6 +102,7 @@ SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request
   if (disk.free_size < request.min_size) return Fit::kFull;
   if (disk.free_size < request.min_size + max_run_size_) return Fit::kUsesHeadroom;
   const bool is_crowded =
+      !request.is_striped &&
       disk.volume_sizes.size() >= kMaxVolumesPerDisk * model_.config.policy.stripe_width &&
       !disk.volume_sizes.contains(request.volume);
   return is_crowded ? Fit::kCrowded : Fit::kGood;
@@ -136,16 +139,30 @@ NodeId SpaceMap::FindPartner(const HomeRequest& request) const {
 
 // Of the first policy.stripe_width disks that fit, returns the one with the least of the volume.
 uint32_t SpaceMap::SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const {
+  if (request.is_striped) return SelectStripeDisk(node, request);
   std::pair<uint64_t, uint32_t> best = {UINT64_MAX, 0};
   uint32_t remaining_count = model_.config.policy.stripe_width;
   for (uint32_t index = 0; index < node.disks.size() && remaining_count > 0; ++index) {
     const DiskSpace& disk = node.disks[index];
     if (GetFit(disk, request) != fit) continue;
     --remaining_count;
-    const auto entry = disk.volume_sizes.find(request.volume);
-    best = std::min(best, {entry == disk.volume_sizes.end() ? 0 : entry->second, index});
+    best = std::min(best, {disk.GetVolumeSize(request.volume), index});
   }
   return best.second;
+}
+
+// Prefers emptier disks, so that the last volumes of a node still find space on all of them.
+uint32_t SpaceMap::SelectStripeDisk(const NodeSpace& node, const HomeRequest& request) const {
+  const auto get_rank = [&](const DiskSpace& disk) {
+    return std::tuple(GetFit(disk, request), disk.GetVolumeSize(request.volume),
+                      UINT64_MAX - disk.free_size);
+  };
+  return std::ranges::min_element(node.disks, {}, get_rank) - node.disks.begin();
+}
+
+uint64_t SpaceMap::DiskSpace::GetVolumeSize(VolumeId volume) const {
+  const auto entry = volume_sizes.find(volume);
+  return entry == volume_sizes.end() ? 0 : entry->second;
 }
 
 }  // namespace spindown

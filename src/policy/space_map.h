@@ -14,6 +14,7 @@ struct HomeRequest {
   VolumeId volume = 0;
   bool is_archive = false;
   bool is_first_gear = false;
+  bool is_striped = false;  // The volume's homes of this gear use every disk of their node.
   uint64_t min_size = 0;
   std::span<const DiskId> other_homes;  // Of the same run.
 };
@@ -42,6 +43,8 @@ class SpaceMap {
     bool accepts_homes = false;
     uint64_t free_size = 0;
     std::map<VolumeId, uint64_t> volume_sizes;
+
+    uint64_t GetVolumeSize(VolumeId volume) const;
   };
   struct NodeSpace {
     std::string_view rack;
@@ -59,6 +62,7 @@ class SpaceMap {
   int GetRoleMismatch(const NodeSpace& node, const HomeRequest& request, bool has_partner) const;
   NodeId FindPartner(const HomeRequest& request) const;
   uint32_t SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const;
+  uint32_t SelectStripeDisk(const NodeSpace& node, const HomeRequest& request) const;
 
   const ClusterModel& model_;
   uint64_t max_run_size_;

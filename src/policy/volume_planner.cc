@@ -25,6 +25,8 @@ constexpr double kOverloadFactor = 1.75;
 constexpr double kMaxQueueingShare = 0.6;
 // The share of either limit that makes a volume one of the causes.
 constexpr double kSignificantShare = 0.2;
+// In a large cluster no volume reaches that share of the allowed slow reads.
+constexpr double kSignificantSlowReadsPerSecond = 1;
 
 struct Decision {
   VolumePowerState state;
@@ -205,7 +207,8 @@ bool IsOverloaded(ClusterModel& model, const VolumeModel& volume, double total_s
   const double allowed_slow_rate = model.stall_budget.GetAllowedSlowRate();
   bool is_overloaded =
       total_slow_rate > kMaxQueueingShare * allowed_slow_rate &&
-      volume.queued_slow_read_rate.per_second() > kSignificantShare * allowed_slow_rate;
+      volume.queued_slow_read_rate.per_second() >
+          std::min(kSignificantShare * allowed_slow_rate, kSignificantSlowReadsPerSecond);
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
     if (disk.read_rate > kOverloadFactor * model.max_disk_read_rate &&
         read_rate * share > significant_rate)
