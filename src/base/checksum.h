@@ -1,9 +1,15 @@
 #pragma once
 
 #include <isa-l/crc.h>
+#include <isa-l/crc64.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <string_view>
+
+#include "base/payload.h"
+#include "base/random.h"
 
 namespace spindown {
 
@@ -12,6 +18,63 @@ inline uint32_t ComputeCrc32c(std::string_view bytes, uint32_t previous = 0) {
   // ISA-L declares its input as mutable but only reads it.
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
+}
+
+// The checksum of volume data: the low half of a CRC-64, without the inversions, so that zeros have
+// the checksum 0. CRC32C would not do: file systems and databases end blocks with their own CRC32C,
+// which gives every version of such a block the same CRC32C.
+class DataChecksum {
+ public:
+  DataChecksum& AddBytes(std::string_view bytes) {
+    crc_ = ~crc64_jones_refl(~crc_, reinterpret_cast<const unsigned char*>(bytes.data()),
+                             bytes.size());
+    size_ += bytes.size();
+    return *this;
+  }
+
+  // A tag contributes a hash that does not depend on how it is split.
+  void AddSegment(const Segment& segment, uint64_t offset, uint64_t length) {
+    if (segment.buffer) {
+      AddBytes(segment.bytes().substr(offset, length));
+    } else if (segment.is_zero()) {
+      AddZeros(length);
+    } else {
+      tag_hash_ += Random(Random(segment.tag)() + segment.position + offset - size_)() * length;
+      size_ += length;
+    }
+  }
+
+  uint64_t size() const { return size_; }
+  uint32_t value() const { return static_cast<uint32_t>(crc_ ^ (tag_hash_ >> 32U)); }
+
+ private:
+  void AddZeros(uint64_t length) {
+    static constexpr std::array<char, 4096> kZeros{};
+    const uint64_t end = size_ + length;
+    while (crc_ != 0 && size_ < end)
+      AddBytes({kZeros.data(), std::min(end - size_, kZeros.size())});
+    size_ = end;
+  }
+
+  uint64_t crc_ = 0;
+  uint64_t tag_hash_ = 0;
+  uint64_t size_ = 0;
+};
+
+// Calls `visit(uint32_t)` with the DataChecksum of each `block_size` bytes of `data`, and of the
+// remainder.
+template <typename Visitor>
+void VisitBlockChecksums(const Payload& data, uint64_t block_size, Visitor visit) {
+  DataChecksum checksum;
+  for (const Segment& segment : data.segments()) {
+    for (uint64_t offset = 0; offset < segment.length;) {
+      const uint64_t length = std::min(segment.length - offset, block_size - checksum.size());
+      checksum.AddSegment(segment, offset, length);
+      offset += length;
+      if (checksum.size() == block_size) visit(std::exchange(checksum, {}).value());
+    }
+  }
+  if (checksum.size() > 0) visit(checksum.value());
 }
 
 }  // namespace spindown

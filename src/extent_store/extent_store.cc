@@ -50,7 +50,8 @@ class DiskExtentStore final : public ExtentStore {
   explicit DiskExtentStore(const ExtentStoreOptions& options)
       : fence_(options.fence), probes_(options.runtime.probes) {
     for (BlockDevice* device : options.devices) {
-      disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size, probes_,
+      disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size,
+                                                  options.runtime,
                                                   options.request_garbage_collection));
     }
     options.server.RegisterTask<ReadHomeRequest>(
@@ -133,7 +134,7 @@ class DiskExtentStore final : public ExtentStore {
     if (HasError(opened, ErrorCode::kNoSpace)) co_return MakeZeroResponse(request);
     if (!opened) co_return ForwardError(opened);
     if (request.ranges.empty()) co_return DataResponse();
-    co_return co_await ReadRanges(disk.device(), **opened, request);
+    co_return co_await ReadRanges(disk, **opened, request);
   }
 
   static DataResponse MakeZeroResponse(const ReadHomeRequest& request) {
@@ -142,9 +143,9 @@ class DiskExtentStore final : public ExtentStore {
     return response;
   }
 
-  Task<Result<DataResponse>> ReadRanges(BlockDevice& device, Home& home,
+  Task<Result<DataResponse>> ReadRanges(HomeDisk& disk, Home& home,
                                         const ReadHomeRequest& request) {
-    absl::InlinedVector<ByteRange, 1> device_ranges;
+    ByteRanges device_ranges;
     uint64_t size = 0;
     for (const ByteRange range : request.ranges) {
       while (home.active_write_epoch < request.header.epoch &&
@@ -161,8 +162,8 @@ class DiskExtentStore final : public ExtentStore {
     }
     // A reserved home is read too, because a preallocated volume must pay the disk's delays.
     const bool is_reserved = home.stage == Home::Stage::kReserved;
-    Result<Payload> data = co_await (is_reserved ? device.Salvage(device_ranges, request.priority)
-                                                 : device.Read(device_ranges, request.priority));
+    BlockDevice& device = is_reserved ? disk.raw_device() : disk.device();
+    Result<Payload> data = co_await device.Read(device_ranges, request.priority);
     if (home.is_dropped) co_return MakeDroppedError(home);
     if (!data) co_return ForwardError(data);
     co_return is_reserved ? MakeZeroResponse(request) : DataResponse{*std::move(data)};
@@ -207,7 +208,10 @@ class DiskExtentStore final : public ExtentStore {
     if (status) status = co_await WritePieces(disk.device(), home, request);
     if (status) status = co_await ZeroRanges(disk.device(), home, request);
     if (status) status = co_await fence_.Admit(request.header);
-    if (status) status = co_await disk.StoreHome(home, request.new_watermark);
+    if (status && (request.new_watermark || home.stage != Home::Stage::kStored ||
+                   disk.NeedsChecksumFlush())) {
+      status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()));
+    }
     co_return status;
   }
 
@@ -244,7 +248,7 @@ class DiskExtentStore final : public ExtentStore {
 
   Task<Result<>> ZeroRanges(BlockDevice& device, Home& home, const WriteHomeRequest& request) {
     for (const ByteRange range : request.zero_ranges) {
-      absl::InlinedVector<ByteRange, 1> parts;
+      ByteRanges parts;
       home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });
       for (const ByteRange part : parts) {
         Result<> status = co_await fence_.Admit(request.header);

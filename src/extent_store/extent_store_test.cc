@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "hardware/disk.h"
+#include "hardware/superblock.h"
 #include "rpc/home_messages.h"
 #include "runtime/virtual/virtual_process.h"
 
@@ -47,7 +48,7 @@ class ExtentStoreTest : public testing::Test {
             .home = home,
             .sequence = ++sequence_,
             .pieces = {{kGiB, Payload::FromBytes(data)}},
-            .new_watermark = {watermark}};
+            .new_watermark = Version{watermark}};
   }
   Result<EmptyResponse> Write(HomeReference home, const std::string& data, uint64_t watermark = 0) {
     return world_.RunToCompletion(Call(MakeWrite(home, data, watermark)));
@@ -106,6 +107,27 @@ TEST_F(ExtentStoreTest, RolledBackAndEmptyDisksAreStale) {
   storage_.EraseAllFiles();
   server_.emplace(*this);
   EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 1)), ErrorCode::kStaleHome));
+}
+
+TEST_F(ExtentStoreTest, RollbackUnderACurrentTableIsDetected) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 1));
+  SparseContents& file = storage_.GetContents("disk00.homes");
+  const SparseContents old_file = file;
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('b'), 2));
+  const uint64_t data_offset = Superblock::kAreaSize + kExtentSize;
+
+  file.Write(data_offset, old_file.Read({data_offset, kSectorSize}));
+  server_.emplace(*this);
+  EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 2)), ErrorCode::kCorrupt));
+
+  // A repair raises no watermark, and survives a restart.
+  ASSERT_TRUE(Write(MakeHome(1, 1, 2), MakeSector('c')));
+  server_.emplace(*this);
+  EXPECT_EQ(Read(MakeHome(1, 1, 2)).value(), MakeSector('c'));
+
+  file.Write(data_offset, old_file.Read({data_offset, kGiB}));  // Includes the checksum area.
+  server_.emplace(*this);
+  EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 2)), ErrorCode::kStaleHome));
 }
 
 TEST_F(ExtentStoreTest, PowerCutNeverLeavesAWatermarkAheadOfItsData) {

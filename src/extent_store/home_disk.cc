@@ -2,10 +2,13 @@
 
 namespace spindown {
 
-HomeDisk::HomeDisk(BlockDevice& device, uint64_t extent_size, Probes& probes,
+HomeDisk::HomeDisk(BlockDevice& device, uint64_t extent_size, Runtime& runtime,
                    std::function<void()> request_garbage_collection)
-    : device_(device),
-      probes_(probes),
+    : raw_device_(device),
+      checksummed_device_(runtime.storage.HoldsTags()
+                              ? nullptr
+                              : std::make_unique<ChecksummedDevice>(device, runtime.probes)),
+      probes_(runtime.probes),
       request_garbage_collection_(std::move(request_garbage_collection)),
       table_(device),
       allocator_(HomeTable::GetDataRange(device.GetSize(), extent_size)) {}
@@ -13,7 +16,7 @@ HomeDisk::HomeDisk(BlockDevice& device, uint64_t extent_size, Probes& probes,
 Task<Result<>> HomeDisk::Mount() {
   const Semaphore::Permit permit = co_await table_lock_.Acquire();
   if (is_mounted_) co_return {};
-  Result<std::vector<HomeEntry>> entries = co_await table_.Load();
+  Result<std::vector<HomeEntry>> entries = co_await LoadEntries();
   if (!entries) co_return ForwardError(entries);
 
   SpaceAllocator allocator = allocator_;
@@ -59,7 +62,7 @@ Result<HomePtr> HomeDisk::OpenHome(VolumeId volume, const HomeReference& referen
 
 Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
   for (const ByteRange fragment : home.entry.fragments) {
-    const Result<> discarded = co_await device_.Discard(fragment, priority);
+    const Result<> discarded = co_await device().Discard(fragment, priority);
     if (!discarded) co_return discarded;
   }
   home.stage = Home::Stage::kZeroed;
@@ -67,7 +70,10 @@ Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
 }
 
 Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
-  if (home.stage == Home::Stage::kStored && watermark <= home.durable_watermark) co_return {};
+  if (home.stage == Home::Stage::kStored && watermark <= home.durable_watermark &&
+      !checksummed_device_) {
+    co_return {};
+  }
   home.entry.watermark = std::max(home.entry.watermark, watermark);
   const uint64_t change_count = ++change_count_;
   const Semaphore::Permit permit = co_await table_lock_.Acquire();
@@ -116,6 +122,20 @@ Task<Result<>> HomeDisk::FreeDroppedHomes() {
   co_return {};
 }
 
+Task<Result<std::vector<HomeEntry>>> HomeDisk::LoadEntries() {
+  Result<HomeTable::Contents> table = co_await table_.Load();
+  if (!table) co_return ForwardError(table);
+  if (!checksummed_device_) co_return std::move(table->entries);
+  const Result<std::vector<ByteRange>> damaged_ranges =
+      co_await checksummed_device_->tree().Load(std::move(table->checksum_roots));
+  if (!damaged_ranges) co_return ForwardError(damaged_ranges);
+  std::erase_if(table->entries, [&](const HomeEntry& entry) {
+    return std::ranges::find_first_of(entry.fragments, *damaged_ranges, &ByteRange::Overlaps) !=
+           entry.fragments.end();
+  });
+  co_return std::move(table->entries);
+}
+
 Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, ByteRange run) {
   HomeEntry entry{.volume = key.first,
                   .id = key.second,
@@ -143,11 +163,17 @@ HomePtr HomeDisk::AddHome(HomeEntry entry, Home::Stage stage) {
 
 Task<Result<>> HomeDisk::StoreTable() {
   const uint64_t change_count = change_count_;
-  std::vector<HomeEntry> entries;
+  HomeTable::Contents table;
   for (const auto& [key, home] : homes_) {
-    if (home->stage != Home::Stage::kReserved) entries.push_back(home->entry);
+    if (home->stage != Home::Stage::kReserved) table.entries.push_back(home->entry);
   }
-  const Result<> stored = co_await table_.Store(std::move(entries));
+  if (checksummed_device_) {
+    // No suspension precedes this, so the roots cover every write below the watermarks above.
+    Result<ChecksumTree::Roots> roots = co_await checksummed_device_->tree().Flush();
+    if (!roots) co_return ForwardError(roots);
+    table.checksum_roots = *std::move(roots);
+  }
+  const Result<> stored = co_await table_.Store(std::move(table));
   if (stored) stored_change_count_ = change_count;
   co_return stored;
 }

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "extent_store/checksummed_device.h"
 #include "extent_store/home_table.h"
 #include "extent_store/space_allocator.h"
 #include "rpc/home_messages.h"
@@ -54,16 +55,19 @@ struct Home : boost::intrusive_ref_counter<Home, boost::thread_unsafe_counter> {
 
 using HomePtr = boost::intrusive_ptr<Home>;
 
-// The homes of one disk: their space and their table.
+// The homes of one disk: their space, their checksums and their table.
 class HomeDisk {
  public:
   // See ExtentStoreOptions for `request_garbage_collection`.
-  HomeDisk(BlockDevice& device, uint64_t extent_size, Probes& probes,
+  HomeDisk(BlockDevice& device, uint64_t extent_size, Runtime& runtime,
            std::function<void()> request_garbage_collection);
 
-  BlockDevice& device() { return device_; }
+  // For the data of homes. It verifies checksums, unless the data is tags.
+  BlockDevice& device() { return checksummed_device_ ? *checksummed_device_ : raw_device_; }
+  BlockDevice& raw_device() { return raw_device_; }
   bool is_mounted() const { return is_mounted_; }
-  // Loads the table, unless that is done. Until then the disk has no homes.
+  // Loads the table, unless that is done. Until then the disk has no homes. A home that has lost a
+  // directory of its checksums is omitted, as on an empty disk.
   Task<Result<>> Mount();
 
   // Requires a mounted disk. Reserves space for a new home, without I/O. Fails with kStaleHome,
@@ -71,8 +75,13 @@ class HomeDisk {
   Result<HomePtr> OpenHome(VolumeId volume, const HomeReference& reference);
   // Erases the previous contents of a reserved home's fragments.
   Task<Result<>> ZeroHome(Home& home, IoPriority priority);
-  // Durably records a zeroed `home`, with at least `watermark`.
+  // Durably records a zeroed `home`, with at least `watermark`, and the checksums of all completed
+  // writes.
   Task<Result<>> StoreHome(Home& home, Version watermark);
+  // True if so many checksums are unstored that the caller should call StoreHome.
+  bool NeedsChecksumFlush() {
+    return checksummed_device_ && checksummed_device_->tree().NeedsFlush();
+  }
 
   void ListVolumes(absl::btree_set<VolumeId>& volumes) const;
   void DropHomes(VolumeId volume, const std::function<bool(HomeId)>& is_garbage);
@@ -83,12 +92,14 @@ class HomeDisk {
  private:
   using HomeKey = std::pair<VolumeId, HomeId>;
 
+  Task<Result<std::vector<HomeEntry>>> LoadEntries();
   Result<HomePtr> ReserveHome(HomeKey key, ByteRange run);
   HomePtr AddHome(HomeEntry entry, Home::Stage stage);
   // Requires `table_lock_`.
   Task<Result<>> StoreTable();
 
-  BlockDevice& device_;
+  BlockDevice& raw_device_;
+  std::unique_ptr<ChecksummedDevice> checksummed_device_;  // Null for tags.
   Probes& probes_;
   std::function<void()> request_garbage_collection_;
   HomeTable table_;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "extent_store/checksum_tree.h"
 #include "hardware/block_device.h"
 #include "hardware/envelope.h"
 #include "runtime/task.h"
@@ -24,6 +25,11 @@ struct HomeEntry {
 // copies, so a torn or damaged copy yields the previous list.
 class HomeTable {
  public:
+  struct Contents {
+    std::vector<HomeEntry> entries;
+    ChecksumTree::Roots checksum_roots;
+  };
+
   // Returns the part of a home region that follows the table.
   static ByteRange GetDataRange(uint64_t region_size, uint64_t extent_size);
 
@@ -31,21 +37,21 @@ class HomeTable {
 
   // The bound on the sum of HomeEntry::GetMaxEncodedSize.
   uint64_t GetCapacity() const;
-  // Returns the newest intact list, or an empty one.
-  Task<Result<std::vector<HomeEntry>>> Load();
+  // Returns the newest intact table, or an empty one.
+  Task<Result<Contents>> Load();
   // Requires a successful Load, and no concurrent call.
-  Task<Result<>> Store(std::vector<HomeEntry> entries);
+  Task<Result<>> Store(Contents contents);
 
  private:
-  struct Contents {
-    static constexpr EnvelopeFormat kFormat{.magic = "SPINHOME", .version = 1};
+  struct Copy {
+    static constexpr EnvelopeFormat kFormat{.magic = "SPINHOME", .version = 2};
 
     uint64_t generation = 0;
-    std::vector<HomeEntry> entries;
+    Contents contents;
   };
 
   // Fails with kCorrupt if the copy is absent or damaged.
-  Task<Result<Contents>> LoadCopy(uint64_t offset);
+  Task<Result<Copy>> LoadCopy(uint64_t offset);
 
   BlockDevice& device_;
   uint64_t copy_size_;

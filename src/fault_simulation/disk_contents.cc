@@ -1,21 +1,17 @@
 #include "fault_simulation/disk_contents.h"
 
-#include "hardware/sector_format.h"
-
 namespace spindown::fault_simulation {
 
 void VisitStoredSectors(const VirtualStorage& storage,
                         const std::function<void(std::string_view, bool)>& visit) {
-  const uint64_t stride =
-      SectorFormat(/*has_checksums=*/true).GetStoredRange({0, kSectorSize}).length;
   for (const std::string& name : storage.ListFiles()) {
     const SparseContents& contents = storage.GetContents(name);
     const bool is_log = name.ends_with(".log");
     for (const ByteRange range : contents.ListStoredRanges()) {
       const Payload stored = contents.Read(range);
       const std::string_view bytes = stored.segments().front().bytes();
-      for (uint64_t offset = AlignUp(range.offset, stride); offset < range.end();
-           offset += stride) {
+      for (uint64_t offset = AlignUp(range.offset, kSectorSize); offset < range.end();
+           offset += kSectorSize) {
         if (offset + kSectorSize <= range.offset + bytes.size()) {
           visit(bytes.substr(offset - range.offset, kSectorSize), is_log);
         } else {

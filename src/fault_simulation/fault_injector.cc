@@ -4,6 +4,26 @@
 #include <array>
 
 namespace spindown::fault_simulation {
+namespace {
+
+// Returns either a suffix of `ranges`, or scattered blocks of them.
+std::vector<ByteRange> DrawFileParts(Random& random, const std::vector<ByteRange>& ranges) {
+  if (random.DrawBernoulli(0.3))
+    return {ranges.begin() + random.DrawBelow(ranges.size()), ranges.end()};
+  const uint64_t block_size = DrawChoice(random, {kSectorSize, 4 * kKiB, 64 * kKiB});
+  const double probability = DrawChoice(random, {0.05, 0.3, 0.7});
+  std::vector<ByteRange> blocks;
+  uint64_t offset = 0;
+  for (const ByteRange range : ranges) {
+    offset = std::max(offset, AlignDown(range.offset, block_size));
+    for (; offset < range.end(); offset += block_size) {
+      if (random.DrawBernoulli(probability)) blocks.push_back({offset, block_size});
+    }
+  }
+  return blocks;
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workload)
     : context_(context),
@@ -29,6 +49,7 @@ FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workloa
       {"fault.flip_bits", &FaultInjector::FlipBits},
       {"fault.zero_file_range", &FaultInjector::ZeroFileRange},
       {"fault.roll_back_disks", &FaultInjector::RollBackDisks},
+      {"fault.roll_back_sectors", &FaultInjector::RollBackSectors},
       {"fault.erase_disks", &FaultInjector::EraseDisks},
       {"fault.insert_foreign_disk", &FaultInjector::InsertForeignDisk},
       {"fault.fail_disk", &FaultInjector::FailDisk},
@@ -276,8 +297,6 @@ Task<> FaultInjector::FlipBits() {
 }
 
 Task<> FaultInjector::ZeroFileRange() {
-  // A disk detects one zeroed range in each file; see docs/formats/disk.md.
-  if (std::exchange(has_zeroed_files_, true)) co_return;
   VirtualStorage& storage = GetDamagedServer().storage();
   VirtualStorage::Snapshot snapshot = storage.TakeSnapshot();
   for (auto& [name, contents] : snapshot) {
@@ -287,6 +306,7 @@ Task<> FaultInjector::ZeroFileRange() {
                    Payload::FromZeros(DrawChoice(random_, {4 * kKiB, 64 * kKiB, kMiB})));
   }
   storage.RestoreSnapshot(snapshot);
+  co_return;
 }
 
 Task<> FaultInjector::RollBackDisks() {
@@ -297,6 +317,27 @@ Task<> FaultInjector::RollBackDisks() {
   co_await WaitForFaultEnd();
   spdlog::info("roll back {} files", snapshot.size());
   ChangeStorage([&](VirtualStorage& storage) { storage.RestoreSnapshot(snapshot); });
+}
+
+// Lost writes, or a partial restore.
+Task<> FaultInjector::RollBackSectors() {
+  const VirtualStorage::Snapshot snapshot = GetDamagedServer().storage().TakeSnapshot();
+  co_await WaitForFaultEnd();
+  co_await WaitForFaultEnd();
+  spdlog::info("roll back sectors");
+  const auto roll_back = [&](VirtualStorage& storage) {
+    for (const auto& [name, old_contents] : snapshot) {
+      SparseContents& contents = storage.GetContents(name);
+      for (const ByteRange range : DrawFileParts(random_, contents.ListStoredRanges())) {
+        contents.Write(range.offset, old_contents.Read(range));
+      }
+    }
+  };
+  if (random_.DrawBernoulli(0.5)) {
+    ChangeStorage(roll_back);
+  } else {
+    roll_back(GetDamagedServer().storage());
+  }
 }
 
 Task<> FaultInjector::EraseDisks() {

@@ -51,6 +51,7 @@ class FaultInjector {
   Task<> FlipBits();
   Task<> ZeroFileRange();
   Task<> RollBackDisks();
+  Task<> RollBackSectors();
   Task<> EraseDisks();
   Task<> InsertForeignDisk();
   Task<> FailDisk();
@@ -65,7 +66,6 @@ class FaultInjector {
   std::vector<FaultType> fault_types_;  // Each as often as its weight.
   bool is_stopped_ = false;
   bool has_mains_power_ = true;
-  bool has_zeroed_files_ = false;
   WaitQueue stopped_;
   TaskScope faults_;
   TaskScope schedule_;

@@ -38,9 +38,9 @@ class Disk {
   virtual ~Disk() = default;
 
   // DiskProfile::log_capacity bytes.
-  virtual BlockDevice& GetLogRegion() = 0;
+  virtual VersionedDevice& GetLogRegion() = 0;
   // The rest of DiskProfile::capacity.
-  virtual BlockDevice& GetHomeRegion() = 0;
+  virtual VersionedDevice& GetHomeRegion() = 0;
 
   virtual DiskState GetState() const = 0;
   // Until the first directive, the disk neither spins up by itself nor spins down.

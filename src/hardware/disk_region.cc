@@ -29,11 +29,7 @@ struct DiskRegion::TypedOperation final : Operation {
 
   // An error of the host fails the disk: after a failed sync, the file's contents are unknown.
   void Complete(Result<T> host_result) {
-    if (HasError(host_result, ErrorCode::kCorrupt)) {
-      region.enclosure_.runtime.probes.RecordHit("disk.checksum_mismatch");
-    } else if (!host_result) {
-      region.mechanism_.Fail(host_result.error().message);
-    }
+    if (!host_result) region.mechanism_.Fail(host_result.error().message);
     if (region.mechanism_.failure()) Abort(*region.mechanism_.failure());
     promise.SetValue(std::move(host_result));
   }
@@ -63,12 +59,10 @@ Future<Result<T>> DiskRegion::StartOperation(Start start) {
 }
 
 Future<Result<Payload>> DiskRegion::Read(std::span<const ByteRange> ranges, IoPriority priority) {
-  return StartRead(ranges, priority, /*should_salvage=*/false);
-}
-
-Future<Result<Payload>> DiskRegion::Salvage(std::span<const ByteRange> ranges,
-                                            IoPriority priority) {
-  return StartRead(ranges, priority, /*should_salvage=*/true);
+  for (const ByteRange range : ranges) CheckRange(range);
+  return StartOperation<Payload>([&](const auto& promise) {
+    return RunRead(promise, ByteRanges(ranges.begin(), ranges.end()), priority);
+  });
 }
 
 Future<Result<>> DiskRegion::WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) {
@@ -79,6 +73,15 @@ Future<Result<>> DiskRegion::WriteDurably(std::vector<WritePiece> pieces, IoPrio
 Future<Result<>> DiskRegion::Discard(ByteRange range, IoPriority priority) {
   return StartOperation<void>(
       [&](const auto& promise) { return RunDiscard(promise, range, priority); });
+}
+
+Future<Result<uint64_t>> DiskRegion::ReadGeneration() {
+  return StartOperation<uint64_t>([&](const auto& promise) { return RunReadGeneration(promise); });
+}
+
+Future<Result<uint64_t>> DiskRegion::AdvanceGeneration(uint64_t lower_bound) {
+  return StartOperation<uint64_t>(
+      [&](const auto& promise) { return RunAdvanceGeneration(promise, lower_bound); });
 }
 
 Task<> DiskRegion::CutPower() {
@@ -103,19 +106,11 @@ Task<> DiskRegion::CutPower() {
 
 void DiskRegion::CheckRange(ByteRange range) const {
   SPINDOWN_CHECK(range.offset % kSectorSize == 0 && range.length % kSectorSize == 0);
-  SPINDOWN_CHECK(ByteRange{0, GetSize()}.Contains(range));
+  SPINDOWN_CHECK(ByteRange{0, file_.end_offset()}.Contains(range));
 }
 
-Future<Result<Payload>> DiskRegion::StartRead(std::span<const ByteRange> ranges,
-                                              IoPriority priority, bool should_salvage) {
-  for (const ByteRange range : ranges) CheckRange(range);
-  return StartOperation<Payload>([&](const auto& promise) {
-    return RunRead(promise, ByteRanges(ranges.begin(), ranges.end()), priority, should_salvage);
-  });
-}
-
-Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, ByteRanges ranges, IoPriority priority,
-                           bool should_salvage) {
+Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, ByteRanges ranges,
+                           IoPriority priority) {
   TypedOperation<Payload> operation(*this, std::move(ranges), std::move(promise));
   const Clock& clock = enclosure_.runtime.model_clock;
   const TimePoint target_time = IsSpinning(GetState())
@@ -124,8 +119,10 @@ Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, ByteRanges ranges, 
   if (!IsReady()) co_await WaitUntilReady(operation, priority);
   if (operation.ranges.empty()) co_return operation.Complete(Payload());
 
-  const Future<Result<Payload>> host_read = file_.Read(operation.ranges, should_salvage);
-  co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
+  const Future<Result<Payload>> host_read = file_.Read(operation.ranges);
+  if (!IsInChecksumArea(operation)) {
+    co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
+  }
   if (!host_read.is_ready()) BeginHostWait(operation);
   Result<Payload> data = co_await host_read;
   if (priority == IoPriority::kClientRead) {
@@ -144,7 +141,9 @@ Task<> DiskRegion::RunWrite(Promise<Result<>> promise, std::vector<WritePiece> p
   if (!IsReady()) co_await WaitUntilReady(operation, priority);
 
   operation.host_write = file_.WriteDurably(std::move(pieces));
-  co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
+  if (!IsInChecksumArea(operation)) {
+    co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
+  }
   if (!operation.host_write->is_ready()) BeginHostWait(operation);
   operation.Complete(co_await *operation.host_write);
 }
@@ -159,14 +158,31 @@ Task<> DiskRegion::RunDiscard(Promise<Result<>> promise, ByteRange range, IoPrio
   operation.Complete(co_await host_discard);
 }
 
+Task<> DiskRegion::RunReadGeneration(Promise<Result<uint64_t>> promise) {
+  TypedOperation<uint64_t> operation(*this, {}, std::move(promise));
+  co_await WaitUntilMounted(operation);
+  operation.Complete(file_.superblock().generation());
+}
+
+Task<> DiskRegion::RunAdvanceGeneration(Promise<Result<uint64_t>> promise, uint64_t lower_bound) {
+  TypedOperation<uint64_t> operation(*this, {}, std::move(promise));
+  co_await WaitUntilMounted(operation);
+  BeginHostWait(operation);
+  operation.Complete(co_await file_.superblock().AdvanceGeneration(lower_bound));
+}
+
 Task<> DiskRegion::WaitUntilReady(Operation& operation, IoPriority priority) {
   mechanism_.Wake(priority);
-  // The mount overlaps the spin-up and takes no mechanical time of its own.
+  co_await WaitUntilMounted(operation);
+  while (!IsSpinning(GetState())) co_await mechanism_.state_changed().Wait();
+}
+
+// The mount takes no mechanical time.
+Task<> DiskRegion::WaitUntilMounted(Operation& operation) {
   if (!std::exchange(has_started_mount_, true)) operation_tasks_.Spawn(Mount());
   if (!is_mounted_) BeginHostWait(operation);
   while (!is_mounted_) co_await mounted_.Wait();
   operation.host_wait_time.reset();
-  while (!IsSpinning(GetState())) co_await mechanism_.state_changed().Wait();
 }
 
 Task<> DiskRegion::Mount() {

@@ -12,7 +12,7 @@ namespace spindown {
 
 // One region of a disk, stored in its own file. An operation starts its host I/O once the disk
 // spins, and completes when both that I/O and its mechanical time have ended.
-class DiskRegion final : public BlockDevice {
+class DiskRegion final : public VersionedDevice {
  public:
   // `platter_range` is the region's position on the disk.
   DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, RegionKind kind,
@@ -21,9 +21,10 @@ class DiskRegion final : public BlockDevice {
   uint64_t GetSize() const override { return platter_range_.length; }
   DiskState GetState() const override { return mechanism_.GetState(); }
   Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoPriority priority) override;
-  Future<Result<Payload>> Salvage(std::span<const ByteRange> ranges, IoPriority priority) override;
   Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) override;
   Future<Result<>> Discard(ByteRange range, IoPriority priority) override;
+  Future<Result<uint64_t>> ReadGeneration() override;
+  Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) override;
 
   // See DiskArray::CutPower. The operations are abandoned before the task's first suspension.
   Task<> CutPower();
@@ -49,17 +50,20 @@ class DiskRegion final : public BlockDevice {
   // Runs `start(promise)`, unless the disk has failed or lost power.
   template <typename T, typename Start>
   Future<Result<T>> StartOperation(Start start);
-  Future<Result<Payload>> StartRead(std::span<const ByteRange> ranges, IoPriority priority,
-                                    bool should_salvage);
 
-  Task<> RunRead(Promise<Result<Payload>> promise, ByteRanges ranges, IoPriority priority,
-                 bool should_salvage);
+  Task<> RunRead(Promise<Result<Payload>> promise, ByteRanges ranges, IoPriority priority);
   Task<> RunWrite(Promise<Result<>> promise, std::vector<WritePiece> pieces, IoPriority priority);
   Task<> RunDiscard(Promise<Result<>> promise, ByteRange range, IoPriority priority);
+  Task<> RunReadGeneration(Promise<Result<uint64_t>> promise);
+  Task<> RunAdvanceGeneration(Promise<Result<uint64_t>> promise, uint64_t lower_bound);
 
+  bool IsInChecksumArea(const Operation& operation) const {
+    return !operation.ranges.empty() && operation.ranges.front().offset >= GetSize();
+  }
   bool IsReady() const { return is_mounted_ && IsSpinning(GetState()); }
   // Spins the disk up and mounts the file. Never completes if the disk fails.
   Task<> WaitUntilReady(Operation& operation, IoPriority priority);
+  Task<> WaitUntilMounted(Operation& operation);
   Task<> Mount();
   void BeginHostWait(Operation& operation);
   Task<> DetectStalledHostIo();

@@ -12,7 +12,6 @@ namespace {
 using testing::HasSubstr;
 
 constexpr const char* kFileName = "disk00.homes";
-const SectorFormat kFormat(/*has_checksums=*/true);
 
 class DiskTest : public testing::Test {
  protected:
@@ -137,32 +136,6 @@ TEST_F(DiskTest, HolesAndDiscardedSectorsReadAsZeros) {
   EXPECT_EQ(Read({0, 2560}).value(), zeros + data + zeros + data + zeros);
 }
 
-TEST_F(DiskTest, BitFlipDamagesOneSector) {
-  ASSERT_TRUE(Write({0, 1024}, 'a'));
-  storage_.FlipBit(kFileName, GetLastStoredRange().end() - 1000);
-  EXPECT_TRUE(HasError(Read({0, 1024}), ErrorCode::kCorrupt));
-  const ByteRange range{0, 1024};
-  const auto salvaged = GetDisk().GetHomeRegion().Salvage({&range, 1}, IoPriority::kBackground);
-  EXPECT_EQ(world_.RunToCompletion(salvaged)->ToString(),
-            std::string(512, '\0') + std::string(512, 'a'));
-  ASSERT_TRUE(Write({0, 512}, 'a'));
-  EXPECT_EQ(Read({0, 1024}).value(), std::string(1024, 'a'));
-}
-
-TEST_F(DiskTest, ZeroedSectorIsNotMistakenForAHole) {
-  ASSERT_TRUE(Write({512, 512}, 'a'));
-  const ByteRange stored = GetLastStoredRange();
-  OverwriteFile({stored.offset, Payload::FromZeros(stored.length)});
-  EXPECT_TRUE(HasError(Read({0, 4096}), ErrorCode::kCorrupt));
-  EXPECT_TRUE(Read({1024, 4096}));
-}
-
-TEST_F(DiskTest, HoleInTheLogIsDamaged) {
-  const ByteRange range{0, 512};
-  const auto read = GetDisk().GetLogRegion().Read({&range, 1}, IoPriority::kClientRead);
-  EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kCorrupt));
-}
-
 TEST_F(DiskTest, LargeWriteOfZerosTakesDiskTimeButNoHostSpace) {
   ASSERT_TRUE(Write({0, 512}, 'a'));
   ASSERT_TRUE(Write({0, 4 * kMiB}, '\0'));
@@ -171,10 +144,26 @@ TEST_F(DiskTest, LargeWriteOfZerosTakesDiskTimeButNoHostSpace) {
   EXPECT_EQ(Read().value(), std::string(512, '\0'));
 }
 
-TEST_F(DiskTest, MisdirectedSectorIsDamaged) {
-  const auto stored = kFormat.Encode({{0, Payload::FromBytes(std::string(512, 'a'))}});
-  const ByteRange other_sector{512, 512};
-  EXPECT_EQ(kFormat.Decode({&other_sector, 1}, stored[0].data).damaged_sector_count, 1);
+TEST_F(DiskTest, ChecksumAreaTakesNoMechanicalTime) {
+  const ByteRange range{GetChecksumArea(GetDisk().GetHomeRegion().GetSize()).offset, 4096};
+  ASSERT_TRUE(Write(range, 'a'));
+  EXPECT_EQ(Read(range).value(), std::string(4096, 'a'));
+  EXPECT_EQ(GetDisk().BuildReport().busy_time, 0s);
+}
+
+TEST_F(DiskTest, GenerationNeedsNoSpinUpAndSurvivesATornUpdate) {
+  uint64_t generation = 0;
+  for (int count = 0; count < 200; ++count) {
+    VersionedDevice& region = GetDisk().GetHomeRegion();
+    ASSERT_GE(world_.RunToCompletion(region.ReadGeneration()).value(), generation);
+    const uint64_t lower_bound = generation + (count % 3);
+    generation = world_.RunToCompletion(region.AdvanceGeneration(lower_bound)).value();
+    ASSERT_GT(generation, lower_bound);
+    ASSERT_EQ(GetDisk().GetState(), DiskState::kStandby);
+    region.AdvanceGeneration(0);
+    storage_.CutPower();
+    Restart();
+  }
 }
 
 TEST_F(DiskTest, PowerCutTearsOnlyTheWriteInProgress) {
@@ -184,7 +173,7 @@ TEST_F(DiskTest, PowerCutTearsOnlyTheWriteInProgress) {
   world_.RunFor(1s);
   EXPECT_FALSE(write.is_ready());
   Restart();
-  EXPECT_TRUE(HasError(Read({512, 4096}), ErrorCode::kCorrupt));
+  EXPECT_THAT(Read({512, 4096}).value(), testing::EndsWith("?"));
   EXPECT_EQ(Read({0, 512}).value(), std::string(512, 'a'));
   EXPECT_EQ(Read({4608, 512}).value(), std::string(512, 'a'));
 }
@@ -202,7 +191,7 @@ TEST_F(DiskTest, ForeignAndSwappedDisksFailAndStayUnmodified) {
 TEST_F(DiskTest, DamagedSuperblockCopyIsRepaired) {
   ASSERT_TRUE(Write({0, 512}, 'a'));
   for (const uint64_t offset : {uint64_t{0}, Superblock::kAreaSize / 2}) {
-    storage_.FlipBit(kFileName, kFormat.GetStoredRange({offset, 0}).offset);
+    storage_.FlipBit(kFileName, offset + Superblock::kFormat.magic.size());  // In the version.
     Restart();
     EXPECT_EQ(Read().value(), std::string(512, 'a'));
   }
@@ -211,9 +200,9 @@ TEST_F(DiskTest, DamagedSuperblockCopyIsRepaired) {
 TEST_F(DiskTest, NewerFormatIsRefused) {
   ASSERT_TRUE(Read());
   const EnvelopeFormat newer{Superblock::kFormat.magic, Superblock::kFormat.version + 1};
-  OverwriteFile(kFormat.Encode({{0, newer.Wrap("")}}).front());
+  OverwriteFile({0, newer.Wrap("")});
   Restart();
-  ExpectFailure("format version 2, but this release supports version 1");
+  ExpectFailure("format version 3, but this release supports version 2");
 }
 
 TEST_F(DiskTest, FailedSyncFailsTheDisk) {

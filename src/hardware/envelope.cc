@@ -27,12 +27,18 @@ Header ParseHeader(const Payload& stored) {
   return header;
 }
 
+// Covers `version`, so that damage to it is not mistaken for another format. Version 1 did
+// not cover it, and keeps its plain CRC32C.
+uint32_t ComputeChecksum(std::string_view body, uint32_t version) {
+  return ComputeCrc32c(body, version - 1);
+}
+
 }  // namespace
 
 Payload EnvelopeFormat::Wrap(std::string_view body) const {
   Header header{.version = version,
                 .body_size = static_cast<uint32_t>(body.size()),
-                .body_checksum = ComputeCrc32c(body)};
+                .body_checksum = ComputeChecksum(body, version)};
   magic.copy(header.magic.data(), header.magic.size());
   std::string stored(reinterpret_cast<const char*>(&header), sizeof(header));
   stored.append(body);
@@ -52,15 +58,15 @@ Result<std::string> EnvelopeFormat::Unwrap(const Payload& stored) const {
     return MakeError(ErrorCode::kCorrupt, "no complete {} structure", magic);
   }
   const Header header = ParseHeader(stored);
+  std::string body = stored.Slice(kHeaderSize, header.body_size).ToString();
+  if (ComputeChecksum(body, header.version) != header.body_checksum) {
+    return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a {} structure", magic);
+  }
   if (header.version != version) {
     return MakeError(ErrorCode::kUnsupportedVersion,
                      "{} has format version {}, but this release supports version {}; upgrade "
                      "spindown",
                      magic, header.version.value(), version);
-  }
-  std::string body = stored.Slice(kHeaderSize, header.body_size).ToString();
-  if (ComputeCrc32c(body) != header.body_checksum) {
-    return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a {} structure", magic);
   }
   return body;
 }

@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
-#include "base/random.h"
 #include "rpc/log_messages.h"
 
 namespace spindown {
@@ -43,22 +42,11 @@ LogGeometry::LogGeometry(uint64_t capacity) : max_record_size_(GetMaxAppendSize(
   segment_size_ = AlignDown((used_capacity - GetTableAreaSize()) / segment_count_, kSectorSize);
 }
 
-uint32_t ComputeDataChecksum(const Payload& data) {
-  uint32_t byte_checksum = 0;
-  uint64_t tag_checksum = 0;
-  uint64_t offset = 0;
-  for (const Segment& segment : data.segments()) {
-    if (segment.buffer) {
-      byte_checksum = ComputeCrc32c(segment.bytes(), byte_checksum);
-    } else if (segment.is_zero()) {
-      byte_checksum = ComputeCrc32c(std::string(segment.length, '\0'), byte_checksum);
-    } else {
-      const uint64_t hash = Random(Random(segment.tag)() + segment.position - offset)();
-      tag_checksum += hash * segment.length;
-    }
-    offset += segment.length;
-  }
-  return byte_checksum ^ static_cast<uint32_t>(tag_checksum >> 32U);
+LogChecksums ComputeLogChecksums(const Payload& data) {
+  LogChecksums checksums;
+  VisitBlockChecksums(data, kLogBlockSize,
+                      [&](uint32_t checksum) { checksums.push_back(checksum); });
+  return checksums;
 }
 
 Payload FrameEncoder::StoreFrame(uint64_t nonce, std::string_view body) {

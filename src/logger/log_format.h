@@ -2,6 +2,8 @@
 
 // The stored format of a log; see docs/formats/log.md.
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -14,13 +16,18 @@
 
 namespace spindown {
 
-inline constexpr uint32_t kLogFormatVersion = 1;
+inline constexpr uint32_t kLogFormatVersion = 2;
 // "SPDNLOG\0" in little-endian byte order.
 inline constexpr uint64_t kSegmentTableNonce = 0x00474F4C4E445053;
 // Bounds the distance between two group trailers of a segment.
 inline constexpr uint64_t kMaxGroupSize = 4 * kMiB;
-// Bounds the encoded size of a frame that holds a GroupTrailer, per record of the group.
-inline constexpr uint64_t kMaxRecordDescriptorSize = 112;
+// The data of a record has one checksum for each block of this size. A read covers whole blocks.
+inline constexpr uint64_t kLogBlockSize = 32 * kKiB;
+// The bits in which the index stores the first sector and the sector count of a record's range.
+inline constexpr unsigned kRecordSectorBits = 42;
+inline constexpr unsigned kRecordSectorCountBits = 22;
+
+using LogChecksums = absl::InlinedVector<uint32_t, 4>;
 
 // Divides a log into copies of the segment table, followed by segments of equal size.
 class LogGeometry {
@@ -82,7 +89,7 @@ struct RecordDescriptor {
   Version version;
   ByteRange range;
   uint32_t data_sector = 0;  // In the log. 0 if the record zeroes `range`.
-  uint32_t data_checksum = 0;
+  LogChecksums data_checksums;
 };
 
 // A group is the data of `records` followed by one frame with this body, padded to a sector. The
@@ -94,16 +101,22 @@ struct GroupTrailer {
 
 constexpr bool IsValidRecordRange(ByteRange range) {
   return range.offset % kSectorSize == 0 && range.length % kSectorSize == 0 && range.length > 0 &&
-         range.length / kSectorSize <= UINT32_MAX;
+         range.offset < (kSectorSize << kRecordSectorBits) &&
+         range.length < (kSectorSize << kRecordSectorCountBits);
+}
+
+// Bounds the encoded size of a frame that holds a GroupTrailer, per record of the group.
+constexpr uint64_t GetMaxDescriptorSize(uint64_t data_size) {
+  return 112 + (5 * (data_size / kLogBlockSize));
 }
 
 // An upper bound of the segment space that a record takes, including its part of the summary.
 constexpr uint64_t GetMaxStoredSize(uint64_t data_size) {
-  return data_size + kSectorSize + kMaxRecordDescriptorSize;
+  return data_size + kSectorSize + GetMaxDescriptorSize(data_size);
 }
 
-// CRC32C for bytes. Tags contribute a hash that does not depend on how they are split.
-uint32_t ComputeDataChecksum(const Payload& data);
+// Returns the DataChecksum of each block of `data`.
+LogChecksums ComputeLogChecksums(const Payload& data);
 
 // Builds frames: a nonce, the size and the CRC32C of a body, and the body. Consecutive frames share
 // buffers, so that their concatenation has few segments.

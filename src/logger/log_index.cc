@@ -15,9 +15,15 @@ void StreamIndex::AddRecord(const RecordDescriptor& record, SegmentAllocator& se
   if (record.index < GetEndIndex()) return;
   if (record.index > GetEndIndex()) entries_.resize(record.index - start_index_);
   entries_.push_back({.version = record.version,
-                      .volume_offset = record.range.offset,
-                      .sector_count = static_cast<uint32_t>(record.range.length / kSectorSize),
+                      .volume_sector = record.range.offset / kSectorSize,
+                      .sector_count = record.range.length / kSectorSize,
                       .log_sector = record.data_sector});
+  if (Entry& entry = entries_.back(); entry.GetDataSize() > kLogBlockSize) {
+    entry.checksum = first_checksum_number_ + checksums_.size();
+    checksums_.insert(checksums_.end(), record.data_checksums.begin(), record.data_checksums.end());
+  } else if (entry.GetDataSize() > 0) {
+    entry.checksum = record.data_checksums.front();
+  }
   live_bytes_ += entries_.back().GetLiveSize();
 
   if (spans_.empty() || spans_.back().sequence != segments.last_sequence()) {
@@ -31,6 +37,11 @@ void StreamIndex::TruncateRecords(uint64_t start_index, SegmentAllocator& segmen
   if (start_index <= start_index_) return;
   for (; start_index_ < start_index && !entries_.empty(); ++start_index_) {
     live_bytes_ -= entries_.front().GetLiveSize();
+    if (const uint64_t size = entries_.front().GetDataSize(); size > kLogBlockSize) {
+      const uint64_t block_count = DivideRoundingUp(size, kLogBlockSize);
+      checksums_.erase(checksums_.begin(), checksums_.begin() + block_count);
+      first_checksum_number_ += block_count;
+    }
     entries_.pop_front();
   }
   start_index_ = start_index;
@@ -40,12 +51,25 @@ void StreamIndex::TruncateRecords(uint64_t start_index, SegmentAllocator& segmen
   }
 }
 
-std::optional<ByteRange> StreamIndex::LocatePiece(const LogPiece& piece) const {
+std::optional<PieceBlocks> StreamIndex::LocatePiece(const LogPiece& piece) const {
   if (piece.index < start_index_ || piece.index >= GetEndIndex()) return std::nullopt;
   const Entry& entry = entries_[piece.index - start_index_];
-  if (entry.log_sector == 0 || !entry.GetRange().Contains(piece.range)) return std::nullopt;
-  return ByteRange{(entry.log_sector * kSectorSize) + (piece.range.offset - entry.volume_offset),
-                   piece.range.length};
+  const ByteRange record = entry.GetRange();
+  if (entry.log_sector == 0 || !IsValidRecordRange(piece.range) || !record.Contains(piece.range)) {
+    return std::nullopt;
+  }
+  const uint64_t offset = piece.range.offset - record.offset;
+  const uint64_t begin = AlignDown(offset, kLogBlockSize);
+  const uint64_t end = std::min(AlignUp(offset + piece.range.length, kLogBlockSize), record.length);
+  PieceBlocks blocks{.log_range = {(entry.log_sector * kSectorSize) + begin, end - begin},
+                     .piece_offset = offset - begin,
+                     .checksums = {entry.checksum}};
+  if (record.length > kLogBlockSize) {
+    const auto first = checksums_.begin() + (entry.checksum - first_checksum_number_);
+    blocks.checksums.assign(first + (begin / kLogBlockSize),
+                            first + DivideRoundingUp(end, kLogBlockSize));
+  }
+  return blocks;
 }
 
 FetchLogIndexResponse StreamIndex::ListEntries(uint64_t first_index) const {

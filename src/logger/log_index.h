@@ -14,6 +14,13 @@
 
 namespace spindown {
 
+// The consecutive blocks of a record that contain a LogPiece.
+struct PieceBlocks {
+  ByteRange log_range;
+  uint64_t piece_offset = 0;  // From the start of `log_range`.
+  LogChecksums checksums;
+};
+
 // The durable records of one stream in one log, at 24 bytes a record. It pins their segments.
 class StreamIndex {
  public:
@@ -25,8 +32,8 @@ class StreamIndex {
   void AddRecord(const RecordDescriptor& record, SegmentAllocator& segments);
   void TruncateRecords(uint64_t start_index, SegmentAllocator& segments);
 
-  // Returns the range of the log that holds `piece`, unless no record with data contains it.
-  std::optional<ByteRange> LocatePiece(const LogPiece& piece) const;
+  // Returns nothing unless a record with data contains `piece`.
+  std::optional<PieceBlocks> LocatePiece(const LogPiece& piece) const;
   FetchLogIndexResponse ListEntries(uint64_t first_index) const;
   // Returns the index after the last live record in the segments up to `sequence`, if there is one.
   std::optional<uint64_t> FindEndIndex(SegmentSequence sequence) const;
@@ -34,14 +41,17 @@ class StreamIndex {
  private:
   struct Entry {
     Version version;
-    uint64_t volume_offset = 0;
-    uint32_t sector_count = 0;  // 0: the record is missing.
-    uint32_t log_sector = 0;    // 0: the record has no data.
+    uint64_t volume_sector : kRecordSectorBits = 0;
+    uint64_t sector_count : kRecordSectorCountBits = 0;  // 0: the record is missing.
+    uint32_t log_sector = 0;                             // 0: the record has no data.
+    // The checksum of the only block, or else the number of the first one in `checksums_`.
+    uint32_t checksum = 0;
 
-    ByteRange GetRange() const { return {volume_offset, sector_count * kSectorSize}; }
+    ByteRange GetRange() const { return {volume_sector * kSectorSize, sector_count * kSectorSize}; }
+    uint64_t GetDataSize() const { return log_sector == 0 ? 0 : GetRange().length; }
     // A record without data counts as one sector, so that a log with live records is never empty.
     uint64_t GetLiveSize() const {
-      return (log_sector == 0 ? std::min(sector_count, 1U) : sector_count) * kSectorSize;
+      return sector_count == 0 ? 0 : std::max(GetDataSize(), kSectorSize);
     }
   };
   struct SegmentSpan {
@@ -53,6 +63,9 @@ class StreamIndex {
 
   std::deque<Entry> entries_;  // Consecutive from `start_index_`.
   std::deque<SegmentSpan> spans_;
+  // Of the records with several blocks, in index order. `first_checksum_number_` numbers the first.
+  std::deque<uint32_t> checksums_;
+  uint32_t first_checksum_number_ = 0;
   uint64_t start_index_ = 0;
   uint64_t committed_end_index_ = 0;
   uint64_t live_bytes_ = 0;

@@ -28,8 +28,8 @@ void AppendBytes(const Payload& payload, std::string& bytes) {
   }
 }
 
-Task<Result<std::string>> SalvageBytes(BlockDevice& device, std::vector<ByteRange> ranges) {
-  const Result<Payload> contents = co_await device.Salvage(ranges, kRecoveryPriority);
+Task<Result<std::string>> ReadBytes(BlockDevice& device, std::vector<ByteRange> ranges) {
+  const Result<Payload> contents = co_await device.Read(ranges, kRecoveryPriority);
   if (!contents) co_return ForwardError(contents);
   std::string bytes;
   AppendBytes(*contents, bytes);
@@ -115,7 +115,7 @@ class SegmentScanner {
       const uint64_t length = std::min(kScanPageSize - page_offset, range.length - data.size());
       data.Append(pages_[offset / kScanPageSize].Slice(page_offset, length));
     }
-    return ComputeDataChecksum(data) == record.data_checksum;
+    return ComputeLogChecksums(data) == record.data_checksums;
   }
 
   ByteRange segment_;
@@ -161,7 +161,7 @@ class LogRecovery {
  private:
   Task<Result<SegmentTable>> ReadNewestTable() {
     const ByteRange area{0, geometry_.GetSegmentRange(0).offset};
-    const Result<std::string> bytes = co_await SalvageBytes(device_, {area});
+    const Result<std::string> bytes = co_await ReadBytes(device_, {area});
     if (!bytes) co_return ForwardError(bytes);
     SegmentTable newest;
     const uint64_t table_size = geometry_.GetTableRange(0, 0).length;
@@ -209,7 +209,7 @@ class LogRecovery {
       if (segment.summary.length == 0) continue;
       ranges.push_back({segment.summary.offset, AlignUp(segment.summary.length, kSectorSize)});
     }
-    const Result<std::string> bytes = co_await SalvageBytes(device_, std::move(ranges));
+    const Result<std::string> bytes = co_await ReadBytes(device_, std::move(ranges));
     if (!bytes) co_return ForwardError(bytes);
     std::string_view summaries = *bytes;
     for (const SegmentDescriptor& segment : segments) {
@@ -232,7 +232,7 @@ class LogRecovery {
     SegmentScanner scanner(geometry_.GetSegmentRange(segment.index), segment.nonce);
     while (scanner.GetNextRange().length > 0) {
       const std::array ranges = {scanner.GetNextRange()};
-      const Result<Payload> contents = co_await device_.Salvage(ranges, kRecoveryPriority);
+      const Result<Payload> contents = co_await device_.Read(ranges, kRecoveryPriority);
       if (!contents) co_return ForwardError(contents);
       scanner.AddContents(*contents);
     }
@@ -255,7 +255,9 @@ class LogRecovery {
     const ByteRange data{record.data_sector * kSectorSize, record.range.length};
     return IsValidRecordRange(record.range) && record.index >= record.start_index &&
            record.index - record.start_index < device_.GetSize() / kMinStoredRecordSize &&
-           (record.data_sector == 0 || geometry_.GetSegmentRange(segment_index).Contains(data));
+           (record.data_sector == 0 ||
+            (geometry_.GetSegmentRange(segment_index).Contains(data) &&
+             record.data_checksums.size() == DivideRoundingUp(data.length, kLogBlockSize)));
   }
 
   BlockDevice& device_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "hardware/superblock.h"
 #include "logger/logger_fixture.h"
 
 namespace spindown {
@@ -55,6 +56,47 @@ TEST_P(LogRecoveryTest, DamagedDataLeavesAGapAlsoAfterItsSegmentIsSealed) {
   AppendRange(2, 0, 10);
   RestartLogger();
   EXPECT_THAT(ListVerifiedIndexes(1), ElementsAre(0, 2));
+}
+
+TEST_P(LogRecoveryTest, PiecesOfLargeRecordsAreReadAcrossBlockBoundaries) {
+  config_.disk.log_capacity = 64 * kMiB;
+  record_size_unit_ = 25 * kKiB;
+  RestartLogger();
+  AppendRange(1, 0, 8);
+  RestartLogger();
+  ASSERT_TRUE(FetchIndex(1));
+  logger().TruncateStream({kVolume, 1}, 3);
+  const LogRecord record = MakeRecord(1, 7);
+  for (const ByteRange part : {ByteRange{0, kKiB}, {31 * kKiB, 34 * kKiB}, {99 * kKiB, kKiB}}) {
+    const auto read =
+        world_.RunToCompletion(ReadPiece(1, {7, {record.range.offset + part.offset, part.length}}));
+    ASSERT_TRUE(read);
+    EXPECT_EQ(ComputeLogChecksums(read->data),
+              ComputeLogChecksums(record.data.Slice(part.offset, part.length)));
+  }
+}
+
+using LogChecksumTest = LoggerFixture;
+INSTANTIATE_TEST_SUITE_P(HoldsTags, LogChecksumTest, testing::Values(false));
+
+TEST_P(LogChecksumTest, SectorFromAnEarlierUseOfASealedSegmentIsDetected) {
+  AppendRange(1, 0, 12);
+  SparseContents& file = storage_.GetContents("disk00.log");
+  const ByteRange sector{Superblock::kAreaSize + GetGeometry().GetSegmentRange(0).offset,
+                         kSectorSize};
+  const Payload old_sector = file.Read(sector);
+  logger().TruncateStream({kVolume, 1}, TruncateLogRequest::kRemoveStream);
+  AppendRange(2, 0, 20);
+  file.Write(sector.offset, old_sector);
+  RestartLogger();
+
+  const std::vector<LogIndexEntry> entries = FetchIndex(2)->entries;
+  ASSERT_EQ(entries.size(), 20);
+  const auto is_corrupt = [&](const LogIndexEntry& entry) {
+    return HasError(world_.RunToCompletion(ReadPiece(2, {entry.index, entry.range})),
+                    ErrorCode::kCorrupt);
+  };
+  EXPECT_EQ(std::ranges::count_if(entries, is_corrupt), 1);
 }
 
 TEST_P(LogRecoveryTest, DamagedTrailerDoesNotHideLaterGroups) {

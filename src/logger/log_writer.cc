@@ -45,10 +45,10 @@ bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
   }
   if (!data.empty()) {
     descriptor.data_sector = (head_.offset + group_data_.size()) / kSectorSize;
-    descriptor.data_checksum = ComputeDataChecksum(data);
+    descriptor.data_checksums = ComputeLogChecksums(data);
     group_data_.Append(data);
   }
-  group_.records.push_back(descriptor);
+  group_.records.push_back(std::move(descriptor));
   group_stored_size_ = stored_size;
   return true;
 }
@@ -56,7 +56,9 @@ bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
 std::vector<WritePiece> LogWriter::FinishGroup() {
   group_.log_sector = (head_.offset + group_data_.size()) / kSectorSize;
   const Payload frame = encoder_.EncodeFrame(index_.segments().open_segment()->nonce, group_);
-  SPINDOWN_CHECK(frame.size() <= group_.records.size() * kMaxRecordDescriptorSize);
+  // The frame is stored twice: after the data, and in the summary.
+  SPINDOWN_CHECK(group_data_.size() + AlignUp(frame.size(), kSectorSize) + frame.size() <=
+                 group_stored_size_);
   head_.summary.Append(frame);
   group_data_.Append(frame);
   group_pieces_.push_back({head_.offset, PadToSector(std::exchange(group_data_, {}))});

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/payload_cursor.h"
+
 namespace spindown {
 namespace {
 
@@ -63,12 +65,15 @@ Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
   const uint64_t lowest_index = std::ranges::min(request.pieces, {}, &LogPiece::index).index;
   const LogStream* stream = index_.FindStream(key);
   if (stream == nullptr) co_return MakeMissingRecordError(key, lowest_index);
-  absl::InlinedVector<ByteRange, 1> ranges;
+  absl::InlinedVector<PieceBlocks, 1> piece_blocks;
+  ByteRanges ranges;
+  piece_blocks.reserve(request.pieces.size());
   ranges.reserve(request.pieces.size());
   for (const LogPiece& piece : request.pieces) {
-    const std::optional<ByteRange> range = stream->index.LocatePiece(piece);
-    if (!range || !IsValidRecordRange(*range)) co_return MakeMissingRecordError(key, piece.index);
-    ranges.push_back(*range);
+    std::optional<PieceBlocks> blocks = stream->index.LocatePiece(piece);
+    if (!blocks) co_return MakeMissingRecordError(key, piece.index);
+    ranges.push_back(blocks->log_range);
+    piece_blocks.push_back(*std::move(blocks));
   }
 
   const uint64_t generation = stream->generation;
@@ -80,7 +85,7 @@ Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
     co_return MakeMissingRecordError(key, lowest_index);
   }
   if (!data) co_return ForwardError(data);
-  co_return DataResponse{*std::move(data)};
+  co_return ExtractPieces(request, piece_blocks, *data);
 }
 
 Task<Result<EmptyResponse>> Logger::TruncateRecords(TruncateLogRequest request) {
@@ -152,6 +157,28 @@ Task<Result<>> Logger::WaitUntilServable(ManagerHeader header) {
     if (state_ == State::kLoading) co_await loaded_.Wait();
   }
   co_return {};
+}
+
+Result<DataResponse> Logger::ExtractPieces(const ReadLogRequest& request,
+                                           std::span<const PieceBlocks> piece_blocks,
+                                           const Payload& data) const {
+  // The simulator erases the superseded tags of a block to save memory.
+  const bool should_verify = !options_.runtime.storage.HoldsTags();
+  DataResponse response;
+  PayloadCursor cursor(data);
+  for (size_t index = 0; index < piece_blocks.size(); ++index) {
+    const LogPiece& piece = request.pieces[index];
+    const auto& [log_range, piece_offset, checksums] = piece_blocks[index];
+    if (should_verify &&
+        ComputeLogChecksums(PayloadCursor(cursor).Take(log_range.length)) != checksums) {
+      options_.runtime.probes.RecordHit("logger.checksum_mismatch");
+      return MakeError(ErrorCode::kCorrupt, "checksum mismatch in volume={} stream={} index={}",
+                       request.header.volume, request.stream, piece.index);
+    }
+    cursor.Skip(piece_offset).AppendTo(response.data, piece.range.length);
+    cursor.Skip(log_range.length - piece_offset - piece.range.length);
+  }
+  return response;
 }
 
 Task<> Logger::ReportFill(ManagerHeader header, Reply<AppendLogResponse> reply) {
@@ -283,14 +310,14 @@ size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
     const LogStream* stream = index_.FindStream(key);
     for (; record_index < request.records.size(); ++record_index) {
       const LogRecord& record = request.records[record_index];
-      const RecordDescriptor descriptor{
+      RecordDescriptor descriptor{
           .key = key,
           .index = request.first_index + record_index,
           .start_index = stream == nullptr ? 0 : stream->index.start_index(),
           .committed_end_index = request.committed_end_index,
           .version = record.version,
           .range = record.range};
-      if (!writer_.TryAddRecord(descriptor, record.data)) return append_index;
+      if (!writer_.TryAddRecord(std::move(descriptor), record.data)) return append_index;
       queued_size_ -= GetMaxStoredSize(record.data.size());
     }
   }

@@ -70,6 +70,10 @@ class Logger {
   }
   // On success, CanServe(header) holds.
   Task<Result<>> WaitUntilServable(ManagerHeader header);
+  // Verifies `data`, the contents of `piece_blocks`, and returns the pieces of `request`.
+  Result<DataResponse> ExtractPieces(const ReadLogRequest& request,
+                                     std::span<const PieceBlocks> piece_blocks,
+                                     const Payload& data) const;
   Task<> ReportFill(ManagerHeader header, Reply<AppendLogResponse> reply);
   Task<> AppendWhenServable(AppendLogRequest request, Reply<AppendLogResponse> reply);
   void EnqueueAppend(AppendLogRequest&& request, Reply<AppendLogResponse>&& reply);

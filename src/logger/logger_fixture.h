@@ -119,7 +119,7 @@ class LoggerFixture : public testing::TestWithParam<bool> {
       EXPECT_EQ(entry.version, expected.version);
       EXPECT_EQ(entry.range, expected.range);
       const auto read = world_.RunToCompletion(ReadPiece(stream, {entry.index, entry.range}));
-      EXPECT_TRUE(read && ComputeDataChecksum(read->data) == ComputeDataChecksum(expected.data))
+      EXPECT_TRUE(read && ComputeLogChecksums(read->data) == ComputeLogChecksums(expected.data))
           << "stream=" << stream << " index=" << entry.index;
       indexes.push_back(entry.index);
     }

@@ -38,7 +38,7 @@ TEST_P(LoggerTest, ReadConcatenatesPartsOfRecords) {
       {.header = header_, .stream = 1, .pieces = {{3, {(3 * kMiB) + 512, 1024}}, {0, {0, 512}}}}));
   Payload expected = MakeRecord(1, 3).data.Slice(512, 1024);
   expected.Append(MakeRecord(1, 0).data.Slice(0, 512));
-  EXPECT_EQ(ComputeDataChecksum(read.value().data), ComputeDataChecksum(expected));
+  EXPECT_EQ(ComputeLogChecksums(read.value().data), ComputeLogChecksums(expected));
   EXPECT_TRUE(
       HasError(world_.RunToCompletion(ReadPiece(1, {0, {512, 1024}})), ErrorCode::kNotFound));
 }

@@ -2,9 +2,9 @@
 
 #include <bit>
 
+#include "base/payload_cursor.h"
 #include "manager/byte_ranges.h"
 #include "manager/payload_compaction.h"
-#include "manager/payload_cursor.h"
 
 namespace spindown::manager {
 namespace {

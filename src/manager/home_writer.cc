@@ -67,7 +67,7 @@ Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark
   co_return co_await AwaitResponse();
 }
 
-Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, Version new_watermark) {
+Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new_watermark) {
   Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
   if (!pieces) co_return ForwardError(pieces);
   if (call_) {

@@ -54,12 +54,12 @@ class HomeWriter {
   Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
 
   // Completes when `batch` is sent. After a failure, no other call is allowed.
-  Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), {}); }
+  Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
 
  private:
-  Task<Result<>> SendBatch(HomeBatch batch, Version new_watermark);
+  Task<Result<>> SendBatch(HomeBatch batch, std::optional<Version> new_watermark);
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
   void PlanBatch(HomeBatch& batch, RangeReader& reader);
   void SendRequest(std::vector<WritePiece> pieces);
@@ -76,7 +76,7 @@ class HomeWriter {
   IoPriority priority_;
   // The request in flight.
   HomeBatch sent_batch_{0};
-  Version sent_watermark_;
+  std::optional<Version> sent_watermark_;
   std::optional<PendingCall<EmptyResponse>> call_;
 };
 

@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/payload_cursor.h"
 #include "manager/byte_ranges.h"
-#include "manager/payload_cursor.h"
 
 namespace spindown::manager {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/payload_cursor.h"
 #include "manager/byte_ranges.h"
-#include "manager/payload_cursor.h"
 #include "manager/range_reader.h"
 
 namespace spindown::manager {

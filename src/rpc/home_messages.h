@@ -5,6 +5,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -35,9 +36,12 @@ struct ReadHomeRequest {
   absl::InlinedVector<ByteRange, 1> ranges;
 };
 
-// Writes `pieces` and zeroes `zero_ranges`, all disjoint, durably. Then raises the home's durable
-// watermark to `new_watermark`, if that is higher. The writes to one home are applied in `sequence`
-// order: one whose sequence does not exceed the last accepted one of its epoch gets kOutOfOrder.
+// Writes `pieces` and zeroes `zero_ranges`, all disjoint. If `new_watermark` is set, the request
+// then makes itself and the home's earlier writes durable, and raises the durable watermark to that
+// value if it is higher. Until then a restart can leave the written sectors damaged.
+//
+// The writes to one home are applied in `sequence` order: one whose sequence does not exceed the
+// last accepted one of its epoch gets kOutOfOrder.
 struct WriteHomeRequest {
   static constexpr Method kMethod = Method::kWriteHome;
   using Response = EmptyResponse;
@@ -48,7 +52,7 @@ struct WriteHomeRequest {
   uint64_t sequence = 0;  // Starts at 1.
   std::vector<WritePiece> pieces;
   std::vector<ByteRange> zero_ranges;
-  Version new_watermark;
+  std::optional<Version> new_watermark;
 
   uint64_t GetDataSize() const {
     uint64_t size = 0;

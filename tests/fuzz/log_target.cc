@@ -31,9 +31,6 @@ class ReadOnlyImage final : public BlockDevice {
     }
     return MakeReadyFuture<Result<Payload>>(std::move(contents));
   }
-  Future<Result<Payload>> Salvage(std::span<const ByteRange> ranges, IoPriority priority) override {
-    return Read(ranges, priority);
-  }
   Future<Result<>> WriteDurably(std::vector<WritePiece>, IoPriority) override {
     FailCheck("recovery writes nothing");
   }
@@ -61,7 +58,7 @@ std::string EncodeGroup(uint32_t segment_index) {
                                 .version = Version::Make(1, segment_index),
                                 .range = {0, kSectorSize},
                                 .data_sector = frame_sector - 1,
-                                .data_checksum = ComputeDataChecksum(data)};
+                                .data_checksums = ComputeLogChecksums(data)};
   return EncodeToString(GroupTrailer{.log_sector = frame_sector, .records = {record}});
 }
 

@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "base/payload.h"
 
-namespace spindown::manager {
+namespace spindown {
 
 // Splits a Payload into consecutive parts in linear total time. The payload must outlive it.
 class PayloadCursor {
@@ -43,4 +43,4 @@ class PayloadCursor {
   uint64_t position_ = 0;
 };
 
-}  // namespace spindown::manager
+}  // namespace spindown

@@ -1,0 +1,92 @@
+#include "extent_store/checksummed_device.h"
+
+#include <algorithm>
+
+namespace spindown {
+
+Future<Result<Payload>> ChecksummedDevice::Read(std::span<const ByteRange> ranges,
+                                                IoPriority priority) {
+  const Promise<Result<Payload>> promise;
+  tasks_.Spawn(RunRead(ByteRanges(ranges.begin(), ranges.end()), priority, promise));
+  return promise.GetFuture();
+}
+
+Future<Result<>> ChecksummedDevice::WriteDurably(std::vector<WritePiece> pieces,
+                                                 IoPriority priority) {
+  const Promise<Result<>> promise;
+  tasks_.Spawn(RunWrite(std::move(pieces), priority, promise));
+  return promise.GetFuture();
+}
+
+Future<Result<>> ChecksummedDevice::Discard(ByteRange range, IoPriority priority) {
+  const Promise<Result<>> promise;
+  tasks_.Spawn(RunDiscard(range, priority, promise));
+  return promise.GetFuture();
+}
+
+Task<> ChecksummedDevice::RunRead(ByteRanges ranges, IoPriority priority,
+                                  Promise<Result<Payload>> promise) {
+  Result<Payload> data = co_await ReadAndVerify(ranges, priority);
+  if (HasError(data, ErrorCode::kCorrupt)) {
+    // A concurrent write may have changed either the sectors or their checksums first.
+    while (IsBeingModified(ranges)) co_await modification_ended_.Wait();
+    data = co_await ReadAndVerify(ranges, priority);
+    if (HasError(data, ErrorCode::kCorrupt)) probes_.RecordHit("extent_store.checksum_mismatch");
+  }
+  promise.SetValue(std::move(data));
+}
+
+Task<> ChecksummedDevice::RunWrite(std::vector<WritePiece> pieces, IoPriority priority,
+                                   Promise<Result<>> promise) {
+  ByteRanges ranges;
+  SectorChecksums checksums;
+  for (const WritePiece& piece : pieces) {
+    ranges.push_back({piece.offset, piece.data.size()});
+    AppendSectorChecksums(piece.data, checksums);
+  }
+  promise.SetValue(co_await AwaitModification(ranges,
+                                              device_.WriteDurably(std::move(pieces), priority),
+                                              tree_.SetChecksums(ranges, std::move(checksums))));
+}
+
+Task<> ChecksummedDevice::RunDiscard(ByteRange range, IoPriority priority,
+                                     Promise<Result<>> promise) {
+  promise.SetValue(co_await AwaitModification({&range, 1}, device_.Discard(range, priority),
+                                              tree_.ClearChecksums(range)));
+}
+
+Task<Result<Payload>> ChecksummedDevice::ReadAndVerify(std::span<const ByteRange> ranges,
+                                                       IoPriority priority) {
+  const Future<Result<Payload>> read = device_.Read(ranges, priority);
+  const Result<SectorChecksums> expected = co_await tree_.GetChecksums(ranges);
+  if (!expected) co_return ForwardError(expected);
+  Result<Payload> data = co_await read;
+  if (!data) co_return data;
+  SectorChecksums actual;
+  actual.reserve(expected->size());
+  AppendSectorChecksums(*data, actual);
+  if (actual == *expected) co_return data;
+  co_return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a read of {} bytes from offset={}",
+                      data->size(), ranges.front().offset);
+}
+
+Task<Result<>> ChecksummedDevice::AwaitModification(std::span<const ByteRange> ranges,
+                                                    Future<Result<>> device_operation,
+                                                    Task<Result<>> tree_update) {
+  Modification modification;
+  modification.ranges = ranges;
+  modifications_.push_back(modification);
+  Result<> status = co_await tree_update;
+  if (status) status = co_await device_operation;
+  modification_ended_.NotifyAll();
+  co_return status;
+}
+
+bool ChecksummedDevice::IsBeingModified(std::span<const ByteRange> ranges) const {
+  return std::ranges::any_of(modifications_, [&](const Modification& modification) {
+    return std::ranges::find_first_of(ranges, modification.ranges, &ByteRange::Overlaps) !=
+           ranges.end();
+  });
+}
+
+}  // namespace spindown
