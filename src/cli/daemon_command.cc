@@ -61,6 +61,7 @@ struct BmcDaemonOptions : DaemonOptions {
 struct EtcdDaemonOptions : DaemonOptions {
   std::string member_addresses;
   bool should_bootstrap = false;
+  std::string destroyed_member_address;
 };
 
 // Returns the address at which peers reach `listen_address`, if `credentials` permit it.
@@ -214,7 +215,8 @@ Result<> RunEtcd(const EtcdDaemonOptions& options) {
   EtcdMemberOptions member = {.data_directory = options.directory,
                               .listen_address = options.listen_address,
                               .member_addresses = absl::StrSplit(options.member_addresses, ','),
-                              .should_bootstrap = options.should_bootstrap};
+                              .should_bootstrap = options.should_bootstrap,
+                              .destroyed_member_address = options.destroyed_member_address};
   SPINDOWN_ASSIGN_OR_RETURN(member.credentials,
                             DaemonCredentials::Load(options.credentials_directory));
   SPINDOWN_ASSIGN_OR_RETURN(
@@ -288,8 +290,7 @@ void AddBmcDaemon(Command group) {
 }
 
 void AddEtcdDaemon(Command group) {
-  Command command =
-      group.AddSubcommand("etcd", "Run an etcd member. One without data rejoins under a new ID.");
+  Command command = group.AddSubcommand("etcd", "Run an etcd member, once it can vote safely.");
   auto& options = command.BindAction(RunEtcd);
   AddDirectoryOption(command, options);
   AddListenerOptions(command, options, "IP address for clients. Peers use the next port.");
@@ -298,6 +299,10 @@ void AddEtcdDaemon(Command group) {
       .SetValueName("HOST:PORT[,...]")
       .Require();
   command.AddFlag("--bootstrap", options.should_bootstrap, "First start of a new etcd cluster.");
+  command
+      .AddOption("--destroyed-member", options.destroyed_member_address,
+                 "A member whose data is lost. Start without its answer.")
+      .SetValueName("HOST:PORT");
 }
 
 }  // namespace

@@ -8,7 +8,7 @@
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "deployment/credentials.h"
-#include "deployment/etcd_member.h"
+#include "deployment/etcd_log.h"
 #include "metadata/etcd/etcd_store.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"

@@ -9,6 +9,9 @@
 namespace spindown {
 
 // An address is the "host:port" of a member's client listener. Its peer listener has the next port.
+// Requires a well-formed `address`.
+std::string GetEtcdPeerAddress(const std::string& address);
+
 struct EtcdMemberOptions {
   std::filesystem::path data_directory;
   std::string listen_address;  // etcd binds only IP addresses.
@@ -16,17 +19,17 @@ struct EtcdMemberOptions {
   std::vector<std::string> member_addresses;  // Of all members, including this one.
   // True only at the first start of a cluster: create an empty store if there is no data.
   bool should_bootstrap = false;
+  // A member whose data the operator declares lost, so that this one does not wait for its answer.
+  std::string destroyed_member_address;
   DaemonCredentials credentials;
+
+  std::string GetPeerUrl(const std::string& member_address) const {
+    return credentials.MakeUrl(GetEtcdPeerAddress(member_address));
+  }
 };
 
-// True if `data_directory` holds the write-ahead log of a member.
-bool HasEtcdData(const std::filesystem::path& data_directory);
-
-// Replaces the calling process with etcd, and returns only on failure.
-//
-// A member without data has forgotten its votes and its acknowledged entries, so it must not resume
-// under its old ID. Unless it bootstraps, it first has the other members remove that ID and add a
-// new one, which fails if they have no quorum.
+// Replaces the calling process with etcd, and returns only on failure. Unless the member
+// bootstraps, it first waits until it can vote safely; see deployment/etcd_admission.h.
 Result<> ExecuteEtcdMember(const EtcdMemberOptions& options);
 
 }  // namespace spindown

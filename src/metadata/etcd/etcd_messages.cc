@@ -72,6 +72,7 @@ std::string EncodeEtcdTransaction(const Transaction& transaction, const std::str
 Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body) try {
   json response = json::parse(body);
   EtcdRangeResponse range{.store_revision = DecodeStoreRevision(response),
+                          .raft_term = std::stoull(response["header"].value("raft_term", "0")),
                           .has_more = response.value("more", false)};
   for (const json& entry : response["kvs"]) {
     range.entries.push_back({.key = DecodeBytes(entry, "key"),

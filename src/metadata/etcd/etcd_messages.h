@@ -20,6 +20,7 @@ struct EtcdRangeRequest {
 
 struct EtcdRangeResponse {
   Revision store_revision = 0;
+  uint64_t raft_term = 0;
   std::vector<KeyValue> entries;
   bool has_more = false;
 };

@@ -1,10 +1,12 @@
 #include "metadata/etcd/etcd_store.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/result_macros.h"
 #include "http/http_client.h"
 #include "metadata/etcd/etcd_messages.h"
+#include "runtime/future.h"
 #include "runtime/semaphore.h"
 
 namespace spindown {
@@ -13,12 +15,15 @@ namespace {
 // Of a Get or a Commit. It outlasts an etcd election.
 constexpr Duration kOperationTimeout = 6s;
 constexpr Duration kQueueTimeout = 3s;
-// Of the first attempt of a read. It doubles for each further endpoint.
-constexpr Duration kInitialReadTimeout = 1s;
+// A read without a response also goes to the next endpoint after this delay, or after a multiple of
+// the average latency, so that an overloaded etcd does not receive every read three times.
+constexpr Duration kMinHedgeDelay = 200ms;
+constexpr int kHedgeLatencyFactor = 4;
+constexpr int kLatencySampleCount = 16;
 // A transaction goes only to an endpoint that has responded this recently.
 constexpr Duration kMaxResponseAge = 500ms;
 constexpr uint32_t kPageSize = 1000;
-// Pages are slow when all nodes start at once, and abandoning one would only add to etcd's load.
+// A page is slow and costly, so its timeout and its hedge delay are longer by this factor.
 constexpr int kPageTimeoutFactor = 6;
 // Each needs its own connection, whose TLS handshake costs etcd far more than a request.
 constexpr uint64_t kMaxConcurrentOperations = 8;
@@ -65,16 +70,26 @@ class EtcdStore final : public MetadataStore {
     // A transaction cannot fail over, because it may have been applied. A read can, and so selects
     // a member that has a quorum.
     if (clock_.GetTime() >= endpoint_expiry_) {
-      const auto probed = co_await PostWithFailover({.key = options_.key_prefix});
+      const auto probed = co_await ProbeEndpoints(GetHedgeDelay());
       if (!probed) co_return ForwardError(probed);
     }
-    const Result<std::string> body =
-        co_await PostRequest(endpoint_index_, "/v3/kv/txn",
-                             EncodeEtcdTransaction(transaction, options_.key_prefix), deadline);
-    co_return body ? DecodeEtcdTransaction(*body) : ForwardError(body);
+    const Promise<Result<Revision>> outcome;
+    TaskScope requests;
+    requests.Spawn(DetectLostTransaction(outcome));
+    requests.Spawn(PostTransaction(std::move(transaction), deadline, outcome));
+    co_return co_await outcome.GetFuture();
   }
 
  private:
+  // The attempts of one read.
+  struct HedgedRead {
+    std::string request_body;
+    TimePoint deadline;
+    Result<std::string> response_body = std::unexpected(Error{});
+    size_t failure_count = 0;
+    WaitQueue attempt_completed;
+  };
+
   // The wait does not count against kOperationTimeout. Otherwise, under overload, each request
   // would start just before its deadline, time out, and cost its connection.
   Task<Result<Semaphore::Permit>> AcquireSlot() {
@@ -88,28 +103,98 @@ class EtcdStore final : public MetadataStore {
   Task<Result<EtcdRangeResponse>> ReadRange(EtcdRangeRequest request) {
     const Result<Semaphore::Permit> permit = co_await AcquireSlot();
     if (!permit) co_return ForwardError(permit);
-    const Result<std::string> body = co_await PostWithFailover(std::move(request));
-    co_return body ? DecodeEtcdRange(*body) : ForwardError(body);
+    const int factor = request.range_end.empty() ? 1 : kPageTimeoutFactor;
+    co_return co_await ReadAndCheckRevision(std::move(request), factor * GetHedgeDelay(),
+                                            factor * kOperationTimeout);
   }
 
-  Task<Result<std::string>> PostWithFailover(EtcdRangeRequest request) {
-    const int timeout_factor = request.range_end.empty() ? 1 : kPageTimeoutFactor;
-    const TimePoint deadline = clock_.GetTime() + (timeout_factor * kOperationTimeout);
+  Task<Result<EtcdRangeResponse>> ProbeEndpoints(Duration hedge_delay) {
+    return ReadAndCheckRevision({.key = options_.key_prefix}, hedge_delay, kOperationTimeout);
+  }
+
+  Duration GetHedgeDelay() const {
+    return std::max(kMinHedgeDelay, kHedgeLatencyFactor * average_latency_);
+  }
+
+  Task<> PostTransaction(Transaction transaction, TimePoint deadline,
+                         Promise<Result<Revision>> outcome) {
+    const Result<std::string> body =
+        co_await PostRequest(endpoint_index_, "/v3/kv/txn",
+                             EncodeEtcdTransaction(transaction, options_.key_prefix), deadline);
+    Result<Revision> revision = body ? DecodeEtcdTransaction(*body) : ForwardError(body);
+    highest_revision_ = std::max(highest_revision_, revision.value_or(0));
+    outcome.SetValue(std::move(revision));
+  }
+
+  // A transaction gets no response if its member fails silently, or has forwarded it to a leader
+  // that no longer leads.
+  Task<> DetectLostTransaction(Promise<Result<Revision>> outcome) {
+    const std::pair route(endpoint_index_, raft_term_);
+    for (Duration delay = 2 * GetHedgeDelay(); route == std::pair(endpoint_index_, raft_term_);
+         delay *= 2) {
+      co_await clock_.SleepFor(delay);
+      std::ignore = co_await ProbeEndpoints(delay);
+    }
+    outcome.SetValue(MakeError(ErrorCode::kUnavailable, "etcd failed over during a transaction"));
+  }
+
+  Task<Result<EtcdRangeResponse>> ReadAndCheckRevision(EtcdRangeRequest request,
+                                                       Duration hedge_delay, Duration timeout) {
+    const Revision min_revision = highest_revision_;
+    const Result<std::string> body =
+        co_await PostHedgedRead(EncodeEtcdRange(request), hedge_delay, timeout);
+    Result<EtcdRangeResponse> range = body ? DecodeEtcdRange(*body) : ForwardError(body);
+    if (!range) co_return range;
+    if (range->store_revision < min_revision && !rollback_error_) {
+      rollback_error_ = MakeError(ErrorCode::kUnavailable,
+                                  "etcd was rolled back from revision {} to {}; stop the cluster "
+                                  "and run `spindown metadata restore`",
+                                  min_revision, range->store_revision);
+      spdlog::error("{}", rollback_error_->error().message);
+    }
+    if (rollback_error_) co_return *rollback_error_;
+    highest_revision_ = std::max(highest_revision_, range->store_revision);
+    raft_term_ = std::max(raft_term_, range->raft_term);
+    co_return range;
+  }
+
+  // Starts an attempt at the next endpoint after each failure and after each `hedge_delay`.
+  Task<Result<std::string>> PostHedgedRead(std::string body, Duration hedge_delay,
+                                           Duration timeout) {
     const size_t endpoint_count = options_.endpoints.size();
     const size_t first_index = endpoint_index_;
-    Duration timeout = timeout_factor * kInitialReadTimeout;
-    for (size_t attempt = 0;; ++attempt, timeout *= 2) {
-      const bool is_last = attempt + 1 == endpoint_count;
-      Result<std::string> body = co_await PostRequest(
-          (first_index + attempt) % endpoint_count, "/v3/kv/range", EncodeEtcdRange(request),
-          is_last ? deadline : std::min(deadline, clock_.GetTime() + timeout));
-      if (body || is_last) co_return std::move(body);
+    HedgedRead read{.request_body = std::move(body), .deadline = clock_.GetTime() + timeout};
+    TaskScope attempts;
+    for (size_t attempt = 0; attempt < endpoint_count && !read.response_body; ++attempt) {
+      const size_t failure_count = read.failure_count;
+      attempts.Spawn(PostReadAttempt((first_index + attempt) % endpoint_count, read));
+      if (read.response_body || read.failure_count > failure_count) continue;
+      co_await clock_.WaitFor(read.attempt_completed, hedge_delay);
     }
+    // An election fails the reads of the majority. The remaining members may never respond.
+    while (!read.response_body && read.failure_count <= endpoint_count / 2) {
+      co_await read.attempt_completed.Wait();
+    }
+    co_return std::move(read.response_body);
+  }
+
+  Task<> PostReadAttempt(size_t index, HedgedRead& read) {
+    const TimePoint start_time = clock_.GetTime();
+    Result<std::string> body =
+        co_await PostRequest(index, "/v3/kv/range", read.request_body, read.deadline);
+    if (body) {
+      average_latency_ += (clock_.GetTime() - start_time - average_latency_) / kLatencySampleCount;
+    } else {
+      ++read.failure_count;
+    }
+    if (!read.response_body) read.response_body = std::move(body);
+    read.attempt_completed.NotifyAll();
   }
 
   // Returns the body of a successful response, and records the health of the endpoint.
   Task<Result<std::string>> PostRequest(size_t index, std::string path, std::string body,
                                         TimePoint deadline) {
+    if (rollback_error_) co_return *rollback_error_;
     const std::string& endpoint = options_.endpoints[index];
     const Duration timeout = deadline - clock_.GetTime();
     if (timeout <= 0s) {
@@ -138,6 +223,11 @@ class EtcdStore final : public MetadataStore {
   std::unique_ptr<HttpClient> client_;
   size_t endpoint_index_;
   TimePoint endpoint_expiry_;
+  Duration average_latency_{};  // Exponential moving average over reads.
+  Revision highest_revision_ = 0;
+  uint64_t raft_term_ = 0;
+  // Permanent, because later writes raise the revision of a rolled-back store again.
+  std::optional<std::unexpected<Error>> rollback_error_;
   Semaphore operation_slots_{kMaxConcurrentOperations};
 };
 

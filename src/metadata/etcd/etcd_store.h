@@ -18,9 +18,11 @@ struct EtcdOptions {
   std::optional<TlsContext> tls;  // Required for https endpoints.
 };
 
-// Returns a client of the JSON gateway of etcd 3.4 or later, without connecting. A read tries each
-// endpoint in turn. A transaction is sent at most once. Fails with kInvalidArgument if an endpoint
-// is malformed or there is none.
+// Returns a client of the JSON gateway of etcd 3.4 or later, without connecting. A read that fails
+// or is slow also goes to the other endpoints. A transaction is sent at most once. Once a read
+// shows that the store's revision has decreased, every operation fails with kUnavailable.
+//
+// Fails with kInvalidArgument if an endpoint is malformed or there is none.
 Result<std::unique_ptr<MetadataStore>> CreateEtcdStore(EventLoop& loop, EtcdOptions options);
 
 }  // namespace spindown

@@ -14,6 +14,7 @@ using testing::HasSubstr;
 
 const HttpResponse kSuccess{.body = R"({"header": {"revision": "5"}, "succeeded": true})"};
 const HttpResponse kNoLeader{.status = 503, .body = "etcdserver: no leader"};
+const HttpResponse kNoResponse{.status = 0};
 
 // Three mock members that answer from one list of responses.
 class EtcdStoreTest : public testing::Test {
@@ -33,7 +34,9 @@ class EtcdStoreTest : public testing::Test {
     targets.push_back(request.target);
     hosts.push_back(request.headers["host"]);
     last_body = request.body;
-    co_return responses.at(targets.size() - 1);
+    const HttpResponse response = responses.at(targets.size() - 1);
+    if (response.status == kNoResponse.status) co_await std::suspend_always();
+    co_return response;
   }
 
   EventLoop loop;
@@ -72,6 +75,30 @@ TEST_F(EtcdStoreTest, PagesShareOneRevisionAcrossFailover) {
                kSuccess};
   EXPECT_TRUE(loop.Run(store->List("")));
   EXPECT_THAT(last_body, HasSubstr(R"("revision":"3")"));
+}
+
+TEST_F(EtcdStoreTest, ReadFailsWithTheMajorityInsteadOfWaitingForASilentMember) {
+  responses = {kNoLeader, kNoLeader, kNoResponse};
+  EXPECT_THAT(loop.Run(store->Get("key")).error().message, HasSubstr("no leader"));
+}
+
+TEST_F(EtcdStoreTest, TransactionIsAbandonedWhenItsMemberIsSilent) {
+  responses = {kSuccess, kNoResponse, kNoResponse, kSuccess};
+  EXPECT_THAT(loop.Run(store->Commit({})).error().message, HasSubstr("failed over"));
+}
+
+TEST_F(EtcdStoreTest, TransactionIsAbandonedAfterAnElection) {
+  responses = {
+      kSuccess, kNoResponse, {.body = R"({"header": {"revision": "5", "raft_term": "2"}})"}};
+  EXPECT_THAT(loop.Run(store->Commit({})).error().message, HasSubstr("failed over"));
+}
+
+TEST_F(EtcdStoreTest, StoreWhoseRevisionHasDecreasedIsNeverUsedAgain) {
+  responses = {kSuccess, {.body = R"({"header": {"revision": "4"}})"}, kSuccess, kSuccess};
+  ASSERT_TRUE(loop.Run(store->Get("key")));
+  EXPECT_FALSE(loop.Run(store->Get("key")));
+  EXPECT_FALSE(loop.Run(store->Get("key")));
+  EXPECT_THAT(loop.Run(store->Commit({})).error().message, HasSubstr("from revision 5 to 4"));
 }
 
 TEST_F(EtcdStoreTest, InvalidOptionsAreRejected) {

@@ -1,0 +1,187 @@
+#include "deployment/etcd_admission.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <tuple>
+
+#include "base/codec.h"
+#include "base/result_macros.h"
+#include "deployment/etcd_log.h"
+#include "http/http_client.h"
+#include "http/http_server.h"
+
+namespace spindown {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kWarningInterval = 5s;
+// A waiting member returns its EtcdLogPosition, and etcd returns status 404.
+constexpr const char* kLogEndTarget = "/spindown/log-end";
+
+Task<HttpResponse> ServeLogEnd(HttpRequest request, EtcdLogPosition end) {
+  if (request.target != kLogEndTarget) co_return HttpResponse{.status = 503};
+  co_return HttpResponse{.body = EncodeToString(end)};
+}
+
+class EtcdAdmission {
+ public:
+  EtcdAdmission(EventLoop& loop, const EtcdMemberOptions& options, EtcdLogSummary log)
+      : clock_(loop.clock()),
+        options_(options),
+        log_(log),
+        http_(HttpClient::Create(loop, options.credentials.tls())) {}
+
+  Task<> WaitUntilAdmitted() {
+    for (TimePoint warning_time = clock_.GetTime();; co_await clock_.SleepFor(kRetryInterval)) {
+      const Result<> admitted = co_await TryAdmit();
+      if (admitted) co_return;
+      if (clock_.GetTime() < warning_time + kWarningInterval) continue;
+      warning_time = clock_.GetTime();
+      spdlog::warn("etcd cannot start yet: {}", admitted.error().message);
+    }
+  }
+
+ private:
+  // The addresses of the other members, by state.
+  struct Survey {
+    std::vector<std::string> running;
+    std::vector<std::string> waiting_with_newer_log;
+    std::vector<std::string> unreachable;
+  };
+
+  Task<Result<>> TryAdmit() {
+    const Survey survey = co_await SurveyMembers();
+    if (survey.running.size() > options_.member_addresses.size() / 2) {
+      co_return co_await JoinQuorum(survey.running);
+    }
+    if (log_.member_id == 0) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "{} has no data, and the other members have no quorum; a new cluster "
+                          "needs --bootstrap",
+                          options_.data_directory.string());
+    }
+    if (!survey.unreachable.empty()) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "member {0} does not answer and may have the newest log; start it, or "
+                          "pass --destroyed-member {0} if its data is lost",
+                          survey.unreachable.front());
+    }
+    if (!survey.waiting_with_newer_log.empty()) {
+      co_return MakeError(ErrorCode::kUnavailable, "member {} has a newer log and starts first",
+                          survey.waiting_with_newer_log.front());
+    }
+    co_return {};
+  }
+
+  Task<Survey> SurveyMembers() {
+    Survey survey;
+    for (const std::string& address : options_.member_addresses) {
+      if (address == options_.address) continue;
+      const Result<HttpResponse> response = co_await http_->Send(
+          options_.GetPeerUrl(address), {.target = kLogEndTarget}, kProbeTimeout);
+      const unsigned status = response ? response->status : 0;
+      const auto end = DecodeFromString<EtcdLogPosition>(status == 200 ? response->body : "");
+      if (status == 404) {
+        survey.running.push_back(address);
+      } else if (end && std::tie(*end, address) > std::tie(log_.end, options_.address)) {
+        survey.waiting_with_newer_log.push_back(address);
+      } else if (!end && address != options_.destroyed_member_address) {
+        survey.unreachable.push_back(address);
+      }
+    }
+    co_return survey;
+  }
+
+  Task<Result<>> JoinQuorum(std::vector<std::string> addresses) {
+    // A linearizable read makes the term and the member list of that member current.
+    const std::string address = addresses[attempt_count_++ % addresses.size()];
+    Result<json> read = co_await CallMember(address, "kv/range", {{"key", "AA=="}});
+    if (!read) co_return ForwardError(read);
+    Result<json> list = co_await CallMember(address, "cluster/member/list", json::object());
+    if (!list) co_return ForwardError(list);
+    const auto is_this_member = [&](json& member) {
+      return member["ID"] == std::to_string(log_.member_id);
+    };
+    if (std::ranges::none_of((*list)["members"], is_this_member)) {
+      co_return co_await ReplaceMember(address, (*list)["members"]);
+    }
+
+    json& header = (*read)["header"];
+    if (first_term_.is_null()) first_term_ = header["raft_term"];
+    if (header["raft_term"] != first_term_) co_return {};
+    // Only the leader accepts the request. If that is `address`, the next attempt succeeds.
+    const json transfer = {{"targetID", header["member_id"]}};
+    for (const std::string& leader_address : addresses) {
+      if (co_await CallMember(leader_address, "maintenance/transfer-leadership", transfer)) break;
+    }
+    co_return MakeError(ErrorCode::kUnavailable, "the other members have not begun a new term");
+  }
+
+  // etcd refuses membership changes until its members have been connected for five seconds.
+  Task<Result<>> ReplaceMember(std::string address, json members) {
+    const json peer_urls = json::array({options_.GetPeerUrl(options_.address)});
+    for (json& member : members) {
+      if (member["peerURLs"] != peer_urls) continue;
+      const Result<json> removed =
+          co_await CallMember(address, "cluster/member/remove", {{"ID", member["ID"]}});
+      if (!removed) co_return ForwardError(removed);
+    }
+    const Result<json> added =
+        co_await CallMember(address, "cluster/member/add", {{"peerURLs", peer_urls}});
+    if (!added) co_return ForwardError(added);
+    spdlog::warn("{} has no data of a current etcd member; replacing the member",
+                 options_.data_directory.string());
+    std::error_code error;
+    std::filesystem::remove_all(options_.data_directory / "member", error);
+    if (!error) co_return {};
+    co_return MakeError(ErrorCode::kIoError, "cannot empty {}: {}",
+                        options_.data_directory.string(), error.message());
+  }
+
+  Task<Result<json>> CallMember(std::string address, std::string method, json body) {
+    const Result<HttpResponse> response = co_await http_->Send(
+        options_.credentials.MakeUrl(address),
+        {.method = "POST", .target = "/v3/" + method, .body = body.dump()}, kRequestTimeout);
+    if (!response) co_return ForwardError(response);
+    json parsed = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+    if (response->status == 200 && parsed.is_object()) co_return parsed;
+    co_return MakeError(ErrorCode::kUnavailable, "{} at {} failed: {}", method, address,
+                        response->body);
+  }
+
+  Clock& clock_;
+  const EtcdMemberOptions& options_;
+  EtcdLogSummary log_;
+  std::unique_ptr<HttpClient> http_;
+  json first_term_;  // In which the other members first answered a linearizable read.
+  size_t attempt_count_ = 0;
+};
+
+}  // namespace
+
+Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options) {
+  EventLoop loop;
+  EtcdLogSummary log;
+  // Holding the port also proves that no earlier process of this member still runs.
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const auto server,
+      HttpServer::Start(
+          loop,
+          {.listen_address = GetEtcdPeerAddress(options.listen_address),
+           .tls = options.credentials.tls(),
+           .client_authentication = ClientAuthentication::kMemberCertificate},
+          [&log](HttpRequest request) { return ServeLogEnd(std::move(request), log.end); }));
+  SPINDOWN_ASSIGN_OR_RETURN(log, ReadEtcdLog(options.data_directory));
+  spdlog::info("the log of etcd member {:x} ends at term={} index={}", log.member_id, log.end.term,
+               log.end.index);
+  loop.Run(EtcdAdmission(loop, options, log).WaitUntilAdmitted());
+  return {};
+}
+
+}  // namespace spindown

@@ -1,0 +1,129 @@
+"""An etcd member that returns with an old data directory must not undo a committed write."""
+
+import base64
+import json
+import shutil
+import subprocess
+import urllib.request
+from contextlib import suppress
+
+import pytest
+
+from harness.commands import BINARY
+from harness.faults import replace_directory
+from harness.ports import reserve_ports
+from harness.waiting import wait_until
+
+KEY = base64.b64encode(b"key").decode()
+
+
+class Member:
+    def __init__(self, directory, address, member_addresses):
+        self.directory = directory
+        self.address = address
+        self.member_addresses = member_addresses
+        self.log_path = directory.with_suffix(".log")
+        self.process = None
+
+    def start(self, *arguments):
+        options = [f"--dir={self.directory}", f"--listen={self.address}"]
+        options.append("--members=" + ",".join(self.member_addresses))
+        with self.log_path.open("w") as log:
+            command = [BINARY, "daemon", "etcd", *options, *arguments]
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def save_directory(self):
+        self.kill()
+        replace_directory(self.directory, self.directory.with_suffix(".old"))
+
+    def roll_back_directory(self):
+        self.kill()
+        replace_directory(self.directory.with_suffix(".old"), self.directory)
+
+    def call_method(self, method, **fields):
+        """Return None if the member does not serve."""
+        url = f"http://{self.address}/v3/kv/{method}"
+        body = json.dumps({"key": KEY, **fields}).encode()
+        with suppress(OSError), urllib.request.urlopen(url, body, timeout=2) as response:
+            return json.load(response)
+        return None
+
+    def write_value(self, value):
+        encoded = base64.b64encode(value).decode()
+        wait_until(lambda: self.call_method("put", value=encoded), f"{self.address} commits")
+
+    def read_value(self):
+        response = wait_until(lambda: self.call_method("range"), f"{self.address} serves")
+        return base64.b64decode(response["kvs"][0]["value"])
+
+
+@pytest.fixture
+def members(tmp_path):
+    """Three running members that have stored the value b"old"."""
+    with reserve_ports() as port:
+        addresses = [f"127.0.0.1:{port + 2 * index}" for index in range(3)]
+        started = [
+            Member(tmp_path / f"etcd{index}", addresses[index], addresses) for index in range(3)
+        ]
+        for member in started:
+            member.start("--bootstrap")
+        try:
+            started[0].write_value(b"old")
+            assert [member.read_value() for member in started] == [b"old"] * 3
+            yield started
+        finally:
+            for member in started:
+                member.kill()
+                print(member.log_path.read_text()[-3000:])
+
+
+def test_rolled_back_and_lagging_members_form_no_quorum(members):
+    rolled_back, lagging, current = members
+    rolled_back.save_directory()
+    rolled_back.start()
+    assert rolled_back.read_value() == b"old"
+    lagging.kill()
+    current.write_value(b"new")
+    current.kill()
+    rolled_back.roll_back_directory()
+
+    rolled_back.start()
+    lagging.start()
+    wait_until(
+        lambda: lagging.call_method("range")
+        or "--destroyed-member" in lagging.log_path.read_text(),
+        "the lagging member serves, or reports that it waits",
+    )
+    assert lagging.call_method("range") is None
+
+    current.start()
+    assert [member.read_value() for member in members] == [b"new"] * 3
+
+
+@pytest.mark.parametrize("has_new_id", [False, True])
+def test_rolled_back_member_catches_up_beside_a_quorum(members, has_new_id):
+    rolled_back, second, third = members
+    rolled_back.save_directory()
+    if has_new_id:
+        shutil.rmtree(rolled_back.directory)
+    rolled_back.start()
+    rolled_back.write_value(b"new")
+    rolled_back.roll_back_directory()
+
+    rolled_back.start()
+    assert rolled_back.read_value() == b"new"
+    second.kill()
+    assert third.read_value() == b"new"
+
+
+def test_two_members_restart_once_the_third_is_declared_destroyed(members):
+    for member in members:
+        member.kill()
+    *survivors, destroyed = members
+    for member in survivors:
+        member.start(f"--destroyed-member={destroyed.address}")
+    assert survivors[0].read_value() == b"old"
