@@ -19,7 +19,8 @@ bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, Node
     if (!home.is_readable || cluster.GetDiskState(home.disk) == DiskState::kFailed) continue;
     if (home.disk.node == node) {
       has_home = true;
-    } else if (cluster.nodes().at(home.disk.node).power_state() == NodePowerState::kOn) {
+    } else if (!home.is_leaving &&
+               cluster.nodes().at(home.disk.node).power_state() == NodePowerState::kOn) {
       return false;
     }
   }

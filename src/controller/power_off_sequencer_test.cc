@@ -44,6 +44,14 @@ TEST_F(PowerOffTest, LastHomeStaysPoweredUntilTheVolumeSleeps) {
   EXPECT_EQ(CountPoweredServers(), kNodeCount - 2);
 }
 
+TEST_F(PowerOffTest, LeavingHomePermitsNoPowerOff) {
+  GetServer(1).leaving_home_node = 1;
+  CreateVolume();
+  script.off_nodes = {2};
+  world.RunFor(1min);
+  EXPECT_TRUE(GetServer(2).is_powered());
+}
+
 TEST_F(PowerOffTest, CancelledDrainInvalidatesThePermission) {
   GetServer(5).should_obey_power_off = false;
   script.off_nodes = {5};

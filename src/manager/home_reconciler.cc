@@ -37,7 +37,8 @@ Task<> HomeReconciler::RunLoop() {
   while (true) {
     bool is_converged = true;
     for (size_t index = 0; index < volume_.runs.size(); ++index) {
-      DropObsoleteHomes(index, HasSurplusHome(index) && co_await HasPoweredDesiredHome(index));
+      if (HasReplacedHome(index)) co_await DropReplacedHomes(index);
+      NormalizeHomes(index);
       is_converged &= volume_.runs[index].homes().size() == volume_.record.runs[index].disks.size();
     }
     is_converged &= !StartCopies();
@@ -46,39 +47,60 @@ Task<> HomeReconciler::RunLoop() {
   }
 }
 
-bool HomeReconciler::HasSurplusHome(size_t run_index) const {
-  return CountReadableHomes(volume_.runs[run_index]) > volume_.record.runs[run_index].disks.size();
+bool HomeReconciler::HasReplacedHome(size_t run_index) const {
+  const Run& run = volume_.runs[run_index];
+  const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
+  const size_t readable_count = std::ranges::count_if(run.homes(), &Home::is_readable);
+  return readable_count > disks.size() && std::ranges::all_of(disks, [&](DiskId disk) {
+           const Home* const home = run.FindReadableHome(disk);
+           return home != nullptr && !home->status->HasFailed();
+         });
 }
 
-// A draining node may have been allowed to power off because the undesired home is powered. The
-// views can be too old to show that drain, so this reads the metadata store.
-Task<bool> HomeReconciler::HasPoweredDesiredHome(size_t run_index) {
-  const std::vector<DiskId> disks = volume_.record.runs[run_index].disks;
+// The views can be too old to show a drain, so this reads the metadata store.
+Task<HomeReconciler::PowerSummary> HomeReconciler::ReadPowerStates(std::vector<DiskId> disks) {
+  PowerSummary summary;
   for (const DiskId disk : disks) {
-    if (volume_.host.cluster.GetDisk(disk).power_state != NodePowerState::kOn) continue;
     const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
-    if (node && node->record.power_state == NodePowerState::kOn) co_return true;
+    const NodePowerState state = node ? node->record.power_state : NodePowerState::kDraining;
+    summary.may_any_be_draining |= state == NodePowerState::kDraining;
+    summary.is_any_on |=
+        state == NodePowerState::kOn && volume_.host.cluster.GetDisk(disk).IsNodeRunning();
   }
-  co_return false;
+  co_return summary;
 }
 
-void HomeReconciler::DropObsoleteHomes(size_t run_index, bool has_powered_home) {
+// The controller stores a drain and then reads the homes. This stores `is_leaving` and then reads
+// the drains. One of the two therefore sees the other, and the run keeps a powered home.
+Task<> HomeReconciler::DropReplacedHomes(size_t run_index) {
+  Run& run = volume_.runs[run_index];
+  const std::vector<DiskId> disks = volume_.record.runs[run_index].disks;
+  PowerSummary desired_nodes = co_await ReadPowerStates(disks);
+  const auto can_drop = [&](const Home& home) {
+    return std::ranges::count(disks, home.disk) == 0 && !home.has_writer &&
+           (desired_nodes.is_any_on ||
+            (!desired_nodes.may_any_be_draining && !home.status->IsAvailable()));
+  };
+  if (std::ranges::none_of(run.homes(), can_drop)) co_return;
+  for (Home& home : run.homes()) home.is_leaving = can_drop(home);
+  co_await committer_.Commit();
+
+  desired_nodes = co_await ReadPowerStates(disks);
+  if (disks == volume_.record.runs[run_index].disks && HasReplacedHome(run_index)) {
+    RemoveHomes(run, [&](const Home& home) { return home.is_leaving && can_drop(home); });
+  }
+}
+
+void HomeReconciler::NormalizeHomes(size_t run_index) {
   Run& run = volume_.runs[run_index];
   for (Home& home : run.homes()) {
+    if (std::exchange(home.is_leaving, false)) volume_.RecordProbe("manager.home_drop_cancelled");
     if (home.is_readable && home.status->is_removed) volume_.InvalidateHome(run, home);
   }
   const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
-  const bool is_complete = std::ranges::all_of(disks, [&](DiskId disk) {
-    const Home* const home = run.FindReadableHome(disk);
-    return home != nullptr && !home->status->HasFailed();
-  });
-  const auto is_replaced = [&](const Home& home) {
-    return is_complete && std::ranges::count(disks, home.disk) == 0 &&
-           (has_powered_home || !home.status->IsAvailable());
-  };
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    return home.is_readable ? is_replaced(home) : CountReadableHomes(run) >= disks.size();
+    return !home.is_readable && CountReadableHomes(run) >= disks.size();
   });
   run.SortHomes(disks);
 }

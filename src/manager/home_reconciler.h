@@ -14,7 +14,7 @@ namespace spindown::manager {
 // Each attempt to fill a home gets a new HomeId, so that it starts from zeros. The home is stored
 // as unreadable before the copy, which holds back truncation. The copy covers the allocated ranges,
 // and reclaim then adds the writes that arrived meanwhile. An undesired home is dropped once every
-// desired home of its run is readable.
+// desired home of its run is readable, unless it may be the last powered one.
 class HomeReconciler {
  public:
   HomeReconciler(Volume& volume, StateCommitter& committer)
@@ -30,9 +30,17 @@ class HomeReconciler {
     TimePoint retry_time;
   };
 
-  bool HasSurplusHome(size_t run_index) const;
-  Task<bool> HasPoweredDesiredHome(size_t run_index);
-  void DropObsoleteHomes(size_t run_index, bool has_powered_home);
+  struct PowerSummary {
+    bool is_any_on = false;
+    bool may_any_be_draining = false;
+  };
+
+  // True if the run has a readable home on every desired disk, and on another one.
+  bool HasReplacedHome(size_t run_index) const;
+  Task<PowerSummary> ReadPowerStates(std::vector<DiskId> disks);
+  Task<> DropReplacedHomes(size_t run_index);
+  // Invalidates the homes of removed nodes, drops the unneeded unreadable ones, and sorts the rest.
+  void NormalizeHomes(size_t run_index);
   // Returns true if a desired home is missing.
   bool StartCopies();
   bool CanStartCopy(const Run& run, const DiskStatus& target) const;

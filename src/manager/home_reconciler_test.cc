@@ -1,4 +1,5 @@
 #include "manager/testing/manager_fixture.h"
+#include "metadata/records.h"
 
 namespace spindown::manager {
 namespace {
@@ -34,6 +35,31 @@ TEST_F(HomeReconcilerTest, WriteDuringAMigrationReachesTheNewHome) {
   EXPECT_EQ(Read(kBlock), "abaaaaaa");
   EXPECT_EQ(Read({6 * kMiB, 512}), "a");
 }
+
+// The parameter is the time in milliseconds from the end of the copy to the drain.
+class MigrationDrainRaceTest : public HomeReconcilerTest,
+                               public testing::WithParamInterface<int> {};
+
+TEST_P(MigrationDrainRaceTest, HomeThatPermittedThePowerOffOfTheTargetIsKept) {
+  KillNode(1, NodePowerState::kOff);
+  StartMigration();
+  ASSERT_TRUE(world_.RunUntil([&] { return CountProbeHits("manager.home_copied") == 1; }));
+  world_.RunFor(GetParam() * 1ms);
+
+  const std::string key = MakeKey<NodeRecord>(7);
+  NodeRecord target = DecodeRecord<NodeRecord>(metadata_.Get(key))->record;
+  target.power_state = NodePowerState::kDraining;
+  ASSERT_TRUE(metadata_.Commit({.puts = {{key, EncodeRecord(target)}}}));
+  const auto is_partner = [](const HomeRecord& home) {
+    return home.disk.node == 2 && !home.is_leaving;
+  };
+  const bool is_power_off_permitted = std::ranges::any_of(GetHomes(), is_partner);
+  world_.RunFor(10s);
+  EXPECT_TRUE(!is_power_off_permitted || std::ranges::any_of(GetHomes(), is_partner));
+  EXPECT_TRUE(std::ranges::none_of(GetHomes(), &HomeRecord::is_leaving));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, MigrationDrainRaceTest, testing::Range(0, 16, 2));
 
 TEST_F(HomeReconcilerTest, InterruptedCopyRestartsUnderANewHomeId) {
   StartMigration();

@@ -88,6 +88,16 @@ struct EpochRecord {
   std::string manager_address;
 };
 
+// Keyed by page ID: a compact copy of the epochs of kVolumeCount consecutive volume IDs. Every
+// transaction that writes an EpochRecord writes its page. A starting node lists only the pages.
+struct EpochPageRecord {
+  static constexpr std::string_view kKeyPrefix = "epoch-pages/";
+  static constexpr uint32_t kVolumeCount = 256;
+
+  uint32_t id = 0;
+  std::vector<Epoch> epochs;  // From volume `id * kVolumeCount`. 0 for a volume without an epoch.
+};
+
 struct StreamMember {
   DiskId disk;
   BootId boot_id = 0;  // Of the member's node when the stream opened.
@@ -108,6 +118,8 @@ struct HomeRecord {
   Version watermark;
   bool is_readable = true;      // False until a repair or migration has copied the run to it.
   BootId verified_boot_id = 0;  // A boot of the node in which the home confirmed its watermark.
+  // The manager may drop the home at any time, so it permits the power-off of no other home's node.
+  bool is_leaving = false;
 };
 
 struct RunState {

@@ -120,7 +120,10 @@ Revision FakeServer::ConvergeState(const VolumeDirective& volume) {
   const VolumeRecord record = PeekRecord<VolumeRecord>(metadata_, volume.volume).record;
   for (const RunPlacement& run : record.runs) {
     RunState& homes = state.runs.emplace_back();
-    for (const DiskId disk : run.disks) homes.homes.push_back({.id = disk.node, .disk = disk});
+    for (const DiskId disk : run.disks) {
+      homes.homes.push_back(
+          {.id = disk.node, .disk = disk, .is_leaving = disk.node == leaving_home_node});
+    }
   }
   for (StreamRecord& stream : state.streams) {
     if (volume.should_quiesce) stream.end_index = 1;

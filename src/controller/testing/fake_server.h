@@ -48,6 +48,7 @@ class FakeServer final : public ServerProcess {
   bool is_bmc_silent = false;
   bool should_obey_power_off = true;
   bool has_failed_disk = false;
+  NodeId leaving_home_node = 0;
 
   // The state of the node, which tests inspect and modify.
   NodeDirective directive;
