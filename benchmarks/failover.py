@@ -1,19 +1,23 @@
 """Measures the slowest requests of checked load while one node of a volume fails."""
 
 import argparse
+import json
 import time
+from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 from benchmarks.systems import run_cluster
 from benchmarks.tables import format_spread, print_header, print_row
 from harness.cluster import Cluster, JsonObject
-from harness.faults import interrupt_processes
+from harness.faults import inject_fault, interrupt_processes
 from harness.load import run_checked_load
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
-ROLES = ("manager", "logger", "home")
+ROLES = ("manager", "logger", "home", "manager-and-leaders")
 FAULTS = ("kill", "pause", "power-cut")
 WARM_UP_SECONDS = 3
+ETCD_PORT_OFFSETS = {"etcd1": 20, "etcd2": 22, "etcd3": 24}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,13 +36,28 @@ def select_node(cluster: Cluster, role: str) -> str:
     time.sleep(WARM_UP_SECONDS)
     after = cluster.get_nodes()
     volume = cluster.get_volume("share")
-    if role == "manager":
+    if role.startswith("manager"):
         return str(volume["manager"])
     names: set[str] = set(volume[f"{role}s"]) - {volume["manager"]}
     growth = [
         (after[name]["live_log_bytes"] - before[name]["live_log_bytes"], name) for name in names
     ]
     return max(growth)[1]
+
+
+def list_leaders(cluster: Cluster) -> list[str]:
+    """Return the process names of the leading controller and the leading etcd member."""
+    base_port = json.loads((cluster.directory / "cluster.json").read_text())["internal_base_port"]
+    host, api_port = urlsplit(cluster.get_status()["leader_url"]).netloc.split(":")
+    names = [f"controller{int(api_port) - base_port + 1}"]
+    for name, offset in ETCD_PORT_OFFSETS.items():
+        with urlopen(
+            f"http://{host}:{base_port + offset}/v3/maintenance/status", b"{}"
+        ) as response:
+            status = json.load(response)
+        if status["leader"] == status["header"]["member_id"]:
+            names.append(name)
+    return names
 
 
 def are_all_disks_spinning(cluster: Cluster) -> bool:
@@ -49,7 +68,11 @@ def are_all_disks_spinning(cluster: Cluster) -> bool:
 def measure_failover(cluster: Cluster, role: str, fault: str) -> JsonObject:
     wait_until(lambda: are_all_disks_spinning(cluster), "every disk spins")
     with run_checked_load(cluster.get_uri("share"), rate=150) as report:
-        interrupt_processes(cluster, fault, select_node(cluster, role))
+        node = select_node(cluster, role)
+        leaders = list_leaders(cluster) if role == "manager-and-leaders" else []
+        # Only a node simulates a power cut.
+        with inject_fault(cluster, "pause" if fault == "pause" else "kill", *leaders):
+            interrupt_processes(cluster, fault, node)
     return report
 
 

@@ -5,6 +5,13 @@
 #include <utility>
 
 namespace spindown {
+namespace {
+
+std::unexpected<Error> MakeStandbyError() {
+  return MakeError(ErrorCode::kNotLeader, "the controller is a standby");
+}
+
+}  // namespace
 
 template <typename Request>
 void Controller::RegisterHeartbeatHandler() {
@@ -12,7 +19,7 @@ void Controller::RegisterHeartbeatHandler() {
     if (leader_ != nullptr) {
       leader_->HandleHeartbeat(std::move(request), std::move(reply));
     } else {
-      reply.Send(MakeError(ErrorCode::kNotLeader, "the controller is a standby"));
+      reply.Send(MakeStandbyError());
     }
   });
 }
@@ -25,6 +32,10 @@ Controller::Controller(ControllerOptions options)
       server_(options_.runtime.network) {
   RegisterHeartbeatHandler<HeartbeatRequest>();
   RegisterHeartbeatHandler<GatewayHeartbeatRequest>();
+  server_.RegisterCallback<ProbeLeaderRequest>([this](auto /*request*/, auto reply) {
+    if (leader_ == nullptr) return reply.Send(MakeStandbyError());
+    reply.Send(EmptyResponse{});
+  });
   tasks_.Spawn(RunTerms());
 }
 

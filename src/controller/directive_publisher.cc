@@ -15,7 +15,9 @@ DiskPlan GetDiskPlan(const NodePlan* plan, uint32_t index) {
 
 PendingCall<EmptyResponse> RequestHeartbeat(LeaderContext& context, const NodeEntry& node) {
   constexpr Duration kTimeout = 1s;
-  return CallPeer(context.runtime.network, node.peer, RequestHeartbeatRequest{}, kTimeout);
+  Network& network = context.runtime.network;
+  const RequestHeartbeatRequest request{context.term, network.GetLocalAddress()};
+  return CallPeer(network, node.peer, request, kTimeout);
 }
 
 void DirectivePublisher::PublishPlan() {

@@ -2,8 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <optional>
 #include <utility>
+
+#include "rpc/control_messages.h"
+#include "rpc/rpc.h"
 
 namespace spindown {
 namespace {
@@ -16,22 +20,40 @@ Election::Election(Runtime& runtime, MetadataStore& metadata, Duration timeout, 
     : runtime_(runtime), metadata_(metadata), timeout_(timeout), api_url_(std::move(api_url)) {}
 
 Task<> Election::Campaign() {
+  Clock& clock = runtime_.clock;
   std::optional<Revision> observed_revision;
-  TimePoint expiry_time;
-  for (;; co_await runtime_.clock.SleepFor(GetPollInterval())) {
-    const TimePoint read_time = runtime_.clock.GetTime();
+  std::optional<TimePoint> expiry_time;
+  TimePoint previous_read_time = clock.GetTime();
+  TaskScope probes;
+  probes.Spawn(ProbeLeader());
+  for (;; co_await clock.SleepFor(GetPollInterval())) {
+    const TimePoint read_time = clock.GetTime();
     const Result<KeyValue> renewal = co_await metadata_.Get(kRenewalKey);
     if (!renewal || !co_await ReadLeader()) {
-      observed_revision.reset();  // The leader cannot renew during an outage either.
+      expiry_time.reset();  // The leader cannot renew during an outage either.
       continue;
     }
-    if (std::exchange(observed_revision, renewal->revision) != renewal->revision) {
-      expiry_time = runtime_.clock.GetTime() + timeout_;
-    }
+    const bool is_renewed =
+        std::exchange(observed_revision, renewal->revision) != renewal->revision;
+    // The renewal can be as old as the previous read, which can precede an outage.
+    if (is_renewed) leader_activity_time_ = std::max(leader_activity_time_, previous_read_time);
+    previous_read_time = read_time;
+    if (is_renewed || !expiry_time) expiry_time = clock.GetTime() + timeout_;
+    const bool is_silent = clock.GetTime() - leader_activity_time_ >= GetSilenceTimeout();
     // A record with the local address belongs to a process that no longer listens on it.
-    const bool is_vacant = leader_.revision == 0 || read_time >= expiry_time ||
+    const bool is_vacant = leader_.revision == 0 || read_time >= expiry_time || is_silent ||
                            leader_.record.address == runtime_.network.GetLocalAddress();
     if (is_vacant && co_await ClaimTerm(renewal->revision)) co_return;
+  }
+}
+
+Task<> Election::ProbeLeader() {
+  for (;; co_await runtime_.clock.SleepFor(GetPollInterval())) {
+    if (leader_.revision == 0) continue;
+    const PeerId peer = runtime_.network.ResolvePeer(leader_.record.address);
+    if (co_await CallPeer(runtime_.network, peer, ProbeLeaderRequest{}, GetSilenceTimeout())) {
+      leader_activity_time_ = runtime_.clock.GetTime();
+    }
   }
 }
 
@@ -39,7 +61,7 @@ Task<> Election::HoldTerm() {
   const Transaction renewal{.comparisons = {{MakeKey<LeaderRecord>(""), leader_.revision}},
                             .puts = {{kRenewalKey, ""}}};
   for (;;) {
-    co_await runtime_.clock.SleepFor(GetPollInterval());
+    co_await runtime_.clock.SleepFor(GetRenewalInterval());
     const TimePoint start_time = runtime_.clock.GetTime();
     const Result<Revision> renewed = co_await metadata_.Commit(renewal);
     if (HasError(renewed, ErrorCode::kConflict)) break;

@@ -9,8 +9,9 @@
 namespace spindown {
 
 // Elects a controller by compare-and-swap. The leader rewrites a renewal key, and a standby that
-// sees it unchanged for `timeout` replaces the LeaderRecord. A deposed leader can run on for a
-// while, but none of its transactions commits.
+// sees it unchanged for `timeout` replaces the LeaderRecord. Half of that time suffices if the
+// leader answers no probe either, and then an outage of the store does not restart it. A deposed
+// leader can run on for a while, but none of its transactions commits.
 class Election {
  public:
   Election(Runtime& runtime, MetadataStore& metadata, Duration timeout, std::string api_url);
@@ -26,7 +27,10 @@ class Election {
   bool IsRecentlyRenewed() const;
 
  private:
-  Duration GetPollInterval() const { return timeout_ / 4; }
+  Duration GetSilenceTimeout() const { return timeout_ / 2; }
+  Duration GetRenewalInterval() const { return timeout_ / 4; }
+  Duration GetPollInterval() const { return timeout_ / 8; }
+  Task<> ProbeLeader();
   Task<bool> ReadLeader();
   Task<bool> ClaimTerm(Revision renewal_revision);
 
@@ -36,6 +40,7 @@ class Election {
   std::string api_url_;
   Stored<LeaderRecord> leader_;
   TimePoint renewal_time_;
+  TimePoint leader_activity_time_;  // Of the last observed renewal or answered probe.
 };
 
 }  // namespace spindown

@@ -14,6 +14,18 @@ TEST_F(ElectionTest, StandbyTakesOverWithoutMovingManagersOrFailingNodes) {
   EXPECT_EQ(CountEvents("node_failed"), 0);
 }
 
+TEST_F(ElectionTest, ManagerThatFailsWithTheLeaderAndTheStoreIsReplacedPromptly) {
+  const VolumeId volume = CreateVolume();
+  GetLeaderProcess().process.Pause();
+  GetServer(1).process().Pause();
+  GetServer(1).is_bmc_silent = true;
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(1s);
+  metadata.SetFaults({});
+  EXPECT_TRUE(world.RunUntil([&] { return GetServer(2).reports.contains(volume); }, 1200ms));
+  EXPECT_EQ(CountEvents("node_failed"), 1);
+}
+
 TEST_F(ElectionTest, LeaderKeepsItsTermThroughMetadataOutage) {
   metadata.SetFaults({.is_unavailable = true});
   world.RunFor(1min);

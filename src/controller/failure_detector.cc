@@ -9,7 +9,7 @@
 namespace spindown {
 namespace {
 
-// Time for the first node to notice an election and find the new leader.
+// Time for the first node of a starting cluster to find the leader.
 constexpr Duration kElectionGracePeriod = 1s;
 constexpr Duration kFirstReportPollInterval = 20ms;
 // Bounds the wait for the first reports while nodes keep joining.
@@ -27,25 +27,44 @@ Task<> FailureDetector::Start() {
   tasks_.Spawn(MonitorHeartbeats());
 }
 
-// Each node that reports extends the wait, so that a starting cluster is planned as a whole.
+// Each node that reports extends the wait, so that a starting cluster is planned as a whole. If
+// most nodes answer at once, the cluster is not starting, and the wait for the others is short:
+// one of them may have failed together with the previous leader.
 Task<> FailureDetector::WaitForFirstReports() {
   const auto& nodes = context_.cluster.nodes();
-  for (const auto& [id, node] : nodes) {
-    if (node.is_running()) RequestHeartbeat(context_, node);
-  }
-  const auto count_missing_reports = [&] {
-    return std::ranges::count_if(nodes, [](const auto& entry) {
-      return entry.second.is_running() && !entry.second.report_time;
-    });
-  };
   const Duration timeout = context_.config.controller.failure_timeout;
+  TermAnnouncement announcement;
+  TaskScope calls;
+  size_t running_count = 0;
+  for (const auto& [id, node] : nodes) {
+    if (!node.is_running()) continue;
+    ++running_count;
+    calls.Spawn(AnnounceTerm(node, announcement));
+  }
+  const auto is_missing = [](const auto& entry) {
+    return entry.second.is_running() && !entry.second.report_time;
+  };
+  const auto is_expected = [&](const auto& entry) {
+    return is_missing(entry) && !announcement.silent_nodes.contains(entry.first);
+  };
   TimePoint deadline = context_.GetTime() + timeout + kElectionGracePeriod;
   const TimePoint final_deadline = deadline + kMaxFirstReportWait;
-  for (auto count = count_missing_reports(); count > 0 && context_.GetTime() < deadline;) {
+  for (auto count = std::ranges::count_if(nodes, is_missing); count > 0;) {
     co_await context_.runtime.clock.SleepFor(kFirstReportPollInterval);
-    const auto previous_count = std::exchange(count, count_missing_reports());
-    if (count != previous_count) deadline = std::min(final_deadline, context_.GetTime() + timeout);
+    const TimePoint now = context_.GetTime();
+    const auto previous_count = std::exchange(count, std::ranges::count_if(nodes, is_missing));
+    if (count != previous_count) deadline = std::min(final_deadline, now + timeout);
+    const bool have_answers_ended = 2 * announcement.silent_nodes.size() < running_count &&
+                                    now >= announcement.last_answer_time + (timeout / 4);
+    if (now >= deadline || (have_answers_ended && std::ranges::none_of(nodes, is_expected))) break;
   }
+}
+
+Task<> FailureDetector::AnnounceTerm(const NodeEntry& node, TermAnnouncement& announcement) {
+  announcement.silent_nodes.insert(node.id());
+  if (!co_await RequestHeartbeat(context_, node)) co_return;
+  announcement.silent_nodes.erase(node.id());
+  announcement.last_answer_time = context_.GetTime();
 }
 
 Task<> FailureDetector::MonitorHeartbeats() {

@@ -17,7 +17,13 @@ class FailureDetector {
   Task<> Start();
 
  private:
+  struct TermAnnouncement {
+    std::set<NodeId> silent_nodes;
+    TimePoint last_answer_time;
+  };
+
   Task<> WaitForFirstReports();
+  Task<> AnnounceTerm(const NodeEntry& node, TermAnnouncement& announcement);
   Task<> MonitorHeartbeats();
   Task<> ProbeNode(NodeEntry& node);
   Task<> ConfirmFailure(NodeEntry& node, const char* reason);

@@ -12,6 +12,18 @@ constexpr Duration kRecoverySlotTimeout = 2s;
 constexpr Duration kRetryDelay = 250ms;
 constexpr uint32_t kMaxStopCount = 6;
 constexpr Duration kHistoryRetention = 1min;
+// Each assignment writes an EpochRecord and at most one EpochPageRecord.
+constexpr size_t kMaxBatchSize = Transaction::kMaxOperationCount / 2;
+
+EpochPageRecord BuildEpochPage(ClusterState& cluster, uint32_t page_id) {
+  EpochPageRecord page{.id = page_id};
+  for (uint32_t index = 0; index < EpochPageRecord::kVolumeCount; ++index) {
+    const VolumeEntry* const volume =
+        cluster.FindVolume((page_id * EpochPageRecord::kVolumeCount) + index);
+    page.epochs.push_back(volume == nullptr ? 0 : volume->epoch.epoch);
+  }
+  return page;
+}
 
 }  // namespace
 
@@ -88,8 +100,7 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   if (assignments.empty()) return assignments;
   std::ranges::stable_partition(assignments, &Assignment::is_failover);
   const size_t limit = context_.config.controller.max_concurrent_recoveries;
-  assignments.resize(std::min({assignments.size(), limit - std::min(limit, CountRecoveries()),
-                               Transaction::kMaxOperationCount}));
+  assignments.resize(std::min(assignments.size(), limit - std::min(limit, CountRecoveries())));
   return assignments;
 }
 
@@ -98,17 +109,30 @@ Task<> ManagerAssigner::CommitAssignments(std::vector<Assignment> assignments) {
   std::erase_if(assignments, [&](const Assignment& assignment) {
     return context_.cluster.FindVolume(assignment.epoch.id) == nullptr;
   });
-  if (assignments.empty()) co_return;
+  for (std::span<const Assignment> remaining = assignments; !remaining.empty();) {
+    const auto batch = remaining.first(std::min(remaining.size(), kMaxBatchSize));
+    if (const auto written = co_await context_.store.Write(BuildTransaction(batch)); !written) {
+      spdlog::error("cannot assign {} managers: {}", remaining.size(), written.error().message);
+      co_return;
+    }
+    for (const Assignment& assignment : batch) RecordAssignment(assignment);
+    remaining = remaining.subspan(batch.size());
+  }
+}
+
+Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment> assignments) const {
   Transaction transaction;
+  std::map<uint32_t, EpochPageRecord> pages;
   for (const Assignment& assignment : assignments) {
-    SPINDOWN_CHECK(assignment.epoch.epoch <= Version::kMaxEpoch);
-    transaction.puts.push_back(MakePut(assignment.epoch.id, assignment.epoch));
+    const EpochRecord& record = assignment.epoch;
+    SPINDOWN_CHECK(record.epoch <= Version::kMaxEpoch);
+    transaction.puts.push_back(MakePut(record.id, record));
+    const uint32_t page_id = record.id / EpochPageRecord::kVolumeCount;
+    if (!pages.contains(page_id)) pages[page_id] = BuildEpochPage(context_.cluster, page_id);
+    pages[page_id].epochs[record.id % EpochPageRecord::kVolumeCount] = record.epoch;
   }
-  if (const auto written = co_await context_.store.Write(std::move(transaction)); !written) {
-    spdlog::error("cannot assign {} managers: {}", assignments.size(), written.error().message);
-    co_return;
-  }
-  for (const Assignment& assignment : assignments) RecordAssignment(assignment);
+  for (const auto& [id, page] : pages) transaction.puts.push_back(MakePut(id, page));
+  return transaction;
 }
 
 void ManagerAssigner::RecordAssignment(const Assignment& assignment) {

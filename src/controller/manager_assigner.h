@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -35,6 +36,7 @@ class ManagerAssigner {
   size_t CountRecoveries() const;
   std::vector<Assignment> SelectAssignments();
   Task<> CommitAssignments(std::vector<Assignment> assignments);
+  Transaction BuildTransaction(std::span<const Assignment> assignments) const;
   void RecordAssignment(const Assignment& assignment);
   Task<> RequestPlanLater();
 

@@ -13,7 +13,20 @@ TEST_F(ManagerAssignerTest, FailoverIsBatchedAndNotRateLimited) {
   std::set<Revision> revisions;
   for (const KeyValue& entry : metadata.List("epochs/")) revisions.insert(entry.revision);
   EXPECT_GT(*revisions.begin(), initial_revision);
-  EXPECT_EQ(revisions.size(), 3);
+  EXPECT_EQ(revisions.size(), 5);
+}
+
+TEST_F(ManagerAssignerTest, EpochPagesHoldTheEpochOfEveryVolume) {
+  for (int index = 0; index < 300; ++index) CreateVolume(fmt::format("v{}", index));
+  ReplaceLeader();
+  GetServer(1).reports[257].phase = ManagerPhase::kStopped;
+  ASSERT_TRUE(world.RunUntil([&] { return GetEpoch(257).epoch == 2; }, 5s));
+  EXPECT_EQ(metadata.List(std::string(EpochPageRecord::kKeyPrefix)).size(), 2);
+  for (VolumeId volume = 1; volume <= 300; ++volume) {
+    const auto page = PeekRecord<EpochPageRecord>(metadata, volume / EpochPageRecord::kVolumeCount);
+    EXPECT_EQ(page.record.epochs.at(volume % EpochPageRecord::kVolumeCount),
+              GetEpoch(volume).epoch);
+  }
 }
 
 TEST_F(ManagerAssignerTest, HandoversAreRateLimited) {

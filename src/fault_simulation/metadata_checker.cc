@@ -47,6 +47,11 @@ void MetadataChecker::CheckEpoch(const EpochRecord& previous, const EpochRecord&
   Require(current.epoch != previous.epoch || (current.manager == previous.manager &&
                                               current.manager_boot_id == previous.manager_boot_id),
           current.id, "an epoch has one manager");
+  const auto page =
+      context_.GetMetadata<EpochPageRecord>(current.id / EpochPageRecord::kVolumeCount);
+  const size_t index = current.id % EpochPageRecord::kVolumeCount;
+  Require(index < page.epochs.size() && page.epochs[index] == current.epoch, current.id,
+          "the epoch page holds the current epoch");
 }
 
 void MetadataChecker::CheckVolumeState(const VolumeState& previous, const VolumeState& current) {

@@ -80,8 +80,11 @@ Task<> ManagerChannel::RefreshRoute() {
   // After a failure the last known route stays in use, and the watchdog tries again.
   if (!co_await LoadRoute()) runtime_.probes.RecordHit("gateway.route_refresh_failed");
   const TimePoint now = runtime_.clock.GetTime();
-  next_refresh_time_ = now + std::clamp(kRefreshLatencyFactor * (now - start_time),
-                                        kMinRefreshInterval, kMaxRefreshInterval);
+  // One slow read indicates a failover within the store, and only a second one indicates overload.
+  const Duration latency = std::min(now - start_time, last_refresh_latency_);
+  last_refresh_latency_ = now - start_time;
+  next_refresh_time_ =
+      now + std::clamp(kRefreshLatencyFactor * latency, kMinRefreshInterval, kMaxRefreshInterval);
 }
 
 void ManagerChannel::InterruptCalls() {

@@ -93,6 +93,7 @@ class ManagerChannel : public AutoUnlinkHook {
   PeerId manager_{};
   bool is_deleted_ = false;
   TimePoint next_refresh_time_ = TimePoint::min();  // The maximum during a refresh.
+  Duration last_refresh_latency_{};
   TimePoint route_change_time_;
   AutoUnlinkList<CallState> calls_;  // Oldest first.
   WaitQueue route_changed_;

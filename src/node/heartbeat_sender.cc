@@ -65,8 +65,13 @@ void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
 
 Task<> HeartbeatSender::FindLeader() {
   const auto stored = co_await GetRecord<LeaderRecord>(options_.metadata, std::string());
-  if (!stored) co_return;
-  const PeerId leader = options_.runtime.network.ResolvePeer(stored->record.address);
+  if (stored) UpdateLeader(stored->record.term, stored->record.address);
+}
+
+void HeartbeatSender::UpdateLeader(uint64_t term, const std::string& address) {
+  if (term < leader_term_) return;
+  leader_term_ = term;
+  const PeerId leader = options_.runtime.network.ResolvePeer(address);
   if (std::exchange(leader_, leader) != leader) RequestReport();
 }
 

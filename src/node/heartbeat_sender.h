@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 
 #include "metadata/metadata_store.h"
 #include "rpc/control_messages.h"
@@ -35,6 +36,8 @@ class HeartbeatSender {
     is_report_requested_ = true;
     heartbeat_due_.NotifyAll();
   }
+  // Sends later heartbeats to `address`, unless the leader of a higher term is known.
+  void UpdateLeader(uint64_t term, const std::string& address);
 
  private:
   HeartbeatRequest BuildRequest();
@@ -43,6 +46,7 @@ class HeartbeatSender {
 
   HeartbeatSenderOptions options_;
   std::optional<PeerId> leader_;
+  uint64_t leader_term_ = 0;
   ControlVersion known_version_;
   bool is_report_requested_ = false;
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.

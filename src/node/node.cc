@@ -59,10 +59,7 @@ class NodeServices {
                                    .boot_id = boot_id_,
                                    .request_report = [this] { heartbeats_.RequestReport(); }})) {
     options.disks.SetOwner(registration.cluster_id, node_);
-    for (const auto& [record, revision] : registration.epochs) {
-      log_fence_.RaiseEpoch(record.id, record.epoch);
-      home_fence_.RaiseEpoch(record.id, record.epoch);
-    }
+    for (const auto& [page, revision] : registration.epoch_pages) RaiseEpochs(page);
     RegisterHandlers();
     tasks_.Spawn(WatchDisks());
     tasks_.Spawn(heartbeats_.SendHeartbeats());
@@ -75,6 +72,16 @@ class NodeServices {
   Future<Result<>> GetOutcome() const { return outcome_.GetFuture(); }
 
  private:
+  void RaiseEpochs(const EpochPageRecord& page) {
+    for (uint32_t index = 0; index < page.epochs.size(); ++index) {
+      // No epoch is below 1, so such a volume needs no entry in the fences.
+      if (page.epochs[index] <= 1) continue;
+      const VolumeId volume = (page.id * EpochPageRecord::kVolumeCount) + index;
+      log_fence_.RaiseEpoch(volume, page.epochs[index]);
+      home_fence_.RaiseEpoch(volume, page.epochs[index]);
+    }
+  }
+
   void RegisterHandlers() {
     server_.RegisterCallback<ConfirmEpochRequest>(
         [this](const ConfirmEpochRequest& request, Reply<EmptyResponse> reply) {
@@ -89,7 +96,8 @@ class NodeServices {
           reply.Send(EmptyResponse{});
         });
     server_.RegisterCallback<RequestHeartbeatRequest>(
-        [this](const RequestHeartbeatRequest& /*request*/, Reply<EmptyResponse> reply) {
+        [this](const RequestHeartbeatRequest& request, Reply<EmptyResponse> reply) {
+          heartbeats_.UpdateLeader(request.term, request.leader_address);
           heartbeats_.RequestReport();
           reply.Send(EmptyResponse{});
         });

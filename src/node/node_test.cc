@@ -18,7 +18,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr VolumeId kVolume = 7;
+constexpr VolumeId kVolume = EpochPageRecord::kVolumeCount + 1;
 constexpr ByteRange kSector{0, kSectorSize};
 
 struct NodeProcess {
@@ -166,6 +166,7 @@ TEST_F(NodeTest, ChangedCapacityIsRefused) {
 TEST_F(NodeTest, AnswersNothingUntilItHasLoadedTheEpochs) {
   StartNode();
   PutRecord(kVolume, EpochRecord{.id = kVolume, .epoch = 2});
+  PutRecord(1, EpochPageRecord{.id = 1, .epochs = {0, 2}});
   metadata_.SetFaults({.is_unavailable = true});
   StartNode();
   EXPECT_TRUE(HasError(CallNode(ConfirmEpochRequest{}), ErrorCode::kUnavailable));
@@ -190,6 +191,20 @@ TEST_F(NodeTest, NewLeaderReceivesAReport) {
   StartController("controller:2", 2);
   ASSERT_TRUE(world_.RunUntil([&] { return !controller_->heartbeats.empty(); }, 600ms));
   EXPECT_EQ(controller_->heartbeats[0].report.value().disks.size(), 2U);
+}
+
+TEST_F(NodeTest, NewLeaderAnnouncesItselfWithoutTheMetadataStore) {
+  StartNode();
+  metadata_.SetFaults({.is_unavailable = true});
+  StartController("controller:2", 2);
+  Network& network = client_.network();
+  for (const uint64_t term : {2, 1}) {
+    const RequestHeartbeatRequest request{term, fmt::format("controller:{}", term)};
+    ASSERT_TRUE(
+        world_.RunToCompletion(CallPeer(network, network.ResolvePeer("node:1"), request, 1s)));
+  }
+  world_.RunFor(5s);
+  EXPECT_GE(controller_->heartbeats.size(), 9U);
 }
 
 TEST_F(NodeTest, LeaderWithAnUnconfirmedTermIsLeftForItsSuccessor) {

@@ -164,13 +164,13 @@ Task<Result<Registration>> RegisterNode(const NodeOptions& options) {
         runtime.storage, {.cluster_id = *cluster_id, .node = record->id});
     if (!written) co_return ForwardError(written);
   }
-  auto epochs = co_await RetryTransientErrors(
-      runtime, [&] { return ListRecords<EpochRecord>(options.metadata); });
-  if (!epochs) co_return ForwardError(epochs);
+  auto epoch_pages = co_await RetryTransientErrors(
+      runtime, [&] { return ListRecords<EpochPageRecord>(options.metadata); });
+  if (!epoch_pages) co_return ForwardError(epoch_pages);
   co_return Registration{.cluster_id = *cluster_id,
                          .node = record->id,
                          .boot_id = record->boot_id,
-                         .epochs = *std::move(epochs)};
+                         .epoch_pages = *std::move(epoch_pages)};
 }
 
 Task<bool> SwapToPoweredOff(const NodeOptions& options, NodeId node, BootId boot_id,

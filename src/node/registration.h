@@ -14,7 +14,7 @@ struct Registration {
   NodeId node = 0;
   BootId boot_id = 0;
   // Read after the boot ID was incremented, so it includes every epoch that fenced an earlier boot.
-  std::vector<Stored<EpochRecord>> epochs;
+  std::vector<Stored<EpochPageRecord>> epoch_pages;
 };
 
 // Creates the NodeRecord or increments its boot ID, and binds the data directory to it. Retries for

@@ -179,9 +179,18 @@ struct HeartbeatRequest {
 };
 
 // From the controller: send a heartbeat with a report now. It shortens the delivery of an urgent
-// directive and refreshes `status`.
+// directive, refreshes `status`, and announces a new leader.
 struct RequestHeartbeatRequest {
   static constexpr Method kMethod = Method::kRequestHeartbeat;
+  using Response = EmptyResponse;
+
+  uint64_t term = 0;
+  std::string leader_address;
+};
+
+// From a standby controller. Fails with kNotLeader on another standby.
+struct ProbeLeaderRequest {
+  static constexpr Method kMethod = Method::kProbeLeader;
   using Response = EmptyResponse;
 };
 

@@ -36,6 +36,7 @@ enum class Method : uint8_t {
   kHeartbeat = 48,
   kRequestHeartbeat = 49,
   kGatewayHeartbeat = 50,
+  kProbeLeader = 51,
 };
 
 inline constexpr size_t kMethodLimit = 64;

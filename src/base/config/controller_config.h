@@ -18,7 +18,8 @@ struct ControllerConfig {
     visitor.VisitDuration("controller.failure_timeout_ms", failure_timeout, {100ms, 10min},
                           "Time without a heartbeat after which a node is marked failed.");
     visitor.VisitDuration("controller.election_timeout_ms", election_timeout, {100ms, 10min},
-                          "Time without a renewal after which a standby controller takes over.");
+                          "Time without a renewal after which a standby controller takes over. "
+                          "Half of it if the leader is also unreachable.");
     visitor.VisitDuration("controller.reset_delay_seconds", reset_delay, {1s, 8760h},
                           "Time from the failure of a node to its reset through the BMC. "
                           "Not divided by cluster.time_scale.");

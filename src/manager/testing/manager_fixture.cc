@@ -107,7 +107,10 @@ void ManagerFixture::CorruptSector(NodeId node, char byte, size_t sector_index) 
 void ManagerFixture::StartManager() {
   const Epoch epoch = ++directive_.epoch;
   const EpochRecord record{kVolume, epoch, kManagerNode, epoch, GetManagerAddress(epoch)};
-  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kVolume), EncodeRecord(record)}}}));
+  const EpochPageRecord page{.epochs = std::vector(kVolume + 1, epoch)};
+  ASSERT_TRUE(
+      metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kVolume), EncodeRecord(record)},
+                                 {MakeKey<EpochPageRecord>(page.id), EncodeRecord(page)}}}));
   managers_.push_back(std::make_unique<ManagerProcess>(*this, epoch));
   PublishViews();
 }
