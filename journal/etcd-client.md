@@ -32,3 +32,11 @@ Every node lists every volume's epoch when it starts, so a restart of the whole 
 product of both counts. On 8 cores, 600 nodes with 2,400 volumes took 27 s. With 1,000 nodes and 4,000
 volumes, no controller had become the leader after 120 s. The guess that abandoned pages caused this was
 wrong or incomplete: six times longer page timeouts did not change the result.
+
+The cause was the 4 million keys that etcd had to encode as JSON. Options:
+
+| Option | Assessment |
+| --- | --- |
+| Read a volume's epoch at its first request | Linear, but puts etcd on the data path. |
+| Get the epochs from the leader | A node could not start without a controller, and safety would depend on its cache. |
+| Store a compact copy in etcd | Chosen. One key holds 256 epochs, so each of those nodes reads 16 keys in one request instead of 4,000 in four. The fence still comes from one linearizable read. |

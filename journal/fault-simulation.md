@@ -27,9 +27,14 @@ assertion fails one seed instead of the sweep.
 | A migration dropped the last powered home while its target was powering off | manager | 1 of 250,000 |
 | A late commit recreated the epoch record of a deleted volume | controller | 1 of 250,000 |
 
-All are fixed, except that the migration race keeps a window of a few milliseconds: the manager reads the
-node's record but does not compare its revision. It costs a boot and no data. Seeds 1 to 100,000 pass at
-2046eb4.
+All are fixed. The first fix of the migration race only read the target's record before the drop, which
+left the duration of one commit as a window. Three ways to close it were considered:
+
+| Option | Assessment |
+| --- | --- |
+| The drop's transaction compares the target's revision | The manager's memory is the source of truth, and a drop there raises the run's lowest watermark. A conflict would have to undo that, or an unknown outcome would list a freed home again. |
+| The controller ignores undesired homes | A placement that changes back defeats it, and a cap that leaves only the undesired home powered would block forever. |
+| Each side stores its intent and then reads the other's | Chosen. It costs one more commit for each migrated run, and every snapshot stays valid. |
 
 Every traced full-log deadlock had 64 KiB logs. The zeroed-range bug passed 150,000 seeds unnoticed, because
 no fault produced it: a sweep says nothing about faults that it does not inject.

@@ -37,3 +37,22 @@ An empty member that starts under its old ID can vote twice in a term. `daemon e
 remove that ID and add a new one before it executes etcd. Joining as a learner was considered and
 dropped: promotion needs a supervisor that outlives the `exec`, and the two remaining members must both
 commit the addition, so both already hold every committed entry.
+
+## One rolled-back member
+
+A and B commit a write while C is down. B stops, A returns with an old directory, and A and C elect a
+leader. With real etcd 3.4.23 they served the old value; `test_etcd_rollback.py` repeats that. A directory
+from before a replacement of the member's ID never served again.
+
+| Option | Assessment |
+| --- | --- |
+| Clients refuse a revision that decreases | Built, as a second defence. It protects only processes that outlive the rollback, so not a cluster that lost power. |
+| A counter beside etcd's files | It is rolled back with them. |
+| Replace the member at every start | Impossible after a power cut of all three, and each restart would delete one of three copies. |
+| Start all three once all answer | A and C can still elect C and overwrite B's entries. |
+| Start in the order of their logs | Chosen for a cluster without a quorum. etcd reports only its commit index, which it stores lazily, so `daemon etcd` parses the write-ahead log for the last entry. |
+| Wait for a new term of the other two | Chosen beside a quorum. Both then hold every committed entry, and the new leader has forgotten how long the member's log was, so an old member is merely a lagging one. |
+
+The price is availability: two members of three no longer restart without the third or an operator. No
+design avoids that, because those two cannot distinguish a harmless absence from the scenario above. The
+data path has the same rule for an open log pair.
