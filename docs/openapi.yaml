@@ -661,8 +661,8 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [name, id, pid, power_state, reason, address, rack, data_directory, watts, joules,
-                 live_log_bytes, log_fill_fraction, home_count, is_evacuating, disks]
+      required: [name, id, pid, power_state, reason, address, bmc_url, boot_id, rack, data_directory,
+                 watts, joules, live_log_bytes, log_fill_fraction, home_count, is_evacuating, disks]
       properties:
         name: {type: string}
         id: {type: integer}
@@ -670,6 +670,8 @@ components:
         power_state: {$ref: "#/components/schemas/NodePowerState"}
         reason: {type: string}
         address: {type: string}
+        bmc_url: {type: string, description: Empty if the node has no BMC.}
+        boot_id: {type: integer, description: Increases with each start of the node.}
         rack: {type: string}
         data_directory: {type: string}
         watts: {type: number}

@@ -1,11 +1,9 @@
-#include <algorithm>
-#include <thread>
-
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
 #include "cli/evacuation.h"
+#include "cli/rolling_restart.h"
 #include "cli/status_output.h"
 #include "deployment/cluster_launcher.h"
 
@@ -17,6 +15,10 @@ struct NodeCommandOptions : ClientOptions {
 
   std::string name;
   bool should_return_immediately = false;
+};
+
+struct RollingRestartOptions : ClientOptions {
+  std::string restart_command;
 };
 
 std::string GetNodeTarget(const std::string& name) {
@@ -78,36 +80,9 @@ Result<> CutNodePower(const NodeCommandOptions& options) {
   return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/power-cut"}, PrintNode);
 }
 
-Result<> WaitForFullRedundancy(ApiClient& client) {
-  constexpr Duration kTimeout = 10min;
-  const TimePoint deadline = std::chrono::steady_clock::now() + kTimeout;
-  while (true) {
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, client.Call({.target = "/v1/volumes"}));
-    const ApiJson& volumes = response.at("volumes");
-    const auto degraded = std::ranges::find_if(volumes, [](const ApiJson& volume) {
-      return volume.at("state") == "recovering" || volume.at("redundancy") < volume.at("replicas");
-    });
-    if (degraded == volumes.end()) return {};
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return MakeError(ErrorCode::kTimeout, "volume {} is still degraded after {} minutes",
-                       degraded->at("name").dump(), kTimeout / 1min);
-    }
-    std::this_thread::sleep_for(250ms);
-  }
-}
-
-Result<> RestartNodesInTurn(const ClientOptions& options) {
+Result<> RunRollingRestart(const RollingRestartOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
-  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, client->Call({.target = "/v1/nodes"}));
-  for (const ApiJson& listed_node : response.at("nodes")) {
-    const std::string name = listed_node.at("name");
-    SPINDOWN_RETURN_IF_ERROR(WaitForFullRedundancy(*client));
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson node, client->Call({.target = GetNodeTarget(name)}));
-    if (node.at("power_state") == "off") continue;
-    fmt::print(stderr, "Restarting {}\n", name);
-    SPINDOWN_RETURN_IF_ERROR(client->Call({"POST", GetNodeTarget(name) + "/restart"}));
-  }
-  SPINDOWN_RETURN_IF_ERROR(WaitForFullRedundancy(*client));
+  SPINDOWN_RETURN_IF_ERROR(RestartNodesInTurn(*client, options.restart_command));
   return ListNodes(options);
 }
 
@@ -125,8 +100,14 @@ void AddNodeCommand(Command root) {
                   "Remove a node permanently. Drains a working node first, and declares a failed "
                   "one destroyed.");
   AddNamedCommand(group, "restart", RestartNode, "Power-cycle a node and wait until it rejoins.");
-  AddClientCommand(group, "rolling-restart", RestartNodesInTurn,
-                   "Restart each powered node, once every volume has all its copies.");
+  auto rolling =
+      AddClientCommand(group, "rolling-restart", RunRollingRestart,
+                       "Restart each powered node, once every volume has all its copies.");
+  rolling.command
+      .AddOption("--command", rolling.options.restart_command,
+                 "Shell command that restarts the daemon on the host $SPINDOWN_HOST. Default: a "
+                 "reset through the BMC.")
+      .SetValueName("COMMAND");
   AddNamedCommand(group, "power-cut", CutNodePower,
                   "Inject a power cut, which loses or tears the node's unsynced writes.");
 }

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import nbd
@@ -42,6 +43,7 @@ class Deployment(ExitStack):
     def start_daemon(self, *arguments):
         process = self.enter_context(subprocess.Popen(self.build_command(*arguments)))
         self.callback(process.kill if "etcd" in arguments else process.terminate)
+        return process
 
     def start_etcd(self):
         members = "--members=" + ",".join(self.etcd_addresses)
@@ -111,3 +113,21 @@ def test_hosts_join_with_tls_and_recover_from_the_loss_of_etcd(deployment, tmp_p
     wait_until(lambda: run_spindown(*restore, exit_code=None).returncode == 0, "etcd is restored")
     deployment.start_services()
     assert deployment.connect("share").pread(len(data), 0) == data
+
+
+def test_rolling_restart_of_a_node_without_bmc_runs_the_command(deployment, tmp_path):
+    deployment.start_etcd()
+    api = f"--api-listen={deployment.get_address(HOSTS[-1], 'api')}"
+    deployment.start_daemon(HOSTS[-1], "controller", api, deployment.etcd_option)
+    node_arguments = [HOSTS[0], "node", f"--dir={tmp_path}/node", deployment.etcd_option]
+    node = deployment.start_daemon(*node_arguments)
+    wait_until(lambda: deployment.count_running_nodes() == 1, "the node has joined")
+    deployment.run_client("node", "rolling-restart", exit_code=1)
+    deployment.run_client("node", "rolling-restart", "--command=false", exit_code=1)
+
+    command = f"--command=test $SPINDOWN_HOST = {HOSTS[0]} && kill {node.pid}"
+    with ThreadPoolExecutor() as executor:
+        restart = executor.submit(deployment.run_client, "node", "rolling-restart", command)
+        wait_until(lambda: node.poll() is not None, "the command has stopped the node")
+        node = deployment.start_daemon(*node_arguments)
+    assert restart.result()["nodes"][0]["pid"] == node.pid

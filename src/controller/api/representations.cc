@@ -44,6 +44,8 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"power_state", FormatEnum(status.power_state)},
           {"reason", status.reason},
           {"address", record.address},
+          {"bmc_url", record.bmc_url},
+          {"boot_id", record.boot_id},
           {"rack", record.rack},
           {"data_directory", record.data_directory},
           {"watts", leader.meter().GetNodeWatts(node)},
