@@ -3,7 +3,10 @@
 #include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include <stdexcept>
+
+#include "base/checksum.h"
 
 namespace spindown {
 namespace {
@@ -11,7 +14,13 @@ namespace {
 using absl::Base64Escape;
 using nlohmann::json;
 
-// The three functions below throw std::exception on malformed input.
+constexpr size_t kChecksumSize = 8;
+
+std::string FormatChecksum(std::string_view key, std::string_view value) {
+  return fmt::format("{:0{}x}", ComputeCrc32c(value, ComputeCrc32c(key)), kChecksumSize);
+}
+
+// The four functions below throw std::exception on malformed input.
 
 std::string DecodeBytes(const json& object, const char* name) {
   std::string bytes;
@@ -27,6 +36,18 @@ Revision DecodeRevision(const json& object, const char* name) {
 
 Revision DecodeStoreRevision(const json& response) {
   return DecodeRevision(response.at("header"), "revision");
+}
+
+KeyValue DecodeEntry(const json& object) {
+  KeyValue entry{.key = DecodeBytes(object, "key"),
+                 .revision = DecodeRevision(object, "mod_revision")};
+  const std::string stored = DecodeBytes(object, "value");
+  entry.value = stored.substr(0, stored.size() - std::min(stored.size(), kChecksumSize));
+  if (!stored.ends_with(FormatChecksum(entry.key, entry.value))) {
+    throw std::invalid_argument(
+        fmt::format("checksum mismatch for key {}", absl::CEscape(entry.key)));
+  }
+  return entry;
 }
 
 std::unexpected<Error> MakeDecodeError(const std::exception& cause) {
@@ -60,8 +81,9 @@ std::string EncodeEtcdTransaction(const Transaction& transaction, const std::str
   }
   json operations = json::array();
   for (const auto& [key, value] : transaction.puts) {
-    operations.emplace_back()["request_put"] = {{"key", Base64Escape(key_prefix + key)},
-                                                {"value", Base64Escape(value)}};
+    operations.emplace_back()["request_put"] = {
+        {"key", Base64Escape(key_prefix + key)},
+        {"value", Base64Escape(value + FormatChecksum(key_prefix + key, value))}};
   }
   for (const std::string& key : transaction.deletes) {
     operations.emplace_back()["request_delete_range"]["key"] = Base64Escape(key_prefix + key);
@@ -74,11 +96,7 @@ Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body) try {
   EtcdRangeResponse range{.store_revision = DecodeStoreRevision(response),
                           .raft_term = std::stoull(response["header"].value("raft_term", "0")),
                           .has_more = response.value("more", false)};
-  for (const json& entry : response["kvs"]) {
-    range.entries.push_back({.key = DecodeBytes(entry, "key"),
-                             .value = DecodeBytes(entry, "value"),
-                             .revision = DecodeRevision(entry, "mod_revision")});
-  }
+  for (const json& entry : response["kvs"]) range.entries.push_back(DecodeEntry(entry));
   return range;
 } catch (const std::exception& cause) {
   return MakeDecodeError(cause);

@@ -1,7 +1,8 @@
 #pragma once
 
 // The bodies of /v3/kv/range and /v3/kv/txn in the JSON mapping of etcd's gRPC API: bytes are
-// base64, 64-bit integers are strings, and fields with default values are absent.
+// base64, 64-bit integers are strings, and fields with default values are absent. Each stored
+// value ends with a checksum, because etcd does not detect corruption of its database.
 
 #include <string>
 #include <string_view>
@@ -31,8 +32,8 @@ std::string GetPrefixRangeEnd(std::string prefix);
 std::string EncodeEtcdRange(const EtcdRangeRequest& request);
 std::string EncodeEtcdTransaction(const Transaction& transaction, const std::string& key_prefix);
 
-// Both fail with kUnavailable if `body` is malformed. The second fails with kConflict if a
-// comparison failed.
+// Both fail with kUnavailable if `body` is malformed or a value is corrupt. The second fails with
+// kConflict if a comparison failed.
 Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body);
 Result<Revision> DecodeEtcdTransaction(std::string_view body);
 

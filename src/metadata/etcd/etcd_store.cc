@@ -85,7 +85,7 @@ class EtcdStore final : public MetadataStore {
   struct HedgedRead {
     std::string request_body;
     TimePoint deadline;
-    Result<std::string> response_body = std::unexpected(Error{});
+    Result<EtcdRangeResponse> response = std::unexpected(Error{});
     size_t failure_count = 0;
     WaitQueue attempt_completed;
   };
@@ -141,9 +141,8 @@ class EtcdStore final : public MetadataStore {
   Task<Result<EtcdRangeResponse>> ReadAndCheckRevision(EtcdRangeRequest request,
                                                        Duration hedge_delay, Duration timeout) {
     const Revision min_revision = highest_revision_;
-    const Result<std::string> body =
+    Result<EtcdRangeResponse> range =
         co_await PostHedgedRead(EncodeEtcdRange(request), hedge_delay, timeout);
-    Result<EtcdRangeResponse> range = body ? DecodeEtcdRange(*body) : ForwardError(body);
     if (!range) co_return range;
     if (range->store_revision < min_revision && !rollback_error_) {
       rollback_error_ = MakeError(ErrorCode::kUnavailable,
@@ -159,35 +158,37 @@ class EtcdStore final : public MetadataStore {
   }
 
   // Starts an attempt at the next endpoint after each failure and after each `hedge_delay`.
-  Task<Result<std::string>> PostHedgedRead(std::string body, Duration hedge_delay,
-                                           Duration timeout) {
+  Task<Result<EtcdRangeResponse>> PostHedgedRead(std::string body, Duration hedge_delay,
+                                                 Duration timeout) {
     const size_t endpoint_count = options_.endpoints.size();
     const size_t first_index = endpoint_index_;
     HedgedRead read{.request_body = std::move(body), .deadline = clock_.GetTime() + timeout};
     TaskScope attempts;
-    for (size_t attempt = 0; attempt < endpoint_count && !read.response_body; ++attempt) {
+    for (size_t attempt = 0; attempt < endpoint_count && !read.response; ++attempt) {
       const size_t failure_count = read.failure_count;
       attempts.Spawn(PostReadAttempt((first_index + attempt) % endpoint_count, read));
-      if (read.response_body || read.failure_count > failure_count) continue;
+      if (read.response || read.failure_count > failure_count) continue;
       co_await clock_.WaitFor(read.attempt_completed, hedge_delay);
     }
     // An election fails the reads of the majority. The remaining members may never respond.
-    while (!read.response_body && read.failure_count <= endpoint_count / 2) {
+    while (!read.response && read.failure_count <= endpoint_count / 2) {
       co_await read.attempt_completed.Wait();
     }
-    co_return std::move(read.response_body);
+    co_return std::move(read.response);
   }
 
   Task<> PostReadAttempt(size_t index, HedgedRead& read) {
     const TimePoint start_time = clock_.GetTime();
-    Result<std::string> body =
+    const Result<std::string> body =
         co_await PostRequest(index, "/v3/kv/range", read.request_body, read.deadline);
-    if (body) {
+    Result<EtcdRangeResponse> range = body ? DecodeEtcdRange(*body) : ForwardError(body);
+    if (body && !range) spdlog::error("{}: {}", options_.endpoints[index], range.error().message);
+    if (range) {
       average_latency_ += (clock_.GetTime() - start_time - average_latency_) / kLatencySampleCount;
     } else {
       ++read.failure_count;
     }
-    if (!read.response_body) read.response_body = std::move(body);
+    if (!read.response) read.response = std::move(range);
     read.attempt_completed.NotifyAll();
   }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <nlohmann/json.hpp>
 
 #include "http/http_server.h"
 
@@ -63,7 +64,7 @@ TEST_F(EtcdStoreTest, FailedTransactionIsNotRepeated) {
 }
 
 TEST_F(EtcdStoreTest, MalformedResponseIsNeitherConflictNorMissingKey) {
-  responses = {kSuccess, {.body = "{}"}, {.body = "{}"}};
+  responses = {kSuccess, {.body = "{}"}, {.body = "{}"}, {.body = "{}"}, {.body = "{}"}};
   EXPECT_TRUE(HasError(loop.Run(store->Commit({})), ErrorCode::kUnavailable));
   EXPECT_TRUE(HasError(loop.Run(store->Get("key")), ErrorCode::kUnavailable));
 }
@@ -99,6 +100,23 @@ TEST_F(EtcdStoreTest, StoreWhoseRevisionHasDecreasedIsNeverUsedAgain) {
   EXPECT_FALSE(loop.Run(store->Get("key")));
   EXPECT_FALSE(loop.Run(store->Get("key")));
   EXPECT_THAT(loop.Run(store->Commit({})).error().message, HasSubstr("from revision 5 to 4"));
+}
+
+TEST_F(EtcdStoreTest, CorruptValueIsReadFromAnotherMember) {
+  responses = {kSuccess, kSuccess};
+  ASSERT_TRUE(loop.Run(store->Commit({.puts = {{"key", "value"}}})));
+  nlohmann::json entry = nlohmann::json::parse(last_body)["success"][0]["request_put"];
+  entry["mod_revision"] = "5";
+  nlohmann::json range = nlohmann::json::parse(kSuccess.body);
+  for (const char* corrupt_field : {"key", "value"}) {
+    range["kvs"][0] = entry;
+    ++range["kvs"][0][corrupt_field].get_ref<std::string&>().front();
+    responses.push_back({.body = range.dump()});
+  }
+  range["kvs"][0] = entry;
+  responses.push_back({.body = range.dump()});
+  EXPECT_EQ(loop.Run(store->Get("key")).value().value, "value");
+  EXPECT_EQ(targets.size(), responses.size());
 }
 
 TEST_F(EtcdStoreTest, InvalidOptionsAreRejected) {
