@@ -12,6 +12,8 @@ constexpr Duration kRecoverySlotTimeout = 2s;
 constexpr Duration kRetryDelay = 250ms;
 constexpr uint32_t kMaxStopCount = 6;
 constexpr Duration kHistoryRetention = 1min;
+// Model time. A node that failed from overload would fail again if its managers returned at once.
+constexpr Duration kRejoinHandoverDelay = 2min;
 // Each assignment writes an EpochRecord and at most one EpochPageRecord.
 constexpr size_t kMaxBatchSize = Transaction::kMaxOperationCount / 2;
 
@@ -68,6 +70,12 @@ std::string_view ManagerAssigner::AdmitHandover(const VolumeEntry& volume, NodeI
   return "the policy prefers this node";
 }
 
+bool ManagerAssigner::IsHandoverPremature(const VolumeEntry& volume,
+                                          const NodeEntry& target) const {
+  return context_.planner.ShouldBePowered(volume.epoch.manager) &&
+         target.rejoin_time > context_.GetTime() - context_.ToClockDuration(kRejoinHandoverDelay);
+}
+
 size_t ManagerAssigner::CountRecoveries() const {
   return std::ranges::count_if(recent_assignments_, [&](const auto& entry) {
     if (context_.GetTime() - entry.second.time >= kRecoverySlotTimeout) return false;
@@ -81,12 +89,12 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   has_deferred_assignments_ = false;
   for (const auto& [id, volume] : context_.cluster.volumes()) {
     const NodeId target_id = context_.planner.plan().volumes.at(id).manager;
-    if (target_id == volume.epoch.manager && context_.cluster.HasRunningManager(volume) &&
-        volume.observation.report.phase != ManagerPhase::kStopped) {
-      continue;
-    }
+    const bool is_manager_healthy = context_.cluster.HasRunningManager(volume) &&
+                                    volume.observation.report.phase != ManagerPhase::kStopped;
+    if (is_manager_healthy && target_id == volume.epoch.manager) continue;
     const NodeEntry* const target = context_.cluster.FindNode(target_id);
     if (target == nullptr || target->power_state() != NodePowerState::kOn) continue;
+    if (is_manager_healthy && IsHandoverPremature(volume, *target)) continue;
     has_deferred_assignments_ = true;
     const std::string_view failover_cause = FindFailoverCause(volume);
     const bool is_failover = !failover_cause.empty();

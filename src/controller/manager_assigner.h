@@ -33,6 +33,7 @@ class ManagerAssigner {
   // Both return an empty cause if the volume keeps its epoch.
   std::string_view FindFailoverCause(const VolumeEntry& volume) const;
   std::string_view AdmitHandover(const VolumeEntry& volume, NodeId target);
+  bool IsHandoverPremature(const VolumeEntry& volume, const NodeEntry& target) const;
   size_t CountRecoveries() const;
   std::vector<Assignment> SelectAssignments();
   Task<> CommitAssignments(std::vector<Assignment> assignments);

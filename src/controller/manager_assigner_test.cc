@@ -41,6 +41,19 @@ TEST_F(ManagerAssignerTest, HandoversAreRateLimited) {
   EXPECT_TRUE(GetServer(1).reports.empty());
 }
 
+TEST_F(ManagerAssignerTest, NodeThatKeepsFailingRegainsNoManager) {
+  const VolumeId volume = CreateVolume();
+  for (int count = 0; count < 10; ++count) {
+    GetServer(1).process().Pause();
+    world.RunFor(3s);
+    GetServer(1).process().Resume();
+    world.RunFor(20s);
+  }
+  EXPECT_EQ(GetEpoch(volume).epoch, 2);
+  world.RunFor(2min);
+  EXPECT_EQ(GetEpoch(volume).manager, 1);
+}
+
 TEST_F(ManagerAssignerTest, UndetectedRestartStartsNewEpoch) {
   const VolumeId volume = CreateVolume();
   GetServer(1).power().Reset(ResetType::kForceOff);
