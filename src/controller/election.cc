@@ -79,7 +79,9 @@ bool Election::IsRecentlyRenewed() const {
 Task<bool> Election::ReadLeader() {
   auto leader = co_await GetRecord<LeaderRecord>(metadata_, std::string());
   if (!leader && leader.error().code != ErrorCode::kNotFound) co_return false;
+  const Revision previous_revision = leader_.revision;
   leader_ = std::move(leader).value_or(Stored<LeaderRecord>{});
+  if (leader_.revision != previous_revision) leader_activity_time_ = runtime_.clock.GetTime();
   co_return true;
 }
 

@@ -40,7 +40,7 @@ class Election {
   std::string api_url_;
   Stored<LeaderRecord> leader_;
   TimePoint renewal_time_;
-  TimePoint leader_activity_time_;  // Of the last observed renewal or answered probe.
+  TimePoint leader_activity_time_;  // Of the last observed election, renewal or answer.
 };
 
 }  // namespace spindown

@@ -26,6 +26,18 @@ TEST_F(ElectionTest, ManagerThatFailsWithTheLeaderAndTheStoreIsReplacedPromptly)
   EXPECT_EQ(CountEvents("node_failed"), 1);
 }
 
+TEST_F(ElectionTest, SecondStandbyDoesNotDeposeTheNewLeader) {
+  world.RunFor(100ms);
+  StartController();
+  world.RunFor(1s);
+  GetLeaderProcess().process.Pause();
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(1200ms);
+  metadata.SetFaults({});
+  world.RunFor(10s);
+  EXPECT_EQ(GetLeader().context().term, 2);
+}
+
 TEST_F(ElectionTest, LeaderKeepsItsTermThroughMetadataOutage) {
   metadata.SetFaults({.is_unavailable = true});
   world.RunFor(1min);
