@@ -1,29 +1,38 @@
 #include "gateway/unresolved_writes.h"
 
-#include <algorithm>
-
 namespace spindown {
 
 UnresolvedWrites::Entry::Entry(UnresolvedWrites& writes, ByteRange range)
-    : writes_(writes), range_(range), sequence_(writes.next_sequence_++) {
-  writes_.entries_.insert(*this);
-  writes_.max_length_ = std::max(writes_.max_length_, range.length);
+    : writes_(writes), range_(range), conflicts_(writes.ListConflicts(range)) {
+  if (!conflicts_.empty()) writes_.EraseRange(range);
+  writes_.parts_.emplace(range.end(), Part{range.offset, this});
 }
 
 UnresolvedWrites::Entry::~Entry() {
-  writes_.entries_.erase(writes_.entries_.iterator_to(*this));
-  if (writes_.entries_.empty()) writes_.max_length_ = 0;
-  resolved_.NotifyAll();
+  auto& parts = writes_.parts_;
+  for (auto part = parts.upper_bound(range_.offset);
+       part != parts.end() && part->first <= range_.end();) {
+    part = part->second.write == this ? parts.erase(part) : std::next(part);
+  }
+  resolved_.SetValue({});
 }
 
-WaitQueue* UnresolvedWrites::FindConflict(ByteRange range, uint64_t sequence) {
-  Entry* latest = nullptr;
-  for (auto entry = entries_.lower_bound(range.offset - std::min(range.offset, max_length_));
-       entry != entries_.end() && entry->range_.offset < range.end(); ++entry) {
-    if (entry->sequence_ >= sequence || !entry->range_.Overlaps(range)) continue;
-    if (latest == nullptr || entry->sequence_ > latest->sequence_) latest = &*entry;
+std::vector<UnresolvedWrites::Resolution> UnresolvedWrites::ListConflicts(ByteRange range) const {
+  std::vector<Resolution> conflicts;
+  for (auto part = parts_.upper_bound(range.offset);
+       part != parts_.end() && part->second.offset < range.end(); ++part) {
+    conflicts.push_back(part->second.write->resolved_.GetFuture());
   }
-  return latest == nullptr ? nullptr : &latest->resolved_;
+  return conflicts;
+}
+
+// Requires a part that overlaps `range`.
+void UnresolvedWrites::EraseRange(ByteRange range) {
+  auto part = parts_.upper_bound(range.offset);
+  const Part first = part->second;
+  part = parts_.erase(part, parts_.upper_bound(range.end()));
+  if (part != parts_.end() && part->second.offset < range.end()) part->second.offset = range.end();
+  if (first.offset < range.offset) parts_.emplace(range.offset, first);
 }
 
 }  // namespace spindown

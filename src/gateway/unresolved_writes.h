@@ -1,52 +1,55 @@
 #pragma once
 
-#include <boost/intrusive/set.hpp>
+#include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <variant>
+#include <vector>
 
 #include "base/units.h"
-#include "runtime/wait_queue.h"
+#include "runtime/future.h"
 
 namespace spindown {
 
-// The writes of one volume whose outcome is not yet known, indexed by offset.
+// Maps each range of one volume to its latest write whose outcome is not yet known. A write must
+// wait for its own conflicts before it resolves, so it stands for every earlier write of its range.
+// The cost of a lookup is therefore independent of how many writes queue on one range.
 class UnresolvedWrites {
  public:
+  using Resolution = Future<std::monostate>;
+
   // Registers a write for the lifetime of this object.
-  class Entry : public boost::intrusive::set_base_hook<> {
+  class Entry {
    public:
     Entry(UnresolvedWrites& writes, ByteRange range);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
 
-    uint64_t sequence() const { return sequence_; }
+    // The result of ListConflicts before this write was registered.
+    const std::vector<Resolution>& conflicts() const { return conflicts_; }
 
    private:
     friend class UnresolvedWrites;
 
     UnresolvedWrites& writes_;
     ByteRange range_;
-    uint64_t sequence_;
-    WaitQueue resolved_;
+    std::vector<Resolution> conflicts_;
+    Promise<std::monostate> resolved_;
   };
 
-  // Greater than the sequence of every write registered so far.
-  uint64_t next_sequence() const { return next_sequence_; }
-
-  // Finds the latest write below `sequence` that overlaps `range`, and returns the queue that its
-  // resolution notifies. Returns null if there is none.
-  WaitQueue* FindConflict(ByteRange range, uint64_t sequence);
+  // Once all of the results are ready, so is every registered write that overlaps `range`.
+  std::vector<Resolution> ListConflicts(ByteRange range) const;
 
  private:
-  struct OffsetOfEntry {
-    using type = uint64_t;
-    uint64_t operator()(const Entry& entry) const { return entry.range_.offset; }
+  struct Part {
+    uint64_t offset = 0;
+    const Entry* write = nullptr;
   };
 
-  boost::intrusive::multiset<Entry, boost::intrusive::key_of_value<OffsetOfEntry>> entries_;
-  uint64_t max_length_ = 0;  // Over the writes since `entries_` was last empty.
-  uint64_t next_sequence_ = 0;
+  void EraseRange(ByteRange range);
+
+  absl::btree_map<uint64_t, Part> parts_;  // Disjoint, and keyed by their exclusive end.
 };
 
 }  // namespace spindown

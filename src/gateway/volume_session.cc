@@ -94,14 +94,12 @@ Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange r
   VolumeSession& session = *connection->session;
   Attachment& attachment = *connection->attachment;
   const TimePoint issue_time = session.runtime.model_clock.GetTime();
-  UnresolvedWrites::Entry entry(session.unresolved_writes, range);
+  const UnresolvedWrites::Entry entry(session.unresolved_writes, range);
   session.newest_writer_number = std::max(session.newest_writer_number, connection->number);
   if (connection->probed_number < session.newest_writer_number) {
     co_await WaitForLivenessProbe(*connection);
   }
-  while (WaitQueue* conflict = session.unresolved_writes.FindConflict(range, entry.sequence())) {
-    co_await conflict->Wait();
-  }
+  for (const UnresolvedWrites::Resolution& conflict : entry.conflicts()) co_await conflict;
   uint64_t& required_count = connection->required_takeover_count;
   if (required_count == 0) required_count = attachment.GetNextTakeoverCount();
   if (attachment.takeover_count() < required_count && !connection->is_closed) {
@@ -134,12 +132,12 @@ class SessionConnection final : public VolumeConnection {
 
   Task<Result<Payload>> Read(ByteRange range) override {
     if (!IsValidRange(range)) co_return MakeRangeError(range);
-    const uint64_t sequence = session_.unresolved_writes.next_sequence();
     Clock& clock = session_.runtime.model_clock;
     const TimePoint issue_time = clock.GetTime();
-    while (WaitQueue* conflict = session_.unresolved_writes.FindConflict(range, sequence)) {
+    for (const auto& conflict : session_.unresolved_writes.ListConflicts(range)) {
       const Duration timeout = session_.read_retry_policy.total_timeout + kWriteRefusalSlack;
-      if (!co_await clock.WaitUntil(*conflict, issue_time + timeout)) {
+      if (!conflict.is_ready() &&
+          !co_await clock.WaitUntil(conflict.completed(), issue_time + timeout)) {
         co_return MakeError(ErrorCode::kTimeout,
                             "a write that overlaps the read at offset {} is still unresolved",
                             range.offset);
@@ -160,10 +158,7 @@ class SessionConnection final : public VolumeConnection {
 
   Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) override {
     if (!IsValidRange(range)) co_return MakeRangeError(range);
-    const uint64_t sequence = session_.unresolved_writes.next_sequence();
-    while (WaitQueue* conflict = session_.unresolved_writes.FindConflict(range, sequence)) {
-      co_await conflict->Wait();
-    }
+    for (const auto& conflict : session_.unresolved_writes.ListConflicts(range)) co_await conflict;
     auto response =
         co_await session_.channel.Call(GetAllocationRequest{.range = range}, kQueryRetryPolicy);
     if (!response) co_return ForwardError(response);
