@@ -86,7 +86,11 @@ Relogger::Releases Relogger::PlanReleases() {
     if ((stream.NeedsEvacuation() || is_excess) && !volume_.directive.should_quiesce) {
       const bool can_relog = CanRelog(stream, true);
       is_blocked |= !can_relog;
-      releases[stream_id] = {UINT64_MAX, can_relog, !can_relog && now >= forced_reclaim_time_};
+      // Client writes need the last log space more than a drain that nothing waits for.
+      const bool is_deferred = can_relog && IsPlannedDrain(stream) &&
+                               writer_.SelectStream(now)->fill_fraction() >= kRelocationLimit;
+      releases[stream_id] = {UINT64_MAX, can_relog && !is_deferred,
+                             !can_relog && now >= forced_reclaim_time_};
     } else if (now < stream.release_expiry && stream.start_index < stream.release_end_index) {
       releases[stream_id] = {stream.release_end_index, CanRelog(stream, false),
                              stream.release_fill_fraction >= kThrottleThreshold};

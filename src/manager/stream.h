@@ -10,10 +10,10 @@
 
 namespace spindown::manager {
 
-// Thresholds of a log's fill fraction and of a volume's backlog fraction.
+// Thresholds of a log's fill fraction and of a volume's backlog fraction. See also
+// kThrottleThreshold.
 inline constexpr double kLazyBacklogThreshold = 0.5;  // Lazy reclaim speeds up.
 inline constexpr double kRelocationLimit = 0.7;       // Above it, a log relieves no other log.
-inline constexpr double kThrottleThreshold = 0.9;     // Writes slow down, and reclaim is forced.
 inline constexpr double kFullThreshold = 0.98;        // Writes wait.
 
 // A stream of the logger view. Its seal and start index can be ahead of the metadata store.

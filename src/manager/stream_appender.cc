@@ -126,15 +126,17 @@ void StreamAppender::HandleAppendError(size_t member, const Error& error) {
 
 // Without this, a log that was avoided for being full would never be found to have space again.
 Task<> StreamAppender::RefreshFillFractions() {
+  TimePoint next_probe_time;  // At once, since the fill may date from an earlier use of the log.
   while (true) {
     while (fill_fraction() < kRelocationLimit) co_await log_filled_.Wait();
-    co_await volume_.clock.SleepFor(volume_.is_short_of_log_space ? kFullLogProbeInterval
-                                                                  : kFillProbeInterval);
+    co_await volume_.clock.SleepUntil(next_probe_time);
     for (size_t member = 0; member < stream_.members.size() && batches_.empty(); ++member) {
       const Result<AppendLogResponse> response = co_await SendBatch({}, member);
       if (response) stream_.disks[member]->log_fill_fraction = response->fill_fraction;
     }
     observer_.HandleStreamChange();
+    next_probe_time = volume_.clock.GetTime() +
+                      (volume_.is_short_of_log_space ? kFullLogProbeInterval : kFillProbeInterval);
   }
 }
 

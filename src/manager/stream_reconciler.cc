@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kRetryInterval = 1s;
 constexpr size_t kMaxUndirectedStreamCount = 3;
 
+bool IsAwaitingSpinUp(const Stream& stream) {
+  return std::ranges::any_of(stream.disks, [](const DiskStatus* disk) {
+    return disk->view.is_kept_spinning && !disk->IsSpinning();
+  });
+}
+
 }  // namespace
 
 Task<> StreamReconciler::RunLoop() {
@@ -63,7 +69,8 @@ void StreamReconciler::SealObsoleteStreams() {
   size_t undirected_count = 0;
   for (const auto& appender : writer_.appenders()) {
     has_healthy |= IsHealthy(*appender);
-    has_healthy_directed |= IsHealthy(*appender) && IsDirected(appender->stream());
+    has_healthy_directed |= IsHealthy(*appender) && IsDirected(appender->stream()) &&
+                            !IsAwaitingSpinUp(appender->stream());
     undirected_count += IsDirected(appender->stream()) ? 0 : 1;
   }
   std::vector<Stream*> obsolete_streams;

@@ -164,6 +164,22 @@ TEST_F(WritePathTest, BacklogBoundForcesReclaimToSleepingHomes) {
   EXPECT_EQ(Read(kBlock), "a0a0a0a0");
 }
 
+TEST_F(WritePathTest, PreviousLogPairTakesWritesUntilTheDirectedOneSpins) {
+  StartCluster();
+  GetView(1).is_kept_spinning = GetView(2).is_kept_spinning = true;
+  directive_.log_pairs = {{DiskId{1, 0}, DiskId{2, 0}}};
+  world_.RunFor(1s);
+  const TimePoint start_time = GetTime();
+  Write(kBlock, 'a');
+  EXPECT_LT(GetTime() - start_time, 1s);
+
+  for (const NodeId node : {1, 2}) GetDisk(node).Wake();
+  world_.RunFor(12s);
+  const uint64_t initial_count = CountAccesses(3, IoPriority::kLogAppend);
+  Write(kBlock, 'b');
+  EXPECT_EQ(CountAccesses(3, IoPriority::kLogAppend), initial_count);
+}
+
 TEST_F(WritePathTest, QuiescedVolumeSealsItsStreamsAndDelaysWrites) {
   StartCluster();
   Write(kBlock, 'a');

@@ -62,22 +62,26 @@ void SelectCoreNodes(ClusterModel& model) {
 void SelectLogHosts(ClusterModel& model) {
   double core_disk_count = 0;
   double min_core_fill = 1;
+  double total_core_fill = 0;
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
       if (!node.is_core || !disk.is_usable) continue;
       core_disk_count += 1;
+      total_core_fill += disk.report.log_fill_fraction;
       min_core_fill = std::min(min_core_fill, disk.report.log_fill_fraction);
     }
   }
   const bool outgrows_core = model.CountFilledLogs(model.config.policy.reclaim_interval) >
                              kQuietDiskShare * core_disk_count;
+  const bool can_end_overflow =
+      min_core_fill <= kOverflowEndFill && total_core_fill <= kOverflowStartFill * core_disk_count;
   for (NodeModel& node : model.nodes) {
     const bool is_busy = node.demand >= NodeDemand::kServing &&
                          std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
     // A refused write is worse than a slow shed, so full logs overflow into the reserve.
     const bool takes_overflow =
         node.is_running() &&
-        min_core_fill > (node.is_log_host ? kOverflowEndFill : kOverflowStartFill) &&
+        (node.is_log_host ? !can_end_overflow : min_core_fill > kOverflowStartFill) &&
         !node.is_rotation_slot;
     node.is_log_host = node.is_core || takes_overflow ||
                        (node.has_last_homes && is_busy && (outgrows_core || node.is_log_host));

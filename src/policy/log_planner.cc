@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 #include <ranges>
 
@@ -12,6 +13,7 @@ constexpr size_t kGroupSize = 4;
 // What one group should take: a share of the disks' transfer rate, a rate of writes, and a
 // byte rate that leaves time to spin up the next disks before a log fills.
 constexpr Duration kMinFillTime = 2min;
+constexpr double kMinUsableLogShare = 0.2;
 constexpr double kGroupTransferShare = 0.15;
 constexpr double kGroupWritesPerSecond = 5000;
 // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
@@ -26,6 +28,8 @@ constexpr double kEmptyDiskCost = 1;
 constexpr double kSharedDiskCost = 1.75;
 constexpr double kReplacementMargin = 0.5;
 constexpr double kFullLogCost = 100;
+// Among full logs, whose space can run out before a spin-up completes.
+constexpr double kFullStandbyLogCost = 3;
 // A log is replaced at this share of the fill at which its logger asks managers to re-log.
 constexpr double kFullLogShare = 0.93;
 // A read rate of this share of a disk's limit costs 1, because appends delay those reads.
@@ -37,20 +41,35 @@ double GetPlannedByteRate(const VolumeModel& volume) {
                   volume.recent_written_byte_rate.per_second() / kToleratedBurstFactor);
 }
 
-double GetSpaceLoad(const ClusterModel& model, const VolumeModel& volume) {
-  return GetPlannedByteRate(volume) * ToSeconds(kMinFillTime) /
-         static_cast<double>(model.profile.log_capacity);
+double GetReplacementFill(const ClusterModel& model) {
+  return kFullLogShare * model.config.logger.release_fill_fraction;
 }
 
-double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) {
-  const double transfer_load =
-      model.profile.has_mechanics
-          ? GetPlannedByteRate(volume) /
-                (kGroupTransferShare * model.profile.transfer_bytes_per_second)
-          : 0;
+// Once the typical log is full, a replacement has little space, and more groups must share the
+// writes.
+double EstimateUsableLogSize(const ClusterModel& model) {
+  double total_fill = 0;
+  double disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (!node.is_core || !node.is_available()) continue;
+    for (const DiskModel& disk : node.disks) total_fill += disk.report.log_fill_fraction;
+    disk_count += static_cast<double>(node.disks.size());
+  }
+  const bool are_logs_full = total_fill > GetReplacementFill(model) * disk_count;
+  return (are_logs_full ? kMinUsableLogShare : 1) * static_cast<double>(model.profile.log_capacity);
+}
 
-  return std::max({kMinVolumeLoad, transfer_load, GetSpaceLoad(model, volume),
-                   volume.write_rate.per_second() / kGroupWritesPerSecond});
+bool IsThrottling(const DiskModel& disk) {
+  return disk.report.log_fill_fraction >= kThrottleThreshold;
+}
+
+// Full logs cost about the same until they throttle, so that a group uses their remaining space.
+double GetFillCost(const ClusterModel& model, const DiskModel& disk) {
+  const double fill = disk.report.log_fill_fraction;
+  const double replacement_fill = GetReplacementFill(model);
+  if (fill <= replacement_fill) return fill * kReplacementMargin / 2;
+  return fill + (kFullLogCost * (IsThrottling(disk) ? fill : replacement_fill)) +
+         (IsSpinning(disk.report.state) ? 0 : kFullStandbyLogCost);
 }
 
 bool IsEligible(const ClusterModel& model, DiskId id) {
@@ -68,9 +87,7 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   if (disk.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks))
     cost += kFullLogCost / 2;
   if (!model.CanHostLog(disk)) cost += 2 * kFullLogCost;
-  const double fill = disk.report.log_fill_fraction;
-  const bool is_full = fill > kFullLogShare * model.config.logger.release_fill_fraction;
-  return cost + (fill * (is_full ? kFullLogCost : kReplacementMargin / 2));
+  return cost + GetFillCost(model, disk);
 }
 
 // Returns the cheapest disk that is in no group, on a node that `members` do not use.
@@ -102,7 +119,9 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
 void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
   const auto get_cost = [&](DiskId id) { return GetCost(model, model.GetDisk(id)); };
   const auto is_spinning = [&](DiskId id) { return IsSpinning(model.GetDisk(id).report.state); };
-  if (!members.empty() && std::ranges::all_of(members, is_spinning)) {
+  const auto is_throttling = [&](DiskId id) { return IsThrottling(model.GetDisk(id)); };
+  if (!members.empty() &&
+      (std::ranges::all_of(members, is_spinning) || std::ranges::any_of(members, is_throttling))) {
     const DiskId worst = std::ranges::max(members, {}, get_cost);
     std::vector<DiskId> others = members;
     std::erase(others, worst);
@@ -118,6 +137,8 @@ void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
     members.push_back(*best);
     model.GetDisk(*best).last_log_time = model.time;
   }
+  // A pair is as full as its fuller member.
+  std::ranges::stable_partition(members, std::not_fn(is_throttling));
 }
 
 // Any one failure leaves one of the pairs intact, given at least three disks.
@@ -150,6 +171,7 @@ std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel
 }  // namespace
 
 void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
+  usable_log_size_ = EstimateUsableLogSize(model);
   ResizeGroups(model);
   AssignVolumes(model);
   for (LogGroup& group : groups_) {
@@ -174,8 +196,8 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
     const size_t first_index =
         group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
     // A volume that fills logs faster than its group replaces them overflows into further groups.
-    const size_t group_count = std::min({1 + static_cast<size_t>(GetSpaceLoad(model, volume)),
-                                         kMaxGroupsPerVolume, groups_.size()});
+    const size_t group_count = std::min(
+        {1 + static_cast<size_t>(GetSpaceLoad(volume)), kMaxGroupsPerVolume, groups_.size()});
     for (size_t offset = 0; offset < group_count; ++offset) {
       const size_t index = (first_index + offset) % groups_.size();
       pairs.insert(pairs.end(), group_pairs[index].begin(), group_pairs[index].end());
@@ -186,6 +208,20 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
     if (!is_group_used[index]) continue;
     for (const DiskId id : groups_[index].disks) model.GetDisk(id).is_needed_for_log = true;
   }
+}
+
+double LogPlanner::GetSpaceLoad(const VolumeModel& volume) const {
+  return GetPlannedByteRate(volume) * ToSeconds(kMinFillTime) / usable_log_size_;
+}
+
+double LogPlanner::GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const {
+  const double transfer_load =
+      model.profile.has_mechanics
+          ? GetPlannedByteRate(volume) /
+                (kGroupTransferShare * model.profile.transfer_bytes_per_second)
+          : 0;
+  return std::max({kMinVolumeLoad, transfer_load, GetSpaceLoad(volume),
+                   volume.write_rate.per_second() / kGroupWritesPerSecond});
 }
 
 void LogPlanner::ResizeGroups(const ClusterModel& model) {

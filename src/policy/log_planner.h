@@ -21,9 +21,13 @@ class LogPlanner {
     double load = 0;  // As a share of what one group should take.
   };
 
+  // Both are shares of what one group should take.
+  double GetSpaceLoad(const VolumeModel& volume) const;
+  double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const;
   void ResizeGroups(const ClusterModel& model);
   void AssignVolumes(const ClusterModel& model);
 
+  double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;
   std::map<VolumeId, size_t> group_indexes_;
 };

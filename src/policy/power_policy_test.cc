@@ -80,6 +80,22 @@ TEST_F(PowerPolicyTest, SteepRiseOfWritesSplitsLogGroupWithinTwoReports) {
   EXPECT_NE(plan_.volumes.at(volumes[0]).log_pairs, plan_.volumes.at(volumes[1]).log_pairs);
 }
 
+TEST_F(PowerPolicyTest, FullLogIsKeptUntilItThrottlesIfAllLogsAreFull) {
+  StartCluster(12, 12);
+  const VolumeId volume = CreateVolume(50 * kTiB);
+  for (auto& [id, node] : cluster_.nodes) {
+    for (DiskReport& disk : node.disks) disk.log_fill_fraction = 0.85;
+  }
+  RunFor(30s);
+  const LogPair pair = plan_.volumes.at(volume).log_pairs.front();
+  GetDisk(pair[0]).log_fill_fraction = 0.89;
+  RunFor(kStep);
+  EXPECT_EQ(plan_.volumes.at(volume).log_pairs.front(), pair);
+  GetDisk(pair[0]).log_fill_fraction = 0.91;
+  RunFor(kStep);
+  EXPECT_NE(plan_.volumes.at(volume).log_pairs.front(), pair);
+}
+
 TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
   StartCluster(6, 2);
   const VolumeId volume = CreateVolume(kGiB);

@@ -11,8 +11,6 @@ constexpr int kSmallBacklogFactor = 5;
 // Every backlog is urgent if the usable logs exceed this fill, or would within kLogHorizon.
 constexpr double kUrgentLogFill = 0.6;
 constexpr Duration kLogHorizon = 10min;
-// At this fill of one log, managers request boots. A cap must let those nodes finish their turns.
-constexpr double kForcedLogFill = 0.9;
 // Urgency outlasts its cause by this long, since the logs may fill again faster than a server
 // boots.
 constexpr Duration kUrgentHoldTime = 5min;
@@ -26,7 +24,8 @@ bool AreLogsFilling(const ClusterModel& model) {
     if (!node.is_log_host) continue;
     for (const DiskModel& disk : node.disks) {
       if (!disk.is_usable) continue;
-      if (model.cap && disk.report.log_fill_fraction >= kForcedLogFill) return true;
+      // Managers request boots at this fill. A cap must let those nodes finish their turns.
+      if (model.cap && disk.report.log_fill_fraction >= kThrottleThreshold) return true;
       total_fill += disk.report.log_fill_fraction;
       disk_count += 1;
     }

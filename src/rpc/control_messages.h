@@ -28,6 +28,9 @@ struct DiskReport {
   double log_fill_fraction = 0;  // Of the space that client writes may use.
 };
 
+// At this log_fill_fraction or backlog_fraction, managers slow writes down and force reclaim.
+inline constexpr double kThrottleThreshold = 0.9;
+
 // Cumulative since the start of the manager's epoch.
 struct VolumeCounters {
   uint64_t read_count = 0;
