@@ -8,6 +8,7 @@
 
 #include "controller/directive_publisher.h"
 #include "controller/volume_status.h"
+#include "policy/peak_power.h"
 
 namespace spindown {
 namespace {
@@ -34,6 +35,22 @@ std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster) {
   return nodes;
 }
 
+// True if `node` is in a stream whose other member is down too, or has restarted while the stream
+// was open. Neither a recovery nor re-logging can do without `node` then.
+bool HoldsIrreplaceableLog(const ClusterState& cluster, NodeId node) {
+  const auto is_irreplaceable = [&](const StreamRecord& stream) {
+    const auto& [first, second] = stream.members;
+    if (first.disk.node != node && second.disk.node != node) return false;
+    const StreamMember& member = first.disk.node == node ? second : first;
+    const NodeEntry& partner = cluster.nodes().at(member.disk.node);
+    return !partner.is_running() ||
+           (!stream.end_index && partner.record().boot_id != member.boot_id);
+  };
+  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.observation.state.streams, is_irreplaceable);
+  });
+}
+
 }  // namespace
 
 void BootSequencer::ApplyPlan() {
@@ -55,11 +72,9 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   if (!context_.cap) return std::nullopt;
   PowerCap cap = *context_.cap;
   for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (node.is_running() || node.power_state() == NodePowerState::kBooting || !HasPriority(node)) {
-      continue;
-    }
+    if (!NeedsUnplannedPower(node)) continue;
     if (cap.max_machine_count > 0) --*cap.max_machine_count;
-    if (cap.max_watts) *cap.max_watts -= meter_.GetBootWatts(node);
+    if (cap.max_watts) *cap.max_watts -= GetReservedWatts(node);
   }
   return cap;
 }
@@ -141,12 +156,31 @@ bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
   return found != backoffs_.end() && context_.GetTime() < found->second.next_attempt_time;
 }
 
+// Its partners may need several slots, so a server that fails under a cap is first reset in its
+// own.
+bool BootSequencer::IsFirstResetUnderCap(const NodeEntry& node) const {
+  return context_.cap && node.power_state() == NodePowerState::kFailed &&
+         !node.record().is_removed && !node.record().bmc_url.empty() &&
+         !backoffs_.contains(node.id()) && !WouldExceedCap(node);
+}
+
 bool BootSequencer::HasPriority(const NodeEntry& node) const {
-  if (restarting_nodes_.contains(node.id())) return true;
+  if (restarting_nodes_.contains(node.id()) || IsFirstResetUnderCap(node)) return true;
   if (node.power_state() != NodePowerState::kFailed) return false;
   const bool has_needed_log = node.SumOccupancy().stream_count > 0 &&
-                              context_.GetTime() - node.state_change_time >= kRelogTimeout;
+                              (context_.GetTime() - node.state_change_time >= kRelogTimeout ||
+                               HoldsIrreplaceableLog(context_.cluster, node.id()));
   return has_needed_log || HoldsOnlyCopy(context_.cluster, node.id());
+}
+
+bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
+  if (node.is_running()) return false;
+  if (node.power_state() == NodePowerState::kBooting) {
+    return !context_.planner.ShouldBePowered(node.id()) && !IsCapExcluding(node);
+  }
+  const bool may_be_running =
+      backoffs_.contains(node.id()) && !node.pending_boot && context_.cluster.IsPowered(node);
+  return may_be_running || HasPriority(node);
 }
 
 // Only an emergency leaves streams on a node that is off.
@@ -161,16 +195,38 @@ bool BootSequencer::ShouldReset(const NodeEntry& node) const {
   }
   // A server that was already off at the election lost its power together with the controller.
   if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
-  return context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+  return IsFirstResetUnderCap(node) ||
+         context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+}
+
+double BootSequencer::GetReservedWatts(const NodeEntry& node) const {
+  const size_t disk_count = node.record().disk_count;
+  size_t used_disk_count = 0;
+  for (size_t index = 0; index < disk_count; ++index) {
+    if (node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state))
+      ++used_disk_count;
+  }
+  const NodeConfig& server = context_.config.node;
+  return GetPeakWatts(server, context_.disk_profile, disk_count, used_disk_count) -
+         server.off_watts;
 }
 
 bool BootSequencer::WouldExceedCap(const NodeEntry& node) const {
   const std::optional<PowerCap>& cap = context_.cap;
   if (!cap) return false;
-  const uint32_t added_count = context_.cluster.IsPowered(node) ? 0 : 1;
-  const double added_watts = meter_.GetBootWatts(node) - meter_.GetNodeWatts(node);
-  return !IsWithinCap(*cap, context_.cluster.CountPoweredNodes() + added_count,
-                      meter_.GetClusterWatts() + added_watts);
+  size_t machine_count = 0;
+  double watts = 0;
+  for (const auto& [id, other] : context_.cluster.nodes()) {
+    if (!other.record().is_removed) watts += context_.config.node.off_watts;
+    if (id != node.id() && !context_.cluster.IsPowered(other)) continue;
+    ++machine_count;
+    if (cap->max_watts) watts += GetReservedWatts(other);
+  }
+  if (!cap->max_watts) return !cap->Allows(machine_count, watts);
+  // A real server can draw more than the configured watts.
+  const double metered_watts =
+      meter_.GetClusterWatts() + meter_.GetBootWatts(node) - meter_.GetNodeWatts(node);
+  return !cap->Allows(machine_count, std::max(watts, metered_watts));
 }
 
 bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {

@@ -17,8 +17,8 @@ class BootSequencer {
   BootSequencer(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
 
   void ApplyPlan();
-  // Returns the cap less the share of servers that must boot although the policy does not plan
-  // them: those of RestartNode, and failed ones that a volume cannot do without.
+  // Returns the cap less the share of servers that need power although the policy does not plan
+  // them: those of RestartNode, and failed ones that a volume needs or that may still be running.
   std::optional<PowerCap> GetPolicyCap() const;
   // Power-cycles `node` in any state, once a hard cap has room, and waits until it has rejoined.
   Task<Result<>> RestartNode(NodeEntry& node);
@@ -30,9 +30,13 @@ class BootSequencer {
   void PostponeReset(const NodeEntry& node);
 
   bool IsBackingOff(const NodeEntry& node) const;
+  bool IsFirstResetUnderCap(const NodeEntry& node) const;
   bool HasPriority(const NodeEntry& node) const;
+  bool NeedsUnplannedPower(const NodeEntry& node) const;
   bool ShouldBoot(const NodeEntry& node) const;
   bool ShouldReset(const NodeEntry& node) const;
+  // The watts that a cap reserves for `node` beyond those of a server that is off.
+  double GetReservedWatts(const NodeEntry& node) const;
   bool WouldExceedCap(const NodeEntry& node) const;
   bool IsBootAdmitted(const NodeEntry& node) const;
   bool IsCapExcluding(const NodeEntry& node) const;

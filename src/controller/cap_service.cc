@@ -159,7 +159,7 @@ Task<> CapService::WaitForCap(CapOutcome& outcome) {
     if (cluster.IsPowered(node)) outcome.powered_off_nodes.push_back(id);
   }
   const auto is_met = [&] {
-    return IsWithinCap(outcome.cap, cluster.CountPoweredNodes(), meter_.GetClusterWatts());
+    return outcome.cap.Allows(cluster.CountPoweredNodes(), meter_.GetClusterWatts());
   };
   const auto is_replaced = [&] { return context_.cap != outcome.cap; };
   co_await context_.planner.WaitUntil(

@@ -66,22 +66,22 @@ TEST_F(CapTest, ExchangeUnderHardCapPowersOffFirst) {
   EXPECT_EQ(GetNodeState(10), NodePowerState::kOn);
 }
 
-TEST_F(CapTest, CrashedServerIsForcedOffBeforeItsReplacementBoots) {
-  AddStream(CreateVolume(), 3, 4);
+TEST_F(CapTest, ServerThatDoesNotRestartIsForcedOffBeforeItsReplacementBoots) {
+  SetCap({.shed_percent = 30});
+  GetServer(4).can_start = false;
+  GetServer(4).Crash();
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
+  script.off_nodes_under_cap = {4, 9, 10};
+  EXPECT_FALSE(ExceedsMachineCount(7, 4min));
+  EXPECT_EQ(GetNodeState(8), NodePowerState::kOn);
+}
+
+TEST_F(CapTest, CrashedServerIsResetInItsOwnSlotAtOnce) {
   SetCap({.shed_percent = 30});
   GetServer(4).Crash();
   ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
   script.off_nodes_under_cap = {4, 9, 10};
   EXPECT_FALSE(ExceedsMachineCount(7, 65s));
-  EXPECT_EQ(GetNodeState(8), NodePowerState::kOn);
-}
-
-TEST_F(CapTest, CrashedServerIsResetIfTheCapHasRoom) {
-  SetCap({.shed_percent = 30});
-  GetServer(4).Crash();
-  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
-  script.off_nodes_under_cap.insert(4);
-  EXPECT_FALSE(ExceedsMachineCount(7, 2min));
   EXPECT_EQ(GetServer(4).start_count, 2);
 }
 
@@ -95,12 +95,19 @@ TEST_F(CapTest, RestartPowersAnotherServerOffFirst) {
 
 TEST_F(CapTest, FailedServerWithNeededLogGetsRoomInTheCap) {
   AddStream(CreateVolume(), 3, 4);
-  SetCap({.shed_percent = 30});
   ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(4, NodeAction::kPowerCut)));
   script.off_nodes_under_cap = {4, 9, 10};
+  SetCap({.cap = {.max_machine_count = 7}});
   script.off_nodes_by_machine_cap = {{7, 6}};
   EXPECT_FALSE(ExceedsMachineCount(7, 3min));
   EXPECT_EQ(GetServer(4).start_count, 2);
+}
+
+TEST_F(CapTest, ShedTakesAnotherServerInsteadOfAPausedOne) {
+  GetServer(8).process().Pause();
+  ASSERT_TRUE(WaitForNodeState(8, NodePowerState::kFailed, 5s));
+  script.off_nodes_by_machine_cap = {{7, 6}};
+  EXPECT_THAT(SetCap({.shed_percent = 30}).powered_off_nodes, testing::ElementsAre(7, 9, 10));
 }
 
 TEST_F(CapTest, SoftCapIsExceededWithEvent) {
@@ -110,17 +117,12 @@ TEST_F(CapTest, SoftCapIsExceededWithEvent) {
   EXPECT_EQ(CountEvents("cap_exceeded"), 1);
 }
 
-TEST_F(CapTest, WattCapCountsTheBootPower) {
-  // Room for nine running servers and one boot, but not for two boots beside eight servers.
-  ASSERT_EQ(SetCap({.cap = {.max_watts = 9 * 99 + 124}}).powered_after, 7);
+TEST_F(CapTest, WattCapReservesThePeakPowerOfEachServer) {
+  // A boot draws 124 W. The tenth would fit beside nine idle servers of 99 W.
+  ASSERT_EQ(SetCap({.cap = {.max_watts = 9 * 124 + 10}}).powered_after, 7);
   script.off_nodes_under_cap = {};
-  const auto exceeds_cap = [&] {
-    double watts = 0;
-    for (FakeServer& server : servers) watts += server.power().GetReading().watts;
-    return watts > 9 * 99 + 124;
-  };
-  EXPECT_FALSE(world.RunUntil(exceeds_cap, 4min));
-  EXPECT_EQ(CountPoweredServers(), kNodeCount);
+  EXPECT_FALSE(ExceedsMachineCount(9, 4min));
+  EXPECT_EQ(CountPoweredServers(), 9);
 }
 
 TEST_F(CapTest, ShedAbortsBoots) {

@@ -8,11 +8,6 @@
 
 namespace spindown {
 
-inline bool IsWithinCap(const PowerCap& cap, uint32_t machine_count, double watts) {
-  return machine_count <= cap.max_machine_count.value_or(machine_count) &&
-         watts <= cap.max_watts.value_or(watts);
-}
-
 // Polls the BMCs, and stores their readings in the ClusterState and the EnergyLedger.
 class PowerMeter {
  public:

@@ -40,6 +40,10 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
   if (const uint32_t count = node.SumOccupancy().stream_count; count > 0) {
     return fmt::format("{} holds {} log streams", name, count);
   }
+  if (const NodePlan* const plan = context.planner.FindNodePlan(node.id());
+      plan != nullptr && plan->is_power_off_deferred) {
+    return fmt::format("{} reclaims the log records of another draining node", name);
+  }
   for (const auto& [id, volume] : context.cluster.volumes()) {
     for (const RunState& run : volume.observation.state.runs) {
       if (!HasHomeOn(run, node.id())) continue;

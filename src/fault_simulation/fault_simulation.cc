@@ -4,6 +4,7 @@
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
 
+#include "fault_simulation/cap_checker.h"
 #include "fault_simulation/client_workload.h"
 #include "fault_simulation/convergence.h"
 #include "fault_simulation/fault_injector.h"
@@ -139,6 +140,7 @@ class FaultSimulation {
   DurabilityChecker durability_{context_};
   MetadataChecker metadata_checker_{context_};
   PowerOffChecker power_off_checker_{context_, durability_};
+  CapChecker cap_checker_{context_};
   ClientWorkload workload_{context_, durability_};
   FaultInjector faults_{context_, workload_};
   TaskScope commands_;

@@ -94,6 +94,7 @@ BmcReading ServerPowerModel::GetReading() {
 }
 
 void ServerPowerModel::SetPowerState(BmcPowerState state) {
+  if (power_state_ == BmcPowerState::kOff && state != BmcPowerState::kOff) ++power_on_count_;
   power_state_ = state;
   double watts = config_.idle_watts;
   if (state == BmcPowerState::kOff) {

@@ -48,6 +48,8 @@ class ServerPowerModel {
   void HandleCrash();
 
   BmcPowerState power_state() const { return power_state_; }
+  // How often the server has left the state kOff.
+  uint64_t power_on_count() const { return power_on_count_; }
   BmcReading GetReading();
 
  private:
@@ -71,6 +73,7 @@ class ServerPowerModel {
   DiskProfile profile_;
   ServerProcess& process_;
   BmcPowerState power_state_ = BmcPowerState::kOff;
+  uint64_t power_on_count_ = 0;
   bool has_mains_power_ = true;
   bool should_boot_after_shutdown_ = false;
   uint32_t process_id_ = 0;

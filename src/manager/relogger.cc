@@ -16,6 +16,7 @@ constexpr Duration kForcedReclaimDelay = 5s;
 constexpr size_t kMaxStreamCount = 256;  // Bounds the fan-out of a recovery.
 // Each release scans the redirect maps, so a stream is released in few steps.
 constexpr uint64_t kMaxReleaseStepCount = 32;
+constexpr size_t kMaxSweepEntryCount = 1U << 18U;
 constexpr size_t kMaxBatchEntryCount = 1024;
 constexpr uint64_t kMaxBatchSize = kMiB;
 constexpr uint64_t kMaxBatchSizeInRecords = 4;
@@ -30,6 +31,10 @@ bool IsPlannedDrain(const Stream& stream) {
          std::ranges::all_of(stream.disks, [](const DiskStatus* disk) {
            return disk->IsAvailable() && disk->power_state == NodePowerState::kOn;
          });
+}
+
+bool DelaysPowerOff(const Stream& stream) {
+  return std::ranges::count(stream.disks, NodePowerState::kDraining, &DiskStatus::power_state) > 0;
 }
 
 // Charges `data_size` to the node's paced rate, and returns the model time of the next batch.
@@ -68,7 +73,7 @@ Task<> Relogger::RunLoop() {
       co_await changes.Wait();
       continue;
     }
-    for (Run* const run : RequestReclaim(releases)) co_await RelogRun(*run);
+    co_await RelogRuns(RequestReclaim(releases));
     RequestTruncation(releases);
     co_await volume_.clock.SleepFor(kMinCheckInterval);
     co_await changes.WaitFor(kMaxCheckInterval);
@@ -136,9 +141,10 @@ std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
       if (release == releases.end() || pin.index >= release->second.end_index) continue;
       if (volume_.CanReclaim(run)) {
         request_reclaim(run.urgent_version);
-        continue;
+        if (!DelaysPowerOff(volume_.streams.at(pin.stream))) continue;
+      } else if (release->second.is_forced) {
+        request_reclaim(run.forced_version);
       }
-      if (release->second.is_forced) request_reclaim(run.forced_version);
       should_relog |= release->second.can_relog;
     }
     if (should_relog) runs_to_relog.push_back(&run);
@@ -160,47 +166,91 @@ void Relogger::RequestTruncation(const Releases& releases) {
   }
 }
 
-Task<> Relogger::RelogRun(Run& run) {
-  for (ByteRange remaining = run.range(); remaining.length > 0;) {
-    const Releases releases = PlanReleases();
-    const bool is_paced =
-        !volume_.is_short_of_log_space && std::ranges::all_of(releases, [&](const auto& release) {
-          return IsPlannedDrain(volume_.streams.at(release.first));
-        });
-    const uint64_t max_batch_size = std::min(is_paced ? kMaxUncommittedSize : kMaxBatchSize,
-                                             kMaxBatchSizeInRecords * writer_.GetMaxRecordSize());
-    std::vector<Redirect> entries;
-    uint64_t data_size = 0;
-    run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
-      const auto release = releases.find(entry.stream);
-      if (release != releases.end() && release->second.can_relog &&
-          entry.index < release->second.end_index) {
-        entries.push_back(entry);
-        data_size += entry.data_size();
-      }
-      return entries.size() < kMaxBatchEntryCount && data_size < max_batch_size;
-    });
-    if (entries.empty()) break;
-    remaining = MakeRange(entries.back().end(), remaining.end());
-
-    RangeReader reader(volume_, IoPriority::kUrgentReclaim);
-    reader.AddEntries(run, entries);
-    if (const Result<> read = co_await reader.Read()) {
-      co_await AppendCopies(run, entries, reader.TakeData());
-      if (is_paced) co_await volume_.model_clock.SleepUntil(ReservePacedTime(volume_, data_size));
-    } else {
-      volume_.RecordProbe("manager.relog_read_failed");
-      co_await volume_.clock.SleepFor(kMinCheckInterval);
-      if (HasError(read, ErrorCode::kUnavailable)) break;
-      // Only reclaim can give up a record that has no intact copy.
-      run.forced_version = run.last_version();
-      volume_.reclaim_requested.Notify();
-    }
-  }
-  run.RecomputePins();
+bool Relogger::MustRelog(const Redirect& entry, const Releases& releases) {
+  const auto release = releases.find(entry.stream);
+  return release != releases.end() && release->second.can_relog &&
+         entry.index < release->second.end_index;
 }
 
-Task<> Relogger::AppendCopies(Run& run, const std::vector<Redirect>& entries, Payload data) {
+std::vector<Redirect> Relogger::ListEntries(std::span<Run* const> runs, const Releases& releases) {
+  std::vector<Redirect> entries;
+  for (const Run* const run : runs) {
+    run->redirects().VisitRange(run->range(), [&](const Redirect& entry) {
+      if (entries.size() == kMaxSweepEntryCount) return false;
+      if (MustRelog(entry, releases)) entries.push_back(entry);
+      return true;
+    });
+  }
+  std::ranges::sort(entries, {}, [](const Redirect& entry) {
+    return std::tuple(entry.stream, entry.index, entry.offset);
+  });
+  return entries;
+}
+
+Task<> Relogger::RelogRuns(std::vector<Run*> runs) {
+  const std::vector<Redirect> entries = ListEntries(runs, PlanReleases());
+  for (std::span remaining(entries); !remaining.empty();) {
+    const StreamId stream = remaining.front().stream;
+    const Batch batch = TakeBatch(remaining);
+    if (batch.entries.empty() || co_await RelogBatch(batch)) continue;
+    remaining = {std::ranges::upper_bound(remaining, stream, {}, &Redirect::stream),
+                 remaining.end()};
+  }
+  for (Run* const run : runs) run->RecomputePins();
+}
+
+Relogger::Batch Relogger::TakeBatch(std::span<const Redirect>& entries) {
+  const Releases releases = PlanReleases();
+  const auto is_planned = [&](const auto& release) {
+    return IsPlannedDrain(volume_.streams.at(release.first));
+  };
+  Batch batch{.is_paced =
+                  !volume_.is_short_of_log_space && std::ranges::all_of(releases, is_planned)};
+  const uint64_t max_size = std::min(batch.is_paced ? kMaxUncommittedSize : kMaxBatchSize,
+                                     kMaxBatchSizeInRecords * writer_.GetMaxRecordSize());
+  const StreamId stream = entries.front().stream;
+  for (; !entries.empty() && entries.front().stream == stream &&
+         batch.entries.size() < kMaxBatchEntryCount && batch.data_size < max_size;
+       entries = entries.subspan(1)) {
+    const Redirect& listed = entries.front();
+    volume_.FindRun(listed.offset)
+        .redirects()
+        .VisitRange(listed.range(), [&](const Redirect& live) {
+          if (live.version == listed.version && MustRelog(live, releases)) {
+            batch.entries.push_back(live);
+            batch.data_size += live.data_size();
+          }
+          return true;
+        });
+  }
+  return batch;
+}
+
+Task<bool> Relogger::RelogBatch(const Batch& batch) {
+  RangeReader reader(volume_, IoPriority::kUrgentReclaim);
+  for (const Redirect& entry : batch.entries) {
+    if (!entry.is_zero) reader.AddRange(entry.range());
+  }
+  const Result<> read = co_await reader.Read();
+  if (read) {
+    co_await AppendCopies(batch.entries, reader.TakeData());
+    if (batch.is_paced)
+      co_await volume_.model_clock.SleepUntil(ReservePacedTime(volume_, batch.data_size));
+    co_return true;
+  }
+  volume_.RecordProbe("manager.relog_read_failed");
+  co_await volume_.clock.SleepFor(kMinCheckInterval);
+  if (HasError(read, ErrorCode::kUnavailable)) co_return false;
+  // Only reclaim can give up a record that has no intact copy.
+  for (const Redirect& entry : batch.entries) {
+    Run& run = volume_.FindRun(entry.offset);
+    run.forced_version = run.last_version();
+  }
+  volume_.reclaim_requested.Notify();
+  co_return true;
+}
+
+Task<> Relogger::AppendCopies(const std::vector<Redirect>& entries, Payload data) {
   volume_.RecordProbe("manager.relogged");
   PayloadCursor cursor(data);
   uint64_t uncommitted_size = 0;
@@ -211,6 +261,7 @@ Task<> Relogger::AppendCopies(Run& run, const std::vector<Redirect>& entries, Pa
     }
     // Where the entry has been superseded, the reader may have returned the newer data.
     const Payload entry_data = cursor.Take(entry.data_size());
+    const Run& run = volume_.FindRun(entry.offset);
     run.redirects().VisitRange(entry.range(), [&](const Redirect& live) {
       if (live.version != entry.version) return true;
       LogRecord copy{.version = live.version, .range = live.range()};

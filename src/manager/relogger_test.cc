@@ -35,6 +35,19 @@ TEST_F(ReloggerTest, DrainedLogKeepsNoStream) {
   EXPECT_FALSE(HasStreamOn(3));
 }
 
+TEST_F(ReloggerTest, ScatteredWritesAreReloggedInOneSweepOfTheLog) {
+  constexpr uint64_t kRecordCount = 4096;
+  config_.manager.write_buffer_fraction = 0;
+  StartCluster();
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    Write({index * 769 % kRecordCount * kBlock.length, kBlock.length}, 'a');
+  }
+  KillNode(3);
+  const TimePoint start_time = GetTime();
+  ASSERT_TRUE(WaitUntil([&] { return !HasStreamOn(3); }));
+  EXPECT_LT(ToSeconds(GetTime() - start_time), 1);
+}
+
 TEST_F(ReloggerTest, MemberThatRestartsEmptyIsDetectedWithoutARead) {
   StartWithLoggedRecords();
   KillNode(3, NodePowerState::kOn);

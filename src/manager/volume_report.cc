@@ -52,6 +52,7 @@ VolumeReport BuildVolumeReport(const Volume& volume) {
       .counters = volume.counters,
       .offloaded_bytes = volume.backlog.entry_count > 0 ? GetWorkSize(volume.backlog.data_size) : 0,
       .backlog_fraction = volume.GetBacklogFraction(),
+      .are_writes_delayed = volume.IsUnderWritePressure(),
       .last_wake_reason = volume.last_wake_reason,
       .read_latency_counts = volume.read_latency_counts};
   const TimePoint now = volume.model_clock.GetTime();

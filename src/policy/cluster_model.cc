@@ -52,10 +52,12 @@ void InitializeVolume(const ClusterModel& model, VolumeModel& volume) {
 void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.age += model.elapsed;
   node.has_streams = false;
+  node.has_undrainable_streams = false;
   node.continuous_size = 0;
   node.manager_count = 0;
   node.demand = NodeDemand::kNone;
   node.is_capped = false;
+  node.is_power_off_deferred = false;
   const double daily_cycles = model.config.policy.max_disk_cycles_per_day;
   const double accrued_share = kPlannedCycleShare - (node.age < 24h ? kInitialCycleShare : 0);
   const double accrued_cycles =
@@ -130,6 +132,24 @@ void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
 
 }  // namespace
 
+Duration NodeModel::GetBacklogAge() const {
+  Duration backlog_age{};
+  for (const DiskModel& disk : disks) backlog_age = std::max(backlog_age, disk.pending_age);
+  return backlog_age;
+}
+
+uint64_t NodeModel::SumLiveLogBytes() const {
+  uint64_t size = 0;
+  for (const DiskModel& disk : disks) size += disk.report.live_log_bytes;
+  return size;
+}
+
+double NodeModel::SumReadRates() const {
+  double read_rate = 0;
+  for (const DiskModel& disk : disks) read_rate += disk.read_rate;
+  return read_rate;
+}
+
 ClusterModel::ClusterModel(const Config& cluster_config)
     : config(cluster_config),
       kind(GetPolicyKind(config.policy.name)),
@@ -174,6 +194,19 @@ size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {
   return std::ranges::count_if(volume.layout.footprints, [&](const auto& entry) {
     return IsSpinning(GetDisk(entry.first).report.state);
   });
+}
+
+LogUse ClusterModel::SumLogUse(bool (NodeModel::*is_included)() const) const {
+  LogUse use;
+  for (const NodeModel& node : nodes) {
+    if (!(node.*is_included)()) continue;
+    for (const DiskModel& disk : node.disks) {
+      if (!disk.is_usable) continue;
+      use.log_count += 1;
+      use.total_fill += disk.report.log_fill_fraction;
+    }
+  }
+  return use;
 }
 
 double ClusterModel::CountFilledLogs(Duration duration) const {

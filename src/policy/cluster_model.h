@@ -17,6 +17,9 @@
 
 namespace spindown {
 
+// A write needs logs on two machines.
+inline constexpr size_t kMinLoggerCount = 2;
+
 enum class PolicyKind : uint8_t { kAlwaysOn, kIdleTimeout, kOffload, kAdaptive };
 
 // Why a node is powered, in ascending importance.
@@ -30,7 +33,8 @@ enum class NodeDemand : uint8_t {
   kUrgentReclaim,
   kCore,
   kServing,
-  kRequest,
+  kForcedReclaim,  // Its backlog pins a full log.
+  kRequest,        // A read or a recovery waits for it.
 };
 
 struct DiskModel {
@@ -75,6 +79,7 @@ struct NodeModel {
   bool is_evacuating = false;
   BootId unplanned_boot_id = 0;
   bool has_streams = false;
+  bool has_undrainable_streams = false;  // Of a volume whose recovery is blocked.
   uint32_t manager_count = 0;
   std::vector<DiskModel> disks;
 
@@ -85,12 +90,14 @@ struct NodeModel {
   bool is_core = false;
   // A core node, or one that serves volumes while writes outgrow the quiet disks of the core.
   bool is_log_host = false;
-  // Under a cap, the slot of a node that serves no volume rotates among the nodes that must
+  // Under a cap, its slot rotates among the nodes that must
   // reclaim. It stays free of logs, because full logs cannot be drained.
   bool is_rotation_slot = false;
   double continuous_size = 0;  // The bytes that it serves of volumes read around the clock.
   NodeDemand demand = NodeDemand::kNone;
-  bool is_capped = false;  // It is in demand, but a cap keeps it off.
+  bool is_capped = false;               // It is in demand, but a cap keeps it off.
+  bool is_power_off_deferred = false;   // See NodePlan.
+  std::optional<TimePoint> wait_start;  // Since then a read or a recovery has waited for its boot.
 
   bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
   bool is_running() const { return is_usable && power_state == NodePowerState::kOn; }
@@ -99,6 +106,14 @@ struct NodeModel {
   bool is_starting_or_running() const {
     return is_running() || power_state == NodePowerState::kBooting;
   }
+  bool is_running_or_draining() const {
+    return is_running() || (is_usable && power_state == NodePowerState::kDraining);
+  }
+  // True if its homes lack only recent data, as at the end of a reclaim turn.
+  bool has_caught_up() const { return GetBacklogAge() < 30s; }
+  Duration GetBacklogAge() const;
+  uint64_t SumLiveLogBytes() const;
+  double SumReadRates() const;
   bool is_serving_volumes() const {
     return is_running() &&
            (has_last_homes || std::ranges::any_of(disks, &DiskModel::has_busy_volume));
@@ -137,6 +152,18 @@ struct VolumeModel {
   VolumeClass volume_class() const { return observation->record.volume_class; }
 };
 
+struct LogUse {
+  double log_count = 0;
+  double total_fill = 0;  // The sum of the logs' fill fractions.
+};
+
+// A node that takes the slot of a busy node under a hard cap.
+struct CapExchange {
+  NodeId node = 0;
+  bool is_for_reclaim = false;
+  std::optional<TimePoint> rejoin_time;
+};
+
 struct ClusterModel {
   explicit ClusterModel(const Config& cluster_config);
 
@@ -150,6 +177,8 @@ struct ClusterModel {
   // Returns the first home of `group` that has not failed.
   std::optional<DiskId> FindServingDisk(const HomeGroup& group) const;
   size_t CountSpinningDisks(const VolumeModel& volume) const;
+  // Of the usable disks of the nodes for which `is_included` holds.
+  LogUse SumLogUse(bool (NodeModel::*is_included)() const) const;
   // The number of logs that the current writes fill within `duration`.
   double CountFilledLogs(Duration duration) const;
   // The number of nodes that a shed of the reserve's percentage takes from `powered_count`.
@@ -159,6 +188,10 @@ struct ClusterModel {
   bool CanHostLog(const DiskModel& disk) const;
   bool IsWithin(std::optional<TimePoint> event_time, Duration duration) const {
     return event_time && time - *event_time < duration;
+  }
+  // Keeps `start_time` at the time since which `condition` has held, and unset while it does not.
+  void TrackStartTime(bool condition, std::optional<TimePoint>& start_time) const {
+    start_time = condition ? std::optional(start_time.value_or(time)) : std::nullopt;
   }
 
   Config config;
@@ -171,6 +204,10 @@ struct ClusterModel {
   bool has_observed = false;
   WallTime wall_time;
   std::optional<PowerCap> cap;
+  std::optional<TimePoint> cap_excess_start;  // Since then the powered nodes exceed a hard cap.
+  std::optional<CapExchange> cap_exchange;
+  std::optional<size_t> cap_machine_count;  // That the cap allows. Unset until it is met.
+  bool cap_needs_turns = false;  // The logs would not outlast the cap without reclaim turns.
   bool should_reclaim_all = false;
   std::optional<TimePoint> last_log_pressure_time;
   std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.

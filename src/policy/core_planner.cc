@@ -84,7 +84,8 @@ void SelectLogHosts(ClusterModel& model) {
         (node.is_log_host ? !can_end_overflow : min_core_fill > kOverflowStartFill) &&
         !node.is_rotation_slot;
     node.is_log_host = node.is_core || takes_overflow ||
-                       (node.has_last_homes && is_busy && (outgrows_core || node.is_log_host));
+                       (node.has_last_homes && is_busy && !node.is_rotation_slot &&
+                        (outgrows_core || node.is_log_host));
     if (takes_overflow) node.RaiseDemand(NodeDemand::kReclaim);
   }
 }

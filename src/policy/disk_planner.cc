@@ -104,7 +104,8 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
                    .is_read_preferred = disk.is_read_preferred,
                    .should_drain_log = disk.last_log_time != model.time &&
                                        !(node.is_planned_on() && model.CanHostLog(disk))};
-  if (!node.is_planned_on() || !disk.is_usable) return plan;
+  const bool is_in_use = node.is_planned_on() || (node.is_power_off_deferred && disk.is_copying);
+  if (!is_in_use || !disk.is_usable) return plan;
   if (ShouldSpin(model, disk)) {
     plan.directive.idle_timeout.reset();
     plan.reclaim_mode = ReclaimMode::kLazy;

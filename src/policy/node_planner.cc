@@ -1,18 +1,31 @@
 #include "policy/node_planner.h"
 
-#include <algorithm>
-
 namespace spindown {
 namespace {
 
 // A new node stays powered for this long, since its first volumes usually follow.
 constexpr Duration kInitialPowerTime = 10min;
 
-// The manager spins these disks up once, to compare their watermarks.
+bool IsRecoveryBlocked(const VolumeReport& report) {
+  return report.phase == ManagerPhase::kRecovering && !report.blocked_reason.empty();
+}
+
+// The manager spins these disks up once, to compare their watermarks. Until then, and while its
+// recovery is blocked, any running home may be the last good one.
 void DemandUnverifiedHomes(ClusterModel& model, const VolumeModel& volume) {
-  for (const HomeDiskReport& disk : volume.observation->report.home_disks) {
+  const VolumeReport& report = volume.observation->report;
+  bool is_verified = !IsRecoveryBlocked(report);
+  for (const HomeDiskReport& disk : report.home_disks) {
     NodeModel& node = model.nodes[disk.disk.node];
-    if (disk.verified_boot_id < node.unplanned_boot_id) node.RaiseDemand(NodeDemand::kRepair);
+    if (disk.verified_boot_id >= node.unplanned_boot_id || !model.GetDisk(disk.disk).is_usable)
+      continue;
+    node.RaiseDemand(NodeDemand::kRepair);
+    is_verified = false;
+  }
+  if (is_verified) return;
+  for (const auto& [disk, footprint] : volume.layout.footprints) {
+    if (NodeModel& node = model.nodes[disk.node]; node.is_running())
+      node.RaiseDemand(NodeDemand::kSecondHome);
   }
 }
 
@@ -49,19 +62,26 @@ void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup
 }
 
 void DemandWaitedNodes(ClusterModel& model, const VolumeReport& report) {
-  for (const NodeId node : report.needed_nodes)
-    model.nodes.at(node).RaiseDemand(NodeDemand::kRequest);
+  // A serving manager also lists the nodes that it needs only for reclaim.
+  const NodeDemand demand =
+      report.phase == ManagerPhase::kServing ? NodeDemand::kForcedReclaim : NodeDemand::kRequest;
+  for (const NodeId node : report.needed_nodes) model.nodes.at(node).RaiseDemand(demand);
   for (const HomeDiskReport& disk : report.home_disks) {
     if (disk.waiting_request_count > 0)
       model.nodes[disk.disk.node].RaiseDemand(NodeDemand::kRequest);
   }
 }
 
-void MarkRotationSlots(ClusterModel& model) {
-  const bool has_slots = model.cap && model.kind == PolicyKind::kAdaptive &&
-                         std::ranges::count_if(model.nodes, &NodeModel::is_serving_volumes) >= 2;
-  for (NodeModel& node : model.nodes)
-    node.is_rotation_slot = has_slots && !node.is_serving_volumes();
+void DemandUndrainableLoggers(ClusterModel& model, const VolumeObservation& volume) {
+  if (volume.report.phase != ManagerPhase::kRecovering || volume.report.needed_nodes.empty())
+    return;
+  for (const StreamRecord& stream : volume.state.streams) {
+    for (const StreamMember& member : stream.members) {
+      NodeModel& node = model.nodes.at(member.disk.node);
+      node.has_undrainable_streams = true;
+      node.RaiseDemand(NodeDemand::kRequest);
+    }
+  }
 }
 
 }  // namespace
@@ -79,8 +99,8 @@ void PlanNodeDemands(ClusterModel& model) {
     DemandUnverifiedHomes(model, volume);
     for (const HomeGroup& group : volume.layout.groups) DemandHomes(model, volume, group);
     DemandWaitedNodes(model, volume.observation->report);
+    if (model.cap) DemandUndrainableLoggers(model, *volume.observation);
   }
-  MarkRotationSlots(model);
 }
 
 }  // namespace spindown

@@ -4,7 +4,7 @@
 
 namespace spindown {
 
-// Raises the demand for the nodes that the volumes need, and marks the rotation slots of a cap.
+// Raises the demand for the nodes that the volumes need.
 void PlanNodeDemands(ClusterModel& model);
 
 }  // namespace spindown

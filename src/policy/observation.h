@@ -38,6 +38,11 @@ struct PowerCap {
   std::optional<uint32_t> max_machine_count;
   std::optional<double> max_watts;
   bool is_soft = false;
+
+  bool Allows(size_t machine_count, double watts) const {
+    return machine_count <= max_machine_count.value_or(machine_count) &&
+           watts <= max_watts.value_or(watts);
+  }
   bool operator==(const PowerCap&) const = default;
 };
 

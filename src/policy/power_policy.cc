@@ -11,6 +11,7 @@
 #include "policy/placement.h"
 #include "policy/reclaim_planner.h"
 #include "policy/reserve_planner.h"
+#include "policy/rotation_planner.h"
 #include "policy/volume_planner.h"
 
 namespace spindown {
@@ -37,6 +38,8 @@ std::string_view DescribeDemand(const NodeModel& node) {
       return "hosts managers and logs";
     case NodeDemand::kServing:
       return "serves an awake volume";
+    case NodeDemand::kForcedReclaim:
+      return "a full log waits for its reclaim";
     case NodeDemand::kRequest:
       return "a request waits for it";
   }
@@ -67,7 +70,10 @@ class PlanningPolicy final : public PowerPolicy {
     model_.UpdateMembership(cluster);
     SpaceMap space(model_, cluster, lost_disks);
     std::vector<HomeMove> moves = PlanReplacements(model_, lost_disks, space);
-    if (!moves.empty() || cluster.should_reclaim_all) return moves;
+    if (!moves.empty() || cluster.should_reclaim_all ||
+        std::ranges::any_of(model_.nodes, &NodeModel::is_capped)) {
+      return moves;
+    }
     ClusterLoad load = BuildClusterLoad(model_, space);
     if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(model_, space, load, moves);
     if (model_.config.policy.consolidates_volumes)
@@ -95,6 +101,7 @@ class PlanningPolicy final : public PowerPolicy {
 
     PlanVolumeStates(model_);
     PlanNodeDemands(model_);
+    PlanRotationSlots(model_);
     PlanCoreNodes(model_);
     PlanReclaimTurns(model_);
     plan_.shed_reserve = PlanShedReserve(model_);
@@ -115,6 +122,7 @@ class PlanningPolicy final : public PowerPolicy {
   void CopyNodePlan(const NodeModel& node) {
     NodePlan& plan = plan_.nodes[node.id];
     plan.should_be_powered = node.is_planned_on();
+    plan.is_power_off_deferred = node.is_power_off_deferred;
     plan.reason = DescribeDemand(node);
     plan.disks.clear();
     for (const DiskModel& disk : node.disks) plan.disks.push_back(BuildDiskPlan(model_, disk));

@@ -23,6 +23,8 @@ struct NodePlan {
   bool should_be_powered = true;
   std::string reason;  // For the event log.
   std::vector<DiskPlan> disks;
+  // The node drains, but stays powered for the reclaim that the drain of another node needs.
+  bool is_power_off_deferred = false;
 };
 
 enum class VolumePowerState : uint8_t { kActive, kReduced, kSleeping };

@@ -175,6 +175,10 @@ class PowerCapTest : public PolicyFixture {
     for (int index = 0; index < 7; ++index) read_rates_[CreateVolume(770 * kGiB, volume_class)] = 1;
     RunFor(1h);
   }
+  void AddStream(NodeId first, NodeId second) {
+    cluster_.volumes.at(1).state.streams = {
+        {.members = {{{.disk = {first, 0}}, {.disk = {second, 0}}}}}};
+  }
 };
 
 TEST_F(PowerCapTest, ShedRemovesExactlyTheReserve) {
@@ -218,6 +222,34 @@ TEST_F(PowerCapTest, DrainingLastHomeIsNotExchangedForOneThatIsOff) {
   EXPECT_FALSE(IsPowered(GetHome(1, 0).node));
 }
 
+TEST_F(PowerCapTest, ShedAbortsABootInsteadOfWaitingForADrain) {
+  StartBusyCluster();
+  const NodeId draining = plan_.shed_reserve[0];
+  const NodeId booting = plan_.shed_reserve[1];
+  AddStream(draining, GetHome(1, 0).node);
+  cluster_.nodes.at(draining).power_state = NodePowerState::kDraining;
+  cluster_.nodes.at(booting).power_state = NodePowerState::kBooting;
+  cluster_.volumes.at(1).report.home_disks = {
+      {.disk = {booting, 0}, .pending_bytes = 10 * kGiB, .pending_age = 24h}};
+  EXPECT_TRUE(
+      policy_->PreviewCap(cluster_, {.max_machine_count = 9}).nodes.at(booting).should_be_powered);
+  EXPECT_FALSE(
+      policy_->PreviewCap(cluster_, {.max_machine_count = 8}).nodes.at(booting).should_be_powered);
+}
+
+TEST_F(PowerCapTest, ShedTakesAServerWithoutLogsIfADrainIsOverdue) {
+  StartBusyCluster();
+  const NodeId draining = plan_.shed_reserve.front();
+  AddStream(draining, GetHome(1, 0).node);
+  cluster_.cap = {.max_machine_count = 7};
+  for (Duration elapsed{}; elapsed <= 15s; elapsed += kStep) {
+    cluster_.nodes.at(draining).power_state = NodePowerState::kDraining;
+    RunFor(kStep);
+    EXPECT_EQ(CountPoweredNodes(), elapsed < 15s ? 7 : 6);
+  }
+  EXPECT_TRUE(IsPowered(GetHome(1, 0).node));
+}
+
 TEST_F(PowerCapTest, FreeSlotRotatesAmongUrgentBacklogs) {
   StartBusyCluster();
   cluster_.cap = {.max_machine_count = 7};
@@ -245,9 +277,8 @@ TEST_F(PowerCapTest, FreeSlotRotatesAmongUrgentBacklogs) {
 TEST_F(PowerCapTest, LogsOfBlockedRecoveryStayPowered) {
   StartBusyCluster();
   const NodeId node = plan_.shed_reserve.front();
-  VolumeObservation& volume = cluster_.volumes.at(1);
-  volume.state.streams = {{.members = {{{.disk = {node, 0}}, {.disk = GetHome(1, 0)}}}}};
-  volume.report.needed_nodes = {GetHome(1, 0).node};
+  AddStream(node, GetHome(1, 0).node);
+  cluster_.volumes.at(1).report.needed_nodes = {GetHome(1, 0).node};
   cluster_.cap = {.max_machine_count = 7};
   RunFor(kStep);
   EXPECT_TRUE(IsPowered(node));

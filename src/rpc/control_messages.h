@@ -72,6 +72,7 @@ struct VolumeReport {
   // The highest ratio of a bounded quantity (map entries, off-loaded bytes) to its bound. Writes
   // are delayed near 1, so the lagging homes must be made available before that.
   double backlog_fraction = 0;
+  bool are_writes_delayed = false;         // By full logs or by `backlog_fraction`.
   std::vector<HomeDiskReport> home_disks;  // Sorted by disk.
   // Nodes that are not running and that a request or the recovery waits for.
   std::vector<NodeId> needed_nodes;

@@ -56,6 +56,16 @@ void EventExecutor::RestorePower() {
   tasks_.Spawn(SendToLeader([](Leader& leader) { return leader.RestorePower(); }));
 }
 
+void EventExecutor::RestartNode(uint64_t index) {
+  SimulatedServer& server = GetServer(index);
+  Leader* const leader = cluster_.FindLeader();
+  if (!server.IsPowered() && leader != nullptr && leader->observation().cap) {
+    leader->ApplyNodeAction(server.id(), NodeAction::kRestart);
+  } else {
+    server.power().Reset(ResetType::kForceRestart);
+  }
+}
+
 void EventExecutor::FailDisk(uint64_t index) {
   const uint32_t disk_count = cluster_.config().node.disk_count;
   GetServer(index / disk_count).SetDiskFault(index % disk_count, {.is_failed = true});

@@ -24,7 +24,8 @@ class EventExecutor {
 
   void KillNode(uint64_t index) { GetServer(index).KillProcess(); }
   void CutNodePower(uint64_t index) { GetServer(index).power().Reset(ResetType::kForceOff); }
-  void RestartNode(uint64_t index) { GetServer(index).power().Reset(ResetType::kForceRestart); }
+  // During a shed, a server that is off waits for room in the cap, as with `node restart`.
+  void RestartNode(uint64_t index);
   void FailDisk(uint64_t index);
   // Kills a random one of the nodes that have a manager or a log stream.
   void KillServingNode();

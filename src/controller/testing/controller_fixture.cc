@@ -79,7 +79,10 @@ VolumeId ControllerFixture::CreateVolume(const std::string& name) {
 
 void ControllerFixture::AddStream(VolumeId volume, NodeId first, NodeId second) {
   VolumeState state = PeekRecord<VolumeState>(metadata, volume).record;
-  state.streams.push_back({.id = 1, .members = {{{.disk = {first, 0}}, {.disk = {second, 0}}}}});
+  const auto make_member = [&](NodeId node) {
+    return StreamMember{{node, 0}, PeekRecord<NodeRecord>(metadata, node).record.boot_id};
+  };
+  state.streams.push_back({.id = 1, .members = {make_member(first), make_member(second)}});
   PutRecord(metadata, state);
 }
 

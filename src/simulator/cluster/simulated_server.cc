@@ -62,7 +62,9 @@ void SimulatedServer::SetDiskFault(uint32_t disk_index, const DiskFault& fault) 
 
 void SimulatedServer::ApplyBmcReset(ResetType type) {
   reset_cause_ = ProcessEndCause::kBmcReset;
+  const uint64_t power_on_count = power_.power_on_count();
   power_.Reset(type);
+  commanded_boot_count_ += power_.power_on_count() - power_on_count;
   reset_cause_ = ProcessEndCause::kInjectedFault;
 }
 

@@ -70,6 +70,8 @@ class SimulatedServer final : private ServerProcess {
   bool is_bmc_responsive() const { return is_bmc_responsive_; }
   // Applies a reset on behalf of the controller.
   void ApplyBmcReset(ResetType type);
+  // How often something other than ApplyBmcReset has powered the server on.
+  uint64_t external_boot_count() const { return power_.power_on_count() - commanded_boot_count_; }
 
  private:
   struct Instance;
@@ -88,6 +90,7 @@ class SimulatedServer final : private ServerProcess {
   std::map<uint32_t, DiskFault> disk_faults_;
   bool is_bmc_responsive_ = true;
   ProcessEndCause reset_cause_ = ProcessEndCause::kInjectedFault;
+  uint64_t commanded_boot_count_ = 0;
   uint32_t start_count_ = 0;
   std::optional<Error> refusal_;
   std::unique_ptr<Instance> instance_;

@@ -1,0 +1,79 @@
+#include "fault_simulation/cap_checker.h"
+
+#include <algorithm>
+
+namespace spindown::fault_simulation {
+namespace {
+
+// No server is powered for a shorter time.
+constexpr Duration kSampleInterval = 100ms;
+// A boot command can be in flight while the cap is set.
+constexpr Duration kSettlingTime = 1s;
+
+}  // namespace
+
+CapChecker::CapChecker(SimulationContext& context) : context_(context) {
+  tasks_.Spawn(SampleCluster());
+}
+
+Task<> CapChecker::SampleCluster() {
+  while (true) {
+    co_await context_.clock.SleepFor(kSampleInterval);
+    if (const std::optional<PowerCap> cap = ReadHardCap(); cap != cap_) {
+      cap_ = cap;
+      is_met_ = false;
+      disturbance_time_ = context_.clock.GetTime();
+    }
+    if (cap_) CheckCap(*cap_);
+  }
+}
+
+void CapChecker::CheckCap(const PowerCap& cap) {
+  const PowerSample sample = MeasurePower();
+  const TimePoint now = context_.clock.GetTime();
+  if (std::exchange(external_boot_count_, sample.external_boot_count) !=
+      sample.external_boot_count) {
+    is_met_ = false;
+    disturbance_time_ = now;
+  }
+  const bool is_within_cap = cap.Allows(sample.machine_count, sample.watts);
+  if (is_met_ && !is_within_cap) {
+    context_.ReportViolation("cap: {} machines draw {:.1f} W, above a hard cap that was met",
+                             sample.machine_count, sample.watts);
+  }
+  if (!is_met_ && is_within_cap && now - disturbance_time_ >= kSettlingTime && IsPlanExecuted()) {
+    context_.world.probes().RecordHit("checker.cap_met");
+    is_met_ = true;
+  }
+}
+
+std::optional<PowerCap> CapChecker::ReadHardCap() {
+  const auto stored =
+      DecodeRecord<CapRecord>(context_.cluster.metadata().Get(MakeKey<CapRecord>("")));
+  return stored && !stored->record.cap.is_soft ? std::optional(stored->record.cap) : std::nullopt;
+}
+
+CapChecker::PowerSample CapChecker::MeasurePower() {
+  PowerSample sample;
+  for (SimulatedServer& server : context_.cluster.servers()) {
+    const BmcReading reading = server.power().GetReading();
+    if (reading.power_state != BmcPowerState::kOff) ++sample.machine_count;
+    sample.watts += reading.watts;
+    sample.external_boot_count += server.external_boot_count();
+  }
+  return sample;
+}
+
+bool CapChecker::IsPlanExecuted() {
+  const Leader* const leader = context_.cluster.FindLeader();
+  if (leader == nullptr || !leader->observation().cap || !leader->plan().cap_obstacle.empty()) {
+    return false;
+  }
+  return std::ranges::all_of(context_.cluster.servers(), [&](SimulatedServer& server) {
+    const bool is_powered = server.power().power_state() != BmcPowerState::kOff;
+    const auto plan = leader->plan().nodes.find(server.id());
+    return plan != leader->plan().nodes.end() && plan->second.should_be_powered == is_powered;
+  });
+}
+
+}  // namespace spindown::fault_simulation
