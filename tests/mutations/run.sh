@@ -23,8 +23,8 @@ for patch in tests/mutations/*.patch; do
     >/dev/null 2>violations.txt || true
   git apply --reverse "$patch"
 
-  violation_count=$(grep --count '^seed [0-9]*: P[1-4]' violations.txt) || exit_code=1
+  violation_count=$(grep --count '^seed [0-9]*: \(P[1-4]\|cap\)' violations.txt) || exit_code=1
   echo "$(basename "$patch" .patch): a promise is broken in $violation_count of $seed_count seeds"
-  grep --max-count=1 '^seed [0-9]*: P[1-4]' violations.txt || true
+  grep --max-count=1 '^seed [0-9]*: \(P[1-4]\|cap\)' violations.txt || true
 done
 exit "$exit_code"
