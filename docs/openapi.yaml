@@ -208,6 +208,31 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Volume"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/accept-loss:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: acceptVolumeLoss
+      summary: >-
+        Lets a volume recover without the records that both members of a log pair have lost, and
+        returns when it serves. Changes nothing if the volume serves already.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [allow_stale_reads]
+              properties:
+                allow_stale_reads: {const: true}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/volumes/{name}/explanation:
     parameters:
       - $ref: "#/components/parameters/Name"

@@ -42,6 +42,11 @@ struct Version {
 using StreamId = uint32_t;
 using HomeId = uint32_t;
 
+struct StreamProgress {
+  StreamId stream = 0;
+  uint64_t committed_end_index = 0;
+};
+
 // The enumerations below are part of the wire and metadata formats: append values at the end.
 
 enum class VolumeClass : uint8_t { kStandard, kLatency, kArchive };

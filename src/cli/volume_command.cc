@@ -17,6 +17,7 @@ struct VolumeOptions : ClientOptions {
   uint32_t replica_count = 2;
   bool should_preallocate = false;
   bool should_return_immediately = false;
+  bool allows_stale_reads = false;
   std::string client_name;
 
   std::string GetTarget() const { return "/v1/volumes/" + EncodeUrlComponent(name); }
@@ -112,6 +113,13 @@ Result<> WakeVolume(const VolumeOptions& options) {
   return options.CallAndPrint({"POST", options.GetTarget() + "/wake"}, PrintVolume);
 }
 
+Result<> AcceptLoss(const VolumeOptions& options) {
+  return options.CallAndPrint({"POST",
+                               options.GetTarget() + "/accept-loss",
+                               {{"allow_stale_reads", options.allows_stale_reads}}},
+                              PrintVolume);
+}
+
 Result<> GrantAccess(const VolumeOptions& options) {
   return options.CallAndPrint({"PUT", options.GetClientTarget()}, PrintVolume);
 }
@@ -166,6 +174,13 @@ void AddVolumeCommand(Command root) {
   AddNamedCommand(group, "delete", DeleteVolume, "Delete a volume and its data.");
   AddNamedCommand(group, "sleep", SleepVolume, "Put a volume to sleep.");
   AddNamedCommand(group, "wake", WakeVolume, "Spin up a volume's homes.");
+  auto accept_loss = AddNamedCommand(
+      group, "accept-loss", AcceptLoss,
+      "Serve a volume again after both members of a log pair have lost its writes.");
+  accept_loss.command
+      .AddFlag("--allow-stale-reads", accept_loss.options.allows_stale_reads,
+               "Confirm that any sector may return the data from before the lost writes.")
+      .Require();
   AddClientArgument(
       AddNamedCommand(group, "grant", GrantAccess, "Allow a TLS client to open a volume."));
   AddClientArgument(

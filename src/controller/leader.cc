@@ -84,6 +84,10 @@ Future<Result<>> Leader::DeleteVolume(VolumeId volume) {
   return StartStoreOperation(volumes_.DeleteVolume(volume));
 }
 
+Future<Result<>> Leader::AcceptVolumeLoss(VolumeId volume) {
+  return StartStoreOperation(volumes_.AcceptLoss(volume));
+}
+
 Future<Result<>> Leader::SetVolumeSleeping(VolumeId volume, bool should_sleep) {
   return StartStoreOperation(should_sleep ? sleeps_.SleepVolume(volume)
                                           : sleeps_.WakeVolume(volume));

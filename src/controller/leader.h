@@ -47,6 +47,8 @@ class Leader {
   // A resize completes when the manager has applied it.
   Future<Result<>> UpdateVolume(VolumeId volume, VolumeUpdate update);
   Future<Result<>> DeleteVolume(VolumeId volume);
+  // Lets the volume recover without its lost log records, and completes when it serves.
+  Future<Result<>> AcceptVolumeLoss(VolumeId volume);
   // Completes when the volume's disks have followed the resulting plan.
   Future<Result<>> SetVolumeSleeping(VolumeId volume, bool should_sleep);
 

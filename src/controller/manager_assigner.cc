@@ -27,6 +27,12 @@ EpochPageRecord BuildEpochPage(ClusterState& cluster, uint32_t page_id) {
   return page;
 }
 
+// A new leader has no report, and neither does a manager that has not loaded the volume yet.
+std::vector<StreamProgress> GetOpenStreams(const VolumeEntry& volume) {
+  const std::vector<StreamProgress>& reported = volume.observation.report.open_streams;
+  return reported.empty() ? volume.epoch.open_streams : reported;
+}
+
 }  // namespace
 
 void ManagerAssigner::ApplyPlan() {
@@ -100,10 +106,11 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
     const bool is_failover = !failover_cause.empty();
     const std::string_view cause = is_failover ? failover_cause : AdmitHandover(volume, target_id);
     if (cause.empty()) continue;
-    assignments.push_back({.epoch = {id, volume.epoch.epoch + 1, target_id,
-                                     target->record().boot_id, target->record().address},
-                           .is_failover = is_failover,
-                           .cause = cause});
+    assignments.push_back(
+        {.epoch = {id, volume.epoch.epoch + 1, target_id, target->record().boot_id,
+                   target->record().address, GetOpenStreams(volume)},
+         .is_failover = is_failover,
+         .cause = cause});
   }
   if (assignments.empty()) return assignments;
   std::ranges::stable_partition(assignments, &Assignment::is_failover);

@@ -63,6 +63,17 @@ TEST_F(ManagerAssignerTest, UndetectedRestartStartsNewEpoch) {
   EXPECT_EQ(GetServer(1).reports[volume].epoch, 2);
 }
 
+TEST_F(ManagerAssignerTest, ReportedProgressReachesLaterEpochs) {
+  const VolumeId volume = CreateVolume();
+  GetServer(1).reports[volume].open_streams = {{.stream = 1, .committed_end_index = 7}};
+  for (const Epoch epoch : {2, 3}) {
+    GetServer(1).reports[volume].phase = ManagerPhase::kStopped;
+    world.RunFor(5s);
+    ASSERT_EQ(GetEpoch(volume).epoch, epoch);
+    EXPECT_EQ(GetEpoch(volume).open_streams.at(0).committed_end_index, 7);
+  }
+}
+
 TEST_F(ManagerAssignerTest, StoppedManagerIsReplacedAndCountersStayCumulative) {
   const VolumeId volume = CreateVolume();
   GetServer(1).reports[volume].counters.read_count = 7;

@@ -1,5 +1,7 @@
 #include "controller/volume_service.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 #include <tuple>
@@ -136,6 +138,39 @@ Task<Result<>> VolumeService::DeleteVolume(VolumeId id) {
   }
   context_.cluster.EraseVolume(id);
   context_.events.RecordEvent("volume_deleted", name, "deleted by request");
+  co_return {};
+}
+
+Task<Result<>> VolumeService::AcceptLoss(VolumeId id) {
+  // The recovery reports each stream once the disks of both members have spun up.
+  while (true) {
+    bool is_serving = false;
+    Result<> status = co_await WaitForVolume(
+        context_, id, "start serving", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
+          is_serving = context_.cluster.IsServing(volume);
+          return is_serving || !std::ranges::includes(volume.record().abandoned_streams,
+                                                      volume.observation.report.lost_streams);
+        });
+    if (status && !is_serving) status = co_await AbandonLostStreams(id);
+    if (!status || is_serving) co_return status;
+  }
+}
+
+// The record names the streams, so that the operator's consent does not extend to a later loss.
+Task<Result<>> VolumeService::AbandonLostStreams(VolumeId id) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  if (!volume) co_return ForwardError(volume);
+  VolumeRecord record = (*volume)->record();
+  std::ranges::set_union(std::exchange(record.abandoned_streams, {}),
+                         (*volume)->observation.report.lost_streams,
+                         std::back_inserter(record.abandoned_streams));
+  const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+  if (!revision) co_return ForwardError(revision);
+  context_.events.RecordEvent("volume_loss_accepted", record.name,
+                              fmt::format("the missing records of streams {} are abandoned",
+                                          fmt::join(record.abandoned_streams, ", ")));
+  context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
   co_return {};
 }
 

@@ -27,8 +27,10 @@ class VolumeService {
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
   Task<Result<>> DeleteVolume(VolumeId id);
+  Task<Result<>> AcceptLoss(VolumeId id);
 
  private:
+  Task<Result<>> AbandonLostStreams(VolumeId id);
   uint32_t CountCreation();
   Result<VolumeRecord> MakeRecord(const VolumeSpecification& specification) const;
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;

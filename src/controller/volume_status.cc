@@ -107,6 +107,8 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
+  if (report.log_copy_count < 2)
+    status.redundancy = std::min(status.redundancy, report.log_copy_count);
   status.logger_nodes = FindLoggerNodes(context.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;

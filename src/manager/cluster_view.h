@@ -45,6 +45,10 @@ struct DiskStatus {
   }
   bool IsAvailable() const { return IsNodeRunning() && view.state != DiskState::kFailed; }
   bool HasFailed() const { return IsNodeRunning() && view.state == DiskState::kFailed; }
+  // True if the disk or its node has failed or was removed.
+  bool IsLost() const {
+    return is_removed || power_state == NodePowerState::kFailed || HasFailed();
+  }
   bool IsSpinning() const { return IsNodeRunning() && spindown::IsSpinning(view.state); }
   bool AllowsBackgroundIo() const {
     return IsAvailable() && view.reclaim_mode != ReclaimMode::kNone;

@@ -20,7 +20,7 @@ class HomeReconciler {
   HomeReconciler(Volume& volume, StateCommitter& committer)
       : volume_(volume), committer_(committer) {}
 
-  // Never completes. Requires a recovered volume.
+  // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
 
  private:

@@ -102,6 +102,7 @@ void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocatio
   SPINDOWN_CHECK(first_position <= first_position_);
   // No reclaim follows a redundant copy, so nothing else would truncate it.
   if (first_position < first_position_) committer_.ScheduleCommit();
+  committer_.ScheduleProgressCommit();
   while (first_position_ < first_position + count) {
     const LogLocation location{first.stream, first.index + (first_position_ - first_position)};
     const QueuedRecord committed = std::move(queue_.front());

@@ -18,7 +18,7 @@ class Reclaimer {
  public:
   Reclaimer(Volume& volume, StateCommitter& committer) : volume_(volume), committer_(committer) {}
 
-  // Never completes. Requires a recovered volume.
+  // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
 
  private:

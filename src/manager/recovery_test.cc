@@ -1,4 +1,6 @@
 #include "manager/testing/manager_fixture.h"
+#include "metadata/records.h"
+#include "rpc/log_messages.h"
 
 namespace spindown::manager {
 namespace {
@@ -135,6 +137,63 @@ TEST_F(RecoveryTest, InterruptedRecoveriesDoNotAccumulateStreams) {
   }
   EXPECT_EQ(GetStoredState().streams.size(), 3);
   GetProcess(4).Resume();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, TailLargerThanAllFreeLogSpaceIsRecovered) {
+  constexpr uint64_t kRecordCount = 64;
+  constexpr uint64_t kRecordSize = 2 * kKiB;
+  constexpr VolumeId kOtherVolume = kVolume + 1;
+  config_.disk.log_capacity = 256 * kKiB;
+  directive_.log_pairs.pop_back();
+  StartCluster();
+  KillManager();
+  for (const NodeId node : {4, 5, 6, 7}) KillNode(node);
+
+  VirtualProcess client(world_, "client:1");
+  const auto append = [&](NodeId node, VolumeId volume, uint64_t index) {
+    const LogRecord record{Version::Make(1, index + 1),
+                           {index * kRecordSize, kRecordSize},
+                           Payload::FromBytes(std::string(kRecordSize, 'a'))};
+    const AppendLogRequest request{.header = {.volume = volume, .epoch = 1, .boot_id = 1},
+                                   .stream = 1,
+                                   .first_index = index,
+                                   .append_class = AppendClass::kRelocation,
+                                   .records = {record}};
+    Network& network = client.network();
+    return world_
+        .RunToCompletion(
+            CallPeer(network, network.ResolvePeer(GetNodeAddress(node)), request, 1min))
+        .has_value();
+  };
+  for (uint64_t index = 0; index < kRecordCount; ++index) ASSERT_TRUE(append(3, kVolume, index));
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kOtherVolume),
+                                          EncodeRecord(EpochRecord{kOtherVolume, 1})}}}));
+  for (const NodeId node : {1, 2, 3}) {
+    for (uint64_t index = 0; append(node, kOtherVolume, index);) ++index;
+  }
+
+  StartManager();
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredState().runs[0].homes[0].watermark > Version(); }));
+  ASSERT_EQ(GetReport().phase, ManagerPhase::kRecovering);
+  KillManager();
+  StartManager();
+  EXPECT_EQ(Read({0, kRecordCount * kRecordSize}),
+            std::string(kRecordCount * kRecordSize / kSectorSize, 'a'));
+}
+
+TEST_F(RecoveryTest, StreamCountsAsOneCopyUntilItsRestartedMemberIsVerified) {
+  StartCluster();
+  Write(kBlock, 'a');
+  EXPECT_EQ(GetReport().log_copy_count, 2);
+  KillNode(3, NodePowerState::kOn);
+  GetStorage(3).EraseAllFiles();
+  StartNode(3);
+  world_.RunFor(1s);
+  EXPECT_EQ(GetReport().log_copy_count, 1);
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().log_copy_count == 2; }));
+  RemoveNode(4);
+  FailOver();
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 

@@ -12,6 +12,7 @@ constexpr Duration kHintTimeout = 2s;
 // A busy volume truncates early, so that its logs reuse a few segments instead of growing.
 constexpr uint64_t kEarlyCommitSize = 128 * kMiB;
 constexpr Duration kEarlyCommitDelay = 500ms;
+constexpr Duration kProgressCommitDelay = 1min;
 constexpr int kTruncateAttemptCount = 3;
 constexpr ByteRange kAllOffsets{0, uint64_t{1} << 62U};
 
@@ -80,8 +81,21 @@ Task<> StateCommitter::LoadVolume() {
   volume_.lost_ranges = RangeSet(stored_state_.lost_ranges);
   volume_.loss_version = stored_state_.loss_version;
   volume_.AppendRuns(stored_state_.runs);
-  for (const StreamRecord& stream : stored_state_.streams) volume_.AddStream(stream);
+  volume_.decided_version = stored_state_.decided_version;
+  LoadStreams(epoch.record);
   tasks_.Spawn(RunCommitLoop());
+}
+
+void StateCommitter::LoadStreams(const EpochRecord& epoch) {
+  for (const StreamRecord& record : stored_state_.streams) {
+    Stream& stream = volume_.AddStream(record);
+    stream.first_unapplied_index = stream.start_index;
+    const auto reported = std::ranges::find(epoch.open_streams, stream.id, &StreamProgress::stream);
+    if (reported != epoch.open_streams.end() && !stream.end_index) {
+      stream.committed_end_index =
+          std::max(stream.committed_end_index, reported->committed_end_index);
+    }
+  }
 }
 
 Task<> StateCommitter::ReloadRecord() {
@@ -119,6 +133,12 @@ void StateCommitter::ScheduleCommit() {
   const TimePoint commit_time = volume_.model_clock.GetTime() + delay;
   if (commit_time >= scheduled_time_) return;
   scheduled_time_ = commit_time;
+  requested_.NotifyAll();
+}
+
+void StateCommitter::ScheduleProgressCommit() {
+  if (scheduled_time_ != TimePoint::max()) return;
+  scheduled_time_ = volume_.model_clock.GetTime() + kProgressCommitDelay;
   requested_.NotifyAll();
 }
 
@@ -209,10 +229,6 @@ Task<> StateCommitter::ResolveConflict() {
 void StateCommitter::TruncateStreams() {
   for (const auto [stream_id, start_index] : volume_.ComputeStartIndexes()) {
     Stream& stream = volume_.streams.at(stream_id);
-    // During a recovery pins are incomplete, but a stream that failed to take the first re-logged
-    // record must go: the copy on one of its members occupies the recovery reserve.
-    if (!is_truncation_enabled_ && (stream.epoch < volume_.epoch() || stream.end_index != 0))
-      continue;
     SPINDOWN_CHECK(start_index >= stream.start_index);
     stream.start_index = start_index;
     if (stream.end_index == start_index) volume_.streams.erase(stream_id);
@@ -220,13 +236,15 @@ void StateCommitter::TruncateStreams() {
 }
 
 VolumeState StateCommitter::BuildSnapshot() const {
-  VolumeState snapshot{.id = volume_.id(),
-                       .next_stream_id = volume_.next_stream_id,
-                       .next_home_id = volume_.next_home_id,
-                       .attachment_generation = volume_.attachment_generation,
-                       .attachment_token = volume_.attachment_token,
-                       .lost_ranges = volume_.lost_ranges.ranges(),
-                       .loss_version = volume_.loss_version};
+  VolumeState snapshot{
+      .id = volume_.id(),
+      .next_stream_id = volume_.next_stream_id,
+      .next_home_id = volume_.next_home_id,
+      .attachment_generation = volume_.attachment_generation,
+      .attachment_token = volume_.attachment_token,
+      .lost_ranges = volume_.lost_ranges.ranges(),
+      .loss_version = volume_.loss_version,
+      .decided_version = std::max(volume_.decided_version, volume_.committed_version)};
   for (const auto& [stream_id, stream] : volume_.streams) snapshot.streams.push_back(stream);
   for (const Run& run : volume_.runs) {
     snapshot.runs.push_back({.homes = {run.homes().begin(), run.homes().end()}});

@@ -26,8 +26,6 @@ class StateCommitter {
   Task<> LoadVolume();
   // Reads the VolumeRecord again and applies it.
   Task<> ReloadRecord();
-  // Lets snapshots advance start indexes and remove streams. Requires complete redirect maps.
-  void EnableTruncation() { is_truncation_enabled_ = true; }
 
   // Completes when a snapshot taken after this call is stored. Each stream that was opening is then
   // open, or was erased because the transaction conflicted.
@@ -36,6 +34,9 @@ class StateCommitter {
   void RequestCommit();
   // Starts one within manager.commit_interval_seconds.
   void ScheduleCommit();
+  // Starts one within a minute, unless one is scheduled. This bounds the age of the stored
+  // committed end indexes.
+  void ScheduleProgressCommit();
   // Starts one if a home was added, dropped, or became readable or unreadable.
   void CommitChangedHomes();
   // Sends the stored start index of a stream to its members again.
@@ -48,6 +49,7 @@ class StateCommitter {
   template <typename Record>
   Task<Stored<Record>> ReadRecord();
   Task<> StopManager(std::string reason);
+  void LoadStreams(const EpochRecord& epoch);
   Task<> RunCommitLoop();
   Task<Result<>> StoreSnapshot();
   Task<> ResolveConflict();
@@ -63,7 +65,6 @@ class StateCommitter {
   Revision state_revision_ = 0;
   Revision epoch_revision_ = 0;
   Revision layout_revision_ = 0;
-  bool is_truncation_enabled_ = false;
   bool is_stored_layout_unknown_ = false;
 
   uint64_t requested_count_ = 0;

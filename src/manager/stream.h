@@ -16,16 +16,18 @@ inline constexpr double kLazyBacklogThreshold = 0.5;  // Lazy reclaim speeds up.
 inline constexpr double kRelocationLimit = 0.7;       // Above it, a log relieves no other log.
 inline constexpr double kFullThreshold = 0.98;        // Writes wait.
 
-// A stream of the logger view. Its seal and start index can be ahead of the metadata store.
+// A stream of the logger view. Its indexes can be ahead of the metadata store.
 struct Stream : StreamRecord {
   std::array<DiskStatus*, 2> disks{};
   // The boot ID in which each member is known to hold every committed record.
   std::array<BootId, 2> verified_boot_ids{};
-  uint64_t committed_end_index = 0;
+  // Holds back truncation during a recovery, for the records that are in no redirect map yet.
+  uint64_t first_unapplied_index = UINT64_MAX;
   // Set until the metadata store has the stream: the revisions of the members' NodeRecords.
   std::optional<std::array<Revision, 2>> opening_node_revisions;
   // A member lacks a committed record, or holds it with a wrong checksum.
   bool is_damaged = false;
+  bool has_lost_records = false;  // On both members, which blocks the recovery.
 
   // From the last ReleaseLogRequests.
   uint64_t release_end_index = 0;

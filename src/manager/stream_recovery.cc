@@ -54,13 +54,11 @@ Task<> StreamRecovery::FetchIndex(size_t member) {
   Result<LogIndex> index = co_await FetchLogIndex(volume_, stream_, member);
   if (!index) co_return;
   const auto [disk, opening_boot_id] = stream_.members[member];
-  bool was_erased = false;
-  if (index->entries.empty() && index->boot_id != opening_boot_id) {
+  if (!stream_.end_index && index->boot_id != opening_boot_id) {
     const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
     if (!node) co_return;
-    was_erased = node->record.directory_boot_id > opening_boot_id;
+    was_reset_[member] = node->record.log_reset_boot_ids.at(disk.index) > opening_boot_id;
   }
-  was_erased_[member] = was_erased;
   indexes_[member] = *std::move(index);
   index_fetched_.Notify();
 }
@@ -77,7 +75,7 @@ bool StreamRecovery::IsSettled(size_t member) const {
 
 bool StreamRecovery::IsTailKnown() const {
   const auto is_sufficient = [&](size_t member) {
-    return indexes_[member] && !was_erased_[member] &&
+    return indexes_[member] && !was_reset_[member] &&
            (indexes_[member]->boot_id == stream_.members[member].boot_id || IsSettled(1 - member));
   };
   return stream_.end_index || is_sufficient(0) || is_sufficient(1);
@@ -95,7 +93,7 @@ bool StreamRecovery::IsKnownUncommitted(uint64_t record_index) const {
 
 uint64_t StreamRecovery::ComputeCommittedEndIndex() const {
   if (stream_.end_index) return *stream_.end_index;
-  uint64_t end_index = stream_.start_index;
+  uint64_t end_index = stream_.committed_end_index;
   for (const std::optional<LogIndex>& index : indexes_) {
     if (index) end_index = std::max(end_index, index->committed_end_index);
   }
@@ -104,19 +102,40 @@ uint64_t StreamRecovery::ComputeCommittedEndIndex() const {
                   FindFirstMissingIndex(indexes_[1]->entries, end_index));
 }
 
-Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
+std::vector<LogIndexEntry> StreamRecovery::MergeIndexes() const {
   const auto get_entries = [&](size_t member) {
-    return indexes_[member] ? std::span(indexes_[member]->entries) : std::span<LogIndexEntry>();
+    return indexes_[member] ? std::span(indexes_[member]->entries)
+                            : std::span<const LogIndexEntry>();
   };
   std::vector<LogIndexEntry> entries;
-  if (IsTailKnown()) {
-    std::ranges::set_union(get_entries(0), get_entries(1), std::back_inserter(entries), {},
-                           &LogIndexEntry::index, &LogIndexEntry::index);
+  std::ranges::set_union(get_entries(0), get_entries(1), std::back_inserter(entries), {},
+                         &LogIndexEntry::index, &LogIndexEntry::index);
+  return entries;
+}
+
+// Every remaining record counts as committed. The Relogger then copies them to another stream.
+RecoveredStream StreamRecovery::SalvageRecords() {
+  volume_.RecordProbe("manager.stream_abandoned");
+  std::vector<LogIndexEntry> entries = MergeIndexes();
+  if (!entries.empty()) {
+    stream_.committed_end_index = std::max(stream_.committed_end_index, entries.back().index + 1);
   }
+  stream_.has_lost_records = false;
+  volume_.MarkStreamDamaged(stream_);
+  return {.committed_entries = std::move(entries)};
+}
+
+Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
+  if (IsSettled(0) && IsSettled(1) &&
+      std::ranges::count(volume_.record.abandoned_streams, stream_.id) > 0) {
+    co_return SalvageRecords();
+  }
+  std::vector<LogIndexEntry> entries;
+  if (IsTailKnown()) entries = MergeIndexes();
   const uint64_t end_index = ComputeCommittedEndIndex();
   const bool is_complete =
       IsTailKnown() && FindFirstMissingIndex(entries, stream_.start_index) >= end_index;
-  lacks_committed_records_ = !is_complete && IsSettled(0) && IsSettled(1);
+  stream_.has_lost_records = !is_complete && IsSettled(0) && IsSettled(1);
   if (!is_complete) co_return std::nullopt;
 
   const size_t committed_count = end_index - stream_.start_index;
@@ -125,7 +144,7 @@ Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
   }
   Result<std::vector<LogRecord>> tail =
       co_await ReadTail(std::span(entries).subspan(committed_count));
-  if (!tail) co_return std::nullopt;
+  if (!tail || stream_.has_lost_records) co_return std::nullopt;
   entries.resize(committed_count);
   stream_.committed_end_index = end_index;
   co_return RecoveredStream{std::move(entries), *std::move(tail)};
@@ -154,6 +173,7 @@ Task<Result<std::vector<LogRecord>>> StreamRecovery::ReadTail(
 
 Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& result) {
   result = std::unexpected(Error{ErrorCode::kNotFound});
+  bool may_be_lost = false;
   const size_t first_member = indexes_[0] ? 0 : 1;
   for (const size_t member : {first_member, 1 - first_member}) {
     const DiskStatus& disk = *stream_.disks[member];
@@ -167,14 +187,15 @@ Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& resu
         co_return;
       }
       if (HasError(response, ErrorCode::kNotFound) || HasError(response, ErrorCode::kCorrupt)) {
-        // With the partner destroyed, the record may have been acknowledged and is now lost.
-        lacks_committed_records_ |=
-            HasError(response, ErrorCode::kCorrupt) && IsDestroyed(1 - member);
+        // Without the partner, the record may have been acknowledged and is now lost.
+        may_be_lost |= HasError(response, ErrorCode::kCorrupt) &&
+                       (IsDestroyed(1 - member) || was_reset_[1 - member]);
         continue;
       }
     }
     result = std::unexpected(Error{ErrorCode::kUnavailable});
   }
+  stream_.has_lost_records |= may_be_lost;
 }
 
 void StreamRecovery::VerifyMembers() {
@@ -193,10 +214,10 @@ void StreamRecovery::VerifyMembers() {
 
 void StreamRecovery::ReportWaits() {
   volume_.RecordProbe("manager.recovery_blocked");
-  if (lacks_committed_records_) volume_.recovery_ended.NotifyAll();
+  if (stream_.has_lost_records) volume_.recovery_ended.NotifyAll();
   for (size_t member = 0; member < waits_.size(); ++member) {
     const DiskStatus& disk = *stream_.disks[member];
-    if (lacks_committed_records_) {
+    if (stream_.has_lost_records) {
       waits_[member] = volume_.waits.BeginWait(WaitReason::kLostRecords, disk.id);
     } else if (!disk.IsNodeRunning() && !disk.is_removed) {
       waits_[member] = volume_.waits.BeginWait(WaitReason::kLogNode, disk.id);

@@ -10,7 +10,7 @@
 namespace spindown::manager {
 
 struct RecoveredStream {
-  // Every index from the stream's start index to its committed end index.
+  // Every index from the stream's start index to its committed end index, unless it is abandoned.
   std::vector<LogIndexEntry> committed_entries;
   // The records above those. Some may have been acknowledged, so all of them must be re-logged.
   std::vector<LogRecord> tail;
@@ -22,7 +22,8 @@ struct RecoveredStream {
 // if its node has not restarted since the stream opened, or if an operator has declared the other
 // member destroyed (`node remove`, or `disk replace` of a failed disk). Otherwise both are needed,
 // because a restarted member may have been rolled back. Neither a timeout nor a disk failure, which
-// a restart may cure, ends that wait.
+// a restart may cure, ends that wait. If both members have lost records, the stream waits until an
+// operator abandons it.
 class StreamRecovery {
  public:
   StreamRecovery(Volume& volume, Stream& stream) : volume_(volume), stream_(stream) {}
@@ -39,6 +40,8 @@ class StreamRecovery {
   bool IsTailKnown() const;
   bool IsKnownUncommitted(uint64_t record_index) const;
   uint64_t ComputeCommittedEndIndex() const;
+  std::vector<LogIndexEntry> MergeIndexes() const;
+  RecoveredStream SalvageRecords();
   Task<std::optional<RecoveredStream>> TryRecover();
   Task<Result<std::vector<LogRecord>>> ReadTail(std::span<const LogIndexEntry> entries);
   // `result` is kNotFound if neither member has an intact copy, and kUnavailable if one may have.
@@ -50,11 +53,10 @@ class StreamRecovery {
   Stream& stream_;
   std::array<std::optional<LogIndex>, 2> indexes_;
   std::array<bool, 2> is_retired_{};
-  // The node has lost its data directory, so its empty index does not show that the stream was
-  // unused.
-  std::array<bool, 2> was_erased_{};
+  // The member's log was emptied or rolled back after the stream opened, so its index does not
+  // show where the stream ends.
+  std::array<bool, 2> was_reset_{};
   std::array<ScopedCount, 2> waits_;
-  bool lacks_committed_records_ = false;
   ChangeSignal index_fetched_;
   TaskScope fetches_;
 };

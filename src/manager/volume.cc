@@ -17,7 +17,6 @@ Volume::Volume(HostContext& host_context, VolumeDirective first_directive, Chang
       model_clock(host.runtime.model_clock),
       directive(std::move(first_directive)),
       allocation(host.config.disk.extent_size),
-      committed_version(Version::Make(epoch(), 0)),
       cache_owner(host.cache.AllocateOwnerId()),
       write_buffer(host.memory, reclaim_requested),
       waits(host.request_report),
@@ -68,7 +67,6 @@ void Volume::ApplyRecord(const Redirect& entry, TimePoint model_time) {
 
 Stream& Volume::AddStream(const StreamRecord& stream_record) {
   Stream& stream = streams.emplace(stream_record.id, Stream{stream_record}).first->second;
-  stream.committed_end_index = stream.end_index.value_or(stream.start_index);
   for (size_t member = 0; member < stream.members.size(); ++member) {
     stream.disks[member] = &host.cluster.GetDisk(stream.members[member].disk);
     stream.verified_boot_ids[member] = stream.members[member].boot_id;
@@ -84,7 +82,7 @@ Stream* Volume::FindStream(StreamId stream_id) {
 std::map<StreamId, uint64_t> Volume::ComputeStartIndexes() const {
   std::map<StreamId, uint64_t> start_indexes;
   for (const auto& [stream_id, stream] : streams) {
-    start_indexes[stream_id] = stream.committed_end_index;
+    start_indexes[stream_id] = std::min(stream.committed_end_index, stream.first_unapplied_index);
   }
   for (const Run& run : runs) {
     for (const LogLocation& pin : run.pins()) {

@@ -112,6 +112,7 @@ struct Volume {
 
   // Every version up to this one is committed and applied, and no higher one is applied.
   Version committed_version;
+  Version decided_version;  // See VolumeState. Only a recovery raises it above committed_version.
   Backlog backlog;
   bool is_short_of_log_space = false;
 

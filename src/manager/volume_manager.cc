@@ -40,7 +40,11 @@ Task<> VolumeManager::RecoverAndServe() {
   const TimePoint start_time = volume_.clock.GetTime();
   co_await committer_.LoadVolume();
   tasks_.Spawn(stream_reconciler_.RunLoop());
-  Recovery recovery(volume_, committer_, writer_);
+  tasks_.Spawn(FollowVolumeRecord());
+  Recovery recovery(volume_, committer_, writer_, [this] {
+    tasks_.Spawn(reclaimer_.RunLoop());
+    tasks_.Spawn(home_reconciler_.RunLoop());
+  });
   co_await recovery.RecoverVolume();
   if (IsStopped()) co_return;
 
@@ -50,10 +54,7 @@ Task<> VolumeManager::RecoverAndServe() {
   volume_.phase = ManagerPhase::kServing;
   volume_.recovery_ended.NotifyAll();
   volume_.host.request_report();
-  tasks_.Spawn(FollowVolumeRecord());
-  tasks_.Spawn(reclaimer_.RunLoop());
   tasks_.Spawn(relogger_.RunLoop());
-  tasks_.Spawn(home_reconciler_.RunLoop());
   tasks_.Spawn(verifier_.VerifyStreams());
   tasks_.Spawn(verifier_.VerifyHomes());
   if (volume_.config().scrub_interval > 0s) tasks_.Spawn(verifier_.ScrubHomes());

@@ -41,6 +41,24 @@ void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeRep
   GetHomeDisk(report, disk).copy_bytes += GetWorkSize(remaining_size);
 }
 
+uint32_t CountIntactMembers(const Stream& stream) {
+  uint32_t count = 0;
+  for (size_t member = 0; member < stream.members.size(); ++member) {
+    if (!stream.disks[member]->IsLost() && !stream.HasRestarted(member)) ++count;
+  }
+  return stream.is_damaged ? std::min(count, 1U) : count;
+}
+
+void AddStream(const Stream& stream, VolumeReport& report) {
+  if (stream.has_lost_records) {
+    report.lost_streams.push_back(stream.id);
+    report.log_copy_count = 0;
+  }
+  if (stream.start_index == stream.committed_end_index) return;
+  report.log_copy_count = std::min(report.log_copy_count, CountIntactMembers(stream));
+  if (!stream.end_index) report.open_streams.push_back({stream.id, stream.committed_end_index});
+}
+
 }  // namespace
 
 VolumeReport BuildVolumeReport(const Volume& volume) {
@@ -63,6 +81,7 @@ VolumeReport BuildVolumeReport(const Volume& volume) {
       if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
     }
   }
+  for (const auto& [stream_id, stream] : volume.streams) AddStream(stream, report);
   if (const std::vector<ByteRange>& lost = volume.lost_ranges.ranges(); !lost.empty()) {
     report.blocked_reason = fmt::format(
         "reads of {} lost ranges fail until they are overwritten, the first at offset={} length={}",

@@ -24,8 +24,10 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
       return fmt::format("recovery waits for failed disk {} of {} to return, or for `disk replace`",
                          disk.index, node);
     case WaitReason::kLostRecords:
-      return fmt::format("the log on disk {} of {} and its partner both lack committed records",
-                         disk.index, node);
+      return fmt::format(
+          "the log on disk {} of {} and its partner have both lost records; see `volume "
+          "accept-loss`",
+          disk.index, node);
     case WaitReason::kLogPair:
       return "no log pair is reachable";
     case WaitReason::kLogSpace:

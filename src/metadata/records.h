@@ -59,6 +59,14 @@ Task<Result<Stored<Record>>> GetRecord(MetadataStore& store, Id id) {
   co_return DecodeRecord<Record>(*entry);
 }
 
+// Replaces the record. Fails with kConflict unless it still has `stored.revision`.
+template <typename Record, typename Id>
+Task<Result<Revision>> SwapRecord(MetadataStore& metadata, Id id, const Stored<Record>& stored) {
+  const std::string key = MakeKey<Record>(id);
+  return metadata.Commit(
+      {.comparisons = {{key, stored.revision}}, .puts = {{key, EncodeRecord(stored.record)}}});
+}
+
 template <typename Record>
 Task<Result<std::vector<Stored<Record>>>> ListRecords(MetadataStore& store) {
   const auto entries = co_await store.List(std::string(Record::kKeyPrefix));

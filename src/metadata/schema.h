@@ -32,10 +32,19 @@ struct NodeRecord {
   bool is_evacuating = false;                        // `node drain`: its homes migrate elsewhere.
   bool is_removed = false;  // `node remove`: declared destroyed. It can never start again.
   std::vector<uint32_t> retired_disks;  // `disk replace`: their homes and logs migrate elsewhere.
-  BootId directory_boot_id = 0;         // The last boot that found an empty data directory.
-  // The last boot that did so, or that did not follow the state kOff. The node's disks may have
-  // been replaced or rolled back, so each home must be verified in this boot or a later one.
+  // For each disk: the last boot that found its log empty or rolled back.
+  std::vector<BootId> log_reset_boot_ids;
+  // The last boot that found any region so, or that did not follow the state kOff. Each home must
+  // be verified in this boot or a later one.
   BootId unplanned_boot_id = 0;
+};
+
+// Keyed by node ID and written only by that node, at each boot and before each power-off.
+struct DiskGenerationRecord {
+  static constexpr std::string_view kKeyPrefix = "disk-generations/";
+
+  // For each disk: the durable generation of its log region, and then that of its home region.
+  std::vector<uint64_t> generations;
 };
 
 // A contiguous, extent-aligned part of a volume: the unit of placement, reclaim and repair. Runs
@@ -59,6 +68,8 @@ struct VolumeRecord {
   std::vector<RunPlacement> runs;  // In offset order. A resize appends runs.
   // Sorted TLS identities of the NBD clients that may open the volume.
   std::vector<std::string> allowed_clients;
+  // `volume accept-loss`: a recovery continues without the missing records of these streams.
+  std::vector<StreamId> abandoned_streams;
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.
@@ -86,6 +97,7 @@ struct EpochRecord {
   NodeId manager = 0;
   BootId manager_boot_id = 0;
   std::string manager_address;
+  std::vector<StreamProgress> open_streams;  // As an earlier manager last reported them.
 };
 
 // Keyed by page ID: a compact copy of the epochs of kVolumeCount consecutive volume IDs. Every
@@ -109,6 +121,7 @@ struct StreamRecord {
   std::array<StreamMember, 2> members;
   uint64_t start_index = 0;
   std::optional<uint64_t> end_index;  // Exclusive. Set once, when the stream is sealed.
+  uint64_t committed_end_index = 0;   // Every lower index has been durable on both members.
 };
 
 // One copy of one run. A disk creates it on first use, with watermark 0 and zeros as contents.
@@ -146,6 +159,9 @@ struct VolumeState {
   // Sorted ranges whose every copy was destroyed. Reads of them fail until they are overwritten.
   std::vector<ByteRange> lost_ranges;
   Version loss_version;  // `lost_ranges` reflects every write up to this version.
+  // Each write up to this version that has taken effect is below a committed end index, in all its
+  // homes, or superseded. A recovery ignores the other records up to it.
+  Version decided_version;
 };
 
 }  // namespace spindown

@@ -58,7 +58,6 @@ class NodeServices {
                                    .node = node_,
                                    .boot_id = boot_id_,
                                    .request_report = [this] { heartbeats_.RequestReport(); }})) {
-    options.disks.SetOwner(registration.cluster_id, node_);
     for (const auto& [page, revision] : registration.epoch_pages) RaiseEpochs(page);
     RegisterHandlers();
     tasks_.Spawn(WatchDisks());

@@ -131,6 +131,34 @@ TEST_F(NodeTest, CommitsWithUnknownOutcomeAllocateOneId) {
   EXPECT_EQ(controller_->heartbeats.back().boot_id, GetNodeRecord().boot_id);
 }
 
+TEST_F(NodeTest, DiskRolledBackDuringAPlannedPowerOffIsFoundWithoutASpinUp) {
+  const auto power_off = [&] {
+    ++controller_->response.version.sequence;
+    controller_->response.directive = {.power_off_revision =
+                                           SetPowerState(NodePowerState::kDraining)};
+    world_.RunFor(2s);
+    ASSERT_EQ(GetNodeRecord().power_state, NodePowerState::kOff);
+    controller_->response.directive.reset();
+  };
+  StartNode();
+  power_off();
+  StartNode();
+  EXPECT_EQ(GetNodeRecord().unplanned_boot_id, 1U);
+
+  const SparseContents old_homes = storage_.GetContents("disk01.homes");
+  power_off();
+  storage_.GetContents("disk01.homes") = old_homes;
+  StartNode();
+  EXPECT_EQ(GetNodeRecord().unplanned_boot_id, 3U);
+  EXPECT_THAT(GetNodeRecord().log_reset_boot_ids, testing::ElementsAre(0, 0));
+
+  power_off();
+  storage_.EraseFile("disk01.log");
+  StartNode();
+  EXPECT_THAT(GetNodeRecord().log_reset_boot_ids, testing::ElementsAre(0, 4));
+  EXPECT_EQ(node_->disks->GetDisk(1).GetState(), DiskState::kStandby);
+}
+
 TEST_F(NodeTest, RemovedNodeRefusesToStart) {
   PutRecord(1, NodeRecord{.id = 1, .is_removed = true});
   StartNode(1);

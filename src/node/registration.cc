@@ -9,12 +9,15 @@
 #include "extent_store/extent_store.h"
 #include "metadata/cluster_record.h"
 #include "node/directory_identity.h"
+#include "node/disk_generations.h"
 
 namespace spindown {
 namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
+// A stalled disk must not delay a shed.
+constexpr Duration kPowerOffSyncTimeout = 500ms;
 
 // Repeats `attempt`, a function that returns Task<Result<T>>, while it fails transiently.
 template <typename Attempt>
@@ -31,13 +34,6 @@ auto RetryTransientErrors(Runtime& runtime, Attempt attempt) -> decltype(attempt
     }
     co_await runtime.clock.SleepFor(Duration(runtime.random.DrawBelow(delay.count())));
   }
-}
-
-template <typename Record, typename Id>
-Task<Result<Revision>> SwapRecord(MetadataStore& metadata, Id id, const Stored<Record>& stored) {
-  const std::string key = MakeKey<Record>(id);
-  return metadata.Commit(
-      {.comparisons = {{key, stored.revision}}, .puts = {{key, EncodeRecord(stored.record)}}});
 }
 
 Task<Result<uint64_t>> JoinCluster(const NodeOptions& options,
@@ -92,6 +88,7 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   record.bmc_url = options.bmc_url;
   record.data_directory = options.data_directory;
   record.disk_count = options.disks.GetDiskCount();
+  record.log_reset_boot_ids.resize(record.disk_count);
   record.home_capacity = GetHomeCapacity(options.config.disk);
   record.log_capacity = options.disks.GetDisk(0).GetLogRegion().GetSize();
   record.power_state = NodePowerState::kOn;
@@ -110,19 +107,32 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
 }
 
 Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node,
-                                         bool is_directory_empty) {
+                                         uint64_t cluster_id) {
   const Result<Stored<NodeRecord>> previous = co_await LoadNodeRecord(options, node);
   if (!previous) co_return ForwardError(previous);
   Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
   if (!record) co_return record;
-  if (is_directory_empty) record->directory_boot_id = record->boot_id;
-  if (is_directory_empty || previous->record.power_state != NodePowerState::kOff) {
+  if (previous->record.power_state != NodePowerState::kOff)
     record->unplanned_boot_id = record->boot_id;
+  // The ID of a new node is not final until its record is stored.
+  if (previous->revision != 0) {
+    options.disks.SetOwner(cluster_id, record->id);
+    const Result<> checked = co_await CheckDiskGenerations(options, *record);
+    if (!checked) co_return ForwardError(checked);
   }
   const Result<Revision> committed = co_await SwapRecord(
       options.metadata, record->id, Stored<NodeRecord>{*record, previous->revision});
   if (!committed) co_return ForwardError(committed);
   co_return record;
+}
+
+Task<Result<>> RenewDiskGenerations(const NodeOptions& options, NodeId node,
+                                    TimePoint sync_deadline) {
+  const Result<DiskGenerationRecord> record = co_await RetryTransientErrors(
+      options.runtime, [&] { return AdvanceDiskGenerations(options, node, sync_deadline); });
+  if (!record) co_return ForwardError(record);
+  co_return co_await RetryTransientErrors(
+      options.runtime, [&] { return StoreDiskGenerations(options, node, *record); });
 }
 
 Task<Result<bool>> TrySwapToPoweredOff(MetadataStore& metadata, NodeId node, BootId boot_id,
@@ -157,24 +167,29 @@ Task<Result<Registration>> RegisterNode(const NodeOptions& options) {
       co_await RetryTransientErrors(runtime, [&] { return JoinCluster(options, identity); });
   if (!cluster_id) co_return ForwardError(cluster_id);
   const Result<NodeRecord> record = co_await RetryTransientErrors(
-      runtime, [&] { return IncrementBootId(options, node, !identity); });
+      runtime, [&] { return IncrementBootId(options, node, *cluster_id); });
   if (!record) co_return ForwardError(record);
   if (!identity) {
     const Result<> written = co_await WriteDirectoryIdentity(
         runtime.storage, {.cluster_id = *cluster_id, .node = record->id});
     if (!written) co_return ForwardError(written);
   }
+  options.disks.SetOwner(*cluster_id, record->id);
+  const Result<> renewed = co_await RenewDiskGenerations(options, record->id, TimePoint::max());
+  if (!renewed) co_return ForwardError(renewed);
   auto epoch_pages = co_await RetryTransientErrors(
       runtime, [&] { return ListRecords<EpochPageRecord>(options.metadata); });
   if (!epoch_pages) co_return ForwardError(epoch_pages);
-  co_return Registration{.cluster_id = *cluster_id,
-                         .node = record->id,
-                         .boot_id = record->boot_id,
-                         .epoch_pages = *std::move(epoch_pages)};
+  co_return Registration{
+      .node = record->id, .boot_id = record->boot_id, .epoch_pages = *std::move(epoch_pages)};
 }
 
 Task<bool> SwapToPoweredOff(const NodeOptions& options, NodeId node, BootId boot_id,
                             Revision revision) {
+  // Lets the next boot detect a rollback to any time in this one.
+  const Result<> renewed = co_await RenewDiskGenerations(
+      options, node, options.runtime.clock.GetTime() + kPowerOffSyncTimeout);
+  if (!renewed) spdlog::warn("cannot store the disk generations: {}", renewed.error().message);
   const Result<bool> is_off = co_await RetryTransientErrors(options.runtime, [&] {
     return TrySwapToPoweredOff(options.metadata, node, boot_id, revision);
   });

@@ -80,6 +80,12 @@ struct VolumeReport {
   std::string last_wake_reason;
   // Cumulative. Bucket i counts reads of at most kReadLatencyBounds[i]; the last one, all others.
   std::array<uint64_t, 12> read_latency_counts{};
+  // The next manager gets these in its EpochRecord, and so detects a rollback of both members.
+  std::vector<StreamProgress> open_streams;
+  // Both members lack records, so the recovery waits for `volume accept-loss`.
+  std::vector<StreamId> lost_streams;
+  // The fewest members that are known to be intact, of any stream with live records.
+  uint32_t log_copy_count = 2;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,

@@ -18,6 +18,7 @@ SETUP_CALLS = [
     ("setPolicy", {}, {"name": "offload"}),
     ("sleepVolume", VOLUME, None),
     ("wakeVolume", VOLUME, None),
+    ("acceptVolumeLoss", VOLUME, {"allow_stale_reads": True}),
     ("retireDisk", NODE, None),
     ("setCap", {}, {"shed_percent": 30, "expires_in_seconds": 600}),
 ]

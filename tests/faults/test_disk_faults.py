@@ -9,11 +9,13 @@ import nbd
 import pytest
 
 from harness.cluster import MIB
+from harness.commands import run_program
 from harness.faults import (
     end_processes,
     flip_bits,
     get_data_directory,
     inject_fault,
+    list_running_nodes,
     pause_processes,
     replace_directory,
     wait_for_redundancy,
@@ -153,3 +155,32 @@ def test_read_fails_if_every_copy_is_destroyed(cluster, cold_volume):
     with pytest.raises(nbd.Error) as failure:
         connection.pread(cold_volume.SIZE, 0)
     assert failure.value.errno == "EIO"
+
+
+@pytest.mark.parametrize("damage", ["erase", "roll-back"])
+def test_loss_of_both_logs_fails_reads_until_it_is_accepted(start_cluster, tmp_path, damage):
+    cluster = start_cluster(nodes=4, settings={"node.cache_size": 0})
+    cluster.create_volume("share")
+    connection = cluster.connect("share")
+    connection.pwrite(b"a" * 1024, 0)
+    cluster.run("volume", "sleep", "share")
+    replace_directory(cluster.directory / "nodes", tmp_path / "snapshot")
+    connection.pwrite(b"b" * 512, 0)
+
+    with inject_fault(cluster, "kill", *list_running_nodes(cluster)):
+        for path in (cluster.directory / "nodes").rglob("disk*.log"):
+            path.unlink()
+            if damage == "roll-back":
+                source = tmp_path / "snapshot" / path.relative_to(cluster.directory / "nodes")
+                run_program("cp", "--sparse=always", source, path)
+        cluster.run("cluster", "up", exit_code=None)
+        with pytest.raises(nbd.Error) as failure:
+            connection.pread(512, 0)
+        assert failure.value.errno == "EIO"
+        assert cluster.get_volume("share")["redundancy"] == 0
+        cluster.run("volume", "accept-loss", "share", exit_code=2)
+        cluster.run("volume", "accept-loss", "share", "--allow-stale-reads")
+
+    connection.pwrite(b"c" * 512, 0)
+    assert connection.pread(1024, 0) == b"c" * 512 + b"a" * 512
+    wait_for_redundancy(cluster)

@@ -129,6 +129,19 @@ Result<Future<Result<>>> DeleteVolume(Leader& leader, const ApiCall& call) {
   return leader.DeleteVolume(volume->id());
 }
 
+Result<Future<Result<>>> AcceptLoss(Leader& leader, const ApiCall& call) {
+  bool allows_stale_reads = false;
+  BodyReader reader(call.body);
+  reader.ReadRequired("allow_stale_reads", allows_stale_reads);
+  SPINDOWN_RETURN_IF_ERROR(reader.Finish());
+  if (!allows_stale_reads) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "allow_stale_reads must be true: the ranges of the lost writes are unknown");
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
+  return leader.AcceptVolumeLoss(volume->id());
+}
+
 template <bool kShouldSleep>
 Result<Future<Result<>>> SetSleeping(Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
@@ -147,6 +160,8 @@ constexpr auto kRoutes = std::to_array<Route>({
      ServeCommand<SetSleeping<true>, ViewVolume>},
     {"POST", "/v1/volumes/{name}/wake", kAdministrator,
      ServeCommand<SetSleeping<false>, ViewVolume>},
+    {"POST", "/v1/volumes/{name}/accept-loss", kAdministrator,
+     ServeCommand<AcceptLoss, ViewVolume>},
     {"GET", "/v1/volumes/{name}/explanation", kReadOnly,
      ServeCommand<RefreshReports, ViewExplanation>},
     {"PUT", "/v1/volumes/{name}/clients/{client}", kAdministrator,

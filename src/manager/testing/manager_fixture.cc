@@ -104,9 +104,10 @@ void ManagerFixture::CorruptSector(NodeId node, char byte, size_t sector_index) 
   FAIL() << "node " << node << " stores no such sector";
 }
 
-void ManagerFixture::StartManager() {
+void ManagerFixture::StartManager(std::vector<StreamProgress> open_streams) {
   const Epoch epoch = ++directive_.epoch;
-  const EpochRecord record{kVolume, epoch, kManagerNode, epoch, GetManagerAddress(epoch)};
+  const EpochRecord record{
+      kVolume, epoch, kManagerNode, epoch, GetManagerAddress(epoch), std::move(open_streams)};
   const EpochPageRecord page{.epochs = std::vector(kVolume + 1, epoch)};
   ASSERT_TRUE(
       metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kVolume), EncodeRecord(record)},

@@ -47,7 +47,7 @@ class ManagerFixture : public testing::Test {
   void CorruptSector(NodeId node, char byte, size_t sector_index = 0);
 
   // Starts a manager in the next epoch. The previous one keeps running, but gets no more views.
-  void StartManager();
+  void StartManager(std::vector<StreamProgress> open_streams = {});
   void KillManager() { managers_.back().reset(); }
   // Kills the manager, starts another one and waits until it serves.
   void FailOver();

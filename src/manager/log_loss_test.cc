@@ -1,0 +1,142 @@
+// The loss of both members of a log pair, which is beyond the fault model.
+
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+using testing::HasSubstr;
+
+class LogLossTest : public ManagerFixture {
+ protected:
+  static constexpr std::array<NodeId, 2> kMembers = {3, 4};
+
+  LogLossTest() { StartCluster(); }
+
+  void TakeSnapshots() {
+    for (const NodeId node : kMembers) snapshots_[node] = GetStorage(node).TakeSnapshot();
+  }
+  void RestartMembers(const std::function<void(NodeId)>& change_storage = [](NodeId) {}) {
+    for (const NodeId node : kMembers) {
+      KillNode(node);
+      change_storage(node);
+      StartNode(node);
+    }
+  }
+  void RollBackMembers() {
+    RestartMembers([&](NodeId node) { GetStorage(node).RestoreSnapshot(snapshots_.at(node)); });
+  }
+  void EraseLogsAndFailOver() {
+    KillManager();
+    RestartMembers([&](NodeId node) { GetStorage(node).EraseFile("disk00.log"); });
+    StartManager();
+  }
+  void ExpectLoss() {
+    EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
+    EXPECT_THAT(GetReport().blocked_reason, HasSubstr("volume accept-loss"));
+    EXPECT_EQ(GetReport().log_copy_count, 0);
+  }
+  void AcceptLoss() {
+    ExpectLoss();
+    record_.abandoned_streams = GetReport().lost_streams;
+    StoreRecord();
+    WaitUntilServing();
+  }
+
+  std::map<NodeId, VirtualStorage::Snapshot> snapshots_;
+};
+
+TEST_F(LogLossTest, ErasedLogFilesAreDetected) {
+  Write(kBlock, 'a');
+  EraseLogsAndFailOver();
+  ExpectLoss();
+}
+
+TEST_F(LogLossTest, RollbackToAnEarlierBootIsDetected) {
+  TakeSnapshots();
+  RestartMembers();
+  for (const NodeId node : kMembers) GetDisk(node).Wake();
+  world_.RunFor(20s);
+  Write(kBlock, 'a');
+  KillManager();
+  RollBackMembers();
+  RestartMembers();  // A further boot finds current generations.
+  StartManager();
+  ExpectLoss();
+}
+
+TEST_F(LogLossTest, RollbackOfAWriteThatIsAMinuteOldIsDetected) {
+  TakeSnapshots();
+  Write(kBlock, 'a');
+  world_.RunFor(61s);
+  KillManager();
+  RollBackMembers();
+  StartManager();
+  ExpectLoss();
+}
+
+TEST_F(LogLossTest, RollbackOfAReportedWriteIsDetected) {
+  TakeSnapshots();
+  Write(kBlock, 'a');
+  const VolumeReport report = GetReport();
+  KillManager();
+  RollBackMembers();
+  StartManager(report.open_streams);
+  ExpectLoss();
+}
+
+TEST_F(LogLossTest, AcceptedLossKeepsReclaimedDataAndRemainingRecords) {
+  Write(kBlock, 'a');
+  ReclaimEverything();
+  Write({512, 512}, 'b');
+  TakeSnapshots();
+  Write({1024, 512}, 'c');
+  world_.RunFor(61s);
+  KillManager();
+  RollBackMembers();
+  StartManager();
+  AcceptLoss();
+  FailOver();
+  Write({1536, 512}, 'd');
+  EXPECT_EQ(Read(kBlock), "abadaaaa");
+  ReclaimEverything();
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "abadaaaa");
+}
+
+TEST_F(LogLossTest, HomesAgreeAfterAnAcceptedLoss) {
+  Write(kBlock, 'a');
+  ReclaimEverything();
+  Write(kBlock, 'b');
+  GetView(2).reclaim_mode = ReclaimMode::kEager;
+  world_.RunFor(1min);
+  EraseLogsAndFailOver();
+  AcceptLoss();
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+  GetView(1).reclaim_mode = ReclaimMode::kEager;
+  world_.RunFor(1min);
+  KillNode(2);
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
+TEST_F(LogLossTest, AcceptedLossDoesNotKeepAnErasedHome) {
+  Write(kBlock, 'a');
+  ReclaimEverything();
+  KillNode(1);
+  GetStorage(1).EraseAllFiles();
+  EraseLogsAndFailOver();
+  StartNode(1);
+  AcceptLoss();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(LogLossTest, AcceptanceDoesNotCoverALaterLoss) {
+  EraseLogsAndFailOver();
+  AcceptLoss();
+  Write(kBlock, 'a');
+  EraseLogsAndFailOver();
+  ExpectLoss();
+}
+
+}  // namespace
+}  // namespace spindown::manager
