@@ -6,11 +6,13 @@
 #include <csignal>
 #include <future>
 #include <latch>
+#include <mutex>
 
 #include "base/result_macros.h"
 #include "replay/power_sampler.h"
 #include "replay/replay_worker.h"
 #include "runtime/posix/signal_set.h"
+#include "simulator/measurement/latency_recorder.h"
 
 namespace spindown {
 namespace {
@@ -29,7 +31,8 @@ class Replay {
         workloads_(workloads),
         context_{.time_scale = options.time_scale,
                  .max_request_size = options.max_request_size,
-                 .latencies{workloads.front()->description().volumes.size(), LatencyTarget{}}},
+                 .on_completion = std::bind_front(&Replay::RecordRequest, this)},
+        latencies_(workloads.front()->description().volumes.size(), LatencyTarget{}),
         connected_(std::ssize(workloads)) {}
 
   Result<ApiJson> RunLoad(std::span<const std::string> nbd_uris) {
@@ -57,7 +60,7 @@ class Replay {
       SPINDOWN_ASSIGN_OR_RETURN(NbdEndpoint endpoint,
                                 LoadNbdEndpoint(nbd_uris[index], options_.certificate_directory));
       if (!addresses.empty()) endpoint.address = addresses[index % addresses.size()];
-      context_.endpoints.push_back(std::move(endpoint));
+      endpoints_.push_back(std::move(endpoint));
     }
     return {};
   }
@@ -76,16 +79,27 @@ class Replay {
 
   Result<> RunWorker(size_t index) {
     EventLoop loop;
-    ReplayWorker worker(loop, context_);
+    ReplayWorker worker(loop, context_, endpoints_.size());
     SignalSet signals(loop, {SIGINT, SIGTERM});
     TaskScope scope;
     scope.Spawn(StopOnSignal(signals));
-    Result<> result = loop.Run(worker.ConnectVolumes(index, workloads_.size()));
+    Result<> result;
+    for (size_t volume = index; result && volume < endpoints_.size(); volume += workloads_.size()) {
+      result = loop.Run(worker.ConnectVolume(volume, endpoints_[volume]));
+    }
     connected_.count_down();
     started_.wait();
     if (result) result = loop.Run(worker.SendRequests(*workloads_[index], start_time_));
     if (!result) context_.should_stop = true;
     return result;
+  }
+
+  void RecordRequest(const ReplayedRequest& replayed) {
+    const std::scoped_lock lock(statistics_mutex_);
+    latencies_.RecordRequest(replayed.request, replayed.request.time + replayed.latency,
+                             replayed.has_succeeded);
+    send_delays_.Record(replayed.send_delay);
+    if (replayed.is_stale) ++stale_read_count_;
   }
 
   Task<> StopOnSignal(SignalSet& signals) {
@@ -111,19 +125,24 @@ class Replay {
   }
 
   ApiJson BuildReport(const PowerSampler& sampler) const {
-    ApiJson report = ConvertToJson(context_.latencies.BuildReport());
+    ApiJson report = ConvertToJson(latencies_.BuildReport());
     const double seconds = ToSeconds(GetTime() - start_time_);
-    report["stale_read_count"] = context_.stale_read_count;
+    report["stale_read_count"] = stale_read_count_;
     report["seconds"] = seconds;
-    report["requests_per_second"] = context_.send_delays.count() / seconds;
-    report["send_delay_p99_ms"] = context_.send_delays.GetPercentile(99) / 1.0ms;
+    report["requests_per_second"] = send_delays_.count() / seconds;
+    report["send_delay_p99_ms"] = send_delays_.GetPercentile(99) / 1.0ms;
     sampler.AddToReport(report);
     return report;
   }
 
   const ReplayOptions& options_;
   std::span<const std::unique_ptr<Workload>> workloads_;
+  std::vector<NbdEndpoint> endpoints_;  // By volume index.
   ReplayContext context_;
+  std::mutex statistics_mutex_;  // Guards the next three fields while the workers run.
+  LatencyRecorder latencies_;
+  LatencyHistogram send_delays_;
+  uint64_t stale_read_count_ = 0;
   std::latch connected_;
   std::latch started_{1};
   TimePoint start_time_;

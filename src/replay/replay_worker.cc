@@ -10,13 +10,10 @@ constexpr Duration kStopCheckInterval = 50ms;
 
 }  // namespace
 
-Task<Result<>> ReplayWorker::ConnectVolumes(size_t worker_index, size_t worker_count) {
-  for (size_t index = worker_index; index < connections_.size(); index += worker_count) {
-    auto connection =
-        co_await NbdClient::Connect(loop_, context_.endpoints[index], kConnectTimeout);
-    if (!connection) co_return ForwardError(connection);
-    connections_[index] = *std::move(connection);
-  }
+Task<Result<>> ReplayWorker::ConnectVolume(size_t volume_index, NbdEndpoint endpoint) {
+  auto connection = co_await NbdClient::Connect(loop_, std::move(endpoint), kConnectTimeout);
+  if (!connection) co_return ForwardError(connection);
+  connections_[volume_index] = *std::move(connection);
   co_return Result<>();
 }
 
@@ -67,11 +64,11 @@ Task<> ReplayWorker::RunRequest(WorkloadRequest request, Semaphore::Permit /*per
     is_stale = reply && !checker_.CheckRead(volume_index, range.offset, lower_bounds,
                                             IdentifySectors(range.offset, *reply));
   }
-  const Duration completion_time = GetElapsedTime();
-  const std::scoped_lock lock(context_.mutex);
-  context_.latencies.RecordRequest(request, completion_time, reply.has_value());
-  context_.send_delays.Record(send_delay);
-  if (is_stale) ++context_.stale_read_count;
+  context_.on_completion({.request = request,
+                          .send_delay = send_delay,
+                          .latency = GetElapsedTime() - scheduled_time,
+                          .has_succeeded = reply.has_value(),
+                          .is_stale = is_stale});
 }
 
 }  // namespace spindown

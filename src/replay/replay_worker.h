@@ -1,45 +1,45 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "runtime/semaphore.h"
-#include "simulator/measurement/latency_recorder.h"
 #include "simulator/measurement/read_checker.h"
 #include "workload/load/nbd_client.h"
+#include "workload/workload.h"
 
 namespace spindown {
 
+struct ReplayedRequest {
+  WorkloadRequest request;
+  Duration send_delay{};  // From the scheduled time. It is part of the latency.
+  Duration latency{};
+  bool has_succeeded = false;
+  bool is_stale = false;
+};
+
 // What the threads of one replay share.
 struct ReplayContext {
-  std::vector<NbdEndpoint> endpoints;  // By volume index.
-  double time_scale = 1;               // Divides the scheduled times.
-  uint64_t max_request_size = 0;       // Longer requests are truncated.
-
+  double time_scale = 1;                                      // Divides the scheduled times.
+  uint64_t max_request_size = kMaxWorkloadRequestSize;        // Longer requests are truncated.
+  std::function<void(const ReplayedRequest&)> on_completion;  // Called from each worker's thread.
   std::atomic<bool> should_stop;
-  std::mutex mutex;  // Guards the fields below.
-  LatencyRecorder latencies;
-  LatencyHistogram send_delays;  // From the scheduled time. They are part of the latencies.
-  uint64_t stale_read_count = 0;
 
   Duration ScaleTime(Duration time) const {
     return std::chrono::duration_cast<Duration>(time / time_scale);
   }
 };
 
-// Sends the requests of every `worker_count`th volume, open loop, and checks every read. It uses
+// Sends the requests of its connected volumes, open loop, and checks every read. It uses
 // one connection for each volume, on which a gateway applies overlapping writes in order.
 class ReplayWorker {
  public:
-  ReplayWorker(EventLoop& loop, ReplayContext& context)
-      : loop_(loop),
-        context_(context),
-        checker_(context.endpoints.size()),
-        connections_(context.endpoints.size()) {}
+  ReplayWorker(EventLoop& loop, ReplayContext& context, size_t volume_count)
+      : loop_(loop), context_(context), checker_(volume_count), connections_(volume_count) {}
 
-  Task<Result<>> ConnectVolumes(size_t worker_index, size_t worker_count);
+  Task<Result<>> ConnectVolume(size_t volume_index, NbdEndpoint endpoint);
   // Completes when the workload's duration has passed and every request has its reply.
   Task<Result<>> SendRequests(Workload& workload, TimePoint start_time);
 

@@ -1,0 +1,5 @@
+spindown_add_module(office_load DEPENDS spindown_replay)
+target_include_directories(spindown_office_load PUBLIC ${PROJECT_SOURCE_DIR}/benchmarks)
+
+add_executable(office_load main.cc)
+target_link_libraries(office_load PRIVATE spindown_office_load spindown_allocator)
