@@ -29,10 +29,10 @@ REFERENCE_SIZES = {
     "manager.cache_block_size": 64 * KIB,
     "manager.read_ahead_size": 64 * KIB,
 }
+REFERENCE_SCRUB_INTERVAL_SECONDS = 30
 CONCURRENT_CALL_COUNT = 64
-# These steps start this long before the load.
-GRANT_SECONDS = 20
-CONNECTION_SECONDS = 10
+PREPARATION_TIMEOUT_SECONDS = 900
+POLL_INTERVAL_SECONDS = 5
 SHED_PERCENT = 30
 
 
@@ -134,10 +134,9 @@ def run_control_host(host: Host, options: argparse.Namespace) -> None:
     host.wait_for_nodes()
     volumes = list_volumes(host, options)
     create_volumes(host, volumes)
-    print(f"Created the volumes {options.load_at - time.time():.0f} s before --load-at", flush=True)
-    sleep_until(options.load_at - GRANT_SECONDS)
     names = [volume["name"] for volume in volumes]
     grant_volumes(host, select_clients(host, names, options.clients_at_managers))
+    print(f"Ready {options.load_at - time.time():.0f} s before --load-at", flush=True)
     if options.shed_minute is not None:
         shed = Timer(options.load_at + 60 * options.shed_minute - time.time(), shed_servers, [host])
         shed.daemon = True
@@ -153,8 +152,12 @@ def is_granted(host: Host, volume_name: str) -> bool:
 
 def run_client(host: Host, options: argparse.Namespace) -> None:
     last_name = list_volumes(host, options)[-1]["name"]
-    sleep_until(options.load_at - CONNECTION_SECONDS)
-    wait_until(lambda: is_granted(host, last_name), "the volumes exist", poll_interval_seconds=2)
+    wait_until(
+        lambda: is_granted(host, last_name),
+        "the volumes are granted",
+        PREPARATION_TIMEOUT_SECONDS,
+        POLL_INTERVAL_SECONDS,
+    )
     names = [
         volume["name"]
         for volume in fetch_volumes(host)
@@ -174,6 +177,8 @@ def run_client(host: Host, options: argparse.Namespace) -> None:
 def main() -> None:
     options = parse_arguments()
     settings = {key: size // options.size_divisor for key, size in REFERENCE_SIZES.items()}
+    scrub_interval = REFERENCE_SCRUB_INTERVAL_SECONDS * options.size_divisor
+    settings["manager.scrub_interval_seconds"] = scrub_interval
     with run_host(options, settings) as host:
         assert options.control not in host.gateway_hosts, "--control cannot run a client"
         if options.address == options.control:
