@@ -5,7 +5,10 @@
 namespace spindown::manager {
 namespace {
 
-constexpr Duration kMinRoundTimeout = 100ms;
+// A read that meets a stalled logger still has time for a round on the next pair.
+constexpr Duration kMinRoundTimeout = 8ms;
+// The metadata store is not asked while the timeout is shorter, and another pair may answer.
+constexpr Duration kMinFallbackTimeout = 100ms;
 constexpr Duration kMaxRoundTimeout = 2s;
 
 }  // namespace
@@ -31,18 +34,20 @@ Task<> ReadBarrier::RunRounds() {
     while (HasPassed(requested_round_)) co_await round_requested_.Wait();
     const uint64_t round = ++started_round_;
     if (const Stream* const stream = SelectStream()) {
+      const TimePoint start_time = volume_.clock.GetTime();
       const auto first_call = SendConfirmation(*stream, 0, timeout);
       const auto second_call = SendConfirmation(*stream, 1, timeout);
       Result<EmptyResponse> confirmed = co_await first_call;
       if (confirmed) confirmed = co_await second_call;
       if (confirmed) {
         CompleteRound(round);
-        timeout = kMinRoundTimeout;
+        timeout = std::max(kMinRoundTimeout, (volume_.clock.GetTime() - start_time) * 3 / 2);
         continue;
       }
       if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
       ++stream_index_;
       timeout = std::min(timeout * 2, kMaxRoundTimeout);
+      if (timeout < kMinFallbackTimeout) continue;
     }
     if (metadata_round_.empty()) metadata_round_.Spawn(RunMetadataRound(++started_round_));
     if (!HasPassed(round)) co_await volume_.clock.WaitFor(round_passed_, timeout / 8);

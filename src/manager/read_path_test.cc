@@ -25,6 +25,17 @@ TEST_F(ReadPathTest, DeposedManagerDoesNotAnswerFromMemory) {
   EXPECT_TRUE(HasError(Call(OpenVolumeRequest{.epoch = 1}), ErrorCode::kNotManager));
 }
 
+TEST_F(ReadPathTest, PausedLoggerDoesNotMakeACachedReadMissTheTarget) {
+  config_.node.cache_size = kMiB;
+  StartCluster();
+  Write(kBlock, 'a');
+  GetProcess(3).Pause();
+  const uint64_t fallback_count = CountProbeHits("manager.barrier_in_metadata_store");
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  EXPECT_EQ(GetReport().counters.slow_read_count, 0);
+  EXPECT_EQ(CountProbeHits("manager.barrier_in_metadata_store"), fallback_count);
+}
+
 TEST_F(ReadPathTest, BarrierUsesTheMetadataStoreIfNoPairAnswers) {
   StartWithReclaimedBlock();
   GetProcess(3).Pause();
