@@ -42,7 +42,7 @@ BENCHMARK ?= throughput
 benchmark:
 	$(INSTALL) build run benchmark
 	cmake --preset release
-	cmake --build build/release --parallel $(JOBS) --target spindown block_load machine_costs
+	cmake --build build/release --parallel $(JOBS) --target spindown block_load machine_costs office_load
 	PYTHONPATH=tests $(PYTHON) -m benchmarks.$(BENCHMARK)
 
 lint:

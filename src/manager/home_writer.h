@@ -17,6 +17,7 @@ class HomeBatch {
   void AddRange(ByteRange range);
   // The caller must not suspend before it passes the batch to a HomeWriter.
   void AddEntry(const Redirect& entry);
+  uint64_t data_size() const { return data_size_; }
   bool IsEmpty() const { return data_ranges_.empty() && zero_ranges_.empty(); }
   bool IsFull() const {
     return data_size_ >= max_data_size_ ||

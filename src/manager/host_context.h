@@ -5,6 +5,7 @@
 #include "manager/block_cache.h"
 #include "manager/cluster_view.h"
 #include "manager/manager_host.h"
+#include "manager/rate_limiter.h"
 #include "manager/write_buffer.h"
 #include "runtime/semaphore.h"
 
@@ -26,7 +27,8 @@ struct HostContext : ManagerHostOptions {
   BlockCache cache;
   MemoryBudget memory;
 
-  TimePoint next_paced_relog_time;  // In model time.
+  RateLimiter relog_rate;  // Of re-logging that nothing waits for.
+  RateLimiter reclaim_rate;
 
   // These bound the node's concurrent background operations, and thereby their memory.
   Semaphore reclaim_slots{48};

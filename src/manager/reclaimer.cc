@@ -114,6 +114,7 @@ Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount
     };
     if (std::ranges::none_of(run.homes(), is_due)) continue;
     const Semaphore::Permit permit = co_await volume_.host.reclaim_slots.Acquire();
+    co_await volume_.host.reclaim_rate.WaitUntilReady();
     const auto home = std::ranges::find_if(run.homes(), is_due);
     if (home != run.homes().end()) co_await UpdateHome(run, *home);
   }
@@ -159,11 +160,13 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
       remaining = MakeRange(entry.end(), remaining.end());
       return !batch.IsFull();
     });
+    volume_.host.reclaim_rate.ChargeBytes(batch.data_size());
     return batch;
   };
   HomeBatch batch = collect_batch();
   for (; batch.IsFull(); batch = collect_batch()) {
     if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
+    co_await volume_.host.reclaim_rate.WaitUntilReady();
   }
   const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
   if (!written || !writer.GetHome().is_readable) co_return written;

@@ -29,6 +29,18 @@ TEST_F(ReclaimerTest, OnlyTheFirstReclaimAfterAWakeUpIsTruncatedAtOnce) {
   }
 }
 
+TEST_F(ReclaimerTest, RateLimitIsSharedByAllHomes) {
+  config_.manager.max_reclaim_mib_per_second = 0.125;
+  StartCluster();
+  Write({0, kMiB}, 'a');
+  Write({kRunSize, kMiB}, 'b');
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
+  world_.RunFor(30s);
+  EXPECT_GT(GetReport().offloaded_bytes, 0);
+  world_.RunFor(20s);
+  EXPECT_EQ(GetReport().offloaded_bytes, 0);
+}
+
 TEST_F(ReclaimerTest, LazyHomeWaitsForTheAgeLimit) {
   StartCluster();
   GetView(1).reclaim_mode = ReclaimMode::kLazy;

@@ -22,8 +22,6 @@ constexpr uint64_t kMaxBatchSize = kMiB;
 constexpr uint64_t kMaxBatchSizeInRecords = 4;
 // Client writes queue behind this much re-logged data at most, plus one record.
 constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
-// Of all volumes of a node, for re-logging that nothing waits for.
-constexpr double kPacedBytesPerSecond = 2 * kMiB;
 
 // True if the stream is only being moved off a node that stays powered.
 bool IsPlannedDrain(const Stream& stream) {
@@ -35,14 +33,6 @@ bool IsPlannedDrain(const Stream& stream) {
 
 bool DelaysPowerOff(const Stream& stream) {
   return std::ranges::count(stream.disks, NodePowerState::kDraining, &DiskStatus::power_state) > 0;
-}
-
-// Charges `data_size` to the node's paced rate, and returns the model time of the next batch.
-TimePoint ReservePacedTime(Volume& volume, uint64_t data_size) {
-  TimePoint& next_time = volume.host.next_paced_relog_time;
-  next_time = std::max(next_time, volume.model_clock.GetTime()) +
-              FromSeconds(static_cast<double>(data_size) / kPacedBytesPerSecond);
-  return next_time;
 }
 
 }  // namespace
@@ -235,7 +225,7 @@ Task<bool> Relogger::RelogBatch(const Batch& batch) {
   if (read) {
     co_await AppendCopies(batch.entries, reader.TakeData());
     if (batch.is_paced)
-      co_await volume_.model_clock.SleepUntil(ReservePacedTime(volume_, batch.data_size));
+      co_await volume_.model_clock.SleepUntil(volume_.host.relog_rate.ChargeBytes(batch.data_size));
     co_return true;
   }
   volume_.RecordProbe("manager.relog_read_failed");

@@ -15,7 +15,7 @@ constexpr size_t kGroupSize = 4;
 constexpr Duration kMinFillTime = 2min;
 constexpr double kMinUsableLogShare = 0.2;
 constexpr double kGroupTransferShare = 0.15;
-constexpr double kGroupWritesPerSecond = 5000;
+constexpr double kGroupWritesPerSecond = 2500;
 // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
 constexpr double kMinVolumeLoad = 1.0 / 400;
 constexpr double kToleratedBurstFactor = 2;

@@ -1,6 +1,7 @@
 #include "policy/manager_planner.h"
 
 #include <algorithm>
+#include <span>
 
 namespace spindown {
 namespace {
@@ -33,13 +34,31 @@ NodeLoads::iterator FindLightestHost(NodeLoads& hosts) {
   return std::ranges::min_element(hosts, {}, &NodeLoads::value_type::second);
 }
 
-void Rebalance(const ClusterModel& model, NodeLoads& hosts, PowerPlan& plan) {
+// Returns the node that serves the largest share of `volume`, unless a manager would take that node
+// out of the shed reserve.
+std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeModel& volume) {
+  std::map<NodeId, double> shares;
+  for (const HomeGroup& group : volume.layout.groups) {
+    if (const auto disk = model.FindServingDisk(group)) shares[disk->node] += group.share;
+  }
+  if (shares.empty()) return std::nullopt;
+  const NodeModel& node =
+      model.nodes[std::ranges::max_element(shares, {}, &decltype(shares)::value_type::second)
+                      ->first];
+  const bool is_busy = volume.is_awake() && node.has_last_homes &&
+                       std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
+  if (!node.is_available() || (!node.is_core && !is_busy)) return std::nullopt;
+  return node.id;
+}
+
+void RebalanceVolumes(const ClusterModel& model, std::span<const VolumeId> volumes,
+                      NodeLoads& hosts, PowerPlan& plan) {
   auto lightest = FindLightestHost(hosts);
-  for (const auto& [id, volume] : model.volumes) {
+  for (const VolumeId id : volumes) {
     NodeId& manager = plan.volumes[id].manager;
     double& host_load = hosts[manager];
     const double imbalance = host_load - lightest->second;
-    const double load = GetLoad(volume);
+    const double load = GetLoad(model.volumes.at(id));
     if (imbalance < kMinImbalance || host_load < kImbalanceFactor * lightest->second ||
         load > imbalance / 2 || load < imbalance / 20) {
       continue;
@@ -55,9 +74,17 @@ void Rebalance(const ClusterModel& model, NodeLoads& hosts, PowerPlan& plan) {
 
 void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
   NodeLoads hosts = ListHosts(model);
+  std::vector<VolumeId> movable;
   std::vector<VolumeId> unassigned;
   for (const auto& [id, volume] : model.volumes) {
     NodeId& manager = plan.volumes[id].manager;
+    if (const auto server = model.config.policy.colocates_managers ? FindServingHost(model, volume)
+                                                                   : std::nullopt) {
+      manager = *server;
+      if (hosts.contains(manager)) hosts[manager] += GetLoad(volume);
+      continue;
+    }
+    movable.push_back(id);
     if (!hosts.contains(manager)) manager = volume.observation->manager;
     if (const auto host = hosts.find(manager); host != hosts.end()) {
       host->second += GetLoad(volume);
@@ -74,7 +101,7 @@ void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
   }
   if (model.IsWithin(last_rebalance_time_, kRebalanceInterval)) return;
   last_rebalance_time_ = model.time;
-  Rebalance(model, hosts, plan);
+  RebalanceVolumes(model, movable, hosts, plan);
 }
 
 }  // namespace spindown

@@ -8,6 +8,7 @@ namespace spindown {
 
 // Places managers on core nodes and balances their request rates, since the managers of one node
 // share its cache and CPU. A handover empties a volume's cache, so handovers are infrequent.
+// policy.colocate_managers takes precedence over the balance.
 class ManagerPlanner {
  public:
   // Sets the manager of every volume in `plan`, which holds the previous choices.

@@ -96,6 +96,27 @@ TEST_F(PowerPolicyTest, FullLogIsKeptUntilItThrottlesIfAllLogsAreFull) {
   EXPECT_NE(plan_.volumes.at(volume).log_pairs.front(), pair);
 }
 
+TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSleep) {
+  config_.policy.colocates_managers = true;
+  StartCluster(20, 1);
+  for (int count = 0; count < 10; ++count) read_rates_[CreateVolume(kHomeCapacity / 16 * 15)] = 5;
+  RunFor(5min);
+  std::set<NodeId> servers;
+  for (const auto& [id, volume] : plan_.volumes) {
+    EXPECT_TRUE(ListDisks(id, 0).contains({volume.manager, 0}));
+    servers.insert(volume.manager);
+  }
+  ASSERT_EQ(servers.size(), 10);
+
+  read_rates_.clear();
+  for (auto& [id, volume] : cluster_.volumes) {
+    volume.command = {.should_sleep = true, .time = cluster_.time};
+  }
+  RunFor(5min);
+  for (const auto& [id, volume] : plan_.volumes) servers.erase(volume.manager);
+  EXPECT_EQ(servers.size(), 3);
+}
+
 TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
   StartCluster(6, 2);
   const VolumeId volume = CreateVolume(kGiB);

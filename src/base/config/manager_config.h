@@ -15,6 +15,9 @@ struct ManagerConfig {
   double write_buffer_fraction = 0.25;
   uint64_t cache_block_size = 64 * kKiB;
   uint64_t read_ahead_size = 64 * kKiB;
+  // A limit keeps bursts of reclaim from delaying client requests. Off because it also bounds a
+  // node's sustained write rate. Set it on links below 10 Gbit/s. See journal/scale.md.
+  double max_reclaim_mib_per_second = 0;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitDuration(
@@ -28,6 +31,8 @@ struct ManagerConfig {
                       "Logged data of a volume at which its writes wait for reclaim.");
     visitor.VisitDuration("manager.lazy_reclaim_age_seconds", lazy_reclaim_age, {1s, 24h},
                           "Longest time for which writes to a spinning home are batched.");
+    visitor.VisitNumber("manager.max_reclaim_mib_per_second", max_reclaim_mib_per_second, {0, 1e6},
+                        "Rate at which the managers of a node may reclaim. 0 disables the limit.");
     visitor.VisitDuration("manager.commit_interval_seconds", commit_interval, {1s, 1h},
                           "Delay of log truncation after reclaim, unless a log needs the space.");
     visitor.VisitDuration("manager.scrub_interval_seconds", scrub_interval, {0s, 24h},
