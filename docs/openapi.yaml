@@ -536,15 +536,23 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [nodes, gateways, volumes, power, repair, policy, leader_url]
+      required: [nodes, gateways, volumes, power, repair, capacity, policy, leader_url]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
         volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
         power: {$ref: "#/components/schemas/Power"}
         repair: {$ref: "#/components/schemas/Repair"}
+        capacity: {$ref: "#/components/schemas/Capacity"}
         policy: {$ref: "#/components/schemas/PolicyName"}
         leader_url: {type: string}
+    Capacity:
+      type: object
+      additionalProperties: false
+      required: [total_bytes, placed_bytes]
+      properties:
+        total_bytes: {type: integer, description: Space for homes on the disks in service.}
+        placed_bytes: {type: integer, description: Space that all replicas reserve.}
     Gateway:
       type: object
       additionalProperties: false

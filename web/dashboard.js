@@ -4,6 +4,7 @@ const POLL_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 10000;
 const MAX_ROW_COUNT = 100;
 const MAX_LABELLED_SERVER_COUNT = 100;
+const MAX_PLACED_FRACTION = 0.85;
 const TOKEN_KEY = "spindown-token";
 
 let clusterStatus = null;
@@ -135,7 +136,7 @@ function renderLatency({ samples, target_percentile, target_latency_ms }) {
   });
 }
 
-function renderStorage({ nodes, volumes, repair }, samples) {
+function renderStorage({ nodes, volumes, repair, capacity }, samples) {
   const fill = Math.max(0, ...nodes.map((node) => node.log_fill_fraction));
   const offloadedBytes = volumes.reduce((sum, volume) => sum + volume.offloaded_bytes, 0);
   renderCard("logs", formatPercent(fill), `${formatBytes(offloadedBytes)} off-loaded`, fill > 0.9);
@@ -149,6 +150,12 @@ function renderStorage({ nodes, volumes, repair }, samples) {
     "volume-states",
     volumes.length,
     states.map(([state, count]) => `${count} ${state}`).join(", "),
+  );
+  renderCard(
+    "capacity",
+    `${formatPercent(capacity.placed_bytes / (capacity.total_bytes || 1))} reserved`,
+    `${formatBytes(capacity.placed_bytes)} of ${formatBytes(capacity.total_bytes)}, with replicas`,
+    capacity.placed_bytes > MAX_PLACED_FRACTION * capacity.total_bytes,
   );
   renderCard(
     "repair",
@@ -246,6 +253,11 @@ function showAlert(message) {
   Object.assign(getElement("alert"), { textContent: message, hidden: !message });
 }
 
+function describePowerAlert({ is_emergency, cap }) {
+  if (is_emergency) return "Power emergency: the cluster admits no writes.";
+  return cap?.obstacle ? `The power cap is not met: ${cap.obstacle}` : "";
+}
+
 async function fetchJson(path) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
@@ -268,7 +280,7 @@ async function renderDashboard() {
   clusterStatus = status;
   getElement("dashboard").hidden = false;
   getElement("summary").textContent = `policy ${status.policy}, updated ${formatTime(Date.now())}`;
-  showAlert(status.power.is_emergency ? "Power emergency: the cluster admits no writes." : "");
+  showAlert(describePowerAlert(status.power));
   renderPower(status.power, timeline.samples);
   renderLatency(timeline);
   renderStorage(status, timeline.samples);

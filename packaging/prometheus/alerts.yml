@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Requests of volume {{ $labels.volume }} are waiting."
+      - alert: SpindownGatewayDown
+        expr: spindown_gateway_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.gateway }} is down."
       - alert: SpindownPowerCapExceeded
         expr: >
           spindown_power_watts > spindown_power_cap_watts
@@ -62,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A log of node {{ $labels.node }} is almost full."
+      - alert: SpindownCapacityLow
+        expr: spindown_placed_bytes > 0.85 * spindown_capacity_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Volumes reserve over 85% of the disks in service.
       - alert: SpindownReadTargetMissed
         expr: >
           sum without (volume) (increase(spindown_volume_slow_reads_total[15m]))

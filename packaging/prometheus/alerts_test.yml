@@ -151,3 +151,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Less than 30% of the powered servers can be shed at once."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_gateway_up{gateway="m1:10809"}', values: 1x4 0x5}
+    alert_rule_test:
+      - {alertname: SpindownGatewayDown, eval_time: 5m}
+      - alertname: SpindownGatewayDown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, gateway: "m1:10809"}
+            exp_annotations: {summary: "Gateway m1:10809 is down."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_capacity_bytes', values: 100x90}
+      - {series: 'spindown_placed_bytes', values: 80x39 90x50}
+    alert_rule_test:
+      - {alertname: SpindownCapacityLow, eval_time: 60m}
+      - alertname: SpindownCapacityLow
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Volumes reserve over 85% of the disks in service."}

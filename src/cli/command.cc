@@ -99,6 +99,13 @@ void PrintUsageError(const CLI::App& root, const CLI::ParseError& error) {
              FormatUsage(command), command.path);
 }
 
+// Is silent if the reader of the output, such as `head`, has exited. Event loops ignore SIGPIPE.
+void PrintException(const std::exception& error) {
+  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+  if (system_error != nullptr && system_error->code() == std::errc::broken_pipe) return;
+  std::fprintf(stderr, "spindown: %s\n", error.what());
+}
+
 // Rewrites `help COMMAND` as `COMMAND --help`, and returns the reverse order that CLI11 requires.
 std::vector<std::string> PrepareArguments(std::vector<std::string> arguments) {
   if (!arguments.empty() && arguments.front() == "help") {
@@ -233,11 +240,11 @@ int RunCommandLine(int argument_count, const char* const* arguments,
     PrintUsageError(app, error);
     return kExitUsage;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "spindown: {}\n", error.what());
+    PrintException(error);
     return kExitFailure;
   }
   if (std::fflush(stdout) == 0) return kExitSuccess;
-  std::perror("spindown: cannot write to standard output");
+  PrintException(fmt::system_error(errno, "cannot write to standard output"));
   return kExitFailure;
 }
 

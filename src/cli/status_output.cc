@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "cli/table.h"
@@ -9,15 +10,18 @@
 namespace spindown {
 namespace {
 
-std::string FormatDiskStates(const ApiJson& disks) {
+// Returns text such as "3 idle, 9 standby".
+std::string FormatCounts(const ApiJson& objects, const char* field) {
   std::map<std::string, int> counts;
-  for (const ApiJson& disk : disks) ++counts[disk.at("state")];
+  for (const ApiJson& object : objects) ++counts[object.at(field)];
   std::string text;
   for (const auto& [state, count] : counts) {
     text += fmt::format("{}{} {}", text.empty() ? "" : ", ", count, state);
   }
   return text;
 }
+
+std::string FormatDiskStates(const ApiJson& disks) { return FormatCounts(disks, "state"); }
 
 std::string FormatShortList(const ApiJson& names) {
   constexpr size_t kMaxNameCount = 4;
@@ -42,7 +46,70 @@ std::string FormatShedReserve(const ApiJson& reserve) {
                      FormatValue(reserve.at("watts")), FormatValue(reserve.at("seconds")));
 }
 
+std::string FormatRepair(const ApiJson& repair) {
+  return fmt::format("{} volumes degraded, {} migrating, {} left to copy",
+                     FormatValue(repair.at("degraded_volume_count")),
+                     FormatValue(repair.at("migrating_volume_count")),
+                     FormatSizeValue(repair.at("remaining_bytes")));
+}
+
+std::string FormatCapacity(const ApiJson& capacity) {
+  return fmt::format("{} of {} reserved, including replicas",
+                     FormatSizeValue(capacity.at("placed_bytes")),
+                     FormatSizeValue(capacity.at("total_bytes")));
+}
+
+bool IsNodeUnhealthy(const ApiJson& node) {
+  return node.at("power_state") == "failed" ||
+         std::ranges::any_of(node.at("disks"),
+                             [](const ApiJson& disk) { return disk.at("state") == "failed"; });
+}
+
+bool IsVolumeUnhealthy(const ApiJson& volume) {
+  return volume.at("redundancy") < volume.at("replicas") ||
+         !FormatValue(volume.at("blocked_reason")).empty();
+}
+
+struct StatusSection {
+  const char* field;
+  const char* state_field;
+  const char* list_command;
+  bool (*is_unhealthy)(const ApiJson& row);
+  void (*print_table)(const ApiJson& response);
+};
+
+// Reduces a long table to its unhealthy rows.
+void PrintStatusSection(const ApiJson& status, const StatusSection& section) {
+  constexpr size_t kMaxRowCount = 40;
+  const ApiJson& rows = status.at(section.field);
+  fmt::print("\n");
+  if (rows.size() <= kMaxRowCount) {
+    section.print_table(status);
+    return;
+  }
+  ApiJson unhealthy_rows = ApiJson::array();
+  for (const ApiJson& row : rows) {
+    if (section.is_unhealthy(row)) unhealthy_rows.push_back(row);
+  }
+  fmt::print("{} {}: {}. Unhealthy: {}. `spindown {}` shows all.\n", rows.size(), section.field,
+             FormatCounts(rows, section.state_field), unhealthy_rows.size(), section.list_command);
+  if (!unhealthy_rows.empty()) section.print_table({{section.field, unhealthy_rows}});
+}
+
 }  // namespace
+
+void PrintStatus(const ApiJson& status) {
+  fmt::print("{}", FormatFields(status, {{"Leader", "leader_url"},
+                                         {"Power policy", "policy"},
+                                         {"Capacity", "capacity", FormatCapacity},
+                                         {"Repair", "repair", FormatRepair}}));
+  PrintPowerSummary(status.at("power"));
+  fmt::print("\n{}", FormatTable(status.at("gateways"), {{"GATEWAY", "address"}, {"PID", "pid"}}));
+  PrintStatusSection(status,
+                     {"nodes", "power_state", "node list", IsNodeUnhealthy, PrintNodeTable});
+  PrintStatusSection(status,
+                     {"volumes", "state", "volume list", IsVolumeUnhealthy, PrintVolumeTable});
+}
 
 void PrintNodeTable(const ApiJson& response) {
   fmt::print("{}", FormatTable(response.at("nodes"), {{"NODE", "name"},

@@ -1,10 +1,12 @@
 #pragma once
 
-// The parts of `status` that other commands print too.
+// The output of `status`, and the parts of it that other commands print too.
 
 #include "deployment/api_client.h"
 
 namespace spindown {
+
+void PrintStatus(const ApiJson& status);
 
 // Each takes an object with the field "nodes", "volumes" or "events".
 void PrintNodeTable(const ApiJson& response);

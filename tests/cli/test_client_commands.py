@@ -6,7 +6,7 @@ import json
 import pytest
 
 from harness.cluster import MIB
-from harness.commands import run_spindown
+from harness.commands import BINARY, run_program, run_spindown
 
 
 @pytest.mark.sanitize
@@ -40,6 +40,7 @@ def test_status_has_the_documented_fields(shared_cluster):
     assert {"state", "watts", "joules", "spin_up_count"} <= node["disks"][0].keys()
     assert status["gateways"][0]["pid"] == shared_cluster.get_process_id("gateway1")
     assert status["gateways"][0]["address"] == f"127.0.0.1:{shared_cluster.base_port}"
+    assert 2 * 64 * MIB <= status["capacity"]["placed_bytes"] < status["capacity"]["total_bytes"]
     expected_fields = {"name", "nbd_uri", "state", "manager", "homes", "loggers", "offloaded_bytes"}
     assert expected_fields <= status["volumes"][0].keys()
 
@@ -75,3 +76,16 @@ def test_environment_of_a_remote_cluster_does_not_affect_dir(shared_cluster, mon
     run_spindown("status")
     run_spindown("power", "restore", exit_code=1)
     shared_cluster.run("power", "restore")
+
+
+def test_status_summarizes_a_long_volume_table(start_cluster):
+    cluster = start_cluster(nodes=3, disk_profile="passthrough")
+    for index in range(41):
+        cluster.create_volume(f"volume{index}", "4M")
+    assert "41 volumes: " in cluster.run("status").stdout
+    assert "volume40" in cluster.run("volume", "list").stdout
+
+
+def test_closed_output_pipe_is_not_reported(shared_cluster):
+    command = [BINARY, "status", "--json", f"--dir={shared_cluster.directory}"]
+    assert run_program("sh", "-c", '"$@" | true', "sh", *command).stderr == ""

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "base/result_macros.h"
+#include "controller/api/capacity.h"
 #include "controller/api/metrics.h"
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
@@ -32,15 +33,14 @@ ApiJson DescribeGateways(const GatewayRegistry& registry) {
   return gateways;
 }
 
-ApiJson SummarizeRepairs(const LeaderContext& context) {
+ApiJson SummarizeRepairs(const ApiJson& volumes) {
   uint32_t degraded_count = 0;
   uint32_t migrating_count = 0;
   uint64_t remaining_bytes = 0;
-  for (const auto& [id, volume] : context.cluster.volumes()) {
-    const VolumeStatus status = GetVolumeStatus(context, volume);
-    if (status.redundancy < volume.record().replica_count) ++degraded_count;
-    if (status.is_migrating) ++migrating_count;
-    remaining_bytes += status.repair_bytes;
+  for (const ApiJson& volume : volumes) {
+    if (volume.at("redundancy") < volume.at("replicas")) ++degraded_count;
+    if (volume.at("is_migrating") == true) ++migrating_count;
+    remaining_bytes += volume.at("repair_bytes").get<uint64_t>();
   }
   return {{"degraded_volume_count", degraded_count},
           {"migrating_volume_count", migrating_count},
@@ -48,13 +48,22 @@ ApiJson SummarizeRepairs(const LeaderContext& context) {
 }
 
 Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
-  return ApiJson{{"nodes", DescribeNodes(leader)},
-                 {"gateways", DescribeGateways(leader.gateways())},
-                 {"volumes", DescribeVolumes(leader)},
-                 {"power", DescribePower(leader)},
-                 {"repair", SummarizeRepairs(leader.context())},
-                 {"policy", leader.context().planner.policy_name()},
-                 {"leader_url", call.controller.api_url()}};
+  const ClusterCapacity capacity = SumCapacity(leader.context().cluster);
+  // An ordered object copies its members when it grows, so the large ones are assigned last.
+  ApiJson status = {
+      {"nodes", nullptr},
+      {"gateways", DescribeGateways(leader.gateways())},
+      {"volumes", nullptr},
+      {"power", DescribePower(leader)},
+      {"repair", nullptr},
+      {"capacity",
+       {{"total_bytes", capacity.total_bytes}, {"placed_bytes", capacity.placed_bytes}}},
+      {"policy", leader.context().planner.policy_name()},
+      {"leader_url", call.controller.api_url()}};
+  status["nodes"] = DescribeNodes(leader);
+  status["volumes"] = DescribeVolumes(leader);
+  status["repair"] = SummarizeRepairs(status["volumes"]);
+  return status;
 }
 
 // Without `after`, returns the newest events.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "controller/api/capacity.h"
 #include "controller/node_status.h"
 #include "controller/volume_status.h"
 
@@ -126,6 +127,20 @@ void AddVolumeMetrics(MetricSet& metrics, const LeaderContext& context) {
   AddStateCounts(metrics, "volumes", "Volumes by state.", counts);
 }
 
+void AddCapacityMetrics(MetricSet& metrics, const ClusterCapacity& capacity) {
+  metrics.AddSample("capacity_bytes", "Space for homes on the disks in service.",
+                    capacity.total_bytes);
+  metrics.AddSample("placed_bytes", "Space that all replicas of all volumes reserve.",
+                    capacity.placed_bytes);
+}
+
+void AddGatewayMetrics(MetricSet& metrics, const GatewayRegistry& registry) {
+  for (const auto& [address, gateway] : registry.gateways()) {
+    metrics.AddSample("gateway_up", "1 if the gateway sends heartbeats.",
+                      registry.IsRunning(gateway), {{"gateway", address}});
+  }
+}
+
 void AddLatencyMetrics(MetricSet& metrics, const Leader& leader) {
   const PolicyConfig& policy = leader.context().config.policy;
   metrics.AddSample("read_latency_target_seconds", "The read latency target.",
@@ -149,6 +164,8 @@ std::string FormatMetrics(const Leader* leader) {
   AddPowerMetrics(metrics, *leader);
   AddNodeMetrics(metrics, *leader);
   AddVolumeMetrics(metrics, leader->context());
+  AddCapacityMetrics(metrics, SumCapacity(leader->context().cluster));
+  AddGatewayMetrics(metrics, leader->gateways());
   AddLatencyMetrics(metrics, *leader);
   for (const auto& [type, count] : leader->context().events.event_counts()) {
     metrics.AddSample("events_total", "Events of this term.", count, {{"type", type}});

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "controller/cluster_state.h"
+
+namespace spindown {
+
+struct ClusterCapacity {
+  // Space for homes, without the nodes and disks that have failed or are being drained.
+  uint64_t total_bytes = 0;
+  // Space that all replicas of all volumes reserve.
+  uint64_t placed_bytes = 0;
+};
+
+ClusterCapacity SumCapacity(const ClusterState& cluster);
+
+}  // namespace spindown
