@@ -331,6 +331,7 @@ Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
   for (int attempt = 1; !sent && type == ResetType::kOn && attempt < kPowerOnAttemptCount;
        ++attempt) {
     co_await context_.runtime.clock.SleepFor(kCommandRetryDelay);
+    if (!IsBootAdmitted(node)) break;  // A cap was set meanwhile.
     sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
   }
   if (!node.pending_boot || node.heartbeat_boot_id > boot_id) {

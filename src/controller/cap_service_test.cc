@@ -134,6 +134,18 @@ TEST_F(CapTest, ShedAbortsBoots) {
   EXPECT_EQ(GetNodeState(10), NodePowerState::kOff);
 }
 
+TEST_F(CapTest, BootCommandIsNotRetriedBeyondANewCap) {
+  SetCap({.shed_percent = 30});
+  GetServer(8).is_bmc_silent = true;
+  script.off_nodes = {9, 10};
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  world.RunFor(100ms);
+  GetLeader().SetCap({.cap = {.max_machine_count = 7}});
+  world.RunFor(2500ms);
+  GetServer(8).is_bmc_silent = false;
+  EXPECT_FALSE(ExceedsMachineCount(7, 1min));
+}
+
 TEST_F(CapTest, CapExpiresInLaterTerm) {
   SetCap({.shed_percent = 30, .expires_after = 1min});
   ReplaceLeader();

@@ -78,6 +78,13 @@ bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
          (IsSpinning(disk.report.state) || disk.report.state == DiskState::kSpinningUp);
 }
 
+// A drain would otherwise wait for one spin-up after another.
+bool DelaysShed(const ClusterModel& model, const DiskModel& disk) {
+  const NodeModel& node = model.nodes[disk.id.node];
+  return model.cap_excess_start && node.is_capped && node.has_streams && disk.is_usable &&
+         (disk.report.live_log_bytes > 0 || IsSpinning(disk.report.state));
+}
+
 }  // namespace
 
 void MarkNeededHomeDisks(ClusterModel& model) {
@@ -104,6 +111,7 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
                    .is_read_preferred = disk.is_read_preferred,
                    .should_drain_log = disk.last_log_time != model.time &&
                                        !(node.is_planned_on() && model.CanHostLog(disk))};
+  if (DelaysShed(model, disk)) plan.directive.idle_timeout.reset();
   const bool is_in_use = node.is_planned_on() || (node.is_power_off_deferred && disk.is_copying);
   if (!is_in_use || !disk.is_usable) return plan;
   if (ShouldSpin(model, disk)) {

@@ -32,6 +32,18 @@ def test_failure_of_the_only_powered_home_exchanges_servers_within_the_cap(start
             connection.poll(200)
 
 
+def test_both_servers_of_a_cap_restart_after_failing_together(start_cluster):
+    cluster = start_cluster(nodes=6)
+    with run_checked_load(cluster.create_volume("share", "64M")):
+        cluster.run("power", "cap", "--machines=2")
+        names = list_running_nodes(cluster)
+        for name in names:
+            cluster.run("node", "power-cut", name)
+        for name in names:
+            cluster.run("node", "restart", name)
+        assert list_running_nodes(cluster) == names
+
+
 def test_full_logs_under_a_cap_refuse_writes_and_keep_the_acknowledged_ones(start_cluster):
     settings = {"disk.log_capacity": "256K", "manager.request_timeout_seconds": 100}
     cluster = start_cluster(nodes=3, policy="always-on", settings=settings)
