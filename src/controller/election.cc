@@ -13,6 +13,9 @@ namespace spindown {
 namespace {
 
 constexpr const char* kRenewalKey = "renewal";
+// A term is short if it ends within this many takeover timeouts.
+constexpr int kShortTermTimeoutCount = 5;
+constexpr int kMaxBackoffFactor = 8;
 
 }  // namespace
 
@@ -38,7 +41,7 @@ Task<> Election::Campaign() {
     // The renewal can be as old as the previous read, which can precede an outage.
     if (is_renewed) leader_activity_time_ = std::max(leader_activity_time_, previous_read_time);
     previous_read_time = read_time;
-    if (is_renewed || !expiry_time) expiry_time = clock.GetTime() + timeout_;
+    if (is_renewed || !expiry_time) expiry_time = clock.GetTime() + GetTakeoverTimeout();
     const bool is_silent = clock.GetTime() - leader_activity_time_ >= GetSilenceTimeout();
     // A record with the local address belongs to a process that no longer listens on it.
     const bool is_vacant = leader_.revision == 0 || read_time >= expiry_time || is_silent ||
@@ -79,10 +82,21 @@ bool Election::IsRecentlyRenewed() const {
 Task<bool> Election::ReadLeader() {
   auto leader = co_await GetRecord<LeaderRecord>(metadata_, std::string());
   if (!leader && leader.error().code != ErrorCode::kNotFound) co_return false;
-  const Revision previous_revision = leader_.revision;
-  leader_ = std::move(leader).value_or(Stored<LeaderRecord>{});
-  if (leader_.revision != previous_revision) leader_activity_time_ = runtime_.clock.GetTime();
+  SetLeader(std::move(leader).value_or(Stored<LeaderRecord>{}));
   co_return true;
+}
+
+void Election::SetLeader(Stored<LeaderRecord> leader) {
+  if (leader.revision == leader_.revision) return;
+  leader_ = std::move(leader);
+  const TimePoint now = runtime_.clock.GetTime();
+  leader_activity_time_ = now;
+  backoff_factor_ = now < backoff_end_time_ ? std::min(2 * backoff_factor_, kMaxBackoffFactor) : 1;
+  backoff_end_time_ = now + (kShortTermTimeoutCount * backoff_factor_ * timeout_);
+}
+
+Duration Election::GetTakeoverTimeout() const {
+  return runtime_.clock.GetTime() < backoff_end_time_ ? backoff_factor_ * timeout_ : timeout_;
 }
 
 Task<bool> Election::ClaimTerm(Revision renewal_revision) {
@@ -95,7 +109,7 @@ Task<bool> Election::ClaimTerm(Revision renewal_revision) {
       {.comparisons = {{key, leader_.revision}, {kRenewalKey, renewal_revision}},
        .puts = {{key, EncodeRecord(record)}, {kRenewalKey, ""}}});
   if (!revision) co_return false;
-  leader_ = {record, *revision};
+  SetLeader({record, *revision});
   co_return true;
 }
 

@@ -12,6 +12,9 @@ namespace spindown {
 // sees it unchanged for `timeout` replaces the LeaderRecord. Half of that time suffices if the
 // leader answers no probe either, and then an outage of the store does not restart it. A deposed
 // leader can run on for a while, but none of its transactions commits.
+//
+// A short term doubles both times for the start of the next one. Otherwise overloaded controllers,
+// which stall most while they load the metadata, would depose each other indefinitely.
 class Election {
  public:
   Election(Runtime& runtime, MetadataStore& metadata, Duration timeout, std::string api_url);
@@ -27,11 +30,13 @@ class Election {
   bool IsRecentlyRenewed() const;
 
  private:
-  Duration GetSilenceTimeout() const { return timeout_ / 2; }
+  Duration GetTakeoverTimeout() const;
+  Duration GetSilenceTimeout() const { return GetTakeoverTimeout() / 2; }
   Duration GetRenewalInterval() const { return timeout_ / 4; }
   Duration GetPollInterval() const { return timeout_ / 8; }
   Task<> ProbeLeader();
   Task<bool> ReadLeader();
+  void SetLeader(Stored<LeaderRecord> leader);
   Task<bool> ClaimTerm(Revision renewal_revision);
 
   Runtime& runtime_;
@@ -41,6 +46,8 @@ class Election {
   Stored<LeaderRecord> leader_;
   TimePoint renewal_time_;
   TimePoint leader_activity_time_;  // Of the last observed election, renewal or answer.
+  int backoff_factor_ = 1;
+  TimePoint backoff_end_time_;
 };
 
 }  // namespace spindown

@@ -38,6 +38,17 @@ TEST_F(ElectionTest, SecondStandbyDoesNotDeposeTheNewLeader) {
   EXPECT_EQ(GetLeader().context().term, 2);
 }
 
+TEST_F(ElectionTest, LeadersThatStallAfterTheirElectionStopDeposingEachOther) {
+  for (int count = 0; count < 8; ++count) {
+    VirtualProcess& leader = GetLeaderProcess().process;
+    leader.Pause();
+    world.RunFor(3s);
+    leader.Resume();
+    world.RunFor(500ms);
+  }
+  EXPECT_EQ(GetLeader().context().term, 3);
+}
+
 TEST_F(ElectionTest, LeaderKeepsItsTermThroughMetadataOutage) {
   metadata.SetFaults({.is_unavailable = true});
   world.RunFor(1min);
