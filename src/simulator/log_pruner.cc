@@ -24,26 +24,22 @@ LogPruner::LogPruner(SimulatedCluster& cluster)
   });
 }
 
-void LogPruner::PruneLogs(std::vector<VolumeId> volume_ids) {
+void LogPruner::PruneLogs(std::vector<VolumeId> volume_ids, bool may_fault_follow) {
   volume_ids_ = std::move(volume_ids);
-  StreamIndexes start_indexes;
+  start_indexes_.clear();
   for (const VolumeState& volume : ReadRecords<VolumeState>(cluster_.metadata())) {
     for (const StreamRecord& stream : volume.streams) {
-      start_indexes[{volume.id, stream.id}] = stream.start_index;
+      start_indexes_[{volume.id, stream.id}] = stream.start_index;
     }
   }
-  std::map<uint64_t, StreamEnds> pruned_segments;
+  auto previous_segments = std::exchange(pruned_segments_, {});
   for (SimulatedServer& server : cluster_.servers()) {
-    if (interrupted_nodes_.contains(server.id())) continue;
     for (const std::string& name : server.storage().ListFiles()) {
       if (!name.ends_with(".log")) continue;
-      SparseContents& file = server.storage().GetContents(name);
-      for (const SegmentDescriptor& segment : ReadSealedSegments(file)) {
-        pruned_segments[segment.nonce] = PruneSegment(file, segment, start_indexes);
-      }
+      PruneLog(server.storage().GetContents(name),
+               may_fault_follow || interrupted_nodes_.contains(server.id()), previous_segments);
     }
   }
-  pruned_segments_ = std::move(pruned_segments);
 }
 
 std::vector<SegmentDescriptor> LogPruner::ReadSealedSegments(const SparseContents& file) const {
@@ -59,8 +55,8 @@ std::vector<SegmentDescriptor> LogPruner::ReadSealedSegments(const SparseContent
   return std::move(newest.segments);
 }
 
-LogPruner::StreamEnds LogPruner::ReadStreamEnds(const SparseContents& file,
-                                                const SegmentDescriptor& segment) {
+std::optional<LogPruner::StreamEnds> LogPruner::ReadStreamEnds(const SparseContents& file,
+                                                               const SegmentDescriptor& segment) {
   const std::string summary = file.Read(ToFileRange(segment.summary)).ToString();
   std::string_view remaining = summary;
   StreamIndexes end_indexes;
@@ -69,27 +65,43 @@ LogPruner::StreamEnds LogPruner::ReadStreamEnds(const SparseContents& file,
     for (const RecordDescriptor& record : group.records) end_indexes[record.key] = record.index + 1;
     remaining.remove_prefix(frame->size);
   }
-  return {end_indexes.begin(), end_indexes.end()};
+  if (!remaining.empty()) return std::nullopt;
+  return StreamEnds(end_indexes.begin(), end_indexes.end());
 }
 
-LogPruner::StreamEnds LogPruner::PruneSegment(SparseContents& file,
-                                              const SegmentDescriptor& segment,
-                                              const StreamIndexes& start_indexes) {
-  auto previous = pruned_segments_.extract(segment.nonce);
-  StreamEnds ends = previous ? std::move(previous.mapped()) : ReadStreamEnds(file, segment);
-  const size_t truncated_count = std::erase_if(ends, [&](const auto& end) {
-    const auto start = start_indexes.find(end.first);
-    return start == start_indexes.end() || start->second >= end.second;
+void LogPruner::PruneLog(SparseContents& file, bool should_keep_summaries,
+                         std::map<uint64_t, PrunedSegment>& previous_segments) {
+  std::vector<SegmentDescriptor> segments = ReadSealedSegments(file);
+  // A power cut can still tear the newest summary, and recovery then needs the trailers.
+  if (should_keep_summaries && !segments.empty()) segments.pop_back();
+  for (const SegmentDescriptor& segment : segments) {
+    if (auto previous = previous_segments.extract(segment.nonce)) {
+      pruned_segments_.insert(std::move(previous));
+    } else if (std::optional<StreamEnds> ends = ReadStreamEnds(file, segment)) {
+      pruned_segments_[segment.nonce] = {.live_streams = *std::move(ends)};
+    } else {
+      continue;
+    }
+    ByteRange range = geometry_.GetSegmentRange(segment.index);
+    if (should_keep_summaries) range.length = segment.summary.offset - range.offset;
+    PruneSegment(file, range, pruned_segments_.at(segment.nonce));
+  }
+}
+
+void LogPruner::PruneSegment(SparseContents& file, ByteRange range, PrunedSegment& segment) const {
+  const size_t truncated_count = std::erase_if(segment.live_streams, [&](const auto& end) {
+    const auto start = start_indexes_.find(end.first);
+    return start == start_indexes_.end() || start->second >= end.second;
   });
-  if (previous && truncated_count == 0) return ends;
+  if (truncated_count == 0 && range.length <= segment.pruned_size) return;
+  segment.pruned_size = range.length;
+  segment.live_streams.shrink_to_fit();
 
   std::vector<bool> has_live_record(std::ranges::max(volume_ids_) + 1);
-  for (const auto& [key, end_index] : ends) has_live_record[key.volume] = true;
-  file.RetainTags(ToFileRange(geometry_.GetSegmentRange(segment.index)), [&](uint64_t tag) -> bool {
+  for (const auto& [key, end_index] : segment.live_streams) has_live_record[key.volume] = true;
+  file.RetainTags(ToFileRange(range), [&](uint64_t tag) -> bool {
     return has_live_record[volume_ids_[tag >> kTagSuffixBits]];
   });
-  ends.shrink_to_fit();
-  return ends;
 }
 
 }  // namespace spindown

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -14,31 +15,40 @@ namespace spindown {
 // simulated logs would otherwise hold a day of truncated records.
 //
 // From sealed segments, it erases the data of each volume that has no live record there, and all
-// trailers and summaries. Only a node that restarts with live records needs those, so it skips the
-// servers that have had a fault. It can cause a failed check but never hide one.
+// trailers. It also erases the summaries of servers that have had no fault and will have none: only
+// a node that restarts with live records needs those. It can cause a failed check but never hide
+// one.
 class LogPruner {
  public:
   // `cluster` must outlive the pruner, and end no process after the pruner is destroyed.
   explicit LogPruner(SimulatedCluster& cluster);
 
-  // Requires that no fault follows. `volume_ids` is by volume index.
-  void PruneLogs(std::vector<VolumeId> volume_ids);
+  // `volume_ids` is by volume index.
+  void PruneLogs(std::vector<VolumeId> volume_ids, bool may_fault_follow);
 
  private:
   using StreamIndexes = std::map<StreamKey, uint64_t>;
   // For each stream that may have live records in a segment, the index after its last one.
   using StreamEnds = std::vector<std::pair<StreamKey, uint64_t>>;
+  struct PrunedSegment {
+    StreamEnds live_streams;
+    uint64_t pruned_size = 0;  // From the start of the segment.
+  };
 
   std::vector<SegmentDescriptor> ReadSealedSegments(const SparseContents& file) const;
-  static StreamEnds ReadStreamEnds(const SparseContents& file, const SegmentDescriptor& segment);
-  StreamEnds PruneSegment(SparseContents& file, const SegmentDescriptor& segment,
-                          const StreamIndexes& start_indexes);
+  // Returns nothing if the summary is damaged or erased.
+  static std::optional<StreamEnds> ReadStreamEnds(const SparseContents& file,
+                                                  const SegmentDescriptor& segment);
+  void PruneLog(SparseContents& file, bool should_keep_summaries,
+                std::map<uint64_t, PrunedSegment>& previous_segments);
+  void PruneSegment(SparseContents& file, ByteRange range, PrunedSegment& segment) const;
 
   SimulatedCluster& cluster_;
   std::vector<VolumeId> volume_ids_;
+  StreamIndexes start_indexes_;
   LogGeometry geometry_;
   std::set<NodeId> interrupted_nodes_;
-  std::map<uint64_t, StreamEnds> pruned_segments_;  // By nonce.
+  std::map<uint64_t, PrunedSegment> pruned_segments_;  // By nonce.
 };
 
 }  // namespace spindown

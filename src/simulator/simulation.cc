@@ -24,6 +24,8 @@ constexpr Duration kSetupDuration = 60s;
 constexpr Duration kSetupTimeout = 6h;
 constexpr Duration kStepDuration = 1s;
 constexpr Duration kLogPruningInterval = 30min;
+constexpr Duration kLargeClusterPruningInterval = 3min;
+constexpr uint32_t kLargeClusterNodeCount = 200;
 constexpr Duration kPageSharingInterval = 6h;
 // A volume counts as awake for this long after a read, whatever the policy says.
 constexpr Duration kAwakeTimeAfterRead = 10s;
@@ -188,9 +190,12 @@ class Simulation {
     for (uint32_t index = 0; index < volume_ids.size(); ++index) {
       volume_ids[index] = driver_.GetConnection(index).volume_id();
     }
-    for (Duration elapsed = kLogPruningInterval;; elapsed += kLogPruningInterval) {
-      co_await clock().SleepFor(kLogPruningInterval);
-      if (!scenario_.should_keep_logs && !HasFaultFrom(elapsed)) pruner_.PruneLogs(volume_ids);
+    const Duration interval = scenario_.node_count >= kLargeClusterNodeCount
+                                  ? kLargeClusterPruningInterval
+                                  : kLogPruningInterval;
+    for (Duration elapsed = interval;; elapsed += interval) {
+      co_await clock().SleepFor(interval);
+      if (!scenario_.should_keep_logs) pruner_.PruneLogs(volume_ids, HasFaultFrom(elapsed));
       if (elapsed % kPageSharingInterval != 0s) continue;
       for (SimulatedServer& server : cluster_.servers()) {
         server.storage().SharePages(checker_.lower_bounds());

@@ -42,6 +42,14 @@ def test_log_pruning_changes_no_result():
     assert run_simulation(*arguments) == run_simulation(*arguments, "--keep-logs")
 
 
+def test_log_pruning_before_a_power_cut_changes_no_result(tmp_path):
+    events = write_rows(
+        tmp_path / "events.csv", "2000000000,power_cut,0", "2010000000,restart_node,0"
+    )
+    arguments = (*OFFICE_HOUR, "--set", "disk.log_capacity=256M", "--events", events)
+    assert run_simulation(*arguments) == run_simulation(*arguments, "--keep-logs")
+
+
 def test_idle_always_on_cluster_draws_its_idle_power(tmp_path):
     trace = write_rows(tmp_path / "trace.csv", "1,W,0,4096,0", "1,R,0,4096,7200000000")
     report = run_simulation("--trace", trace, "--policy", "always-on")
