@@ -14,6 +14,7 @@ REGRESSION_SEEDS = (REPOSITORY_ROOT / "tests/faults/regression_seeds.txt").read_
 # Branches that are outside the fault model, or too rare for the fixed seeds to reach reliably.
 RARE_PROBES = {
     "extent_store.no_space",
+    "manager.queued_read_refused",
     "manager.range_lost",
     "manager.read_bisected",
     "manager.read_without_copy",

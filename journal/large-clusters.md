@@ -1,0 +1,91 @@
+# One cluster of 600 servers
+
+Virtual time, `sas-10k`, `adaptive`. A cluster that was created at peak load had 2 to 3% slow reads,
+built a write backlog of 74 s, and simulated at 7,000 requests/s. The morning surge had 1.3% slow
+reads. I expected one cost that is quadratic in the node count. There was one, but it explained none
+of the symptoms. All three came from the largest of 1,920 log-normal request rates: 4,000 to 9,000
+requests/s, where a whole 24-server cluster has 3,600. Printing counters by volume showed that at once.
+
+## Slow reads
+
+For quick runs I issued only the reads of the volumes above 200 reads per 90,000, which are 43% of all
+reads (seed 201, from hour 58). The target allows 360 slow reads a second in the whole cluster.
+
+Four volumes caused three quarters of the slow reads. The worst needed up to 550 home reads a second
+from one pair of disks. Spreading cannot help in time: that volume has 862 GB, and an idle disk copies
+140 GB in the surge's 15-minute ramp. Only the initial placement can.
+
+| Option | Result |
+| --- | --- |
+| Stripe both homes | Costs 5.4 points of saving, because a night reader or a stray burst spins every disk. See [power-policy.md](power-policy.md). |
+| Stripe only the second home (chosen) | Its server boots as a unit, and a reclaim turn spins most of its disks anyway. An `active` volume gets 13 disks instead of 2. |
+| Cache hot volumes on idle disks or in other nodes' memory | Not built. I estimated that two thirds of the misses of a surge are first reads. |
+
+With the second home striped, and with the scheduling and activation changes below, those volumes had
+46 slow reads a second instead of 348. Striping by itself changed the disk energy of 48 hours on 24
+servers from 19.45 to 19.29 kWh (seed 1, from hour 96, 2% load, `policy.target_percentile=50`). Its
+cost is durability: a disk shares runs with all 12 disks of its partner instead of with one.
+
+The feedback rule for second homes required one volume to cause 20% of the cluster's allowed slow
+reads. That is 72 a second at this size, so the rule hardly ever applied. One a second now suffices.
+
+### Order of client reads
+
+A separate queue model, with reads uniform over 70% of a disk. Slow reads in percent, and p99.9 in ms:
+
+| Homes, reads/s | Arrival order for up to 3 | Shortest positioning | Fewest missed deadlines, one step (chosen) | The same over all orders of up to 5 |
+| --- | --- | --- | --- | --- |
+| 1, 25 | 1.91 (30) | 1.66 (30) | 1.46 (32) | 1.43 (32) |
+| 1, 50 | 7.78 (41) | 5.70 (42) | 4.58 (51) | 4.45 (52) |
+| 2, 50 | 0.20 (21) | 0.19 (21) | 0.17 (20) | 0.18 (20) |
+| 2, 160 | 9.44 (43) | 6.00 (46) | 4.60 (56) | 4.77 (56) |
+| 2, 240 | 45.29 (95) | 24.22 (90) | 16.21 (154) | 15.94 (151) |
+
+Deadlines trade p99.9 for the percentile that the operator sets. Giving each home half of the offsets,
+to shorten seeks, gained at most 11% and lost at low rates. A second home gains far more than any order,
+so a home that spins for reclaim now also takes the reads that would queue.
+
+## A retry storm
+
+One minute at 3,400 reads/s gave a volume reads of up to 215 s for the next three minutes, at a load
+that it had served before. Misses queued for longer than the gateway's 20 s, so the disks served only
+abandoned attempts, and their blocks left the cache before the retries reached the front. The manager now
+refuses a miss that has queued for 17 s.
+
+## The write backlog
+
+| Cause | Change |
+| --- | --- |
+| The group count followed a two-minute average, so six groups took 650 MB/s for the first 40 s. | Half of a 10 s average also counts. The backlog is gone after 20 s. |
+| A volume left its group only for one whose load, including its own, was lower than that of its neighbours. Two busy volumes therefore never separated. A unit test for the first cause found this. | The rule compares the other volumes' load on both sides. |
+| A volume of seed 101 writes about 9,000 times a second in its third minute. One log pair took 7,900, or 97 MB/s. | None. Using several pairs at once changes commit order and recovery. |
+
+The last one also caused the 7,000 requests/s. Writes that overlap an unresolved one wait in the gateway,
+and each wake-up rescanned every waiting write of the range: 86% of the profile. The gateway now keeps only
+the latest write of each range.
+
+## Writes at the start of a surge
+
+All logs start 85% full, and the second homes need 70 s to boot and spin up. Writes over 30 ms in the first
+two minutes, of about 32,000, on 24 servers:
+
+| Changes | Seed 1 | Seed 2 | Seed 201 |
+| --- | --- | --- | --- |
+| None | 13,438 | 14,046 | 13,714 |
+| A: a planned drain does not re-log into logs over 70% | 11,461 | 9,255 | 14,579 |
+| B: five times the groups while logs are full; a full log is kept until it throttles; old streams stay open until the new pair spins | 5,457 | 6,982 | 8,858 |
+| A and B | 1,378 | 992 | 7,681 |
+| A, B, and no compaction into logs over 70% (dropped) | 1,477 | 844 | 6,252 |
+| A, B, and the reserve keeps its overflow until the mean fill falls (chosen) | 513 | 606 | 1,774 |
+
+B alone made the longest write worse, at 22 to 48 s: more open logs let re-logging use up the free space
+sooner. With the chosen changes it is 0.1 to 5.2 s.
+
+Later in the surge, some writes took 2 s. A node remembered a log as full from its earlier use, and asked
+again only after that interval. It now asks when the stream opens.
+
+## The quadratic cost
+
+Every change of any disk's view woke every manager, and each rescanned its runs in four loops. Each node
+also kept a status for all 7,200 disks. A node now keeps those that it uses, and wakes only their managers.
+Together they were about 6% of the profile at peak load.
