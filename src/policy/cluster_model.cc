@@ -24,6 +24,7 @@ PolicyKind GetPolicyKind(std::string_view name) {
 void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, NodeModel& node) {
   const NodeRecord& record = observed.record;
   node.id = record.id;
+  node.rack = record.rack;
   node.power_state = observed.power_state;
   node.can_power_off = !record.bmc_url.empty();
   node.is_usable = !record.is_removed && observed.power_state != NodePowerState::kFailed &&
@@ -53,7 +54,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.age += model.elapsed;
   node.has_streams = false;
   node.has_undrainable_streams = false;
-  node.continuous_size = 0;
+  node.resident_size = 0;
   node.manager_count = 0;
   node.demand = NodeDemand::kNone;
   node.is_capped = false;
@@ -75,6 +76,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
     disk.read_rate = 0;
     disk.is_read_preferred = false;
     disk.was_needed_for_homes = std::exchange(disk.is_needed_for_homes, false);
+    disk.is_log_member = false;
     disk.is_needed_for_log = false;
     disk.has_steady_volume = false;
     disk.is_copying = false;
@@ -128,6 +130,23 @@ void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
     disk.pending_age = std::max(disk.pending_age, report.pending_age);
     if (observed.report.backlog_fraction > kUrgentBacklogFraction) disk.is_backlog_urgent = true;
   }
+}
+
+// The rate is that of the class. The size is that of all classes, since one has too few samples.
+std::map<VolumeClass, WakeRisk> EstimateTypicalBursts(const ClusterModel& model) {
+  WakeStatistics total;
+  std::map<VolumeClass, WakeStatistics> class_totals;
+  for (const auto& [id, volume] : model.volumes) {
+    total += volume.history.bursts();
+    class_totals[volume.volume_class()] += volume.history.bursts();
+  }
+  std::map<VolumeClass, WakeRisk> risks;
+  for (const auto& [volume_class, bursts] : class_totals) {
+    WakeRisk& risk = risks[volume_class];
+    if (bursts.wake_count <= 0 || bursts.idle_seconds <= 0) continue;
+    risk = {bursts.wake_count / bursts.idle_seconds, total.early_read_count / total.wake_count};
+  }
+  return risks;
 }
 
 }  // namespace
@@ -188,6 +207,18 @@ void ClusterModel::Observe(const ClusterObservation& cluster) {
     ObserveDiskUse(*this, volume);
   }
   stall_budget.Observe(total);
+  typical_bursts = EstimateTypicalBursts(*this);
+}
+
+SleepCandidate ClusterModel::BuildSleepCandidate(const VolumeModel& volume) const {
+  // An awake archive also keeps its server, and thus the other disks of it, powered.
+  const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
+  return {.volume = volume.observation->record.id,
+          .is_sleeping = volume.is_within_stall_budget,
+          .saves_server = is_archive,
+          .saved_watts = is_archive ? GetStandbyNodeWatts() : 0,
+          .bursts = volume.history.EstimateBurstRisk(typical_bursts.at(volume.volume_class())),
+          .unscheduled_starts = volume.history.EstimateUnscheduledRisk()};
 }
 
 size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -64,8 +65,13 @@ struct DiskModel {
   bool is_copying = false;         // It is the source or target of a repair or migration.
   bool has_sleep_command = false;
   bool should_reclaim_eagerly = false;
-  std::optional<TimePoint> last_log_time;  // When it was last a member of a planned log pair.
+  bool is_log_member = false;  // Of a planned log pair.
+  std::optional<TimePoint> last_log_time;
 
+  void MarkLogMember(TimePoint now) {
+    is_log_member = true;
+    last_log_time = now;
+  }
   void StartTurn(TimePoint now) {
     if (!turn_start && is_usable && pending_bytes > 0) turn_start = now;
   }
@@ -73,6 +79,7 @@ struct DiskModel {
 
 struct NodeModel {
   NodeId id = 0;
+  std::string rack;
   NodePowerState power_state = NodePowerState::kFailed;
   bool is_usable = false;  // It is running, or can be powered on.
   bool can_power_off = false;
@@ -93,13 +100,15 @@ struct NodeModel {
   // Under a cap, its slot rotates among the nodes that must
   // reclaim. It stays free of logs, because full logs cannot be drained.
   bool is_rotation_slot = false;
-  double continuous_size = 0;  // The bytes that it serves of volumes read around the clock.
+  double resident_size = 0;  // The bytes that it serves of resident volumes.
   NodeDemand demand = NodeDemand::kNone;
   bool is_capped = false;               // It is in demand, but a cap keeps it off.
   bool is_power_off_deferred = false;   // See NodePlan.
   std::optional<TimePoint> wait_start;  // Since then a read or a recovery has waited for its boot.
 
   bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
+  // It joins the shed reserve, without a boot, whenever its volumes sleep.
+  bool is_standby_candidate() const { return is_permanent && !is_core; }
   bool is_running() const { return is_usable && power_state == NodePowerState::kOn; }
   bool is_planned_on() const { return is_usable && demand != NodeDemand::kNone && !is_capped; }
   bool is_available() const { return is_running() && is_planned_on(); }
@@ -145,7 +154,10 @@ struct VolumeModel {
   std::string_view reason;
   bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
   bool is_within_stall_budget = false;
-  bool is_capped = false;  // It is in demand, but a cap leaves a run without a powered home.
+  // The share of recent off-peak time in which its size did not justify its expected stalls.
+  double over_budget_share = 0;
+  bool is_resident = false;  // It is expected to stay awake around the clock.
+  bool is_capped = false;    // It is in demand, but a cap leaves a run without a powered home.
   bool should_reclaim_eagerly = false;
 
   bool is_awake() const { return power_state != VolumePowerState::kSleeping; }
@@ -185,7 +197,15 @@ struct ClusterModel {
   size_t GetShedCount(size_t powered_count) const;
   // True if fewer than half of the volumes are in use.
   bool IsMostlyIdle() const;
+  // False for nodes without a rack label.
+  bool ShareRack(NodeId first, NodeId second) const {
+    return !nodes[first].rack.empty() && nodes[first].rack == nodes[second].rack;
+  }
   bool CanHostLog(const DiskModel& disk) const;
+  double GetStandbySavingWatts() const { return profile.idle_watts - profile.standby_watts; }
+  double GetStandbyNodeWatts() const { return config.node.disk_count * profile.standby_watts; }
+  // The result lacks the watts of the volume's own disks.
+  SleepCandidate BuildSleepCandidate(const VolumeModel& volume) const;
   bool IsWithin(std::optional<TimePoint> event_time, Duration duration) const {
     return event_time && time - *event_time < duration;
   }
@@ -210,6 +230,8 @@ struct ClusterModel {
   bool cap_needs_turns = false;  // The logs would not outlast the cap without reclaim turns.
   bool should_reclaim_all = false;
   std::optional<TimePoint> last_log_pressure_time;
+  std::optional<TimePoint> last_residency_time;
+  std::map<VolumeClass, WakeRisk> typical_bursts;
   std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.
   std::map<VolumeId, VolumeModel> volumes;
   StallBudget stall_budget;

@@ -8,8 +8,10 @@ namespace {
 
 // With three core nodes, any one failure leaves a log pair.
 constexpr size_t kMinCoreCount = 3;
-// A node replaces a core node only if its continuous size is higher by this share of a disk.
+// A node replaces a core node only if its resident size is higher by this share of a disk.
 constexpr double kCoreHysteresis = 0.5;
+// Read misses and scheduled jobs take some standby nodes out of the shed reserve at any time.
+constexpr size_t kStandbyNodesPerSpare = 3;
 constexpr double kQuietDiskShare = 0.08;
 constexpr double kOverflowStartFill = 0.6;
 constexpr double kOverflowEndFill = 0.2;
@@ -27,8 +29,15 @@ void SortCoreCandidates(const ClusterModel& model, std::vector<NodeModel*>& cand
                       !model.cap || node->is_running(),
                       model.cap && node->is_serving_volumes() && prefers_homes,
                       prefers_homes ? node->has_last_homes : !node->has_homes(), node->is_permanent,
-                      node->is_running(), node->continuous_size + (node->is_core ? hysteresis : 0));
+                      node->is_running(), node->resident_size + (node->is_core ? hysteresis : 0));
   });
+}
+
+size_t CountStandbyNodes(const ClusterModel& model, size_t permanent_count) {
+  if (model.cap) return 0;
+  const size_t shed_count = model.GetShedCount(permanent_count);
+  if (model.kind != PolicyKind::kAdaptive) return shed_count;
+  return shed_count + DivideRoundingUp(shed_count, kStandbyNodesPerSpare);
 }
 
 // The core is the part of the permanently powered nodes that is needed around the clock. The
@@ -47,7 +56,8 @@ void SelectCoreNodes(ClusterModel& model) {
   }
   SortCoreCandidates(model, candidates);
   const size_t core_count = std::max(
-      kMinCoreCount, permanent_count - model.GetShedCount(model.cap ? 0 : permanent_count));
+      kMinCoreCount,
+      permanent_count - std::min(permanent_count, CountStandbyNodes(model, permanent_count)));
   for (size_t index = 0; index < candidates.size(); ++index) {
     NodeModel& node = *candidates[index];
     // Under a cap the core does not grow, so that the reserve is intact when the cap ends.

@@ -7,20 +7,22 @@ namespace {
 
 // Spreading a large volume takes hours. Until its daily peak is known, a volume that is read
 // steadily while most are idle is therefore assumed to be this much busier at that peak.
-constexpr double kUnknownPeakFactor = 3;
+constexpr double kUnknownPeakFactor = 4;
+// Each further disk of a resident volume spins all night, so its disks are loaded more heavily.
+constexpr double kResidentLoadWeight = 0.5;
 
 void AddVolumeLoad(const VolumeModel& volume, double volume_load, ClusterLoad& cluster) {
   const auto get_disk = [&](DiskId id) -> DiskLoad& { return cluster[id.node][id.index]; };
   const VolumeRecord& record = volume.observation->record;
-  const bool is_continuous = volume.history.schedule().is_continuous();
+
   for (uint32_t index = 0; index < record.runs.size(); ++index) {
     const RunPlacement& run = record.runs[index];
     const double load = volume_load * static_cast<double>(run.range.length) /
                         static_cast<double>(record.runs.back().range.end());
     DiskLoad& disk = get_disk(run.disks.front());
     disk.load += load;
-    if (is_continuous) disk.continuous_size += run.range.length;
-    disk.runs.push_back({record.id, index, &run, load, is_continuous});
+    if (volume.is_resident) disk.resident_size += run.range.length;
+    disk.runs.push_back({record.id, index, &run, load, volume.is_resident});
   }
   for (const HomeGroup& group : volume.layout.groups) {
     if (group.copy_targets.empty()) continue;
@@ -46,8 +48,11 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
     const bool is_peak_unknown =
         is_off_peak && schedule.is_continuous() && !schedule.is_day_known();
     const double peak_rate =
-        volume.history.peak_home_read_rate() * (is_peak_unknown ? kUnknownPeakFactor : 1);
-    AddVolumeLoad(volume, peak_rate / model.max_disk_read_rate, cluster);
+        std::max(volume.history.peak_home_read_rate(),
+                 is_peak_unknown ? kUnknownPeakFactor * volume.history.hourly_home_read_rate() : 0);
+    const double weight =
+        volume.is_resident && model.kind == PolicyKind::kAdaptive ? kResidentLoadWeight : 1;
+    AddVolumeLoad(volume, weight * peak_rate / model.max_disk_read_rate, cluster);
   }
   return cluster;
 }
@@ -62,12 +67,18 @@ std::optional<HomeMove> StartMove(const SpaceMap& space, const RunLoad& run, Dis
   if (!is_separate(run, target)) return std::nullopt;
   HomeMove move = {run.volume, run.index, source.id, target.id, std::string(reason)};
   if (space.GetFreeSize(target.id) < run.size()) {
+    // A burst spins up every disk of a volume, so evictions avoid adding disks to it.
+    const auto get_rank = [&](const RunLoad& other) {
+      return std::pair(
+          !std::ranges::count(source.runs, other.volume, &RunLoad::volume) && run.is_resident,
+          other.GetDensity());
+    };
     const RunLoad* evicted = nullptr;
     for (const RunLoad& other : target.runs) {
       if (!can_evict(other) || other.volume == run.volume ||
           other.size() > space.GetFreeSize(source.id) || !is_separate(other, source))
         continue;
-      if (evicted == nullptr || other.GetDensity() < evicted->GetDensity()) evicted = &other;
+      if (evicted == nullptr || get_rank(other) < get_rank(*evicted)) evicted = &other;
     }
     if (evicted == nullptr) return std::nullopt;
     move = {evicted->volume, evicted->index, target.id, source.id,

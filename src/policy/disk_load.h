@@ -13,7 +13,7 @@ struct RunLoad {
   uint32_t index = 0;
   const RunPlacement* placement = nullptr;
   double load = 0;  // Its peak five-minute read rate, as a share of what a disk sustains.
-  bool is_continuous = false;
+  bool is_resident = false;
 
   uint64_t size() const { return placement->range.length; }
   double GetDensity() const { return load / static_cast<double>(size()); }
@@ -24,7 +24,7 @@ struct DiskLoad {
   DiskId id;
   bool can_start_move = false;  // Its node is running, and it is not busy with a move or a log.
   double load = 0;
-  uint64_t continuous_size = 0;
+  uint64_t resident_size = 0;
   std::vector<RunLoad> runs;
 };
 

@@ -105,12 +105,12 @@ void MarkNeededHomeDisks(ClusterModel& model) {
 DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
   const NodeModel& node = model.nodes[disk.id.node];
   const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
-  DiskPlan plan = {.directive = {.idle_timeout = logs_on_homes && !disk.has_sleep_command
-                                                     ? kFixedIdleTimeout
-                                                     : kReleasedIdleTimeout},
-                   .is_read_preferred = disk.is_read_preferred,
-                   .should_drain_log = disk.last_log_time != model.time &&
-                                       !(node.is_planned_on() && model.CanHostLog(disk))};
+  DiskPlan plan = {
+      .directive = {.idle_timeout = logs_on_homes && !disk.has_sleep_command
+                                        ? kFixedIdleTimeout
+                                        : kReleasedIdleTimeout},
+      .is_read_preferred = disk.is_read_preferred,
+      .should_drain_log = !disk.is_log_member && !(node.is_planned_on() && model.CanHostLog(disk))};
   if (DelaysShed(model, disk)) plan.directive.idle_timeout.reset();
   const bool is_in_use = node.is_planned_on() || (node.is_power_off_deferred && disk.is_copying);
   if (!is_in_use || !disk.is_usable) return plan;

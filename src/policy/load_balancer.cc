@@ -8,17 +8,18 @@ namespace {
 
 // Spreading starts above kOverloadFraction. Moves prefer to leave a target below
 // kModerateLoadFraction.
-constexpr double kOverloadFraction = 0.9;
-constexpr double kModerateLoadFraction = 0.7;
+constexpr double kOverloadFraction = 1.1;
+constexpr double kModerateLoadFraction = 0.85;
 // Spreading must leave a target at most this share of the load that the source keeps.
 constexpr double kMaxTargetShare = 0.8;
 
-// Of the targets that stay at a moderate load, prefers the same server, which keeps it mirrored to
-// one partner, then a disk that already holds the volume, then one that spins when the run is read.
+// Of the targets that stay at a moderate load, a resident run prefers the core, and there a disk
+// that spins all night anyway. Next comes the same server, which keeps it mirrored to one partner,
+// and then a disk that already holds the volume.
 DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source, const RunLoad& run,
                               ClusterLoad& cluster) {
   DiskLoad* target = nullptr;
-  std::tuple<double, bool, bool, bool, bool, double> best_rank;
+  std::tuple<double, bool, bool, bool, bool, bool, double> best_rank;
   for (DiskLoad& disk : cluster | std::views::join) {
     const double load = disk.load + run.load;
     const bool is_remote = disk.id.node != source.id.node;
@@ -26,9 +27,11 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
         (is_remote && !model.nodes[disk.id.node].has_last_homes)) {
       continue;
     }
-    const std::tuple rank(std::max(load, kModerateLoadFraction), is_remote,
+    const std::tuple rank(std::max(load, kModerateLoadFraction),
+                          run.is_resident && !model.nodes[disk.id.node].is_core,
+                          run.is_resident && disk.resident_size == 0, is_remote,
                           std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
-                          run.is_continuous != (disk.continuous_size > 0), disk.runs.empty(), load);
+                          disk.runs.empty(), load);
     if (target != nullptr && rank >= best_rank) continue;
     target = &disk;
     best_rank = rank;
@@ -42,8 +45,8 @@ std::optional<HomeMove> ConsolidateRun(const SpaceMap& space, const RunLoad& run
     if (target == &source) break;
     if (!target->can_start_move || target->load + run.load > kModerateLoadFraction) continue;
     if (auto move = StartMove(
-            space, run, source, *target, [](const RunLoad& other) { return !other.is_continuous; },
-            "its volume is read around the clock")) {
+            space, run, source, *target, [](const RunLoad& other) { return !other.is_resident; },
+            "its volume is awake around the clock")) {
       return move;
     }
   }
@@ -77,14 +80,14 @@ void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, Cl
   for (DiskLoad& disk : cluster | std::views::join) disks.push_back(&disk);
   const auto is_core = [&](const DiskLoad* disk) { return model.nodes[disk->id.node].is_core; };
   std::ranges::stable_sort(disks, std::greater(), [&](const DiskLoad* disk) {
-    return std::pair(is_core(disk), disk->continuous_size);
+    return std::pair(is_core(disk), disk->resident_size);
   });
   const auto targets = std::span(disks).first(std::ranges::count_if(disks, is_core));
 
   for (DiskLoad* source : disks | std::views::reverse) {
     if (!source->can_start_move) continue;
     const auto run = std::ranges::find_if(source->runs, [&](const RunLoad& candidate) {
-      return candidate.is_continuous &&
+      return candidate.is_resident &&
              model.volumes.at(candidate.volume).history.schedule().is_day_known();
     });
     if (run == source->runs.end()) continue;

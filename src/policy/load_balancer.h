@@ -11,7 +11,7 @@ namespace spindown {
 void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
                         std::vector<HomeMove>& moves);
 
-// Appends moves that pack the first homes of volumes that are read around the clock onto few disks
+// Appends moves that pack the first homes of volumes that are awake around the clock onto few disks
 // of the core nodes. The other disks can then sleep, and the other nodes join the shed reserve.
 void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
                             std::vector<HomeMove>& moves);

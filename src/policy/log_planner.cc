@@ -27,6 +27,7 @@ constexpr double kEmptyNodeCost = 0.9;
 constexpr double kEmptyDiskCost = 1;
 constexpr double kSharedDiskCost = 1.75;
 constexpr double kReplacementMargin = 0.5;
+constexpr double kSharedRackCost = 10;
 constexpr double kFullLogCost = 100;
 // Among full logs, whose space can run out before a spin-up completes.
 constexpr double kFullStandbyLogCost = 3;
@@ -90,6 +91,15 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   return cost + GetFillCost(model, disk);
 }
 
+double GetNodeCost(const ClusterModel& model, const NodeModel& node,
+                   const std::vector<DiskId>& members) {
+  const auto log_count =
+      static_cast<double>(std::ranges::count_if(node.disks, &DiskModel::is_log_member));
+  const auto rack_member_count = static_cast<double>(std::ranges::count_if(
+      members, [&](DiskId member) { return model.ShareRack(member.node, node.id); }));
+  return (log_count * kReplacementMargin / 4) + (rack_member_count * kSharedRackCost);
+}
+
 // Returns the cheapest disk that is in no group, on a node that `members` do not use.
 std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members) {
   std::optional<DiskId> best;
@@ -97,15 +107,12 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
   // Placement fills nodes and their disks from the first.
   for (const NodeModel& node : std::views::reverse(model.nodes)) {
     if (!node.is_available() || std::ranges::count(members, node.id, &DiskId::node) > 0) continue;
-    const auto is_in_group = [&](const DiskModel& disk) {
-      return disk.last_log_time == model.time;
-    };
-    const auto group_count = static_cast<double>(std::ranges::count_if(node.disks, is_in_group));
+    const double node_cost = GetNodeCost(model, node, members);
     for (const DiskModel& disk : std::views::reverse(node.disks)) {
       // A disk outside the core only completes a first pair.
-      if (!disk.is_usable || is_in_group(disk) || (members.size() >= 2 && !model.CanHostLog(disk)))
+      if (!disk.is_usable || disk.is_log_member || (members.size() >= 2 && !model.CanHostLog(disk)))
         continue;
-      const double cost = GetCost(model, disk) + (group_count * kReplacementMargin / 4);
+      const double cost = GetCost(model, disk) + node_cost;
       if (cost >= best_cost) continue;
       best = disk.id;
       best_cost = cost;
@@ -135,10 +142,20 @@ void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
     const std::optional<DiskId> best = FindBestDisk(model, members);
     if (!best) break;
     members.push_back(*best);
-    model.GetDisk(*best).last_log_time = model.time;
+    model.GetDisk(*best).MarkLogMember(model.time);
   }
   // A pair is as full as its fuller member.
   std::ranges::stable_partition(members, std::not_fn(is_throttling));
+}
+
+void SeparateRacks(const ClusterModel& model, std::vector<DiskId>& disks) {
+  const auto count_shared = [&](size_t first, size_t second) {
+    return model.ShareRack(disks[first].node, disks[second].node) ? 1 : 0;
+  };
+  if (disks.size() == kGroupSize &&
+      count_shared(0, 2) + count_shared(1, 3) < count_shared(0, 1) + count_shared(2, 3)) {
+    std::swap(disks[1], disks[2]);
+  }
 }
 
 // Any one failure leaves one of the pairs intact, given at least three disks.
@@ -176,11 +193,12 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
   AssignVolumes(model);
   for (LogGroup& group : groups_) {
     std::erase_if(group.disks, [&](DiskId id) { return !IsEligible(model, id); });
-    for (const DiskId id : group.disks) model.GetDisk(id).last_log_time = model.time;
+    for (const DiskId id : group.disks) model.GetDisk(id).MarkLogMember(model.time);
   }
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
     UpdateMembers(model, group.disks);
+    SeparateRacks(model, group.disks);
     group_pairs.push_back(BuildPairs(group.disks));
   }
 

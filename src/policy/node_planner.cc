@@ -36,8 +36,8 @@ void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup
   if (!serving_disk) return;
   NodeModel& server = model.nodes[serving_disk->node];
   if (volume.is_awake()) server.RaiseDemand(NodeDemand::kServing);
-  if (volume.history.schedule().is_continuous()) {
-    server.continuous_size += group.share * static_cast<double>(volume.observation->record.size);
+  if (volume.is_resident) {
+    server.resident_size += group.share * static_cast<double>(volume.observation->record.size);
   }
   if (!group.copy_targets.empty()) server.RaiseDemand(NodeDemand::kRepair);
   if (volume.volume_class() != VolumeClass::kArchive) {

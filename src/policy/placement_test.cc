@@ -88,5 +88,33 @@ TEST_F(PlacementTest, BusyVolumeIsSpreadOverFullDisksAndMovesStop) {
   EXPECT_GE(ListDisks(busy, 0).size(), 3);
 }
 
+TEST_F(PlacementTest, IsolatedReadBurstStartsNoMove) {
+  StartCluster(4, 6);
+  read_rates_[CreateVolume(500 * kGiB)] = 1;
+  const VolumeId volume = CreateVolume(200 * kGiB);
+  RunFor(24h);
+  read_rates_[volume] = 80;
+  RunFor(4min);
+  EXPECT_EQ(ApplyMoves(), 0);
+}
+
+TEST_F(PlacementTest, VolumesOverTheStallBudgetAreConsolidatedAndMovesStop) {
+  StartCluster(8, 6);
+  read_rates_[CreateVolume(50 * kGiB)] = 13;
+  std::vector<VolumeId> idle_volumes;
+  for (int index = 0; index < 12; ++index) {
+    for (const uint64_t size : {20 * kGiB, kTiB}) idle_volumes.push_back(CreateVolume(size));
+  }
+  for (size_t index = 0; index < 96; ++index) {
+    RecordReads(idle_volumes[index % idle_volumes.size()], 20);
+    RunFor(15min);
+  }
+  const size_t initial_count = CountSpinningDisks();
+  int round_count = 0;
+  while (ApplyMoves() > 0) ASSERT_LT(++round_count, 1000);
+  RunFor(15min);
+  EXPECT_LE(CountSpinningDisks(), initial_count - 4);
+}
+
 }  // namespace
 }  // namespace spindown

@@ -67,6 +67,14 @@ class PolicyFixture : public testing::Test {
                                  [](const auto& entry) { return entry.second.should_be_powered; });
   }
 
+  size_t CountSpinningDisks() const {
+    size_t count = 0;
+    for (const auto& [id, node] : cluster_.nodes) {
+      count += std::ranges::count_if(node.disks, IsSpinning, &DiskReport::state);
+    }
+    return count;
+  }
+
   std::set<DiskId> ListDisks(VolumeId id, size_t gear) const {
     std::set<DiskId> disks;
     for (const RunPlacement& run : cluster_.volumes.at(id).record.runs)

@@ -11,6 +11,7 @@
 #include "policy/placement.h"
 #include "policy/reclaim_planner.h"
 #include "policy/reserve_planner.h"
+#include "policy/residency_planner.h"
 #include "policy/rotation_planner.h"
 #include "policy/volume_planner.h"
 
@@ -99,6 +100,7 @@ class PlanningPolicy final : public PowerPolicy {
     std::erase_if(plan_.volumes,
                   [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
 
+    ClassifyResidentVolumes(model_);
     PlanVolumeStates(model_);
     PlanNodeDemands(model_);
     PlanRotationSlots(model_);

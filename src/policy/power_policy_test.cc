@@ -165,6 +165,19 @@ TEST_F(PowerPolicyTest, AnyOneFailureLeavesOneLogPair) {
   }
 }
 
+TEST_F(PowerPolicyTest, LogPairsSpanRacks) {
+  config_.policy.name = "offload";
+  StartCluster(12, 2);
+  for (auto& [id, node] : cluster_.nodes) node.record.rack = id <= 7 ? "a" : "b";
+  const VolumeId volume = CreateVolume(kGiB);
+  RunFor(1min);
+  ASSERT_EQ(plan_.volumes.at(volume).log_pairs.size(), 2);
+  for (const auto& [first, second] : plan_.volumes.at(volume).log_pairs) {
+    EXPECT_NE(cluster_.nodes.at(first.node).record.rack,
+              cluster_.nodes.at(second.node).record.rack);
+  }
+}
+
 TEST_F(PowerPolicyTest, SleepingVolumeDoesNotLogOnItsOnlyServers) {
   StartCluster(6, 1);
   RunFor(kStep);

@@ -10,13 +10,16 @@ namespace {
 constexpr uint32_t kSteadyMinuteCount = 4;
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kHistoryTimeConstant = 168h;
+// A peak above this multiple of the hourly rate ends before a migration could relieve it.
+constexpr double kMaxPeakFactor = 2.5;
 // The weight of the population's statistics against a volume's own, in wakes.
 constexpr double kPriorWakeCount = 8;
 // The prior odds that a volume that has never been read is unused, rather than typical.
 constexpr double kUnusedOdds = 0.25;
-// Assumed for a time of day that has not been observed yet: a start every two days, discounted
-// tenfold because this risk is taken on one day only.
-constexpr Duration kUnknownStartInterval = 10 * 48h;
+// Assumed for a time of day that has not been observed yet: a start every two days. It is slower
+// than the volume's peak, and its later reads raise the allowance of its own window.
+constexpr Duration kUnknownStartInterval = 48h;
+constexpr double kUnknownStartPeakShare = 0.2;
 
 }  // namespace
 
@@ -48,7 +51,7 @@ WakeRisk ReadHistory::EstimateBurstRisk(const WakeRisk& prior) const {
 WakeRisk ReadHistory::EstimateUnscheduledRisk() const {
   if (!schedule_.is_time_known()) {
     return {1 / ToSeconds(kUnknownStartInterval),
-            learned_.peak_read_rate * ToSeconds(spin_up_time_)};
+            kUnknownStartPeakShare * learned_.peak_read_rate * ToSeconds(spin_up_time_)};
   }
   const WakeStatistics& starts = learned_.unscheduled_starts;
   if (starts.wake_count <= 0) return {};
@@ -82,9 +85,11 @@ void ReadHistory::UpdateAverages(const Sample& sample) {
   }
   read_rate_.AddSample(sample.read_count, sample.elapsed);
   home_read_rate_.AddSample(sample.home_read_count, sample.elapsed);
+  hourly_home_read_rate_.AddSample(sample.home_read_count, sample.elapsed);
   learned_.peak_read_rate = std::max(learned_.peak_read_rate * decay, read_rate_.per_second());
-  learned_.peak_home_read_rate =
-      std::max(learned_.peak_home_read_rate * decay, home_read_rate_.per_second());
+  const double sustained_rate =
+      std::min(home_read_rate_.per_second(), kMaxPeakFactor * hourly_home_read_rate_.per_second());
+  learned_.peak_home_read_rate = std::max(learned_.peak_home_read_rate * decay, sustained_rate);
 }
 
 void ReadHistory::RecordReads(const Sample& sample) {

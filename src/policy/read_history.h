@@ -53,8 +53,9 @@ class ReadHistory {
   bool is_in_use() const { return episode_ && episode_->active_minute_count > 1; }
   const WeeklySchedule& schedule() const { return schedule_; }
   const WakeStatistics& bursts() const { return learned_.bursts; }
-  // The highest five-minute rate of home reads in recent days.
+  // The highest five-minute rate of home reads in recent days, without isolated bursts.
   double peak_home_read_rate() const { return learned_.peak_home_read_rate; }
+  double hourly_home_read_rate() const { return hourly_home_read_rate_.per_second(); }
 
   // `prior` is the burst risk of a typical comparable volume.
   WakeRisk EstimateBurstRisk(const WakeRisk& prior) const;
@@ -102,6 +103,7 @@ class ReadHistory {
   std::optional<Episode> episode_;
   RateEstimator read_rate_{5min};
   RateEstimator home_read_rate_{5min};
+  RateEstimator hourly_home_read_rate_{1h};
 };
 
 }  // namespace spindown

@@ -66,8 +66,8 @@ bool StartImmediateTurns(const ClusterModel& model, bool is_cluster_urgent, Node
     if (is_urgent || (stays_powered && GetRelativeAge(model, disk) >= due_age))
       disk.StartTurn(model.time);
     if (is_urgent && disk.is_usable) disk.last_urgent_time = model.time;
-    if ((is_urgent || is_cluster_urgent) &&
-        model.IsWithin(disk.last_urgent_time, model.should_reclaim_all ? 1ns : kUrgentHoldTime)) {
+    if ((is_urgent || (is_cluster_urgent && !model.should_reclaim_all)) &&
+        model.IsWithin(disk.last_urgent_time, kUrgentHoldTime)) {
       disk.is_needed_for_homes = true;
       is_node_urgent = true;
     }

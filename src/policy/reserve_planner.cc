@@ -50,6 +50,7 @@ void FillReserve(ClusterModel& model) {
   size_t powered_count = 0;
   size_t sheddable_count = 0;
   size_t standby_count = 0;
+  size_t booting_count = 0;
   for (const NodeModel& node : model.nodes) {
     // A node that is not in demand stays powered while it drains.
     if (!node.is_planned_on() &&
@@ -59,12 +60,15 @@ void FillReserve(ClusterModel& model) {
     if (!CanShed(node)) continue;
     ++sheddable_count;
     if (node.is_permanent) ++standby_count;
+    if (!node.is_running()) ++booting_count;
   }
   // A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
   sheddable_count -= DivideRoundingUp(standby_count, 8);
   const size_t slot_count = NeedsRotationSlot(model) ? 1 : 0;
   for (NodeModel* node : ListReserveCandidates(model)) {
-    if (sheddable_count >= model.GetShedCount(powered_count) + slot_count) break;
+    // A running node is released only once its replacement has booted.
+    const size_t margin = slot_count + (node->is_running() ? booting_count : 0);
+    if (sheddable_count >= model.GetShedCount(powered_count) + margin) break;
     node->RaiseDemand(NodeDemand::kReserve);
     ++powered_count;
     ++sheddable_count;

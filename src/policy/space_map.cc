@@ -21,7 +21,6 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
                             model.config.disk.extent_size)),
       nodes_(model.nodes.size()) {
   for (const auto& [id, observed] : cluster.nodes) {
-    nodes_[id].rack = observed.record.rack;
     for (const DiskModel& disk : model.nodes[id].disks) {
       const bool accepts_homes = disk.is_usable && !disk.is_retired &&
                                  !observed.record.is_evacuating &&
@@ -51,10 +50,8 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
 }
 
 bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
-  const std::string_view rack = nodes_[node].rack;
-  return std::ranges::none_of(homes, [&](DiskId home) {
-    return home.node == node || (!rack.empty() && nodes_[home.node].rack == rack);
-  });
+  return std::ranges::none_of(
+      homes, [&](DiskId home) { return home.node == node || model_.ShareRack(home.node, node); });
 }
 
 std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request) const {

@@ -47,7 +47,6 @@ class SpaceMap {
     uint64_t GetVolumeSize(VolumeId volume) const;
   };
   struct NodeSpace {
-    std::string_view rack;
     std::vector<DiskSpace> disks;
     uint64_t used_size = 0;
     uint64_t first_gear_size = 0;

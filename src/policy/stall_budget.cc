@@ -10,12 +10,15 @@ constexpr Duration kWindowDuration = 15min;
 constexpr double kWindowSeconds = ToSeconds(kWindowDuration);
 constexpr uint64_t kMinWindowReadCount = 1000;
 constexpr size_t kRecentWindowCount = 8;
-// Of the 1% of windows that may miss the target, the share planned for stalls, and the share above
-// which feedback makes sleeping more expensive.
-constexpr double kPlannedViolationRate = 0.004;
-constexpr double kMaxViolationRate = 0.006;
-constexpr double kMinViolationCredit = -4;
-constexpr double kMaxViolationCredit = 0.5;
+constexpr double kRateNoiseFactor = 1.25;
+// 1% of the windows may miss the target. Each window earns most of that as credit, and each unit of
+// credit doubles the planned risk, so that a violation is unlikely before it has been earned.
+constexpr double kCreditPerWindow = 0.0075;
+constexpr double kViolationRateWithoutCredit = 0.003;
+constexpr double kMinViolationCredit = -2;
+constexpr double kMaxViolationCredit = 2.5;
+// Keeping a server powered costs ten times as much as keeping a disk spinning.
+constexpr double kServerRiskFactor = 10;
 // A sleeping volume keeps sleeping up to this multiple of the risk at which one may start to.
 constexpr double kHysteresis = 3;
 
@@ -79,13 +82,15 @@ void StallBudget::Observe(const Sample& sample) {
 std::vector<VolumeId> StallBudget::SelectVolumesToSleep(
     std::vector<SleepCandidate> candidates) const {
   std::ranges::stable_sort(candidates, {}, GetStallsPerJoule);
-  const double max_probability = kPlannedViolationRate * std::exp2(violation_credit_);
+  const double max_probability = kViolationRateWithoutCredit * std::exp2(violation_credit_);
   ViolationModel accepted(GetStallAllowance());
   std::vector<VolumeId> selected_volumes;
   for (const SleepCandidate& candidate : candidates) {
     ViolationModel extended = accepted;
     extended.Add(candidate);
-    if (extended.GetProbability() > max_probability / (candidate.is_sleeping ? 1 : kHysteresis))
+    const double factor = (candidate.saves_server ? kServerRiskFactor : 1) /
+                          (candidate.is_sleeping ? 1 : kHysteresis);
+    if (extended.GetProbability() > std::max(factor * max_probability, accepted.GetProbability()))
       continue;
     accepted = extended;
     selected_volumes.push_back(candidate.volume);
@@ -93,10 +98,15 @@ std::vector<VolumeId> StallBudget::SelectVolumesToSleep(
   return selected_volumes;
 }
 
-// The minimum over recent windows ignores a temporary rise of the read rate, such as a backup job.
+// The lower quartile of recent windows ignores a temporary rise of the read rate, such as a backup
+// job. The current rate replaces it after a fall that noise does not explain.
 double StallBudget::GetStallAllowance() const {
   double allowance = GetAllowedSlowRate() * kWindowSeconds;
-  for (const double recent : recent_allowances_) allowance = std::min(allowance, recent);
+  if (!recent_allowances_.empty()) {
+    std::vector<double> sorted(recent_allowances_.begin(), recent_allowances_.end());
+    std::ranges::sort(sorted);
+    allowance = std::min(kRateNoiseFactor * allowance, sorted[sorted.size() / 4]);
+  }
   return std::max({allowance, slow_share_ * kMinWindowReadCount, 1.0});
 }
 
@@ -113,7 +123,7 @@ void StallBudget::FinishWindow() {
 
   const bool is_violated_by_stalls = allowance >= 0 && stall_count > allowance;
   violation_credit_ =
-      std::clamp(violation_credit_ + kMaxViolationRate - (is_violated_by_stalls ? 1 : 0),
+      std::clamp(violation_credit_ + kCreditPerWindow - (is_violated_by_stalls ? 1 : 0),
                  kMinViolationCredit, kMaxViolationCredit);
   window_ = {};
 }

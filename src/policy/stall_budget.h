@@ -12,6 +12,7 @@ namespace spindown {
 struct SleepCandidate {
   VolumeId volume = 0;
   bool is_sleeping = false;
+  bool saves_server = false;
   double saved_watts = 0;
   WakeRisk bursts;
   WakeRisk unscheduled_starts;

@@ -39,6 +39,13 @@ TEST(StallBudgetTest, VolumeWithoutExpectedReadsSleepsWithoutBudget) {
   EXPECT_THAT(MakeBudget(0).SelectVolumesToSleep(candidates), testing::ElementsAre(99));
 }
 
+TEST(StallBudgetTest, WindowsWithinTheTargetIncreaseSleeping) {
+  StallBudget budget = MakeBudget(15);
+  const size_t initial_count = budget.SelectVolumesToSleep(MakeCandidates()).size();
+  for (Duration elapsed{}; elapsed < 48h; elapsed += 1s) budget.Observe({1s, 15});
+  EXPECT_GT(budget.SelectVolumesToSleep(MakeCandidates()).size(), initial_count);
+}
+
 TEST(StallBudgetTest, ViolatedWindowsReduceSleeping) {
   EXPECT_LT(MakeBudget(20, 1).SelectVolumesToSleep(MakeCandidates()).size(),
             MakeBudget(20).SelectVolumesToSleep(MakeCandidates()).size());

@@ -21,7 +21,7 @@ constexpr Duration kRecurringOverloadHoldTime = 1h;
 constexpr double kForecastPeakFactor = 1.5;
 // Second homes are activated when a disk exceeds this multiple of its sustainable read rate, or
 // when queueing uses this share of the cluster's allowed slow reads.
-constexpr double kOverloadFactor = 1.75;
+constexpr double kOverloadFactor = 2.5;
 constexpr double kMaxQueueingShare = 0.6;
 // The share of either limit that makes a volume one of the causes.
 constexpr double kSignificantShare = 0.2;
@@ -120,23 +120,26 @@ void VisitServingDisks(ClusterModel& model, const VolumeModel& volume, Visitor v
   }
 }
 
+// A standby node whose volumes all sleep replaces a node that is powered only for the shed reserve.
+double GetReserveWattsPerGroup(const ClusterModel& model, const NodeModel& node) {
+  if (!node.is_standby_candidate() || model.config.policy.shed_reserve_percent == 0) return 0;
+  uint32_t group_count = 0;
+  for (const DiskModel& disk : node.disks) {
+    if (disk.has_busy_volume) return 0;
+    group_count += disk.idle_group_count;
+  }
+  return model.GetStandbyNodeWatts() / group_count;
+}
+
 // A disk that spins for another reason neither saves energy nor stalls a read.
-SleepCandidate BuildCandidate(ClusterModel& model, const VolumeModel& volume,
-                              const WakeRisk& prior) {
-  const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
-  const double disk_watts = model.profile.idle_watts - model.profile.standby_watts;
-  SleepCandidate candidate = {.volume = volume.observation->record.id,
-                              .is_sleeping = volume.is_within_stall_budget,
-                              .bursts = volume.history.EstimateBurstRisk(prior),
-                              .unscheduled_starts = volume.history.EstimateUnscheduledRisk()};
-  // An awake archive also keeps its server, and thus the other disks of it, powered.
-  if (is_archive)
-    candidate.saved_watts = model.config.node.disk_count * model.profile.standby_watts;
+SleepCandidate BuildCandidate(ClusterModel& model, const VolumeModel& volume) {
+  SleepCandidate candidate = model.BuildSleepCandidate(volume);
   double exposed_share = 0;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
     if (disk.has_busy_volume) return;
+    candidate.saved_watts += GetReserveWattsPerGroup(model, model.nodes[disk.id.node]);
     exposed_share += share;
-    candidate.saved_watts += disk_watts / disk.idle_group_count;
+    candidate.saved_watts += model.GetStandbySavingWatts() / disk.idle_group_count;
   });
   if (model.profile.spin_up_time < model.config.policy.target_latency) exposed_share = 0;
   candidate.bursts.stalls_per_wake *= exposed_share;
@@ -148,36 +151,16 @@ bool IsInBurst(ClusterModel& model, const VolumeModel& volume) {
   if (!model.IsWithin(volume.last_stall_time, 2 * kBurstHoldTime)) return false;
   Duration hold_time = kBurstHoldTime;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-    const NodeModel& node = model.nodes[disk.id.node];
-    if (node.is_permanent && !node.is_core) hold_time = kReserveBurstHoldTime;
+    if (model.nodes[disk.id.node].is_standby_candidate()) hold_time = kReserveBurstHoldTime;
   });
   return model.IsWithin(volume.last_stall_time, hold_time) ||
          volume.history.idle_time() < hold_time;
 }
 
-// The rate is that of the class. The size is that of all classes, since one has too few samples.
-std::map<VolumeClass, WakeRisk> EstimateTypicalBursts(const ClusterModel& model) {
-  WakeStatistics total;
-  std::map<VolumeClass, WakeStatistics> class_totals;
-  for (const auto& [id, volume] : model.volumes) {
-    total += volume.history.bursts();
-    class_totals[volume.volume_class()] += volume.history.bursts();
-  }
-  std::map<VolumeClass, WakeRisk> risks;
-  for (const auto& [volume_class, bursts] : class_totals) {
-    if (bursts.wake_count <= 0 || bursts.idle_seconds <= 0) continue;
-    risks[volume_class] = {bursts.wake_count / bursts.idle_seconds,
-                           total.early_read_count / total.wake_count};
-  }
-  return risks;
-}
-
 void SpendStallBudget(ClusterModel& model, const std::vector<VolumeModel*>& idle_volumes) {
-  std::map<VolumeClass, WakeRisk> priors = EstimateTypicalBursts(model);
-
   std::vector<SleepCandidate> candidates;
   for (VolumeModel* volume : idle_volumes) {
-    candidates.push_back(BuildCandidate(model, *volume, priors[volume->volume_class()]));
+    candidates.push_back(BuildCandidate(model, *volume));
     volume->is_within_stall_budget = false;
     Apply({kReduced, "idle, but its expected stalls exceed the stall budget"}, *volume);
   }

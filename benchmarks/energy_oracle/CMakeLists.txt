@@ -1,0 +1,2 @@
+add_executable(energy_oracle main.cc)
+target_link_libraries(energy_oracle PRIVATE spindown_hardware spindown_workload)
