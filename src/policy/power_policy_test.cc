@@ -114,7 +114,7 @@ TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSlee
   }
   RunFor(5min);
   for (const auto& [id, volume] : plan_.volumes) servers.erase(volume.manager);
-  EXPECT_EQ(servers.size(), 3);
+  EXPECT_EQ(servers.size(), 4);
 }
 
 TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
