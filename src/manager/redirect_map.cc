@@ -12,6 +12,17 @@ constexpr size_t kMaxLeafSize = kLeafCapacity - 2;
 
 }  // namespace
 
+void RedirectMap::Prefetch(uint64_t offset) const {
+  PrefetchEntries(leaves_.upper_bound(offset)->second);
+}
+
+void RedirectMap::PrefetchEntries(const Leaf& leaf) {
+  constexpr size_t kEntriesPerCacheLine = 2;
+  for (size_t index = 0; index < leaf.size(); index += kEntriesPerCacheLine) {
+    __builtin_prefetch(&leaf[index], 0, 0);
+  }
+}
+
 void RedirectMap::EraseThrough(Version version) {
   absl::btree_map<uint64_t, Leaf> packed_leaves;
   Leaf packed;

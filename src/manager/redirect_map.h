@@ -90,8 +90,12 @@ class RedirectMap {
       }
       if (leaf->first >= range.end()) return;
       entry = (++leaf)->second.begin();
+      if (leaf->first < range.end()) PrefetchEntries(std::next(leaf)->second);
     }
   }
+
+  // Hides the memory latency of a later access at `offset`.
+  void Prefetch(uint64_t offset) const;
 
   // Erases the entries whose version is at most `version`.
   void EraseThrough(Version version);
@@ -99,6 +103,7 @@ class RedirectMap {
  private:
   using Leaf = std::vector<Redirect>;
 
+  static void PrefetchEntries(const Leaf& leaf);
   static Leaf::const_iterator FindFirstEndingAfter(const Leaf& leaf, uint64_t offset);
   // Replaces the `count` entries from `index`, which `entry` overlaps, and keeps their remainders.
   void ReplaceEntries(Leaf& leaf, size_t index, size_t count, const Redirect& entry);

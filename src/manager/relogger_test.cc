@@ -35,6 +35,18 @@ TEST_F(ReloggerTest, DrainedLogKeepsNoStream) {
   EXPECT_FALSE(HasStreamOn(3));
 }
 
+TEST_F(ReloggerTest, PlannedDrainLeavesLogSpaceForWrites) {
+  config_.disk.log_capacity = 8 * kMiB;
+  StartCluster();
+  for (uint64_t offset = 0; offset < 8 * kMiB; offset += 64 * kKiB) Write({offset, 64 * kKiB}, 'a');
+  GetView(3).should_drain_log = true;
+  world_.RunFor(1min);
+  EXPECT_GT(CountProbeHits("manager.relogged"), 0);
+  EXPECT_TRUE(HasStreamOn(3));
+  Write(kBlock, 'b');
+  EXPECT_EQ(GetDisk(1).GetState(), DiskState::kStandby);
+}
+
 TEST_F(ReloggerTest, ScatteredWritesAreReloggedInOneSweepOfTheLog) {
   constexpr uint64_t kRecordCount = 4096;
   config_.manager.write_buffer_fraction = 0;

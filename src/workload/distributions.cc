@@ -90,14 +90,17 @@ RequestSizeDistribution::RequestSizeDistribution(uint64_t mean_size) {
     (ComputeMeanSize(ComputeSizeProbabilities(middle)) < mean_size ? lower : upper) = middle;
   }
   double cumulative_probability = 0;
-  for (uint8_t exponent = 0; const double probability : ComputeSizeProbabilities(lower)) {
+  for (const double probability : ComputeSizeProbabilities(lower)) {
     cumulative_probability += probability;
-    exponents_.resize(std::llround(cumulative_probability * kSizeQuantileCount), exponent++);
+    quantile_ends_.push_back(std::llround(cumulative_probability * kSizeQuantileCount));
   }
 }
 
 uint64_t RequestSizeDistribution::DrawSize(Random& random) const {
-  return kSectorSize << exponents_[random.DrawBelow(exponents_.size())];
+  const uint64_t quantile = random.DrawBelow(kSizeQuantileCount);
+  const size_t exponent =
+      std::ranges::count_if(quantile_ends_, [&](uint16_t end) { return end <= quantile; });
+  return kSectorSize << exponent;
 }
 
 }  // namespace spindown

@@ -40,7 +40,7 @@ class RequestSizeDistribution {
   uint64_t DrawSize(Random& random) const;
 
  private:
-  std::vector<uint8_t> exponents_;  // The quantiles of log2(size / 512).
+  std::vector<uint16_t> quantile_ends_;  // Indexed by log2(size / 512).
 };
 
 }  // namespace spindown
