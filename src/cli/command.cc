@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstdio>
+#include <nlohmann/json.hpp>
 #include <optional>
 
 #include "base/text.h"
@@ -104,6 +105,9 @@ void PrintException(const std::exception& error) {
   const auto* system_error = dynamic_cast<const std::system_error*>(&error);
   if (system_error != nullptr && system_error->code() == std::errc::broken_pipe) return;
   std::fprintf(stderr, "spindown: %s\n", error.what());
+  if (dynamic_cast<const nlohmann::json::out_of_range*>(&error) != nullptr) {
+    std::fputs("The controllers may run another release than this command.\n", stderr);
+  }
 }
 
 // Rewrites `help COMMAND` as `COMMAND --help`, and returns the reverse order that CLI11 requires.

@@ -89,3 +89,29 @@ def test_status_summarizes_a_long_volume_table(start_cluster):
 def test_closed_output_pipe_is_not_reported(shared_cluster):
     command = [BINARY, "status", "--json", f"--dir={shared_cluster.directory}"]
     assert run_program("sh", "-c", '"$@" | true', "sh", *command).stderr == ""
+
+
+def test_new_and_grown_volume_never_shows_a_deleted_volume(start_cluster):
+    # The disks are too small for both volumes, so the second one reuses the extents of the first.
+    settings = {"disk.capacity": "256M", "disk.log_capacity": "128M", "node.cache_size": 0}
+    cluster = start_cluster(
+        nodes=2, disks_per_node=1, disk_profile="passthrough", settings=settings
+    )
+    offsets = range(0, 80 * MIB, MIB)
+    cluster.create_volume("deleted", "80M")
+    connection = cluster.connect("deleted")
+    for offset in offsets:
+        connection.pwrite(b"x" * 8192, offset)
+    cluster.run("volume", "wake", "deleted")
+    cluster.wait_for_volume("deleted", offloaded_bytes=0)
+    cluster.run("volume", "delete", "deleted")
+
+    cluster.create_volume("new", "40M")
+    cluster.run("volume", "resize", "new", "--size=80M")
+    connection = cluster.connect("new")
+    for offset in offsets:
+        connection.pwrite(b"y" * 512, offset)
+    cluster.run("volume", "wake", "new")
+    cluster.wait_for_volume("new", offloaded_bytes=0)
+    for offset in offsets:
+        assert connection.pread(MIB, offset) == b"y" * 512 + bytes(MIB - 512)
