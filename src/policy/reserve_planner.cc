@@ -6,6 +6,8 @@
 namespace spindown {
 namespace {
 
+constexpr Duration kRecentReadTime = 10s;
+
 constexpr Duration kMinCapEndurance = 1h;
 
 bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
@@ -18,7 +20,20 @@ bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
 
 bool CanShed(const NodeModel& node) {
   return node.can_power_off && !node.is_core && node.demand < NodeDemand::kCore &&
-         !node.has_streams && node.manager_count == 0;
+         !node.has_streams && node.manager_count == 0 && !node.has_recent_read;
+}
+
+// A read of a disk that spins for another reason does not wake its volume.
+void MarkRecentlyReadNodes(ClusterModel& model) {
+  for (NodeModel& node : model.nodes) node.has_recent_read = false;
+  for (const auto& [id, volume] : model.volumes) {
+    if (volume.is_awake() || volume.history.idle_time() >= kRecentReadTime) continue;
+    for (const HomeGroup& group : volume.layout.groups) {
+      if (const auto disk = model.FindServingDisk(group)) {
+        model.nodes[disk->node].has_recent_read = true;
+      }
+    }
+  }
 }
 
 // Prefers a node that is already powered, and then the one whose reclaim turn comes first.
@@ -78,6 +93,7 @@ void FillReserve(ClusterModel& model) {
 }  // namespace
 
 std::vector<NodeId> PlanShedReserve(ClusterModel& model) {
+  MarkRecentlyReadNodes(model);
   const PolicyConfig& policy = model.config.policy;
   if (!model.cap &&
       (IsReserveScheduled(policy, model.wall_time) ||

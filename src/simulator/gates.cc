@@ -34,7 +34,9 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
           kMaxViolatedWindowFraction * report.at("window_count").get<double>());
   require("write_p99_ms", std::less(), kMaxWriteP99Milliseconds);
   require("max_disk_cycles_per_day", std::less_equal(), kMaxDiskCyclesPerDay);
-  if (report.at("shed_reserve").at("held_fraction") < kMinReserveHeldFraction) {
+  const auto& reserve = report.at("shed_reserve");
+  if (reserve.value("held_fraction", 0.0) + reserve.value("held_by_spare_fraction", 0.0) <
+      kMinReserveHeldFraction) {
     failed_gates.emplace_back("shed_reserve");
   }
   return failed_gates;

@@ -32,15 +32,13 @@ bool HoldsNeededCopy(SimulatedCluster& cluster, NodeId node) {
 
 ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
                                std::span<const VolumeId> recently_read_volumes) {
-  const std::set<NodeId> reserve = ListClaimedReserve(cluster);
+  std::set<NodeId> reserve = ListClaimedReserve(cluster);
   const uint64_t powered_count =
       std::ranges::count_if(cluster.servers(), &SimulatedServer::IsPowered);
-  if (reserve.size() * 100 < powered_count * kRequiredReservePercent) {
-    return ReserveStatus::kTooSmall;
-  }
+  const uint64_t required_count = DivideRoundingUp(powered_count * kRequiredReservePercent, 100);
+  if (reserve.size() < required_count) return ReserveStatus::kTooSmall;
 
-  std::map<VolumeId, VolumeFootprint> volumes = ReadVolumeFootprints(cluster);
-  for (const VolumeId id : recently_read_volumes) volumes[id].is_awake = true;
+  const std::map<VolumeId, VolumeFootprint> volumes = ReadVolumeFootprints(cluster);
   const auto is_in_reserve = [&](NodeId node) { return reserve.contains(node); };
   const auto stays_powered = [&](NodeId node) {
     return cluster.GetServer(node).IsPowered() && !is_in_reserve(node);
@@ -53,7 +51,18 @@ ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
       return ReserveStatus::kHoldsLastHomes;
     }
   }
-  return ReserveStatus::kHeld;
+
+  ReserveStatus status = ReserveStatus::kHeld;
+  for (const VolumeId id : recently_read_volumes) {
+    for (const std::vector<NodeId>& nodes : volumes.at(id).home_node_sets) {
+      if (std::ranges::any_of(nodes, stays_powered)) continue;
+      const auto needed_node = std::ranges::find_if(nodes, is_in_reserve);
+      if (needed_node == nodes.end()) continue;  // An archive whose server has yet to boot.
+      reserve.erase(*needed_node);
+      status = ReserveStatus::kHeldBySpare;
+    }
+  }
+  return reserve.size() < required_count ? ReserveStatus::kHoldsLastHomes : status;
 }
 
 }  // namespace spindown

@@ -13,6 +13,7 @@ bool HoldsNeededCopy(SimulatedCluster& cluster, NodeId node);
 
 enum class ReserveStatus : uint8_t {
   kHeld,
+  kHeldBySpare,  // A read needs a server that the plan still lists, and enough others remain.
   kTooSmall,
   kNeedsDrain,      // A server of the reserve has a manager or live log records.
   kHoldsLastHomes,  // An awake volume needs a server of the reserve.
@@ -24,7 +25,8 @@ ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
                                std::span<const VolumeId> recently_read_volumes);
 
 constexpr auto GetEnumNames(ReserveStatus /*tag*/) {
-  return std::to_array<std::string_view>({"held", "too_small", "needs_drain", "holds_last_homes"});
+  return std::to_array<std::string_view>(
+      {"held", "held_by_spare", "too_small", "needs_drain", "holds_last_homes"});
 }
 
 }  // namespace spindown
