@@ -51,6 +51,11 @@ done
 echo "Installing ${missing_packages[*]}" >&2
 # An unreachable third-party repository fails the update but does not prevent the installation.
 run_as_root apt-get update --quiet || echo "apt-get update failed; using the existing index." >&2
+if ! apt-cache show clang-22 >/dev/null 2>&1; then
+  echo "clang-22 is not available. Add Debian's security repository to /etc/apt/sources.list:" >&2
+  echo "deb http://deb.debian.org/debian-security bookworm-security main" >&2
+  exit 1
+fi
 run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --quiet \
   --no-install-recommends --option DPkg::Lock::Timeout=600 "${missing_packages[@]}"
 for package in "${!package_services[@]}"; do
