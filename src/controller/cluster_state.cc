@@ -10,7 +10,7 @@ namespace {
 
 bool HaveEqualHomes(const RunState& left, const RunState& right) {
   const auto get_identity = [](const HomeRecord& home) {
-    return std::pair(home.id, home.is_readable);
+    return std::tuple(home.id, home.is_readable, home.is_damaged);
   };
   return std::ranges::equal(left.homes, right.homes, {}, get_identity, get_identity);
 }

@@ -54,6 +54,24 @@ bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report,
          home_disk->verified_boot_id < cluster.nodes().at(disk.node).record().unplanned_boot_id;
 }
 
+bool IsLost(const ClusterState& cluster, DiskId disk) {
+  const NodeEntry& node = cluster.nodes().at(disk.node);
+  return node.record().is_removed || node.power_state() == NodePowerState::kFailed ||
+         cluster.GetDiskState(disk) == DiskState::kFailed;
+}
+
+uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& stream) {
+  uint32_t count = 0;
+  for (size_t member = 0; member < stream.disks.size(); ++member) {
+    const auto node = cluster.nodes().find(stream.disks[member].node);
+    if (node != cluster.nodes().end() && !IsLost(cluster, stream.disks[member]) &&
+        stream.verified_boot_ids[member] >= node->second.record().boot_id) {
+      ++count;
+    }
+  }
+  return stream.is_damaged ? std::min(count, 1U) : count;
+}
+
 bool HasConverged(const RunState& actual, const RunPlacement& desired) {
   return actual.homes.size() == desired.disks.size() &&
          std::ranges::all_of(actual.homes, [&](const HomeRecord& home) {
@@ -64,10 +82,7 @@ bool HasConverged(const RunState& actual, const RunPlacement& desired) {
 }  // namespace
 
 bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
-  const NodeEntry& node = cluster.nodes().at(home.disk.node);
-  return home.is_readable && !node.record().is_removed &&
-         node.power_state() != NodePowerState::kFailed &&
-         cluster.GetDiskState(home.disk) != DiskState::kFailed;
+  return home.is_readable && !IsLost(cluster, home.disk);
 }
 
 bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
@@ -99,7 +114,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     uint32_t intact_count = 0;
     for (const HomeRecord& home : state.runs[index].homes) {
       status.home_disks.insert(home.disk);
-      if (IsIntact(context.cluster, home) &&
+      if (IsIntact(context.cluster, home) && !home.is_damaged &&
           !AwaitsVerification(context.cluster, report, home.disk)) {
         ++intact_count;
       }
@@ -107,8 +122,13 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
-  if (report.log_copy_count < 2)
-    status.redundancy = std::min(status.redundancy, report.log_copy_count);
+  for (const StreamCopies& stream : report.stream_copies) {
+    // Two members are all the copies of a logged write, also with three replicas.
+    const uint32_t intact_count = CountIntactMembers(context.cluster, stream);
+    if (intact_count < stream.disks.size())
+      status.redundancy = std::min(status.redundancy, intact_count);
+  }
+  if (!report.lost_streams.empty()) status.redundancy = 0;
   status.logger_nodes = FindLoggerNodes(context.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;

@@ -24,16 +24,35 @@ Future<Result<>> ChecksummedDevice::Discard(ByteRange range, IoPriority priority
   return promise.GetFuture();
 }
 
+Task<Result<ByteRanges>> ChecksummedDevice::FindDamage(ByteRange range, IoPriority priority) {
+  const Result<CheckedData> read = co_await ReadWithChecksums({&range, 1}, priority);
+  if (!read) co_return ForwardError(read);
+  ByteRanges damaged_ranges;
+  for (size_t index = 0; index < read->actual.size(); ++index) {
+    if (read->actual[index] == read->expected[index]) continue;
+    const uint64_t offset = range.offset + (index * kSectorSize);
+    if (damaged_ranges.empty() || damaged_ranges.back().end() != offset) {
+      damaged_ranges.push_back({.offset = offset});
+    }
+    damaged_ranges.back().length += kSectorSize;
+  }
+  co_return damaged_ranges;
+}
+
 Task<> ChecksummedDevice::RunRead(ByteRanges ranges, IoPriority priority,
                                   Promise<Result<Payload>> promise) {
-  Result<Payload> data = co_await ReadAndVerify(ranges, priority);
-  if (HasError(data, ErrorCode::kCorrupt)) {
+  Result<CheckedData> read = co_await ReadWithChecksums(ranges, priority);
+  if (read && read->actual != read->expected) {
     // A concurrent write may have changed either the sectors or their checksums first.
     while (IsBeingModified(ranges)) co_await modification_ended_.Wait();
-    data = co_await ReadAndVerify(ranges, priority);
-    if (HasError(data, ErrorCode::kCorrupt)) probes_.RecordHit("extent_store.checksum_mismatch");
+    read = co_await ReadWithChecksums(ranges, priority);
   }
-  promise.SetValue(std::move(data));
+  if (!read) co_return promise.SetValue(ForwardError(read));
+  if (read->actual == read->expected) co_return promise.SetValue(std::move(read->data));
+  probes_.RecordHit("extent_store.checksum_mismatch");
+  promise.SetValue(MakeError(ErrorCode::kCorrupt,
+                             "checksum mismatch in a read of {} bytes from offset={}",
+                             read->data.size(), ranges.front().offset));
 }
 
 Task<> ChecksummedDevice::RunWrite(std::vector<WritePiece> pieces, IoPriority priority,
@@ -55,19 +74,17 @@ Task<> ChecksummedDevice::RunDiscard(ByteRange range, IoPriority priority,
                                               tree_.ClearChecksums(range)));
 }
 
-Task<Result<Payload>> ChecksummedDevice::ReadAndVerify(std::span<const ByteRange> ranges,
-                                                       IoPriority priority) {
+Task<Result<ChecksummedDevice::CheckedData>> ChecksummedDevice::ReadWithChecksums(
+    std::span<const ByteRange> ranges, IoPriority priority) {
   const Future<Result<Payload>> read = device_.Read(ranges, priority);
-  const Result<SectorChecksums> expected = co_await tree_.GetChecksums(ranges);
+  Result<SectorChecksums> expected = co_await tree_.GetChecksums(ranges);
   if (!expected) co_return ForwardError(expected);
   Result<Payload> data = co_await read;
-  if (!data) co_return data;
-  SectorChecksums actual;
-  actual.reserve(expected->size());
-  AppendSectorChecksums(*data, actual);
-  if (actual == *expected) co_return data;
-  co_return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a read of {} bytes from offset={}",
-                      data->size(), ranges.front().offset);
+  if (!data) co_return ForwardError(data);
+  CheckedData checked{*std::move(data), *std::move(expected)};
+  checked.actual.reserve(checked.expected.size());
+  AppendSectorChecksums(checked.data, checked.actual);
+  co_return checked;
 }
 
 Task<Result<>> ChecksummedDevice::AwaitModification(std::span<const ByteRange> ranges,

@@ -22,7 +22,17 @@ class ChecksummedDevice final : public BlockDevice {
   Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) override;
   Future<Result<>> Discard(ByteRange range, IoPriority priority) override;
 
+  // Returns the parts of `range` for which Read fails. They can include those of a concurrent
+  // write.
+  Task<Result<ByteRanges>> FindDamage(ByteRange range, IoPriority priority);
+
  private:
+  struct CheckedData {
+    Payload data;
+    SectorChecksums expected;
+    SectorChecksums actual;
+  };
+
   // A write or a discard in progress.
   struct Modification : boost::intrusive::list_base_hook<
                             boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -32,7 +42,8 @@ class ChecksummedDevice final : public BlockDevice {
   Task<> RunRead(ByteRanges ranges, IoPriority priority, Promise<Result<Payload>> promise);
   Task<> RunWrite(std::vector<WritePiece> pieces, IoPriority priority, Promise<Result<>> promise);
   Task<> RunDiscard(ByteRange range, IoPriority priority, Promise<Result<>> promise);
-  Task<Result<Payload>> ReadAndVerify(std::span<const ByteRange> ranges, IoPriority priority);
+  Task<Result<CheckedData>> ReadWithChecksums(std::span<const ByteRange> ranges,
+                                              IoPriority priority);
   Task<Result<>> AwaitModification(std::span<const ByteRange> ranges,
                                    Future<Result<>> device_operation, Task<Result<>> tree_update);
   bool IsBeingModified(std::span<const ByteRange> ranges) const;

@@ -32,6 +32,12 @@ Result<> ValidateRanges(const Elements& elements, ByteRange run) {
   return {};
 }
 
+Result<> ValidateReadSize(uint64_t size) {
+  if (size <= kMaxMessageSize) return {};
+  return MakeError(ErrorCode::kLimitExceeded, "a read of {} bytes exceeds the limit of {}", size,
+                   kMaxMessageSize);
+}
+
 // Awaits a device `write` within the volume range `range`, which delays reads of higher epochs.
 Task<Result<>> TrackWrite(Home& home, Epoch epoch, ByteRange range, Future<Result<>> write) {
   home.active_write_epoch = epoch;
@@ -56,6 +62,8 @@ class DiskExtentStore final : public ExtentStore {
     }
     options.server.RegisterTask<ReadHomeRequest>(
         requests_, [this](ReadHomeRequest request) { return ReadHome(std::move(request)); });
+    options.server.RegisterTask<FindHomeDamageRequest>(
+        requests_, [this](FindHomeDamageRequest request) { return FindDamage(request); });
     options.server.RegisterTask<WriteHomeRequest>(
         requests_, [this](WriteHomeRequest request) { return WriteHome(std::move(request)); });
   }
@@ -156,10 +164,7 @@ class DiskExtentStore final : public ExtentStore {
       home.MapRange(range, [&](ByteRange part) { device_ranges.push_back(part); });
       size += range.length;
     }
-    if (size > kMaxMessageSize) {
-      co_return MakeError(ErrorCode::kLimitExceeded, "a read of {} bytes exceeds the limit of {}",
-                          size, kMaxMessageSize);
-    }
+    if (const Result<> valid = ValidateReadSize(size); !valid) co_return ForwardError(valid);
     // A reserved home is read too, because a preallocated volume must pay the disk's delays.
     const bool is_reserved = home.stage == Home::Stage::kReserved;
     BlockDevice& device = is_reserved ? disk.raw_device() : disk.device();
@@ -167,6 +172,23 @@ class DiskExtentStore final : public ExtentStore {
     if (home.is_dropped) co_return MakeDroppedError(home);
     if (!data) co_return ForwardError(data);
     co_return is_reserved ? MakeZeroResponse(request) : DataResponse{*std::move(data)};
+  }
+
+  Task<Result<FindHomeDamageResponse>> FindDamage(FindHomeDamageRequest request) {
+    Result<> status = ValidateReference(request.home);
+    if (status) status = ValidateRanges(std::span(&request.range, 1), request.home.run);
+    if (status) status = ValidateReadSize(request.range.length);
+    if (!status) co_return ForwardError(status);
+    HomeDisk& disk = *disks_[request.home.disk_index];
+    status = co_await MountAndAdmit(disk, request.header);
+    if (!status) co_return ForwardError(status);
+    const Result<HomePtr> home = disk.OpenHome(request.header.volume, request.home);
+    if (!home) co_return ForwardError(home);
+    Result<std::vector<ByteRange>> ranges =
+        co_await disk.FindDamage(**home, request.range, request.priority);
+    if ((*home)->is_dropped) co_return MakeDroppedError(**home);
+    if (!ranges) co_return ForwardError(ranges);
+    co_return FindHomeDamageResponse{*std::move(ranges)};
   }
 
   static std::unexpected<Error> MakeDroppedError(const Home& home) {

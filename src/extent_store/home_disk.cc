@@ -69,6 +69,24 @@ Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
   co_return {};
 }
 
+Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const Home& home, ByteRange range,
+                                                          IoPriority priority) {
+  std::vector<ByteRange> damaged_ranges;
+  if (!checksummed_device_ || home.stage == Home::Stage::kReserved) co_return damaged_ranges;
+  ByteRanges parts;
+  home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });
+  uint64_t volume_offset = range.offset;
+  for (const ByteRange part : parts) {
+    const Result<ByteRanges> found = co_await checksummed_device_->FindDamage(part, priority);
+    if (!found) co_return ForwardError(found);
+    for (const auto [offset, length] : *found) {
+      damaged_ranges.push_back({volume_offset + (offset - part.offset), length});
+    }
+    volume_offset += part.length;
+  }
+  co_return damaged_ranges;
+}
+
 Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
   if (home.stage == Home::Stage::kStored && watermark <= home.durable_watermark &&
       !checksummed_device_) {

@@ -75,6 +75,9 @@ class HomeDisk {
   Result<HomePtr> OpenHome(VolumeId volume, const HomeReference& reference);
   // Erases the previous contents of a reserved home's fragments.
   Task<Result<>> ZeroHome(Home& home, IoPriority priority);
+  // Returns the parts of the volume range `range` that fail their checksum.
+  Task<Result<std::vector<ByteRange>>> FindDamage(const Home& home, ByteRange range,
+                                                  IoPriority priority);
   // Durably records a zeroed `home`, with at least `watermark`, and the checksums of all completed
   // writes.
   Task<Result<>> StoreHome(Home& home, Version watermark);

@@ -25,6 +25,8 @@ struct HomeEntry {
 // copies, so a torn or damaged copy yields the previous list.
 class HomeTable {
  public:
+  static constexpr EnvelopeFormat kFormat{.magic = "SPINHOME", .version = 2};
+
   struct Contents {
     std::vector<HomeEntry> entries;
     ChecksumTree::Roots checksum_roots;
@@ -44,7 +46,7 @@ class HomeTable {
 
  private:
   struct Copy {
-    static constexpr EnvelopeFormat kFormat{.magic = "SPINHOME", .version = 2};
+    static constexpr EnvelopeFormat kFormat = HomeTable::kFormat;
 
     uint64_t generation = 0;
     Contents contents;

@@ -11,6 +11,7 @@ std::string FindRunObstacle(const ClusterObservation& cluster, const RunState& r
   for (const HomeRecord& home : run.homes) {
     const NodeObservation& node = cluster.nodes.at(home.disk.node);
     if (!home.is_readable) return fmt::format("home {} is not readable", home.id);
+    if (home.is_damaged) return fmt::format("home {} is damaged", home.id);
     if (node.record.is_removed || node.disks.at(home.disk.index).state == DiskState::kFailed) {
       return fmt::format("home {} is on a lost disk", home.id);
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/volume_status.h"
+
 namespace spindown::fault_simulation {
 namespace {
 
@@ -21,6 +23,20 @@ std::vector<ByteRange> DrawFileParts(Random& random, const std::vector<ByteRange
     }
   }
   return blocks;
+}
+
+// True if `node` has rejoined after its boot `damaged_boot_id`, and no volume lacks a copy.
+bool ReportsAllCopies(const Leader* leader, NodeId node, BootId damaged_boot_id) {
+  if (leader == nullptr) return false;
+  const ClusterState& cluster = leader->context().cluster;
+  const auto entry = cluster.nodes().find(node);
+  if (entry == cluster.nodes().end() || entry->second.heartbeat_boot_id <= damaged_boot_id)
+    return false;
+  return std::ranges::all_of(cluster.volumes(), [&](const auto& volume) {
+    const VolumeStatus status = GetVolumeStatus(leader->context(), volume.second);
+    return status.condition != VolumeCondition::kRecovering &&
+           status.redundancy == volume.second.record().replica_count;
+  });
 }
 
 }  // namespace
@@ -51,6 +67,7 @@ FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workloa
       {"fault.roll_back_disks", &FaultInjector::RollBackDisks},
       {"fault.roll_back_sectors", &FaultInjector::RollBackSectors},
       {"fault.erase_disks", &FaultInjector::EraseDisks},
+      {"fault.erase_machines_in_turn", &FaultInjector::EraseMachinesInTurn},
       {"fault.insert_foreign_disk", &FaultInjector::InsertForeignDisk},
       {"fault.fail_disk", &FaultInjector::FailDisk},
       {"fault.fail_host_storage", &FaultInjector::FailHostStorage},
@@ -121,6 +138,7 @@ std::string FaultInjector::DrawAddress() {
 }
 
 SimulatedServer& FaultInjector::GetDamagedServer() {
+  ++damage_count_;
   if (context_.damaged_node == 0) context_.damaged_node = context_.DrawServer().id();
   spdlog::info("the damaged machine is {}", FormatNodeName(context_.damaged_node));
   return cluster_.GetServer(context_.damaged_node);
@@ -348,6 +366,23 @@ Task<> FaultInjector::EraseDisks() {
     }
   });
   co_return;
+}
+
+// The fault model lets another machine follow as soon as `status` shows all copies again.
+Task<> FaultInjector::EraseMachinesInTurn() {
+  while (context_.damaged_node == 0) {
+    const NodeId node = GetDamagedServer().id();
+    co_await EraseDisks();
+    const uint64_t damage_count = damage_count_;
+    const BootId boot_id = context_.GetMetadata<NodeRecord>(node).boot_id;
+    do {
+      co_await context_.clock.SleepFor(100ms);
+      // The damage of another fault can be latent, or still to come.
+      if (is_stopped_ || damage_count_ != damage_count) co_return;
+    } while (!ReportsAllCopies(cluster_.FindLeader(), node, boot_id));
+    context_.world.probes().RecordHit("fault.damaged_machine_recovered");
+    context_.damaged_node = 0;
+  }
 }
 
 Task<> FaultInjector::InsertForeignDisk() {

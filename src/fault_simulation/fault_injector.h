@@ -53,6 +53,7 @@ class FaultInjector {
   Task<> RollBackDisks();
   Task<> RollBackSectors();
   Task<> EraseDisks();
+  Task<> EraseMachinesInTurn();
   Task<> InsertForeignDisk();
   Task<> FailDisk();
   Task<> FailHostStorage();
@@ -66,6 +67,7 @@ class FaultInjector {
   std::vector<FaultType> fault_types_;  // Each as often as its weight.
   bool is_stopped_ = false;
   bool has_mains_power_ = true;
+  uint64_t damage_count_ = 0;  // Calls of GetDamagedServer.
   WaitQueue stopped_;
   TaskScope faults_;
   TaskScope schedule_;

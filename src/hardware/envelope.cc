@@ -35,6 +35,14 @@ uint32_t ComputeChecksum(std::string_view body, uint32_t version) {
 
 }  // namespace
 
+std::unexpected<Error> MakeVersionError(std::string_view subject, uint32_t actual,
+                                        uint32_t supported) {
+  return MakeError(ErrorCode::kUnsupportedVersion,
+                   "{} has format version {}, but this release supports version {}; {}", subject,
+                   actual, supported,
+                   actual > supported ? "upgrade spindown" : "use the release that wrote it");
+}
+
 Payload EnvelopeFormat::Wrap(std::string_view body) const {
   Header header{.version = version,
                 .body_size = static_cast<uint32_t>(body.size()),
@@ -63,10 +71,7 @@ Result<std::string> EnvelopeFormat::Unwrap(const Payload& stored) const {
     return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a {} structure", magic);
   }
   if (header.version != version) {
-    return MakeError(ErrorCode::kUnsupportedVersion,
-                     "{} has format version {}, but this release supports version {}; upgrade "
-                     "spindown",
-                     magic, header.version.value(), version);
+    return MakeVersionError(magic, header.version, version);
   }
   return body;
 }

@@ -10,6 +10,10 @@
 
 namespace spindown {
 
+// `subject` has the format version `actual`, and this release reads only `supported`.
+std::unexpected<Error> MakeVersionError(std::string_view subject, uint32_t actual,
+                                        uint32_t supported);
+
 // Frames a stored structure with a magic number, a format version, its size and a checksum of the
 // whole, which exposes a write that completed for only some sectors; see docs/formats/disk.md.
 struct EnvelopeFormat {

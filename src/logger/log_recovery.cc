@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "hardware/envelope.h"
+
 namespace spindown {
 namespace {
 
@@ -179,10 +181,7 @@ class LogRecovery {
     Decoder decoder(body);
     SegmentTable table = decoder.Read<SegmentTable>();
     if (table.format_version != kLogFormatVersion) {
-      return MakeError(ErrorCode::kUnsupportedVersion,
-                       "the log has format version {}, but this release reads version {}; upgrade "
-                       "spindown",
-                       table.format_version, kLogFormatVersion);
+      return MakeVersionError("the log", table.format_version, kLogFormatVersion);
     }
     if (const Result<> finished = decoder.Finish(); !finished) return ForwardError(finished);
     if (table.capacity != device_.GetSize()) {

@@ -144,6 +144,24 @@ TEST_F(HomeReconcilerTest, HomesOfAnAppendedRunAreReadableWithoutACopy) {
   EXPECT_EQ(CountProbeHits("manager.home_copied"), 0);
 }
 
+TEST_F(HomeReconcilerTest, OneDamagedSectorStartsAScanThatSurvivesAFailover) {
+  const auto is_damaged = [&] { return GetStoredState().runs[0].homes[0].is_damaged; };
+  CorruptSector(1, 'a', 20);
+  CorruptSector(1, 'a');
+  GetView(1).is_read_preferred = true;
+  world_.RunFor(1s);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  ASSERT_TRUE(WaitUntil(is_damaged));
+
+  FailOver();
+  GetView(1).reclaim_mode = ReclaimMode::kLazy;
+  ASSERT_TRUE(WaitUntil([&] { return !is_damaged(); }));
+  KillNode(2);
+  for (uint64_t offset = 0; offset < kRunSize; offset += 2 * kMiB) {
+    EXPECT_EQ(Read({offset, 4 * kKiB}), "aaaaaaaa");
+  }
+}
+
 TEST_F(HomeReconcilerTest, ScrubRepairsOnlyDisksThatAreKeptSpinning) {
   CorruptSector(2, 'a');
   GetView(2).reclaim_mode = ReclaimMode::kLazy;

@@ -39,20 +39,13 @@ HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority
 }
 
 Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) {
-  const ReadHomeRequest request{.home = reference_, .priority = priority_, .ranges = {range}};
+  const FindHomeDamageRequest request{.home = reference_, .priority = priority_, .range = range};
   const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
-  if (response) co_return {};
-  if (!HasError(response, ErrorCode::kCorrupt)) {
+  if (!response) {
     volume_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
   }
-  if (range.length == kSectorSize) {
-    batch.AddRange(range);
-    co_return {};
-  }
-  for (const ByteRange half : SplitInHalves(range)) {
-    if (const Result<> added = co_await AddDamagedSectors(half, batch); !added) co_return added;
-  }
+  for (const ByteRange damaged : response->damaged_ranges) batch.AddRange(damaged);
   co_return {};
 }
 

@@ -51,7 +51,7 @@ class HomeWriter {
   // A home with a writer is never dropped.
   Home& GetHome() const { return *run_.FindHome(home_id_); }
 
-  // Adds the sectors of `range` that fail their checksum in the home to `batch`, by bisection.
+  // Adds the sectors of `range` that fail their checksum in the home to `batch`.
   Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
 
   // Completes when `batch` is sent. After a failure, no other call is allowed.

@@ -34,7 +34,7 @@ class LogLossTest : public ManagerFixture {
   void ExpectLoss() {
     EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
     EXPECT_THAT(GetReport().blocked_reason, HasSubstr("volume accept-loss"));
-    EXPECT_EQ(GetReport().log_copy_count, 0);
+    EXPECT_FALSE(GetReport().lost_streams.empty());
   }
   void AcceptLoss() {
     ExpectLoss();

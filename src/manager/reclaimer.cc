@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "manager/byte_ranges.h"
+#include "manager/home_repair.h"
 
 namespace spindown::manager {
 namespace {
@@ -17,11 +18,6 @@ constexpr Duration kEagerBatchAge = 1s;
 constexpr Duration kMaxEagerBatchAge = 10s;
 constexpr int kMinEagerPassCount = 8;
 constexpr Duration kLargeBacklogBatchAge = 30s;
-
-bool IsRepairDue(const Home& home) {
-  return !home.damaged_ranges.empty() &&
-         (home.status->IsSpinning() || home.status->AllowsBackgroundIo());
-}
 
 }  // namespace
 
@@ -103,7 +99,8 @@ bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
 
 bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
   return home.is_readable && !home.has_writer && home.status->IsAvailable() &&
-         (IsPassDue(run, home) || IsRepairDue(home)) && volume_.clock.GetTime() >= home.retry_time;
+         (IsPassDue(run, home) || IsRepairDue(home) || IsScanDue(run, home)) &&
+         volume_.clock.GetTime() >= home.retry_time;
 }
 
 Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount worker_count) {
@@ -125,8 +122,14 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
   const bool is_urgent = home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
   HomeWriter writer(volume_, run, home,
                     is_urgent ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
-  const Result<> result =
-      co_await (IsRepairDue(home) ? RepairDamage(writer) : RunPass(run, writer));
+  Result<> result;
+  if (IsRepairDue(home)) {
+    result = co_await RepairReportedRange(volume_, writer);
+  } else if (IsPassDue(run, home)) {
+    result = co_await RunPass(run, writer);
+  }
+  if (result && IsScanDue(run, writer.GetHome()))
+    result = co_await ScanNextRange(volume_, run, writer);
   if (result) {
     CommitProgress(*writer.GetHome().status);
   } else {
@@ -173,20 +176,6 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   run.CompletePass(writer.GetHome());
   volume_.relog_requested.Notify();
   co_return {};
-}
-
-// Damage that this fails to repair is reported again by the next read or scrub of it.
-Task<Result<>> Reclaimer::RepairDamage(HomeWriter& writer) {
-  const ByteRange range = writer.GetHome().damaged_ranges.back();
-  std::erase_if(writer.GetHome().damaged_ranges,
-                [&](ByteRange other) { return range.Contains(other); });
-  // A power cut can tear what is rewritten, and no log covers it, so intact sectors are left alone.
-  HomeBatch batch(volume_.host.background_batch_size);
-  const Result<> searched = co_await writer.AddDamagedSectors(range, batch);
-  if (!searched || batch.IsEmpty()) co_return searched;
-  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), {});
-  if (written) volume_.RecordProbe("manager.home_repaired");
-  co_return written;
 }
 
 }  // namespace spindown::manager

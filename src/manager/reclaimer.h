@@ -34,7 +34,6 @@ class Reclaimer {
   Task<> UpdateHome(Run& run, Home& home);
   void CommitProgress(const DiskStatus& disk);
   Task<Result<>> RunPass(Run& run, HomeWriter& writer);
-  Task<Result<>> RepairDamage(HomeWriter& writer);
 
   Volume& volume_;
   StateCommitter& committer_;

@@ -182,21 +182,6 @@ TEST_F(RecoveryTest, TailLargerThanAllFreeLogSpaceIsRecovered) {
             std::string(kRecordCount * kRecordSize / kSectorSize, 'a'));
 }
 
-TEST_F(RecoveryTest, StreamCountsAsOneCopyUntilItsRestartedMemberIsVerified) {
-  StartCluster();
-  Write(kBlock, 'a');
-  EXPECT_EQ(GetReport().log_copy_count, 2);
-  KillNode(3, NodePowerState::kOn);
-  GetStorage(3).EraseAllFiles();
-  StartNode(3);
-  world_.RunFor(1s);
-  EXPECT_EQ(GetReport().log_copy_count, 1);
-  ASSERT_TRUE(WaitUntil([&] { return GetReport().log_copy_count == 2; }));
-  RemoveNode(4);
-  FailOver();
-  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
-}
-
 TEST_F(RecoveryTest, ReclaimedRecordDoesNotHideItsTruncatedSuccessor) {
   record_.runs[1].disks = {{1, 0}, {7, 0}};
   StartCluster();

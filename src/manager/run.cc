@@ -53,6 +53,7 @@ void Run::MakeUnreadable(Home& home, TimePoint model_time) {
   home.pending_since = model_time;
   home.copied_size = 0;
   home.damaged_ranges.clear();
+  home.is_damaged = false;
 }
 
 void Run::RemoveHome(HomeId id) {

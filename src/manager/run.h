@@ -34,6 +34,7 @@ struct Home : HomeRecord {
   TimePoint retry_time;  // Of reclaim or repair after a failure.
   uint64_t copied_size = 0;
   std::vector<ByteRange> damaged_ranges;  // Failed their checksum and await repair.
+  uint64_t scanned_size = 0;  // While is_damaged: the prefix of the run that has been repaired.
 };
 
 // The sum of the redirect maps of a volume.

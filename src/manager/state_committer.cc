@@ -18,7 +18,7 @@ constexpr ByteRange kAllOffsets{0, uint64_t{1} << 62U};
 
 bool IsSameHome(const HomeRecord& left, const HomeRecord& right) {
   return left.id == right.id && left.is_readable == right.is_readable &&
-         left.is_leaving == right.is_leaving;
+         left.is_leaving == right.is_leaving && left.is_damaged == right.is_damaged;
 }
 
 bool HasSameLayout(const VolumeState& first, const VolumeState& second) {

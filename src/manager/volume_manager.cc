@@ -15,7 +15,7 @@ VolumeManager::VolumeManager(HostContext& host, VolumeDirective directive, Chang
 }
 
 VolumeReport VolumeManager::BuildReport() const {
-  VolumeReport report = BuildVolumeReport(volume_);
+  VolumeReport report = BuildVolumeReport(volume_, committer_.stored_state());
   report.layout_revision = committer_.layout_revision();
   return report;
 }

@@ -41,27 +41,27 @@ void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeRep
   GetHomeDisk(report, disk).copy_bytes += GetWorkSize(remaining_size);
 }
 
-uint32_t CountIntactMembers(const Stream& stream) {
-  uint32_t count = 0;
-  for (size_t member = 0; member < stream.members.size(); ++member) {
-    if (!stream.disks[member]->IsLost() && !stream.HasRestarted(member)) ++count;
+void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeReport& report) {
+  for (const auto& [stream_id, stream] : volume.streams) {
+    const auto [first, second] = stream.members;
+    report.stream_copies.push_back(
+        {{first.disk, second.disk}, stream.verified_boot_ids, stream.is_damaged});
+    if (stream.has_lost_records) report.lost_streams.push_back(stream_id);
+    if (!stream.end_index && stream.start_index < stream.committed_end_index) {
+      report.open_streams.push_back({stream_id, stream.committed_end_index});
+    }
   }
-  return stream.is_damaged ? std::min(count, 1U) : count;
-}
-
-void AddStream(const Stream& stream, VolumeReport& report) {
-  if (stream.has_lost_records) {
-    report.lost_streams.push_back(stream.id);
-    report.log_copy_count = 0;
+  // A removed stream is needed until its removal is stored.
+  for (const StreamRecord& stream : stored_state.streams) {
+    if (volume.streams.contains(stream.id)) continue;
+    const auto [first, second] = stream.members;
+    report.stream_copies.push_back({{first.disk, second.disk}, {first.boot_id, second.boot_id}});
   }
-  if (stream.start_index == stream.committed_end_index) return;
-  report.log_copy_count = std::min(report.log_copy_count, CountIntactMembers(stream));
-  if (!stream.end_index) report.open_streams.push_back({stream.id, stream.committed_end_index});
 }
 
 }  // namespace
 
-VolumeReport BuildVolumeReport(const Volume& volume) {
+VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_state) {
   VolumeReport report{
       .volume = volume.id(),
       .epoch = volume.epoch(),
@@ -81,7 +81,7 @@ VolumeReport BuildVolumeReport(const Volume& volume) {
       if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
     }
   }
-  for (const auto& [stream_id, stream] : volume.streams) AddStream(stream, report);
+  AddStreams(volume, stored_state, report);
   if (const std::vector<ByteRange>& lost = volume.lost_ranges.ranges(); !lost.empty()) {
     report.blocked_reason = fmt::format(
         "reads of {} lost ranges fail until they are overwritten, the first at offset={} length={}",

@@ -5,6 +5,6 @@
 namespace spindown::manager {
 
 // Fills every field except `layout_revision`.
-VolumeReport BuildVolumeReport(const Volume& volume);
+VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_state);
 
 }  // namespace spindown::manager

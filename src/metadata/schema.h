@@ -133,6 +133,9 @@ struct HomeRecord {
   BootId verified_boot_id = 0;  // A boot of the node in which the home confirmed its watermark.
   // The manager may drop the home at any time, so it permits the power-off of no other home's node.
   bool is_leaving = false;
+  // A sector has failed its checksum. The home serves its intact sectors, but counts as a copy only
+  // after all of it has been checked and repaired.
+  bool is_damaged = false;
 };
 
 struct RunState {

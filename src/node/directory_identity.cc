@@ -3,10 +3,17 @@
 #include <array>
 #include <string>
 
+#include "extent_store/home_table.h"
+#include "hardware/superblock.h"
 #include "logger/log_format.h"
 
 namespace spindown {
 namespace {
+
+// A node must refuse files of another format when it starts, not when their disk first spins.
+static_assert(kDirectoryFormatVersion == 2 && Superblock::kFormat.version == 2 &&
+                  HomeTable::kFormat.version == 2 && kLogFormatVersion == 2,
+              "raise kDirectoryFormatVersion together with any format version of the disk files");
 
 // "SPDNNODE" in little-endian byte order.
 constexpr uint64_t kIdentityNonce = 0x45444F4E4E445053;
@@ -30,10 +37,8 @@ Task<Result<std::optional<DirectoryIdentity>>> ReadDirectoryIdentity(Storage& st
   Decoder decoder(frame->body);
   const auto identity = decoder.Read<DirectoryIdentity>();
   if (identity.format_version != kDirectoryFormatVersion) {
-    co_return MakeError(ErrorCode::kUnsupportedVersion,
-                        "the data directory has format version {}, but this release reads version "
-                        "{}; upgrade spindown",
-                        identity.format_version, kDirectoryFormatVersion);
+    co_return MakeVersionError("the data directory", identity.format_version,
+                               kDirectoryFormatVersion);
   }
   if (const Result<> finished = decoder.Finish(); !finished) co_return ForwardError(finished);
   co_return identity;

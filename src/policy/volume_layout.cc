@@ -28,6 +28,8 @@ HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> ho
     if (departing != departing_disks.end()) group.readable_disks.push_back(*departing++);
   }
   group.readable_disks.insert(group.readable_disks.end(), departing, departing_disks.end());
+  // The repair of a damaged home needs the other homes as its sources.
+  if (std::ranges::any_of(homes, &HomeRecord::is_damaged)) group.copy_targets = run.disks;
   return group;
 }
 

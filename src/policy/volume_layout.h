@@ -10,7 +10,7 @@ namespace spindown {
 // The runs of one volume that have their homes on the same disks.
 struct HomeGroup {
   std::vector<DiskId> readable_disks;  // In gear order.
-  std::vector<DiskId> copy_targets;    // Desired homes that are not readable yet.
+  std::vector<DiskId> copy_targets;    // Desired homes that a copy or a repair needs.
   double share = 0;                    // Of the volume's bytes.
 };
 

@@ -53,6 +53,13 @@ struct HomeDiskReport {
   BootId verified_boot_id = UINT64_MAX;
 };
 
+// The controller compares the boot IDs with its own, so an outdated report overstates nothing.
+struct StreamCopies {
+  std::array<DiskId, 2> disks;
+  std::array<BootId, 2> verified_boot_ids{};  // In which each member held every committed record.
+  bool is_damaged = false;                    // A member has lost a record.
+};
+
 enum class ManagerPhase : uint8_t {
   kRecovering,
   kServing,
@@ -84,8 +91,7 @@ struct VolumeReport {
   std::vector<StreamProgress> open_streams;
   // Both members lack records, so the recovery waits for `volume accept-loss`.
   std::vector<StreamId> lost_streams;
-  // The fewest members that are known to be intact, of any stream with live records.
-  uint32_t log_copy_count = 2;
+  std::vector<StreamCopies> stream_copies;  // Of each stream that a recovery would need.
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,

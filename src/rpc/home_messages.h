@@ -36,6 +36,21 @@ struct ReadHomeRequest {
   absl::InlinedVector<ByteRange, 1> ranges;
 };
 
+struct FindHomeDamageResponse {
+  std::vector<ByteRange> damaged_ranges;  // In offset order.
+};
+
+// Like a ReadHomeRequest for `range`, but returns the sectors that fail their checksum.
+struct FindHomeDamageRequest {
+  static constexpr Method kMethod = Method::kFindHomeDamage;
+  using Response = FindHomeDamageResponse;
+
+  ManagerHeader header;
+  HomeReference home;
+  IoPriority priority = IoPriority::kBackground;
+  ByteRange range;
+};
+
 // Writes `pieces` and zeroes `zero_ranges`, all disjoint. If `new_watermark` is set, the request
 // then makes itself and the home's earlier writes durable, and raises the durable watermark to that
 // value if it is higher. Until then a restart can leave the written sectors damaged.

@@ -31,6 +31,7 @@ enum class Method : uint8_t {
   // Manager to extent store: rpc/home_messages.h.
   kReadHome = 40,
   kWriteHome = 41,
+  kFindHomeDamage = 42,
 
   // Between node and controller: rpc/control_messages.h.
   kHeartbeat = 48,

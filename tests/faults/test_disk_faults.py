@@ -1,5 +1,6 @@
 """Loss, rollback and corruption of one machine's disks under recorded load."""
 
+import os
 import random
 import re
 import shutil
@@ -15,6 +16,7 @@ from harness.faults import (
     flip_bits,
     get_data_directory,
     inject_fault,
+    list_data_extents,
     list_running_nodes,
     pause_processes,
     replace_directory,
@@ -110,6 +112,41 @@ def test_bit_flips_on_one_machine_reach_no_client(cluster, uris, cold_volume, fa
             cold_volume.overwrite_contents()
 
 
+def replace_sectors(directory, contents, replacement):
+    """In the home files, replace each sector of contents with that of replacement."""
+    sectors = {
+        contents[offset : offset + 512]: replacement[offset : offset + 512]
+        for offset in range(0, len(contents), 512)
+    }
+    for path in directory.glob("disk*.homes"):
+        with path.open("r+b", buffering=0) as file:
+            for extent in list(list_data_extents(file.fileno())):
+                for offset in extent[::512]:
+                    if sector := sectors.get(os.pread(file.fileno(), 512, offset)):
+                        os.pwrite(file.fileno(), sector, offset)
+
+
+def test_lost_writes_of_each_home_in_turn_are_repaired(cluster, cold_volume):
+    for node in cold_volume.get_status()["homes"]:
+        old_contents = cold_volume.expected_contents
+        cold_volume.overwrite_contents()
+        cold_volume.truncate_logs()
+        directory = get_data_directory(cluster, node)
+        with inject_fault(cluster, "kill", node):
+            replace_sectors(directory, cold_volume.expected_contents, old_contents)
+
+        def is_detected():
+            cold_volume.verify_contents()
+            return f"of {node} has damaged sectors" in "".join(cluster.read_logs().values())
+
+        wait_until(is_detected, f"the lost writes on {node} are detected")
+        wait_for_redundancy(cluster)
+        (other_home,) = set(cold_volume.get_status()["homes"]) - {node}
+        erase_nodes(cluster, other_home)
+        cold_volume.verify_contents()
+        wait_for_rebuild(cluster, cold_volume, other_home)
+
+
 def test_dead_node_is_removed_and_its_copies_are_rebuilt(cluster, uris, cold_volume):
     with run_checked_load(*uris):
         cold_volume.truncate_logs()
@@ -167,20 +204,22 @@ def test_loss_of_both_logs_fails_reads_until_it_is_accepted(start_cluster, tmp_p
     replace_directory(cluster.directory / "nodes", tmp_path / "snapshot")
     connection.pwrite(b"b" * 512, 0)
 
-    with inject_fault(cluster, "kill", *list_running_nodes(cluster)):
-        for path in (cluster.directory / "nodes").rglob("disk*.log"):
-            path.unlink()
-            if damage == "roll-back":
-                source = tmp_path / "snapshot" / path.relative_to(cluster.directory / "nodes")
-                run_program("cp", "--sparse=always", source, path)
-        cluster.run("cluster", "up", exit_code=None)
-        with pytest.raises(nbd.Error) as failure:
-            connection.pread(512, 0)
-        assert failure.value.errno == "EIO"
-        assert cluster.get_volume("share")["redundancy"] == 0
-        cluster.run("volume", "accept-loss", "share", exit_code=2)
-        cluster.run("volume", "accept-loss", "share", "--allow-stale-reads")
+    nodes = sorted(list_running_nodes(cluster))
+    end_processes(cluster, {cluster.get_process_id(node) for node in nodes}, signal.SIGKILL)
+    for path in list((cluster.directory / "nodes").rglob("disk*.log")):
+        path.unlink()
+        if damage == "roll-back":
+            source = tmp_path / "snapshot" / path.relative_to(cluster.directory / "nodes")
+            run_program("cp", "--sparse=always", source, path)
+    for node in nodes:
+        cluster.run("node", "restart", node)
+    with pytest.raises(nbd.Error) as failure:
+        connection.pread(512, 0)
+    assert failure.value.errno == "EIO"
+    assert cluster.get_volume("share")["redundancy"] == 0
 
+    cluster.run("volume", "accept-loss", "share", exit_code=2)
+    cluster.run("volume", "accept-loss", "share", "--allow-stale-reads")
     connection.pwrite(b"c" * 512, 0)
     assert connection.pread(1024, 0) == b"c" * 512 + b"a" * 512
     wait_for_redundancy(cluster)

@@ -64,8 +64,8 @@ using AllRequests =
     RequestTypes<OpenVolumeRequest, AttachVolumeRequest, ReadVolumeRequest, WriteVolumeRequest,
                  GetAllocationRequest, ConfirmEpochRequest, WakeDisksRequest, CollectGarbageRequest,
                  AppendLogRequest, FetchLogIndexRequest, ReadLogRequest, TruncateLogRequest,
-                 ReleaseLogRequest, ReadHomeRequest, WriteHomeRequest, HeartbeatRequest,
-                 RequestHeartbeatRequest, GatewayHeartbeatRequest>;
+                 ReleaseLogRequest, ReadHomeRequest, WriteHomeRequest, FindHomeDamageRequest,
+                 HeartbeatRequest, RequestHeartbeatRequest, GatewayHeartbeatRequest>;
 
 struct Connection {
   VirtualWorld world;
