@@ -41,7 +41,7 @@ commit the addition, so both already hold every committed entry.
 ## One rolled-back member
 
 A and B commit a write while C is down. B stops, A returns with an old directory, and A and C elect a
-leader. With real etcd 3.4.23 they served the old value; `test_etcd_rollback.py` repeats that. A directory
+leader. With real etcd 3.4.23 they served the old value; `test_etcd_faults.py` repeats that. A directory
 from before a replacement of the member's ID never served again.
 
 | Option | Assessment |
@@ -53,6 +53,19 @@ from before a replacement of the member's ID never served again.
 | Start in the order of their logs | Chosen for a cluster without a quorum. etcd reports only its commit index, which it stores lazily, so `daemon etcd` parses the write-ahead log for the last entry. |
 | Wait for a new term of the other two | Chosen beside a quorum. Both then hold every committed entry, and the new leader has forgotten how long the member's log was, so an old member is merely a lagging one. |
 
+In 36 rounds under write load, each with one to three killed members, a random start order, and often a
+lagging and a rolled-back one, no committed value was lost. All three served again within 0.6 to 4.3 s,
+including pauses of up to 1 s after each start.
+
 The price is availability: two members of three no longer restart without the third or an operator. No
 design avoids that, because those two cannot distinguish a harmless absence from the scenario above. The
 data path has the same rule for an open log pair.
+
+## One corrupt member
+
+etcd checksums its log but not its database, so values now carry a CRC32C that also covers their key. That
+is not enough at a restart: etcd rebuilds its index from the stored keys, and a corrupt one makes the real key
+missing or old, with nothing to check. `daemon etcd` therefore walks the database first, and treats a corrupt
+member like an empty one. Reading everything from two members was rejected because it doubles etcd's read
+load. Damage that leaves a well-formed tree of valid records, such as a smaller element count in a page or a
+changed deletion marker, is not detected.

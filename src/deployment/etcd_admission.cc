@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/result_macros.h"
+#include "deployment/etcd_database.h"
 #include "deployment/etcd_log.h"
 #include "http/http_client.h"
 #include "http/http_server.h"
@@ -61,10 +62,11 @@ class EtcdAdmission {
       co_return co_await JoinQuorum(survey.running);
     }
     if (log_.member_id == 0) {
-      co_return MakeError(ErrorCode::kUnavailable,
-                          "{} has no data, and the other members have no quorum; a new cluster "
-                          "needs --bootstrap",
-                          options_.data_directory.string());
+      co_return MakeError(
+          ErrorCode::kUnavailable,
+          "{} has no intact data, and the other members have no quorum; a new cluster "
+          "needs --bootstrap",
+          options_.data_directory.string());
     }
     if (!survey.unreachable.empty()) {
       co_return MakeError(ErrorCode::kUnavailable,
@@ -135,7 +137,7 @@ class EtcdAdmission {
     const Result<json> added =
         co_await CallMember(address, "cluster/member/add", {{"peerURLs", peer_urls}});
     if (!added) co_return ForwardError(added);
-    spdlog::warn("{} has no data of a current etcd member; replacing the member",
+    spdlog::warn("{} has no intact data of a current etcd member; replacing the member",
                  options_.data_directory.string());
     std::error_code error;
     std::filesystem::remove_all(options_.data_directory / "member", error);
@@ -178,6 +180,11 @@ Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options) {
            .client_authentication = ClientAuthentication::kMemberCertificate},
           [&log](HttpRequest request) { return ServeLogEnd(std::move(request), log.end); }));
   SPINDOWN_ASSIGN_OR_RETURN(log, ReadEtcdLog(options.data_directory));
+  if (const Result<> verified = VerifyEtcdDatabase(options.data_directory); !verified) {
+    if (!HasError(verified, ErrorCode::kCorrupt)) return verified;
+    spdlog::error("{}", verified.error().message);
+    log = {};
+  }
   spdlog::info("the log of etcd member {:x} ends at term={} index={}", log.member_id, log.end.term,
                log.end.index);
   loop.Run(EtcdAdmission(loop, options, log).WaitUntilAdmitted());

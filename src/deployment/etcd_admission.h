@@ -10,12 +10,12 @@ namespace spindown {
 //
 //  - The other members have a quorum, and have begun a new term without this one. A majority then
 //    holds every committed entry, and the leader assumes nothing about this member's log. A member
-//    without data, or with the data of a removed ID, is replaced by a new ID instead.
+//    without intact data, or with the data of a removed ID, is replaced by a new ID instead.
 //  - Fewer than a majority run, every other member answers, and this one has the newest log of
 //    those that wait. The first majority then includes the newest log of all, which has every
 //    committed entry unless two members have lost data.
 //
-// Meanwhile it reports the end of its log on its peer port. It fails only if that port or the log
+// Meanwhile it reports the end of its log on its peer port. It fails only if that port or a file
 // is inaccessible.
 Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options);
 

@@ -1,6 +1,5 @@
 #include "deployment/etcd_log.h"
 
-#include <array>
 #include <cstring>
 #include <set>
 #include <string_view>
@@ -8,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/files.h"
 #include "base/result_macros.h"
+#include "deployment/protobuf_fields.h"
 
 namespace spindown {
 namespace {
@@ -16,49 +16,8 @@ namespace fs = std::filesystem;
 
 enum class RecordType : uint8_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnapshot = 5 };
 
-// The fields of a Protocol Buffers message, indexed by field number.
-struct Message {
-  static constexpr size_t kFieldCount = 4;
-
-  std::array<uint64_t, kFieldCount> integers{};
-  std::array<std::string_view, kFieldCount> bytes{};
-};
-
 fs::path GetLogDirectory(const fs::path& data_directory) {
   return data_directory / "member" / "wal";
-}
-
-std::string_view ConsumeBytes(std::string_view& input, uint64_t max_size) {
-  const std::string_view bytes = input.substr(0, max_size);
-  input.remove_prefix(bytes.size());
-  return bytes;
-}
-
-uint64_t ConsumeVarint(std::string_view& input) {
-  uint64_t value = 0;
-  for (unsigned shift = 0; shift < 64 && !input.empty(); shift += 7) {
-    const uint64_t byte = static_cast<uint8_t>(ConsumeBytes(input, 1).front());
-    value |= (byte & 0x7FU) << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
-}
-
-// etcd's messages have only varint and length-delimited fields. Malformed input yields arbitrary
-// fields, which the checksum of the record rejects.
-Message ParseMessage(std::string_view input) {
-  constexpr uint64_t kLengthDelimited = 2;
-  Message message;
-  while (!input.empty()) {
-    const uint64_t tag = ConsumeVarint(input);
-    const uint64_t integer = ConsumeVarint(input);
-    const std::string_view bytes = ConsumeBytes(input, tag % 8 == kLengthDelimited ? integer : 0);
-    if (const uint64_t field = tag / 8; field < Message::kFieldCount) {
-      message.integers[field] = integer;
-      message.bytes[field] = bytes;
-    }
-  }
-  return message;
 }
 
 // A frame is a 56-bit size, a byte whose low three bits count the padding, a record, and the
@@ -78,12 +37,12 @@ std::string_view ConsumeFrame(std::string_view& input) {
 void ApplyRecords(std::string_view contents, EtcdLogSummary& summary) {
   uint32_t checksum = 0;
   for (auto frame = ConsumeFrame(contents); !frame.empty(); frame = ConsumeFrame(contents)) {
-    const Message record = ParseMessage(frame);
+    const ProtobufFields record = ParseProtobufFields(frame);
     const auto type = static_cast<RecordType>(record.integers[1]);
     checksum = type == RecordType::kChecksum ? record.integers[2]
                                              : ComputeCrc32c(record.bytes[3], checksum);
     if (checksum != record.integers[2]) break;
-    const auto fields = ParseMessage(record.bytes[3]).integers;
+    const auto fields = ParseProtobufFields(record.bytes[3]).integers;
     if (type == RecordType::kMetadata) {
       summary.member_id = fields[1];
     } else if (type == RecordType::kEntry) {

@@ -14,10 +14,15 @@ namespace {
 using absl::Base64Escape;
 using nlohmann::json;
 
-constexpr size_t kChecksumSize = 8;
+constexpr std::string_view kChecksumMarker = "#crc32c=";
+constexpr size_t kChecksumSize = kChecksumMarker.size() + 8;
 
 std::string FormatChecksum(std::string_view key, std::string_view value) {
-  return fmt::format("{:0{}x}", ComputeCrc32c(value, ComputeCrc32c(key)), kChecksumSize);
+  return fmt::format("{}{:08x}", kChecksumMarker, ComputeCrc32c(value, ComputeCrc32c(key)));
+}
+
+std::string_view RemoveChecksum(std::string_view stored) {
+  return stored.substr(0, stored.size() - std::min(stored.size(), kChecksumSize));
 }
 
 // The four functions below throw std::exception on malformed input.
@@ -42,7 +47,7 @@ KeyValue DecodeEntry(const json& object) {
   KeyValue entry{.key = DecodeBytes(object, "key"),
                  .revision = DecodeRevision(object, "mod_revision")};
   const std::string stored = DecodeBytes(object, "value");
-  entry.value = stored.substr(0, stored.size() - std::min(stored.size(), kChecksumSize));
+  entry.value = RemoveChecksum(stored);
   if (!stored.ends_with(FormatChecksum(entry.key, entry.value))) {
     throw std::invalid_argument(
         fmt::format("checksum mismatch for key {}", absl::CEscape(entry.key)));
@@ -55,6 +60,12 @@ std::unexpected<Error> MakeDecodeError(const std::exception& cause) {
 }
 
 }  // namespace
+
+bool HasWrongEtcdChecksum(std::string_view key, std::string_view stored) {
+  const std::string_view value = RemoveChecksum(stored);
+  const std::string_view checksum = stored.substr(value.size());
+  return checksum.starts_with(kChecksumMarker) && checksum != FormatChecksum(key, value);
+}
 
 std::string GetPrefixRangeEnd(std::string prefix) {
   while (prefix.ends_with('\xFF')) prefix.pop_back();
@@ -81,9 +92,10 @@ std::string EncodeEtcdTransaction(const Transaction& transaction, const std::str
   }
   json operations = json::array();
   for (const auto& [key, value] : transaction.puts) {
+    const std::string full_key = key_prefix + key;
     operations.emplace_back()["request_put"] = {
-        {"key", Base64Escape(key_prefix + key)},
-        {"value", Base64Escape(value + FormatChecksum(key_prefix + key, value))}};
+        {"key", Base64Escape(full_key)},
+        {"value", Base64Escape(value + FormatChecksum(full_key, value))}};
   }
   for (const std::string& key : transaction.deletes) {
     operations.emplace_back()["request_delete_range"]["key"] = Base64Escape(key_prefix + key);

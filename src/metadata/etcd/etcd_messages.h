@@ -26,6 +26,9 @@ struct EtcdRangeResponse {
   bool has_more = false;
 };
 
+// False for a `stored` value without a checksum, which another program may have written.
+bool HasWrongEtcdChecksum(std::string_view key, std::string_view stored);
+
 // Returns the range end that selects all keys with `prefix`.
 std::string GetPrefixRangeEnd(std::string prefix);
 

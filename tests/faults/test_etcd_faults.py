@@ -1,4 +1,4 @@
-"""An etcd member that returns with an old data directory must not undo a committed write."""
+"""An etcd member that returns with old or corrupt data must not undo a committed write."""
 
 import base64
 import json
@@ -118,6 +118,20 @@ def test_rolled_back_member_catches_up_beside_a_quorum(members, has_new_id):
     assert rolled_back.read_value() == b"new"
     second.kill()
     assert third.read_value() == b"new"
+
+
+def test_member_with_a_corrupt_key_is_replaced(start_cluster):
+    cluster = start_cluster(nodes=2)
+    cluster.create_volume("share")
+    database = cluster.directory / "etcd/etcd1/member/snap/db"
+    wait_until(lambda: b"/epochs/" in database.read_bytes(), "etcd1 has written its database")
+    cluster.stop()
+    database.write_bytes(database.read_bytes().replace(b"/epochs/", b"/epochr/"))
+
+    cluster.start()
+    logs = cluster.read_logs()
+    assert [name for name, log in logs.items() if "replacing the member" in log] == ["etcd1"]
+    assert cluster.connect("share").pread(512, 0) == bytes(512)
 
 
 def test_two_members_restart_once_the_third_is_declared_destroyed(members):

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace spindown {
+
+// Checks the tree, the revisions and the value checksums in the database of a stopped etcd member.
+// A starting member indexes the stored keys without any check, so a corrupt key would make clients
+// see an older value or none. Fails with kCorrupt. A missing or empty database is valid.
+Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory);
+
+}  // namespace spindown
