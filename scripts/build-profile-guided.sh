@@ -1,9 +1,14 @@
 #!/bin/bash
 # Builds build/profile-guided/spindown, which is optimized for long simulations and gives the same
 # results as the release build; see docs/simulator.md. MARCH selects another processor than this
-# machine's. Arguments are passed to cmake.
+# machine's. Arguments are passed to cmake. Do not strip the result.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+
+if ! command -v llvm-bolt-22 > /dev/null; then
+  echo "llvm-bolt-22 is missing; install the package bolt-22" >&2
+  exit 1
+fi
 
 build_binary() {
   local directory=$1 flags=$2
@@ -11,17 +16,30 @@ build_binary() {
   cmake --build "$directory" --parallel "${JOBS:-$(nproc)}" --target spindown
 }
 
-build_binary build/instrumented -fprofile-generate "$@"
-
 # An evening with short reclaim turns covers the paths of a week.
-LLVM_PROFILE_FILE=build/instrumented/simulate.profraw build/instrumented/spindown simulate \
-  --workload office-week --nodes 8 --start-hour 66.4 --hours 1 \
-  --set node.cache_size=512M --set policy.reclaim_interval_seconds=900 > /dev/null
-llvm-profdata-22 merge --output build/instrumented/simulate.profdata \
-  build/instrumented/simulate.profraw
+run_training_workload() {
+  local binary=$1 hours=$2
+  "$binary" simulate --workload office-week --nodes 8 --start-hour 66.4 --hours "$hours" \
+    --set node.cache_size=512M --set policy.reclaim_interval_seconds=900 > /dev/null
+}
+
+profile=$PWD/build/instrumented/simulate
+build_binary build/instrumented -fprofile-generate "$@"
+LLVM_PROFILE_FILE=$profile.profraw run_training_workload build/instrumented/spindown 1
+llvm-profdata-22 merge --output "$profile.profdata" "$profile.profraw"
 
 # Objects that were compiled with an earlier profile cannot be linked with new ones.
 rm -rf build/profile-guided
 # Fused multiply-add would change the results.
 build_binary build/profile-guided "-gline-tables-only -flto=thin -march=${MARCH:-native} \
--ffp-contract=off -fprofile-use=$PWD/build/instrumented/simulate.profdata -Wno-backend-plugin" "$@"
+-ffp-contract=off -fprofile-use=$profile.profdata -Wno-backend-plugin" \
+  -DCMAKE_EXE_LINKER_FLAGS=-Wl,--emit-relocs "$@"
+
+# BOLT packs the frequently executed code into huge pages.
+cd build/profile-guided
+mv spindown spindown.linked
+llvm-bolt-22 spindown.linked -o spindown.instrumented -instrument \
+  -instrumentation-file="$profile.fdata"
+run_training_workload ./spindown.instrumented 0.3
+llvm-bolt-22 spindown.linked -o spindown -data="$profile.fdata" -reorder-blocks=ext-tsp \
+  -reorder-functions=cdsort -split-functions -split-all-cold -split-eh -hugify
