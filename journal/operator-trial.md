@@ -1,0 +1,35 @@
+# Following the operator's guide on real hosts
+
+The systemd unit and the libvirt and `nbd-client` instructions had been written from memory of their
+manuals. They were run on three Debian 12 guests under QEMU's software emulation, with the package, TLS,
+five nodes, and `controller.failure_timeout_ms` raised to 10 s because emulation is slow.
+
+| Assumption | Observation | Action |
+| --- | --- | --- |
+| `nbd-client -persist` survives a gateway restart | Version 3.24 exits, and the device returns `EIO` | Recommend `qemu-nbd`, whose read outlasted a gateway outage of over 3 minutes |
+| libvirt behaves like QEMU | Version 9.0 passes no `reconnect-delay`, so a read fails | `error_policy="stop"`: the guest paused, resumed and saw no error |
+| libvirt can read copied credentials | They have mode 0600, and its AppArmor profile lists only a few directories | `/etc/pki/qemu`, owned by `libvirt-qemu` |
+| `node rolling-restart` upgrades any cluster | It failed at the first node without a BMC | `--command` |
+| A node refuses data of another format | It joined, and then failed each disk as it spun up. Volumes reported 0 copies. | Check the formats at the start of the node |
+| A node that returns can take its managers back | An overloaded node failed again each time: 43 epochs of one volume in 5 minutes | A delay before handovers to it |
+| Any Debian 12 has `clang-22` | It is only in `bookworm-security` | The install script names that repository |
+
+A reboot of all hosts, `SIGKILL` of daemons, removal of the package, an emergency under a mounted ext4
+and the recovery from the loss of all etcd members worked as documented.
+
+## Log rotation
+
+| Option | Assessment |
+| --- | --- |
+| spdlog's rotating sink | Does not cover etcd, failed assertions or sanitizer reports, which write to the descriptor |
+| A pipe to a logging process | One more process for each of 1,000 nodes, and its death blocks or kills a daemon |
+| Copy and truncate in the BMC simulator, which runs once on each host | Chosen. It can lose the lines that arrive during the copy. |
+
+Only the last one was built.
+
+## API cost at 600 servers
+
+With 2,400 volumes, on a host with a load of 60 on 32 cores, no command took over 0.75 s. The worst cost
+was elsewhere: `/v1/status` occupied the leader's event loop for 0.2 s, and each open dashboard requests
+it every 3 s. The nodes and volumes alone took 0.1 s. The rest was a second computation of each volume's
+status for the repair summary, and deep copies: `nlohmann::ordered_json` copies its members when it grows.
