@@ -107,6 +107,12 @@ struct MemberProcess {
   }
 };
 
+// Controllers and gateways retry silently, which would hide a wrong --etcd or certificate.
+Task<> ReportUnreachableStore(MetadataStore& metadata) {
+  const Result<KeyValue> read = co_await metadata.Get("readiness-probe");
+  if (!read) spdlog::warn("waiting for the metadata store: {}", read.error().message);
+}
+
 Result<> RunNode(const NodeDaemonOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const NodeId id,
                             options.name.empty() ? 0 : ParseNodeName(options.name));
@@ -165,7 +171,9 @@ Result<> RunController(const ControllerDaemonOptions& options) {
       HttpServer::Start(
           process.loop, {.listen_address = options.api_listen_address, .tls = credentials.tls()},
           [&api](HttpRequest request) { return api.HandleRequest(std::move(request)); }));
-  return DaemonTasks(process.loop).Run();
+  DaemonTasks tasks(process.loop);
+  tasks.Spawn(ReportUnreachableStore(*process.metadata));
+  return tasks.Run();
 }
 
 Result<> RunGateway(const GatewayDaemonOptions& options) {
@@ -181,6 +189,7 @@ Result<> RunGateway(const GatewayDaemonOptions& options) {
   }
   SPINDOWN_ASSIGN_OR_RETURN(const auto listener, ListenTcp(process.loop, options.listen_address));
   DaemonTasks tasks(process.loop);
+  tasks.Spawn(ReportUnreachableStore(*process.metadata));
   tasks.Spawn(ServeNbd({runtime, *process.metadata, process.config, *listener, tls}));
   tasks.Spawn(SendGatewayHeartbeats(runtime, *process.metadata,
                                     {.nbd_address = process.advertised_address,

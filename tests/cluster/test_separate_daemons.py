@@ -40,8 +40,10 @@ class Deployment(ExitStack):
         listen = f"--listen={self.get_address(host, role)}"
         return [BINARY, "daemon", role, listen, self.get_credentials_option(host), *arguments]
 
-    def start_daemon(self, *arguments):
-        process = self.enter_context(subprocess.Popen(self.build_command(*arguments)))
+    def start_daemon(self, *arguments, stderr=None):
+        process = self.enter_context(
+            subprocess.Popen(self.build_command(*arguments), stderr=stderr)
+        )
         self.callback(process.kill if "etcd" in arguments else process.terminate)
         return process
 
@@ -131,3 +133,14 @@ def test_rolling_restart_of_a_node_without_bmc_runs_the_command(deployment, tmp_
         wait_until(lambda: node.poll() is not None, "the command has stopped the node")
         node = deployment.start_daemon(*node_arguments)
     assert restart.result()["nodes"][0]["pid"] == node.pid
+
+
+@pytest.mark.parametrize("role", ["controller", "gateway"])
+def test_unreachable_etcd_is_logged(deployment, tmp_path, role):
+    api = (
+        [f"--api-listen={deployment.get_address(HOSTS[0], 'api')}"] if role == "controller" else []
+    )
+    log_path = tmp_path / "daemon.log"
+    with log_path.open("w") as log:
+        deployment.start_daemon(HOSTS[0], role, deployment.etcd_option, *api, stderr=log)
+    wait_until(lambda: "waiting for the metadata store" in log_path.read_text(), "a warning")
