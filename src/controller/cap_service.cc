@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -53,6 +54,13 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
     }
   }
   return volumes;
+}
+
+// A watt cap reserves power for only one spin-up on each server.
+bool HasConcurrentSpinUps(const ClusterState& cluster) {
+  return std::ranges::any_of(cluster.observation().nodes, [](const auto& entry) {
+    return std::ranges::count(entry.second.disks, DiskState::kSpinningUp, &DiskReport::state) > 1;
+  });
 }
 
 }  // namespace
@@ -166,6 +174,7 @@ Task<> CapService::WaitForCap(CapOutcome& outcome) {
       [&] {
         // A watt cap is met durably only once the plan has been executed.
         if (is_replaced() || (!outcome.cap.max_watts && is_met())) return true;
+        if (outcome.cap.max_watts && HasConcurrentSpinUps(cluster)) return false;
         return FindExcessNode() == nullptr &&
                (is_met() || !context_.planner.plan().cap_obstacle.empty());
       },

@@ -19,20 +19,18 @@ CapChecker::CapChecker(SimulationContext& context) : context_(context) {
 Task<> CapChecker::SampleCluster() {
   while (true) {
     co_await context_.clock.SleepFor(kSampleInterval);
-    if (const std::optional<PowerCap> cap = ReadHardCap(); cap != cap_) {
-      cap_ = cap;
-      is_met_ = false;
-      disturbance_time_ = context_.clock.GetTime();
-    }
-    if (cap_) CheckCap(*cap_);
+    const auto stored =
+        DecodeRecord<CapRecord>(context_.cluster.metadata().Get(MakeKey<CapRecord>("")));
+    if (stored && !stored->record.cap.is_soft) CheckCap(stored->record.cap, stored->revision);
   }
 }
 
-void CapChecker::CheckCap(const PowerCap& cap) {
+void CapChecker::CheckCap(const PowerCap& cap, Revision revision) {
   const PowerSample sample = MeasurePower();
   const TimePoint now = context_.clock.GetTime();
-  if (std::exchange(external_boot_count_, sample.external_boot_count) !=
-      sample.external_boot_count) {
+  if (revision != cap_revision_ || sample.external_boot_count != external_boot_count_) {
+    cap_revision_ = revision;
+    external_boot_count_ = sample.external_boot_count;
     is_met_ = false;
     disturbance_time_ = now;
   }
@@ -41,16 +39,11 @@ void CapChecker::CheckCap(const PowerCap& cap) {
     context_.ReportViolation("cap: {} machines draw {:.1f} W, above a hard cap that was met",
                              sample.machine_count, sample.watts);
   }
-  if (!is_met_ && is_within_cap && now - disturbance_time_ >= kSettlingTime && IsPlanExecuted()) {
+  if (!is_met_ && is_within_cap && now - disturbance_time_ >= kSettlingTime &&
+      !(cap.max_watts && sample.has_concurrent_spin_ups) && IsPlanExecuted()) {
     context_.world.probes().RecordHit("checker.cap_met");
     is_met_ = true;
   }
-}
-
-std::optional<PowerCap> CapChecker::ReadHardCap() {
-  const auto stored =
-      DecodeRecord<CapRecord>(context_.cluster.metadata().Get(MakeKey<CapRecord>("")));
-  return stored && !stored->record.cap.is_soft ? std::optional(stored->record.cap) : std::nullopt;
 }
 
 CapChecker::PowerSample CapChecker::MeasurePower() {
@@ -58,6 +51,8 @@ CapChecker::PowerSample CapChecker::MeasurePower() {
   for (SimulatedServer& server : context_.cluster.servers()) {
     const BmcReading reading = server.power().GetReading();
     if (reading.power_state != BmcPowerState::kOff) ++sample.machine_count;
+    sample.has_concurrent_spin_ups |=
+        std::ranges::count(reading.disks, DiskState::kSpinningUp, &DiskMeterReading::state) > 1;
     sample.watts += reading.watts;
     sample.external_boot_count += server.external_boot_count();
   }

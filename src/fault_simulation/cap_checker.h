@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "fault_simulation/simulation_context.h"
 
 namespace spindown::fault_simulation {
@@ -16,18 +14,18 @@ class CapChecker {
   struct PowerSample {
     uint32_t machine_count = 0;
     double watts = 0;
+    bool has_concurrent_spin_ups = false;  // On one server.
     uint64_t external_boot_count = 0;
   };
 
   Task<> SampleCluster();
-  void CheckCap(const PowerCap& cap);
-  std::optional<PowerCap> ReadHardCap();
+  void CheckCap(const PowerCap& cap, Revision revision);
   PowerSample MeasurePower();
   // True if the leader's plan fits its cap, and exactly the planned servers are powered.
   bool IsPlanExecuted();
 
   SimulationContext& context_;
-  std::optional<PowerCap> cap_;
+  Revision cap_revision_ = 0;
   TimePoint disturbance_time_;  // Of the last change of the cap or external boot.
   uint64_t external_boot_count_ = 0;
   bool is_met_ = false;

@@ -10,7 +10,8 @@ constexpr uint64_t kMaxUnresolvedWriteCount = 1U << 20U;
 constexpr Duration kAdmissionRetryInterval = 50ms;
 // Each refusal scans the queue, so the writes that expire within this time are refused together.
 constexpr Duration kRefusalBatchInterval = 1s;
-constexpr Duration kMinStallTime = 15s;  // Exceeds the spin-up of a log disk.
+// A shorter lack of space is resolved by a switch to other logs, and refuses no write.
+constexpr Duration kMinPressureTime = 1min;
 // Just below kFullThreshold, a write takes this long, and again for each kThrottleSizeUnit bytes.
 constexpr Duration kMaxThrottleDelay = 10ms;
 constexpr double kThrottleSizeUnit = 128 * kKiB;
@@ -177,8 +178,22 @@ void WritePath::RefuseUnsentWrites(TimePoint max_deadline, const Error& error) {
 }
 
 bool WritePath::IsObstructed() const {
-  return volume_.IsUnderWritePressure() ||
-         (stall_start_time_ && volume_.model_clock.GetTime() - *stall_start_time_ >= kMinStallTime);
+  const auto has_lasted = [&](std::optional<TimePoint> start_time, Duration duration) {
+    return start_time && volume_.model_clock.GetTime() - *start_time >= duration;
+  };
+  const Duration timeout = volume_.config().request_timeout;
+  return has_lasted(pressure_start_time_, std::min(timeout, kMinPressureTime)) ||
+         has_lasted(stall_start_time_, timeout);
+}
+
+void WritePath::TrackObstruction() {
+  const TimePoint now = volume_.model_clock.GetTime();
+  if (!stall_start_time_) stall_start_time_ = now;
+  if (!volume_.IsUnderWritePressure()) {
+    pressure_start_time_.reset();
+  } else if (!pressure_start_time_) {
+    pressure_start_time_ = now;
+  }
 }
 
 void WritePath::SendWaitingWrites() {
@@ -215,7 +230,10 @@ bool WritePath::AdmitWrite(const AcceptedWrite& write) {
   if (fill_fraction >= kFullThreshold) return wait_for(WaitReason::kReclaim);
 
   admission_wait_.reset();
-  if (fill_fraction < kThrottleThreshold) return true;
+  if (fill_fraction < kThrottleThreshold) {
+    pressure_start_time_.reset();
+    return true;
+  }
   if (now < next_admission_time_) return false;
   next_admission_time_ = now + ComputeThrottleDelay(fill_fraction, write.data.size());
   return true;
@@ -245,7 +263,7 @@ Task<> WritePath::RunBackpressureLoop() {
       admission_wait_.reset();
       co_await backpressure_started_.Wait();
     }
-    if (!stall_start_time_) stall_start_time_ = volume_.model_clock.GetTime();
+    TrackObstruction();
     const TimePoint now = volume_.clock.GetTime();
     co_await volume_.clock.WaitUntil(writer_.committed(), next_admission_time_ > now
                                                               ? next_admission_time_

@@ -44,9 +44,10 @@ class WritePath final : private CommitListener {
   void CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>& result);
   // Fails the writes whose deadline is at most `max_deadline` and of which no record was sent.
   void RefuseUnsentWrites(TimePoint max_deadline, const Error& error);
-  // True if waiting writes are throttled or stalled. Otherwise even those past their deadline are
-  // served, such as the ones that accumulated during an outage.
+  // True if writes keep lacking space, or none has committed for the request timeout. Otherwise
+  // even those past their deadline are served, such as the ones that accumulated during an outage.
   bool IsObstructed() const;
+  void TrackObstruction();
 
   void SendWaitingWrites();
   bool AdmitWrite(const AcceptedWrite& write);
@@ -73,6 +74,7 @@ class WritePath final : private CommitListener {
 
   TimePoint next_refusal_time_ = TimePoint::max();  // Model time.
   std::optional<TimePoint> stall_start_time_;  // Since then writes have waited and none committed.
+  std::optional<TimePoint> pressure_start_time_;  // Since then writes have lacked space.
   TimePoint next_admission_time_;
   ScopedCount admission_wait_;
   WaitQueue backpressure_started_;

@@ -130,8 +130,10 @@ TEST_F(WritePathTest, FullLogsRefuseWritesAndAcceptThemAgainAfterReclaim) {
 }
 
 TEST_F(WritePathTest, RequestTimeoutIncludesTheAgeOfTheWrite) {
-  directive_.should_quiesce = true;
+  config_.manager.max_offloaded_size = kMiB;
   StartCluster();
+  KillNode(2, NodePowerState::kOff);
+  Write({kMiB, kMiB}, 'a');
   const auto new_write = Send(MakeWrite({0, 512}, 'a'));
   WriteVolumeRequest old_write = MakeWrite({512, 512}, 'b');
   old_write.age = config_.manager.request_timeout - 1min;
@@ -140,6 +142,15 @@ TEST_F(WritePathTest, RequestTimeoutIncludesTheAgeOfTheWrite) {
   EXPECT_TRUE(HasError(Call(old_write), ErrorCode::kNoSpace));
   EXPECT_NEAR(ToSeconds(GetTime() - start_time), 62, 2);
   EXPECT_FALSE(new_write.is_ready());
+}
+
+TEST_F(WritePathTest, ExpiredWriteOutlastsABriefLackOfSpace) {
+  config_.manager.max_offloaded_size = kMiB;
+  StartCluster();
+  Write({kMiB, kMiB}, 'a');
+  WriteVolumeRequest request = MakeWrite(kBlock, 'b');
+  request.age = 2 * config_.manager.request_timeout;
+  EXPECT_TRUE(Call(request));
 }
 
 TEST_F(WritePathTest, ExpiredWritesOfAnOutageSucceedIfTheLogsHaveSpace) {

@@ -88,6 +88,15 @@ TEST_F(PlacementTest, BusyVolumeIsSpreadOverFullDisksAndMovesStop) {
   EXPECT_GE(ListDisks(busy, 0).size(), 3);
 }
 
+TEST_F(PlacementTest, BusyVolumeIsNotSpreadWhileACapKeepsServersOff) {
+  StartCluster(4, 6);
+  read_rates_[CreateVolume(500 * kGiB)] = 80;
+  CreateVolume(4100 * kGiB);
+  cluster_.cap = {.max_machine_count = 2};
+  RunFor(30min);
+  EXPECT_EQ(ApplyMoves(), 0);
+}
+
 TEST_F(PlacementTest, IsolatedReadBurstStartsNoMove) {
   StartCluster(4, 6);
   read_rates_[CreateVolume(500 * kGiB)] = 1;

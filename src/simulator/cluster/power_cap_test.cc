@@ -21,6 +21,9 @@ class ClusterCapTest : public testing::Test {
     config_.disk.extent_size = 16 * kMiB;
   }
 
+  auto Await(auto awaitable, Duration timeout = 15min) {
+    return world_.RunToCompletion(std::move(awaitable), timeout);
+  }
   void StartCluster(uint32_t node_count, const std::vector<VolumeClass>& classes) {
     config_.disk.capacity = config_.disk.log_capacity + kVolumeSize + (kVolumeSize / 16);
     cluster_ = std::make_unique<SimulatedCluster>(
@@ -37,11 +40,6 @@ class ClusterCapTest : public testing::Test {
     }
   }
 
-  template <typename Awaitable>
-  auto Await(Awaitable awaitable, Duration timeout = 15min)
-      -> decltype(std::declval<VirtualWorld>().RunToCompletion(std::move(awaitable))) {
-    return world_.RunToCompletion(std::move(awaitable), timeout);
-  }
   Leader& GetLeader() { return *cluster_->FindLeader(); }
   CapOutcome SetCap(uint32_t machine_count) {
     return Await(GetLeader().SetCap({.cap = {.max_machine_count = machine_count}})).value();
@@ -111,9 +109,11 @@ TEST_F(ClusterCapTest, BothServersOfACapRestartAfterFailingTogether) {
   for (const Duration delay : {1s, 20s, 70s, 100s}) {
     ASSERT_EQ(SetCap(2).obstacle, "");
     const std::vector<NodeId> nodes = ListPoweredNodes();
-    for (const NodeId node : nodes) cluster_->GetServer(node).power().Reset(ResetType::kForceOff);
+    for (const NodeId node : nodes) cluster_->GetServer(node).power().SetMainsPower(false);
     EXPECT_FALSE(ExceedsMachineCount(2, delay));
     for (const NodeId node : nodes) {
+      cluster_->GetServer(node).power().SetMainsPower(true);
+      cluster_->GetServer(node).power().Reset(ResetType::kForceOff);
       ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(node, NodeAction::kRestart)));
     }
     ASSERT_TRUE(Await(volumes_[0]->Write(0, block_), 2min));
