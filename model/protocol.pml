@@ -34,9 +34,10 @@ byte stored_epoch;
 byte boot_id[MACHINE_COUNT];
 mtype stream_state[EPOCH_COUNT];
 byte start_index[EPOCH_COUNT];
-byte sealed_end_index[EPOCH_COUNT];
+byte stored_end_index[EPOCH_COUNT]; /* Committed. Final once the stream is sealed. */
 byte opening_boot_id[2 * EPOCH_COUNT];
 byte stored_watermark[2];
+byte stored_decided_version;
 
 /* Records are immutable, so both members share their contents and differ only in length. */
 byte record_version[WRITE_COUNT * EPOCH_COUNT];
@@ -107,6 +108,9 @@ inline commit_record() {
   }
 }
 
+/* An open stream after another one is of an interrupted recovery, and ends at its stored index. */
+#define IS_OPEN (stream_state[stream] == OPEN && !has_open_stream)
+
 /* Fences one member, waits for its accepted writes and merges its index. */
 inline fetch_index(member) {
   if
@@ -127,18 +131,18 @@ inline fetch_index(member) {
        !is_fetched[member] ->
        is_fetched[member] = true;
        if /* A record that is missing from a member that has not restarted is uncommitted. */
-       :: stream_state[stream] == OPEN && !HAS_RESTARTED(COPY(stream, member)) ->
+       :: IS_OPEN && !HAS_RESTARTED(COPY(stream, member)) ->
           fetched_end = (is_complete -> MIN(fetched_end, durable_end[COPY(stream, member)]) :
                          durable_end[COPY(stream, member)])
-       :: stream_state[stream] == OPEN && HAS_RESTARTED(COPY(stream, member)) && is_complete
+       :: IS_OPEN && HAS_RESTARTED(COPY(stream, member)) && is_complete
        :: else -> fetched_end = MAX(fetched_end, durable_end[COPY(stream, member)])
        fi;
 #ifdef BUG_TRUST_RESTARTED_LOG
        is_complete = true
 #else
        is_complete = is_complete || is_fetched[1 - member] ||
-           (stream_state[stream] == SEALED ->
-            durable_end[COPY(stream, member)] >= sealed_end_index[stream] :
+           (!IS_OPEN ->
+            durable_end[COPY(stream, member)] >= stored_end_index[stream] :
             !HAS_RESTARTED(COPY(stream, member)))
 #endif
      }
@@ -148,17 +152,23 @@ inline fetch_index(member) {
 /* Maps the committed records of the fetched stream, and queues the others for re-logging. */
 inline merge_stream() {
   if
-  :: stream_state[stream] == SEALED ->
-     fetched_end = MIN(fetched_end, sealed_end_index[stream]);
-     seal_index[stream] = sealed_end_index[stream]
+  :: !IS_OPEN ->
+     fetched_end = MIN(fetched_end, stored_end_index[stream]);
+     seal_index[stream] = stored_end_index[stream]
   :: else ->
      i = (fetched_end > 0 -> record_committed_end[SLOT(stream, fetched_end - 1)] : 0);
-     seal_index[stream] = MAX(i, start_index[stream])
+     seal_index[stream] = MAX(i, stored_end_index[stream]);
+     has_open_stream = true
   fi;
   for (i : start_index[stream] .. fetched_end - 1) {
     if
 #ifndef BUG_SKIP_RELOG
-    :: i >= seal_index[stream] -> queue_record(record_version[SLOT(stream, i)])
+    :: i >= seal_index[stream] ->
+       if
+       :: record_version[SLOT(stream, i)] > stored_decided_version ->
+          queue_record(record_version[SLOT(stream, i)])
+       :: else
+       fi
 #endif
     :: else -> mapped_version = MAX(mapped_version, record_version[SLOT(stream, i)])
     fi
@@ -166,7 +176,8 @@ inline merge_stream() {
   is_fetched[0] = false;
   is_fetched[1] = false;
   is_complete = false;
-  fetched_end = 0
+  fetched_end = 0;
+  stream++
 }
 
 #ifdef BUG_TRUST_ROLLED_BACK_HOME
@@ -193,10 +204,17 @@ inline merge_stream() {
 #define CAN_READ (is_serving && CONFIRMS(0) && CONFIRMS(1))
 #endif
 
+/* A recovery reclaims its copies if the logs are full. */
+#ifdef BUG_RECLAIM_UNDECIDED_COPY
+#define CAN_RECLAIM true
+#else
+#define CAN_RECLAIM (is_serving || mapped_version <= decided_version)
+#endif
+
 inline use_home(home) {
   if
   :: d_step { /* Reclaim. */
-       is_serving && watermark[home] < mapped_version && HOME_ADMITS(home) ->
+       CAN_RECLAIM && watermark[home] < mapped_version && HOME_ADMITS(home) ->
        home_fence[home] = MAX(home_fence[home], epoch);
        home_version[home] = mapped_version;
        home_watermark[home] = MAX(home_watermark[home], mapped_version);
@@ -204,7 +222,8 @@ inline use_home(home) {
      }
   :: d_step { /* Read. */
        CAN_READ && watermark[home] >= mapped_version && HOME_ADMITS(home) ->
-       assert(home_version[home] >= visible_version)
+       assert(home_version[home] >= visible_version);
+       visible_version = home_version[home]
      }
   fi
 }
@@ -215,13 +234,24 @@ inline use_home(home) {
 #define TRUNCATION_WATERMARK MIN(watermark[0], watermark[1])
 #endif
 
-inline truncate_streams() {
+inline store_progress() {
+  for (i : 0 .. OWN - 1) {
+    stored_end_index[i] = seal_index[i]
+  }
+  stored_end_index[OWN] = committed_end;
+  stored_decided_version = MAX(stored_decided_version, mapped_version);
+  decided_version = (is_serving -> 0 : mapped_version)
+}
+
+inline commit_state() {
   d_step {
     stored_epoch == epoch &&
-    (stored_watermark[0] < watermark[0] || stored_watermark[1] < watermark[1]) ->
+    (stored_watermark[0] < watermark[0] || stored_watermark[1] < watermark[1] ||
+     stored_end_index[OWN] < committed_end) ->
+    store_progress();
     for (i : 0 .. OWN) {
       do
-      :: start_index[i] < (i == OWN -> committed_end : sealed_end_index[i]) &&
+      :: start_index[i] < stored_end_index[i] &&
          record_version[SLOT(i, start_index[i])] <= TRUNCATION_WATERMARK -> start_index[i]++
       :: else -> break
       od
@@ -233,18 +263,18 @@ inline truncate_streams() {
 
 proctype Manager(byte epoch) {
   byte sent_end, committed_end, acknowledged_end[2], write_floor[WRITE_COUNT];
-  byte mapped_version, watermark[2];
+  byte mapped_version, decided_version, watermark[2];
   byte stream, fetched_end, seal_index[EPOCH_COUNT];
-  bool is_fetched[2], is_complete, is_serving;
+  bool is_fetched[2], is_complete, has_open_stream, is_serving;
 
   do
   :: stream == OWN -> break
-  :: d_step { stream < OWN && stream_state[stream] == 0 -> stream++ }
+  :: d_step { /* The stream is absent or empty. */
+       stream < OWN && !IS_OPEN && start_index[stream] == stored_end_index[stream] -> merge_stream()
+     }
   :: fetch_index(0)
   :: fetch_index(1)
-  :: d_step { /* The epochs after an open stream never served, so their streams are skipped. */
-       is_complete -> merge_stream(); stream = (stream_state[stream] == OPEN -> OWN : stream + 1)
-     }
+  :: d_step { is_complete -> merge_stream() }
   od;
 
   atomic { /* Every transaction compares the epoch. */
@@ -264,12 +294,12 @@ proctype Manager(byte epoch) {
        !is_serving && committed_end == sent_end && stored_epoch == epoch ->
        for (i : 0 .. OWN - 1) {
          if
-         /* A skipped stream is sealed at index 0, which drops it. */
-         :: stream_state[i] == OPEN -> stream_state[i] = SEALED; sealed_end_index[i] = seal_index[i]
+         :: stream_state[i] == OPEN -> stream_state[i] = SEALED
          :: else
          fi
        }
        is_serving = true;
+       store_progress();
        /* The worst case: a client reads the recovered version at once. */
        visible_version = MAX(visible_version, mapped_version)
      }
@@ -285,7 +315,7 @@ proctype Manager(byte epoch) {
      }
   :: use_home(0)
   :: use_home(1)
-  :: truncate_streams()
+  :: commit_state()
   od
 }
 
