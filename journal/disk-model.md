@@ -25,6 +25,8 @@ the simulator. I did not build that variant.
 
 ## Checksums
 
+A checksum tree has since replaced the trailers and the write map; see [lost-writes.md](lost-writes.md).
+
 Trailers are interleaved (520-byte sectors), so a log append or a read is one system call. A separate
 checksum area would need two; I rejected it by reasoning, without a measurement.
 

@@ -61,16 +61,16 @@ single sentences in `docs/guarantees.md`.
 
 | | Finding | State |
 | --- | --- | --- |
-| 1 | A sleeping volume logged on other disks of its home nodes while eight nodes were empty. | Fixed for 6 to 10 nodes. With 4 or 5, a home node can still hold a log. |
+| 1 | A sleeping volume logged on other disks of its home nodes while eight nodes were empty. | Fixed for 6 to 10 nodes. With 4 or 5, a home node can still hold a log, which affects no promise: the pair still spans two machines. |
 | 2 | Logs stayed live for 20 s after `volume wake`. | Fixed |
 | 3 | `volume sleep` did not reclaim first, and `loggers` listed empty spare logs beside the used ones. | Fixed |
 | 4 | `cluster up` after an emergency waited 120 s, and exited with 0 while no node ran. | Fixed |
 | 5 | In a simulated shed with 64 MiB logs, the exchange for reclaim began too late: 10,247 writes were refused. | None is refused now. Write p99 in that shed is still 394 s, which P4 allows. |
-| 6 | **Wrong data.** With the manager killed and both logs erased, a read returned the previous version. | Fixed: `EIO`. A rollback of both logs is still undetected, and documented. |
+| 6 | **Wrong data.** With the manager killed and both logs erased, a read returned the previous version. | Fixed: `EIO`. For a rollback of both logs, see [lost-writes.md](lost-writes.md). |
 | 7 | The emergency deadline was divided by the time scale, so the command exited with 1. | Fixed |
 | 8 | If every powered node fails under a cap, nodes that were off boot and fill it. `node restart` of the failed ones exits with 1, although the docs say that the cap makes room. | Passes 5 of 5 at a cap of three machines. **Open** at a cap of two, where I/O waited until `power restore`. |
 | 9 | The last good home of a recovering volume was powered off just after it rejoined. | A 10 s hold was added. The exact case was not repeated. |
-| 10 | **Data loss.** An empty or rolled-back home counted as a copy while its disk was in standby. `status` showed two copies, so the loss of the other home destroyed the data. | Fixed for unplanned boots. A rollback during a planned power-off is still found only when the disk next spins. |
+| 10 | **Data loss.** An empty or rolled-back home counted as a copy while its disk was in standby. `status` showed two copies, so the loss of the other home destroyed the data. | Fixed for unplanned boots. Disk generations later fixed it for planned power-offs. |
 | 11 | A failed node kept its last `live_log_bytes`. | Fixed |
 | 12 | `volume wake` could return before the reclaim. | Fixed |
 | 13 | A regression made 45 of 45 emergencies at time scale 10 end themselves and boot servers. | Fixed: 15 of 15 hold |

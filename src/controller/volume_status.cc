@@ -103,7 +103,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
   const VolumeState& state = volume.observation.state;
   const VolumeReport& report = volume.observation.report;
   VolumeStatus status{.condition = GetCondition(context, volume),
-                      .redundancy = record.replica_count,
+                      .redundancy = std::min(record.replica_count, report.intact_home_count),
                       .blocked_reason = context.cluster.HasRunningManager(volume)
                                             ? report.blocked_reason
                                             : "waiting for a running node to manage the volume"};

@@ -29,5 +29,11 @@ TEST_F(VolumeStatusTest, RestartedOrDamagedLogMemberIsNoCopy) {
   EXPECT_EQ(GetRedundancy(volume), 1);
 }
 
+TEST_F(VolumeStatusTest, ReportedLossOfAHomeCountsBeforeItIsStored) {
+  const VolumeId volume = CreateVolume();
+  GetServer(1).reports[volume].intact_home_count = 1;
+  EXPECT_EQ(GetRedundancy(volume), 1);
+}
+
 }  // namespace
 }  // namespace spindown

@@ -126,6 +126,16 @@ Task<Result<std::vector<ByteRange>>> ChecksumTree::Load(Roots roots) {
 }
 
 Task<Result<SectorChecksums>> ChecksumTree::GetChecksums(std::span<const ByteRange> ranges) {
+  // Reads of unwritten space must not fill the cache with empty leaves.
+  bool is_unwritten = true;
+  uint64_t sector_count = 0;
+  VisitLeafParts(ranges, [&](LeafPart part) {
+    is_unwritten &=
+        !IsStored(GetLeafReference(part.leaf_index)) && !changed_leaves_.contains(part.leaf_index);
+    sector_count += part.entry_count;
+  });
+  if (is_unwritten) co_return SectorChecksums(sector_count);
+
   const Result<Leaves> leaves = co_await LoadLeaves(ranges);
   if (!leaves) co_return ForwardError(leaves);
   SectorChecksums checksums;

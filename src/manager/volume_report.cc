@@ -18,9 +18,10 @@ uint64_t GetWorkSize(uint64_t data_size) { return std::max(data_size, kSectorSiz
 void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeReport& report) {
   for (const Home& home : run.homes()) {
     HomeDiskReport& disk = GetHomeDisk(report, home.disk);
-    if (home.watermark > Version{}) {
-      disk.verified_boot_id = std::min(disk.verified_boot_id, home.verified_boot_id);
-    }
+    // An empty home has nothing to lose, but this report must not vouch for a later boot.
+    disk.verified_boot_id =
+        std::min(disk.verified_boot_id,
+                 home.watermark > Version{} ? home.verified_boot_id : home.status->boot_id);
     if (!home.is_readable || !run.HasPendingData(home)) continue;
     disk.pending_bytes += GetWorkSize(home.pending_size);
     disk.pending_age = std::max(disk.pending_age, now - home.pending_since);
@@ -28,6 +29,11 @@ void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeR
       report.needed_nodes.push_back(home.disk.node);
     }
   }
+}
+
+uint32_t CountIntactHomes(const Run& run) {
+  return std::ranges::count_if(
+      run.homes(), [](const Home& home) { return home.is_readable && !home.is_damaged; });
 }
 
 void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeReport& report) {
@@ -77,6 +83,7 @@ VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_s
   auto placement = volume.record.runs.begin();
   for (const Run& run : volume.runs) {
     AddPendingData(volume, run, now, report);
+    report.intact_home_count = std::min(report.intact_home_count, CountIntactHomes(run));
     for (const DiskId disk : (placement++)->disks) {
       if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
     }

@@ -49,7 +49,7 @@ struct HomeDiskReport {
   uint64_t copy_bytes = 0;     // Remaining repair or migration to this disk.
   // Requests that wait for this disk to spin up, or for its node to boot.
   uint32_t waiting_request_count = 0;
-  // The lowest of the homes that hold data; see NodeRecord::unplanned_boot_id.
+  // The lowest of these homes; see NodeRecord::unplanned_boot_id.
   BootId verified_boot_id = UINT64_MAX;
 };
 
@@ -92,6 +92,8 @@ struct VolumeReport {
   // Both members lack records, so the recovery waits for `volume accept-loss`.
   std::vector<StreamId> lost_streams;
   std::vector<StreamCopies> stream_copies;  // Of each stream that a recovery would need.
+  // The fewest readable, undamaged homes of any run. It can be ahead of the stored VolumeState.
+  uint32_t intact_home_count = UINT32_MAX;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,
