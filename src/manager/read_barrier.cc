@@ -5,8 +5,13 @@
 namespace spindown::manager {
 namespace {
 
+constexpr int kMaxConcurrentRoundCount = 4;
+// A request waits for the end of a round that is younger than this, which batches requests.
+constexpr Duration kMinOverlapAge = 2ms;
+// After a longer round, the next one tries another pair.
+constexpr Duration kSlowRoundDuration = 6ms;
 // A read that meets a stalled logger still has time for a round on the next pair.
-constexpr Duration kMinRoundTimeout = 8ms;
+constexpr Duration kMinRoundTimeout = 12ms;
 // The metadata store is not asked while the timeout is shorter, and another pair may answer.
 constexpr Duration kMinFallbackTimeout = 100ms;
 constexpr Duration kMaxRoundTimeout = 2s;
@@ -14,12 +19,14 @@ constexpr Duration kMaxRoundTimeout = 2s;
 }  // namespace
 
 ReadBarrier::ReadBarrier(Volume& volume, StateCommitter& committer, const LogWriter& writer)
-    : volume_(volume), committer_(committer), writer_(writer) {
-  tasks_.Spawn(RunRounds());
+    : volume_(volume), committer_(committer), writer_(writer), timeout_(kMinRoundTimeout) {
+  for (int count = 0; count < kMaxConcurrentRoundCount; ++count) tasks_.Spawn(RunRounds());
 }
 
 ReadBarrier::Ticket ReadBarrier::TakeTicket() {
-  round_requested_.NotifyOne();
+  if (HasPassed(started_round_) || volume_.clock.GetTime() - last_start_time_ >= kMinOverlapAge) {
+    round_requested_.NotifyOne();
+  }
   return requested_round_ = started_round_ + 1;
 }
 
@@ -29,28 +36,31 @@ Task<> ReadBarrier::Pass() {
 }
 
 Task<> ReadBarrier::RunRounds() {
-  Duration timeout = kMinRoundTimeout;
-  while (true) {
-    while (HasPassed(requested_round_)) co_await round_requested_.Wait();
-    const uint64_t round = ++started_round_;
+  for (uint64_t round = 0;;) {
+    while (HasPassed(round) && requested_round_ <= started_round_) co_await round_requested_.Wait();
+    round = ++started_round_;
+    const TimePoint start_time = last_start_time_ = volume_.clock.GetTime();
+    const Duration timeout = timeout_;
     if (const Stream* const stream = SelectStream()) {
-      const TimePoint start_time = volume_.clock.GetTime();
+      const size_t next_stream_index = stream_index_ + 1;
       const auto first_call = SendConfirmation(*stream, 0, timeout);
       const auto second_call = SendConfirmation(*stream, 1, timeout);
       Result<EmptyResponse> confirmed = co_await first_call;
       if (confirmed) confirmed = co_await second_call;
-      if (confirmed) {
-        CompleteRound(round);
-        timeout = std::max(kMinRoundTimeout, (volume_.clock.GetTime() - start_time) * 3 / 2);
-        continue;
-      }
+      const Duration duration = volume_.clock.GetTime() - start_time;
+      if (!confirmed || duration > kSlowRoundDuration) stream_index_ = next_stream_index;
+      timeout_ =
+          std::clamp(2 * (confirmed ? duration : timeout), kMinRoundTimeout, kMaxRoundTimeout);
+      if (confirmed) CompleteRound(round);
       if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
-      ++stream_index_;
-      timeout = std::min(timeout * 2, kMaxRoundTimeout);
-      if (timeout < kMinFallbackTimeout) continue;
+      if (HasPassed(round) || timeout_ < kMinFallbackTimeout) continue;
     }
-    if (metadata_round_.empty()) metadata_round_.Spawn(RunMetadataRound(++started_round_));
-    if (!HasPassed(round)) co_await volume_.clock.WaitFor(round_passed_, timeout / 8);
+    if (metadata_round_.empty()) {
+      round = ++started_round_;
+      metadata_round_.Spawn(RunMetadataRound(round));
+    }
+    if (!HasPassed(round))
+      co_await volume_.clock.WaitFor(round_passed_, std::max(timeout_ / 8, kMinRoundTimeout));
   }
 }
 

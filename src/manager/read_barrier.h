@@ -10,7 +10,7 @@ namespace spindown::manager {
 // Proves that no later manager was serving when a request arrived. A recovery fences at least one
 // member of every open stream before it serves, so it suffices that both members of one open stream
 // confirm the epoch, in a round that began after the arrival. If no pair answers, the metadata
-// store confirms it. One round serves all requests that arrived before it.
+// store confirms it. One round serves all requests that arrived before it. Slow rounds overlap.
 class ReadBarrier {
  public:
   using Ticket = uint64_t;
@@ -26,6 +26,7 @@ class ReadBarrier {
   Task<> Pass();
 
  private:
+  // Several instances run. Each starts new rounds until its latest one has passed.
   Task<> RunRounds();
   Task<> RunMetadataRound(uint64_t round);
   void CompleteRound(uint64_t round);
@@ -39,6 +40,8 @@ class ReadBarrier {
   uint64_t requested_round_ = 0;
   uint64_t started_round_ = 0;
   uint64_t passed_round_ = 0;
+  TimePoint last_start_time_;
+  Duration timeout_;
   size_t stream_index_ = 0;
   WaitQueue round_requested_;
   WaitQueue round_passed_;

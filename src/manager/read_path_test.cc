@@ -36,6 +36,20 @@ TEST_F(ReadPathTest, PausedLoggerDoesNotMakeACachedReadMissTheTarget) {
   EXPECT_EQ(CountProbeHits("manager.barrier_in_metadata_store"), fallback_count);
 }
 
+TEST_F(ReadPathTest, ReadDoesNotWaitForTheEndOfASlowBarrierRound) {
+  config_.node.cache_size = kMiB;
+  StartCluster();
+  Write(kBlock, 'a');
+  GetProcess(4).Pause();
+  const auto first_read = Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(3ms);
+  KillNode(3, NodePowerState::kOn);
+  const auto second_read = Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(3ms);
+  EXPECT_TRUE(first_read.is_ready());
+  EXPECT_TRUE(second_read.is_ready());
+}
+
 TEST_F(ReadPathTest, BarrierUsesTheMetadataStoreIfNoPairAnswers) {
   StartWithReclaimedBlock();
   GetProcess(3).Pause();
