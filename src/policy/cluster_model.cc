@@ -100,7 +100,9 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
   volume.history.Observe({model.wall_time, model.elapsed, read_count, home_read_count});
   volume.read_rate.AddSample(read_count, model.elapsed);
   volume.home_read_rate.AddSample(home_read_count, model.elapsed);
-  volume.write_rate.AddSample(get_increment(&VolumeCounters::write_count), model.elapsed);
+  const uint64_t write_count = get_increment(&VolumeCounters::write_count);
+  volume.write_rate.AddSample(write_count, model.elapsed);
+  volume.recent_write_rate.AddSample(write_count, model.elapsed);
   const uint64_t written_bytes = get_increment(&VolumeCounters::written_bytes);
   volume.written_byte_rate.AddSample(written_bytes, model.elapsed);
   volume.recent_written_byte_rate.AddSample(written_bytes, model.elapsed);

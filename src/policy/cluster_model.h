@@ -145,6 +145,7 @@ struct VolumeModel {
   RateEstimator home_read_rate{1min};
   RateEstimator queued_slow_read_rate{5min};
   RateEstimator write_rate{2min};
+  RateEstimator recent_write_rate{10s};
   RateEstimator written_byte_rate{2min};
   RateEstimator recent_written_byte_rate{10s};
   std::optional<TimePoint> last_stall_time;

@@ -28,6 +28,8 @@ constexpr double kEmptyDiskCost = 1;
 constexpr double kSharedDiskCost = 1.75;
 constexpr double kReplacementMargin = 0.5;
 constexpr double kSharedRackCost = 10;
+// For each member of any group in the disk's rack, whose uplink all their appends share.
+constexpr double kRackTrafficCost = 2;
 constexpr double kFullLogCost = 100;
 // Among full logs, whose space can run out before a spin-up completes.
 constexpr double kFullStandbyLogCost = 3;
@@ -37,9 +39,12 @@ constexpr double kFullLogShare = 0.93;
 constexpr double kUnitCostReadShare = 0.03;
 
 // Ignores ordinary variation, but follows a steep rise before it saturates a log.
+double GetPlannedRate(const RateEstimator& average, const RateEstimator& recent) {
+  return std::max(average.per_second(), recent.per_second() / kToleratedBurstFactor);
+}
+
 double GetPlannedByteRate(const VolumeModel& volume) {
-  return std::max(volume.written_byte_rate.per_second(),
-                  volume.recent_written_byte_rate.per_second() / kToleratedBurstFactor);
+  return GetPlannedRate(volume.written_byte_rate, volume.recent_written_byte_rate);
 }
 
 double GetReplacementFill(const ClusterModel& model) {
@@ -91,23 +96,36 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   return cost + GetFillCost(model, disk);
 }
 
+double CountLogMembers(const NodeModel& node) {
+  return static_cast<double>(std::ranges::count_if(node.disks, &DiskModel::is_log_member));
+}
+
 double GetNodeCost(const ClusterModel& model, const NodeModel& node,
                    const std::vector<DiskId>& members) {
-  const auto log_count =
-      static_cast<double>(std::ranges::count_if(node.disks, &DiskModel::is_log_member));
   const auto rack_member_count = static_cast<double>(std::ranges::count_if(
       members, [&](DiskId member) { return model.ShareRack(member.node, node.id); }));
-  return (log_count * kReplacementMargin / 4) + (rack_member_count * kSharedRackCost);
+  return (CountLogMembers(node) * kReplacementMargin / 4) + (rack_member_count * kSharedRackCost);
+}
+
+// Omits the nodes without a rack label.
+std::map<std::string_view, double> CountLogMembersByRack(const ClusterModel& model) {
+  std::map<std::string_view, double> counts;
+  for (const NodeModel& node : model.nodes) {
+    if (!node.rack.empty()) counts[node.rack] += CountLogMembers(node);
+  }
+  return counts;
 }
 
 // Returns the cheapest disk that is in no group, on a node that `members` do not use.
 std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members) {
   std::optional<DiskId> best;
   double best_cost = std::numeric_limits<double>::infinity();
+  std::map<std::string_view, double> rack_counts = CountLogMembersByRack(model);
   // Placement fills nodes and their disks from the first.
   for (const NodeModel& node : std::views::reverse(model.nodes)) {
     if (!node.is_available() || std::ranges::count(members, node.id, &DiskId::node) > 0) continue;
-    const double node_cost = GetNodeCost(model, node, members);
+    const double node_cost =
+        GetNodeCost(model, node, members) + (rack_counts[node.rack] * kRackTrafficCost);
     for (const DiskModel& disk : std::views::reverse(node.disks)) {
       // A disk outside the core only completes a first pair.
       if (!disk.is_usable || disk.is_log_member || (members.size() >= 2 && !model.CanHostLog(disk)))
@@ -238,8 +256,9 @@ double LogPlanner::GetVolumeLoad(const ClusterModel& model, const VolumeModel& v
           ? GetPlannedByteRate(volume) /
                 (kGroupTransferShare * model.profile.transfer_bytes_per_second)
           : 0;
-  return std::max({kMinVolumeLoad, transfer_load, GetSpaceLoad(volume),
-                   volume.write_rate.per_second() / kGroupWritesPerSecond});
+  return std::max(
+      {kMinVolumeLoad, transfer_load, GetSpaceLoad(volume),
+       GetPlannedRate(volume.write_rate, volume.recent_write_rate) / kGroupWritesPerSecond});
 }
 
 void LogPlanner::ResizeGroups(const ClusterModel& model) {

@@ -1,3 +1,6 @@
+#include <ranges>
+#include <set>
+
 #include "policy/policy_test_fixture.h"
 
 namespace spindown {
@@ -94,6 +97,24 @@ TEST_F(PowerPolicyTest, FullLogIsKeptUntilItThrottlesIfAllLogsAreFull) {
   GetDisk(pair[0]).log_fill_fraction = 0.91;
   RunFor(kStep);
   EXPECT_NE(plan_.volumes.at(volume).log_pairs.front(), pair);
+}
+
+TEST_F(PowerPolicyTest, SteepRiseOfSmallWritesSpreadsLogGroupsOverRacks) {
+  StartCluster(100, 4);
+  for (auto& [id, node] : cluster_.nodes) node.record.rack = std::to_string(id / 4);
+  for (int count = 0; count < 3; ++count) CreateVolume(48 * kTiB);
+  RunFor(1min);
+  for (int report_index = 0; report_index < 2; ++report_index) {
+    for (auto& [id, volume] : cluster_.volumes) volume.report.counters.write_count += 30'000;
+    RunFor(kStep);
+  }
+  std::set<std::string> racks;
+  for (const auto& [id, volume] : plan_.volumes) {
+    for (const DiskId disk : volume.log_pairs | std::views::join) {
+      racks.insert(cluster_.nodes.at(disk.node).record.rack);
+    }
+  }
+  EXPECT_EQ(racks.size(), 12);
 }
 
 TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSleep) {
