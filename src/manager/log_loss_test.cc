@@ -130,6 +130,16 @@ TEST_F(LogLossTest, AcceptedLossDoesNotKeepAnErasedHome) {
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 
+TEST_F(LogLossTest, RunWithoutHomesDoesNotBlockAnAcceptedLoss) {
+  Write(kBlock, 'a');
+  ReclaimEverything();
+  RemoveNode(1);
+  RemoveNode(2);
+  EraseLogsAndFailOver();
+  AcceptLoss();
+  EXPECT_THAT(Read(kBlock), HasSubstr("is destroyed"));
+}
+
 TEST_F(LogLossTest, AcceptanceDoesNotCoverALaterLoss) {
   EraseLogsAndFailOver();
   AcceptLoss();
