@@ -6,7 +6,10 @@
 namespace spindown {
 
 BufferPtr Buffer::Allocate(size_t size) {
-  return ::new (::operator new(sizeof(Buffer) + size)) Buffer(size);
+  if (size < kMinAlignedSize) return ::new (::operator new(sizeof(Buffer) + size)) Buffer(size);
+  auto* const buffer = ::new (::operator new(sizeof(Buffer) + kAlignment + size)) Buffer(size);
+  buffer->padding_size_ = -reinterpret_cast<uintptr_t>(buffer + 1) % kAlignment;
+  return buffer;
 }
 
 Payload Payload::FromBytes(std::string_view bytes) {

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,11 +20,17 @@ namespace spindown {
 // Reference-counted memory. All references must stay on one thread.
 class alignas(16) Buffer {
  public:
+  // The bytes of a buffer of at least kMinAlignedSize are aligned for direct I/O.
+  static constexpr size_t kAlignment = 512;
+  static constexpr size_t kMinAlignedSize = 4096;
+
   // The contents are uninitialized. Do not modify a range after a Payload refers to it.
   static boost::intrusive_ptr<Buffer> Allocate(size_t size);
 
-  std::span<char> bytes() { return {reinterpret_cast<char*>(this + 1), size_}; }
+  std::span<char> bytes() { return {reinterpret_cast<char*>(this + 1) + padding_size_, size_}; }
   bool is_shared() const { return reference_count_ > 1; }
+  // The CRC32C of all bytes. It may be set once a Payload refers to all of them.
+  std::optional<uint32_t>& cached_crc32c() { return cached_crc32c_; }
 
  private:
   explicit Buffer(size_t size) : size_(size) {}
@@ -35,8 +42,10 @@ class alignas(16) Buffer {
   }
   // NOLINTEND(readability-identifier-naming)
 
-  size_t reference_count_ = 0;
+  uint32_t reference_count_ = 0;
+  uint32_t padding_size_ = 0;
   size_t size_;
+  std::optional<uint32_t> cached_crc32c_;
 };
 
 using BufferPtr = boost::intrusive_ptr<Buffer>;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/allocator/allocator.h"
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "cli/config_options.h"
@@ -91,6 +92,8 @@ struct MemberProcess {
 
   Result<> Initialize(const DaemonOptions& options, bool serves_rpc) {
     SPINDOWN_ASSIGN_OR_RETURN(config, options.config.Apply());
+    // Only this profile transfers data fast enough for page faults to matter.
+    if (config.disk.is_passthrough()) EnableHugePages();
     SPINDOWN_ASSIGN_OR_RETURN(credentials, DaemonCredentials::Load(options.credentials_directory));
     SPINDOWN_ASSIGN_OR_RETURN(advertised_address,
                               GetAdvertisedAddress(options, credentials, options.listen_address));

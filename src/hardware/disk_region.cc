@@ -188,6 +188,8 @@ Task<> DiskRegion::WaitUntilMounted(Operation& operation) {
 Task<> DiskRegion::Mount() {
   const Result<> mounted = co_await file_.Mount(enclosure_.cluster_id, mechanism_.GetId());
   if (!mounted) co_return mechanism_.Fail(mounted.error().message);
+  // With a mechanical model, the page cache keeps the host's latency out of the modelled one.
+  if (enclosure_.config.disk.is_passthrough()) file_.EnableDirectIo();
   is_mounted_ = true;
   mounted_.NotifyAll();
 }

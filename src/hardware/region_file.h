@@ -24,6 +24,7 @@ class RegionFile {
   Task<Result<>> Mount(uint64_t cluster_id, DiskId disk);
 
   SuperblockArea& superblock() { return *superblock_; }
+  void EnableDirectIo() { file_->EnableDirectIo(); }
   Future<Result<Payload>> Read(std::span<const ByteRange> ranges);
   Future<Result<>> WriteDurably(std::vector<WritePiece> pieces);
   Future<Result<>> Discard(ByteRange range);

@@ -30,6 +30,10 @@ class File {
   virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces) = 0;
   // Deallocates `range`, which then reads as zeros. Durable on completion.
   virtual Future<Result<>> Discard(ByteRange range) = 0;
+
+  // Bypasses the host's page cache, where the file system supports that. No operation may be in
+  // progress, and all later reads and writes must cover whole sectors.
+  virtual void EnableDirectIo() {}
 };
 
 // The data directory of one process.

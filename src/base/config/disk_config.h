@@ -29,6 +29,8 @@ struct DiskConfig {
   Duration scheduler_slice = 4ms;
   Duration failure_timeout = 60s;
 
+  bool is_passthrough() const { return profile == "passthrough"; }
+
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitText("disk.profile", profile,
                       {"sas-10k", "sas-15k", "nearline-7200", "passthrough"},

@@ -6,9 +6,9 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include <csignal>
+#include <thread>
 
 #include "runtime/posix/asio_completion.h"
-#include "runtime/posix/polling_policy.h"
 #include "runtime/timer_queue.h"
 
 namespace spindown {
@@ -23,12 +23,13 @@ class EventLoop::Reactor final : public Clock {
   void Disarm(Timer& timer) override { timers_.Remove(timer); }
 
   asio::io_context& io_context() { return io_context_; }
+  PollingPolicy& polling_policy() { return polling_policy_; }
 
   // Blocks until a descriptor is ready or the earliest deadline passes. Asio handlers only make
   // coroutines ready, so that one iteration processes all available input before it writes.
-  void PollEvents(bool may_busy_poll) {
+  void PollEvents() {
     ScheduleWakeup();
-    if (may_busy_poll && TryBusyPoll()) return;
+    if (TryBusyPoll()) return;
     io_context_.run_one();
     io_context_.poll();
   }
@@ -45,10 +46,13 @@ class EventLoop::Reactor final : public Clock {
   // Returns true if an event has arrived.
   bool TryBusyPoll() {
     const TimePoint start_time = GetTime();
-    if (!polling_policy_.BeginWait(start_time)) return false;
+    const Duration timeout = polling_policy_.BeginWait(start_time);
+    if (timeout == Duration::zero()) return false;
     do {
       if (io_context_.poll() > 0) return true;
-    } while (GetTime() < start_time + PollingPolicy::kPollTimeout);
+      // The kernel tends to wake a peer or an I/O worker on this core.
+      std::this_thread::yield();
+    } while (GetTime() < start_time + timeout);
     polling_policy_.RecordPollTimeout(start_time);
     return false;
   }
@@ -88,7 +92,7 @@ void EventLoop::Run(Task<> task) {
       RunReadyCoroutines();
     }
     if (scope.empty()) return;
-    reactor_->PollEvents(may_busy_poll_);
+    reactor_->PollEvents();
   }
 }
 
@@ -99,6 +103,8 @@ Task<> EventLoop::WaitUntilReadable(int descriptor) {
 }
 
 Clock& EventLoop::clock() { return *reactor_; }
+
+PollingPolicy& EventLoop::polling_policy() { return reactor_->polling_policy(); }
 
 asio::io_context& EventLoop::io_context() { return reactor_->io_context(); }
 

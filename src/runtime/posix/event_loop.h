@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/clock.h"
+#include "runtime/posix/polling_policy.h"
 #include "runtime/task.h"
 
 namespace boost::asio {
@@ -36,9 +37,8 @@ class EventLoop {
   // descriptor has at most one waiter.
   Task<> WaitUntilReadable(int descriptor);
 
-  void AllowBusyPolling(bool is_allowed) { may_busy_poll_ = is_allowed; }
-
   Clock& clock();
+  PollingPolicy& polling_policy();
   boost::asio::io_context& io_context();
 
  private:
@@ -51,7 +51,6 @@ class EventLoop {
 
   std::unique_ptr<Reactor> reactor_;
   WaitQueue end_of_iteration_;
-  bool may_busy_poll_ = true;
 };
 
 }  // namespace spindown

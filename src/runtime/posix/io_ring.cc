@@ -38,6 +38,9 @@ void PrepareEntry(io_uring_sqe* entry, int descriptor, const FileOperation& oper
       return io_uring_prep_readv(entry, descriptor, vectors.data(), vectors.size(), range.offset);
     case FileOperation::Kind::kWrite:
       return io_uring_prep_writev(entry, descriptor, vectors.data(), vectors.size(), range.offset);
+    case FileOperation::Kind::kSyncedWrite:
+      return io_uring_prep_writev2(entry, descriptor, vectors.data(), vectors.size(), range.offset,
+                                   RWF_DSYNC);
     case FileOperation::Kind::kDiscard:
       return io_uring_prep_fallocate(entry, descriptor, kDiscardMode, range.offset, range.length);
     case FileOperation::Kind::kSync:
@@ -52,6 +55,8 @@ ssize_t CallBlocking(int descriptor, const FileOperation& operation) {
       return preadv(descriptor, vectors.data(), vectors.size(), range.offset);
     case FileOperation::Kind::kWrite:
       return pwritev(descriptor, vectors.data(), vectors.size(), range.offset);
+    case FileOperation::Kind::kSyncedWrite:
+      return pwritev2(descriptor, vectors.data(), vectors.size(), range.offset, RWF_DSYNC);
     case FileOperation::Kind::kDiscard:
       return fallocate(descriptor, kDiscardMode, range.offset, range.length);
     case FileOperation::Kind::kSync:
@@ -129,6 +134,7 @@ Task<> IoRing::SubmitOperations() {
     // A partial submission, for lack of kernel memory, could separate a sync from its writes.
     SPINDOWN_CHECK(io_uring_submit(ring_.get()) == queued_count);
     submitted_count_ += queued_count;
+    loop_.polling_policy().RecordFileOperations(queued_count);
     operations_submitted_.NotifyAll();
     ReapCompletions();  // Reads from the page cache have already completed.
   }
@@ -152,8 +158,6 @@ void IoRing::ReapCompletions() {
     --submitted_count_;
     if (--batch->pending_count == 0) batch->completed.NotifyOne();
   }
-  // The kernel tends to wake its worker on this core, where polling would delay it.
-  loop_.AllowBusyPolling(submitted_count_ == 0);
 }
 
 }  // namespace spindown

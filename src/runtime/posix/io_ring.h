@@ -15,7 +15,7 @@ namespace spindown {
 
 // One system call on a file.
 struct FileOperation {
-  enum class Kind { kRead, kWrite, kDiscard, kSync };
+  enum class Kind { kRead, kWrite, kSyncedWrite, kDiscard, kSync };
 
   Kind kind = Kind::kSync;
   ByteRange range;

@@ -14,10 +14,11 @@ class PollingPolicyTest : public testing::Test {
     Duration polling_time{};
     for (const TimePoint end_time = now + 1min; now < end_time;) {
       for (const Duration wait : waits) {
-        if (policy.BeginWait(now)) {
-          polling_time += std::min(wait, PollingPolicy::kPollTimeout);
-          if (wait > PollingPolicy::kPollTimeout) policy.RecordPollTimeout(now);
-        }
+        policy.BeginCall(caller_concurrency);
+        const Duration timeout = policy.BeginWait(now);
+        polling_time += std::min(wait, timeout);
+        if (timeout > 0s && wait > timeout) policy.RecordPollTimeout(now);
+        policy.EndCall();
         now += wait;
       }
     }
@@ -26,6 +27,7 @@ class PollingPolicyTest : public testing::Test {
 
   PollingPolicy policy;
   TimePoint now;
+  uint32_t caller_concurrency = 1;
 };
 
 TEST_F(PollingPolicyTest, LowEventRateNeverPolls) {
@@ -33,8 +35,14 @@ TEST_F(PollingPolicyTest, LowEventRateNeverPolls) {
 }
 
 TEST_F(PollingPolicyTest, TimeoutsSuspendPollingUntilWaitsAreShort) {
-  EXPECT_LT(MeasurePollingShare({50us, 50us, 50us, 600us}), 0.01);
+  EXPECT_LT(MeasurePollingShare({50us, 50us, 50us, 1200us}), 0.03);
   EXPECT_GT(MeasurePollingShare({50us, 200us}), 0.95);
+}
+
+TEST_F(PollingPolicyTest, ConcurrentCallerIsPolledForOnlyAtAHighRate) {
+  caller_concurrency = 32;
+  EXPECT_EQ(MeasurePollingShare({100us}), 0);
+  EXPECT_GT(MeasurePollingShare({30us}), 0.95);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/result_macros.h"
+#include "runtime/posix/direct_io.h"
 #include "runtime/posix/io_vectors.h"
 
 namespace spindown {
@@ -59,11 +60,12 @@ struct OpenFile {
   Result<> sync_status;
   std::unique_ptr<CommitGroup> next_group;
   bool is_committing = false;
+  bool is_direct = false;
 };
 
 Result<> CheckOperation(const OpenFile& file, const FileOperation& operation) {
-  static constexpr std::array<std::string_view, 4> kActions = {"read", "write", "deallocate",
-                                                               "sync"};
+  static constexpr std::array<std::string_view, 5> kActions = {"read", "write", "write and sync",
+                                                               "deallocate", "sync"};
   const std::string_view action = kActions[std::to_underlying(operation.kind)];
   if (operation.result < 0) {
     const bool is_full = operation.result == -ENOSPC || operation.result == -EDQUOT;
@@ -90,7 +92,7 @@ Task<> ReadRanges(std::shared_ptr<OpenFile> file, absl::InlinedVector<ByteRange,
                   Promise<Result<Payload>> promise) {
   uint64_t size = 0;
   for (const ByteRange range : ranges) size += range.length;
-  BufferPtr buffer = Buffer::Allocate(size);
+  BufferPtr buffer = file->is_direct ? AllocateAlignedBuffer(size) : Buffer::Allocate(size);
 
   absl::InlinedVector<iovec, 4> vectors(ranges.size());
   absl::InlinedVector<FileOperation, 4> operations;
@@ -111,9 +113,19 @@ Task<> ReadRanges(std::shared_ptr<OpenFile> file, absl::InlinedVector<ByteRange,
 
 Task<Result<>> ExecuteGroup(OpenFile& file, CommitGroup& group) {
   if (!file.sync_status) co_return file.sync_status;
-  group.AddOperation(Kind::kSync);
-  co_await file.ring.Execute(file.descriptor.value(), group.operations(),
-                             IoRing::Order::kSequential);
+  const int descriptor = file.descriptor.value();
+  if (!file.is_direct) {
+    group.AddOperation(Kind::kSync);
+    co_await file.ring.Execute(descriptor, group.operations(), IoRing::Order::kSequential);
+  } else if (group.operations().size() == 1 && group.operations().front().kind == Kind::kWrite) {
+    group.operations().front().kind = Kind::kSyncedWrite;
+    co_await file.ring.Execute(descriptor, group.operations(), IoRing::Order::kConcurrent);
+  } else {
+    // Each direct write waits for the device, so a chain of them would add up their latencies.
+    co_await file.ring.Execute(descriptor, group.operations(), IoRing::Order::kConcurrent);
+    group.AddOperation(Kind::kSync);
+    co_await file.ring.Execute(descriptor, group.operations().last(1), IoRing::Order::kConcurrent);
+  }
   const FileOperation& sync = group.operations().back();
   if (sync.result != -ECANCELED) file.sync_status = CheckOperation(file, sync);
   co_return CheckOperations(file, group.operations());
@@ -142,7 +154,10 @@ class PosixFile final : public File {
 
   Future<Result<>> WriteDurably(std::vector<WritePiece> pieces) override {
     CommitGroup& group = GetNextGroup();
-    for (WritePiece& piece : pieces) group.AddWrite(std::move(piece));
+    for (WritePiece& piece : pieces) {
+      if (file_->is_direct) piece.data = AlignSegments(piece.data);
+      group.AddWrite(std::move(piece));
+    }
     return group.AddWaiter();
   }
 
@@ -150,6 +165,10 @@ class PosixFile final : public File {
     CommitGroup& group = GetNextGroup();
     if (range.length > 0) group.AddOperation(Kind::kDiscard, range);
     return group.AddWaiter();
+  }
+
+  void EnableDirectIo() override {
+    file_->is_direct = TryEnableDirectIo(file_->descriptor.value());
   }
 
  private:

@@ -78,6 +78,24 @@ TEST_F(PosixStorageTest, SegmentsExceedVectorLimit) {
   EXPECT_EQ(ReadRanges({{7, data.size()}})->ToString(), data.ToString());
 }
 
+TEST_F(PosixStorageTest, DirectIoAcceptsUnalignedSegmentsOfWholeSectors) {
+  file->EnableDirectIo();
+  const Payload source = Payload::FromBytes(GenerateRandomBytes(64 * kKiB));
+  Payload data = source;
+  data.Append(source.Slice(1, 8 * kKiB));
+  data.Append(Payload::FromBytes("short"));
+  data.Append(source);
+  data.Append(Payload::FromZeros(kSectorSize - 5));
+  ASSERT_TRUE(WaitForResult(loop, file->WriteDurably({{kSectorSize, data}})));
+  ASSERT_TRUE(WaitForResult(loop, file->WriteDurably({{kMiB, data}, {kGiB, data}})));
+  EXPECT_EQ(ReadRanges({{0, kSectorSize}})->ToString(), std::string(kSectorSize, '\0'));
+  EXPECT_TRUE(ReadRanges({{kMiB, data.size()}})->ToString() == data.ToString());
+  OpenStorage();
+  for (const uint64_t offset : {kSectorSize, kMiB, kGiB}) {
+    EXPECT_TRUE(ReadRanges({{offset, data.size()}})->ToString() == data.ToString());
+  }
+}
+
 TEST_F(PosixStorageTest, WriteContinuesAfterFileIsDestroyed) {
   const Future<Result<>> write = file->WriteDurably({{0, Payload::FromBytes("data")}});
   file.reset();

@@ -19,9 +19,11 @@ class RpcChannel::CallState final : public Timer, public Pooled {
   CallState(RpcChannel& channel, CallId call_id, MessageDecoder decoder, Duration timeout)
       : channel_(channel), call_id_(call_id), decoder_(decoder) {
     channel_.clock_.Arm(*this, channel_.clock_.GetTime() + timeout);
+    channel_.polling_policy_.BeginCall();
   }
   ~CallState() override {
     if (is_armed()) channel_.clock_.Disarm(*this);
+    channel_.polling_policy_.EndCall();
   }
 
   MessageDecoder decoder() const { return decoder_; }
@@ -38,7 +40,8 @@ class RpcChannel::CallState final : public Timer, public Pooled {
   Promise<Result<MessagePtr>> promise_;
 };
 
-RpcChannel::RpcChannel(Clock& clock) : clock_(clock) {}
+RpcChannel::RpcChannel(EventLoop& loop)
+    : clock_(loop.clock()), polling_policy_(loop.polling_policy()) {}
 
 RpcChannel::~RpcChannel() = default;
 
@@ -88,8 +91,8 @@ class LocalChannel::LocalResponder final : public Responder {
   CallId call_id_;
 };
 
-LocalChannel::LocalChannel(Clock& clock, RequestHandler* const& handler)
-    : RpcChannel(clock), handler_(handler) {}
+LocalChannel::LocalChannel(EventLoop& loop, RequestHandler* const& handler)
+    : RpcChannel(loop), handler_(handler) {}
 
 void LocalChannel::SendRequest(Request request) {
   deliveries_.Spawn(DeliverRequest(std::move(request)));
@@ -106,7 +109,7 @@ Task<> LocalChannel::DeliverRequest(Request request) {
 }
 
 RemoteChannel::RemoteChannel(EventLoop& loop, std::string address, std::optional<TlsContext> tls)
-    : RpcChannel(loop.clock()), loop_(loop), address_(std::move(address)), tls_(std::move(tls)) {}
+    : RpcChannel(loop), loop_(loop), address_(std::move(address)), tls_(std::move(tls)) {}
 
 void RemoteChannel::SendRequest(Request request) {
   if (!stream_) {
@@ -116,7 +119,8 @@ void RemoteChannel::SendRequest(Request request) {
   }
   const Result<> sent =
       stream_->GetQueuedSize() < kMaxQueuedRequestSize
-          ? SendRequestFrame(*stream_, request.call_id, request.method, *request.message)
+          ? SendRequestFrame(*stream_, request.call_id, request.method, *request.message,
+                             loop_.polling_policy().concurrency())
           : MakeError(ErrorCode::kUnavailable, "the send queue to {} is full", address_);
   if (!sent) CompleteCall(request.call_id, ForwardError(sent));
 }

@@ -28,7 +28,7 @@ class RpcChannel {
     MessagePtr message;
   };
 
-  explicit RpcChannel(Clock& clock);
+  explicit RpcChannel(EventLoop& loop);
 
   virtual void SendRequest(Request request) = 0;
 
@@ -45,6 +45,7 @@ class RpcChannel {
   class CallState;
 
   Clock& clock_;
+  PollingPolicy& polling_policy_;
   CallId last_call_id_ = 0;
   absl::flat_hash_map<CallId, std::unique_ptr<CallState>> calls_;
 };
@@ -53,7 +54,7 @@ class RpcChannel {
 class LocalChannel final : public RpcChannel {
  public:
   // `handler` is read for each request, and may be null.
-  LocalChannel(Clock& clock, RequestHandler* const& handler);
+  LocalChannel(EventLoop& loop, RequestHandler* const& handler);
 
  private:
   class LocalResponder;

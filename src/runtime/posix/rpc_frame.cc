@@ -6,13 +6,13 @@
 
 #include "base/checksum.h"
 #include "base/result_macros.h"
-#include "runtime/posix/io_vectors.h"
+#include "runtime/posix/payload_checksum.h"
 
 namespace spindown {
 namespace {
 
 constexpr uint32_t kMagic = 0x4E445053;  // "SPDN"
-constexpr uint8_t kWireVersion = 1;
+constexpr uint8_t kWireVersion = 2;
 constexpr size_t kMaxRetainedFieldsCapacity = 16 * kKiB;
 
 struct FrameHeader {
@@ -20,7 +20,8 @@ struct FrameHeader {
   uint8_t version = kWireVersion;
   FrameKind kind = FrameKind::kRequest;
   boost::endian::little_uint16_t method = 0;
-  boost::endian::little_uint64_t call_id = 0;
+  boost::endian::little_uint56_t call_id = 0;
+  uint8_t caller_concurrency = 0;
   boost::endian::little_uint32_t fields_size = 0;
   boost::endian::little_uint32_t attachment_size = 0;
   boost::endian::little_uint32_t body_checksum = 0;
@@ -35,13 +36,7 @@ uint32_t ComputeHeaderChecksum(const FrameHeader& header) {
 }
 
 uint32_t ComputeBodyChecksum(std::string_view fields, const Payload& attachment) {
-  absl::InlinedVector<iovec, 8> vectors;
-  for (const Segment& segment : attachment.segments()) AppendIoVectors(segment, vectors);
-  uint32_t checksum = ComputeCrc32c(fields);
-  for (const auto& [data, size] : vectors) {
-    checksum = ComputeCrc32c({static_cast<const char*>(data), size}, checksum);
-  }
-  return checksum;
+  return ComputeCrc32c(fields, ComputePayloadCrc32c(attachment));
 }
 
 Result<> CheckMessageSize(uint64_t size) {
@@ -86,8 +81,13 @@ Result<> SendMessage(ByteStream& stream, const FrameHeader& header, const Messag
 }  // namespace
 
 Result<> SendRequestFrame(ByteStream& stream, CallId call_id, MethodId method,
-                          const Message& request) {
-  return SendMessage(stream, {.method = method, .call_id = call_id}, request);
+                          const Message& request, uint32_t caller_concurrency) {
+  return SendMessage(stream,
+                     {.method = method,
+                      .call_id = call_id,
+                      .caller_concurrency =
+                          static_cast<uint8_t>(std::min<uint32_t>(caller_concurrency, UINT8_MAX))},
+                     request);
 }
 
 void SendResponseFrame(ByteStream& stream, CallId call_id, const Result<MessagePtr>& response) {
@@ -121,6 +121,7 @@ Task<Result<>> ReadFrame(ByteStream& stream, Frame& frame) {
   frame.kind = header.kind;
   frame.method = header.method;
   frame.call_id = header.call_id;
+  frame.caller_concurrency = header.caller_concurrency;
   frame.attachment = *std::move(attachment);
   co_return {};
 }

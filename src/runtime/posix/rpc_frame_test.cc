@@ -36,7 +36,7 @@ class RpcFrameTest : public testing::Test {
 
 TEST_F(RpcFrameTest, EncodingIsStable) {
   EXPECT_EQ(absl::BytesToHexString(bytes),
-            "5350444e010003000700000000000000010000000400000093fe884387f874ec0464617461");
+            "5350444e02000300070000000000000001000000040000009b7ef1b49759604c0464617461");
   EXPECT_TRUE(ParseFrame(bytes));
 }
 

@@ -12,23 +12,28 @@ constexpr uint64_t kMaxQueuedResponseSize = 64 * kMiB;
 
 // Referenced by its reader and by each unanswered request.
 struct Connection : boost::intrusive_ref_counter<Connection, boost::thread_unsafe_counter> {
-  explicit Connection(std::unique_ptr<ByteStream> accepted) : stream(std::move(accepted)) {}
+  Connection(std::unique_ptr<ByteStream> accepted, PollingPolicy& policy)
+      : stream(std::move(accepted)), polling_policy(policy) {}
 
   std::unique_ptr<ByteStream> stream;
+  PollingPolicy& polling_policy;
 };
 
 using ConnectionPtr = boost::intrusive_ptr<Connection>;
 
 class RemoteResponder final : public Responder {
  public:
-  RemoteResponder(ConnectionPtr connection, CallId call_id)
-      : connection_(std::move(connection)), call_id_(call_id) {}
+  RemoteResponder(ConnectionPtr connection, const Frame& request)
+      : connection_(std::move(connection)), call_id_(request.call_id) {
+    connection_->polling_policy.BeginCall(request.caller_concurrency);
+  }
   ~RemoteResponder() override {
     if (connection_) Respond(MakeDroppedRequestError());
   }
 
   void Respond(Result<MessagePtr> response) override {
     SendResponseFrame(*connection_->stream, call_id_, response);
+    connection_->polling_policy.EndCall();
     connection_.reset();
   }
 
@@ -50,7 +55,7 @@ void DispatchRequest(RequestHandler* handler, const ConnectionPtr& connection, F
   Result<MessagePtr> request = connection->use_count() <= kMaxCallsPerConnection
                                    ? DecodeRequest(handler, frame)
                                    : MakeError(ErrorCode::kUnavailable, "the peer is overloaded");
-  auto responder = std::make_unique<RemoteResponder>(connection, frame.call_id);
+  auto responder = std::make_unique<RemoteResponder>(connection, frame);
   if (request) {
     handler->HandleRequest(frame.method, *std::move(request), std::move(responder));
   } else {
@@ -70,9 +75,9 @@ std::unexpected<Error> MakeDroppedRequestError() {
   return MakeError(ErrorCode::kUnavailable, "the peer dropped the request");
 }
 
-RpcListener::RpcListener(Clock& clock, std::unique_ptr<Listener> listener,
+RpcListener::RpcListener(EventLoop& loop, std::unique_ptr<Listener> listener,
                          std::optional<TlsContext> tls, RequestHandler* const& handler)
-    : clock_(clock),
+    : loop_(loop),
       listener_(std::move(listener)),
       tls_(std::move(tls)),
       handler_(handler),
@@ -91,7 +96,7 @@ Task<> RpcListener::AcceptConnections() {
 Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
                                     [[maybe_unused]] Semaphore::Permit permit) {
   ByteStream& peer = *stream;
-  const ConnectionPtr connection(new Connection(std::move(stream)));
+  const ConnectionPtr connection(new Connection(std::move(stream), loop_.polling_policy()));
   Frame frame;
   Result<> status = co_await AuthenticatePeer(peer);
   while (status) {
@@ -109,7 +114,7 @@ Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
 
 Task<Result<>> RpcListener::AuthenticatePeer(ByteStream& stream) {
   if (!tls_) co_return {};
-  stream.SetDeadline(clock_.GetTime() + kRpcHandshakeTimeout);
+  stream.SetDeadline(loop_.clock().GetTime() + kRpcHandshakeTimeout);
   const Result<> status =
       co_await stream.AcceptTls(*tls_, ClientAuthentication::kMemberCertificate);
   stream.SetDeadline(TimePoint::max());

@@ -3,9 +3,9 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/clock.h"
 #include "runtime/network.h"
 #include "runtime/posix/byte_stream.h"
+#include "runtime/posix/event_loop.h"
 #include "runtime/semaphore.h"
 
 namespace spindown {
@@ -24,7 +24,7 @@ std::unexpected<Error> MakeDroppedRequestError();
 class RpcListener {
  public:
   // `handler` is read for each request, and may be null.
-  RpcListener(Clock& clock, std::unique_ptr<Listener> listener, std::optional<TlsContext> tls,
+  RpcListener(EventLoop& loop, std::unique_ptr<Listener> listener, std::optional<TlsContext> tls,
               RequestHandler* const& handler);
 
  private:
@@ -32,7 +32,7 @@ class RpcListener {
   Task<> ServeConnection(std::unique_ptr<ByteStream> stream, Semaphore::Permit permit);
   Task<Result<>> AuthenticatePeer(ByteStream& stream);
 
-  Clock& clock_;
+  EventLoop& loop_;
   std::unique_ptr<Listener> listener_;
   std::optional<TlsContext> tls_;
   RequestHandler* const& handler_;

@@ -8,7 +8,7 @@ Result<> TcpNetwork::Listen(std::string_view listen_address, std::string_view ad
   Result<std::unique_ptr<Listener>> listener = ListenTcp(loop_, listen_address);
   if (!listener) return ForwardError(listener);
   local_address_ = advertised_address.empty() ? (*listener)->GetLocalAddress() : advertised_address;
-  listener_.emplace(loop_.clock(), *std::move(listener), tls_, handler_);
+  listener_.emplace(loop_, *std::move(listener), tls_, handler_);
   return {};
 }
 
@@ -21,7 +21,7 @@ PeerId TcpNetwork::ResolvePeer(std::string_view address) {
 
 std::unique_ptr<RpcChannel> TcpNetwork::CreateChannel(const std::string& address) {
   if (listener_ && address == local_address_) {
-    return std::make_unique<LocalChannel>(loop_.clock(), handler_);
+    return std::make_unique<LocalChannel>(loop_, handler_);
   }
   return std::make_unique<RemoteChannel>(loop_, address, tls_);
 }
