@@ -25,7 +25,7 @@ std::optional<Payload> BlockCache::Read(OwnerId owner, ByteRange range, bool is_
   Payload data;
   for (uint64_t start = GetBlockOffset(range.offset); start < range.end(); start += block_size_) {
     const auto entry = blocks_.find(Key(owner, start));
-    if (entry == blocks_.end()) return std::nullopt;
+    if (entry == blocks_.end() || entry->second.data.empty()) return std::nullopt;
     Block& block = entry->second;
     if (!is_sequential && block.frequency < kMaxFrequency) ++block.frequency;
     const ByteRange part = IntersectRanges(range, {start, block_size_});
@@ -38,8 +38,9 @@ void BlockCache::Insert(OwnerId owner, uint64_t offset, const Payload& data) {
   for (uint64_t position = 0; position + block_size_ <= data.size(); position += block_size_) {
     const Key key(owner, offset + position);
     const auto [entry, is_new] = blocks_.try_emplace(key);
-    if (!is_new) continue;
+    if (!entry->second.data.empty()) continue;
     entry->second.data = CompactPayload(data.Slice(position, block_size_));
+    if (!is_new) continue;
     (GetGhost(key) == GetFingerprint(key) ? main_queue_ : probation_queue_).push_back(key);
   }
   EvictExcessBlocks();
@@ -49,7 +50,7 @@ void BlockCache::Update(OwnerId owner, uint64_t offset, const Payload& data) {
   const ByteRange range{offset, data.size()};
   for (uint64_t start = GetBlockOffset(offset); start < range.end(); start += block_size_) {
     const auto entry = blocks_.find(Key(owner, start));
-    if (entry == blocks_.end()) continue;
+    if (entry == blocks_.end() || entry->second.data.empty()) continue;
     Payload& cached = entry->second.data;
     const ByteRange part = IntersectRanges(range, {start, block_size_});
     Payload updated;
@@ -61,8 +62,16 @@ void BlockCache::Update(OwnerId owner, uint64_t offset, const Payload& data) {
   }
 }
 
+void BlockCache::Invalidate(OwnerId owner, ByteRange range) {
+  for (uint64_t start = GetBlockOffset(range.offset); start < range.end(); start += block_size_) {
+    const auto entry = blocks_.find(Key(owner, start));
+    if (entry != blocks_.end()) entry->second.data = {};
+  }
+}
+
 void BlockCache::EvictExcessBlocks() {
   while (blocks_.size() * (block_size_ + kBlockOverhead) > capacity_) {
+    has_been_full_ = true;
     if (probation_queue_.size() * 100 >= blocks_.size() * kProbationPercent) {
       AdvanceProbationQueue();
     } else {

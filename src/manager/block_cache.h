@@ -26,6 +26,7 @@ class BlockCache {
   explicit BlockCache(uint64_t block_size) : block_size_(block_size) {}
 
   uint64_t block_size() const { return block_size_; }
+  bool has_been_full() const { return has_been_full_; }
   OwnerId AllocateOwnerId() { return next_owner_id_++; }
   // Evicts blocks until they occupy at most `capacity` bytes.
   void SetCapacity(uint64_t capacity);
@@ -41,6 +42,8 @@ class BlockCache {
   }
   // Applies a write to the cached blocks that it overlaps.
   void Update(OwnerId owner, uint64_t offset, const Payload& data);
+  // Frees the data of the blocks that `range` overlaps. They keep their positions in the queues.
+  void Invalidate(OwnerId owner, ByteRange range);
 
  private:
   struct Key {
@@ -53,7 +56,7 @@ class BlockCache {
     size_t operator()(const Key& key) const { return Random(key.offset + key.owner)(); }
   };
   struct Block {
-    Payload data;
+    Payload data;  // Empty if invalidated.
     uint8_t frequency = 0;
   };
 
@@ -67,6 +70,7 @@ class BlockCache {
 
   uint64_t block_size_;
   uint64_t capacity_ = 0;
+  bool has_been_full_ = false;
   OwnerId next_owner_id_ = 0;
   absl::flat_hash_map<Key, Block, KeyHash> blocks_;
   std::deque<Key> probation_queue_;

@@ -33,6 +33,18 @@ TEST_F(BlockCacheTest, WriteAcrossABlockBoundaryUpdatesOnlyCachedBlocks) {
   EXPECT_FALSE(IsCached(2));
 }
 
+TEST_F(BlockCacheTest, InvalidatedBlockMissesUntilItIsInsertedAgain) {
+  InsertBlocks(0, 3);
+  cache_.Invalidate(0, {kBlockSize - 1, 2});
+  cache_.Update(0, 0, MakeData(1, 'b'));
+  EXPECT_FALSE(IsCached(0) || IsCached(1));
+  EXPECT_TRUE(IsCached(2));
+  cache_.Insert(0, 0, MakeData(kBlockSize, 'c'));
+  EXPECT_EQ(cache_.Read(0, {0, 1})->ToString(), "c");
+  cache_.SetCapacity(0);
+  EXPECT_FALSE(IsCached(0));
+}
+
 TEST_F(BlockCacheTest, BlocksOfAnotherOwnerAreInvisible) {
   InsertBlocks(0, 1);
   EXPECT_FALSE(cache_.Read(1, {0, 1}));

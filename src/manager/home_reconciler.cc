@@ -177,19 +177,19 @@ Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
   Run::BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
   // A range that is allocated later holds only versions above `new_watermark`, and zeros.
   for (const ByteRange allocated : volume_.allocation.FindAllocated(run.range())) {
-    const uint64_t batch_size = volume_.host.background_batch_size;
+    const uint64_t batch_size = volume_.host.tuning.background_batch.data_size;
     for (uint64_t offset = allocated.offset; offset < allocated.end(); offset += batch_size) {
       if (std::ranges::count(volume_.record.runs[run_index].disks, writer.GetHome().disk) == 0) {
         co_return MakeError(ErrorCode::kConflict, "the placement has changed");
       }
-      HomeBatch batch(batch_size);
+      HomeBatch batch(volume_.host.tuning.background_batch);
       const ByteRange range = IntersectRanges(allocated, {offset, batch_size});
       batch.AddRange(range);
       writer.GetHome().copied_size += range.length;
       if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
     }
   }
-  const Result<> written = co_await writer.WriteLastBatch(HomeBatch(0), new_watermark);
+  const Result<> written = co_await writer.WriteLastBatch(HomeBatch(), new_watermark);
   if (!written) co_return written;
   writer.GetHome().is_readable = true;
   run.CompletePass(writer.GetHome());

@@ -11,7 +11,7 @@ namespace spindown::manager {
 // The contents of one WriteHomeRequest: either ranges, or entries of the redirect map.
 class HomeBatch {
  public:
-  explicit HomeBatch(uint64_t max_data_size) : max_data_size_(max_data_size) {}
+  explicit HomeBatch(BatchLimits limits = {}) : limits_(limits) {}
 
   // Both require ascending offsets. Ranges may overlap.
   void AddRange(ByteRange range);
@@ -20,16 +20,14 @@ class HomeBatch {
   uint64_t data_size() const { return data_size_; }
   bool IsEmpty() const { return data_ranges_.empty() && zero_ranges_.empty(); }
   bool IsFull() const {
-    return data_size_ >= max_data_size_ ||
-           data_ranges_.size() + zero_ranges_.size() >= kMaxRangeCount;
+    return data_size_ >= limits_.data_size ||
+           data_ranges_.size() + zero_ranges_.size() >= limits_.range_count;
   }
 
  private:
   friend class HomeWriter;
 
-  static constexpr size_t kMaxRangeCount = 1024;
-
-  uint64_t max_data_size_;
+  BatchLimits limits_;
   std::vector<ByteRange> data_ranges_;
   std::vector<ByteRange> zero_ranges_;
   std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
@@ -76,7 +74,7 @@ class HomeWriter {
   HomeReference reference_;
   IoPriority priority_;
   // The request in flight.
-  HomeBatch sent_batch_{0};
+  HomeBatch sent_batch_;
   std::optional<Version> sent_watermark_;
   std::optional<PendingCall<EmptyResponse>> call_;
 };

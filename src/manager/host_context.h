@@ -4,6 +4,7 @@
 
 #include "manager/block_cache.h"
 #include "manager/cluster_view.h"
+#include "manager/io_tuning.h"
 #include "manager/manager_host.h"
 #include "manager/rate_limiter.h"
 #include "manager/write_buffer.h"
@@ -21,9 +22,7 @@ struct HostContext : ManagerHostOptions {
   }
 
   ClusterView cluster;
-  uint64_t read_ahead_size;
-  // Bounds the data in one reclaim or repair message, which delays client traffic on both links.
-  uint64_t background_batch_size;
+  IoTuning tuning;
   BlockCache cache;
   MemoryBudget memory;
 

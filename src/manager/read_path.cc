@@ -119,11 +119,15 @@ uint64_t ReadPath::TrackSequence(ByteRange range) {
 
 ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
   const HostContext& host = volume_.host;
+  const IoTuning& tuning = host.tuning;
+  if (range.length > tuning.max_cached_request_size) return {};
   const ByteRange run = volume_.FindRun(range.offset).range();
-  const uint64_t read_ahead = std::clamp(sequential_length, host.read_ahead_size,
-                                         host.read_ahead_size * kMaxReadAheadFactor);
+  const uint64_t read_ahead = std::clamp(sequential_length, tuning.read_ahead_size,
+                                         tuning.read_ahead_size * kMaxReadAheadFactor);
   const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
-  const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), host.cache.block_size());
+  const uint64_t alignment =
+      host.cache.has_been_full() ? tuning.cache_block_size : tuning.warm_up_fill_size;
+  const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), alignment);
   return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};
 }
 

@@ -25,6 +25,17 @@ TEST_F(ReadPathTest, DeposedManagerDoesNotAnswerFromMemory) {
   EXPECT_TRUE(HasError(Call(OpenVolumeRequest{.epoch = 1}), ErrorCode::kNotManager));
 }
 
+TEST_F(ReadPathTest, LargePassthroughWriteInvalidatesTheBlocksOfAWarmUpFill) {
+  config_.disk.profile = "passthrough";
+  config_.node.cache_size = kMiB;
+  StartWithReclaimedBlock();
+  EXPECT_EQ(Read({kBlock.end(), kSectorSize}), "0");
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  EXPECT_EQ(GetReport().counters.home_read_count, 1);
+  Write({0, 256 * kKiB}, 'b');
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
 TEST_F(ReadPathTest, PausedLoggerDoesNotMakeACachedReadMissTheTarget) {
   config_.node.cache_size = kMiB;
   StartCluster();

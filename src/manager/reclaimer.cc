@@ -156,7 +156,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
-    HomeBatch batch(volume_.host.background_batch_size);
+    HomeBatch batch(volume_.host.tuning.background_batch);
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
       batch.AddEntry(entry);

@@ -298,6 +298,8 @@ void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
   if (is_zero) {
     if (!volume_.record.is_preallocated) volume_.allocation.MarkZeroed(record.range);
     cache.Update(volume_.cache_owner, record.range.offset, Payload::FromZeros(record.range.length));
+  } else if (record.range.length > volume_.host.tuning.max_cached_request_size) {
+    cache.Invalidate(volume_.cache_owner, record.range);
   } else {
     cache.Update(volume_.cache_owner, record.range.offset, record.data);
   }

@@ -1,0 +1,39 @@
+#include "manager/io_tuning.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kLimitedBatchInterval = 5ms;
+
+// Under a rate limit, a batch holds about kLimitedBatchInterval of data.
+uint64_t LimitBatchSize(uint64_t size, const ManagerConfig& config) {
+  const double limited_size =
+      config.max_reclaim_mib_per_second * kMiB * ToSeconds(kLimitedBatchInterval);
+  return limited_size > 0 ? std::clamp(std::bit_floor<uint64_t>(limited_size), 64 * kKiB, size)
+                          : size;
+}
+
+}  // namespace
+
+IoTuning SelectIoTuning(const Config& config) {
+  const uint64_t block_size =
+      std::bit_floor(std::min(config.manager.cache_block_size, config.disk.extent_size));
+  if (config.disk.is_passthrough()) {
+    return {.cache_block_size = 4 * kKiB,
+            .warm_up_fill_size = block_size,
+            .max_cached_request_size = 128 * kKiB,
+            .max_unflushed_size = 64 * kMiB,
+            .background_batch = {.data_size = LimitBatchSize(4 * kMiB, config.manager),
+                                 .range_count = 128}};
+  }
+  return {.cache_block_size = block_size,
+          .warm_up_fill_size = block_size,
+          .read_ahead_size = config.manager.read_ahead_size,
+          .background_batch = {.data_size = LimitBatchSize(512 * kKiB, config.manager),
+                               .range_count = 1024}};
+}
+
+}  // namespace spindown::manager

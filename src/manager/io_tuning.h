@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/config/config.h"
+
+namespace spindown::manager {
+
+// Bounds one reclaim or repair message, which delays client traffic on both links and on the disk.
+struct BatchLimits {
+  uint64_t data_size = 0;
+  size_t range_count = 0;
+};
+
+// The sizes that depend on the disk profile. A rotating disk needs large batches and read-ahead to
+// amortize its seeks. Without seeks these only cost latency, memory and CPU time; see
+// journal/host-file-writes.md.
+struct IoTuning {
+  uint64_t cache_block_size = 0;
+  // A miss reads whole units of this size until the cache is full for the first time.
+  uint64_t warm_up_fill_size = 0;
+  uint64_t read_ahead_size = 0;
+  // Longer reads do not fill the cache, and longer writes invalidate it instead of updating it.
+  uint64_t max_cached_request_size = UINT64_MAX;
+  // Buffered writes of a node beyond this size start a reclaim pass.
+  uint64_t max_unflushed_size = UINT64_MAX;
+  BatchLimits background_batch;
+};
+
+IoTuning SelectIoTuning(const Config& config);
+
+}  // namespace spindown::manager
