@@ -8,6 +8,7 @@
 #include "cli/config_options.h"
 #include "deployment/cluster_launcher.h"
 #include "deployment/credentials.h"
+#include "deployment/host_memory.h"
 
 namespace spindown {
 namespace {
@@ -39,10 +40,10 @@ struct DownOptions {
 };
 
 // All nodes share the memory and the file system of one host.
-Config MakeSingleHostDefaults() {
+Config MakeSingleHostDefaults(uint32_t node_count) {
   Config config;
   config.node.disk_count = 4;
-  config.node.cache_size = 256 * kMiB;
+  config.node.cache_size = SelectSharedCacheSize(GetHostMemorySize(), node_count);
   return config;
 }
 
@@ -85,11 +86,13 @@ Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
 }
 
 Result<> CreateCluster(const UpOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const Config config, options.config.Apply(MakeSingleHostDefaults()));
+  const uint32_t node_count = options.node_count.value_or(kDefaultNodeCount);
+  SPINDOWN_ASSIGN_OR_RETURN(const Config config,
+                            options.config.Apply(MakeSingleHostDefaults(node_count)));
   SPINDOWN_ASSIGN_OR_RETURN(
       const auto directory,
       ClusterDirectory::Create(options.directory, options.OverrideTopology({})));
-  std::vector<NodeId> nodes(options.node_count.value_or(kDefaultNodeCount));
+  std::vector<NodeId> nodes(node_count);
   std::iota(nodes.begin(), nodes.end(), 1);
   Result<> launched = LaunchCluster(directory, config, nodes);
   if (!launched) directory.Delete();
@@ -183,7 +186,8 @@ void AddClusterCommand(Command root) {
                            topology.internal_base_port))
       .RequireRange(1, kMaxPort - (2 * kMaxNodeCount));
   up.AddFlag("--tls", options.uses_tls, "Require TLS on every connection, as between hosts.");
-  options.config.AddShorthand(up, "--disks-per-node", "node.disk_count", MakeSingleHostDefaults());
+  options.config.AddShorthand(up, "--disks-per-node", "node.disk_count",
+                              MakeSingleHostDefaults(kDefaultNodeCount));
   options.config.AddShorthand(up, "--disk-profile", "disk.profile");
   options.config.AddShorthand(up, "--policy", "policy.name");
   options.config.AddShorthand(up, "--time-scale", "cluster.time_scale");
