@@ -19,6 +19,7 @@ RARE_PROBES = {
     "manager.read_bisected",
     "manager.read_without_copy",
     "manager.recovery_dropped_record",
+    "manager.stream_abandoned",
     "node.outdated_heartbeat_response",
 }
 
