@@ -101,7 +101,10 @@ class Host:
         if address == self._options.control:
             members = f"--members={self._etcd_address}"
             yield "etcd", [f"--dir={self._directory}/etcd", members, "--bootstrap"]
-            yield "controller", [f"--api-listen={address}:{self._ports['api']}", *self._member_arguments]
+            yield "controller", [
+                f"--api-listen={address}:{self._ports['api']}",
+                *self._member_arguments,
+            ]
         if address in self._options.hosts:
             for index in range(self._options.nodes_per_host):
                 self._define_node(index)

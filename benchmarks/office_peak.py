@@ -107,7 +107,9 @@ def grant_volumes(host: Host, clients: dict[str, str]) -> None:
 
 def shed_servers(host: Host) -> None:
     result = host.call_api("PUT", "/v1/power/cap", {"shed_percent": SHED_PERCENT})
-    summary = {key: len(value) if isinstance(value, list) else value for key, value in result.items()}
+    summary = {
+        key: len(value) if isinstance(value, list) else value for key, value in result.items()
+    }
     print("Shed:", json.dumps(summary), flush=True)
 
 
@@ -146,7 +148,9 @@ def run_control_host(host: Host, options: argparse.Namespace) -> None:
 
 def is_granted(host: Host, volume_name: str) -> bool:
     with suppress(OSError):
-        return bool(host.call_api("GET", f"/v1/volumes/{volume_name}?cached=true")["allowed_clients"])
+        return bool(
+            host.call_api("GET", f"/v1/volumes/{volume_name}?cached=true")["allowed_clients"]
+        )
     return False
 
 

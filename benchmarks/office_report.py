@@ -31,7 +31,9 @@ class Phase:
     def add_interval(self, interval: JsonObject) -> None:
         for name in ("reads", "writes", "send_delays"):
             self._histograms[name].update(dict(interval[name]))
-        self._error_counts.update({name: interval[name] for name in ("failed_count", "stale_count")})
+        self._error_counts.update(
+            {name: interval[name] for name in ("failed_count", "stale_count")}
+        )
 
     def build_summary(self, seconds: int) -> dict[str, float]:
         reads, writes = self._histograms["reads"], self._histograms["writes"]

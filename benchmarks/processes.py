@@ -21,5 +21,13 @@ def get_resident_mib(process_ids: Iterable[int]) -> float:
     return page_count * os.sysconf("SC_PAGE_SIZE") / (1 << 20)
 
 
+def get_written_bytes(process_ids: Iterable[int]) -> int:
+    """Return the bytes that the processes have written to storage devices."""
+    return sum(
+        int(Path(f"/proc/{process_id}/io").read_text().partition("write_bytes:")[2].split()[0])
+        for process_id in process_ids
+    )
+
+
 def count_descriptors(process_ids: Iterable[int]) -> int:
     return sum(len(os.listdir(f"/proc/{process_id}/fd")) for process_id in process_ids)

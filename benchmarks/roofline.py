@@ -9,7 +9,8 @@ from harness.commands import run_program
 
 # Client to gateway, gateway to manager, and manager to logger (an append or a read barrier).
 ROUND_TRIP_COUNT = 3
-LOG_COPY_COUNT = 2
+# Two logs and two homes share the device.
+STORED_COPY_COUNT = 4
 
 
 class Roofline:
@@ -38,7 +39,7 @@ class Roofline:
             latency_us / (load.queue_depth * volume_count),
             # The gateway's thread receives, checksums and sends every byte.
             size * (2 * self._get_byte_us("socket_stream") + self._get_byte_us("checksum")),
-            size * load.write_share * LOG_COPY_COUNT * self._get_byte_us("durable_overwrite"),
+            size * load.write_share * STORED_COPY_COUNT * self._get_byte_us("durable_overwrite"),
         )
 
     def _get_elapsed_us(self, operation: str, size: int) -> float:

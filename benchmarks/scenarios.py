@@ -28,7 +28,8 @@ class Scenario:
 
     loads: Sequence[Load]
     volume_count: int = 1
-    cache_size: str = "4G"
+    # None selects the default `cluster up`, with its own node count, policy and cache.
+    cache_size: str | None = "4G"
     is_offloaded: bool = False
     uses_fio: bool = False
     runs_on_ceph: bool = True
@@ -49,5 +50,6 @@ SCENARIOS = {
     "uncached": Scenario(ALL_LOADS, cache_size="64M", runs_on_ceph=False),
     "offloaded": Scenario(RANDOM_LOADS, cache_size="64M", is_offloaded=True, runs_on_ceph=False),
     "16-volumes": Scenario([Load(share, 8) for share in (0, 1, 0.6)], volume_count=16),
-    "fio": Scenario(RANDOM_LOADS, uses_fio=True),
+    "fio": Scenario([*RANDOM_LOADS, *SEQUENTIAL_LOADS], cache_size=None, uses_fio=True),
+    "fio-uncached": Scenario(RANDOM_LOADS, cache_size="256M", uses_fio=True, runs_on_ceph=False),
 }

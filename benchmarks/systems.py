@@ -1,6 +1,6 @@
 """Starts each system under test with the volumes of a scenario."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +21,8 @@ class RunningSystem:
     directory: Path
     targets: list[str]
     process_ids: Collection[int]
+    # Returns the acknowledged data that has not reached its final location.
+    get_backlog_bytes: Callable[[], int] = lambda: 0
 
 
 class BenchmarkCluster(Cluster):
@@ -35,38 +37,60 @@ class BenchmarkCluster(Cluster):
 
 
 @contextmanager
-def run_cluster(
-    base_port: int, settings: Mapping[str, object], binary: Path = BINARY, **options: object
-) -> Iterator[Cluster]:
-    """Run a cluster in real time, with disks of the reference capacity."""
+def own_cluster(base_port: int, binary: Path) -> Iterator[Cluster]:
+    """Yield a cluster that is not yet created, and afterwards stop and delete it."""
     with TemporaryDirectory(prefix="spindown-benchmark-") as directory:
         cluster = BenchmarkCluster(Path(directory), base_port, binary)
         try:
-            cluster.create({"disk.capacity": 900 * 10**9, **settings}, time_scale=1, **options)
             yield cluster
         finally:
             cluster.run("cluster", "down", exit_code=None)
 
 
+def create_cluster(cluster: Cluster, settings: Mapping[str, object], **options: object) -> None:
+    """Start `cluster` in real time, with disks of the reference capacity."""
+    cluster.create({"disk.capacity": 900 * 10**9, **settings}, time_scale=1, **options)
+
+
 @contextmanager
-def start_spindown(binary: Path, scenario: Scenario) -> Iterator[RunningSystem]:
-    # Logs of this size wrap within seconds, so that a short run includes the cost of reclaim.
-    settings = {"disk.log_capacity": "4G", "node.cache_size": scenario.cache_size}
-    with reserve_ports() as port, run_cluster(
-        port,
-        settings,
-        binary,
+def run_cluster(
+    base_port: int, settings: Mapping[str, object], binary: Path = BINARY, **options: object
+) -> Iterator[Cluster]:
+    with own_cluster(base_port, binary) as cluster:
+        create_cluster(cluster, settings, **options)
+        yield cluster
+
+
+def create_scenario_cluster(cluster: Cluster, scenario: Scenario) -> None:
+    if scenario.cache_size is None:
+        cluster.run("cluster", "up", "--disk-profile=passthrough", "--base-port", cluster.base_port)
+        return
+    create_cluster(
+        cluster,
+        # Logs of this size fill within seconds unless reclaim keeps up.
+        {"disk.log_capacity": "4G", "node.cache_size": scenario.cache_size},
         nodes=SERVER_COUNT,
         disks_per_node=2 if scenario.is_offloaded else 1,
         disk_profile="passthrough",
         policy="offload" if scenario.is_offloaded else "always-on",
-    ) as cluster:
+    )
+
+
+@contextmanager
+def start_spindown(binary: Path, scenario: Scenario) -> Iterator[RunningSystem]:
+    with reserve_ports() as port, own_cluster(port, binary) as cluster:
+        create_scenario_cluster(cluster, scenario)
         names = list_volume_names(scenario)
         targets = [cluster.create_volume(name, DATA_SIZE // len(names)) for name in names]
         sleeping_names = names if scenario.is_offloaded else []
         for name in sleeping_names:
             cluster.run("volume", "sleep", name)
-        yield RunningSystem(cluster.directory, targets, cluster.list_process_ids())
+        yield RunningSystem(
+            cluster.directory,
+            targets,
+            cluster.list_process_ids(),
+            lambda: sum(volume["offloaded_bytes"] for volume in cluster.get_status()["volumes"]),
+        )
         for name in sleeping_names:
             assert cluster.get_volume(name)["state"] == "sleeping", f"volume {name} woke up"
 

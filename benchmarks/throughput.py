@@ -1,22 +1,27 @@
 """Measures request rates, latency, CPU and memory of spindown and Ceph RBD, in alternation."""
 
 import argparse
+import json
 import os
 import statistics
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager
+from dataclasses import asdict
 from functools import partial
 from itertools import product
 from pathlib import Path
+from tempfile import TemporaryFile
+from typing import IO
 
 from benchmarks.clients import Metrics, run_fio, start_block_load
-from benchmarks.processes import get_cpu_seconds, get_resident_mib
+from benchmarks.processes import get_cpu_seconds, get_resident_mib, get_written_bytes
 from benchmarks.roofline import Roofline
 from benchmarks.scenarios import FINAL_VERIFICATION, INITIAL_FILL, SCENARIOS, Load, Scenario
 from benchmarks.systems import RunningSystem, start_ceph, start_spindown
 from benchmarks.tables import format_spread, print_header, print_row
+from harness.cluster import MIB
 from harness.commands import BINARY
 
 MEDIAN_COLUMNS = {
@@ -25,6 +30,8 @@ MEDIAN_COLUMNS = {
     "p999_us": "p99.9 µs",
     "cpu_us": "CPU µs",
     "memory_mib": "Memory MiB",
+    "write_amplification": "Device bytes per byte",
+    "backlog_mib": "Backlog MiB",
 }
 
 SystemStarter = Callable[[Scenario], AbstractContextManager[RunningSystem]]
@@ -43,6 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cores", type=int, default=12, help="for servers and client together")
     parser.add_argument("--baseline", type=Path, help="another spindown binary to compare with")
     parser.add_argument("--without-ceph", action="store_true", help="measure only spindown")
+    parser.add_argument("--results", type=Path, help="JSON lines file to append to and report on")
     return parser.parse_args()
 
 
@@ -56,8 +64,13 @@ def measure_scenario(
         for load in scenario.loads:
             run_load(load, warmup_seconds)
             start_cpu_seconds = get_cpu_seconds(system.process_ids)
+            start_written_bytes = get_written_bytes(system.process_ids)
             metrics = run_load(load, seconds)
             cpu_seconds = get_cpu_seconds(system.process_ids) - start_cpu_seconds
+            written_bytes = get_written_bytes(system.process_ids) - start_written_bytes
+            transferred_bytes = metrics["request_count"] * load.request_size
+            metrics["write_amplification"] = round(written_bytes / transferred_bytes, 1)
+            metrics["backlog_mib"] = round(system.get_backlog_bytes() / MIB)
             metrics["cpu_us"] = 1e6 * cpu_seconds / metrics["request_count"]
             metrics["memory_mib"] = get_resident_mib(system.process_ids)
             yield load, metrics
@@ -65,14 +78,13 @@ def measure_scenario(
             run_load(FINAL_VERIFICATION, 0)
 
 
-def run_rounds(arguments: argparse.Namespace) -> Results:
+def run_rounds(arguments: argparse.Namespace, output: IO[str]) -> None:
     starters: dict[str, SystemStarter] = {"spindown": partial(start_spindown, BINARY)}
     if arguments.baseline:
         starters["baseline"] = partial(start_spindown, arguments.baseline.resolve())
     if not arguments.without_ceph:
         starters["Ceph"] = start_ceph
 
-    results: Results = defaultdict(lambda: defaultdict(list))
     for index, name, system_name in product(range(arguments.rounds), arguments.scenarios, starters):
         scenario = SCENARIOS[name]
         if system_name == "Ceph" and not scenario.runs_on_ceph:
@@ -82,7 +94,13 @@ def run_rounds(arguments: argparse.Namespace) -> Results:
             for load, metrics in measure_scenario(
                 system, scenario, arguments.warmup_seconds, arguments.seconds
             ):
-                results[name, load][system_name].append(metrics)
+                print(json.dumps([name, asdict(load), system_name, metrics]), file=output)
+
+
+def parse_results(lines: Iterable[str]) -> Results:
+    results: Results = defaultdict(lambda: defaultdict(list))
+    for name, load, system_name, metrics in map(json.loads, lines):
+        results[name, Load(**load)][system_name].append(metrics)
     return results
 
 
@@ -101,7 +119,10 @@ def main() -> None:
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.cores])
     roofline = Roofline()
     roofline.print_costs()
-    print_results(run_rounds(arguments), roofline)
+    with arguments.results.open("a+") if arguments.results else TemporaryFile("w+") as file:
+        run_rounds(arguments, file)
+        file.seek(0)
+        print_results(parse_results(file), roofline)
 
 
 if __name__ == "__main__":

@@ -16,6 +16,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/random.h"
+#include "runtime/posix/direct_io.h"
 #include "runtime/posix/file_descriptor.h"
 #include "runtime/posix/testing/fixtures.h"
 
@@ -93,7 +94,10 @@ void MeasureFile(uint64_t size, Json& costs) {
   const TemporaryDirectory directory;
   const FileDescriptor file(open((directory.path() / "data").c_str(), O_RDWR | O_CREAT, 0600));
   SPINDOWN_CHECK(ftruncate(file.value(), 64 * kGiB) == 0);
-  std::string block = GenerateRandomBytes(size);
+  if (!TryEnableDirectIo(file.value())) fmt::print(stderr, "TMPDIR does not support direct I/O\n");
+  const BufferPtr buffer = AllocateAlignedBuffer(size);
+  const std::span<char> block = buffer->bytes();
+  GenerateRandomBytes(size).copy(block.data(), size);
   uint64_t offset = 0;
   const auto write_block = [&] {
     SPINDOWN_CHECK(std::cmp_equal(pwrite(file.value(), block.data(), size, offset), size));
@@ -111,7 +115,7 @@ void MeasureFile(uint64_t size, Json& costs) {
     write_durably();
   });
   Random random(1);
-  costs["cached_read"] = MeasureOperation([&] {
+  costs["device_read"] = MeasureOperation([&] {
     SPINDOWN_CHECK(pread(file.value(), block.data(), size, DrawOffset(random, size)) > 0);
   });
 }
