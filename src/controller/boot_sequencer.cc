@@ -86,8 +86,9 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
   }
   const auto restart = InsertScoped(restarting_nodes_, node.id());
   const auto can_start = [&] {
-    return !commanded_nodes_.contains(node.id()) &&
-           (context_.cluster.IsPowered(node) || IsBootAdmitted(node));
+    const bool holds_slot =
+        node.power_state() != NodePowerState::kOff && context_.cluster.IsPowered(node);
+    return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };
   const Duration timeout = GetBootTimeout(context_.config);
   if (!co_await context_.planner.WaitUntil(can_start, timeout)) {

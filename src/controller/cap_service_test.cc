@@ -93,6 +93,13 @@ TEST_F(CapTest, RestartPowersAnotherServerOffFirst) {
   EXPECT_TRUE(Await(restart));
 }
 
+TEST_F(CapTest, RestartOfAServerThatShutsDownDoesNotDelayTheShed) {
+  const auto shed = GetLeader().SetCap({.shed_percent = 30});
+  ASSERT_TRUE(WaitForNodeState(9, NodePowerState::kOff, 5s));
+  GetLeader().ApplyNodeAction(9, NodeAction::kRestart);
+  EXPECT_LT(Await(shed).value().elapsed, 10s);
+}
+
 TEST_F(CapTest, FailedServerWithNeededLogGetsRoomInTheCap) {
   AddStream(CreateVolume(), 3, 4);
   ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(4, NodeAction::kPowerCut)));

@@ -156,7 +156,7 @@ void DeferPowerOffs(ClusterModel& model) {
     return node.is_running_or_draining() && !node.is_planned_on();
   };
   const auto must_drain = [&](const NodeModel& node) {
-    return is_leaving(node) && node.has_streams;
+    return node.is_capped && node.is_running_or_draining() && node.has_streams;
   };
   if (!model.IsWithin(model.cap_excess_start, kMaxDeferralTime) ||
       std::ranges::none_of(model.nodes, must_drain))

@@ -261,7 +261,7 @@ bool ClusterModel::IsMostlyIdle() const {
 bool ClusterModel::CanHostLog(const DiskModel& disk) const {
   const NodeModel& node = nodes[disk.id.node];
   return !disk.is_retired && !node.is_evacuating &&
-         (node.is_log_host || kind == PolicyKind::kIdleTimeout);
+         (node.is_log_host || (kind == PolicyKind::kIdleTimeout && !node.is_rotation_slot));
 }
 
 std::optional<DiskId> ClusterModel::FindServingDisk(const HomeGroup& group) const {

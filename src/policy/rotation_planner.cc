@@ -11,19 +11,6 @@ namespace {
 constexpr double kMaxFillWithoutSlot = 0.45;
 constexpr Duration kFillHorizon = 2min;
 
-// The node that should keep its logs longest comes first.
-std::vector<NodeModel*> ListRunningNodes(ClusterModel& model) {
-  std::vector<NodeModel*> nodes;
-  for (NodeModel& node : model.nodes) {
-    if (node.is_running()) nodes.push_back(&node);
-  }
-  std::ranges::stable_sort(nodes, std::greater(), [](const NodeModel* node) {
-    return std::tuple(node->is_serving_volumes(), !node->is_rotation_slot, node->SumReadRates(),
-                      node->SumLiveLogBytes());
-  });
-  return nodes;
-}
-
 bool NeedsReclaimTurns(const ClusterModel& model) {
   const LogUse logs = model.SumLogUse(&NodeModel::is_running);
   return logs.total_fill + model.CountFilledLogs(kFillHorizon) >
@@ -33,21 +20,45 @@ bool NeedsReclaimTurns(const ClusterModel& model) {
          });
 }
 
+// Returns the running nodes that may hold logs. The node that should keep them longest comes first.
+// Filling logs may be impossible to drain, so no slot changes roles with a logger meanwhile.
+std::vector<NodeModel*> ListLoggers(ClusterModel& model, bool are_logs_filling,
+                                    bool needs_serving_loggers) {
+  std::vector<NodeModel*> loggers;
+  for (NodeModel& node : model.nodes) {
+    const bool is_preferred = node.is_serving_volumes() || !needs_serving_loggers;
+    const bool is_logger = are_logs_filling
+                               ? !node.is_rotation_slot && (is_preferred || node.has_streams)
+                               : is_preferred;
+    if (node.is_running() && is_logger) loggers.push_back(&node);
+  }
+  std::ranges::stable_sort(loggers, std::greater(), [](const NodeModel* node) {
+    return std::tuple(std::ranges::any_of(node->disks, &DiskModel::has_busy_volume),
+                      !node->is_rotation_slot, node->SumReadRates(), node->SumLiveLogBytes());
+  });
+  return loggers;
+}
+
 }  // namespace
 
 void PlanRotationSlots(ClusterModel& model) {
-  const bool is_capped = model.cap && model.kind == PolicyKind::kAdaptive;
-  std::vector<NodeModel*> loggers = is_capped ? ListRunningNodes(model) : std::vector<NodeModel*>();
-  model.cap_needs_turns =
-      is_capped && !model.cap->is_soft && (model.cap_needs_turns || NeedsReclaimTurns(model));
-  const size_t serving_count = std::ranges::count_if(loggers, &NodeModel::is_serving_volumes);
-  if (serving_count >= kMinLoggerCount) loggers.resize(serving_count);
-  if (model.cap_needs_turns && model.cap_machine_count &&
-      loggers.size() >= model.cap_machine_count && loggers.size() > kMinLoggerCount) {
-    loggers.resize(std::max(kMinLoggerCount + 1, *model.cap_machine_count) - 1);
+  if (!model.cap) {
+    model.cap_needs_turns = false;
+    for (NodeModel& node : model.nodes) node.is_rotation_slot = false;
+    return;
   }
-  const bool has_slots = loggers.size() >= kMinLoggerCount &&
-                         (serving_count >= kMinLoggerCount || model.cap_needs_turns);
+  const bool are_logs_filling = !model.cap->is_soft && NeedsReclaimTurns(model);
+  model.cap_needs_turns |= are_logs_filling;
+  const size_t serving_count = std::ranges::count_if(model.nodes, &NodeModel::is_serving_volumes);
+  const bool needs_serving_loggers =
+      model.kind == PolicyKind::kAdaptive && serving_count >= kMinLoggerCount;
+  std::vector<NodeModel*> loggers = ListLoggers(model, are_logs_filling, needs_serving_loggers);
+  if (model.cap_needs_turns && model.cap_machine_count) {
+    const size_t max_count = std::max(kMinLoggerCount + 1, *model.cap_machine_count) - 1;
+    loggers.resize(std::min(loggers.size(), max_count));
+  }
+  const bool has_slots =
+      loggers.size() >= kMinLoggerCount && (needs_serving_loggers || model.cap_needs_turns);
   for (NodeModel& node : model.nodes) node.is_rotation_slot = has_slots;
   for (NodeModel* node : loggers) node->is_rotation_slot = false;
 }

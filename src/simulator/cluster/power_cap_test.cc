@@ -104,6 +104,22 @@ TEST_F(ClusterCapTest, CapWithoutAFreeSlotOutlastsTheLogs) {
   EXPECT_EQ(error_count_, 0);
 }
 
+TEST_F(ClusterCapTest, HomeThatBootsForItsTurnDisplacesNoLogger) {
+  config_.disk.log_capacity = 2 * kMiB;
+  StartCluster(6, {kStandard});
+  world_.RunFor(30min);
+  ASSERT_EQ(SetCap(4).obstacle, "");
+  clients_.Spawn(WritePeriodically(*volumes_[0], 20s));
+  const auto is_logger_draining = [&] {
+    return std::ranges::any_of(GetLeader().observation().nodes, [](const auto& entry) {
+      return entry.second.power_state == NodePowerState::kDraining &&
+             entry.second.disks.front().live_log_bytes > 0;
+    });
+  };
+  EXPECT_FALSE(world_.RunUntil(is_logger_draining, 1h));
+  EXPECT_EQ(error_count_, 0);
+}
+
 TEST_F(ClusterCapTest, BothServersOfACapRestartAfterFailingTogether) {
   StartCluster(6, {kStandard});
   for (const Duration delay : {1s, 20s, 70s, 100s}) {
