@@ -49,7 +49,9 @@ std::vector<std::string> BuildArguments(const EtcdMemberOptions& options) {
       "--initial-advertise-peer-urls=" + options.GetPeerUrl(options.address),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", options.should_bootstrap ? "new" : "existing"),
-      "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m", "--snapshot-count=10000",
+      "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
+      // The Raft log in memory then stops growing at 6,000 entries.
+      "--snapshot-count=1000",
       // Half of etcd's defaults, because a manager failover can have to wait for an election.
       "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote", "--logger=zap",
       "--log-level=warn"};
