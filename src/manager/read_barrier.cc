@@ -39,20 +39,14 @@ Task<> ReadBarrier::RunRounds() {
   for (uint64_t round = 0;;) {
     while (HasPassed(round) && requested_round_ <= started_round_) co_await round_requested_.Wait();
     round = ++started_round_;
-    const TimePoint start_time = last_start_time_ = volume_.clock.GetTime();
-    const Duration timeout = timeout_;
+    last_start_time_ = volume_.clock.GetTime();
     if (const Stream* const stream = SelectStream()) {
-      const size_t next_stream_index = stream_index_ + 1;
-      const auto first_call = SendConfirmation(*stream, 0, timeout);
-      const auto second_call = SendConfirmation(*stream, 1, timeout);
+      const PairRound pair_round{round, stream_index_, last_start_time_, timeout_};
+      const auto first_call = SendConfirmation(*stream, 0);
+      const auto second_call = SendConfirmation(*stream, 1);
       Result<EmptyResponse> confirmed = co_await first_call;
       if (confirmed) confirmed = co_await second_call;
-      const Duration duration = volume_.clock.GetTime() - start_time;
-      if (!confirmed || duration > kSlowRoundDuration) stream_index_ = next_stream_index;
-      timeout_ =
-          std::clamp(2 * (confirmed ? duration : timeout), kMinRoundTimeout, kMaxRoundTimeout);
-      if (confirmed) CompleteRound(round);
-      if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
+      EndPairRound(pair_round, confirmed);
       if (HasPassed(round) || timeout_ < kMinFallbackTimeout) continue;
     }
     if (metadata_round_.empty()) {
@@ -62,6 +56,15 @@ Task<> ReadBarrier::RunRounds() {
     if (!HasPassed(round))
       co_await volume_.clock.WaitFor(round_passed_, std::max(timeout_ / 8, kMinRoundTimeout));
   }
+}
+
+void ReadBarrier::EndPairRound(const PairRound& round, const Result<EmptyResponse>& confirmed) {
+  const Duration duration = volume_.clock.GetTime() - round.start_time;
+  if (!confirmed || duration > kSlowRoundDuration) stream_index_ = round.stream_index + 1;
+  timeout_ =
+      std::clamp(2 * (confirmed ? duration : round.timeout), kMinRoundTimeout, kMaxRoundTimeout);
+  if (confirmed) CompleteRound(round.number);
+  if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
 }
 
 Task<> ReadBarrier::RunMetadataRound(uint64_t round) {
@@ -86,10 +89,10 @@ const Stream* ReadBarrier::SelectStream() {
   return nullptr;
 }
 
-PendingCall<EmptyResponse> ReadBarrier::SendConfirmation(const Stream& stream, size_t member,
-                                                         Duration timeout) const {
+PendingCall<EmptyResponse> ReadBarrier::SendConfirmation(const Stream& stream,
+                                                         size_t member) const {
   return volume_.CallNode(*stream.disks[member], stream.members[member].boot_id,
-                          ConfirmEpochRequest{}, timeout);
+                          ConfirmEpochRequest{}, timeout_);
 }
 
 }  // namespace spindown::manager

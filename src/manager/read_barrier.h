@@ -26,13 +26,19 @@ class ReadBarrier {
   Task<> Pass();
 
  private:
+  struct PairRound {
+    uint64_t number = 0;
+    size_t stream_index = 0;
+    TimePoint start_time;
+    Duration timeout{};
+  };
+
   // Several instances run. Each starts new rounds until its latest one has passed.
   Task<> RunRounds();
   Task<> RunMetadataRound(uint64_t round);
   void CompleteRound(uint64_t round);
   const Stream* SelectStream();
-  PendingCall<EmptyResponse> SendConfirmation(const Stream& stream, size_t member,
-                                              Duration timeout) const;
+  PendingCall<EmptyResponse> SendConfirmation(const Stream& stream, size_t member) const;
 
   Volume& volume_;
   StateCommitter& committer_;
