@@ -73,10 +73,14 @@ Task<Result<>> SleepService::SleepVolume(VolumeId id) {
         return IsVolumeSleeping(context_, entry) || !entry.observation.command;
       });
   if (!slept) co_return slept;
+  // The response to this heartbeat tells the manager to stop reclaiming to the homes.
+  co_await CollectManagerReport(*context_.cluster.FindVolume(id));
   // The I/O of other volumes can keep a disk spinning, so a timeout is no failure.
   std::ignore = co_await WaitForVolume(
       context_, id, "stop its disks", context_.ToClockDuration(kStandbyTimeout) + 2s,
-      [&](const VolumeEntry& entry) { return AreIdleDisksInStandby(entry); });
+      [&](const VolumeEntry& entry) {
+        return UsesOnlyPlannedLogs(entry) && AreIdleDisksInStandby(entry);
+      });
   co_return {};
 }
 
@@ -101,8 +105,7 @@ Task<> SleepService::ReclaimEarlierWrites(VolumeId id) {
         IsVolumeSleeping(context_, *volume)) {
       co_return;
     }
-    co_await heartbeats_.CollectReport(context_.cluster.nodes().at(volume->epoch.manager),
-                                       context_.GetTime() + kReportTimeout);
+    co_await CollectManagerReport(*volume);
     volume = context_.cluster.FindVolume(id);
     if (volume == nullptr ||
         !CanFinishReclaim(context_.cluster, volume->observation.report, elapsed)) {
@@ -112,6 +115,11 @@ Task<> SleepService::ReclaimEarlierWrites(VolumeId id) {
     context_.cluster.changed().Set();
     co_await context_.runtime.clock.SleepFor(kReclaimPollInterval);
   }
+}
+
+Task<> SleepService::CollectManagerReport(const VolumeEntry& volume) {
+  return heartbeats_.CollectReport(context_.cluster.nodes().at(volume.epoch.manager),
+                                   context_.GetTime() + kReportTimeout);
 }
 
 Task<Result<>> SleepService::SetCommand(VolumeId id, bool should_sleep) {
@@ -131,6 +139,15 @@ Task<> SleepService::DeleteCommand(VolumeId id) {
   const auto deleted = co_await context_.store.Write({.deletes = {MakeKey<CommandRecord>(id)}});
   if (!deleted)
     spdlog::warn("cannot delete the command of volume {}: {}", id, deleted.error().message);
+}
+
+// Until then, a write can still go to the log of a home disk.
+bool SleepService::UsesOnlyPlannedLogs(const VolumeEntry& volume) const {
+  const std::vector<LogPair>& pairs = context_.planner.plan().volumes.at(volume.id()).log_pairs;
+  return std::ranges::all_of(volume.observation.state.streams, [&](const StreamRecord& stream) {
+    const auto [first, second] = std::minmax(stream.members[0].disk, stream.members[1].disk);
+    return stream.end_index || std::ranges::count(pairs, LogPair{first, second}) > 0;
+  });
 }
 
 bool SleepService::AreIdleDisksInStandby(const VolumeEntry& volume) const {

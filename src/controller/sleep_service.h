@@ -29,8 +29,10 @@ class SleepService {
 
  private:
   Task<> ReclaimEarlierWrites(VolumeId id);
+  Task<> CollectManagerReport(const VolumeEntry& volume);
   Task<Result<>> SetCommand(VolumeId id, bool should_sleep);
   Task<> DeleteCommand(VolumeId id);
+  bool UsesOnlyPlannedLogs(const VolumeEntry& volume) const;
   bool AreIdleDisksInStandby(const VolumeEntry& volume) const;
 
   LeaderContext& context_;

@@ -139,6 +139,17 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
   return best;
 }
 
+// `volume sleep` waits for this, so it does not depend on the other members' spin-ups.
+void LeaveSleepingHomeNodes(const ClusterModel& model, std::vector<DiskId>& members) {
+  const auto sleeping_members = std::ranges::stable_partition(members, [&](DiskId id) {
+    return std::ranges::none_of(model.nodes[id.node].disks, &DiskModel::has_sleep_command);
+  });
+  const size_t min_size = std::max<size_t>(2, members.size() - sleeping_members.size());
+  while (members.size() > min_size && !model.CanHostLog(model.GetDisk(members.back()))) {
+    members.pop_back();
+  }
+}
+
 // Drops the most expensive member if a clearly cheaper disk exists. New members join at the end,
 // so they spin up while they are spares.
 void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
@@ -215,6 +226,7 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
   }
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
+    LeaveSleepingHomeNodes(model, group.disks);
     UpdateMembers(model, group.disks);
     SeparateRacks(model, group.disks);
     group_pairs.push_back(BuildPairs(group.disks));

@@ -186,6 +186,18 @@ TEST_F(PowerPolicyTest, AnyOneFailureLeavesOneLogPair) {
   }
 }
 
+TEST_F(PowerPolicyTest, NoServerPowersOffWhileTheLogsAreFull) {
+  StartCluster(10, 2);
+  CreateVolume(kGiB);
+  RunFor(9min);
+  for (auto& [id, node] : cluster_.nodes) {
+    node.disks[0].log_fill_fraction = 1;
+    node.disks[1].log_fill_fraction = 0.5;
+  }
+  RunFor(5min);
+  EXPECT_EQ(CountPoweredNodes(), 10);
+}
+
 TEST_F(PowerPolicyTest, LogPairsSpanRacks) {
   config_.policy.name = "offload";
   StartCluster(12, 2);

@@ -98,6 +98,9 @@ void PlanReclaimTurns(ClusterModel& model) {
     const bool is_otherwise_off = node.demand == NodeDemand::kNone;
     if (StartImmediateTurns(model, is_cluster_urgent, node))
       node.RaiseDemand(NodeDemand::kUrgentReclaim);
+    if (is_cluster_urgent && node.is_running() && !model.should_reclaim_all) {
+      node.RaiseDemand(NodeDemand::kReserve);
+    }
     if (!is_otherwise_off) continue;
     if (HasTurn(node)) {
       node.RaiseDemand(NodeDemand::kReclaim);
