@@ -35,6 +35,7 @@ class ReadBarrier {
 
   // Several instances run. Each starts new rounds until its latest one has passed.
   Task<> RunRounds();
+  void EndPairRound(const PairRound& round, const Result<EmptyResponse>& confirmed);
   Task<> RunMetadataRound(uint64_t round);
   void CompleteRound(uint64_t round);
   const Stream* SelectStream();
