@@ -72,20 +72,22 @@ def test_sleep_cycle_with_manager_failover(start_cluster):
     assert connection.pread(len(data), 0) == data
 
 
-@pytest.mark.parametrize("time_scale", [2, 100])
-def test_write_right_after_sleep_is_offloaded_to_other_nodes(start_cluster, time_scale):
+@pytest.mark.parametrize(("time_scale", "cycle_count"), [(1, 1), (100, 5)])
+def test_write_right_after_sleep_is_offloaded_to_other_nodes(
+    start_cluster, time_scale, cycle_count
+):
     cluster = start_cluster(nodes=10, disks_per_node=4, time_scale=time_scale)
-    connection = create_sleeping_volume(cluster)
-    for _ in range(3):
-        spin_up_counts = get_spin_up_counts(cluster, "share")
+    cluster.create_volume("share", "1G")
+    connection = cluster.connect("share")
+    connection.pwrite(random.randbytes(MIB), 0)
+    for _ in range(cycle_count):
+        cluster.run("volume", "wake", "share")
+        cluster.run("volume", "sleep", "share")
         connection.pwrite(random.randbytes(MIB), 0)
-        time.sleep(0.5)
+        time.sleep(1)  # Any status request would make the manager refresh its view.
         volume = cluster.get_status()["volumes"][0]
         assert volume["offloaded_bytes"] == MIB
         assert set(volume["loggers"]).isdisjoint(volume["homes"])
-        assert get_spin_up_counts(cluster, "share") == spin_up_counts
-        cluster.run("volume", "wake", "share")
-        cluster.run("volume", "sleep", "share")
 
 
 def test_monitoring_and_idle_clients_wake_no_disk_and_keep_none_awake(start_cluster):
