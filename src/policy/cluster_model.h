@@ -86,7 +86,7 @@ struct NodeModel {
   bool is_evacuating = false;
   BootId unplanned_boot_id = 0;
   bool has_streams = false;
-  bool has_recent_read = false;  // Of a sleeping volume.
+  bool has_recent_read = false;          // Of a sleeping volume.
   bool has_undrainable_streams = false;  // Of a volume whose recovery is blocked.
   uint32_t manager_count = 0;
   std::vector<DiskModel> disks;
