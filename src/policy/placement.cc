@@ -17,8 +17,7 @@ constexpr size_t kMaxReplacementCount = 1024;
 // node. Striping them thus costs little energy, and gives an overloaded volume every disk of that
 // node.
 bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume) {
-  return (model.kind == PolicyKind::kAdaptive || model.kind == PolicyKind::kAlwaysOn) &&
-         volume.volume_class != VolumeClass::kArchive;
+  return model.kind == PolicyKind::kAdaptive && volume.volume_class != VolumeClass::kArchive;
 }
 
 // Places a run of at most `range.length` bytes. A shorter one fills its disks exactly.

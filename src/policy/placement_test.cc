@@ -48,6 +48,19 @@ TEST_F(PlacementTest, FullServersKeepOnePartner) {
   }
 }
 
+TEST_F(PlacementTest, CrowdedServersKeepOneGear) {
+  for (const char* const policy_name : {"adaptive", "always-on"}) {
+    config_.policy.name = policy_name;
+    cluster_ = {};
+    StartCluster(4, 4);
+    for (int index = 0; index < 110; ++index) {
+      for (const DiskId disk : ListDisks(CreateVolume(index < 60 ? 10 * kGiB : 90 * kGiB), 0)) {
+        ASSERT_EQ(disk.node % 2, 1) << policy_name;
+      }
+    }
+  }
+}
+
 TEST_F(PlacementTest, ReplicasAreInDifferentRacks) {
   StartCluster(4, 1);
   for (auto& [id, node] : cluster_.nodes) node.record.rack = id <= 3 ? "a" : "b";

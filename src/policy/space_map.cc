@@ -90,6 +90,7 @@ void SpaceMap::AddUsage(const HomeRequest& request, DiskId disk, uint64_t size) 
   DiskSpace& space = node.disks[disk.index];
   space.free_size -= std::min(space.free_size, size);
   space.volume_sizes[request.volume] += size;
+  if (request.is_first_gear && size > 0) space.has_first_gear = true;
   node.used_size += size;
   if (request.is_first_gear) node.first_gear_size += size;
   if (request.is_archive) node.archive_size += size;
@@ -98,10 +99,15 @@ void SpaceMap::AddUsage(const HomeRequest& request, DiskId disk, uint64_t size) 
 SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request) const {
   if (disk.free_size < request.min_size) return Fit::kFull;
   if (disk.free_size < request.min_size + max_run_size_) return Fit::kUsesHeadroom;
+  // A stripe of second homes must not attract the volume's first homes.
+  const auto continues_volume = [&] {
+    return disk.volume_sizes.contains(request.volume) &&
+           (disk.has_first_gear || !request.is_first_gear);
+  };
   const bool is_crowded =
       !request.is_striped &&
       disk.volume_sizes.size() >= kMaxVolumesPerDisk * model_.config.policy.stripe_width &&
-      !disk.volume_sizes.contains(request.volume);
+      !continues_volume();
   return is_crowded ? Fit::kCrowded : Fit::kGood;
 }
 

@@ -43,6 +43,7 @@ class SpaceMap {
     bool accepts_homes = false;
     uint64_t free_size = 0;
     std::map<VolumeId, uint64_t> volume_sizes;
+    bool has_first_gear = false;
 
     uint64_t GetVolumeSize(VolumeId volume) const;
   };

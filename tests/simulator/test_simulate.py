@@ -50,6 +50,12 @@ def test_log_pruning_before_a_power_cut_changes_no_result(tmp_path):
     assert run_simulation(*arguments) == run_simulation(*arguments, "--keep-logs")
 
 
+def test_always_on_holds_the_shed_reserve():
+    arguments = ("--workload", "office-week", "--hours", 0.01, "--policy", "always-on", "--json")
+    report = json.loads(run_spindown("simulate", *arguments).stdout)
+    assert report["shed_reserve"]["held_fraction"] == 1
+
+
 def test_idle_always_on_cluster_draws_its_idle_power(tmp_path):
     trace = write_rows(tmp_path / "trace.csv", "1,W,0,4096,0", "1,R,0,4096,7200000000")
     report = run_simulation("--trace", trace, "--policy", "always-on")
