@@ -48,6 +48,11 @@ first version of `status`. That version let the manager count the intact log mem
 streams. A report can predate the reboot, and an empty open stream still needs one member. With the
 controller comparing boot IDs for every stream, none of those seeds fails.
 
+Sweeps of 120,000 seeds then found two older bugs. In 33 seeds, a report that a lost home needed no more
+verification arrived before the layout without that home. In 3, a home that was moving between two disks
+of one node counted as two copies. The manager counted them likewise, so with the other home lost it
+truncated the logs, and new writes ended on one machine.
+
 ## Recovery with full logs
 
 | Option | Verdict |

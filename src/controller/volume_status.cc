@@ -111,14 +111,12 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     const RunPlacement& desired = record.runs[index];
     status.home_disks.insert(desired.disks.begin(), desired.disks.end());
     if (index >= state.runs.size()) continue;
-    uint32_t intact_count = 0;
-    for (const HomeRecord& home : state.runs[index].homes) {
-      status.home_disks.insert(home.disk);
-      if (IsIntact(context.cluster, home) && !home.is_damaged &&
-          !AwaitsVerification(context.cluster, report, home.disk)) {
-        ++intact_count;
-      }
-    }
+    const std::vector<HomeRecord>& homes = state.runs[index].homes;
+    for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
+    const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
+      return IsIntact(context.cluster, home) && !home.is_damaged &&
+             !AwaitsVerification(context.cluster, report, home.disk);
+    });
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }

@@ -16,8 +16,8 @@ constexpr size_t kMaxCopiesPerVolume = 4;
 constexpr Duration kMinRetryDelay = 2s;
 constexpr Duration kMaxRetryDelay = 1min;
 
-size_t CountReadableHomes(const Run& run) {
-  return std::ranges::count_if(
+size_t CountReadableCopies(const Run& run) {
+  return CountCopies(
       run.homes(), [](const Home& home) { return home.is_readable && !home.status->HasFailed(); });
 }
 
@@ -100,7 +100,7 @@ void HomeReconciler::NormalizeHomes(size_t run_index) {
   const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    return !home.is_readable && CountReadableHomes(run) >= disks.size();
+    return !home.is_readable && CountReadableCopies(run) >= disks.size();
   });
   run.SortHomes(disks);
 }
@@ -112,7 +112,7 @@ bool HomeReconciler::StartCopies() {
     for (const DiskId disk : volume_.record.runs[index].disks) {
       if (volume_.runs[index].FindReadableHome(disk) != nullptr) continue;
       volume_.home_disks.insert(disk);
-      missing_homes.emplace_back(CountReadableHomes(volume_.runs[index]), index, disk);
+      missing_homes.emplace_back(CountReadableCopies(volume_.runs[index]), index, disk);
     }
   }
   std::ranges::sort(missing_homes);
@@ -152,7 +152,13 @@ Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
       volume_, run,
       run.AddUnreadableHome(volume_.next_home_id++, target, volume_.model_clock.GetTime()),
       IoPriority::kBackground);
-  RemoveHomes(run, [](const Home& home) { return !home.is_readable; });
+  // A move within a node adds no copy, so a lost home elsewhere must still hold back truncation.
+  const auto is_on_target_node = [&](const Home& home) { return home.disk.node == target.id.node; };
+  const bool adds_copy = std::ranges::none_of(
+      run.homes(), [&](const Home& home) { return home.is_readable && is_on_target_node(home); });
+  RemoveHomes(run, [&](const Home& home) {
+    return !home.is_readable && (adds_copy || is_on_target_node(home));
+  });
   // A home ID must be stored before its first use, or a later manager could reuse it.
   co_await committer_.Commit();
 

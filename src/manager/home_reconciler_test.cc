@@ -36,6 +36,26 @@ TEST_F(HomeReconcilerTest, WriteDuringAMigrationReachesTheNewHome) {
   EXPECT_EQ(Read({6 * kMiB, 512}), "a");
 }
 
+using MoveWithinANodeTest = ManagerFixture;
+
+TEST_F(MoveWithinANodeTest, TwoHomesOnOneNodeDoNotReplaceALostHome) {
+  config_.node.disk_count = 2;
+  StartCluster();
+  Write(kBlock, 'a');
+  ReclaimEverything();
+  RemoveNode(2);
+  record_.runs[0].disks[0] = {1, 1};
+  StoreRecord();
+  GetView(1).reclaim_mode = GetView(1, 1).reclaim_mode = ReclaimMode::kEager;
+  Write(kBlock, 'b');
+  world_.RunFor(5min);
+  EXPECT_EQ(std::ranges::count_if(GetStoredState().runs[0].homes, &HomeRecord::is_readable), 2);
+
+  RemoveNode(1);
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
 // The parameter is the time in milliseconds from the end of the copy to the drain.
 class MigrationDrainRaceTest : public HomeReconcilerTest,
                                public testing::WithParamInterface<int> {};

@@ -32,8 +32,8 @@ void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeR
 }
 
 uint32_t CountIntactHomes(const Run& run) {
-  return std::ranges::count_if(
-      run.homes(), [](const Home& home) { return home.is_readable && !home.is_damaged; });
+  return CountCopies(run.homes(),
+                     [](const Home& home) { return home.is_readable && !home.is_damaged; });
 }
 
 void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeReport& report) {

@@ -3,6 +3,7 @@
 // The records that several components share in the metadata store; see docs/formats/metadata.md.
 // Append new fields at the end of a struct (base/codec.h).
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -137,6 +138,20 @@ struct HomeRecord {
   // after all of it has been checked and repaired.
   bool is_damaged = false;
 };
+
+// Counts the nodes of the `homes` that satisfy `is_copy`. While a home moves between two disks of
+// one node, both homes together are one copy.
+template <typename Homes, typename Predicate>
+uint32_t CountCopies(const Homes& homes, Predicate is_copy) {
+  uint32_t count = 0;
+  for (auto home = homes.begin(); home != homes.end(); ++home) {
+    const auto is_same_copy = [&](const auto& other) {
+      return other.disk.node == home->disk.node && is_copy(other);
+    };
+    if (is_copy(*home) && std::none_of(homes.begin(), home, is_same_copy)) ++count;
+  }
+  return count;
+}
 
 struct RunState {
   std::vector<HomeRecord> homes;

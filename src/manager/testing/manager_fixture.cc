@@ -49,7 +49,7 @@ void ManagerFixture::StartCluster() {
                       .view = {.id = node,
                                .address = GetNodeAddress(node),
                                .log_capacity = config_.disk.log_capacity,
-                               .disks = {DiskView{}}}};
+                               .disks = std::vector<DiskView>(config_.node.disk_count)}};
     StartNode(node);
     if (node > 2) GetDisk(node).Wake();
   }
@@ -188,9 +188,12 @@ void ManagerFixture::PublishViews() {
   ManagerProcess& manager = *managers_.back();
   std::vector<NodeView> views;
   for (auto& [node, server] : servers_) {
-    const DiskState state = server.boot ? GetDisk(node).GetState() : DiskState::kOff;
-    if (server.boot || server.view.power_state != NodePowerState::kOn) {
-      GetView(node).state = state == DiskState::kActive ? DiskState::kIdle : state;
+    for (uint32_t index = 0; index < server.view.disks.size(); ++index) {
+      const DiskState state =
+          server.boot ? server.boot->disks->GetDisk(index).GetState() : DiskState::kOff;
+      if (server.boot || server.view.power_state != NodePowerState::kOn) {
+        GetView(node, index).state = state == DiskState::kActive ? DiskState::kIdle : state;
+      }
     }
     views.push_back(server.view);
   }

@@ -41,7 +41,9 @@ class ManagerFixture : public testing::Test {
   VirtualStorage& GetStorage(NodeId node) { return *servers_.at(node).storage; }
   Disk& GetDisk(NodeId node) { return servers_.at(node).boot->disks->GetDisk(0); }
   // Changes reach the manager within 50 ms, as do those of `directive_`.
-  DiskView& GetView(NodeId node) { return servers_.at(node).view.disks[0]; }
+  DiskView& GetView(NodeId node, uint32_t disk_index = 0) {
+    return servers_.at(node).view.disks[disk_index];
+  }
   uint64_t CountAccesses(NodeId node, IoPriority priority);
   // Flips a bit in the `sector_index`th stored sector of `node` that is filled with `byte`.
   void CorruptSector(NodeId node, char byte, size_t sector_index = 0);
