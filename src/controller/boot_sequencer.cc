@@ -168,9 +168,12 @@ bool BootSequencer::IsFirstResetUnderCap(const NodeEntry& node) const {
 bool BootSequencer::HasPriority(const NodeEntry& node) const {
   if (restarting_nodes_.contains(node.id()) || IsFirstResetUnderCap(node)) return true;
   if (node.power_state() != NodePowerState::kFailed) return false;
-  const bool has_needed_log = node.SumOccupancy().stream_count > 0 &&
-                              (context_.GetTime() - node.state_change_time >= kRelogTimeout ||
-                               HoldsIrreplaceableLog(context_.cluster, node.id()));
+  // Slow re-logging does not justify a slot for a server that has already failed to boot.
+  const bool is_relog_overdue = !backoffs_.contains(node.id()) &&
+                                context_.GetTime() - node.state_change_time >= kRelogTimeout;
+  const bool has_needed_log =
+      node.SumOccupancy().stream_count > 0 &&
+      (is_relog_overdue || HoldsIrreplaceableLog(context_.cluster, node.id()));
   return has_needed_log || HoldsOnlyCopy(context_.cluster, node.id());
 }
 

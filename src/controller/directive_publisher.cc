@@ -78,6 +78,7 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
          .reclaim_mode = plan.reclaim_mode,
          .is_read_preferred = plan.is_read_preferred,
          .should_drain_log = plan.should_drain_log || is_draining || node.IsDiskRetired(index),
+         .is_drain_urgent = plan.is_drain_urgent,
          .is_kept_spinning = !plan.directive.idle_timeout});
   }
   if (view == publication.view) return;

@@ -27,7 +27,8 @@ constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
 bool IsPlannedDrain(const Stream& stream) {
   return stream.NeedsEvacuation() && !stream.is_damaged &&
          std::ranges::all_of(stream.disks, [](const DiskStatus* disk) {
-           return disk->IsAvailable() && disk->power_state == NodePowerState::kOn;
+           return disk->IsAvailable() && disk->power_state == NodePowerState::kOn &&
+                  !disk->view.is_drain_urgent;
          });
 }
 

@@ -60,6 +60,14 @@ TEST_F(ReloggerTest, ScatteredWritesAreReloggedInOneSweepOfTheLog) {
   EXPECT_LT(ToSeconds(GetTime() - start_time), 1);
 }
 
+TEST_F(ReloggerTest, UrgentDrainIsNotPaced) {
+  StartCluster();
+  for (uint64_t offset = 0; offset < 2 * kRunSize; offset += kMiB) Write({offset, kMiB}, 'a');
+  GetView(3).should_drain_log = true;
+  GetView(3).is_drain_urgent = true;
+  EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(3); }, 2s));
+}
+
 TEST_F(ReloggerTest, MemberThatRestartsEmptyIsDetectedWithoutARead) {
   StartWithLoggedRecords();
   KillNode(3, NodePowerState::kOn);

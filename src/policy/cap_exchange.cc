@@ -11,6 +11,37 @@ constexpr Duration kDrainTime = 20s;
 constexpr Duration kServiceTime = 15s;
 // Leaves the busy node time to return before its own reads time out.
 constexpr Duration kMaxTurnTime = 3min;
+// A new manager reports no waiting request until the gateway has resent it.
+constexpr Duration kMaxReportGap = 15s;
+// The reads that an exchange may stall in any case, and for each waiting request.
+constexpr double kMinAllowedStallCount = 5000;
+constexpr double kStallsPerWaitingRequest = 100;
+// The share of the slow reads that the latency target allows during a cap that exchanges may use.
+constexpr double kStallBudgetShare = 0.5;
+
+Duration GetExchangeTime(const ClusterModel& model) {
+  const NodeConfig& server = model.config.node;
+  return kDrainTime + server.shutdown_time + server.boot_time + model.profile.spin_up_time +
+         kServiceTime;
+}
+
+// The displaced reads wait for two exchanges. A few reads of an archive do not justify that for
+// many thousands, until the cap has lasted long enough to keep its latency target regardless.
+double GetMaxDisplacedReadRate(const ClusterModel& model, const NodeModel& starved) {
+  const double budget = kStallBudgetShare * model.stall_budget.GetAllowedSlowRate() *
+                        ToSeconds(model.time - model.cap_state.credit_start.value_or(model.time));
+  return std::max({kMinAllowedStallCount, budget,
+                   kStallsPerWaitingRequest * starved.waiting_request_count}) /
+         ToSeconds(2 * GetExchangeTime(model));
+}
+
+void TrackWait(const ClusterModel& model, NodeModel& node) {
+  const bool can_boot = model.cap && node.is_usable && !node.is_running_or_draining();
+  if (can_boot && node.demand == NodeDemand::kRequest) node.last_wait_time = model.time;
+  const bool is_awaited = can_boot && model.IsWithin(node.last_wait_time, kMaxReportGap);
+  if (is_awaited) node.RaiseDemand(NodeDemand::kRequest);
+  model.TrackStartTime(is_awaited, node.wait_start);
+}
 
 bool IsFinished(const ClusterModel& model, const CapExchange& exchange) {
   const NodeModel& node = model.nodes[exchange.node];
@@ -29,11 +60,8 @@ const NodeModel* FindStarvedNode(const ClusterModel& model) {
     if (node.wait_start && !node.is_starting_or_running()) awaited.push_back(&node);
   }
   if (awaited.empty()) return nullptr;
-  const NodeConfig& server = model.config.node;
-  const Duration exchange_time = kDrainTime + server.shutdown_time + server.boot_time +
-                                 model.profile.spin_up_time + kServiceTime;
   const Duration max_wait_time =
-      model.config.manager.request_timeout - ((std::ssize(awaited) + 1) * exchange_time);
+      model.config.manager.request_timeout - ((std::ssize(awaited) + 1) * GetExchangeTime(model));
   const NodeModel* const oldest = std::ranges::min(awaited, {}, &NodeModel::wait_start);
   return model.IsWithin(oldest->wait_start, max_wait_time) ? nullptr : oldest;
 }
@@ -59,31 +87,35 @@ bool HoldsFreeSlot(const NodeModel& node) {
          (node.demand == NodeDemand::kForcedReclaim || node.demand < NodeDemand::kCore);
 }
 
+std::optional<CapExchange> SelectExchange(const ClusterModel& model) {
+  const NodeModel* const pinning =
+      std::ranges::any_of(model.nodes, HoldsFreeSlot) ? nullptr : FindNodeDelayingWrites(model);
+  if (const NodeModel* const starved = FindStarvedNode(model)) {
+    CapExchange exchange{.node = starved->id};
+    if (pinning == nullptr)
+      exchange.max_displaced_read_rate = GetMaxDisplacedReadRate(model, *starved);
+    return exchange;
+  }
+  if (pinning == nullptr) return std::nullopt;
+  return CapExchange{.node = pinning->id, .is_for_reclaim = true};
+}
+
 }  // namespace
 
 void UpdateCapExchange(ClusterModel& model) {
-  for (NodeModel& node : model.nodes) {
-    const bool is_awaited =
-        node.is_usable && node.demand == NodeDemand::kRequest && !node.is_running_or_draining();
-    model.TrackStartTime(is_awaited, node.wait_start);
-  }
-  std::optional<CapExchange>& exchange = model.cap_exchange;
+  for (NodeModel& node : model.nodes) TrackWait(model, node);
+  std::optional<CapExchange>& exchange = model.cap_state.exchange;
+  model.TrackStartTime(model.cap && !(exchange && exchange->rejoin_time),
+                       model.cap_state.credit_start);
   if (!model.cap || model.cap->is_soft) return exchange.reset();
   if (exchange) {
     if (!exchange->rejoin_time && model.nodes[exchange->node].is_running()) {
       exchange->rejoin_time = model.time;
     }
     if (!IsFinished(model, *exchange)) return;
-    exchange.reset();
   }
-  if (model.cap_excess_start) return;  // A further drain would delay the shed.
-  if (const NodeModel* const starved = FindStarvedNode(model)) {
-    exchange = {.node = starved->id};
-  } else if (std::ranges::none_of(model.nodes, HoldsFreeSlot)) {
-    if (const NodeModel* const node = FindNodeDelayingWrites(model)) {
-      exchange = {.node = node->id, .is_for_reclaim = true};
-    }
-  }
+  // A further drain would delay a shed.
+  exchange = model.cap_state.excess_start ? std::nullopt : SelectExchange(model);
 }
 
 }  // namespace spindown

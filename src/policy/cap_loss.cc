@@ -49,7 +49,7 @@ CapLossEstimator::CapLossEstimator(ClusterModel& model)
 
 CapLoss CapLossEstimator::GetLoss(const NodeModel& node) const {
   const CapLoss home_loss = GetHomeLoss(node);
-  const bool is_starved = model_.cap_exchange && model_.cap_exchange->node == node.id;
+  const bool is_starved = model_.cap_state.exchange && model_.cap_state.exchange->node == node.id;
   return std::max(
       {home_loss, GetLogLoss(node, home_loss), is_starved ? kStarvedRequest : kNothing});
 }
@@ -82,21 +82,27 @@ bool CapLossEstimator::IsLastHome(const NodeModel& node, const HomeGroup& group)
 CapLoss CapLossEstimator::GetHomeLoss(const NodeModel& node) const {
   const CapLoss request_loss = node.is_starting_or_running() ? kBusyVolume : kBootForRequest;
   CapLoss loss = node.demand == NodeDemand::kRequest ? request_loss : GetReclaimLoss(node);
+  double read_rate = 0;
   for (const auto& [volume, group] : homes_[node.id]) {
     if (!IsLastHome(node, *group)) continue;
     if (volume->volume_class() == VolumeClass::kLatency) return kLatencyVolume;
     const bool is_being_read =
         volume->history.has_been_read() && volume->history.idle_time() < kRecentReadTime;
     loss = std::max(loss, is_being_read ? request_loss : kIdleVolume);
+    read_rate += group->share * volume->home_read_rate.per_second();
   }
-  return loss;
+  const std::optional<CapExchange>& exchange = model_.cap_state.exchange;
+  return loss == kBusyVolume && exchange && exchange->node != node.id &&
+                 read_rate > exchange->max_displaced_read_rate
+             ? kHotVolume
+             : loss;
 }
 
 CapLoss CapLossEstimator::GetLogLoss(const NodeModel& node, CapLoss home_loss) const {
   if (node.has_undrainable_streams) return kUndrainableLog;
   if (!node.has_streams) return kNothing;
-  const bool is_too_slow = model_.cap_excess_start
-                               ? !model_.IsWithin(model_.cap_excess_start, kMaxDrainWaitTime)
+  const bool is_too_slow = model_.cap_state.excess_start
+                               ? !model_.IsWithin(model_.cap_state.excess_start, kMaxDrainWaitTime)
                                : !CanDrainForExchange(node, home_loss);
   if (is_too_slow) return kSlowDrain;
   // Draining needs free log space, so a logger is never exchanged for a reclaim turn.

@@ -14,7 +14,8 @@ enum class CapLoss : uint8_t {
   kUnfinishedTurn,  // A powered node that has not caught up with an urgent backlog.
   kBootForRequest,  // A node that a request waits for, and that is not powered yet.
   kBusyVolume,
-  kStarvedRequest,  // The node of ClusterModel::cap_exchange.
+  kStarvedRequest,  // The node of CapState::exchange.
+  kHotVolume,       // A busy node with more reads than that exchange may displace.
   kSlowDrain,       // A node whose logs cannot be drained in time.
   kLatencyVolume,
   kUndrainableLog,  // A stream of a volume whose recovery is blocked.

@@ -158,7 +158,7 @@ void DeferPowerOffs(ClusterModel& model) {
   const auto must_drain = [&](const NodeModel& node) {
     return node.is_capped && node.is_running_or_draining() && node.has_streams;
   };
-  if (!model.IsWithin(model.cap_excess_start, kMaxDeferralTime) ||
+  if (!model.IsWithin(model.cap_state.excess_start, kMaxDeferralTime) ||
       std::ranges::none_of(model.nodes, must_drain))
     return;
   const double total_fill = model.SumLogUse(&NodeModel::is_running_or_draining).total_fill +
@@ -172,15 +172,17 @@ void DeferPowerOffs(ClusterModel& model) {
 }  // namespace
 
 std::string ApplyPowerCap(ClusterModel& model) {
+  CapState& state = model.cap_state;
   const bool is_exceeded =
       model.cap && !model.cap->is_soft && !SumPowerUse(model, IsPoweredNow).IsWithin(*model.cap);
-  model.TrackStartTime(is_exceeded, model.cap_excess_start);
+  model.TrackStartTime(is_exceeded, state.excess_start);
   UpdateCapExchange(model);
-  model.cap_machine_count.reset();
   if (!model.cap) return {};
   CapPlanner planner(model);
   std::string obstacle = planner.MeetCap();
-  if (!is_exceeded) model.cap_machine_count = planner.CountAllowedMachines();
+  state.machine_count = is_exceeded ? std::nullopt : std::optional(planner.CountAllowedMachines());
+  // An exchange that found no slot is selected anew in the next plan.
+  if (state.exchange && model.nodes[state.exchange->node].is_capped) state.exchange.reset();
   DeferPowerOffs(model);
   return obstacle;
 }

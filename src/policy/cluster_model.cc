@@ -56,6 +56,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.has_undrainable_streams = false;
   node.resident_size = 0;
   node.manager_count = 0;
+  node.waiting_request_count = 0;
   node.demand = NodeDemand::kNone;
   node.is_capped = false;
   node.is_power_off_deferred = false;
@@ -126,6 +127,7 @@ void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
     model.GetDisk(disk).has_homes = true;
   for (const HomeDiskReport& report : observed.report.home_disks) {
     DiskModel& disk = model.GetDisk(report.disk);
+    model.nodes[report.disk.node].waiting_request_count += report.waiting_request_count;
     if (report.waiting_request_count > 0) volume.last_stall_time = model.time;
     if (report.pending_bytes == 0) continue;
     disk.pending_bytes += report.pending_bytes;

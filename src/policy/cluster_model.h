@@ -4,6 +4,7 @@
 // earlier steps of the current plan have decided. It is copyable, for previews.
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -89,6 +90,7 @@ struct NodeModel {
   bool has_recent_read = false;          // Of a sleeping volume.
   bool has_undrainable_streams = false;  // Of a volume whose recovery is blocked.
   uint32_t manager_count = 0;
+  uint64_t waiting_request_count = 0;
   std::vector<DiskModel> disks;
 
   Duration age{};               // Since the first observation.
@@ -103,9 +105,11 @@ struct NodeModel {
   bool is_rotation_slot = false;
   double resident_size = 0;  // The bytes that it serves of resident volumes.
   NodeDemand demand = NodeDemand::kNone;
-  bool is_capped = false;               // It is in demand, but a cap keeps it off.
-  bool is_power_off_deferred = false;   // See NodePlan.
-  std::optional<TimePoint> wait_start;  // Since then a read or a recovery has waited for its boot.
+  bool is_capped = false;              // It is in demand, but a cap keeps it off.
+  bool is_power_off_deferred = false;  // See NodePlan.
+  // The first and the last plan in which reads or a recovery waited for its boot under a cap.
+  std::optional<TimePoint> wait_start;
+  std::optional<TimePoint> last_wait_time;
 
   bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
   // It joins the shed reserve, without a boot, whenever its volumes sleep.
@@ -175,7 +179,19 @@ struct LogUse {
 struct CapExchange {
   NodeId node = 0;
   bool is_for_reclaim = false;
+  double max_displaced_read_rate = std::numeric_limits<double>::infinity();
   std::optional<TimePoint> rejoin_time;
+};
+
+// What the planners remember while a cap is set.
+struct CapState {
+  std::optional<TimePoint> start_time;
+  std::optional<TimePoint> excess_start;  // Since then the powered nodes exceed a hard cap.
+  std::optional<TimePoint> credit_start;  // The start, or the end of the last exchange.
+  std::optional<CapExchange> exchange;
+  std::optional<size_t> machine_count;  // That the cap allows. Unset until it is met.
+  bool are_logs_filling = false;
+  bool needs_slot = false;  // A rotation slot is kept even if every node serves volumes.
 };
 
 struct ClusterModel {
@@ -226,10 +242,7 @@ struct ClusterModel {
   bool has_observed = false;
   WallTime wall_time;
   std::optional<PowerCap> cap;
-  std::optional<TimePoint> cap_excess_start;  // Since then the powered nodes exceed a hard cap.
-  std::optional<CapExchange> cap_exchange;
-  std::optional<size_t> cap_machine_count;  // That the cap allows. Unset until it is met.
-  bool cap_needs_turns = false;  // The logs would not outlast the cap without reclaim turns.
+  CapState cap_state;
   bool should_reclaim_all = false;
   std::optional<TimePoint> last_log_pressure_time;
   std::optional<TimePoint> last_residency_time;

@@ -81,7 +81,7 @@ bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
 // A drain would otherwise wait for one spin-up after another.
 bool DelaysShed(const ClusterModel& model, const DiskModel& disk) {
   const NodeModel& node = model.nodes[disk.id.node];
-  return model.cap_excess_start && node.is_capped && node.has_streams && disk.is_usable &&
+  return model.cap_state.excess_start && node.is_capped && node.has_streams && disk.is_usable &&
          (disk.report.live_log_bytes > 0 || IsSpinning(disk.report.state));
 }
 
@@ -110,7 +110,9 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
                                         ? kFixedIdleTimeout
                                         : kReleasedIdleTimeout},
       .is_read_preferred = disk.is_read_preferred,
-      .should_drain_log = !disk.is_log_member && !(node.is_planned_on() && model.CanHostLog(disk))};
+      .should_drain_log = !disk.is_log_member && !(node.is_planned_on() && model.CanHostLog(disk)),
+      .is_drain_urgent =
+          model.cap_state.are_logs_filling && node.is_rotation_slot && node.has_streams};
   if (DelaysShed(model, disk)) plan.directive.idle_timeout.reset();
   const bool is_in_use = node.is_planned_on() || (node.is_power_off_deferred && disk.is_copying);
   if (!is_in_use || !disk.is_usable) return plan;

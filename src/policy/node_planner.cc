@@ -1,5 +1,7 @@
 #include "policy/node_planner.h"
 
+#include <algorithm>
+
 namespace spindown {
 namespace {
 
@@ -73,8 +75,15 @@ void DemandWaitedNodes(ClusterModel& model, const VolumeReport& report) {
 }
 
 void DemandUndrainableLoggers(ClusterModel& model, const VolumeObservation& volume) {
-  if (volume.report.phase != ManagerPhase::kRecovering || volume.report.needed_nodes.empty())
+  const auto has_needed_member = [&](const StreamRecord& stream) {
+    return std::ranges::any_of(stream.members, [&](const StreamMember& member) {
+      return std::ranges::count(volume.report.needed_nodes, member.disk.node) > 0;
+    });
+  };
+  if (volume.report.phase != ManagerPhase::kRecovering ||
+      std::ranges::none_of(volume.state.streams, has_needed_member)) {
     return;
+  }
   for (const StreamRecord& stream : volume.state.streams) {
     for (const StreamMember& member : stream.members) {
       NodeModel& node = model.nodes.at(member.disk.node);

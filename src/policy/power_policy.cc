@@ -97,6 +97,8 @@ class PlanningPolicy final : public PowerPolicy {
                              const std::optional<PowerCap>& cap) {
     model_.Observe(cluster);
     model_.cap = cap;
+    if (!cap) model_.cap_state = {};
+    model_.TrackStartTime(cap.has_value(), model_.cap_state.start_time);
     std::erase_if(plan_.volumes,
                   [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
 

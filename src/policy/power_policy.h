@@ -17,6 +17,7 @@ struct DiskPlan {
   ReclaimMode reclaim_mode = ReclaimMode::kNone;
   bool is_read_preferred = false;
   bool should_drain_log = false;
+  bool is_drain_urgent = false;
 };
 
 struct NodePlan {

@@ -363,6 +363,23 @@ TEST_F(PowerCapTest, FullLogsDoNotOverflowIntoTheFreeSlot) {
   EXPECT_TRUE(plan_.nodes.at(plan_.shed_reserve.front()).disks.front().should_drain_log);
 }
 
+TEST_F(PowerCapTest, LongCapKeepsOneServerExchangeableForArchiveReads) {
+  config_.policy.shed_reserve_percent = 0;
+  StartBusyCluster();
+  CreateVolume(770 * kGiB, VolumeClass::kArchive);
+  RunFor(1h);
+  cluster_.cap = {.max_machine_count = 4};
+  const auto count_log_hosts = [&] {
+    return std::ranges::count_if(plan_.nodes, [](const auto& entry) {
+      return !entry.second.disks.front().should_drain_log;
+    });
+  };
+  RunFor(20min);
+  EXPECT_EQ(count_log_hosts(), 4);
+  RunFor(20min);
+  EXPECT_EQ(count_log_hosts(), 3);
+}
+
 TEST_F(PowerCapTest, DeepCapPutsLeastActiveVolumesToSleep) {
   StartBusyCluster();
   read_rates_[6] = 10;

@@ -10,6 +10,8 @@ namespace {
 // At this mean fill, the records of three nodes still fit in the logs of two.
 constexpr double kMaxFillWithoutSlot = 0.45;
 constexpr Duration kFillHorizon = 2min;
+// In a shorter cap, a read of a node that is off is too unlikely to drain a node in advance.
+constexpr Duration kShortCapTime = 30min;
 
 bool NeedsReclaimTurns(const ClusterModel& model) {
   const LogUse logs = model.SumLogUse(&NodeModel::is_running);
@@ -20,10 +22,21 @@ bool NeedsReclaimTurns(const ClusterModel& model) {
          });
 }
 
+bool ExpectsReadsOfOffNodes(const ClusterModel& model) {
+  if (model.IsWithin(model.cap_state.start_time, kShortCapTime)) return false;
+  const auto is_off = [&](const HomeGroup& group) {
+    return std::ranges::none_of(group.readable_disks,
+                                [&](DiskId disk) { return model.nodes[disk.node].is_running(); });
+  };
+  return std::ranges::any_of(model.volumes, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.layout.groups, is_off);
+  });
+}
+
 // Returns the running nodes that may hold logs. The node that should keep them longest comes first.
 // Filling logs may be impossible to drain, so no slot changes roles with a logger meanwhile.
-std::vector<NodeModel*> ListLoggers(ClusterModel& model, bool are_logs_filling,
-                                    bool needs_serving_loggers) {
+std::vector<NodeModel*> ListLoggers(ClusterModel& model, bool needs_serving_loggers) {
+  const bool are_logs_filling = model.cap_state.are_logs_filling;
   std::vector<NodeModel*> loggers;
   for (NodeModel& node : model.nodes) {
     const bool is_preferred = node.is_serving_volumes() || !needs_serving_loggers;
@@ -43,22 +56,23 @@ std::vector<NodeModel*> ListLoggers(ClusterModel& model, bool are_logs_filling,
 
 void PlanRotationSlots(ClusterModel& model) {
   if (!model.cap) {
-    model.cap_needs_turns = false;
     for (NodeModel& node : model.nodes) node.is_rotation_slot = false;
     return;
   }
-  const bool are_logs_filling = !model.cap->is_soft && NeedsReclaimTurns(model);
-  model.cap_needs_turns |= are_logs_filling;
+  CapState& state = model.cap_state;
+  state.are_logs_filling = !model.cap->is_soft && NeedsReclaimTurns(model);
+  state.needs_slot = !model.cap->is_soft &&
+                     (state.needs_slot || state.are_logs_filling || ExpectsReadsOfOffNodes(model));
   const size_t serving_count = std::ranges::count_if(model.nodes, &NodeModel::is_serving_volumes);
   const bool needs_serving_loggers =
       model.kind == PolicyKind::kAdaptive && serving_count >= kMinLoggerCount;
-  std::vector<NodeModel*> loggers = ListLoggers(model, are_logs_filling, needs_serving_loggers);
-  if (model.cap_needs_turns && model.cap_machine_count) {
-    const size_t max_count = std::max(kMinLoggerCount + 1, *model.cap_machine_count) - 1;
+  std::vector<NodeModel*> loggers = ListLoggers(model, needs_serving_loggers);
+  if (state.needs_slot && state.machine_count) {
+    const size_t max_count = std::max(kMinLoggerCount + 1, *state.machine_count) - 1;
     loggers.resize(std::min(loggers.size(), max_count));
   }
   const bool has_slots =
-      loggers.size() >= kMinLoggerCount && (needs_serving_loggers || model.cap_needs_turns);
+      loggers.size() >= kMinLoggerCount && (needs_serving_loggers || state.needs_slot);
   for (NodeModel& node : model.nodes) node.is_rotation_slot = has_slots;
   for (NodeModel* node : loggers) node->is_rotation_slot = false;
 }

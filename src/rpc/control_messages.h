@@ -113,6 +113,7 @@ struct DiskView {
   // serves them if there is none, or if it is kept spinning and has fewer outstanding reads.
   bool is_read_preferred = false;
   bool should_drain_log = false;  // Re-log or reclaim its live records and remove its streams.
+  bool is_drain_urgent = false;   // A cap waits for it, although its node stays powered for now.
   bool is_kept_spinning = false;  // Its DiskDirective has no idle timeout.
   bool operator==(const DiskView&) const = default;
 };

@@ -86,12 +86,25 @@ using enum VolumeClass;
 
 TEST_F(ClusterCapTest, ArchiveReadTakesTheSlotOfABusyServerBeforeItTimesOut) {
   StartCluster(10, {kStandard, kStandard, kStandard, kArchive});
-  for (size_t index = 0; index < 3; ++index) clients_.Spawn(ReadPeriodically(*volumes_[index], 2s));
+  for (size_t index = 0; index < 3; ++index) clients_.Spawn(ReadPeriodically(*volumes_[index], 5s));
   world_.RunFor(30min);
   ASSERT_EQ(SetCap(3).obstacle, "");
   clients_.Spawn(ReadPeriodically(*volumes_[3], 1h));
   EXPECT_FALSE(ExceedsMachineCount(3, 25min));
   EXPECT_EQ(error_count_, 0);
+}
+
+TEST_F(ClusterCapTest, OneArchiveReadDoesNotStallThousandsOfReads) {
+  StartCluster(10, {kStandard, kStandard, kStandard, kArchive});
+  world_.RunFor(30min);
+  for (size_t index = 0; index < 3; ++index)
+    clients_.Spawn(ReadPeriodically(*volumes_[index], 10ms));
+  world_.RunFor(5min);
+  ASSERT_EQ(SetCap(3).obstacle, "");
+  const std::vector<NodeId> nodes = ListPoweredNodes();
+  clients_.Spawn(ReadPeriodically(*volumes_[3], 1h));
+  EXPECT_FALSE(world_.RunUntil([&] { return ListPoweredNodes() != nodes; }, 12min));
+  EXPECT_EQ(error_count_, 1);
 }
 
 TEST_F(ClusterCapTest, CapWithoutAFreeSlotOutlastsTheLogs) {
@@ -106,10 +119,11 @@ TEST_F(ClusterCapTest, CapWithoutAFreeSlotOutlastsTheLogs) {
 
 TEST_F(ClusterCapTest, HomeThatBootsForItsTurnDisplacesNoLogger) {
   config_.disk.log_capacity = 2 * kMiB;
+  config_.node.disk_count = 2;
   StartCluster(6, {kStandard});
   world_.RunFor(30min);
   ASSERT_EQ(SetCap(4).obstacle, "");
-  clients_.Spawn(WritePeriodically(*volumes_[0], 20s));
+  clients_.Spawn(WritePeriodically(*volumes_[0], 8s));
   const auto is_logger_draining = [&] {
     return std::ranges::any_of(GetLeader().observation().nodes, [](const auto& entry) {
       return entry.second.power_state == NodePowerState::kDraining &&
