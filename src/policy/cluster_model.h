@@ -100,6 +100,7 @@ struct NodeModel {
   bool is_core = false;
   // A core node, or one that serves volumes while writes outgrow the quiet disks of the core.
   bool is_log_host = false;
+  double min_log_cost = 0;  // Of its disks in no log group. It prunes the search for a log disk.
   // Under a cap, its slot rotates among the nodes that must
   // reclaim. It stays free of logs, because full logs cannot be drained.
   bool is_rotation_slot = false;

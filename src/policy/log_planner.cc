@@ -96,6 +96,16 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   return cost + GetFillCost(model, disk);
 }
 
+void UpdateMinLogCosts(ClusterModel& model) {
+  for (NodeModel& node : model.nodes) {
+    node.min_log_cost = std::numeric_limits<double>::infinity();
+    for (const DiskModel& disk : node.disks) {
+      if (!disk.is_log_member)
+        node.min_log_cost = std::min(node.min_log_cost, GetCost(model, disk));
+    }
+  }
+}
+
 double CountLogMembers(const NodeModel& node) {
   return static_cast<double>(std::ranges::count_if(node.disks, &DiskModel::is_log_member));
 }
@@ -123,6 +133,7 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
   std::map<std::string_view, double> rack_counts = CountLogMembersByRack(model);
   // Placement fills nodes and their disks from the first.
   for (const NodeModel& node : std::views::reverse(model.nodes)) {
+    if (node.min_log_cost >= best_cost) continue;
     if (!node.is_available() || std::ranges::count(members, node.id, &DiskId::node) > 0) continue;
     const double node_cost =
         GetNodeCost(model, node, members) + (rack_counts[node.rack] * kRackTrafficCost);
@@ -205,7 +216,7 @@ std::vector<LogPair> BuildPairs(const std::vector<DiskId>& disks) {
 // Under `idle-timeout` a volume logs on its own homes.
 std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel& volume) {
   for (const HomeGroup& group : volume.layout.groups) {
-    std::vector<DiskId> disks = group.readable_disks;
+    std::vector<DiskId> disks(group.readable_disks.begin(), group.readable_disks.end());
     std::erase_if(disks, [&](DiskId id) {
       return !IsEligible(model, id) || !model.CanHostLog(model.GetDisk(id));
     });
@@ -224,6 +235,7 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
     std::erase_if(group.disks, [&](DiskId id) { return !IsEligible(model, id); });
     for (const DiskId id : group.disks) model.GetDisk(id).MarkLogMember(model.time);
   }
+  UpdateMinLogCosts(model);
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
     LeaveSleepingHomeNodes(model, group.disks);

@@ -10,7 +10,7 @@ namespace {
 
 // While a home moves, the home that it replaces keeps its position in the gear order.
 HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> homes) {
-  if (homes.empty()) return {.readable_disks = run.disks};
+  if (homes.empty()) return {.readable_disks = {run.disks.begin(), run.disks.end()}};
   std::vector<DiskId> departing_disks;
   for (const HomeRecord& home : homes) {
     if (home.is_readable && !absl::c_linear_search(run.disks, home.disk))

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <map>
+#include <absl/container/inlined_vector.h>
+#include <boost/container/flat_map.hpp>
+
 #include <vector>
 
 #include "policy/observation.h"
@@ -9,9 +11,9 @@ namespace spindown {
 
 // The runs of one volume that have their homes on the same disks.
 struct HomeGroup {
-  std::vector<DiskId> readable_disks;  // In gear order.
-  std::vector<DiskId> copy_targets;    // Desired homes that a copy or a repair needs.
-  double share = 0;                    // Of the volume's bytes.
+  absl::InlinedVector<DiskId, 3> readable_disks;  // In gear order.
+  std::vector<DiskId> copy_targets;               // Desired homes that a copy or a repair needs.
+  double share = 0;                               // Of the volume's bytes.
 };
 
 // The space that one volume occupies or has reserved on one disk.
@@ -21,10 +23,11 @@ struct DiskFootprint {
   uint64_t departing_bytes = 0;  // Of homes that the manager drops when their move completes.
 };
 
-// A summary of a volume's placement whose size does not grow with its run count.
+// A summary of a volume's placement whose size does not grow with its run count. Every plan
+// scans it several times, so it is contiguous in memory.
 struct VolumeLayout {
   std::vector<HomeGroup> groups;
-  std::map<DiskId, DiskFootprint> footprints;
+  boost::container::flat_map<DiskId, DiskFootprint> footprints;
 };
 
 VolumeLayout BuildVolumeLayout(const VolumeObservation& volume);
