@@ -122,6 +122,7 @@ Task<Result<>> HomeWriter::AwaitResponse() {
     }
     const Result<EmptyResponse> response = co_await *call_;
     if (response) {
+      call_.reset();
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }
