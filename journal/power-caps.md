@@ -41,16 +41,66 @@ cumulative; none was measured alone, and other commits landed between the rows.
 
 The last cause was found by printing the planner's ranks, after two guesses from the event log.
 
-## Not solved
+## A shed that waits for a drain
 
-A shed of exactly the reserve can leave only servers that are being read. Then no server can take a
-reclaim turn, and the cap lasts only as long as the logs: `512M` logs filled after 3.3 hours at 3% load.
-Exchanging a serving server for its partner would stall its reads for a boot, and needs free log space to
-drain it first.
+`solar-day` seed 2 at `96e2c72`: the 19:30 shed reported 120.2 s, which is the command's timeout, not the
+length of the drain. A former core node was draining, and the cap planner counted it as off. It now counts
+a node with streams as powered, so a boot or a node without logs goes first.
 
-## A shed that waits for a drain (open)
+Predicting each drain's length was rejected: full logs, spin-ups and repairs decide it as often as its
+size. The planner instead waits 15 s and then takes a node without logs, even a busy one.
 
-`solar-day` seed 2 at `96e2c72`: the 19:30 shed took 120.2 s. At 19:28 a former core node, n19, had begun to
-drain its logs. The cap planner counts only nodes that are planned on, so it took n19 as off, and let n16
-finish a boot for a reclaim turn. Aborting that boot would have met the cap in 7 s. The likely fix is to
-count a draining node that still has streams as powered while a cheaper node can go. It is untried.
+| Why a drain was slow | Change | Effect of that change alone |
+| --- | --- | --- |
+| Re-logging went by volume offset, so each batch swept the whole log | Re-log in log order | 16 MiB of scattered writes: 1.73 s to 0.62 s. A 1.2 GiB drain shared by 20 volumes did not improve (shed of 32 s before, 38 s after, with other changes): about 40 MB/s |
+| The disks of a draining node spun down after 5 s | Keep them spinning during a shed | `ShedDuringARepairDrainsIntoSmallLogs`: 38 s to under 30 s |
+| The remaining logs were full, and the node that could reclaim them had powered off first | Defer its power-off | The same test: 2 of 12 sheds never finished, then none |
+
+The first version of the deferral also waited for drains that the cap did not need: 30.6 s instead of 7.1 s.
+
+## A cap without a free slot
+
+A shed of exactly the reserve leaves only servers that are being read. Archive reads then timed out, and the
+cap lasted only as long as the logs. A spare reserve server avoids both, but costs 24 W of disk power all
+day. The chosen design takes the slot of a busy server as a last resort.
+
+The test load was two generated 8-hour traces (30 and 60 requests/s) and `office-week` at 1% and 3% load, on
+4 to 24 servers, with sheds at random times. The rows are cumulative.
+
+| Change | Measured |
+| --- | --- |
+| None | 6 servers, `512M` logs, 3-hour sheds: 85,750 refused writes. 24 servers, 50% sheds: 3,353 failed reads |
+| Exchange a busy server | 114,948 refused, since every server held full logs; 67 failed reads |
+| Free one server of logs at 45% fill | No refused write in that run |
+| Another change deferred planned drains into logs over 70% full | 167,551 refused; none once the slot's drain counted as urgent |
+
+Wrong guesses:
+
+- **Exchange for every read that would fail.** In `solar-day` at full load no read failed, but 2 of 10 sheds had an
+  exchange, which raised their read p99 to 90 s and 156 s. The stalled reads are now bounded, so at peak
+  load an archive read early in a shed still fails.
+- **Let the server with homes hold the logs.** A home that booted for its turn displaced a logger whose full
+  logs could not drain, and the slot was lost for 68 minutes. Roles are now fixed while the logs fill.
+- **Trust each report.** The drain hands managers over, and a new manager reports no waiting read, which
+  cancelled the exchange.
+
+A cap of two machines cannot exchange: a record stays in two logs until every home has it.
+
+## Failures under a cap
+
+A crashed server was forced off for its partners. At a cap of two, two replacements then filled the cap while
+the recovery needed the failed servers. It is now reset in its own slot, which takes one boot as well, and
+keeps the slot if the other member of one of its streams is down too.
+
+## The cap checker
+
+It found three ways to exceed a met cap, each in fewer than 1 seed of 1,000: a boot admitted by metered watts
+while other servers were idle, a power-on command retried after a new cap, and spin-ups that began before a
+watt cap. Its first version also raised false alarms when a cap was cleared and set again between two samples.
+
+## The request timeout
+
+It restarted with each manager. A write now carries its age. Refusing every expired write that had to wait
+cost 7,427 writes after the outage of `power-cut`, because logs were short of space for a few seconds. An
+expired write is now refused only after a minute without space, and none is. Reads now fail at the timeout
+in any outage: in `power-cut-unwarned`, about 16,800 instead of 1,500.

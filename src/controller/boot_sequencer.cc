@@ -8,7 +8,6 @@
 
 #include "controller/directive_publisher.h"
 #include "controller/volume_status.h"
-#include "policy/peak_power.h"
 
 namespace spindown {
 namespace {
@@ -74,7 +73,7 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   for (const auto& [id, node] : context_.cluster.nodes()) {
     if (!NeedsUnplannedPower(node)) continue;
     if (cap.max_machine_count > 0) --*cap.max_machine_count;
-    if (cap.max_watts) *cap.max_watts -= GetReservedWatts(node);
+    if (cap.max_watts) *cap.max_watts -= meter_.GetReservedWatts(node);
   }
   return cap;
 }
@@ -162,7 +161,7 @@ bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
 bool BootSequencer::IsFirstResetUnderCap(const NodeEntry& node) const {
   return context_.cap && node.power_state() == NodePowerState::kFailed &&
          !node.record().is_removed && !node.record().bmc_url.empty() &&
-         !backoffs_.contains(node.id()) && !WouldExceedCap(node);
+         !backoffs_.contains(node.id()) && !meter_.WouldExceedCap(node);
 }
 
 bool BootSequencer::HasPriority(const NodeEntry& node) const {
@@ -203,38 +202,8 @@ bool BootSequencer::ShouldReset(const NodeEntry& node) const {
          context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
 }
 
-double BootSequencer::GetReservedWatts(const NodeEntry& node) const {
-  const size_t disk_count = node.record().disk_count;
-  size_t used_disk_count = 0;
-  for (size_t index = 0; index < disk_count; ++index) {
-    if (node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state))
-      ++used_disk_count;
-  }
-  const NodeConfig& server = context_.config.node;
-  return GetPeakWatts(server, context_.disk_profile, disk_count, used_disk_count) -
-         server.off_watts;
-}
-
-bool BootSequencer::WouldExceedCap(const NodeEntry& node) const {
-  const std::optional<PowerCap>& cap = context_.cap;
-  if (!cap) return false;
-  size_t machine_count = 0;
-  double watts = 0;
-  for (const auto& [id, other] : context_.cluster.nodes()) {
-    if (!other.record().is_removed) watts += context_.config.node.off_watts;
-    if (id != node.id() && !context_.cluster.IsPowered(other)) continue;
-    ++machine_count;
-    if (cap->max_watts) watts += GetReservedWatts(other);
-  }
-  if (!cap->max_watts) return !cap->Allows(machine_count, watts);
-  // A real server can draw more than the configured watts.
-  const double metered_watts =
-      meter_.GetClusterWatts() + meter_.GetBootWatts(node) - meter_.GetNodeWatts(node);
-  return !cap->Allows(machine_count, std::max(watts, metered_watts));
-}
-
 bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
-  return !WouldExceedCap(node) || context_.cap->is_soft;
+  return !meter_.WouldExceedCap(node) || context_.cap->is_soft;
 }
 
 // A failed server gives up its power only if the cap is exceeded or delays a planned boot.
@@ -243,9 +212,9 @@ bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
     return false;
   }
   if (node.power_state() != NodePowerState::kFailed) return node.SumOccupancy().stream_count == 0;
-  return WouldExceedCap(node) ||
+  return meter_.WouldExceedCap(node) ||
          std::ranges::any_of(context_.cluster.nodes(), [&](const auto& entry) {
-           return ShouldBoot(entry.second) && WouldExceedCap(entry.second);
+           return ShouldBoot(entry.second) && meter_.WouldExceedCap(entry.second);
          });
 }
 
@@ -278,7 +247,7 @@ Task<> BootSequencer::StartBoots() {
   while (co_await context_.store.ConfirmTerm() && !context_.is_shutting_down()) {
     NodeEntry* const node = SelectNextBoot();
     if (node == nullptr) co_return;
-    if (WouldExceedCap(*node)) {
+    if (meter_.WouldExceedCap(*node)) {
       context_.events.RecordEvent("cap_exceeded", FormatNodeName(node->id()),
                                   "the boot exceeds the soft power cap");
     }

@@ -35,9 +35,6 @@ class BootSequencer {
   bool NeedsUnplannedPower(const NodeEntry& node) const;
   bool ShouldBoot(const NodeEntry& node) const;
   bool ShouldReset(const NodeEntry& node) const;
-  // The watts that a cap reserves for `node` beyond those of a server that is off.
-  double GetReservedWatts(const NodeEntry& node) const;
-  bool WouldExceedCap(const NodeEntry& node) const;
   bool IsBootAdmitted(const NodeEntry& node) const;
   bool IsCapExcluding(const NodeEntry& node) const;
   NodeEntry* SelectNextBoot() const;

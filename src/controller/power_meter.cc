@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/peak_power.h"
+
 namespace spindown {
 namespace {
 
@@ -70,6 +72,35 @@ double PowerMeter::GetClusterWatts() const {
 double PowerMeter::GetBootWatts(const NodeEntry& node) const {
   return context_.config.node.boot_watts +
          node.record().disk_count * context_.disk_profile.standby_watts;
+}
+
+double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
+  const size_t disk_count = node.record().disk_count;
+  size_t used_disk_count = 0;
+  for (size_t index = 0; index < disk_count; ++index) {
+    if (node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state))
+      ++used_disk_count;
+  }
+  const NodeConfig& server = context_.config.node;
+  return GetPeakWatts(server, context_.disk_profile, disk_count, used_disk_count) -
+         server.off_watts;
+}
+
+bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
+  const std::optional<PowerCap>& cap = context_.cap;
+  if (!cap) return false;
+  size_t machine_count = 0;
+  double watts = 0;
+  for (const auto& [id, other] : context_.cluster.nodes()) {
+    if (!other.record().is_removed) watts += context_.config.node.off_watts;
+    if (id != node.id() && !context_.cluster.IsPowered(other)) continue;
+    ++machine_count;
+    if (cap->max_watts) watts += GetReservedWatts(other);
+  }
+  if (!cap->max_watts) return !cap->Allows(machine_count, watts);
+  // A real server can draw more than the configured watts.
+  const double metered_watts = GetClusterWatts() + GetBootWatts(node) - GetNodeWatts(node);
+  return !cap->Allows(machine_count, std::max(watts, metered_watts));
 }
 
 Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {

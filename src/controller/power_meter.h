@@ -23,6 +23,10 @@ class PowerMeter {
   double GetNodeWatts(const NodeEntry& node) const;
   double GetClusterWatts() const;
   double GetBootWatts(const NodeEntry& node) const;
+  // The watts that a cap reserves for `node` beyond those of a server that is off.
+  double GetReservedWatts(const NodeEntry& node) const;
+  // True if there is a cap, and the powered servers together with `node` exceed it.
+  bool WouldExceedCap(const NodeEntry& node) const;
 
  private:
   Duration GetPollInterval(const NodeEntry& node) const;
