@@ -25,6 +25,7 @@ struct HostContext : ManagerHostOptions {
   IoTuning tuning;
   BlockCache cache;
   MemoryBudget memory;
+  TimePoint next_cache_fill_time;  // Until then, misses bypass the cache.
 
   RateLimiter relog_rate;  // Of re-logging that nothing waits for.
   RateLimiter reclaim_rate;

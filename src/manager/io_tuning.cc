@@ -25,6 +25,7 @@ IoTuning SelectIoTuning(const Config& config) {
     return {.cache_block_size = 4 * kKiB,
             .warm_up_fill_size = block_size,
             .max_cached_request_size = 128 * kKiB,
+            .slow_insertion_time = 1ms,
             .max_unflushed_size = 64 * kMiB,
             .background_batch = {.data_size = LimitBatchSize(4 * kMiB, config.manager),
                                  .range_count = 128}};

@@ -13,7 +13,7 @@ struct BatchLimits {
   size_t range_count = 0;
 };
 
-// The sizes that depend on the disk profile. A rotating disk needs large batches and read-ahead to
+// The limits that depend on the disk profile. A rotating disk needs large batches and read-ahead to
 // amortize its seeks. Without seeks these only cost latency, memory and CPU time; see
 // journal/host-file-writes.md.
 struct IoTuning {
@@ -23,6 +23,9 @@ struct IoTuning {
   uint64_t read_ahead_size = 0;
   // Longer reads do not fill the cache, and longer writes invalidate it instead of updating it.
   uint64_t max_cached_request_size = UINT64_MAX;
+  // An insertion into the cache that takes this long has stalled the event loop for new memory,
+  // which costs more than the misses that it saves.
+  Duration slow_insertion_time = Duration::max();
   // Buffered writes of a node beyond this size start a reclaim pass.
   uint64_t max_unflushed_size = UINT64_MAX;
   BatchLimits background_batch;

@@ -9,6 +9,9 @@ namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kMaxReadAheadFactor = 8;
+// After a slow insertion into the cache, fills pause for this multiple of its duration.
+constexpr int kFillPauseFactor = 16;
+constexpr Duration kMaxFillPause = 1s;
 // A miss that has waited longer for its disk is refused. Otherwise an overloaded disk serves only
 // reads that the gateway has already resent, and the overload outlasts its cause.
 constexpr Duration kMaxMissQueueTime = kFirstReadTimeout - 3s;
@@ -90,7 +93,7 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
     if (read) {
       const Payload data = fill_reader.TakeData();
       if (!volume_.FindRun(range.offset).MayHaveChanged(fill.range, start_version)) {
-        cache.Insert(volume_.cache_owner, fill.range.offset, data);
+        FillCache(fill.range.offset, data);
       }
       co_return {data.Slice(range.offset - fill.range.offset, range.length), true,
                  fill_reader.has_stalled()};
@@ -108,6 +111,18 @@ Task<ReadPath::ReadResult> ReadPath::ReadWithoutCache(ByteRange range, TimePoint
              reader.has_stalled()};
 }
 
+void ReadPath::FillCache(uint64_t offset, const Payload& data) {
+  HostContext& host = volume_.host;
+  const TimePoint start_time = volume_.clock.GetTime();
+  if (start_time < host.next_cache_fill_time) return;
+  host.cache.Insert(volume_.cache_owner, offset, data);
+  const TimePoint now = volume_.clock.GetTime();
+  if (now - start_time >= host.tuning.slow_insertion_time) {
+    host.next_cache_fill_time =
+        now + std::min(kFillPauseFactor * (now - start_time), kMaxFillPause);
+  }
+}
+
 uint64_t ReadPath::TrackSequence(ByteRange range) {
   auto* const sequence = std::ranges::find(recent_sequences_.begin(), recent_sequences_.end() - 1,
                                            range.offset, &ByteRange::end);
@@ -120,7 +135,10 @@ uint64_t ReadPath::TrackSequence(ByteRange range) {
 ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
   const HostContext& host = volume_.host;
   const IoTuning& tuning = host.tuning;
-  if (range.length > tuning.max_cached_request_size) return {};
+  if (range.length > tuning.max_cached_request_size ||
+      volume_.clock.GetTime() < host.next_cache_fill_time) {
+    return {};
+  }
   const ByteRange run = volume_.FindRun(range.offset).range();
   const uint64_t read_ahead = std::clamp(sequential_length, tuning.read_ahead_size,
                                          tuning.read_ahead_size * kMaxReadAheadFactor);

@@ -43,6 +43,7 @@ class ReadPath {
   uint64_t TrackSequence(ByteRange range);
   // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
   ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);
+  void FillCache(uint64_t offset, const Payload& data);
   void CountRead(const ReadResult& result, Duration latency);
 
   Volume& volume_;

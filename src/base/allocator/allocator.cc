@@ -3,14 +3,19 @@
 #if __has_feature(address_sanitizer) || __has_feature(undefined_behavior_sanitizer)
 
 void spindown::EnableHugePages() {}
+void spindown::EnableHeapPrefaulting(size_t /*size*/) {}
 
 #else
 
 #include <mimalloc.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <cstddef>
+#include <memory>
 #include <new>
+
+#include "base/allocator/heap_prefaulter.h"
 
 namespace {
 
@@ -27,13 +32,20 @@ constexpr size_t kGranularity = 8;
 constexpr size_t kMaxCachedSize = 1024;
 
 constinit thread_local std::array<FreeStack, (kMaxCachedSize / kGranularity) + 1> free_stacks;
+constinit thread_local spindown::HeapPrefaulter* prefaulter = nullptr;  // Never destroyed.
 
 size_t GetSizeClass(size_t size) { return (size + kGranularity - 1) / kGranularity; }
+
+void* AllocateUncached(size_t size) {
+  void* const block = mi_new(size);
+  if (prefaulter != nullptr) prefaulter->RecordAllocation(block);
+  return block;
+}
 
 }  // namespace
 
 void* operator new(size_t size) {
-  if (size > kMaxCachedSize) return mi_new(size);
+  if (size > kMaxCachedSize) return AllocateUncached(size);
   FreeStack& stack = free_stacks[GetSizeClass(size)];
   return stack.size > 0 ? stack.blocks[--stack.size] : mi_new(size);
 }
@@ -53,6 +65,22 @@ void operator delete(void* block, size_t size) noexcept {
 void spindown::EnableHugePages() {
   mi_option_enable(mi_option_large_os_pages);
   mi_option_disable(mi_option_allow_decommit);
+}
+
+void spindown::EnableHeapPrefaulting(size_t size) {
+  constexpr size_t kArenaAlignment = size_t{64} << 20U;  // A multiple of mimalloc's segment size.
+  EnableHugePages();
+  size -= size % kArenaAlignment;
+  size_t mapped_size = size + kArenaAlignment;
+  void* arena = mmap(nullptr, mapped_size, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (arena == MAP_FAILED) return;
+  std::align(kArenaAlignment, size, arena, mapped_size);
+  madvise(arena, size, MADV_HUGEPAGE);
+  if (mi_manage_os_memory(arena, size, /*is_committed=*/true, /*is_large=*/true, /*is_zero=*/true,
+                          /*numa_node=*/-1)) {
+    prefaulter = new HeapPrefaulter({static_cast<char*>(arena), size});
+  }
 }
 
 #endif
