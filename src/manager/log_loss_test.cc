@@ -34,6 +34,7 @@ class LogLossTest : public ManagerFixture {
   void ExpectLoss() {
     EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
     EXPECT_THAT(GetReport().blocked_reason, HasSubstr("volume accept-loss"));
+    EXPECT_TRUE(Call(OpenVolumeRequest{}));
     EXPECT_FALSE(GetReport().lost_streams.empty());
   }
   void AcceptLoss() {

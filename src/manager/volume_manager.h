@@ -46,7 +46,10 @@ class VolumeManager {
   template <typename Request>
   Task<> ServeAfterRecovery(Request request, Reply<typename Request::Response> reply) {
     const TimePoint arrival_time = volume_.model_clock.GetTime();
-    if (const Result<> recovered = co_await AwaitRecovery()) {
+    const Result<> recovered = co_await AwaitRecovery();
+    // A client must be able to connect to a volume with lost records, or it would look deleted.
+    if (recovered ||
+        (std::is_same_v<Request, OpenVolumeRequest> && HasError(recovered, ErrorCode::kIoError))) {
       if constexpr (requires { request.age; })
         request.age += volume_.model_clock.GetTime() - arrival_time;
       ServeRequest(std::move(request), std::move(reply));

@@ -214,7 +214,7 @@ def test_loss_of_both_logs_fails_reads_until_it_is_accepted(start_cluster, tmp_p
     for node in nodes:
         cluster.run("node", "restart", node)
     with pytest.raises(nbd.Error) as failure:
-        connection.pread(512, 0)
+        cluster.connect("share").pread(512, 0)
     assert failure.value.errno == "EIO"
     assert cluster.get_volume("share")["redundancy"] == 0
 
