@@ -40,7 +40,7 @@ void CapChecker::CheckCap(const PowerCap& cap, Revision revision) {
                              sample.machine_count, sample.watts);
   }
   if (!is_met_ && is_within_cap && now - disturbance_time_ >= kSettlingTime &&
-      !(cap.max_watts && sample.has_concurrent_spin_ups) && IsPlanExecuted()) {
+      !(cap.max_watts && sample.has_concurrent_spin_ups) && IsPlanExecuted(cap)) {
     context_.world.probes().RecordHit("checker.cap_met");
     is_met_ = true;
   }
@@ -59,15 +59,18 @@ CapChecker::PowerSample CapChecker::MeasurePower() {
   return sample;
 }
 
-bool CapChecker::IsPlanExecuted() {
+bool CapChecker::IsPlanExecuted(const PowerCap& cap) {
   const Leader* const leader = context_.cluster.FindLeader();
-  if (leader == nullptr || !leader->observation().cap || !leader->plan().cap_obstacle.empty()) {
+  if (leader == nullptr || leader->observation().cap != cap ||
+      !leader->plan().cap_obstacle.empty()) {
     return false;
   }
   return std::ranges::all_of(context_.cluster.servers(), [&](SimulatedServer& server) {
-    const bool is_powered = server.power().power_state() != BmcPowerState::kOff;
     const auto plan = leader->plan().nodes.find(server.id());
-    return plan != leader->plan().nodes.end() && plan->second.should_be_powered == is_powered;
+    if (plan == leader->plan().nodes.end()) return false;
+    if (server.power().power_state() == BmcPowerState::kOff) return !plan->second.should_be_powered;
+    return plan->second.should_be_powered &&
+           leader->observation().nodes.at(server.id()).power_state != NodePowerState::kOff;
   });
 }
 

@@ -21,8 +21,8 @@ class CapChecker {
   Task<> SampleCluster();
   void CheckCap(const PowerCap& cap, Revision revision);
   PowerSample MeasurePower();
-  // True if the leader's plan fits its cap, and exactly the planned servers are powered.
-  bool IsPlanExecuted();
+  // True if the leader's plan fits `cap`, and it knows that exactly those servers are powered.
+  bool IsPlanExecuted(const PowerCap& cap);
 
   SimulationContext& context_;
   Revision cap_revision_ = 0;
