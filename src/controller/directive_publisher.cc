@@ -5,6 +5,10 @@
 namespace spindown {
 namespace {
 
+// In a new term every node needs every view. Unbounded responses would take memory in proportion
+// to the square of the node count, and each one that timed out would be sent again.
+constexpr size_t kMaxViewsPerResponse = 128;
+
 // A disk that the plan does not cover yet is not spun up.
 DiskPlan GetDiskPlan(const NodePlan* plan, uint32_t index) {
   if (plan == nullptr || index >= plan->disks.size()) return {.directive = {.idle_timeout = 1min}};
@@ -39,18 +43,27 @@ void DirectivePublisher::PublishDiskStates(const NodeEntry& node) {
 }
 
 HeartbeatResponse DirectivePublisher::BuildResponse(const NodeEntry& node,
-                                                    ControlVersion known_version) const {
+                                                    const HeartbeatRequest& request) const {
   HeartbeatResponse response{.version = {context_.term, sequence_},
                              .is_term_unconfirmed = !context_.store.IsTermConfirmed()};
-  if (known_version == response.version) return response;
-  const uint64_t known_sequence = known_version.term == context_.term ? known_version.sequence : 0;
-  for (auto view = views_by_sequence_.upper_bound(known_sequence); view != views_by_sequence_.end();
+  if (request.known_version == response.version) return response;
+  const auto get_sequence = [&](ControlVersion version) {
+    return version.term == context_.term ? version.sequence : 0;
+  };
+  const uint64_t view_sequence = get_sequence(request.view_cursor.value_or(request.known_version));
+  for (auto view = views_by_sequence_.upper_bound(view_sequence); view != views_by_sequence_.end();
        ++view) {
+    if (response.changed_nodes.size() == kMaxViewsPerResponse) {
+      response.version = std::min(response.version, request.known_version);
+      response.view_cursor = {context_.term, view->first - 1};
+      return response;
+    }
     response.changed_nodes.push_back(*view->second);
   }
   // The directive of an earlier boot would restart managers within their epochs.
   const auto found = publications_.find(node.id());
-  if (found != publications_.end() && found->second.directive_sequence > known_sequence &&
+  if (found != publications_.end() &&
+      found->second.directive_sequence > get_sequence(request.known_version) &&
       found->second.directive_boot_id == node.record().boot_id) {
     response.directive = found->second.directive;
   }

@@ -21,7 +21,7 @@ class DirectivePublisher {
   // Publishes the reported disk states of `node` without waiting for the next plan.
   void PublishDiskStates(const NodeEntry& node);
   // Takes time proportional to the size of the response.
-  HeartbeatResponse BuildResponse(const NodeEntry& node, ControlVersion known_version) const;
+  HeartbeatResponse BuildResponse(const NodeEntry& node, const HeartbeatRequest& request) const;
 
  private:
   struct Publication {

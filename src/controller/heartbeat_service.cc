@@ -72,7 +72,7 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
                                                             HeartbeatRequest& request) {
   const NodeRecord& record = node.record();
   // A removed node exits when it receives its own view.
-  if (record.is_removed) return publisher_.BuildResponse(node, request.known_version);
+  if (record.is_removed) return publisher_.BuildResponse(node, request);
   if (request.boot_id != record.boot_id || record.power_state == NodePowerState::kOff ||
       (node.pending_boot && request.boot_id <= node.pending_boot->ignored_boot_id)) {
     return MakeError(ErrorCode::kWrongBoot, "boot {} of node {} has ended", request.boot_id,
@@ -102,7 +102,7 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
   } else if (!node.report_time) {
     RequestHeartbeat(context_, node);
   }
-  return publisher_.BuildResponse(node, request.known_version);
+  return publisher_.BuildResponse(node, request);
 }
 
 void HeartbeatService::ApplyDiskReports(NodeEntry& node, std::vector<DiskReport> disks) {

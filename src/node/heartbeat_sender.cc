@@ -34,7 +34,7 @@ Task<> HeartbeatSender::SendHeartbeats() {
       leader_lookup.Spawn(FindLeader());
     }
 
-    if ((response && is_report_requested_) ||
+    if ((response && (is_report_requested_ || view_cursor_)) ||
         co_await clock.WaitUntil(heartbeat_due_, start_time + options_.interval)) {
       co_await clock.SleepUntil(start_time + kMinHeartbeatSpacing);
     }
@@ -44,6 +44,7 @@ Task<> HeartbeatSender::SendHeartbeats() {
 HeartbeatRequest HeartbeatSender::BuildRequest() {
   HeartbeatRequest request = options_.identity;
   request.known_version = known_version_;
+  request.view_cursor = view_cursor_;
   const TimePoint now = options_.runtime.model_clock.GetTime();
   if (std::exchange(is_report_requested_, false) || now >= next_report_time_) {
     next_report_time_ = now + kReportInterval;
@@ -60,6 +61,7 @@ void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
   }
   if (response.version.term != known_version_.term) RequestReport();
   known_version_ = response.version;
+  view_cursor_ = response.view_cursor;
   options_.apply_response(response);
 }
 

@@ -48,6 +48,7 @@ class HeartbeatSender {
   std::optional<PeerId> leader_;
   uint64_t leader_term_ = 0;
   ControlVersion known_version_;
+  std::optional<ControlVersion> view_cursor_;
   bool is_report_requested_ = false;
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
   WaitQueue heartbeat_due_;

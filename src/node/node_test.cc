@@ -243,6 +243,15 @@ TEST_F(NodeTest, LeaderWithAnUnconfirmedTermIsLeftForItsSuccessor) {
   EXPECT_TRUE(world_.RunUntil([&] { return !successor.heartbeats.empty(); }, 600ms));
 }
 
+TEST_F(NodeTest, RemainingViewsAreRequestedAtOnce) {
+  StartNode();
+  controller_->response.view_cursor = {1, 128};
+  controller_->heartbeats.clear();
+  world_.RunFor(1s);
+  ASSERT_GE(controller_->heartbeats.size(), 10U);
+  EXPECT_EQ(controller_->heartbeats[1].view_cursor, controller_->response.view_cursor);
+}
+
 TEST_F(NodeTest, DirectiveOfALowerVersionIsIgnored) {
   StartNode();
   controller_->response = {.version = {.term = 0}, .directive = NodeDirective{.disks = {{}, {}}}};

@@ -176,6 +176,9 @@ struct HeartbeatResponse {
   std::optional<NodeDirective> directive;  // Unset if unchanged since `known_version`.
   // The sender cannot reach the metadata store, so the node also looks for a newer leader.
   bool is_term_unconfirmed = false;
+  // Set if more views have changed than fit in one response. `version` then does not advance, there
+  // is no directive, and the node requests the rest at once.
+  std::optional<ControlVersion> view_cursor;
 };
 
 struct NodeReport {
@@ -195,6 +198,7 @@ struct HeartbeatRequest {
   // Present every 5 s of model time, after a RequestHeartbeatRequest, in a new term, and promptly
   // after a change of a disk's power state or of a manager's phase, revisions or waits.
   std::optional<NodeReport> report;
+  std::optional<ControlVersion> view_cursor;  // Of the previous response.
 };
 
 // From the controller: send a heartbeat with a report now. It shortens the delivery of an urgent

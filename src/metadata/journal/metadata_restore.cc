@@ -65,9 +65,11 @@ Result<> ReconcileNodes(MetadataSnapshot& merged, std::span<const SnapshotFrame>
   for (NodeRecord& node : nodes) {
     node.is_removed |= removed_nodes.contains(node.id);
     if (!node.is_removed && !HasCurrentJournal(sources, node)) {
-      return MakeError(ErrorCode::kConflict,
-                       "the metadata journal of node {} is missing, damaged or outdated",
-                       FormatNodeName(node.id));
+      return MakeError(
+          ErrorCode::kConflict,
+          "the metadata journal of node {0} is missing, damaged or outdated; pass --removed-node "
+          "{0} if it was removed, or had failed over, before etcd was lost",
+          FormatNodeName(node.id));
     }
     ReplaceRecord(merged, node.id, node);
   }
