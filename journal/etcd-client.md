@@ -40,3 +40,9 @@ The cause was the 4 million keys that etcd had to encode as JSON. Options:
 | Read a volume's epoch at its first request | Linear, but puts etcd on the data path. |
 | Get the epochs from the leader | A node could not start without a controller, and safety would depend on its cache. |
 | Store a compact copy in etcd | Chosen. One key holds 256 epochs, so each of those nodes reads 16 keys in one request instead of 4,000 in four. The fence still comes from one linearizable read. |
+
+That restart then took 42 and 45 s on two 8-core virtual machines. In another run the leader grew to 745 MiB:
+every heartbeat that had timed out was answered with the views of all nodes. Pausing both controllers for 3 s
+in every 5 s reproduced it, with a peak of 862 MiB. With at most 128 views in a response the peak was 240 MiB,
+and a restart without pauses was no faster. The total work of sending views still grows with the square of the
+node count.

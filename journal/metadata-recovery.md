@@ -69,3 +69,6 @@ missing or old, with nothing to check. `daemon etcd` therefore walks the databas
 member like an empty one. Reading everything from two members was rejected because it doubles etcd's read
 load. Damage that leaves a well-formed tree of valid records, such as a smaller element count in a page or a
 changed deletion marker, is not detected.
+
+The first version ended the log at any bad record. etcd repairs only a torn one, so after one flipped bit
+the member was admitted, exited, and left the other two waiting for it. Both now use the same criterion.

@@ -30,6 +30,15 @@ Task<HttpResponse> ServeLogEnd(HttpRequest request, EtcdLogPosition end) {
   co_return HttpResponse{.body = EncodeToString(end)};
 }
 
+// A corrupt member counts as one without data.
+Result<EtcdLogSummary> InspectDirectory(const std::filesystem::path& data_directory) {
+  const Result<> verified = VerifyEtcdDatabase(data_directory);
+  Result<EtcdLogSummary> log = verified ? ReadEtcdLog(data_directory) : ForwardError(verified);
+  if (!HasError(log, ErrorCode::kCorrupt)) return log;
+  spdlog::error("{}", log.error().message);
+  return EtcdLogSummary();
+}
+
 class EtcdAdmission {
  public:
   EtcdAdmission(EventLoop& loop, const EtcdMemberOptions& options, EtcdLogSummary log)
@@ -179,12 +188,7 @@ Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options) {
            .tls = options.credentials.tls(),
            .client_authentication = ClientAuthentication::kMemberCertificate},
           [&log](HttpRequest request) { return ServeLogEnd(std::move(request), log.end); }));
-  SPINDOWN_ASSIGN_OR_RETURN(log, ReadEtcdLog(options.data_directory));
-  if (const Result<> verified = VerifyEtcdDatabase(options.data_directory); !verified) {
-    if (!HasError(verified, ErrorCode::kCorrupt)) return verified;
-    spdlog::error("{}", verified.error().message);
-    log = {};
-  }
+  SPINDOWN_ASSIGN_OR_RETURN(log, InspectDirectory(options.data_directory));
   spdlog::info("the log of etcd member {:x} ends at term={} index={}", log.member_id, log.end.term,
                log.end.index);
   loop.Run(EtcdAdmission(loop, options, log).WaitUntilAdmitted());

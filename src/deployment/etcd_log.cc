@@ -1,12 +1,12 @@
 #include "deployment/etcd_log.h"
 
-#include <cstring>
 #include <set>
 #include <string_view>
 
 #include "base/checksum.h"
 #include "base/files.h"
 #include "base/result_macros.h"
+#include "base/units.h"
 #include "deployment/protobuf_fields.h"
 
 namespace spindown {
@@ -14,43 +14,60 @@ namespace {
 
 namespace fs = std::filesystem;
 
-enum class RecordType : uint8_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnapshot = 5 };
+constexpr uint64_t kMetadataType = 1;
+constexpr uint64_t kEntryType = 2;
+constexpr uint64_t kChecksumType = 4;
+constexpr uint64_t kSnapshotType = 5;
+constexpr uint64_t kMaxRecordSize = 10 * kMiB;
 
 fs::path GetLogDirectory(const fs::path& data_directory) {
   return data_directory / "member" / "wal";
 }
 
-// A frame is a 56-bit size, a byte whose low three bits count the padding, a record, and the
-// padding. Returns no bytes at the end of the log.
-std::string_view ConsumeFrame(std::string_view& input) {
-  uint64_t header = 0;
-  if (input.size() < sizeof(header)) return {};
-  std::memcpy(&header, input.data(), sizeof(header));
-  input.remove_prefix(sizeof(header));
-  const std::string_view record = ConsumeBytes(input, header % (uint64_t{1} << 56U));
-  ConsumeBytes(input, (header >> 56U) % 8);
-  return record;
+// etcd's criterion for a record that it may truncate: its part of some sector holds only zeros.
+bool IsTorn(std::string_view bytes, uint64_t file_offset) {
+  for (uint64_t size = kSectorSize - (file_offset % kSectorSize); !bytes.empty();
+       size = kSectorSize) {
+    if (ConsumeBytes(bytes, size).find_first_not_of('\0') == std::string_view::npos) return true;
+  }
+  return false;
 }
 
-// The messages are Record{1: type, 2: crc, 3: data}, Metadata{1: NodeID}, Entry{2: Term, 3: Index}
-// and Snapshot{1: index, 2: term}. A checksum covers the data of all records so far.
-void ApplyRecords(std::string_view contents, EtcdLogSummary& summary) {
+// The messages are Metadata{1: NodeID}, Entry{2: Term, 3: Index} and Snapshot{1: index, 2: term}.
+void ApplyRecord(uint64_t type, std::string_view data, EtcdLogSummary& summary) {
+  const auto fields = ParseProtobufFields(data).integers;
+  if (type == kMetadataType) {
+    summary.member_id = fields[1];
+  } else if (type == kEntryType) {
+    // An entry replaces every earlier one with the same or a higher index.
+    summary.end = {.term = fields[2], .index = fields[3]};
+  } else if (type == kSnapshotType && fields[1] > summary.end.index) {
+    summary.end = {.term = fields[2], .index = fields[1]};
+  }
+}
+
+// A frame is a 56-bit size, a byte whose low three bits count the padding, the message
+// Record{1: type, 2: crc, 3: data}, and the padding. A checksum covers all data so far. Returns
+// false if a record is corrupt.
+bool ApplyFile(std::string_view contents, EtcdLogSummary& summary) {
   uint32_t checksum = 0;
-  for (auto frame = ConsumeFrame(contents); !frame.empty(); frame = ConsumeFrame(contents)) {
-    const ProtobufFields record = ParseProtobufFields(frame);
-    const auto type = static_cast<RecordType>(record.integers[1]);
-    checksum = type == RecordType::kChecksum ? record.integers[2]
-                                             : ComputeCrc32c(record.bytes[3], checksum);
-    if (checksum != record.integers[2]) break;
-    const auto fields = ParseProtobufFields(record.bytes[3]).integers;
-    if (type == RecordType::kMetadata) {
-      summary.member_id = fields[1];
-    } else if (type == RecordType::kEntry) {
-      // An entry replaces every earlier one with the same or a higher index.
-      summary.end = {.term = fields[2], .index = fields[3]};
-    } else if (type == RecordType::kSnapshot && fields[1] > summary.end.index) {
-      summary.end = {.term = fields[2], .index = fields[1]};
+  for (std::string_view unread = contents;;) {
+    uint64_t header = 0;
+    ConsumeBytes(unread, sizeof(header)).copy(reinterpret_cast<char*>(&header), sizeof(header));
+    const uint64_t record_size = header % (uint64_t{1} << 56U);
+    const uint64_t padded_size = record_size + ((header >> 56U) % 8);
+    if (record_size > kMaxRecordSize) return false;
+    if (header == 0 || padded_size > unread.size()) return true;
+
+    const ProtobufFields record = ParseProtobufFields(unread.substr(0, record_size));
+    const uint64_t type = record.integers[1];
+    checksum =
+        type == kChecksumType ? record.integers[2] : ComputeCrc32c(record.bytes[3], checksum);
+    if (checksum != record.integers[2] || type < kMetadataType || type > kSnapshotType) {
+      return IsTorn(unread.substr(0, padded_size), contents.size() - unread.size());
     }
+    ApplyRecord(type, record.bytes[3], summary);
+    unread.remove_prefix(padded_size);
   }
 }
 
@@ -68,7 +85,9 @@ Result<EtcdLogSummary> ReadEtcdLog(const fs::path& data_directory) {
   for (const fs::path& path : paths) {
     if (path.extension() != ".wal") continue;
     SPINDOWN_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
-    ApplyRecords(contents, summary);
+    if (!ApplyFile(contents, summary)) {
+      return MakeError(ErrorCode::kCorrupt, "{} has a corrupt record", path.string());
+    }
   }
   return summary;
 }

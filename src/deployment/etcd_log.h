@@ -25,7 +25,8 @@ struct EtcdLogSummary {
 // True if `data_directory` holds the write-ahead log of a member.
 bool HasEtcdData(const std::filesystem::path& data_directory);
 
-// A file ends at its first torn or corrupt record. A directory without a log yields zeros.
+// A file ends at its first torn record. A directory without a log yields zeros. Fails with kCorrupt
+// for other damage, with which etcd would not start.
 Result<EtcdLogSummary> ReadEtcdLog(const std::filesystem::path& data_directory);
 
 }  // namespace spindown

@@ -58,8 +58,9 @@ TEST_F(EtcdLogTest, ReplacedEntriesDoNotCount) {
 TEST_F(EtcdLogTest, TornRecordOfANewFileIsIgnored) {
   AppendEntry(1, 7);
   FinishFile();
+  const size_t record_offset = contents_.size() + sizeof(uint64_t);
   AppendEntry(1, 8);
-  contents_.resize(contents_.size() - 9);
+  contents_.resize(record_offset);
   EXPECT_EQ(FinishFile(), EtcdLogPosition(1, 7));
 }
 

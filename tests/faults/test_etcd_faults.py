@@ -120,13 +120,14 @@ def test_rolled_back_member_catches_up_beside_a_quorum(members, has_new_id):
     assert third.read_value() == b"new"
 
 
-def test_member_with_a_corrupt_key_is_replaced(start_cluster):
+@pytest.mark.parametrize("file_pattern", ["snap/db", "wal/*.wal"])
+def test_member_with_a_corrupt_key_is_replaced(start_cluster, file_pattern):
     cluster = start_cluster(nodes=2)
     cluster.create_volume("share")
-    database = cluster.directory / "etcd/etcd1/member/snap/db"
-    wait_until(lambda: b"/epochs/" in database.read_bytes(), "etcd1 has written its database")
+    (path,) = (cluster.directory / "etcd/etcd1/member").glob(file_pattern)
+    wait_until(lambda: b"/epochs/" in path.read_bytes(), f"etcd1 has written {path}")
     cluster.stop()
-    database.write_bytes(database.read_bytes().replace(b"/epochs/", b"/epochr/"))
+    path.write_bytes(path.read_bytes().replace(b"/epochs/", b"/epochr/"))
 
     cluster.start()
     logs = cluster.read_logs()
