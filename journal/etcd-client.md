@@ -43,6 +43,6 @@ The cause was the 4 million keys that etcd had to encode as JSON. Options:
 
 That restart then took 42 and 45 s on two 8-core virtual machines. In another run the leader grew to 745 MiB:
 every heartbeat that had timed out was answered with the views of all nodes. Pausing both controllers for 3 s
-in every 5 s reproduced it, with a peak of 862 MiB. With at most 128 views in a response the peak was 240 MiB,
-and a restart without pauses was no faster. The total work of sending views still grows with the square of the
-node count.
+in every 5 s reproduced it, with a peak of 862 MiB and a restart of 132 s. At most 128 views in a response
+gave 240 MiB and 66 s, one run each. A restart without pauses was no faster. The total work of sending views
+still grows with the square of the node count.
