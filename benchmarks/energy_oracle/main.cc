@@ -35,8 +35,9 @@ class Oracle {
         (profile_.spin_up_watts - profile_.standby_watts) * ToSeconds(profile_.spin_up_time);
     const bool has_slept = static_cast<double>(gap) * GetSpinningWatts() > cycle_joules;
     if (has_slept) spin_up_joules_ += disk_count * cycle_joules;
-    for (int64_t age = 0; age < (has_slept ? 1 : gap); ++age)
+    for (int64_t age = 0; age < (has_slept ? 1 : gap); ++age) {
       awake_disk_counts_[second - age] += disk_count;
+    }
   }
 
   double ComputeJoules() const {

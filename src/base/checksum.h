@@ -51,8 +51,9 @@ class DataChecksum {
   void AddZeros(uint64_t length) {
     static constexpr std::array<char, 4096> kZeros{};
     const uint64_t end = size_ + length;
-    while (crc_ != 0 && size_ < end)
+    while (crc_ != 0 && size_ < end) {
       AddBytes({kZeros.data(), std::min(end - size_, kZeros.size())});
+    }
     size_ = end;
   }
 

@@ -118,8 +118,9 @@ void PrintBashCompletion(const CommandDescription& root) {
       }
       words.push_back(option.name);
       // Without choices, Bash completes the value as a file name.
-      if (!option.value_name.empty())
+      if (!option.value_name.empty()) {
         PrintCandidates(command.path + " " + option.name, option.choices);
+      }
     }
     PrintCandidates(command.path, words);
   }

@@ -86,8 +86,9 @@ Result<> RunReplayCommand(const ReplayCommandOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const ApiJson report, RunReplay(replay));
   options.Print(report, PrintReport);
   for (const char* field : {"stale_read_count", "failed_read_count", "refused_write_count"}) {
-    if (report[field] != 0)
+    if (report[field] != 0) {
       return MakeError(ErrorCode::kIoError, "{} is {}", field, report[field].dump());
+    }
   }
   return {};
 }

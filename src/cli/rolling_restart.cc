@@ -55,8 +55,9 @@ Result<> RestartWithCommand(ApiClient& client, const ApiJson& node, const std::s
   }
   return WaitForResponse(client, GetTarget(node), [&](const ApiJson& current) -> Result<> {
     if (current.at("boot_id") > node.at("boot_id") && current.at("power_state") != "failed" &&
-        current.at("power_state") != "booting")
+        current.at("power_state") != "booting") {
       return {};
+    }
     return MakeError(ErrorCode::kUnavailable, "node {} has not rejoined", GetName(node));
   });
 }

@@ -292,8 +292,9 @@ void ClusterState::CountOccupancy(const VolumeEntry& volume, int sign) {
   if (NodeEntry* manager = FindNode(volume.epoch.manager)) manager->manager_count += sign;
   for (const RunPlacement& run : volume.record().runs) {
     for (const DiskId disk : run.disks) {
-      if (DiskOccupancy* occupancy = FindOccupancy(disk))
+      if (DiskOccupancy* occupancy = FindOccupancy(disk)) {
         occupancy->placed_bytes += sign * run.range.length;
+      }
     }
   }
   for (const RunState& run : volume.observation.state.runs) {

@@ -78,8 +78,9 @@ double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
   const size_t disk_count = node.record().disk_count;
   size_t used_disk_count = 0;
   for (size_t index = 0; index < disk_count; ++index) {
-    if (node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state))
+    if (node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state)) {
       ++used_disk_count;
+    }
   }
   const NodeConfig& server = context_.config.node;
   return GetPeakWatts(server, context_.disk_profile, disk_count, used_disk_count) -

@@ -137,8 +137,9 @@ Task<Result<>> SleepService::SetCommand(VolumeId id, bool should_sleep) {
 Task<> SleepService::DeleteCommand(VolumeId id) {
   const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
   const auto deleted = co_await context_.store.Write({.deletes = {MakeKey<CommandRecord>(id)}});
-  if (!deleted)
+  if (!deleted) {
     spdlog::warn("cannot delete the command of volume {}: {}", id, deleted.error().message);
+  }
 }
 
 // Until then, a write can still go to the log of a home disk.

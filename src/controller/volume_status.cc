@@ -123,8 +123,9 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
   for (const StreamCopies& stream : report.stream_copies) {
     // Two members are all the copies of a logged write, also with three replicas.
     const uint32_t intact_count = CountIntactMembers(context.cluster, stream);
-    if (intact_count < stream.disks.size())
+    if (intact_count < stream.disks.size()) {
       status.redundancy = std::min(status.redundancy, intact_count);
+    }
   }
   if (!report.lost_streams.empty()) status.redundancy = 0;
   status.logger_nodes = FindLoggerNodes(context.cluster, state);

@@ -162,8 +162,9 @@ std::vector<std::string> ClusterDirectory::GetEtcdUrls() const {
 
 Result<FileDescriptor> LockCluster(const fs::path& directory) {
   FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_valid() || flock(lock.value(), LOCK_EX) != 0)
+  if (!lock.is_valid() || flock(lock.value(), LOCK_EX) != 0) {
     return MakeFileError("lock", directory);
+  }
   return lock;
 }
 

@@ -208,8 +208,9 @@ Result<> ClusterLauncher::StartServices() {
   SPINDOWN_RETURN_IF_ERROR(StartProcesses(gateways));
   const ClusterProcess bmc = GetBmcProcess(directory_);
   // A new BMC simulator powers every server on, like the return of the mains after an emergency.
-  if (!IsAnyRunning(ListNodeProcesses(directory_)))
+  if (!IsAnyRunning(ListNodeProcesses(directory_))) {
     SPINDOWN_RETURN_IF_ERROR(StopProcesses({bmc}, SIGTERM));
+  }
   // SIGHUP makes a running BMC simulator start its new and crashed nodes.
   if (auto handle = bmc.Find()) handle->SendSignal(SIGHUP);
   SPINDOWN_RETURN_IF_ERROR(StartProcesses({bmc}));

@@ -164,14 +164,16 @@ TEST_F(ChecksummedDeviceTest, DiscardDuringTheReadOfALeafIsNotUndone) {
 
 TEST_F(ChecksummedDeviceTest, EvictionKeepsChangedLeaves) {
   constexpr uint64_t kEndOffset = (ChecksumTree::kMaxCachedLeafCount + 10) * kLeafSpan;
-  for (uint64_t offset = 0; offset < kEndOffset; offset += kLeafSpan)
+  for (uint64_t offset = 0; offset < kEndOffset; offset += kLeafSpan) {
     Write(offset, MakeSectors('a'));
+  }
   EXPECT_TRUE(device().tree().NeedsFlush());
   EXPECT_EQ(ReadSector(0), 'a');
   Flush();
   EXPECT_FALSE(device().tree().NeedsFlush());
-  for (uint64_t offset = 0; offset < kEndOffset; offset += kLeafSpan)
+  for (uint64_t offset = 0; offset < kEndOffset; offset += kLeafSpan) {
     ASSERT_EQ(ReadSector(offset), 'a');
+  }
 }
 
 TEST_F(ChecksummedDeviceTest, PowerCutDuringAFlushAffectsOnlyUnflushedSectors) {

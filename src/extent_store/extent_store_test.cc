@@ -165,8 +165,9 @@ TEST_F(ExtentStoreTest, ReadOfANewEpochWaitsForAnOverlappingAcceptedWrite) {
 
 TEST_F(ExtentStoreTest, ReusedFragmentsFillTheDiskAndShowNoOldData) {
   ASSERT_EQ(GetHomeCapacity(config_.disk), 4 * kExtentSize);
-  for (HomeId id = 1; id <= 4; ++id)
+  for (HomeId id = 1; id <= 4; ++id) {
     ASSERT_TRUE(Write(MakeHome(id), std::string(kExtentSize, 'a')));
+  }
   const HomeReference home = MakeHome(5, 3);
   EXPECT_TRUE(HasError(Write(home, MakeSector('b')), ErrorCode::kNoSpace));
   EXPECT_EQ(server_->collection_request_count, 1);

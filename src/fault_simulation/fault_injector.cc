@@ -10,8 +10,9 @@ namespace {
 
 // Returns either a suffix of `ranges`, or scattered blocks of them.
 std::vector<ByteRange> DrawFileParts(Random& random, const std::vector<ByteRange>& ranges) {
-  if (random.DrawBernoulli(0.3))
+  if (random.DrawBernoulli(0.3)) {
     return {ranges.begin() + random.DrawBelow(ranges.size()), ranges.end()};
+  }
   const uint64_t block_size = DrawChoice(random, {kSectorSize, 4 * kKiB, 64 * kKiB});
   const double probability = DrawChoice(random, {0.05, 0.3, 0.7});
   std::vector<ByteRange> blocks;
@@ -30,8 +31,9 @@ bool ReportsAllCopies(const Leader* leader, NodeId node, BootId damaged_boot_id)
   if (leader == nullptr) return false;
   const ClusterState& cluster = leader->context().cluster;
   const auto entry = cluster.nodes().find(node);
-  if (entry == cluster.nodes().end() || entry->second.heartbeat_boot_id <= damaged_boot_id)
+  if (entry == cluster.nodes().end() || entry->second.heartbeat_boot_id <= damaged_boot_id) {
     return false;
+  }
   return std::ranges::all_of(cluster.volumes(), [&](const auto& volume) {
     const VolumeStatus status = GetVolumeStatus(leader->context(), volume.second);
     return status.condition != VolumeCondition::kRecovering &&
@@ -261,8 +263,9 @@ Task<> FaultInjector::PartitionManager() {
     fabric_.Partition(address, MemoryMetadataServer::kAddress);
     for (uint32_t index = 0; index < context_.scenario.cluster.controller_count; ++index) {
       VirtualProcess* controller = cluster_.FindControllerProcess(index);
-      if (controller != nullptr)
+      if (controller != nullptr) {
         fabric_.Partition(address, controller->network().GetLocalAddress());
+      }
     }
   }
   co_await context_.clock.SleepFor(2 * cluster_.config().controller.failure_timeout);

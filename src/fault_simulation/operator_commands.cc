@@ -114,8 +114,9 @@ void DeclareAwaitedMemberLost(SimulationContext& context, Leader& leader,
     const DiskId disk = stream.members[index].disk;
     const StreamMember& partner = stream.members[1 - index];
     if (disk.node != context.damaged_node ||
-        context.GetMetadata<NodeRecord>(partner.disk.node).boot_id == partner.boot_id)
+        context.GetMetadata<NodeRecord>(partner.disk.node).boot_id == partner.boot_id) {
       continue;
+    }
     if (context.is_machine_destroyed) {
       context.world.probes().RecordHit("operator.remove_awaited_node");
       leader.ApplyNodeAction(disk.node, NodeAction::kRemove);

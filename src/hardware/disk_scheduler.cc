@@ -78,8 +78,9 @@ DiskSlice DiskScheduler::PlanSlice(Duration added_delay) {
 
 TimePoint DiskScheduler::GetNextStartTime() const {
   TimePoint earliest = TimePoint::max();
-  for (size_t index = 0; index < queues_.size(); ++index)
+  for (size_t index = 0; index < queues_.size(); ++index) {
     earliest = std::min(earliest, GetEligibleTime(index));
+  }
   return std::max(time_, earliest);
 }
 

@@ -41,8 +41,9 @@ std::unexpected<Error> ConvertParseError(boost::system::error_code error) {
 
 Task<Result<>> HttpConnection::ReadMoreInput() {
   // The parser consumes bodies as they arrive, but does not bound the header of a chunk.
-  if (unparsed_input_.size() > kMaxHeaderSize)
+  if (unparsed_input_.size() > kMaxHeaderSize) {
     co_return ConvertParseError(http::error::header_limit);
+  }
   std::array<char, kReadSize> buffer;
   const Result<size_t> size = co_await stream_->ReadSome(buffer);
   if (!size) co_return ForwardError(size);

@@ -140,8 +140,9 @@ TEST(HttpUrlTest, EncodedComponentsRoundTrip) {
       ParseHttpTarget(fmt::format("/{0}?key={0}", EncodeUrlComponent(text))).value();
   EXPECT_EQ(target.path, "/" + text);
   EXPECT_EQ(target.query["key"], text);
-  for (const char* invalid : {"", "relative", "/%4", "/a b"})
+  for (const char* invalid : {"", "relative", "/%4", "/a b"}) {
     EXPECT_FALSE(ParseHttpTarget(invalid));
+  }
 }
 
 TEST(HttpUrlTest, OriginHasOnlySchemeHostAndPort) {

@@ -19,8 +19,9 @@ Task<Result<LogIndex>> FetchLogIndex(Volume& volume, StreamRecord stream, size_t
       .disk_index = disk.id.index, .stream = stream.id, .first_index = stream.start_index};
   while (true) {
     const auto call = volume.CallNode(disk, index.boot_id, request, kFetchTimeout);
-    if (!call.is_ready() && !co_await volume.clock.WaitFor(call.completed(), kMaxSlotTime))
+    if (!call.is_ready() && !co_await volume.clock.WaitFor(call.completed(), kMaxSlotTime)) {
       permit = {};
+    }
     const Result<FetchLogIndexResponse> page = co_await call;
     if (!page) {
       // The first request after a boot times out while the disk spins up.

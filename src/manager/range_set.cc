@@ -22,8 +22,9 @@ void RangeSet::Erase(ByteRange range) {
   if (first == last) return;
   const ByteRange old = MakeRange(first->offset, std::prev(last)->end());
   auto position = ranges_.erase(first, last);
-  if (old.end() > range.end())
+  if (old.end() > range.end()) {
     position = ranges_.insert(position, MakeRange(range.end(), old.end()));
+  }
   if (old.offset < range.offset) ranges_.insert(position, MakeRange(old.offset, range.offset));
 }
 

@@ -53,8 +53,9 @@ Task<> ReadBarrier::RunRounds() {
       round = ++started_round_;
       metadata_round_.Spawn(RunMetadataRound(round));
     }
-    if (!HasPassed(round))
+    if (!HasPassed(round)) {
       co_await volume_.clock.WaitFor(round_passed_, std::max(timeout_ / 8, kMinRoundTimeout));
+    }
   }
 }
 

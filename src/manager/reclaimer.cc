@@ -128,8 +128,9 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
   } else if (IsPassDue(run, home)) {
     result = co_await RunPass(run, writer);
   }
-  if (result && IsScanDue(run, writer.GetHome()))
+  if (result && IsScanDue(run, writer.GetHome())) {
     result = co_await ScanNextRange(volume_, run, writer);
+  }
   if (result) {
     CommitProgress(*writer.GetHome().status);
   } else {

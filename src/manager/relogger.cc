@@ -225,8 +225,9 @@ Task<bool> Relogger::RelogBatch(const Batch& batch) {
   const Result<> read = co_await reader.Read();
   if (read) {
     co_await AppendCopies(batch.entries, reader.TakeData());
-    if (batch.is_paced)
+    if (batch.is_paced) {
       co_await volume_.model_clock.SleepUntil(volume_.host.relog_rate.ChargeBytes(batch.data_size));
+    }
     co_return true;
   }
   volume_.RecordProbe("manager.relog_read_failed");

@@ -35,8 +35,9 @@ HomeReference Run::MakeReference(const Home& home) const {
 
 void Run::LoadHomes(std::span<const HomeRecord> records, ClusterView& cluster) {
   SPINDOWN_CHECK(homes_.empty());
-  for (const HomeRecord& record : records)
+  for (const HomeRecord& record : records) {
     homes_.push_back({record, &cluster.GetDisk(record.disk)});
+  }
   EraseReclaimedEntries();
 }
 
@@ -63,8 +64,9 @@ void Run::RemoveHome(HomeId id) {
 
 void Run::SortHomes(std::span<const DiskId> disks) {
   const auto find_disk = [&](const Home& home) { return std::ranges::find(disks, home.disk); };
-  if (!std::ranges::is_sorted(homes_, {}, find_disk))
+  if (!std::ranges::is_sorted(homes_, {}, find_disk)) {
     std::ranges::stable_sort(homes_, {}, find_disk);
+  }
 }
 
 void Run::ApplyRecord(const Redirect& record, TimePoint model_time) {

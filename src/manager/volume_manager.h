@@ -50,8 +50,9 @@ class VolumeManager {
     // A client must be able to connect to a volume with lost records, or it would look deleted.
     if (recovered ||
         (std::is_same_v<Request, OpenVolumeRequest> && HasError(recovered, ErrorCode::kIoError))) {
-      if constexpr (requires { request.age; })
+      if constexpr (requires { request.age; }) {
         request.age += volume_.model_clock.GetTime() - arrival_time;
+      }
       ServeRequest(std::move(request), std::move(reply));
     } else {
       reply.Send(ForwardError(recovered));

@@ -114,8 +114,9 @@ TEST_F(WritePathTest, PairThatIsSpinningUpIsNotHedgedToASleepingPair) {
   for (NodeId node = 3; node <= kNodeCount; ++node) GetDisk(node).ApplyDirective({60s});
   world_.RunFor(2min);
   Write(kBlock, 'a');
-  for (const NodeId node : {1, 2, 5, 6, 7})
+  for (const NodeId node : {1, 2, 5, 6, 7}) {
     EXPECT_EQ(GetDisk(node).GetState(), DiskState::kStandby);
+  }
 }
 
 TEST_F(WritePathTest, ManagerChoosesAPairIfEveryDirectedPairHasFailed) {

@@ -112,8 +112,9 @@ Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node
   if (!previous) co_return ForwardError(previous);
   Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
   if (!record) co_return record;
-  if (previous->record.power_state != NodePowerState::kOff)
+  if (previous->record.power_state != NodePowerState::kOff) {
     record->unplanned_boot_id = record->boot_id;
+  }
   // The ID of a new node is not final until its record is stored.
   if (previous->revision != 0) {
     options.disks.SetOwner(cluster_id, record->id);

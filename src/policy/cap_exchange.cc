@@ -92,8 +92,9 @@ std::optional<CapExchange> SelectExchange(const ClusterModel& model) {
       std::ranges::any_of(model.nodes, HoldsFreeSlot) ? nullptr : FindNodeDelayingWrites(model);
   if (const NodeModel* const starved = FindStarvedNode(model)) {
     CapExchange exchange{.node = starved->id};
-    if (pinning == nullptr)
+    if (pinning == nullptr) {
       exchange.max_displaced_read_rate = GetMaxDisplacedReadRate(model, *starved);
+    }
     return exchange;
   }
   if (pinning == nullptr) return std::nullopt;

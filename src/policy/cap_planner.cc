@@ -159,14 +159,17 @@ void DeferPowerOffs(ClusterModel& model) {
     return node.is_capped && node.is_running_or_draining() && node.has_streams;
   };
   if (!model.IsWithin(model.cap_state.excess_start, kMaxDeferralTime) ||
-      std::ranges::none_of(model.nodes, must_drain))
+      std::ranges::none_of(model.nodes, must_drain)) {
     return;
+  }
   const double total_fill = model.SumLogUse(&NodeModel::is_running_or_draining).total_fill +
                             model.CountFilledLogs(kMaxDeferralTime);
-  if (total_fill <= kMaxFillWithoutDeferral * model.SumLogUse(&NodeModel::is_available).log_count)
+  if (total_fill <= kMaxFillWithoutDeferral * model.SumLogUse(&NodeModel::is_available).log_count) {
     return;
-  for (NodeModel& node : model.nodes)
+  }
+  for (NodeModel& node : model.nodes) {
     node.is_power_off_deferred = is_leaving(node) && node.has_homes();
+  }
 }
 
 }  // namespace

@@ -120,11 +120,13 @@ void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
   const VolumeObservation& observed = *volume.observation;
   if (observed.manager != 0) ++model.nodes.at(observed.manager).manager_count;
   for (const StreamRecord& stream : observed.state.streams) {
-    for (const StreamMember& member : stream.members)
+    for (const StreamMember& member : stream.members) {
       model.nodes.at(member.disk.node).has_streams = true;
+    }
   }
-  for (const auto& [disk, footprint] : volume.layout.footprints)
+  for (const auto& [disk, footprint] : volume.layout.footprints) {
     model.GetDisk(disk).has_homes = true;
+  }
   for (const HomeDiskReport& report : observed.report.home_disks) {
     DiskModel& disk = model.GetDisk(report.disk);
     model.nodes[report.disk.node].waiting_request_count += report.waiting_request_count;

@@ -76,8 +76,9 @@ std::optional<HomeMove> StartMove(const SpaceMap& space, const RunLoad& run, Dis
     const RunLoad* evicted = nullptr;
     for (const RunLoad& other : target.runs) {
       if (!can_evict(other) || other.volume == run.volume ||
-          other.size() > space.GetFreeSize(source.id) || !is_separate(other, source))
+          other.size() > space.GetFreeSize(source.id) || !is_separate(other, source)) {
         continue;
+      }
       if (evicted == nullptr || get_rank(other) < get_rank(*evicted)) evicted = &other;
     }
     if (evicted == nullptr) return std::nullopt;

@@ -27,8 +27,9 @@ void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const
   if (!group.copy_targets.empty()) disk.is_copying = true;
   if (!HoldsDisks(model, volume)) return;
   disk.is_needed_for_homes = true;
-  if (!volume.is_within_stall_budget && !volume.is_commanded && volume.age > kSteadyAge)
+  if (!volume.is_within_stall_budget && !volume.is_commanded && volume.age > kSteadyAge) {
     disk.has_steady_volume = true;
+  }
 }
 
 void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
@@ -63,15 +64,17 @@ void MarkUnreclaimedLogs(ClusterModel& model, const VolumeObservation& volume) {
   for (const StreamRecord& stream : volume.state.streams) {
     for (const StreamMember& member : stream.members) {
       DiskModel& disk = model.GetDisk(member.disk);
-      if (model.IsWithin(disk.last_log_time, *pending_age + kLogSwitchTime))
+      if (model.IsWithin(disk.last_log_time, *pending_age + kLogSwitchTime)) {
         disk.is_needed_for_log = true;
+      }
     }
   }
 }
 
 bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
-  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_copying || disk.turn_start)
+  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_copying || disk.turn_start) {
     return true;
+  }
   if (disk.has_sleep_command) return false;
   if (model.kind == PolicyKind::kAlwaysOn) return true;
   return model.kind == PolicyKind::kAdaptive && disk.cycle_credit < 1 &&

@@ -74,8 +74,9 @@ void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, Cluste
 void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
                             std::vector<HomeMove>& moves) {
   if (model.kind != PolicyKind::kAdaptive || !model.config.policy.can_sleep_volumes || model.cap ||
-      !model.IsMostlyIdle())
+      !model.IsMostlyIdle()) {
     return;
+  }
   std::vector<DiskLoad*> disks;
   for (DiskLoad& disk : cluster | std::views::join) disks.push_back(&disk);
   const auto is_core = [&](const DiskLoad* disk) { return model.nodes[disk->id.node].is_core; };
@@ -91,8 +92,9 @@ void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, Cl
              model.volumes.at(candidate.volume).history.schedule().is_day_known();
     });
     if (run == source->runs.end()) continue;
-    if (auto move = ConsolidateRun(space, *run, *source, targets))
+    if (auto move = ConsolidateRun(space, *run, *source, targets)) {
       moves.push_back(*std::move(move));
+    }
   }
 }
 

@@ -88,10 +88,13 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   // Only the adaptive policy can predict that a disk keeps spinning for its homes.
   if (model.kind == PolicyKind::kAdaptive && disk.has_steady_volume) cost = 0;
   cost += disk.read_rate / (kUnitCostReadShare * model.max_disk_read_rate);
-  if (disk.has_sleep_command || (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby))
+  if (disk.has_sleep_command ||
+      (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby)) {
     cost += kSharedDiskCost;
-  if (disk.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks))
+  }
+  if (disk.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks)) {
     cost += kFullLogCost / 2;
+  }
   if (!model.CanHostLog(disk)) cost += 2 * kFullLogCost;
   return cost + GetFillCost(model, disk);
 }
@@ -100,8 +103,9 @@ void UpdateMinLogCosts(ClusterModel& model) {
   for (NodeModel& node : model.nodes) {
     node.min_log_cost = std::numeric_limits<double>::infinity();
     for (const DiskModel& disk : node.disks) {
-      if (!disk.is_log_member)
+      if (!disk.is_log_member) {
         node.min_log_cost = std::min(node.min_log_cost, GetCost(model, disk));
+      }
     }
   }
 }
@@ -139,8 +143,10 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
         GetNodeCost(model, node, members) + (rack_counts[node.rack] * kRackTrafficCost);
     for (const DiskModel& disk : std::views::reverse(node.disks)) {
       // A disk outside the core only completes a first pair.
-      if (!disk.is_usable || disk.is_log_member || (members.size() >= 2 && !model.CanHostLog(disk)))
+      if (!disk.is_usable || disk.is_log_member ||
+          (members.size() >= 2 && !model.CanHostLog(disk))) {
         continue;
+      }
       const double cost = GetCost(model, disk) + node_cost;
       if (cost >= best_cost) continue;
       best = disk.id;
@@ -175,8 +181,9 @@ void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
     const std::optional<DiskId> best =
         get_cost(worst) > kReplacementMargin ? FindBestDisk(model, others) : std::nullopt;
     const bool is_surplus = others.size() >= 2 && !model.CanHostLog(model.GetDisk(worst));
-    if (is_surplus || (best && get_cost(*best) + kReplacementMargin < get_cost(worst)))
+    if (is_surplus || (best && get_cost(*best) + kReplacementMargin < get_cost(worst))) {
       members = std::move(others);
+    }
   }
   while (members.size() < kGroupSize) {
     const std::optional<DiskId> best = FindBestDisk(model, members);
@@ -304,8 +311,9 @@ void LogPlanner::AssignVolumes(const ClusterModel& model) {
     return !model.volumes.contains(entry.first) || entry.second >= groups_.size();
   });
   for (LogGroup& group : groups_) group.load = 0;
-  for (const auto& [id, index] : group_indexes_)
+  for (const auto& [id, index] : group_indexes_) {
     groups_[index].load += GetVolumeLoad(model, model.volumes.at(id));
+  }
 
   for (const auto& [id, volume] : model.volumes) {
     const auto assigned = group_indexes_.find(id);

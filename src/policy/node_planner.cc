@@ -19,21 +19,24 @@ void DemandUnverifiedHomes(ClusterModel& model, const VolumeModel& volume) {
   bool is_verified = !IsRecoveryBlocked(report);
   for (const HomeDiskReport& disk : report.home_disks) {
     NodeModel& node = model.nodes[disk.disk.node];
-    if (disk.verified_boot_id >= node.unplanned_boot_id || !model.GetDisk(disk.disk).is_usable)
+    if (disk.verified_boot_id >= node.unplanned_boot_id || !model.GetDisk(disk.disk).is_usable) {
       continue;
+    }
     node.RaiseDemand(NodeDemand::kRepair);
     is_verified = false;
   }
   if (is_verified) return;
   for (const auto& [disk, footprint] : volume.layout.footprints) {
-    if (NodeModel& node = model.nodes[disk.node]; node.is_running())
+    if (NodeModel& node = model.nodes[disk.node]; node.is_running()) {
       node.RaiseDemand(NodeDemand::kSecondHome);
+    }
   }
 }
 
 void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup& group) {
-  for (const DiskId disk : group.copy_targets)
+  for (const DiskId disk : group.copy_targets) {
     model.nodes[disk.node].RaiseDemand(NodeDemand::kRepair);
+  }
   const std::optional<DiskId> serving_disk = model.FindServingDisk(group);
   if (!serving_disk) return;
   NodeModel& server = model.nodes[serving_disk->node];
@@ -58,8 +61,9 @@ void DemandHomes(ClusterModel& model, const VolumeModel& volume, const HomeGroup
     // and a cap must count it, or it would wait for a boot that waits for its power-off.
     const bool is_powered =
         node.is_running() || (model.cap && node.power_state == NodePowerState::kDraining);
-    if (volume.is_awake() && is_powered && !server.is_running())
+    if (volume.is_awake() && is_powered && !server.is_running()) {
       node.RaiseDemand(NodeDemand::kServing);
+    }
   }
 }
 
@@ -69,8 +73,9 @@ void DemandWaitedNodes(ClusterModel& model, const VolumeReport& report) {
       report.phase == ManagerPhase::kServing ? NodeDemand::kForcedReclaim : NodeDemand::kRequest;
   for (const NodeId node : report.needed_nodes) model.nodes.at(node).RaiseDemand(demand);
   for (const HomeDiskReport& disk : report.home_disks) {
-    if (disk.waiting_request_count > 0)
+    if (disk.waiting_request_count > 0) {
       model.nodes[disk.disk.node].RaiseDemand(NodeDemand::kRequest);
+    }
   }
 }
 

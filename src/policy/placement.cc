@@ -42,8 +42,9 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
     run.range.length = std::min(run.range.length, AlignDown(free_size, extent_size));
     run.disks.push_back(*disk);
   }
-  for (size_t gear = 0; gear < volume.replica_count; ++gear)
+  for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     space.Reserve(build_request(gear), run.disks[gear], run.range.length);
+  }
   return run;
 }
 
@@ -55,8 +56,9 @@ class ReplacementPlanner {
   std::vector<HomeMove> PlanMoves() && {
     for (const auto& [id, volume] : model_.volumes) {
       if (std::ranges::none_of(volume.layout.footprints,
-                               [&](const auto& entry) { return MustLeave(entry.first); }))
+                               [&](const auto& entry) { return MustLeave(entry.first); })) {
         continue;
+      }
       const VolumeRecord& record = volume.observation->record;
       for (uint32_t index = 0; index < record.runs.size() && moves_.size() < kMaxReplacementCount;
            ++index) {

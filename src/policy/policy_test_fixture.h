@@ -77,8 +77,9 @@ class PolicyFixture : public testing::Test {
 
   std::set<DiskId> ListDisks(VolumeId id, size_t gear) const {
     std::set<DiskId> disks;
-    for (const RunPlacement& run : cluster_.volumes.at(id).record.runs)
+    for (const RunPlacement& run : cluster_.volumes.at(id).record.runs) {
       disks.insert(run.disks.at(gear));
+    }
     return disks;
   }
 

@@ -77,8 +77,9 @@ class PlanningPolicy final : public PowerPolicy {
     }
     ClusterLoad load = BuildClusterLoad(model_, space);
     if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(model_, space, load, moves);
-    if (model_.config.policy.consolidates_volumes)
+    if (model_.config.policy.consolidates_volumes) {
       PlanConsolidatingMoves(model_, space, load, moves);
+    }
     return moves;
   }
 

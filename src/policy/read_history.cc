@@ -100,8 +100,9 @@ void ReadHistory::RecordReads(const Sample& sample) {
   }
   learned_.has_been_read = true;
   idle_time_ = {};
-  if (episode_->age <= spin_up_time_ + kReportInterval)
+  if (episode_->age <= spin_up_time_ + kReportInterval) {
     episode_->early_read_count += sample.read_count;
+  }
   if (episode_->age - episode_->last_active_minute < 1min) return;
 
   episode_->last_active_minute = episode_->age;

@@ -50,8 +50,9 @@ void EndFinishedTurn(const ClusterModel& model, DiskModel& disk) {
   if (!disk.turn_start) return;
   if (!IsSpinning(disk.report.state)) disk.turn_start = model.time;
   if (!disk.is_usable || disk.pending_bytes == 0 ||
-      disk.pending_age < model.time - *disk.turn_start)
+      disk.pending_age < model.time - *disk.turn_start) {
     disk.turn_start.reset();
+  }
 }
 
 // Starts the turns that need no boot, or that cannot wait. Returns true if one is urgent.
@@ -63,8 +64,9 @@ bool StartImmediateTurns(const ClusterModel& model, bool is_cluster_urgent, Node
     const bool is_urgent = disk.pending_bytes > 0 && (is_cluster_urgent || disk.is_backlog_urgent);
     // A disk that a read has spun up takes its turn early, which saves a start/stop cycle.
     const double due_age = IsSpinning(disk.report.state) ? 0.25 : 1;
-    if (is_urgent || (stays_powered && GetRelativeAge(model, disk) >= due_age))
+    if (is_urgent || (stays_powered && GetRelativeAge(model, disk) >= due_age)) {
       disk.StartTurn(model.time);
+    }
     if (is_urgent && disk.is_usable) disk.last_urgent_time = model.time;
     if ((is_urgent || (is_cluster_urgent && !model.should_reclaim_all)) &&
         model.IsWithin(disk.last_urgent_time, kUrgentHoldTime)) {
@@ -96,8 +98,9 @@ void PlanReclaimTurns(ClusterModel& model) {
   std::vector<std::pair<double, NodeId>> due_nodes;
   for (NodeModel& node : model.nodes) {
     const bool is_otherwise_off = node.demand == NodeDemand::kNone;
-    if (StartImmediateTurns(model, is_cluster_urgent, node))
+    if (StartImmediateTurns(model, is_cluster_urgent, node)) {
       node.RaiseDemand(NodeDemand::kUrgentReclaim);
+    }
     if (is_cluster_urgent && node.is_running() && !model.should_reclaim_all) {
       node.RaiseDemand(NodeDemand::kReserve);
     }

@@ -40,8 +40,9 @@ void MarkRecentlyReadNodes(ClusterModel& model) {
 std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
   std::vector<NodeModel*> candidates;
   for (NodeModel& node : model.nodes) {
-    if (node.is_usable && node.demand == NodeDemand::kNone && CanShed(node))
+    if (node.is_usable && node.demand == NodeDemand::kNone && CanShed(node)) {
       candidates.push_back(&node);
+    }
   }
   std::ranges::stable_sort(candidates, std::greater(), [](const NodeModel* node) {
     return std::tuple(
@@ -69,8 +70,9 @@ void FillReserve(ClusterModel& model) {
   for (const NodeModel& node : model.nodes) {
     // A node that is not in demand stays powered while it drains.
     if (!node.is_planned_on() &&
-        (!node.is_usable || node.power_state == NodePowerState::kOff || CanShed(node)))
+        (!node.is_usable || node.power_state == NodePowerState::kOff || CanShed(node))) {
       continue;
+    }
     ++powered_count;
     if (!CanShed(node)) continue;
     ++sheddable_count;
@@ -102,8 +104,9 @@ std::vector<NodeId> PlanShedReserve(ClusterModel& model) {
   }
   std::vector<NodeId> reserve;
   for (const NodeModel& node : model.nodes) {
-    if (node.is_usable && node.power_state != NodePowerState::kOff && CanShed(node))
+    if (node.is_usable && node.power_state != NodePowerState::kOff && CanShed(node)) {
       reserve.push_back(node.id);
+    }
   }
   return reserve;
 }

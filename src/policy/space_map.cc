@@ -40,10 +40,12 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
       const auto size =
           static_cast<uint64_t>(group.share * static_cast<double>(volume.observation->record.size));
       for (const DiskId disk : group.readable_disks) {
-        for (const DiskId other : group.readable_disks)
+        for (const DiskId other : group.readable_disks) {
           nodes_[disk.node].mirrored_sizes[other.node] += size;
-        for (const DiskId other : group.copy_targets)
+        }
+        for (const DiskId other : group.copy_targets) {
           nodes_[disk.node].mirrored_sizes[other.node] += size;
+        }
       }
     }
   }
@@ -132,8 +134,9 @@ NodeId SpaceMap::FindPartner(const HomeRequest& request) const {
     const bool has_space = std::ranges::any_of(
         nodes_[node].disks, [](const DiskSpace& disk) { return disk.free_size > 0; });
     if (size <= partner_size || !has_space ||
-        std::ranges::count(request.other_homes, node, &DiskId::node) > 0)
+        std::ranges::count(request.other_homes, node, &DiskId::node) > 0) {
       continue;
+    }
     partner = node;
     partner_size = size;
   }

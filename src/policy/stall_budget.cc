@@ -75,8 +75,9 @@ void StallBudget::Observe(const Sample& sample) {
   window_.read_count += sample.read_count;
   window_.slow_read_count += sample.slow_read_count;
   window_.stalled_read_count += sample.stalled_read_count;
-  if (window_.elapsed >= kWindowDuration && window_.read_count >= kMinWindowReadCount)
+  if (window_.elapsed >= kWindowDuration && window_.read_count >= kMinWindowReadCount) {
     FinishWindow();
+  }
 }
 
 std::vector<VolumeId> StallBudget::SelectVolumesToSleep(
@@ -90,8 +91,9 @@ std::vector<VolumeId> StallBudget::SelectVolumesToSleep(
     extended.Add(candidate);
     const double factor = (candidate.saves_server ? kServerRiskFactor : 1) /
                           (candidate.is_sleeping ? 1 : kHysteresis);
-    if (extended.GetProbability() > std::max(factor * max_probability, accepted.GetProbability()))
+    if (extended.GetProbability() > std::max(factor * max_probability, accepted.GetProbability())) {
       continue;
+    }
     accepted = extended;
     selected_volumes.push_back(candidate.volume);
   }

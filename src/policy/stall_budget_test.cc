@@ -17,8 +17,9 @@ std::vector<SleepCandidate> MakeCandidates() {
 
 StallBudget MakeBudget(uint64_t reads_per_second, uint64_t stalls_per_second = 0) {
   StallBudget budget(99);
-  for (int second = 0; second < 3600; ++second)
+  for (int second = 0; second < 3600; ++second) {
     budget.Observe({1s, reads_per_second, stalls_per_second, stalls_per_second});
+  }
   return budget;
 }
 

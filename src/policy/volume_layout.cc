@@ -13,8 +13,9 @@ HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> ho
   if (homes.empty()) return {.readable_disks = {run.disks.begin(), run.disks.end()}};
   std::vector<DiskId> departing_disks;
   for (const HomeRecord& home : homes) {
-    if (home.is_readable && !absl::c_linear_search(run.disks, home.disk))
+    if (home.is_readable && !absl::c_linear_search(run.disks, home.disk)) {
       departing_disks.push_back(home.disk);
+    }
   }
   HomeGroup group;
   auto departing = departing_disks.begin();
@@ -41,8 +42,9 @@ void AddFootprints(const RunPlacement& run, std::span<const HomeRecord> homes,
         run.range.length;
   }
   for (const HomeRecord& home : homes) {
-    if (!absl::c_linear_search(run.disks, home.disk))
+    if (!absl::c_linear_search(run.disks, home.disk)) {
       layout.footprints[home.disk].departing_bytes += run.range.length;
+    }
   }
 }
 

@@ -84,18 +84,21 @@ Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
 // Returns nullopt for an idle volume, for which the stall budget decides.
 std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeModel& volume) {
   const ReadHistory& history = volume.history;
-  if (volume.age < kInitialActiveTime && !history.is_restored())
+  if (volume.age < kInitialActiveTime && !history.is_restored()) {
     return Decision{kActive, "new volume"};
+  }
   if (volume.volume_class() == VolumeClass::kLatency) return Decision{kReduced, "class latency"};
   if (history.is_in_use()) return Decision{kReduced, "recent reads"};
   if (model.config.policy.uses_forecast && history.schedule().GetForecast()) {
     return Decision{kReduced, "its schedule forecasts reads"};
   }
   const Duration hold_time = history.has_been_read() ? ReadHistory::kEpisodeGap : kUnreadHoldTime;
-  if (volume.age < hold_time && volume.is_awake())
+  if (volume.age < hold_time && volume.is_awake()) {
     return Decision{kReduced, "not observed for long enough"};
-  if (!model.config.policy.can_sleep_volumes)
+  }
+  if (!model.config.policy.can_sleep_volumes) {
     return Decision{kReduced, "policy.sleep_volumes is false"};
+  }
   return std::nullopt;
 }
 
@@ -194,8 +197,9 @@ bool IsOverloaded(ClusterModel& model, const VolumeModel& volume, double total_s
           std::min(kSignificantShare * allowed_slow_rate, kSignificantSlowReadsPerSecond);
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
     if (disk.read_rate > kOverloadFactor * model.max_disk_read_rate &&
-        read_rate * share > significant_rate)
+        read_rate * share > significant_rate) {
       is_overloaded = true;
+    }
   });
   return is_overloaded;
 }
@@ -243,9 +247,10 @@ void PlanVolumeStates(ClusterModel& model) {
     }
     Apply(*decision, volume);
     volume.is_within_stall_budget = false;
-    if (volume.is_awake())
+    if (volume.is_awake()) {
       VisitServingDisks(model, volume,
                         [](DiskModel& disk, double /*share*/) { disk.has_busy_volume = true; });
+    }
   }
   SpendStallBudget(model, idle_volumes);
   ActivateSecondHomes(model);

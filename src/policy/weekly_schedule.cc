@@ -83,8 +83,9 @@ uint8_t WeeklySchedule::GetDailyMaximum(int64_t slot) {
 void WeeklySchedule::FinishSlot() {
   uint8_t& level = GetLevel(*slot_);
   level = is_suspended_ ? kSuspended : kIdle;
-  if (is_slot_busy_)
+  if (is_slot_busy_) {
     level = EncodeRate(static_cast<double>(slot_home_read_count_) / ToSeconds(kSlotDuration));
+  }
   is_slot_busy_ = false;
   slot_home_read_count_ = 0;
   SummarizeLevels();

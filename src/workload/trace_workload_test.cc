@@ -96,8 +96,9 @@ TEST_F(TraceWorkloadTest, DurationEndsTheTraceAndCalendarStartSkipsNothing) {
 
 TEST_F(TraceWorkloadTest, CompressedFilesAreReadAndTruncationIsReported) {
   std::string contents;
-  for (int row = 0; row < 10000; ++row)
+  for (int row = 0; row < 10000; ++row) {
     contents += fmt::format("0,W,{},512,{}\r\n", row * 512, row);
+  }
   for (const int filter : {ARCHIVE_FILTER_GZIP, ARCHIVE_FILTER_XZ}) {
     const std::string path = WriteCompressedFile(contents, filter);
     EXPECT_EQ(ReadTrace({{path}}).size(), 10000);

@@ -36,11 +36,13 @@ void TagPage::Write(TagPagePtr& page, uint64_t offset, const Segment& segment) {
       replacements.push_back(run);
     }
   };
-  if (first != last)
+  if (first != last) {
     add_replacement({first->tag_suffix, first->first_sector, written.first_sector});
+  }
   if (!segment.is_zero()) add_replacement(written);
-  if (first != last)
+  if (first != last) {
     add_replacement({last[-1].tag_suffix, written.end_sector, last[-1].end_sector});
+  }
 
   ReplaceRuns(page, first - runs.begin(), last - first, {replacements.data(), replacements.size()});
   if (page->run_count_ == 0) page = nullptr;

@@ -106,8 +106,9 @@ void FakeServer::ApplyVolumeDirectives(BootId boot_id) {
     if (epoch.epoch != volume.epoch) continue;
     SPINDOWN_CHECK(epoch.manager == id_ && epoch.manager_boot_id == boot_id);
     VolumeReport& report = reports[volume.volume] = previous[volume.volume];
-    if (report.epoch != volume.epoch)
+    if (report.epoch != volume.epoch) {
       report = {volume.volume, volume.epoch, ManagerPhase::kServing};
+    }
     report.record_revision = volume.record_revision;
     report.layout_revision = ConvergeState(volume);
   }

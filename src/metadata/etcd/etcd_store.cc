@@ -213,8 +213,9 @@ class EtcdStore final : public MetadataStore {
       endpoint_index_ = (index + 1) % options_.endpoints.size();
       endpoint_expiry_ = {};
     }
-    if (!response)
+    if (!response) {
       co_return MakeError(ErrorCode::kUnavailable, "etcd: {}", response.error().message);
+    }
     co_return MakeError(ErrorCode::kUnavailable, "etcd at {} returned status {}: {}", endpoint,
                         response->status, response->body.substr(0, kMaxQuotedBodySize));
   }

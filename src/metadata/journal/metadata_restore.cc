@@ -101,8 +101,9 @@ Result<> ReconcileVolumes(MetadataSnapshot& merged) {
   for (const auto& [key, value] : MetadataSnapshot::Values(merged.values())) {
     if (value.value.empty() || key.starts_with(VolumeNameRecord::kKeyPrefix)) merged.Erase(key);
   }
-  for (const auto& [name, id] : ids_by_name)
+  for (const auto& [name, id] : ids_by_name) {
     ReplaceRecord(merged, name, VolumeNameRecord{name, id});
+  }
   return {};
 }
 

@@ -97,8 +97,9 @@ TEST_F(ClusterCapTest, ArchiveReadTakesTheSlotOfABusyServerBeforeItTimesOut) {
 TEST_F(ClusterCapTest, OneArchiveReadDoesNotStallThousandsOfReads) {
   StartCluster(10, {kStandard, kStandard, kStandard, kArchive});
   world_.RunFor(30min);
-  for (size_t index = 0; index < 3; ++index)
+  for (size_t index = 0; index < 3; ++index) {
     clients_.Spawn(ReadPeriodically(*volumes_[index], 10ms));
+  }
   world_.RunFor(5min);
   ASSERT_EQ(SetCap(3).obstacle, "");
   const std::vector<NodeId> nodes = ListPoweredNodes();
