@@ -15,6 +15,14 @@ bool HaveEqualHomes(const RunState& left, const RunState& right) {
   return std::ranges::equal(left.homes, right.homes, {}, get_identity, get_identity);
 }
 
+void SetMembership(std::set<VolumeId>& volumes, VolumeId id, bool is_member) {
+  if (is_member) {
+    volumes.insert(id);
+  } else {
+    volumes.erase(id);
+  }
+}
+
 }  // namespace
 
 void AddCounters(const VolumeReport& source, VolumeReport& target) {
@@ -300,6 +308,9 @@ void ClusterState::CountOccupancy(const VolumeEntry& volume, int sign) {
   for (const RunState& run : volume.observation.state.runs) {
     for (const HomeRecord& home : run.homes) {
       if (DiskOccupancy* occupancy = FindOccupancy(home.disk)) occupancy->home_count += sign;
+      if (NodeEntry* node = FindNode(home.disk.node)) {
+        SetMembership(node->home_volumes, volume.id(), sign > 0);
+      }
     }
   }
   for (const StreamRecord& stream : volume.observation.state.streams) {

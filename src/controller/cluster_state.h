@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -68,6 +69,7 @@ struct NodeEntry {
   Revision power_off_revision = 0;       // The revision of the record for which P3 was verified.
 
   std::vector<DiskOccupancy> occupancy;
+  std::set<VolumeId> home_volumes;  // Those whose state lists a home on this node.
   uint32_t manager_count = 0;
 
   NodeId id() const { return observation.record.id; }

@@ -44,7 +44,8 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
       plan != nullptr && plan->is_power_off_deferred) {
     return fmt::format("{} reclaims the log records of another draining node", name);
   }
-  for (const auto& [id, volume] : context.cluster.volumes()) {
+  for (const VolumeId id : node.home_volumes) {
+    const VolumeEntry& volume = context.cluster.volumes().at(id);
     for (const RunState& run : volume.observation.state.runs) {
       if (!HasHomeOn(run, node.id())) continue;
       const VolumePlan* const plan = context.planner.FindVolumePlan(id);
