@@ -1,243 +1,9 @@
 #include "cli/daemon_command.h"
 
-#include <absl/strings/str_split.h>
-#include <spdlog/spdlog.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
-#include "base/allocator/allocator.h"
-#include "base/result_macros.h"
-#include "base/text.h"
-#include "cli/config_options.h"
-#include "cli/daemon.h"
-#include "controller/api/api_server.h"
-#include "controller/controller.h"
-#include "controller/gateway_heartbeat.h"
-#include "deployment/etcd_member.h"
-#include "gateway/nbd/nbd_server.h"
-#include "hardware/bmc/bmc_agent.h"
-#include "hardware/bmc/bmc_simulator.h"
-#include "hardware/bmc/redfish_client.h"
-#include "hardware/bmc/server_definition.h"
-#include "http/http_server.h"
-#include "metadata/journal/journaled_store.h"
-#include "node/node.h"
-#include "runtime/posix/address.h"
-#include "runtime/posix/posix_environment.h"
-#include "runtime/posix/tcp.h"
+#include "cli/daemon_roles.h"
 
 namespace spindown {
 namespace {
-
-struct DaemonOptions {
-  std::string listen_address;
-  std::string advertised_host;
-  std::string credentials_directory;
-  std::string directory;
-  MetadataOptions metadata;
-  ConfigOptions config;
-};
-
-struct NodeDaemonOptions : DaemonOptions {
-  std::string name;
-  std::string rack;
-  std::string bmc_url;
-};
-
-struct ControllerDaemonOptions : DaemonOptions {
-  std::string api_listen_address;
-  std::string bmc_user_name = BmcCredentials().user_name;
-};
-
-struct GatewayDaemonOptions : DaemonOptions {
-  bool is_nbd_plaintext = false;
-};
-
-struct BmcDaemonOptions : DaemonOptions {
-  std::string server_name = "1";
-  std::vector<std::string> server_arguments;
-  std::vector<std::string> other_log_files;
-};
-
-struct EtcdDaemonOptions : DaemonOptions {
-  std::string member_addresses;
-  bool should_bootstrap = false;
-  std::string destroyed_member_address;
-};
-
-// Returns the address at which peers reach `listen_address`, if `credentials` permit it.
-Result<std::string> GetAdvertisedAddress(const DaemonOptions& options,
-                                         const DaemonCredentials& credentials,
-                                         const std::string& listen_address) {
-  SPINDOWN_RETURN_IF_ERROR(credentials.CheckAddress(listen_address));
-  SPINDOWN_ASSIGN_OR_RETURN(HostPort address, ParseHostPort(listen_address));
-  if (!options.advertised_host.empty()) address.host = options.advertised_host;
-  if (address.host == "0.0.0.0" || address.host == "::" || address.port == 0) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "peers cannot connect to {}: it needs a fixed port, and --advertise-host for "
-                     "a wildcard host",
-                     listen_address);
-  }
-  return FormatHostPort(address);
-}
-
-// The state that nodes, controllers and gateways have in common.
-struct MemberProcess {
-  EventLoop loop;
-  Config config;
-  DaemonCredentials credentials;
-  std::string advertised_address;
-  std::unique_ptr<MetadataStore> metadata;
-  std::unique_ptr<PosixEnvironment> environment;
-
-  Result<> Initialize(const DaemonOptions& options, bool serves_rpc) {
-    SPINDOWN_ASSIGN_OR_RETURN(config, options.config.Apply());
-    // Only this profile transfers data fast enough for page faults to matter.
-    if (config.disk.is_passthrough()) {
-      EnableHeapPrefaulting(2 * std::max(config.node.cache_size, config.gateway.buffer_size));
-    }
-    SPINDOWN_ASSIGN_OR_RETURN(credentials, DaemonCredentials::Load(options.credentials_directory));
-    SPINDOWN_ASSIGN_OR_RETURN(advertised_address,
-                              GetAdvertisedAddress(options, credentials, options.listen_address));
-    SPINDOWN_ASSIGN_OR_RETURN(metadata, options.metadata.Connect(loop, credentials));
-    SPINDOWN_ASSIGN_OR_RETURN(
-        environment,
-        PosixEnvironment::Create(loop, {.listen_address = serves_rpc ? options.listen_address : "",
-                                        .advertised_address = serves_rpc ? advertised_address : "",
-                                        .data_directory = options.directory,
-                                        .time_scale = config.time_scale,
-                                        .tls = credentials.tls()}));
-    spdlog::info("process {} starts on {}", getpid(), options.listen_address);
-    return {};
-  }
-};
-
-// Controllers and gateways retry silently, which would hide a wrong --etcd or certificate.
-Task<> ReportUnreachableStore(MetadataStore& metadata) {
-  const Result<KeyValue> read = co_await metadata.Get("readiness-probe");
-  if (!read) spdlog::warn("waiting for the metadata store: {}", read.error().message);
-}
-
-Result<> RunNode(const NodeDaemonOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const NodeId id,
-                            options.name.empty() ? 0 : ParseNodeName(options.name));
-  if (!options.bmc_url.empty()) {
-    const size_t path_offset = options.bmc_url.find('/', std::string_view("https://").size());
-    SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(options.bmc_url.substr(0, path_offset)));
-  }
-  MemberProcess process;
-  SPINDOWN_RETURN_IF_ERROR(process.Initialize(options, /*serves_rpc=*/true));
-  Runtime& runtime = process.environment->runtime();
-  const std::unique_ptr<DiskArray> disks = MakeDiskArray(runtime, process.config);
-  const std::unique_ptr<BmcAgent> bmc_agent = BmcAgent::Start(process.loop, *disks);
-  SPINDOWN_ASSIGN_OR_RETURN(auto journal, process.loop.Run(MetadataJournal::Open(runtime.storage)));
-  JournaledStore metadata(*process.metadata, std::move(journal));
-  const std::unique_ptr<Node> node =
-      MakeNode({.runtime = runtime,
-                .metadata = metadata,
-                .config = process.config,
-                .disks = *disks,
-                .id = id,
-                .rack = options.rack,
-                .bmc_url = options.bmc_url,
-                .data_directory = std::filesystem::absolute(options.directory),
-                .process_id = static_cast<uint32_t>(getpid())});
-  DaemonTasks tasks(process.loop);
-  tasks.SpawnMain(metadata.Run());
-  tasks.SpawnMain(node->Run());
-  SPINDOWN_RETURN_IF_ERROR(tasks.Run());
-  spdlog::info("shutting down");
-  bmc_agent->ReportShutdown();
-  return {};
-}
-
-Result<> RunController(const ControllerDaemonOptions& options) {
-  MemberProcess process;
-  SPINDOWN_RETURN_IF_ERROR(process.Initialize(options, /*serves_rpc=*/true));
-  const DaemonCredentials& credentials = process.credentials;
-  SPINDOWN_ASSIGN_OR_RETURN(const std::string api_address,
-                            GetAdvertisedAddress(options, credentials, options.api_listen_address));
-  ApiTokens tokens;
-  SPINDOWN_ASSIGN_OR_RETURN(tokens.administrator, credentials.GetSecret(kAdministratorTokenFile));
-  SPINDOWN_ASSIGN_OR_RETURN(tokens.power, credentials.GetSecret(kPowerTokenFile));
-  SPINDOWN_ASSIGN_OR_RETURN(tokens.read_only, credentials.GetSecret(kReadOnlyTokenFile));
-  SPINDOWN_ASSIGN_OR_RETURN(const auto bmc_password, credentials.GetSecret(kBmcPasswordFile));
-
-  const auto http = HttpClient::Create(process.loop, credentials.tls());
-  const auto bmc = MakeRedfishClient(*http, {options.bmc_user_name, bmc_password});
-  Controller controller({.runtime = process.environment->runtime(),
-                         .metadata = *process.metadata,
-                         .bmc = *bmc,
-                         .config = process.config,
-                         .api_url = credentials.MakeUrl(api_address)});
-  ApiHandler api(controller, tokens);
-  SPINDOWN_ASSIGN_OR_RETURN(
-      const auto server,
-      HttpServer::Start(
-          process.loop, {.listen_address = options.api_listen_address, .tls = credentials.tls()},
-          [&api](HttpRequest request) { return api.HandleRequest(std::move(request)); }));
-  DaemonTasks tasks(process.loop);
-  tasks.Spawn(ReportUnreachableStore(*process.metadata));
-  return tasks.Run();
-}
-
-Result<> RunGateway(const GatewayDaemonOptions& options) {
-  if (options.is_nbd_plaintext && !DaemonCredentials().CheckAddress(options.listen_address)) {
-    return MakeError(ErrorCode::kInvalidArgument, "--plaintext-nbd requires --listen on loopback");
-  }
-  MemberProcess process;
-  SPINDOWN_RETURN_IF_ERROR(process.Initialize(options, /*serves_rpc=*/false));
-  Runtime& runtime = process.environment->runtime();
-  std::optional<TlsContext> tls;
-  if (process.credentials.tls() && !options.is_nbd_plaintext) {
-    SPINDOWN_ASSIGN_OR_RETURN(tls, process.credentials.LoadNbdServerContext());
-  }
-  SPINDOWN_ASSIGN_OR_RETURN(const auto listener, ListenTcp(process.loop, options.listen_address));
-  DaemonTasks tasks(process.loop);
-  tasks.Spawn(ReportUnreachableStore(*process.metadata));
-  tasks.Spawn(ServeNbd({runtime, *process.metadata, process.config, *listener, tls}));
-  tasks.Spawn(SendGatewayHeartbeats(runtime, *process.metadata,
-                                    {.nbd_address = process.advertised_address,
-                                     .process_id = static_cast<uint32_t>(getpid()),
-                                     .requires_tls = tls.has_value()}));
-  return tasks.Run();
-}
-
-Result<> RunBmc(const BmcDaemonOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
-                            DaemonCredentials::Load(options.credentials_directory));
-  SPINDOWN_RETURN_IF_ERROR(credentials.CheckAddress(options.listen_address));
-  BmcSimulatorOptions simulator = {.listen_address = options.listen_address,
-                                   .tls = credentials.tls(),
-                                   .state_directory = options.directory,
-                                   .other_log_files = options.other_log_files};
-  SPINDOWN_ASSIGN_OR_RETURN(simulator.config, options.config.Apply());
-  SPINDOWN_ASSIGN_OR_RETURN(simulator.credentials.password,
-                            credentials.GetSecret(kBmcPasswordFile));
-  if (!options.server_arguments.empty()) {
-    SPINDOWN_RETURN_IF_ERROR(SaveServerDefinition(
-        options.directory,
-        {.name = options.server_name,
-         .arguments = options.server_arguments,
-         .log_file = simulator.state_directory / (options.server_name + ".log")}));
-  }
-  EventLoop loop;
-  return loop.Run(RunBmcSimulator(loop, std::move(simulator)));
-}
-
-Result<> RunEtcd(const EtcdDaemonOptions& options) {
-  EtcdMemberOptions member = {.data_directory = options.directory,
-                              .listen_address = options.listen_address,
-                              .member_addresses = absl::StrSplit(options.member_addresses, ','),
-                              .should_bootstrap = options.should_bootstrap,
-                              .destroyed_member_address = options.destroyed_member_address};
-  SPINDOWN_ASSIGN_OR_RETURN(member.credentials,
-                            DaemonCredentials::Load(options.credentials_directory));
-  SPINDOWN_ASSIGN_OR_RETURN(
-      member.address, GetAdvertisedAddress(options, member.credentials, options.listen_address));
-  umask(S_IRWXG | S_IRWXO);
-  return ExecuteEtcdMember(member);
-}
 
 void AddListenerOptions(Command command, DaemonOptions& options, const std::string& help) {
   command.AddOption("--listen", options.listen_address, help).SetValueName("HOST:PORT").Require();
@@ -262,7 +28,7 @@ void AddDirectoryOption(Command command, DaemonOptions& options) {
 
 void AddNodeDaemon(Command group) {
   Command command = group.AddSubcommand("node", "Run a storage server, which joins the cluster.");
-  auto& options = command.BindAction(RunNode);
+  auto& options = command.BindAction(RunNodeDaemon);
   AddDirectoryOption(command, options);
   AddMemberOptions(command, options, "Address for requests from other cluster members.");
   command.AddOption("--name", options.name, "Such as n07. Default: the next unused name.");
@@ -274,7 +40,7 @@ void AddNodeDaemon(Command group) {
 
 void AddControllerDaemon(Command group) {
   Command command = group.AddSubcommand("controller", "Run a controller and the HTTP API.");
-  auto& options = command.BindAction(RunController);
+  auto& options = command.BindAction(RunControllerDaemon);
   AddMemberOptions(command, options, "Address for heartbeats.");
   command.AddOption("--api-listen", options.api_listen_address, "Address of the HTTP API.")
       .SetValueName("HOST:PORT")
@@ -284,7 +50,7 @@ void AddControllerDaemon(Command group) {
 
 void AddGatewayDaemon(Command group) {
   Command command = group.AddSubcommand("gateway", "Run an NBD server.");
-  auto& options = command.BindAction(RunGateway);
+  auto& options = command.BindAction(RunGatewayDaemon);
   AddMemberOptions(command, options, "Address for NBD clients.");
   command.AddFlag("--plaintext-nbd", options.is_nbd_plaintext,
                   "Serve every volume without TLS, on a loopback address.");
@@ -292,7 +58,7 @@ void AddGatewayDaemon(Command group) {
 
 void AddBmcDaemon(Command group) {
   Command command = group.AddSubcommand("bmc", "Run the BMC simulator, which starts nodes.");
-  auto& options = command.BindAction(RunBmc);
+  auto& options = command.BindAction(RunBmcDaemon);
   AddDirectoryOption(command, options);
   AddListenerOptions(command, options, "Address of the Redfish service.");
   options.config.AddTo(command);
@@ -305,7 +71,7 @@ void AddBmcDaemon(Command group) {
 
 void AddEtcdDaemon(Command group) {
   Command command = group.AddSubcommand("etcd", "Run an etcd member, once it can vote safely.");
-  auto& options = command.BindAction(RunEtcd);
+  auto& options = command.BindAction(RunEtcdDaemon);
   AddDirectoryOption(command, options);
   AddListenerOptions(command, options, "IP address for clients. Peers use the next port.");
   AddAdvertisedHostOption(command, options);
