@@ -638,8 +638,8 @@ components:
       type: object
       additionalProperties: false
       required: [name, id, size_bytes, class, replicas, nbd_uri, state, manager, homes, loggers,
-                 offloaded_bytes, redundancy, is_migrating, repair_bytes, blocked_reason,
-                 allowed_clients]
+                 offloaded_bytes, redundancy, is_migrating, has_lost_records, repair_bytes,
+                 blocked_reason, allowed_clients]
       properties:
         name: {type: string}
         id: {type: integer}
@@ -654,6 +654,7 @@ components:
         offloaded_bytes: {type: integer, description: Logged data that a home lacks.}
         redundancy: {type: integer, description: The fewest intact homes of any part.}
         is_migrating: {type: boolean}
+        has_lost_records: {type: boolean, description: The recovery waits for accept-loss.}
         repair_bytes: {type: integer, description: Left to copy.}
         blocked_reason: {type: string, description: Empty unless requests or the recovery wait.}
         allowed_clients: {type: array, items: {type: string}}

@@ -48,8 +48,10 @@ Config MakeSingleHostDefaults(uint32_t node_count) {
 }
 
 // A restarted cluster stays up without a damaged node or volume, because repairs need the API.
-Result<> TolerateTimeout(Result<> outcome, bool is_new_cluster) {
-  if (is_new_cluster || !HasError(outcome, ErrorCode::kTimeout)) return outcome;
+Result<> TolerateDamage(Result<> outcome, bool is_new_cluster) {
+  const bool is_damage =
+      HasError(outcome, ErrorCode::kTimeout) || HasError(outcome, ErrorCode::kCorrupt);
+  if (is_new_cluster || !is_damage) return outcome;
   fmt::print(stderr, "Warning: {}\n", outcome.error().message);
   return {};
 }
@@ -73,11 +75,11 @@ Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
   SPINDOWN_RETURN_IF_ERROR(launcher.StartEtcd(is_new_cluster));
   remove(directory.GetBootstrapMarkerPath());
   SPINDOWN_RETURN_IF_ERROR(launcher.StartServices());
-  SPINDOWN_RETURN_IF_ERROR(TolerateTimeout(launcher.WaitForNodes(nodes), is_new_cluster));
+  SPINDOWN_RETURN_IF_ERROR(TolerateDamage(launcher.WaitForNodes(nodes), is_new_cluster));
   if (!IsAnyRunning(ListNodeProcesses(directory))) {
     return MakeError(ErrorCode::kUnavailable, "no node is running");
   }
-  SPINDOWN_RETURN_IF_ERROR(TolerateTimeout(launcher.WaitForVolumes(), is_new_cluster));
+  SPINDOWN_RETURN_IF_ERROR(TolerateDamage(launcher.WaitForVolumes(), is_new_cluster));
   launcher.KeepRunning();
   fmt::print("The cluster serves NBD on {}. Dashboard and API: {}\nDashboard token: {}\n",
              directory.GetGatewayAddress(0), directory.MakeUrl(directory.GetApiAddress(0)),

@@ -127,7 +127,8 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
       status.redundancy = std::min(status.redundancy, intact_count);
     }
   }
-  if (!report.lost_streams.empty()) status.redundancy = 0;
+  status.has_lost_records = !report.lost_streams.empty();
+  if (status.has_lost_records) status.redundancy = 0;
   status.logger_nodes = FindLoggerNodes(context.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;

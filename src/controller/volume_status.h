@@ -21,7 +21,8 @@ struct VolumeStatus {
   std::set<NodeId> logger_nodes;  // Omits empty logs once a pair holds records.
   // The fewest readable homes of any run, not counting those on failed disks or nodes.
   uint32_t redundancy = 0;
-  bool is_migrating = false;  // The actual homes differ from the desired ones.
+  bool is_migrating = false;      // The actual homes differ from the desired ones.
+  bool has_lost_records = false;  // The recovery waits for `volume accept-loss`.
   uint64_t repair_bytes = 0;
   std::string blocked_reason;
 };

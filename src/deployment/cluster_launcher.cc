@@ -247,12 +247,25 @@ Result<> ClusterLauncher::WaitForNodes(const std::vector<NodeId>& nodes) {
 }
 
 Result<> ClusterLauncher::WaitForVolumes() {
-  return WaitForStatus(kStartTimeout, [](const ApiJson& status) -> Result<> {
-    const ApiJson* volume = FindByField(status.at("volumes"), "state", "recovering");
-    if (volume == nullptr) return {};
-    return MakeError(ErrorCode::kUnavailable, "volume {} is recovering; see `spindown status`",
-                     volume->at("name").dump());
-  });
+  std::vector<std::string> damaged_names;
+  SPINDOWN_RETURN_IF_ERROR(WaitForStatus(kStartTimeout, [&](const ApiJson& status) -> Result<> {
+    damaged_names.clear();
+    for (const ApiJson& volume : status.at("volumes")) {
+      if (volume.at("has_lost_records") == true) {
+        damaged_names.push_back(volume.at("name").dump());
+      } else if (volume.at("state") == "recovering") {
+        return MakeError(ErrorCode::kUnavailable, "volume {} is recovering; see `spindown status`",
+                         volume.at("name").dump());
+      }
+    }
+    return {};
+  }));
+  if (damaged_names.empty()) return {};
+  return MakeError(ErrorCode::kCorrupt,
+                   "these volumes have lost log records and cannot serve: {}; restore the files of "
+                   "the nodes that `spindown status` names, if possible, and then run `spindown "
+                   "volume accept-loss NAME`",
+                   fmt::join(damaged_names, ", "));
 }
 
 Result<> StopCluster(const ClusterDirectory& directory) {

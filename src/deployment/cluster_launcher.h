@@ -43,6 +43,7 @@ class ClusterLauncher {
   Result<> StartServices();
   // Both require StartServices, and fail with kTimeout if only a node or a volume is at fault.
   Result<> WaitForNodes(const std::vector<NodeId>& nodes);
+  // Does not wait for a volume with lost log records, and fails with kCorrupt if there is one.
   Result<> WaitForVolumes();
 
   void KeepRunning() { started_.clear(); }

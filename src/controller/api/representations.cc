@@ -97,6 +97,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
           {"offloaded_bytes", volume.observation.report.offloaded_bytes},
           {"redundancy", status.redundancy},
           {"is_migrating", status.is_migrating},
+          {"has_lost_records", status.has_lost_records},
           {"repair_bytes", status.repair_bytes},
           {"blocked_reason", status.blocked_reason},
           {"allowed_clients", record.allowed_clients}};
