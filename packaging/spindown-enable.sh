@@ -31,6 +31,8 @@ systemctl enable --quiet "$unit"
 systemctl restart "$unit"
 # Only the first start may bootstrap. A member that later loses its data must not reuse its ID.
 sed --in-place 's/"--bootstrap" //' "$environment_file"
+# The replacement of a destroyed member may hold the newest log, so later starts must wait for it.
+sed --in-place --regexp-extended 's/"--destroyed-member(=|" ")[^"]*" //' "$environment_file"
 
 invocation_id=$(systemctl show --property=InvocationID --value "$unit")
 # Shorter than RestartSec, so that a daemon that has failed is still inactive.

@@ -37,7 +37,7 @@ void AppendTlsArguments(const TlsFiles& files, std::vector<std::string>& argumen
   }
 }
 
-std::vector<std::string> BuildArguments(const EtcdMemberOptions& options) {
+std::vector<std::string> BuildArguments(const EtcdMemberOptions& options, bool is_new_cluster) {
   const DaemonCredentials& credentials = options.credentials;
   std::vector<std::string> members = options.member_addresses;
   for (std::string& member : members) member += "=" + options.GetPeerUrl(member);
@@ -48,7 +48,7 @@ std::vector<std::string> BuildArguments(const EtcdMemberOptions& options) {
       "--listen-peer-urls=" + options.GetPeerUrl(options.listen_address),
       "--initial-advertise-peer-urls=" + options.GetPeerUrl(options.address),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-      fmt::format("--initial-cluster-state={}", options.should_bootstrap ? "new" : "existing"),
+      fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
       // The Raft log in memory then stops growing at 6,000 entries.
       "--snapshot-count=1000",
@@ -70,10 +70,10 @@ std::string GetEtcdPeerAddress(const std::string& address) {
 Result<> ExecuteEtcdMember(const EtcdMemberOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(ValidateOptions(options));
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory));
-  if (!options.should_bootstrap || HasEtcdData(options.data_directory)) {
-    SPINDOWN_RETURN_IF_ERROR(WaitForEtcdAdmission(options));
-  }
-  std::vector<std::string> arguments = BuildArguments(options);
+  // The admission can empty the data directory, after which the member must not bootstrap.
+  const bool is_new_cluster = options.should_bootstrap && !HasEtcdData(options.data_directory);
+  if (!is_new_cluster) SPINDOWN_RETURN_IF_ERROR(WaitForEtcdAdmission(options));
+  std::vector<std::string> arguments = BuildArguments(options, is_new_cluster);
   // etcd exits if an ETCD_* variable of the environment duplicates one of its arguments.
   const std::array<char*, 1> empty_environment = {nullptr};
   execvpe("etcd", MakeArgumentPointers(arguments).data(), empty_environment.data());

@@ -142,3 +142,12 @@ def test_two_members_restart_once_the_third_is_declared_destroyed(members):
     for member in survivors:
         member.start(f"--destroyed-member={destroyed.address}")
     assert survivors[0].read_value() == b"old"
+
+
+def test_replaced_member_ignores_a_repeated_bootstrap_option(members):
+    member = members[0]
+    member.kill()
+    (member.directory / "member/snap/db").write_bytes(b"?" * 16384)
+
+    member.start("--bootstrap")
+    assert member.read_value() == b"old"
