@@ -1,10 +1,12 @@
 """Crashes, pauses and power cuts under recorded load."""
 
+import random
 import time
 
 import nbd
 import pytest
 
+from harness.cluster import MIB
 from harness.faults import (
     FAILOVER_SECONDS,
     cut_cluster_power,
@@ -50,6 +52,37 @@ def test_power_cuts_of_the_whole_cluster_lose_nothing(cluster, uris, cold_volume
             cold_volume.verify_contents()
     cold_volume.wait_for_reclaim()
     cold_volume.verify_contents()
+
+
+def test_direct_io_and_cache_bypass_return_the_latest_data_across_crashes(start_cluster):
+    settings = {"node.cache_size": "8M", "disk.log_capacity": "64M"}
+    cluster = start_cluster(
+        nodes=4, disk_profile="passthrough", policy="always-on", settings=settings
+    )
+    contents = bytearray(16 * MIB)
+    cluster.create_volume("share", len(contents))
+    connection = cluster.connect("share")
+    generator = random.Random(1)
+
+    def draw_range():
+        length = generator.choice([512, 4096, 128 * 1024, 129 * 1024, MIB])
+        return generator.randrange(0, len(contents) - length, 512), length
+
+    with run_checked_load(cluster.create_volume("v0")):
+        for fault in ("kill", "power-cut"):
+            for _ in range(200):
+                offset, length = draw_range()
+                data = generator.choice([bytes, generator.randbytes])(length)
+                connection.pwrite(data, offset)
+                contents[offset : offset + length] = data
+                offset, length = draw_range()
+                is_current = connection.pread(length, offset) == contents[offset : offset + length]
+                assert is_current, f"offset={offset} length={length}"
+            volume = cluster.get_volume("share")
+            interrupt_processes(cluster, fault, volume["manager"], *volume["loggers"])
+    cluster.wait_for_volume("share", offloaded_bytes=0)
+    is_intact = connection.pread(len(contents), 0) == contents
+    assert is_intact
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
