@@ -206,7 +206,7 @@ bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
   return !meter_.WouldExceedCap(node) || context_.cap->is_soft;
 }
 
-// A failed server gives up its power only if the cap is exceeded or delays a planned boot.
+// A failed server is powered off only if the cap is exceeded or delays a planned boot.
 bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
   if (!context_.cap || context_.planner.ShouldBePowered(node.id()) || HasPriority(node)) {
     return false;

@@ -6,7 +6,7 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kFetchTimeout = 3s;
-// A request to a silent node gives up its slot, so that it does not delay those to other nodes.
+// A request to a silent node releases its slot, so that it does not delay those to other nodes.
 constexpr Duration kMaxSlotTime = 100ms;
 
 }  // namespace

@@ -7,7 +7,18 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-using RecoveryTest = ManagerFixture;
+
+class RecoveryTest : public ManagerFixture {
+ protected:
+  // The write reaches only the log of node 3, and so does not commit.
+  void SendWriteToOneMember(char value) {
+    for (const NodeId node : {4, 5, 6}) {
+      world_.fabric().Partition(GetManagerAddress(1), GetNodeAddress(node));
+    }
+    Send(MakeWrite(kBlock, value));
+    world_.RunFor(50ms);
+  }
+};
 
 TEST_F(RecoveryTest, RecoveredWritesSurviveReclaimAndWakeNoHomeBefore) {
   StartCluster();
@@ -91,11 +102,7 @@ TEST_F(RecoveryTest, TwoErasedMembersAreNotMistakenForAnUnusedStream) {
 TEST_F(RecoveryTest, UncommittedRecordOfALateMemberStaysInvisible) {
   StartCluster();
   Write(kBlock, 'a');
-  for (const NodeId node : {4, 5, 6}) {
-    world_.fabric().Partition(GetManagerAddress(1), GetNodeAddress(node));
-  }
-  Send(MakeWrite(kBlock, 'b'));
-  world_.RunFor(50ms);
+  SendWriteToOneMember('b');
   GetProcess(3).Pause();
   FailOver();
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
@@ -107,11 +114,7 @@ TEST_F(RecoveryTest, UncommittedRecordOfALateMemberStaysInvisible) {
 TEST_F(RecoveryTest, UncommittedRecordOfAMemberThatIsRemovedAfterItsFetchIsDropped) {
   StartCluster();
   Write(kBlock, 'a');
-  for (const NodeId node : {4, 5, 6}) {
-    world_.fabric().Partition(GetManagerAddress(1), GetNodeAddress(node));
-  }
-  Send(MakeWrite(kBlock, 'b'));
-  world_.RunFor(50ms);
+  SendWriteToOneMember('b');
   KillManager();
   GetDisk(3).ApplyDirective({1s});
   GetProcess(4).Pause();

@@ -233,7 +233,7 @@ Task<bool> Relogger::RelogBatch(const Batch& batch) {
   volume_.RecordProbe("manager.relog_read_failed");
   co_await volume_.clock.SleepFor(kMinCheckInterval);
   if (HasError(read, ErrorCode::kUnavailable)) co_return false;
-  // Only reclaim can give up a record that has no intact copy.
+  // Only reclaim can mark a record without an intact copy as lost.
   for (const Redirect& entry : batch.entries) {
     Run& run = volume_.FindRun(entry.offset);
     run.forced_version = run.last_version();
