@@ -1,7 +1,7 @@
 # Following the operator's guide on real hosts
 
-The systemd unit and the libvirt and `nbd-client` instructions had been written from memory of their
-manuals. They were run on three Debian 12 guests under QEMU's software emulation, with the package, TLS,
+The systemd unit and the libvirt and `nbd-client` instructions had never been tested.
+They were run on three Debian 12 guests under QEMU's software emulation, with the package, TLS,
 five nodes, and `controller.failure_timeout_ms` raised to 10 s because emulation is slow.
 
 | Assumption | Observation | Action |
@@ -33,3 +33,19 @@ With 2,400 volumes, on a host with a load of 60 on 32 cores, no command took ove
 was elsewhere: `/v1/status` occupied the leader's event loop for 0.2 s, and each open dashboard requests
 it every 3 s. The nodes and volumes alone took 0.1 s. The rest was a second computation of each volume's
 status for the repair summary, and deep copies: `nlohmann::ordered_json` copies its members when it grows.
+
+Without those, on a dedicated 8-core virtual machine at 1% of the `office-week` load, one run each:
+
+| Milliseconds | 10 servers | 600 servers |
+| --- | --- | --- |
+| `/v1/status?cached=true` | 2 | 111 |
+| `/metrics` | 3 | 147 |
+| `status` | 34 | 404 |
+| `power report` | 92 | 320 |
+| `volume create --no-wait` | 80 | 510 |
+| `metadata backup`, the slowest | 36 | 858 |
+
+On that machine `power shed 30%` of 600 servers failed after 34 s, while the controllers deposed each
+other. An earlier occurrence had been wrongly attributed to a busy host. A profile showed 23% of the
+leader's time in `FindPowerOffObstacle`, which scanned every run of the cluster for each of 180 draining
+nodes, in each plan and each status request. With an index of each node's volumes the shed took 9.4 s.
