@@ -11,7 +11,7 @@ constexpr Duration kReadTimeout = 5s;
 
 auto RankHome(const Home& home) {
   return std::tuple(home.is_readable, !home.status->is_removed, !home.status->IsLost(),
-                    home.watermark, home.status->IsAvailable());
+                    !home.is_damaged, home.watermark, home.status->IsAvailable());
 }
 
 Task<bool> ConfirmWatermark(Volume& volume, Run& run, const Home& home) {

@@ -8,7 +8,8 @@ namespace spindown::manager {
 // loss of log records: they may have reached only some homes, and their ranges are unknown.
 //
 // It keeps the home with the highest watermark, once its disk has confirmed that watermark. It
-// waits for a node that is off, and keeps a home on a failed node or disk only as a last resort.
+// waits for a node that is off, and keeps a home that has damaged sectors, or is on a failed node
+// or disk, only as a last resort.
 Task<> KeepNewestHome(Volume& volume, Run& run);
 
 }  // namespace spindown::manager

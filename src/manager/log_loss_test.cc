@@ -131,6 +131,20 @@ TEST_F(LogLossTest, AcceptedLossDoesNotKeepAnErasedHome) {
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 
+TEST_F(LogLossTest, AcceptedLossDoesNotKeepADamagedHome) {
+  const ByteRange unread_block{4 * kMiB, kBlock.length};
+  Write(kBlock, 'a');
+  Write(unread_block, 'b');
+  ReclaimEverything();
+  CorruptSector(1, 'a');
+  CorruptSector(1, 'b');
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredState().runs[0].homes[0].is_damaged; }));
+  EraseLogsAndFailOver();
+  AcceptLoss();
+  EXPECT_EQ(Read(unread_block), "bbbbbbbb");
+}
+
 TEST_F(LogLossTest, RunWithoutHomesDoesNotBlockAnAcceptedLoss) {
   Write(kBlock, 'a');
   ReclaimEverything();
