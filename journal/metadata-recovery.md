@@ -46,7 +46,7 @@ from before a replacement of the member's ID never served again.
 
 | Option | Assessment |
 | --- | --- |
-| Clients refuse a revision that decreases | Built, as a second defence. It protects only processes that outlive the rollback, so not a cluster that lost power. |
+| Clients refuse a revision that decreases | Built, as a second defence. It protects only processes that outlive the rollback, so not a cluster that lost power. It needs a majority of stale responses, because etcd itself can serve a stale read after a pause (etcd-io/etcd#20418; not observed here). |
 | A counter beside etcd's files | It is rolled back with them. |
 | Replace the member at every start | Impossible after a power cut of all three, and each restart would delete one of three copies. |
 | Start all three once all answer | A and C can still elect C and overwrite B's entries. |

@@ -85,8 +85,10 @@ class EtcdStore final : public MetadataStore {
   struct HedgedRead {
     std::string request_body;
     TimePoint deadline;
+    Revision min_revision = 0;
     Result<EtcdRangeResponse> response = std::unexpected(Error{});
     size_t failure_count = 0;
+    size_t stale_response_count = 0;
     WaitQueue attempt_completed;
   };
 
@@ -104,12 +106,12 @@ class EtcdStore final : public MetadataStore {
     const Result<Semaphore::Permit> permit = co_await AcquireSlot();
     if (!permit) co_return ForwardError(permit);
     const int factor = request.range_end.empty() ? 1 : kPageTimeoutFactor;
-    co_return co_await ReadAndCheckRevision(std::move(request), factor * GetHedgeDelay(),
-                                            factor * kOperationTimeout);
+    co_return co_await SendHedgedRead(std::move(request), factor * GetHedgeDelay(),
+                                      factor * kOperationTimeout);
   }
 
   Task<Result<EtcdRangeResponse>> ProbeEndpoints(Duration hedge_delay) {
-    return ReadAndCheckRevision({.key = options_.key_prefix}, hedge_delay, kOperationTimeout);
+    return SendHedgedRead({.key = options_.key_prefix}, hedge_delay, kOperationTimeout);
   }
 
   Duration GetHedgeDelay() const {
@@ -138,31 +140,14 @@ class EtcdStore final : public MetadataStore {
     outcome.SetValue(MakeError(ErrorCode::kUnavailable, "etcd failed over during a transaction"));
   }
 
-  Task<Result<EtcdRangeResponse>> ReadAndCheckRevision(EtcdRangeRequest request,
-                                                       Duration hedge_delay, Duration timeout) {
-    const Revision min_revision = highest_revision_;
-    Result<EtcdRangeResponse> range =
-        co_await PostHedgedRead(EncodeEtcdRange(request), hedge_delay, timeout);
-    if (!range) co_return range;
-    if (range->store_revision < min_revision && !rollback_error_) {
-      rollback_error_ = MakeError(ErrorCode::kUnavailable,
-                                  "etcd was rolled back from revision {} to {}; stop the cluster "
-                                  "and run `spindown metadata restore`",
-                                  min_revision, range->store_revision);
-      spdlog::error("{}", rollback_error_->error().message);
-    }
-    if (rollback_error_) co_return *rollback_error_;
-    highest_revision_ = std::max(highest_revision_, range->store_revision);
-    raft_term_ = std::max(raft_term_, range->raft_term);
-    co_return range;
-  }
-
   // Starts an attempt at the next endpoint after each failure and after each `hedge_delay`.
-  Task<Result<EtcdRangeResponse>> PostHedgedRead(std::string body, Duration hedge_delay,
+  Task<Result<EtcdRangeResponse>> SendHedgedRead(EtcdRangeRequest request, Duration hedge_delay,
                                                  Duration timeout) {
     const size_t endpoint_count = options_.endpoints.size();
     const size_t first_index = endpoint_index_;
-    HedgedRead read{.request_body = std::move(body), .deadline = clock_.GetTime() + timeout};
+    HedgedRead read{.request_body = EncodeEtcdRange(request),
+                    .deadline = clock_.GetTime() + timeout,
+                    .min_revision = highest_revision_};
     TaskScope attempts;
     for (size_t attempt = 0; attempt < endpoint_count && !read.response; ++attempt) {
       const size_t failure_count = read.failure_count;
@@ -181,7 +166,7 @@ class EtcdStore final : public MetadataStore {
     const TimePoint start_time = clock_.GetTime();
     const Result<std::string> body =
         co_await PostRequest(index, "/v3/kv/range", read.request_body, read.deadline);
-    Result<EtcdRangeResponse> range = body ? DecodeEtcdRange(*body) : ForwardError(body);
+    Result<EtcdRangeResponse> range = body ? AcceptResponse(*body, read) : ForwardError(body);
     if (body && !range) spdlog::error("{}: {}", options_.endpoints[index], range.error().message);
     if (range) {
       average_latency_ += (clock_.GetTime() - start_time - average_latency_) / kLatencySampleCount;
@@ -190,6 +175,24 @@ class EtcdStore final : public MetadataStore {
     }
     if (!read.response) read.response = std::move(range);
     read.attempt_completed.NotifyAll();
+  }
+
+  // One stale response is no proof of a rollback: etcd can serve a stale read after a pause.
+  Result<EtcdRangeResponse> AcceptResponse(std::string_view body, HedgedRead& read) {
+    SPINDOWN_ASSIGN_OR_RETURN(EtcdRangeResponse range, DecodeEtcdRange(body));
+    if (range.store_revision >= read.min_revision) {
+      highest_revision_ = std::max(highest_revision_, range.store_revision);
+      raft_term_ = std::max(raft_term_, range.raft_term);
+      return range;
+    }
+    if (++read.stale_response_count <= options_.endpoints.size() / 2) {
+      return MakeError(ErrorCode::kUnavailable, "etcd returned revision {} after revision {}",
+                       range.store_revision, read.min_revision);
+    }
+    return rollback_error_.emplace(MakeError(ErrorCode::kUnavailable,
+                                             "etcd was rolled back from revision {} to {}; stop "
+                                             "the cluster and run `spindown metadata restore`",
+                                             read.min_revision, range.store_revision));
   }
 
   // Returns the body of a successful response, and records the health of the endpoint.

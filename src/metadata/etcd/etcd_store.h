@@ -19,8 +19,8 @@ struct EtcdOptions {
 };
 
 // Returns a client of the JSON gateway of etcd 3.4 or later, without connecting. A read that fails
-// or is slow also goes to the other endpoints. A transaction is sent at most once. Once a read
-// shows that the store's revision has decreased, every operation fails with kUnavailable.
+// or is slow also goes to the other endpoints. A transaction is sent at most once. Once a majority
+// of the endpoints returns a decreased revision, every operation fails with kUnavailable.
 //
 // Fails with kInvalidArgument if an endpoint is malformed or there is none.
 Result<std::unique_ptr<MetadataStore>> CreateEtcdStore(EventLoop& loop, EtcdOptions options);

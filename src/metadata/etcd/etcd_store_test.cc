@@ -14,6 +14,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 const HttpResponse kSuccess{.body = R"({"header": {"revision": "5"}, "succeeded": true})"};
+const HttpResponse kStale{.body = R"({"header": {"revision": "4"}})"};
 const HttpResponse kNoLeader{.status = 503, .body = "etcdserver: no leader"};
 const HttpResponse kNoResponse{.status = 0};
 
@@ -94,8 +95,15 @@ TEST_F(EtcdStoreTest, TransactionIsAbandonedAfterAnElection) {
   EXPECT_THAT(loop.Run(store->Commit({})).error().message, HasSubstr("failed over"));
 }
 
+TEST_F(EtcdStoreTest, StaleReadIsRepeatedAtAnotherMember) {
+  responses = {kSuccess, kStale, kSuccess};
+  ASSERT_TRUE(loop.Run(store->Get("key")));
+  EXPECT_TRUE(loop.Run(store->Get("key")));
+  EXPECT_EQ(targets.size(), responses.size());
+}
+
 TEST_F(EtcdStoreTest, StoreWhoseRevisionHasDecreasedIsNeverUsedAgain) {
-  responses = {kSuccess, {.body = R"({"header": {"revision": "4"}})"}, kSuccess, kSuccess};
+  responses = {kSuccess, kStale, kStale, kNoLeader, kSuccess, kSuccess};
   ASSERT_TRUE(loop.Run(store->Get("key")));
   EXPECT_FALSE(loop.Run(store->Get("key")));
   EXPECT_FALSE(loop.Run(store->Get("key")));
