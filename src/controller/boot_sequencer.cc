@@ -292,7 +292,7 @@ Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
     // Only the BMC simulator reports disks and the process.
     if (!node.reading->disks.empty()) co_return node.reading->process_id == 0;
   }
-  co_return start_time >= oldest_time&& response.error().code == ErrorCode::kUnavailable;
+  co_return HasError(response, ErrorCode::kUnavailable) && start_time >= oldest_time;
 }
 
 Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
