@@ -7,8 +7,9 @@ namespace spindown {
 namespace {
 
 constexpr Duration kRecentReadTime = 10s;
-
 constexpr Duration kMinCapEndurance = 1h;
+// A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
+constexpr size_t kStandbyNodesPerUncountedNode = 8;
 
 bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
   const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
@@ -79,8 +80,7 @@ void FillReserve(ClusterModel& model) {
     if (node.is_permanent) ++standby_count;
     if (!node.is_running()) ++booting_count;
   }
-  // A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
-  sheddable_count -= DivideRoundingUp(standby_count, 8);
+  sheddable_count -= DivideRoundingUp(standby_count, kStandbyNodesPerUncountedNode);
   const size_t slot_count = NeedsRotationSlot(model) ? 1 : 0;
   for (NodeModel* node : ListReserveCandidates(model)) {
     // A running node is released only once its replacement has booted.
