@@ -21,6 +21,9 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kNodeSpawnTimeout = 15s;
 constexpr Duration kQuiesceTimeout = 5s;
+constexpr Duration kAddressReleaseTimeout = 2s;
+// A process that was killed just before the launcher was created can still hold its PID file.
+constexpr Duration kKilledProcessExitTime = 250ms;
 constexpr Duration kExitTimeout = 20s;
 
 TimePoint GetTime() { return std::chrono::steady_clock::now(); }
@@ -121,7 +124,8 @@ Result<ApiClientOptions> LoadApiClientOptions(const ClusterDirectory& directory)
   return options;
 }
 
-ClusterLauncher::ClusterLauncher(const ClusterDirectory& directory) : directory_(directory) {
+ClusterLauncher::ClusterLauncher(const ClusterDirectory& directory)
+    : directory_(directory), creation_time_(GetTime()) {
   sigemptyset(&interrupt_signals_);
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&interrupt_signals_, number);
   sigprocmask(SIG_BLOCK, &interrupt_signals_, &previous_signal_mask_);
@@ -138,17 +142,26 @@ ClusterLauncher::~ClusterLauncher() {
   sigprocmask(SIG_SETMASK, &previous_signal_mask_, nullptr);
 }
 
-Result<> ClusterLauncher::StartProcesses(const std::vector<ClusterProcess>& processes) {
+// A dying process can release its PID file before its listening socket.
+Result<> ClusterLauncher::WaitForFreeAddress(const ClusterProcess& process) {
   EventLoop loop;
+  return WaitUntil(kAddressReleaseTimeout, [&]() -> Result<> {
+    const auto listener = ListenTcp(loop, process.listen_address);
+    if (listener) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "cannot start {}: {}; each cluster needs its own free --base-port",
+                     process.name, listener.error().message);
+  });
+}
+
+Result<> ClusterLauncher::StartProcesses(const std::vector<ClusterProcess>& processes) {
   for (const ClusterProcess& process : processes) {
     const ProcessSpecification& specification = process.specification;
-    if (process.Find()) continue;
+    const auto running = process.Find();
+    if (running && !running->WaitForExit(creation_time_ + kKilledProcessExitTime - GetTime()))
+      continue;
     // Otherwise the process of another cluster could answer the readiness checks.
-    if (const auto listener = ListenTcp(loop, process.listen_address); !listener) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "cannot start {}: {}; each cluster needs its own free --base-port",
-                       process.name, listener.error().message);
-    }
+    SPINDOWN_RETURN_IF_ERROR(WaitForFreeAddress(process));
     SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(specification.log_path.parent_path()));
     SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(specification.pid_path.parent_path()));
     SPINDOWN_ASSIGN_OR_RETURN(auto handle, DetachedProcess::Start(specification));

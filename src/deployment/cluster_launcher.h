@@ -54,12 +54,14 @@ class ClusterLauncher {
     std::unique_ptr<DetachedProcess> handle;
   };
 
+  Result<> WaitForFreeAddress(const ClusterProcess& process);
   Result<> StartProcesses(const std::vector<ClusterProcess>& processes);
   // Polls `check` until it succeeds, a started process exits, or `timeout` has passed.
   Result<> WaitUntil(Duration timeout, const std::function<Result<>()>& check);
   Result<> WaitForStatus(Duration timeout, const std::function<Result<>(const ApiJson&)>& check);
 
   const ClusterDirectory& directory_;
+  TimePoint creation_time_;
   sigset_t interrupt_signals_{};
   sigset_t previous_signal_mask_{};
   std::vector<StartedProcess> started_;

@@ -6,6 +6,8 @@ import signal
 import socket
 import stat
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -62,6 +64,16 @@ def test_occupied_port_leaves_nothing_running_and_allows_a_retry(unstarted_clust
     assert str(cluster.base_port) in result.stderr
     assert cluster.list_process_ids() == set()
     cluster.create(nodes=2)
+
+
+def test_up_waits_for_a_port_that_a_dying_process_holds(unstarted_cluster):
+    cluster = unstarted_cluster
+    with ThreadPoolExecutor() as executor:
+        with socket.create_server(("127.0.0.1", cluster.base_port)):
+            creation = executor.submit(cluster.create, nodes=2)
+            wait_until((cluster.directory / "run/controller2.pid").exists, "the gateway is next")
+            time.sleep(0.1)
+    creation.result()
 
 
 def test_interrupted_up_leaves_nothing_running(unstarted_cluster):
