@@ -104,3 +104,11 @@ It restarted with each manager. A write now carries its age. Refusing every expi
 cost 7,427 writes after the outage of `power-cut`, because logs were short of space for a few seconds. An
 expired write is now refused only after a minute without space, and none is. Reads now fail at the timeout
 in any outage: in `power-cut-unwarned`, about 16,800 instead of 1,500.
+
+## A livelock after full logs
+
+After a 50% shed with `64M` logs, writes stalled for 20 minutes beyond the cap, with logs that were reported
+full and held no live byte. The first guess, a recovery without log space, was wrong. Queued appends count
+toward a log's fill, so the planner replaced a log on every plan. Managers then sealed the stream and sent
+the same records to the next log: 40,000 streams for one volume. With at least 1 s between changes of a log
+group, two 3-hour runs refused no write instead of 11,387 and 1,703.

@@ -10,6 +10,9 @@ namespace spindown {
 namespace {
 
 constexpr size_t kGroupSize = 4;
+// A change of a group makes managers resend their uncommitted records, and queued records count
+// toward a log's fill. Faster changes would cause each other, and no record would commit.
+constexpr Duration kMinChangeInterval = 1s;
 // What one group should take: a share of the disks' transfer rate, a rate of writes, and a
 // byte rate that leaves time to spin up the next disks before a log fills.
 constexpr Duration kMinFillTime = 2min;
@@ -167,6 +170,15 @@ void LeaveSleepingHomeNodes(const ClusterModel& model, std::vector<DiskId>& memb
   }
 }
 
+void FillGroup(ClusterModel& model, std::vector<DiskId>& members) {
+  while (members.size() < kGroupSize) {
+    const std::optional<DiskId> best = FindBestDisk(model, members);
+    if (!best) break;
+    members.push_back(*best);
+    model.GetDisk(*best).MarkLogMember(model.time);
+  }
+}
+
 // Drops the most expensive member if a clearly cheaper disk exists. New members join at the end,
 // so they spin up while they are spares.
 void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
@@ -185,12 +197,7 @@ void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
       members = std::move(others);
     }
   }
-  while (members.size() < kGroupSize) {
-    const std::optional<DiskId> best = FindBestDisk(model, members);
-    if (!best) break;
-    members.push_back(*best);
-    model.GetDisk(*best).MarkLogMember(model.time);
-  }
+  FillGroup(model, members);
   // A pair is as full as its fuller member.
   std::ranges::stable_partition(members, std::not_fn(is_throttling));
 }
@@ -246,7 +253,13 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
     LeaveSleepingHomeNodes(model, group.disks);
-    UpdateMembers(model, group.disks);
+    if (model.IsWithin(group.change_time, kMinChangeInterval)) {
+      FillGroup(model, group.disks);
+    } else {
+      const std::vector<DiskId> previous_disks = group.disks;
+      UpdateMembers(model, group.disks);
+      if (group.disks != previous_disks) group.change_time = model.time;
+    }
     SeparateRacks(model, group.disks);
     group_pairs.push_back(BuildPairs(group.disks));
   }

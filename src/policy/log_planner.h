@@ -19,6 +19,7 @@ class LogPlanner {
   struct LogGroup {
     std::vector<DiskId> disks;
     double load = 0;  // As a share of what one group should take.
+    std::optional<TimePoint> change_time;
   };
 
   // Both are shares of what one group should take.

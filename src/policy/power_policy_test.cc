@@ -71,6 +71,18 @@ TEST_F(PowerPolicyTest, QueueingOnManyVolumesActivatesTheirSecondHomes) {
   EXPECT_EQ(GetState(kVolumeCount), kReduced);
 }
 
+TEST_F(PowerPolicyTest, LogPairsDoNotChangeFasterThanAppendsCommit) {
+  StartCluster(12, 12);
+  const VolumeId volume = CreateVolume(50 * kTiB);
+  RunFor(1min);
+  GetDisk(plan_.volumes.at(volume).log_pairs.front()[0]).log_fill_fraction = 1;
+  RunFor(kStep);
+  const std::vector<LogPair> pairs = plan_.volumes.at(volume).log_pairs;
+  GetDisk(pairs.front()[0]).log_fill_fraction = 1;
+  cluster_.time += 20ms;
+  EXPECT_EQ(policy_->UpdatePlan(cluster_).volumes.at(volume).log_pairs, pairs);
+}
+
 TEST_F(PowerPolicyTest, SteepRiseOfWritesSplitsLogGroupWithinTwoReports) {
   StartCluster(12, 12);
   const std::array volumes = {CreateVolume(30 * kTiB), CreateVolume(20 * kTiB)};
