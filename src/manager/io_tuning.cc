@@ -27,7 +27,7 @@ IoTuning SelectIoTuning(const Config& config) {
             .max_cached_request_size = 128 * kKiB,
             .slow_insertion_time = 1ms,
             .max_unflushed_size = 64 * kMiB,
-            .background_batch = {.data_size = LimitBatchSize(4 * kMiB, config.manager),
+            .background_batch = {.data_size = LimitBatchSize(2 * kMiB, config.manager),
                                  .range_count = 128}};
   }
   return {.cache_block_size = block_size,

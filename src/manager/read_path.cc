@@ -34,8 +34,13 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   const TimePoint arrival_time = volume_.model_clock.GetTime();
   const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
   const uint64_t sequential_length = TrackSequence(range);
+  // Under load, forwarding a long range from a home is cheaper than assembling it from blocks.
+  const bool should_skip_cache =
+      range.length > volume_.host.tuning.max_cached_request_size && read_count_ > 1;
   std::optional<Payload> cached =
-      volume_.host.cache.Read(volume_.cache_owner, range, sequential_length > 0);
+      should_skip_cache
+          ? std::nullopt
+          : volume_.host.cache.Read(volume_.cache_owner, range, sequential_length > 0);
   ReadResult result;
   if (cached) {
     result.data = *std::move(cached);

@@ -46,13 +46,12 @@ class EventLoop::Reactor final : public Clock {
   // Returns true if an event has arrived.
   bool TryBusyPoll() {
     const TimePoint start_time = GetTime();
-    const Duration timeout = polling_policy_.BeginWait(start_time);
-    if (timeout == Duration::zero()) return false;
+    if (!polling_policy_.BeginWait(start_time)) return false;
     do {
       if (io_context_.poll() > 0) return true;
       // The kernel tends to wake a peer or an I/O worker on this core.
       std::this_thread::yield();
-    } while (GetTime() < start_time + timeout);
+    } while (GetTime() < start_time + PollingPolicy::kPollTimeout);
     polling_policy_.RecordPollTimeout(start_time);
     return false;
   }

@@ -134,7 +134,6 @@ Task<> IoRing::SubmitOperations() {
     // A partial submission, for lack of kernel memory, could separate a sync from its writes.
     SPINDOWN_CHECK(io_uring_submit(ring_.get()) == queued_count);
     submitted_count_ += queued_count;
-    loop_.polling_policy().RecordFileOperations(queued_count);
     operations_submitted_.NotifyAll();
     ReapCompletions();  // Reads from the page cache have already completed.
   }

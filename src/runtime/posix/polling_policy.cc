@@ -7,11 +7,8 @@ namespace {
 
 constexpr Duration kWindow = 20ms;
 constexpr Duration kMaxMeanWaitInterval = 800us;
-constexpr Duration kMaxCpuTimePerOperation = 33us;
-// One read makes four calls at its manager, and reclaim adds two.
+constexpr Duration kMaxCpuTimePerCall = 33us;
 constexpr uint32_t kMaxLowConcurrency = 6;
-constexpr Duration kLowConcurrencyTimeout = 1ms;
-constexpr Duration kHighRateTimeout = 200us;
 constexpr uint32_t kToleratedTimeoutCount = 4;
 constexpr uint32_t kWaitsPerToleratedTimeout = 16;
 constexpr Duration kMaxBackoff = 32 * kWindow;
@@ -24,41 +21,40 @@ TimePoint GetNextMultiple(TimePoint time, Duration period) {
 
 }  // namespace
 
-Duration PollingPolicy::BeginWait(TimePoint now) {
+bool PollingPolicy::Window::JustifiesPolling(Duration elapsed) const {
+  if (incoming_count > 0) return 2 * advised_incoming_count >= incoming_count;
+  return 2 * concurrent_outgoing_count <= outgoing_count ||
+         elapsed <= outgoing_count * kMaxCpuTimePerCall;
+}
+
+bool PollingPolicy::BeginWait(TimePoint now) {
   if (now >= GetNextMultiple(window_.start_time, kWindow)) {
-    if (mode_ != Mode::kBlocking) backoff_ /= 2;
-    mode_ = SelectMode(now);
+    if (is_polling_) backoff_ /= 2;
+    const Duration elapsed = now - window_.start_time;
+    is_polling_advised_ = window_.JustifiesPolling(elapsed);
+    is_polling_ = is_polling_advised_ && now >= resume_time_ &&
+                  elapsed <= window_.wait_count * kMaxMeanWaitInterval;
     window_ = {.start_time = now};
   }
   ++window_.wait_count;
-  if (mode_ == Mode::kLowConcurrency) return kLowConcurrencyTimeout;
-  return mode_ == Mode::kHighRate && concurrency_ > 0 ? kHighRateTimeout : Duration::zero();
+  return is_polling_;
 }
 
-PollingPolicy::Mode PollingPolicy::SelectMode(TimePoint now) const {
-  const Duration elapsed = now - window_.start_time;
-  if (now < resume_time_ || elapsed > window_.wait_count * kMaxMeanWaitInterval) {
-    return Mode::kBlocking;
-  }
-  if (2 * window_.concurrent_call_count <= window_.call_count) return Mode::kLowConcurrency;
-  return elapsed <= window_.operation_count * kMaxCpuTimePerOperation ? Mode::kHighRate
-                                                                      : Mode::kBlocking;
+void PollingPolicy::BeginOutgoingCall() {
+  ++window_.outgoing_count;
+  if (++concurrency_ > kMaxLowConcurrency) ++window_.concurrent_outgoing_count;
 }
 
-void PollingPolicy::BeginCall(uint32_t caller_concurrency) {
-  ++concurrency_;
-  ++window_.operation_count;
-  ++window_.call_count;
-  if (std::max(concurrency_, caller_concurrency) > kMaxLowConcurrency) {
-    ++window_.concurrent_call_count;
-  }
+void PollingPolicy::RecordIncomingCall(bool is_polling_advised) {
+  ++window_.incoming_count;
+  if (is_polling_advised) ++window_.advised_incoming_count;
 }
 
 void PollingPolicy::RecordPollTimeout(TimePoint now) {
   const uint32_t tolerated_count =
       kToleratedTimeoutCount + (window_.wait_count / kWaitsPerToleratedTimeout);
   if (++window_.timeout_count <= tolerated_count) return;
-  mode_ = Mode::kBlocking;
+  is_polling_ = false;
   backoff_ = std::clamp(2 * backoff_, kWindow, kMaxBackoff);
   resume_time_ = GetNextMultiple(now, backoff_);
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <optional>
 #include <vector>
 
 namespace spindown {
@@ -14,11 +15,13 @@ class PollingPolicyTest : public testing::Test {
     Duration polling_time{};
     for (const TimePoint end_time = now + 1min; now < end_time;) {
       for (const Duration wait : waits) {
-        policy.BeginCall(caller_concurrency);
-        const Duration timeout = policy.BeginWait(now);
-        polling_time += std::min(wait, timeout);
-        if (timeout > 0s && wait > timeout) policy.RecordPollTimeout(now);
-        policy.EndCall();
+        if (caller_advice) policy.RecordIncomingCall(*caller_advice);
+        policy.BeginOutgoingCall();
+        if (policy.BeginWait(now)) {
+          polling_time += std::min(wait, PollingPolicy::kPollTimeout);
+          if (wait > PollingPolicy::kPollTimeout) policy.RecordPollTimeout(now);
+        }
+        policy.EndOutgoingCall();
         now += wait;
       }
     }
@@ -27,7 +30,7 @@ class PollingPolicyTest : public testing::Test {
 
   PollingPolicy policy;
   TimePoint now;
-  uint32_t caller_concurrency = 1;
+  std::optional<bool> caller_advice;
 };
 
 TEST_F(PollingPolicyTest, LowEventRateNeverPolls) {
@@ -39,8 +42,15 @@ TEST_F(PollingPolicyTest, TimeoutsSuspendPollingUntilWaitsAreShort) {
   EXPECT_GT(MeasurePollingShare({50us, 200us}), 0.95);
 }
 
-TEST_F(PollingPolicyTest, ConcurrentCallerIsPolledForOnlyAtAHighRate) {
-  caller_concurrency = 32;
+TEST_F(PollingPolicyTest, ServerFollowsTheAdviceOfItsCallers) {
+  caller_advice = false;
+  EXPECT_EQ(MeasurePollingShare({30us}), 0);
+  caller_advice = true;
+  EXPECT_GT(MeasurePollingShare({100us}), 0.95);
+}
+
+TEST_F(PollingPolicyTest, ConcurrentCallsPollOnlyAtAHighRate) {
+  for (int index = 0; index < 32; ++index) policy.BeginOutgoingCall();
   EXPECT_EQ(MeasurePollingShare({100us}), 0);
   EXPECT_GT(MeasurePollingShare({30us}), 0.95);
 }

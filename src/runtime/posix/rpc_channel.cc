@@ -19,11 +19,11 @@ class RpcChannel::CallState final : public Timer, public Pooled {
   CallState(RpcChannel& channel, CallId call_id, MessageDecoder decoder, Duration timeout)
       : channel_(channel), call_id_(call_id), decoder_(decoder) {
     channel_.clock_.Arm(*this, channel_.clock_.GetTime() + timeout);
-    channel_.polling_policy_.BeginCall();
+    channel_.polling_policy_.BeginOutgoingCall();
   }
   ~CallState() override {
     if (is_armed()) channel_.clock_.Disarm(*this);
-    channel_.polling_policy_.EndCall();
+    channel_.polling_policy_.EndOutgoingCall();
   }
 
   MessageDecoder decoder() const { return decoder_; }
@@ -120,7 +120,7 @@ void RemoteChannel::SendRequest(Request request) {
   const Result<> sent =
       stream_->GetQueuedSize() < kMaxQueuedRequestSize
           ? SendRequestFrame(*stream_, request.call_id, request.method, *request.message,
-                             loop_.polling_policy().concurrency())
+                             loop_.polling_policy().is_polling_advised())
           : MakeError(ErrorCode::kUnavailable, "the send queue to {} is full", address_);
   if (!sent) CompleteCall(request.call_id, ForwardError(sent));
 }

@@ -21,7 +21,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::kRequest;
   boost::endian::little_uint16_t method = 0;
   boost::endian::little_uint56_t call_id = 0;
-  uint8_t caller_concurrency = 0;
+  uint8_t polling_hint = 0;
   boost::endian::little_uint32_t fields_size = 0;
   boost::endian::little_uint32_t attachment_size = 0;
   boost::endian::little_uint32_t body_checksum = 0;
@@ -81,12 +81,11 @@ Result<> SendMessage(ByteStream& stream, const FrameHeader& header, const Messag
 }  // namespace
 
 Result<> SendRequestFrame(ByteStream& stream, CallId call_id, MethodId method,
-                          const Message& request, uint32_t caller_concurrency) {
+                          const Message& request, bool is_polling_advised) {
   return SendMessage(stream,
                      {.method = method,
                       .call_id = call_id,
-                      .caller_concurrency =
-                          static_cast<uint8_t>(std::min<uint32_t>(caller_concurrency, UINT8_MAX))},
+                      .polling_hint = static_cast<uint8_t>(is_polling_advised)},
                      request);
 }
 
@@ -121,7 +120,7 @@ Task<Result<>> ReadFrame(ByteStream& stream, Frame& frame) {
   frame.kind = header.kind;
   frame.method = header.method;
   frame.call_id = header.call_id;
-  frame.caller_concurrency = header.caller_concurrency;
+  frame.is_polling_advised = header.polling_hint != 0;
   frame.attachment = *std::move(attachment);
   co_return {};
 }

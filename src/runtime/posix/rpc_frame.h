@@ -19,14 +19,14 @@ struct Frame {
   FrameKind kind = FrameKind::kRequest;
   MethodId method = 0;  // 0 unless the frame is a request.
   CallId call_id = 0;
-  uint8_t caller_concurrency = 0;  // See PollingPolicy.
+  bool is_polling_advised = false;  // See PollingPolicy.
   std::string fields;
   Payload attachment;
 };
 
 // Fails with kLimitExceeded, and sends nothing, if the encoding exceeds kMaxMessageSize.
 Result<> SendRequestFrame(ByteStream& stream, CallId call_id, MethodId method,
-                          const Message& request, uint32_t caller_concurrency = 0);
+                          const Message& request, bool is_polling_advised = false);
 // Sends kLimitExceeded in place of a response whose encoding exceeds kMaxMessageSize.
 void SendResponseFrame(ByteStream& stream, CallId call_id, const Result<MessagePtr>& response);
 

@@ -12,28 +12,23 @@ constexpr uint64_t kMaxQueuedResponseSize = 64 * kMiB;
 
 // Referenced by its reader and by each unanswered request.
 struct Connection : boost::intrusive_ref_counter<Connection, boost::thread_unsafe_counter> {
-  Connection(std::unique_ptr<ByteStream> accepted, PollingPolicy& policy)
-      : stream(std::move(accepted)), polling_policy(policy) {}
+  explicit Connection(std::unique_ptr<ByteStream> accepted) : stream(std::move(accepted)) {}
 
   std::unique_ptr<ByteStream> stream;
-  PollingPolicy& polling_policy;
 };
 
 using ConnectionPtr = boost::intrusive_ptr<Connection>;
 
 class RemoteResponder final : public Responder {
  public:
-  RemoteResponder(ConnectionPtr connection, const Frame& request)
-      : connection_(std::move(connection)), call_id_(request.call_id) {
-    connection_->polling_policy.BeginCall(request.caller_concurrency);
-  }
+  RemoteResponder(ConnectionPtr connection, CallId call_id)
+      : connection_(std::move(connection)), call_id_(call_id) {}
   ~RemoteResponder() override {
     if (connection_) Respond(MakeDroppedRequestError());
   }
 
   void Respond(Result<MessagePtr> response) override {
     SendResponseFrame(*connection_->stream, call_id_, response);
-    connection_->polling_policy.EndCall();
     connection_.reset();
   }
 
@@ -55,7 +50,7 @@ void DispatchRequest(RequestHandler* handler, const ConnectionPtr& connection, F
   Result<MessagePtr> request = connection->use_count() <= kMaxCallsPerConnection
                                    ? DecodeRequest(handler, frame)
                                    : MakeError(ErrorCode::kUnavailable, "the peer is overloaded");
-  auto responder = std::make_unique<RemoteResponder>(connection, frame);
+  auto responder = std::make_unique<RemoteResponder>(connection, frame.call_id);
   if (request) {
     handler->HandleRequest(frame.method, *std::move(request), std::move(responder));
   } else {
@@ -96,12 +91,13 @@ Task<> RpcListener::AcceptConnections() {
 Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
                                     [[maybe_unused]] Semaphore::Permit permit) {
   ByteStream& peer = *stream;
-  const ConnectionPtr connection(new Connection(std::move(stream), loop_.polling_policy()));
+  const ConnectionPtr connection(new Connection(std::move(stream)));
   Frame frame;
   Result<> status = co_await AuthenticatePeer(peer);
   while (status) {
     status = co_await ReadFrame(peer, frame);
     if (!status) break;
+    loop_.polling_policy().RecordIncomingCall(frame.is_polling_advised);
     DispatchRequest(handler_, connection, frame);
     status = co_await peer.Flush(kMaxQueuedResponseSize);
   }
