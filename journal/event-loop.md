@@ -48,19 +48,38 @@ Simple polling had two costs. It slowed writes and doubled their CPU time (149 t
 88), probably because io_uring's worker wakes on the polling core. And on a host with more runnable
 processes than cores, reads at depth 1 fell from 2,278 to 786 a second (one noisy run).
 
-`PollingPolicy` therefore polls only above 1,250 waits a second, never while file I/O is in flight, and
-backs off when more than one poll in 16 times out. An idle or lightly loaded node never polls.
+`PollingPolicy` therefore polls only above 1,250 waits a second, and backs off when more than one poll in 16
+times out. At first it also never polled during file I/O. An idle or lightly loaded node never polls.
 
 The first policy was bistable: on identical machines, reads at depth 32 ran at 47,000 and 65,000, or at
 135,000 and 138,000. A poll succeeds only if the peers poll too, and each process retried on its own
 schedule. Backoffs now end at multiples of their length on the host's monotonic clock, and the timeout
 rose from 300 to 400 µs. These two changes were not measured apart.
 
+## The gateway decides
+
+Three alternating runs of 3 s with fio, on a busy host. CPU µs for each request are in parentheses.
+
+| 4 KiB, requests/s | Never poll | Poll whenever busy |
+| --- | --- | --- |
+| Read, depth 1, cold cache | 1,876 / 1,724 / 1,841 (530-572) | 3,602 / 3,183 / 3,334 (1,346-1,497) |
+| Read, depth 32 | 46,637 / 33,125 / 42,840 (50-68) | 62,352 / 62,186 / 53,030 (59-70) |
+| Write, depth 32 | 19,789 / 19,994 / 18,121 (87-99) | 23,513 / 20,576 / 21,446 (172-198) |
+
+Polling pays except for deep writes. A logger cannot tell the cases apart, because one append or barrier
+serves any number of requests. The gateway can: it polls if at most six calls are in progress or above
+30,000 calls a second, and a byte in each request passes that decision down the path.
+
+- A poll now calls `sched_yield`, continues during file I/O, and lasts up to 1 ms. Writes at depth 1 ran at
+  2,246 / 2,437 / 2,032 a second, against 1,548 / 1,012 / 1,539 without polling. Without the yield their p99
+  was 1.5 to 2.2 ms, against 0.6 to 0.8.
+- **Letting each process decide by its own rate was a wrong guess** (commit `82000af`, with polls of
+  200 µs). Reads of a data set four times the cache fell to 38,396 a second.
+- **Sleeping 30 to 100 µs between iterations, to build batches, was another.** Such reads ran at 35,000 to
+  44,000 a second and 73 to 92 µs, against 40,000 to 46,000 and 76 to 80 µs without any polling.
+
 ## Not built
 
 Several event loops in one process. One volume is ordered by one manager, and more volumes can use more
-gateway processes. A gateway's single thread is the limit for 1 MiB reads.
-
-Polling has a cost when the client is the bottleneck. Under fio, which reaches 66,000 reads a second,
-the servers poll between its requests and use 74 µs of CPU time for each; they use 37 µs under a client
-that reaches 114,000.
+gateway processes. The single threads of the gateway and the manager limit 1 MiB reads. Moving their large
+sends to worker threads made those slower; see [host-file-writes.md](host-file-writes.md).
