@@ -89,3 +89,16 @@ again only after that interval. It now asks when the stream opens.
 Every change of any disk's view woke every manager, and each rescanned its runs in four loops. Each node
 also kept a status for all 7,200 disks. A node now keeps those that it uses, and wakes only their managers.
 Together they were about 6% of the profile at peak load.
+
+Striping then multiplied the home groups that each plan scans, and the plan took about half of the
+profile of a final reclaim. Contiguous layouts and a bound that prunes the search for a log disk gave
+identical plans and 74 s instead of 84 s (300 servers, 2% load, 12 minutes, 16 MiB logs; one run each).
+
+## Two regressions
+
+I first striped under `always-on` too. Once its first-gear disks were crowded, the stripes attracted first
+homes to every server, and no shed reserve was left. Only the 600-server baseline's gate showed it. At peak on
+24 servers it changed the baseline's energy by 0.06%.
+
+Replacing a throttling log without waiting for spin-ups let a group change on every plan. With small logs and
+a write backlog, no append then committed. A group now changes at most once a second.

@@ -56,3 +56,10 @@ It was hit 104 to 180 times in three of six full-size days; I did not compare th
 
 On 24 servers, five runs peaked at 3.3 to 3.7 GiB in their first 28 to 32 hours, about 160 million
 requests each. The tags keep growing with the written sectors, and I did not measure a whole week.
+
+## Runs with faults
+
+Pruning now also runs before and after faults, and keeps only the summaries. `solar-day` peaks at 6.6 GiB
+on seed 1, against 7.6 to 8.6 GiB on seeds 1 to 5 before, although other changes lie between. The gain is
+small because trailers share their bytes with the summaries. `long-cap` gained little: it had 10.7 GiB at hour
+13, when I stopped it. Its records are mostly live, since second homes stay off.

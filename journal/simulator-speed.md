@@ -53,3 +53,28 @@ The two builds print identical reports. On the shared host, one binary varied fr
   scarcer than time.
 - Symbolic home reads that another thread resolves. I estimated 30%, but the check would depend on
   tracking what every cache still holds.
+
+## The second attempt at 250,000 requests/s
+
+Cachegrind with a 1 MiB last-level cache counted 14.4 billion instructions, 222 million instruction cache
+misses and 49 million last-level misses for 489,000 requests at peak. A quarter of the instructions zero new
+homes, once. Apart from that, no function has over 5%. At some 20,000 instructions and 450 instruction cache
+misses a request, no local change doubles the speed, but code layout matters.
+
+Each row is 24 minutes of peak load on 24 servers, about 5.2 million requests, and includes the rows above
+it. Three copies of the sequence ran side by side on one virtual machine, so drift of the host affects
+the rows unequally. All reports were identical.
+
+| Build | Seconds |
+| --- | --- |
+| Release | 41.0, 40.0, 41.9 |
+| Prefetch the redirect map's leaf when a write is sent and during scans; a 24-byte table of request sizes | 41.0, 34.1, 33.1 |
+| Profile-guided | 37.7, 36.4, 29.9 |
+| BOLT | 26.8, 32.2, 35.6 |
+| Hot code in huge pages | 23.3, 27.5, 27.5 |
+
+That is 190,000 requests/s, and the aim is missed. Longer runs are slower, since the maps grow.
+
+600 servers run at 30,000 to 55,000 requests/s with the same flat profile. I infer that the state of 2,400
+volumes, and of the requests in flight, no longer fits the cache. The two costs that did grow quadratically
+are in [large-clusters.md](large-clusters.md).
