@@ -32,10 +32,12 @@ Task<HttpResponse> ServeLogEnd(HttpRequest request, EtcdLogPosition end) {
 
 // A corrupt member counts as one without data.
 Result<EtcdLogSummary> InspectDirectory(const std::filesystem::path& data_directory) {
-  const Result<> verified = VerifyEtcdDatabase(data_directory);
-  Result<EtcdLogSummary> log = verified ? ReadEtcdLog(data_directory) : ForwardError(verified);
-  if (!HasError(log, ErrorCode::kCorrupt)) return log;
-  spdlog::error("{}", log.error().message);
+  Result<EtcdLogSummary> log = ReadEtcdLog(data_directory);
+  const Result<> verified =
+      log ? VerifyEtcdDatabase(data_directory, log->snapshot_index) : ForwardError(log);
+  if (verified) return log;
+  if (!HasError(verified, ErrorCode::kCorrupt)) return ForwardError(verified);
+  spdlog::error("{}", verified.error().message);
   return EtcdLogSummary();
 }
 

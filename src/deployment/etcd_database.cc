@@ -143,16 +143,31 @@ void VerifyRecord(std::string_view revision_key, std::string_view record) {
   }
 }
 
+// Returns the index of the last Raft entry that the database includes.
+uint64_t VerifyContents(std::string_view contents) {
+  if (contents.empty()) return 0;
+  const BoltFile file(contents);
+  file.VisitBucket("key", VerifyRecord);
+  uint64_t applied_index = 0;
+  file.VisitBucket("meta", [&](std::string_view key, std::string_view value) {
+    if (key == "consistent_index") applied_index = std::byteswap(LoadStruct<uint64_t>(value));
+  });
+  return applied_index;
+}
+
 }  // namespace
 
-Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory) {
+Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory, uint64_t snapshot_index) {
   const std::filesystem::path path = data_directory / "member" / "snap" / "db";
+  // etcd installs a database that it received from the leader just before it stopped.
+  const auto received_path = path.parent_path() / fmt::format("{:016x}.snap.db", snapshot_index);
   const Result<std::string> contents = ReadFile(path);
-  if (HasError(contents, ErrorCode::kNotFound) || (contents && contents->empty())) return {};
-  if (!contents) return ForwardError(contents);
+  if (!contents && !HasError(contents, ErrorCode::kNotFound)) return ForwardError(contents);
   try {
-    BoltFile(*contents).VisitBucket("key", VerifyRecord);
-    return {};
+    const uint64_t applied_index = contents ? VerifyContents(*contents) : 0;
+    if (applied_index >= snapshot_index || exists(received_path)) return {};
+    return MakeError(ErrorCode::kCorrupt, "{} ends at index {}, before snapshot_index={}",
+                     path.string(), applied_index, snapshot_index);
   } catch (const std::logic_error& cause) {
     return MakeError(ErrorCode::kCorrupt, "{} is corrupt: {}", path.string(), cause.what());
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 #include "base/result.h"
@@ -8,7 +9,8 @@ namespace spindown {
 
 // Checks the tree, the revisions and the value checksums in the database of a stopped etcd member.
 // A starting member indexes the stored keys without any check, so a corrupt key would make clients
-// see an older value or none. Fails with kCorrupt. A missing or empty database is valid.
-Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory);
+// see an older value or none. Fails with kCorrupt, also if the database lacks an entry up to
+// `snapshot_index`.
+Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory, uint64_t snapshot_index);
 
 }  // namespace spindown

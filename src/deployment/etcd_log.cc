@@ -1,5 +1,6 @@
 #include "deployment/etcd_log.h"
 
+#include <algorithm>
 #include <set>
 #include <string_view>
 
@@ -41,8 +42,9 @@ void ApplyRecord(uint64_t type, std::string_view data, EtcdLogSummary& summary) 
   } else if (type == kEntryType) {
     // An entry replaces every earlier one with the same or a higher index.
     summary.end = {.term = fields[2], .index = fields[3]};
-  } else if (type == kSnapshotType && fields[1] > summary.end.index) {
-    summary.end = {.term = fields[2], .index = fields[1]};
+  } else if (type == kSnapshotType) {
+    summary.snapshot_index = std::max(summary.snapshot_index, fields[1]);
+    if (fields[1] > summary.end.index) summary.end = {.term = fields[2], .index = fields[1]};
   }
 }
 

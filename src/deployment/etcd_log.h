@@ -20,6 +20,7 @@ struct EtcdLogPosition {
 struct EtcdLogSummary {
   uint64_t member_id = 0;
   EtcdLogPosition end;
+  uint64_t snapshot_index = 0;  // etcd replays only the entries after its last snapshot.
 };
 
 // True if `data_directory` holds the write-ahead log of a member.

@@ -135,6 +135,20 @@ def test_member_with_a_corrupt_key_is_replaced(start_cluster, file_pattern):
     assert cluster.connect("share").pread(512, 0) == bytes(512)
 
 
+def test_member_whose_database_predates_its_snapshot_is_replaced(members):
+    damaged = members[0]
+    while not all(any(member.directory.rglob("*.snap")) for member in members):
+        damaged.write_value(b"old")
+    damaged.write_value(b"new")
+    for member in members:
+        member.kill()
+    (damaged.directory / "member/snap/db").unlink()
+
+    for member in members:
+        member.start()
+    assert [member.read_value() for member in members] == [b"new"] * 3
+
+
 def test_two_members_restart_once_the_third_is_declared_destroyed(members):
     for member in members:
         member.kill()
