@@ -112,3 +112,11 @@ full and held no live byte. The first guess, a recovery without log space, was w
 toward a log's fill, so the planner replaced a log on every plan. Managers then sealed the stream and sent
 the same records to the next log: 40,000 streams for one volume. With at least 1 s between changes of a log
 group, two 3-hour runs refused no write instead of 11,387 and 1,703.
+
+## Log hosts that serve no volume
+
+A cap drained them at once, to free their slots. With two serving nodes and half-full `64M` logs, the records
+of three hosts did not fit, and all three stayed `draining` for the rest of the cap. Of 200 random small
+clusters with logs down to `1M`, 25 missed a target, with 83,743 refused writes. Keeping hosts whose records do
+not fit left 23 and 79,531. Also logging on every node but the slot left 22 and 74,621. Most of the rest have
+a cap of two machines, or logs of at most `16M`.

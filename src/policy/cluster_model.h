@@ -192,7 +192,8 @@ struct CapState {
   std::optional<CapExchange> exchange;
   std::optional<size_t> machine_count;  // That the cap allows. Unset until it is met.
   bool are_logs_filling = false;
-  bool needs_slot = false;  // A rotation slot is kept even if every node serves volumes.
+  bool keeps_log_hosts = false;  // The logs of the serving nodes could not take all records.
+  bool needs_slot = false;       // A rotation slot is kept even if every node serves volumes.
 };
 
 struct ClusterModel {
@@ -219,6 +220,9 @@ struct ClusterModel {
   // False for nodes without a rack label.
   bool ShareRack(NodeId first, NodeId second) const {
     return !nodes[first].rack.empty() && nodes[first].rack == nodes[second].rack;
+  }
+  bool MustKeepLogs(const NodeModel& node) const {
+    return cap_state.keeps_log_hosts && node.is_log_host && node.has_streams;
   }
   bool CanHostLog(const DiskModel& disk) const;
   double GetStandbySavingWatts() const { return profile.idle_watts - profile.standby_watts; }

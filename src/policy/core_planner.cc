@@ -89,10 +89,11 @@ void SelectLogHosts(ClusterModel& model) {
     const bool is_busy = node.demand >= NodeDemand::kServing &&
                          std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
     // A refused write is worse than a slow shed, so full logs overflow into the reserve.
+    const bool has_overflow =
+        node.is_log_host ? !can_end_overflow : min_core_fill > kOverflowStartFill;
     const bool takes_overflow =
-        node.is_running() &&
-        (node.is_log_host ? !can_end_overflow : min_core_fill > kOverflowStartFill) &&
-        !node.is_rotation_slot;
+        node.is_running() && !node.is_rotation_slot &&
+        (has_overflow || model.cap_state.are_logs_filling || model.MustKeepLogs(node));
     node.is_log_host = node.is_core || takes_overflow ||
                        (node.has_last_homes && is_busy && !node.is_rotation_slot &&
                         (outgrows_core || node.is_log_host));

@@ -375,6 +375,21 @@ TEST_F(PowerCapTest, FullLogsDoNotOverflowIntoTheFreeSlot) {
   EXPECT_TRUE(plan_.nodes.at(plan_.shed_reserve.front()).disks.front().should_drain_log);
 }
 
+TEST_F(PowerCapTest, ShedKeepsALogHostWhoseRecordsFitNowhereElse) {
+  StartBusyCluster();
+  const NodeId overflow = plan_.shed_reserve.front();
+  const auto set_fill = [&](double fill) {
+    for (auto& [id, node] : cluster_.nodes) node.disks.front().log_fill_fraction = fill;
+  };
+  set_fill(0.7);
+  RunFor(kStep);
+  AddStream(overflow, GetHome(1, 0).node);
+  set_fill(0.4);
+  cluster_.cap = {.max_machine_count = 9};
+  RunFor(1min);
+  EXPECT_FALSE(plan_.nodes.at(overflow).disks.front().should_drain_log);
+}
+
 TEST_F(PowerCapTest, LongCapKeepsOneServerExchangeableForArchiveReads) {
   config_.policy.shed_reserve_percent = 0;
   StartBusyCluster();

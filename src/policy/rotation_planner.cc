@@ -39,7 +39,8 @@ std::vector<NodeModel*> ListLoggers(ClusterModel& model, bool needs_serving_logg
   const bool are_logs_filling = model.cap_state.are_logs_filling;
   std::vector<NodeModel*> loggers;
   for (NodeModel& node : model.nodes) {
-    const bool is_preferred = node.is_serving_volumes() || !needs_serving_loggers;
+    const bool is_preferred =
+        node.is_serving_volumes() || !needs_serving_loggers || model.MustKeepLogs(node);
     const bool is_logger = are_logs_filling
                                ? !node.is_rotation_slot && (is_preferred || node.has_streams)
                                : is_preferred;
@@ -63,6 +64,9 @@ void PlanRotationSlots(ClusterModel& model) {
   state.are_logs_filling = !model.cap->is_soft && NeedsReclaimTurns(model);
   state.needs_slot = !model.cap->is_soft &&
                      (state.needs_slot || state.are_logs_filling || ExpectsReadsOfOffNodes(model));
+  state.keeps_log_hosts =
+      model.SumLogUse(&NodeModel::is_running).total_fill >
+      kMaxFillWithoutSlot * model.SumLogUse(&NodeModel::is_serving_volumes).log_count;
   const size_t serving_count = std::ranges::count_if(model.nodes, &NodeModel::is_serving_volumes);
   const bool needs_serving_loggers =
       model.kind == PolicyKind::kAdaptive && serving_count >= kMinLoggerCount;
