@@ -1,3 +1,4 @@
+import os
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -6,6 +7,12 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.ports import reserve_ports  # noqa: E402
+
+
+def pytest_configure():
+    # These could direct a test's command at one of the user's clusters.
+    for name in ("DIR", "ENDPOINT", "TOKEN", "TOKEN_FILE", "CA_FILE"):
+        os.environ.pop(f"SPINDOWN_{name}", None)
 
 
 @contextmanager
