@@ -72,3 +72,19 @@ changed deletion marker, is not detected.
 
 The first version ended the log at any bad record. etcd repairs only a torn one, so after one flipped bit
 the member was admitted, exited, and left the other two waiting for it. Both now use the same criterion.
+
+## Stale reads of etcd
+
+Debian's etcd 3.4.23 predates the fix for stale linearizable reads after a pause (etcd-io/etcd#20418). It was
+not reproduced here. The client's revision check covers each read that follows a commit of the same process, or
+a read of a newer revision: the fences at boot, a recovery, and the power-off protocol. Three reads had neither:
+
+| Read | Effect of a stale result |
+| --- | --- |
+| The epoch, in the read barrier's fallback | A deposed manager serves old data |
+| A missing epoch, in garbage collection | A node frees the data of a new volume |
+| A missing epoch, anywhere on a node | The journal records a deletion, and a later restore omits the volume |
+
+The first two now confirm the revision with a transaction that deletes a key that never exists. It goes through
+the Raft log, but creates no revision. Only such a read records a deletion in the journal. Confirming every
+read was rejected, because each would cost a sync on two members.

@@ -159,7 +159,7 @@ void StateCommitter::ResendTruncation(StreamId stream_id) {
 
 Task<bool> StateCommitter::ConfirmEpoch() {
   const Result<KeyValue> entry =
-      co_await volume_.host.metadata.Get(MakeKey<EpochRecord>(volume_.id()));
+      co_await volume_.host.metadata.GetConfirmed(MakeKey<EpochRecord>(volume_.id()));
   if (entry && entry->revision != epoch_revision_) co_await StopManager("the epoch has ended");
   co_return entry.has_value();
 }

@@ -44,8 +44,11 @@ class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
 
-  // A missing key yields revision 0.
+  // A missing key yields revision 0. The result is never older than an earlier result of this
+  // client, but after a pause of an etcd member it can lack the latest commits of other clients.
   virtual Task<Result<KeyValue>> Get(std::string key) = 0;
+  // Like Get, but includes every commit that completed before the call. It can cost a Commit.
+  virtual Task<Result<KeyValue>> GetConfirmed(std::string key) { return Get(std::move(key)); }
   // Returns a snapshot of the keys that start with `prefix`, in key order.
   virtual Task<Result<std::vector<KeyValue>>> List(std::string prefix) = 0;
   // Returns the revision of the modified keys, or kConflict if a comparison failed.

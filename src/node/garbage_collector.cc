@@ -75,9 +75,9 @@ Task<Result<>> GarbageCollector::CollectVolume(const CollectedStorage& storage, 
 
   // A new volume has no state until its first manager has started. Its EpochRecord exists before
   // any node learns its ID, and IDs are never reused.
-  const auto epoch = co_await GetRecord<EpochRecord>(metadata_, volume);
-  if (epoch) co_return {};
-  if (!HasError(epoch, ErrorCode::kNotFound)) co_return ForwardError(epoch);
+  const Result<KeyValue> epoch = co_await metadata_.GetConfirmed(MakeKey<EpochRecord>(volume));
+  if (!epoch) co_return ForwardError(epoch);
+  if (epoch->revision != 0) co_return {};
   runtime_.probes.RecordHit("node.deleted_volume_collected");
   DropDeletedVolume(storage, volume);
   co_return {};

@@ -100,6 +100,16 @@ TYPED_TEST(MetadataConformanceTest, EmptyValueDiffersFromMissingKey) {
   EXPECT_THAT(this->GetEntry("key"), FieldsAre("key", "", 0));
 }
 
+TYPED_TEST(MetadataConformanceTest, ConfirmedReadCreatesNoRevision) {
+  const auto get_confirmed = [&] {
+    return this->backend.RunTask(this->backend.store->GetConfirmed("key")).value();
+  };
+  EXPECT_THAT(get_confirmed(), FieldsAre("key", "", 0));
+  const Revision revision = this->CommitTransaction({.puts = {{"key", "1"}}}).value();
+  EXPECT_THAT(get_confirmed(), FieldsAre("key", "1", revision));
+  EXPECT_EQ(this->CommitTransaction({.puts = {{"key", "2"}}}).value(), revision + 1);
+}
+
 TYPED_TEST(MetadataConformanceTest, FailedComparisonChangesNothing) {
   const Transaction creation{.comparisons = {{"a", 0}}, .puts = {{"a", "1"}}};
   const Revision revision = this->CommitTransaction(creation).value();

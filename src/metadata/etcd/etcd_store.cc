@@ -28,6 +28,7 @@ constexpr int kPageTimeoutFactor = 6;
 // Each needs its own connection, whose TLS handshake costs etcd far more than a request.
 constexpr uint64_t kMaxConcurrentOperations = 8;
 constexpr size_t kMaxQuotedBodySize = 200;
+constexpr const char* kNeverWrittenKey = "never-written";
 
 class EtcdStore final : public MetadataStore {
  public:
@@ -44,6 +45,18 @@ class EtcdStore final : public MetadataStore {
     KeyValue entry = range->entries.empty() ? KeyValue() : std::move(range->entries.front());
     entry.key = std::move(key);
     co_return std::move(entry);
+  }
+
+  // A deletion sends the comparison through the Raft log, and so avoids etcd's ReadIndex protocol,
+  // which can serve a stale read after a pause (etcd-io/etcd#20418).
+  Task<Result<KeyValue>> GetConfirmed(std::string key) override {
+    Result<KeyValue> entry = co_await Get(key);
+    if (!entry) co_return entry;
+    const Result<Revision> confirmed =
+        co_await Commit({.comparisons = {{key, entry->revision}}, .deletes = {kNeverWrittenKey}});
+    if (confirmed) co_return entry;
+    co_return MakeError(ErrorCode::kUnavailable, "cannot confirm revision {} of key {}: {}",
+                        entry->revision, key, confirmed.error().message);
   }
 
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {

@@ -102,6 +102,13 @@ TEST_F(EtcdStoreTest, StaleReadIsRepeatedAtAnotherMember) {
   EXPECT_EQ(targets.size(), responses.size());
 }
 
+TEST_F(EtcdStoreTest, ConfirmedReadRejectsAStaleFirstResponse) {
+  const HttpResponse failed_comparison{.body = R"({"header": {"revision": "5"}})"};
+  responses = {kStale, failed_comparison};
+  EXPECT_TRUE(HasError(loop.Run(store->GetConfirmed("key")), ErrorCode::kUnavailable));
+  EXPECT_THAT(last_body, HasSubstr("request_delete_range"));
+}
+
 TEST_F(EtcdStoreTest, StoreWhoseRevisionHasDecreasedIsNeverUsedAgain) {
   responses = {kSuccess, kStale, kStale, kNoLeader, kSuccess, kSuccess};
   ASSERT_TRUE(loop.Run(store->Get("key")));

@@ -36,14 +36,25 @@ Task<> JournaledStore::WaitUntilJournaled(MetadataSnapshot changes) {
   co_await pending_append_.GetFuture();
 }
 
+Task<> JournaledStore::JournalEntry(const KeyValue& entry) {
+  MetadataSnapshot changes;
+  changes.Merge(entry.key, {*generation_, entry.revision, entry.value});
+  return WaitUntilJournaled(std::move(changes));
+}
+
 Task<Result<KeyValue>> JournaledStore::Get(std::string key) {
   if (const Result<> loaded = co_await LoadGeneration(); !loaded) co_return ForwardError(loaded);
-  Result<KeyValue> entry = co_await store_.Get(key);
-  // A node frees the data of a volume whose EpochRecord is missing.
+  Result<KeyValue> entry = co_await store_.Get(std::move(key));
+  if (entry && entry->revision != 0) co_await JournalEntry(*entry);
+  co_return entry;
+}
+
+Task<Result<KeyValue>> JournaledStore::GetConfirmed(std::string key) {
+  if (const Result<> loaded = co_await LoadGeneration(); !loaded) co_return ForwardError(loaded);
+  Result<KeyValue> entry = co_await store_.GetConfirmed(key);
+  // A node frees the data of a volume whose EpochRecord is missing, and a restore omits the volume.
   if (entry && (entry->revision != 0 || key.starts_with(EpochRecord::kKeyPrefix))) {
-    MetadataSnapshot changes;
-    changes.Merge(key, {*generation_, entry->revision, entry->value});
-    co_await WaitUntilJournaled(std::move(changes));
+    co_await JournalEntry(*entry);
   }
   co_return entry;
 }

@@ -21,11 +21,13 @@ class JournaledStore final : public MetadataStore {
   Task<Result<>> Run();
 
   Task<Result<KeyValue>> Get(std::string key) override;
+  Task<Result<KeyValue>> GetConfirmed(std::string key) override;
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
  private:
   Task<Result<>> LoadGeneration();
+  Task<> JournalEntry(const KeyValue& entry);
   Task<> WaitUntilJournaled(MetadataSnapshot changes);
 
   MetadataStore& store_;

@@ -74,7 +74,8 @@ TEST_F(MetadataJournalTest, StoreJournalsReadsCommitsAndDeletedVolumesBeforeRetu
   scope.Spawn(RunStore(store, outcome));
   ASSERT_TRUE(world.RunToCompletion(store.Get("read")));
   ASSERT_TRUE(world.RunToCompletion(store.Get("absent")));
-  ASSERT_TRUE(world.RunToCompletion(store.Get(MakeKey<EpochRecord>(7))));
+  ASSERT_TRUE(world.RunToCompletion(store.GetConfirmed(MakeKey<EpochRecord>(7))));
+  ASSERT_TRUE(world.RunToCompletion(store.Get(MakeKey<EpochRecord>(8))));  // May be stale.
   ASSERT_FALSE(world.RunToCompletion(
       store.Commit({.comparisons = {{"read", 0}}, .puts = {{"rejected", "own"}}})));
   ASSERT_TRUE(world.RunToCompletion(store.Commit({.puts = {{"written", "own"}}})));
