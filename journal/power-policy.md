@@ -50,7 +50,9 @@ one or two windows of the first night on four of seeds 11 to 18, all before 05:0
 night. Those volumes have never been read steadily, so only their write rate could predict a job. I did
 not use it, because a volume that has never been read must sleep within 30 minutes.
 
-ORACLE
+`energy_oracle office-week 24 SEED` (in `benchmarks/`) knows every read, repacks data at no cost, ignores the
+start/stop budget and pays for no I/O. It keeps the classes and the reserve. It needs 55.4, 56.0, 57.0,
+61.0 and 60.2 kWh on seeds 301 to 305; [the manual](../docs/energy.md) has the policy's figures beside these.
 
 ## Second homes
 

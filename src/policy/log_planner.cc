@@ -227,12 +227,14 @@ std::vector<LogPair> BuildPairs(const std::vector<DiskId>& disks) {
   return pairs;
 }
 
-// Under `idle-timeout` a volume logs on its own homes.
+// Under `idle-timeout` a volume logs on its own homes, unless their logs are full.
 std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel& volume) {
   for (const HomeGroup& group : volume.layout.groups) {
     std::vector<DiskId> disks(group.readable_disks.begin(), group.readable_disks.end());
     std::erase_if(disks, [&](DiskId id) {
-      return !IsEligible(model, id) || !model.CanHostLog(model.GetDisk(id));
+      const DiskModel& disk = model.GetDisk(id);
+      return !IsEligible(model, id) || !model.CanHostLog(disk) ||
+             disk.report.log_fill_fraction > GetReplacementFill(model);
     });
     if (disks.size() >= 2) return BuildPairs(disks);
   }

@@ -210,6 +210,19 @@ TEST_F(PowerPolicyTest, NoServerPowersOffWhileTheLogsAreFull) {
   EXPECT_EQ(CountPoweredNodes(), 10);
 }
 
+TEST_F(PowerPolicyTest, IdleTimeoutLeavesAFullHomeLog) {
+  config_.policy.name = "idle-timeout";
+  StartCluster(6, 2);
+  const VolumeId volume = CreateVolume(kGiB);
+  const auto logs_on_home = testing::Contains(testing::Contains(GetHome(volume, 0)));
+  RunFor(kStep);
+  ASSERT_THAT(plan_.volumes.at(volume).log_pairs, logs_on_home);
+  GetDisk(GetHome(volume, 0)).log_fill_fraction = 0.8;
+  RunFor(kStep);
+  EXPECT_THAT(plan_.volumes.at(volume).log_pairs,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Not(logs_on_home)));
+}
+
 TEST_F(PowerPolicyTest, LogPairsSpanRacks) {
   config_.policy.name = "offload";
   StartCluster(12, 2);
