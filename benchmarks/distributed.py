@@ -2,6 +2,8 @@
 
 import json
 import time
+from collections.abc import Iterable, Iterator
+from itertools import count, islice
 
 from benchmarks.clients import start_block_load
 from benchmarks.hosts import Host, build_parser, run_host
@@ -21,11 +23,18 @@ LOAD_SECONDS = 10
 ROUND_COUNT = 3
 
 
-def measure_throughput(host: Host, address: str, start_time: float) -> None:
-    names = [f"{address}-{index}" for index in range(VOLUMES_PER_HOST)]
-    for name in names:
-        host.call_api("POST", "/v1/volumes", {"name": name, "size_bytes": VOLUME_SIZE})
-        host.grant_volume(name, address)
+def create_volumes(host: Host, address: str, is_remote_only: bool) -> Iterator[str]:
+    """Yield the names of new volumes. is_remote_only skips those managed on this host."""
+    local_nodes = {node["name"] for node in host.fetch_nodes() if node["rack"] == address}
+    for index in count():
+        name = f"{address}-{index}"
+        volume = host.call_api("POST", "/v1/volumes", {"name": name, "size_bytes": VOLUME_SIZE})
+        if not is_remote_only or volume["manager"] not in local_nodes:
+            host.grant_volume(name, address)
+            yield name
+
+
+def measure_throughput(host: Host, names: Iterable[str], start_time: float) -> None:
     with start_block_load([host.get_uri(name) for name in names]) as run_load:
         run_load(Load(1, 1, 16 * KIB, is_sequential=True), 0)
         assert time.time() < start_time, "the preparation ended after --load-at"
@@ -37,10 +46,17 @@ def measure_throughput(host: Host, address: str, start_time: float) -> None:
 
 
 def main() -> None:
-    options = build_parser(__doc__).parse_args()
+    parser = build_parser(__doc__)
+    parser.add_argument(
+        "--remote-only",
+        action="store_true",
+        help="use only volumes managed on other hosts, so that every request crosses the network",
+    )
+    options = parser.parse_args()
     with run_host(options, SETTINGS) as host:
         host.wait_for_nodes()
-        measure_throughput(host, options.address, options.load_at)
+        names = create_volumes(host, options.address, options.remote_only)
+        measure_throughput(host, islice(names, VOLUMES_PER_HOST), options.load_at)
         time.sleep(2 * LOAD_SECONDS)  # The other hosts verify their volumes through this one.
 
 
