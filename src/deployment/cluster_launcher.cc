@@ -158,8 +158,9 @@ Result<> ClusterLauncher::StartProcesses(const std::vector<ClusterProcess>& proc
   for (const ClusterProcess& process : processes) {
     const ProcessSpecification& specification = process.specification;
     const auto running = process.Find();
-    if (running && !running->WaitForExit(creation_time_ + kKilledProcessExitTime - GetTime()))
+    if (running && !running->WaitForExit(creation_time_ + kKilledProcessExitTime - GetTime())) {
       continue;
+    }
     // Otherwise the process of another cluster could answer the readiness checks.
     SPINDOWN_RETURN_IF_ERROR(WaitForFreeAddress(process));
     SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(specification.log_path.parent_path()));
