@@ -61,8 +61,9 @@ The first version of the deferral also waited for drains that the cap did not ne
 ## A cap without a free slot
 
 A shed of exactly the reserve leaves only servers that are being read. Archive reads then timed out, and the
-cap lasted only as long as the logs. A spare reserve server avoids both, but costs 24 W of disk power all
-day. The chosen design takes the slot of a busy server as a last resort.
+cap lasted only as long as the logs. A reserve of 40% leaves a slot, but took 6.79 kWh of disk energy
+instead of 6.18 in the first 12.7 hours of `solar-day`.
+The chosen design takes the slot of a busy server as a last resort.
 
 The test load was two generated 8-hour traces (30 and 60 requests/s) and `office-week` at 1% and 3% load, on
 4 to 24 servers, with sheds at random times. The rows are cumulative.
