@@ -70,6 +70,16 @@ on single hosts, which lost up to 1.4 cores to other tenants or had runnable tas
 
 With all three settings on, seeds 1 to 3,000 of the fault simulation pass.
 
+At twice the load, p99 was 25.8 ms. The six worst hosts had 11% to 24% of slow reads. That run began 16 s
+late with a backlog, and its steps lasted one minute, so the limit between 95,000 and 122,000 is not known.
+
+## Scaling from 4 to 16 machines
+
+Reads first scaled at 82% of linear. After the transport was tuned, every size was faster, but 4 machines
+gained most (70,000 to 117,000 reads/s, against 228,000 to 314,000), and the ratio fell to 67%. A quarter of
+the small cluster's volumes bypass the tunnel. `--remote-only` was added after that result, to test this
+explanation, and gave 85%. Both series are in the docs.
+
 ## Not fixed
 
 - Volumes that start together reach `manager.lazy_reclaim_age_seconds` together. In the second run, 16% of
