@@ -16,4 +16,8 @@ it was not adopted, because the end-to-end tests need a binary that keeps up wit
 CLI11 is included by one file only.
 
 From a fresh clone, `make lint` then took 25 CPU minutes and `make test` 43, again on a busy host. Pinned
-to two cores, the end-to-end tests took 7 minutes 46 seconds. The whole script was not timed on two cores.
+to two cores, the end-to-end tests took 7 minutes 46 seconds.
+
+Later, with 181 end-to-end tests, on a clean Debian 12 pinned to two cores that other jobs shared, all steps took 66 minutes:
+9 for the packages, the build and the demo, 21 for `make test`, 16 for `make lint` and 20 for
+`make test-sanitize`. No test failed because of the core count.

@@ -1,9 +1,9 @@
 # Agreement between `replay` and `simulate`
 
 The simulator's figures count only if ten minutes of load on real processes give the same disk energy
-within 5% and read p99 within 25%. docs/workloads.md has the five runs on dedicated machines that
-completed; all meet both. Energy agreed within 2.6% in every ten-minute run. These were the gaps in
-latency.
+within 5% and read p99 within 25%. docs/workloads.md has the current runs. Five earlier
+ones on dedicated machines met both too, with a read p99 gap of up to 22.7%. Energy agreed within 2.6% in
+every ten-minute run. These were the gaps in latency.
 
 | Observation | Cause | Action |
 | --- | --- | --- |
@@ -29,5 +29,15 @@ sector. An experiment that made a request ready 1 µs after its arrival closed m
 | `adaptive` | 14.0 | 21.1 | 22.6 and 28.7 |
 | `offload` at night | 6.7 | 12.3 | 13.1 |
 
-It raised disk energy by 0.2% to 0.7%, and changed read p99 by under 0.1 ms. The table in
-docs/workloads.md was measured without it.
+It raised disk energy by 0.2% to 0.7%, and changed read p99 by under 0.1 ms.
+
+## Servers that power off and on
+
+`office-week` does not show this in under an hour. On 6 servers, 48 simulated minutes from 07:00 or 09:00
+powered one server off and none on: without a learned schedule, only an overload boots a server, and
+spreading removes the overload first. The load cycle therefore gives every first home the same load, which
+leaves spreading no target.
+
+Its first run, at 348a597, agreed within 0.6% in disk energy and 6.5% in read p99 (22.2 ms real, 20.8 ms
+simulated). It also showed the planner powering off a reserve server in the second in which it booted two
+others, and booting it again 7 s later. The run in docs/workloads.md follows that fix.
