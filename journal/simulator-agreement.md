@@ -35,7 +35,8 @@ It raised disk energy by 0.2% to 0.7%, and changed read p99 by under 0.1 ms.
 
 `office-week` does not show this in under an hour. On 6 servers, 48 simulated minutes from 07:00 or 09:00
 powered one server off and none on: without a learned schedule, only an overload boots a server, and
-spreading removes the overload first. The load cycle therefore gives every first home the same load, which
+spreading (over 40 moves in each run) probably removes the overload first.
+The load cycle therefore gives every first home the same load, which
 leaves spreading no target.
 
 Its first run, at 348a597, agreed within 0.6% in disk energy and 6.5% in read p99 (22.2 ms real, 20.8 ms
