@@ -24,6 +24,8 @@ that one host lacks, empties caches at every election, and fails under a cap of 
 
 - The silence was counted from the read that saw the last renewal. After etcd's election that read is a
   second late. It now counts from the read before.
+- That made a standby depose a healthy leader after its own partition, in 3 of 5 partitions. A gap of
+  over 2 s between reads now restarts the count.
 - With three controllers, the second standby counted the old leader's silence against the new one, and
   deposed it within 0.5 s in 4 of those 10 runs.
 - With 600 nodes on a host at a load average of 60 to 125, two controllers deposed each other 9 times in

@@ -38,8 +38,7 @@ Task<> Election::Campaign() {
     }
     const bool is_renewed =
         std::exchange(observed_revision, renewal->revision) != renewal->revision;
-    // The renewal can be as old as the previous read, which can precede an outage.
-    if (is_renewed) leader_activity_time_ = std::max(leader_activity_time_, previous_read_time);
+    if (is_renewed) RecordRenewal(previous_read_time);
     previous_read_time = read_time;
     if (is_renewed || !expiry_time) expiry_time = clock.GetTime() + GetTakeoverTimeout();
     const bool is_silent = clock.GetTime() - leader_activity_time_ >= GetSilenceTimeout();
@@ -48,6 +47,14 @@ Task<> Election::Campaign() {
                            leader_.record.address == runtime_.network.GetLocalAddress();
     if (is_vacant && co_await ClaimTerm(renewal->revision)) co_return;
   }
+}
+
+// The renewal can be as old as the previous read, which can precede an election within the store.
+// After a longer gap this process was probably cut off itself, so the renewal counts as new.
+void Election::RecordRenewal(TimePoint previous_read_time) {
+  const TimePoint now = runtime_.clock.GetTime();
+  const TimePoint renewal_time = now - previous_read_time < timeout_ ? previous_read_time : now;
+  leader_activity_time_ = std::max(leader_activity_time_, renewal_time);
 }
 
 Task<> Election::ProbeLeader() {

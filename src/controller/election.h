@@ -34,6 +34,7 @@ class Election {
   Duration GetSilenceTimeout() const { return GetTakeoverTimeout() / 2; }
   Duration GetRenewalInterval() const { return timeout_ / 4; }
   Duration GetPollInterval() const { return timeout_ / 8; }
+  void RecordRenewal(TimePoint previous_read_time);
   Task<> ProbeLeader();
   Task<bool> ReadLeader();
   void SetLeader(Stored<LeaderRecord> leader);

@@ -49,6 +49,17 @@ TEST_F(ElectionTest, LeadersThatStallAfterTheirElectionStopDeposingEachOther) {
   EXPECT_EQ(GetLeader().context().term, 3);
 }
 
+TEST_F(ElectionTest, StandbyThatReturnsFromAPartitionDoesNotDeposeTheLeader) {
+  const size_t standby_index = controllers[0].get() == &GetLeaderProcess() ? 1 : 0;
+  const std::string address = controllers[standby_index]->process.network().GetLocalAddress();
+  world.fabric().Isolate(address);
+  world.RunFor(8s);
+  world.fabric().Reconnect(address);
+  world.fabric().Partition(address, GetLeaderProcess().process.network().GetLocalAddress());
+  world.RunFor(1min);
+  EXPECT_EQ(GetLeader().context().term, 1);
+}
+
 TEST_F(ElectionTest, LeaderKeepsItsTermThroughMetadataOutage) {
   metadata.SetFaults({.is_unavailable = true});
   world.RunFor(1min);
