@@ -1,83 +1,140 @@
 # Independent promise check
 
-The project's tests share their authors' assumptions. This check used only the command line and NBD,
-with a client and a history checker written for it by a model that wrote none of the product. Its
-scripts are not in the repository.
+The project's tests share their authors' assumptions. This check uses only the command line, signals,
+the cluster's files and NBD. Its clients and history checker were written by models that wrote none of
+the product, and are not in the repository.
 
 ## Promises
 
 | Promise | Check |
 | --- | --- |
-| P1: an acknowledged write is durable on two machines | Power cuts of one, several and all nodes. Kill the manager and both loggers, erase one logger, and read. |
+| P1: an acknowledged write is durable on two machines | Power cuts of one, several and all nodes, also during reclaim, and then one node is erased |
+| Syncs are real | The cluster runs on its own ext4 image, which is shut down without a flush under load |
 | P2: each sector is a linearizable register | The history checker |
 | P3: no needed copy is powered off | After a shed under load, move the directories of the nodes that are off, and read all written regions |
-| P4: writes may be refused, never dropped | Write to 8 MiB logs under a cap of two machines until `ENOSPC`, and read back |
+| P4: writes may be refused, never dropped | Write to 8 MiB logs under a cap until `ENOSPC`, and read back. Cut all power twice with full 4 MiB logs. |
 | Crashes, pauses and power cuts cost only time | No NBD error; I/O resumes after each fault |
-| So does loss, corruption or rollback of one machine | Empty, roll back, truncate, zero and bit-flip one node's files |
-| Another machine may follow once `status` shows all copies | Lose each home in turn while the volume is active, reduced or sleeping |
-| A read fails if every copy is destroyed | Erase both homes; erase both logs |
-| A paused gateway or manager neither replays a write nor serves old data | Pause it with a request queued, write through the other gateway, resume |
-| A hard cap holds through failures | Count node processes every 50 ms while homes are killed |
-| New and grown volumes read as zeros | Resize, delete and create under load |
-| Commands, exit codes and JSON fields match the contract | 58 commands; the cycle of sleep, write, manager kill, read miss and wake; sheds; `simulate`; `replay` |
+| So does any damage to one machine | Erase, truncate, zero, bit-flip and roll back a node's files: whole, or blocks of its data, checksum tree or tables, also while it runs. Likewise an etcd member's log, snapshots and database. |
+| Another machine may follow once `status` shows all copies | 48 losses in a row, each at the first such status; a rollback during a planned power-off; a loss during a drain |
+| A read fails if every copy is destroyed | Erase both homes; erase or roll back both logs, then `volume accept-loss` |
+| A paused gateway or manager neither replays a write nor serves old data | Resume it with a queued request after a newer write: also with only an outdated etcd member awake, and for volume 301 after all other nodes have restarted |
+| A closed connection's writes do not follow a reconnection | Close with 40 writes in flight, reconnect and overwrite |
+| I/O continues without etcd and controllers | 40 s outages under load |
+| `metadata restore` loses no write | Nine losses of all of etcd under load, with old backups |
+| A hard cap holds through failures | Sample node processes or watts while nodes are killed |
+| New, grown and trimmed ranges read as zeros | Volumes from 512 B to 5 TiB, across restarts |
+| Commands, exit codes and JSON fields match the contract | 57 commands; the cycle of sleep, write, manager kill, read miss, wake, shed and emergency with the defaults and nine other option sets, up to 100 nodes; `fio --verify`; `replay`; `simulate` with random traces, volumes, events and logs down to 1 MiB |
+
+Not covered: partitions, clock jumps, separate machines, and a volatile cache in the host's drive. The
+image keeps a direct write that was never flushed.
 
 ## Method
 
-Each cluster had 4 to 10 nodes, two gateways and three volumes (standard, three replicas, archive) at
-time scale 10 or 20. Four libnbd connections to each volume sent overlapping reads, writes, trims and
-write-zeroes. Each written sector names its volume, its index and a unique write ID. The checker
-tests linearizability per sector. Zeros are not unique, so reads of zeros get only a necessary
-condition. It first rejects five deliberately wrong histories.
+A random run has 2 to 10 nodes, two gateways and three volumes (standard, three replicas, archive). A
+batch of such runs covers all four policies, `sas-10k` and `passthrough`, and logs down to 8 MiB. Four
+libnbd connections to each volume send overlapping reads, writes, trims and write-zeroes. Each written
+sector names its volume, its index and a unique write ID, and the checker tests linearizability per
+sector. Zeros are not unique, so reads of zeros get only a necessary condition. In some clusters another
+client pipelines sequential writes of up to 2 MiB. Seeded steps draw from 21 kinds of faults and commands.
 
-Seeded steps were: kill, pause or power-cut managers, loggers and homes; kill or pause gateways,
-controllers, etcd and the BMC; kill or restart the cluster; empty or roll back a node; faults during
-sleep and under caps; emergencies; add, drain and remove nodes; resize and delete volumes; bit flips.
-The runs with five clusters cover all four policies, and logs down to 8 MiB.
+### Can the check fail?
 
-Not covered: partitions, clock jumps, separate machines and more than 20 nodes.
+| Mutation of the product | Result |
+| --- | --- |
+| Acknowledge before the log write | Caught: `EIO` after a power cut |
+| No `fdatasync` | Caught: no volume serves after the first shutdown of the image |
+| Trust a rolled-back home | **Missed in two random runs**, caught by a directed check |
+
+Reclaim is lazy, so the few seconds between a snapshot and its rollback rarely changed a home. The step
+now forces a reclaim in between, and reports 16,159 violations for that mutation. The random rollbacks
+up to `5f69dc3` therefore tested mainly logs.
 
 ## Results
 
-| Commit | TLS | Clusters | Steps | Reads | Acknowledged writes | NBD errors | Closed connections | Violations |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| A working copy near `736252f` | No | 3 | 61 | 103,651 | 70,730 | 0 | 103 | 0 |
-| `736252f` | Yes | 5 | 153 | 246,400 | 180,304 | 0 | 324 | 0 |
-| `df45ab6` | No | 5 | 109 | 225,804 | 181,747 | 0 | 276 | 0 |
-| `218d9d3` | Yes | 5 | 131 | 219,437 | 166,633 | 0 | 267 | 0 |
-| `147f543`, caps only | No | 2 | 13 | 21,697 | 10,424 | 0 | 0 | 0 |
-| `88fd316`, after the fixes | Yes | 5 | 149 | 261,649 | 198,650 | 0 | 259 | 0 |
+| Commit | Run | TLS | Steps | Reads | Acknowledged writes | NBD errors | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Up to `88fd316` | 25 clusters, before the checksum tree | Some | 616 | 1,078,638 | 808,488 | 0 | 0 |
+| `5f69dc3` | 6 clusters | No | 220 | 401,995 | 286,544 | 0 | 0 |
+| `814f0ac` | 6 clusters | No | 267 | 506,408 | 341,116 | 0 | 0 |
+| `c56f9d6` | 7 clusters | Yes | 324 | 625,344 | 411,161 | 0 | 0 |
+| `c56f9d6` | 5 clusters, sanitizer build | Yes | 175 | 311,750 | 203,346 | 0 | 0 |
+| `1581eb1` | Shutdowns of the image | No | 50 | 71,609 | 52,156 | 0 | 0 |
+| `cdb9b41` | 3 clusters, mainly sector damage | No | 117 | 350,746 | 210,666 | 0 | 0 |
+| `2483a5c` | 7 clusters | Yes | 376 | 744,824 | 498,245 | 0 | 0 |
+| `2483a5c` | Shutdowns of the image | Yes | 30 | 27,883 | 18,741 | 0 | 0 |
 
-Gateway kills, takeovers and cluster restarts close connections. The slowest request of the last run
-took 13.4 s.
+Gateway kills, takeovers and cluster restarts close connections, which is not counted as an error. One
+cluster at `c56f9d6` ended early with finding 26.
 
-The directed checks also passed at `88fd316` with TLS. At default settings three sheds took 7.2 to
-7.4 s, one of them just after a restart. These ran only on earlier commits: the 58 commands,
-truncated and zeroed files, `fio --verify`, `qemu-io`, `simulate` and `replay`.
+The directed checks ran again with TLS at the last commit of the table; `fio` ran without. These ran only
+on earlier commits: 100 nodes, `replay`, a full host file system, and etcd damage after a snapshot.
+
+In 800 random `simulate` inputs, over several commits, no read was stale, no write lost and no power-off
+unsafe. At `2483a5c`, 16 of 200 had refused writes, failed reads or waits of 43 s and more. Each of these
+had logs of at most 64 MiB, and a cap or a failure.
 
 ## Findings
 
-The random faults found no wrong data. Both data findings (6 and 10) came from directed checks of
-single sentences in `docs/guarantees.md`.
+The random faults found no wrong data. Findings 6, 10, 25 and 27, the serious ones, came from directed
+checks of single sentences in the docs.
 
 | | Finding | State |
 | --- | --- | --- |
-| 1 | A sleeping volume logged on other disks of its home nodes while eight nodes were empty. | Fixed for 6 to 10 nodes. With 4 or 5, a home node can still hold a log, which affects no promise: the pair still spans two machines. |
+| 1 | A sleeping volume logged on its home nodes while eight nodes were empty. | Regressed at the default options, and fixed again. With 4 nodes, a home node still holds a log. |
 | 2 | Logs stayed live for 20 s after `volume wake`. | Fixed |
-| 3 | `volume sleep` did not reclaim first, and `loggers` listed empty spare logs beside the used ones. | Fixed |
+| 3 | `volume sleep` did not reclaim first, and `loggers` listed empty spare logs. | Fixed |
 | 4 | `cluster up` after an emergency waited 120 s, and exited with 0 while no node ran. | Fixed |
-| 5 | In a simulated shed with 64 MiB logs, the exchange for reclaim began too late: 10,247 writes were refused. | None is refused now. Write p99 in that shed is still 394 s, which P4 allows. |
-| 6 | **Wrong data.** With the manager killed and both logs erased, a read returned the previous version. | Fixed: `EIO`. For a rollback of both logs, see [lost-writes.md](lost-writes.md). |
-| 7 | The emergency deadline was divided by the time scale, so the command exited with 1. | Fixed |
-| 8 | If every powered node fails under a cap, nodes that were off boot and fill it. `node restart` of the failed ones exits with 1, although the docs say that the cap makes room. | Passes 5 of 5 at a cap of three machines. **Open** at a cap of two, where I/O waited until `power restore`. |
-| 9 | The last good home of a recovering volume was powered off just after it rejoined. | A 10 s hold was added. The exact case was not repeated. |
-| 10 | **Data loss.** An empty or rolled-back home counted as a copy while its disk was in standby. `status` showed two copies, so the loss of the other home destroyed the data. | Fixed for unplanned boots. Disk generations later fixed it for planned power-offs. |
+| 5 | In a simulated shed with 64 MiB logs, the exchange for reclaim began too late: 10,247 writes were refused. | Fixed for that case. Writes are still refused if the logs fill faster than servers boot. |
+| 6 | **Wrong data.** With the manager killed and both logs erased, a read returned the previous version. | Fixed: `EIO`. See 19. |
+| 7 | The emergency deadline was divided by the time scale. | Fixed |
+| 8 | After every powered node failed under a cap, `node restart` exited with 1. | Fixed: 6 of 6 at a cap of two. That cap still has no room to restart a third node. |
+| 9 | The last good home of a recovering volume was powered off just after it rejoined. | Fixed by the cap planner's author, with a unit test. This check did not repeat the case. |
+| 10 | **Data loss.** An empty or rolled-back home counted as a copy while its disk was in standby. | Fixed, also for a rollback during a planned power-off, from the next boot on. |
 | 11 | A failed node kept its last `live_log_bytes`. | Fixed |
 | 12 | `volume wake` could return before the reclaim. | Fixed |
-| 13 | A regression made 45 of 45 emergencies at time scale 10 end themselves and boot servers. | Fixed: 15 of 15 hold |
-| 14 | A shed from four machines to two, with 8 MiB logs and a repair just started, exited with 1 after 21 s: a node still held log streams. | **Open**; seen once |
+| 13 | Emergencies at time scale 10 ended themselves. | Fixed |
+| 14 | A shed from four machines to two, with 8 MiB logs and a repair running, exited with 1. | Passes 8 of 8. Two simulated sheds from four to two took 31 s and 45 s. |
+| 15 | A write just after `volume sleep` spun the homes up again: 11 of 12 at time scale 100. | Fixed: 0 of 12 |
+| 16 | Under a cap, a drain waited for log space that only the next server to boot could free, for 68 minutes. | Fixed; its author reran the reproduction. |
+| 17 | Servers were powered off and booted again while all logs were full. | Fixed by its author; not repeated. |
+| 18 | `status` counts a home with an undiscovered corrupt sector, so the loss of the other home gives `EIO`. | **Limit**, now documented |
+| 19 | **Stale read, outside the fault model.** Both logs are rolled back and the manager is killed right after a write. With 2 s in between at time scale 20, the read fails with `EIO`. | **Limit**, now documented |
+| 20 | Without a cap, small logs fill while a failed disk is repaired. Write p99 was 329 s with 64 MiB, and writes were refused with 4 MiB. | **Open**; P4 allows it |
+| 21 | The reconnection probe closes a live parallel connection that reads no reply for 10 s, and delays a write by 42 to 52 ms. | **Limit**, now documented |
+| 22 | Restoring a lost log's files did not end the `EIO`, as the docs claimed. | Docs fixed: `volume accept-loss` then keeps its records. |
+| 23 | A volume with lost records looked deleted to new connections, and `cluster up` waited 120 s. | Fixed, with a test by its author |
+| 24 | `metadata restore` did not say that a node removed after the backup needs `--removed-node`. | Fixed |
+| 25 | **Outage.** One flipped bit in one etcd member's log kept the whole cluster down after a restart. | Fixed |
+| 26 | `cluster up` directly after a `SIGKILL` found a port still in use. | Seen once, and not since its fix |
+| 27 | **Outage.** Like 25, with a database that was missing, empty or older than the member's snapshot. | Fixed: 10 of 10 kinds of damage heal |
 
-## Review of a changed test
+25 and 27 were side effects of the check for a rolled-back etcd member: after a restart of all three,
+each waits for the other two, so one that cannot start stops them all. Other corruption that makes etcd
+exit would do the same, until an operator deletes that member's directory. This wait is a second operator
+case, where the starting design allows one. The docs state it.
 
-`dc04f0f` changed `test_read_fails_if_every_copy_is_destroyed` after finding 6. It keeps the fault and
-the `EIO` assertion. If the homes are also the log pair, the error now comes from the blocked
-recovery, and the test does not reach the handling of lost homes.
+Two observations remain. Under `always-on` a volume is striped over all nodes, so its loggers are also
+home nodes. With `passthrough`, `status` can still say `sleeping` directly after a read miss.
+
+## Review of changed tests
+
+Every change to `tests/faults/`, `tests/mutations/` and `src/fault_simulation/` since `348a597` was
+reviewed. No limit or workload was reduced, and no seed was removed.
+
+| Change | Verdict |
+| --- | --- |
+| `dc04f0f`, earlier: `test_read_fails_if_every_copy_is_destroyed` | Same fault and assertion. If the homes are also the log pair, it does not reach the handling of lost homes. |
+| Sector rollbacks, repeated zeroing, machines erased in turn, three more invariants | Stricter. New fault kinds change every seed's schedule, so an old regression seed no longer replays its bug. |
+| Two probes added to `RARE_PROBES` | Both are new branches; no existing probe was exempted. |
+| `4eacf2c` splits the fault injector | The same fault names and numeric constants |
+| The test of two lost logs restarts nodes and reads through a new connection | Same fault and assertions; it now covers 23. |
+| `7268088` starts the cap check later | Weaker only while the leader does not know the cap or a boot, or earlier spin-ups run. Over seeds 900,001 to 900,400 it started 89 times before and 88 after. |
+| `937c81a`: the journal test also requires that an unconfirmed miss is not journaled | Stricter |
+| `1450916` changes the simulator's reserve gate after a miss | Weaker, see below |
+
+The gate now accepts a sample in which a just-read volume needs a server of the reserve, if the others
+are still 30%. It reports these as `held_by_spare`. It also counts a sample as `held` if a just-read volume
+has no powered home at all, which used to fail. Both fit the design's definition of the reserve. The first
+shows that a valid set of servers exists, not that a shed at that instant would select it. Fractions from
+before and after are not comparable. The tolerance of 99.9% is the project's own: the reference says
+only that the reserve was held.
