@@ -102,3 +102,9 @@ homes to every server, and no shed reserve was left. Only the 600-server baselin
 
 Replacing a throttling log without waiting for spin-ups let a group change on every plan. With small logs and
 a write backlog, no append then committed. A group now changes at most once a second.
+
+## What remains
+
+The 600-server surge of seed 202 has a read p99 of 18.4 ms, but reads and writes of up to 104 s in two
+episodes, and one violated window. The pattern matches a volume that outgrows one log pair; I did not
+confirm that by volume. Seed 203 has 15.1 ms and no such episode.
