@@ -92,3 +92,5 @@ explanation, and gave 85%. Both series are in the docs.
 The first soak summed all processes and showed no clear trend. By role, only etcd grew: its three members
 went from 127 to 151 MiB in 51 minutes. Each keeps up to `--snapshot-count` plus 5,000 Raft entries in memory,
 and at 2.4 entries a second that took 104 minutes to reach. The count is now 1,000 instead of 10,000.
+In the next run, etcd stayed between 164 and 167 MiB from minute 42 to minute 70. Its database file gained two
+pages just after minute 60, when the controller stores the volumes' histories; that cause was not confirmed.
