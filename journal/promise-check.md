@@ -62,15 +62,17 @@ up to `5f69dc3` therefore tested mainly logs.
 | `cdb9b41` | 3 clusters, mainly sector damage | No | 117 | 350,746 | 210,666 | 0 | 0 |
 | `2483a5c` | 7 clusters | Yes | 376 | 744,824 | 498,245 | 0 | 0 |
 | `2483a5c` | Shutdowns of the image | Yes | 30 | 27,883 | 18,741 | 0 | 0 |
+| `1fab0d7` | 7 clusters | Yes | 348 | 670,678 | 446,620 | 0 | 0 |
+| `1fab0d7` | Shutdowns of the image | Yes | 30 | 32,546 | 22,761 | 0 | 0 |
 
 Gateway kills, takeovers and cluster restarts close connections, which is not counted as an error. One
-cluster at `c56f9d6` ended early with finding 26.
+cluster at `c56f9d6` ended early with finding 26. The slowest request of the last two rows took 11.2 s.
 
 The directed checks ran again with TLS at the last commit of the table; `fio` ran without. These ran only
-on earlier commits: 100 nodes, `replay`, a full host file system, and etcd damage after a snapshot.
+on earlier commits: 100 nodes, `replay`, a full host file system, and a restore after a volume's deletion.
 
-In 800 random `simulate` inputs, over several commits, no read was stale, no write lost and no power-off
-unsafe. At `2483a5c`, 16 of 200 had refused writes, failed reads or waits of 43 s and more. Each of these
+In 1,000 random `simulate` inputs, over several commits, no read was stale, no write lost and no power-off
+unsafe. Of the last 400, 21 had refused writes, failed reads or a write p99 above 7 s. Each of these
 had logs of at most 64 MiB, and a cap or a failure.
 
 ## Findings
@@ -95,7 +97,7 @@ checks of single sentences in the docs.
 | 13 | Emergencies at time scale 10 ended themselves. | Fixed |
 | 14 | A shed from four machines to two, with 8 MiB logs and a repair running, exited with 1. | Passes 8 of 8. Two simulated sheds from four to two took 31 s and 45 s. |
 | 15 | A write just after `volume sleep` spun the homes up again: 11 of 12 at time scale 100. | Fixed: 0 of 12 |
-| 16 | Under a cap, a drain waited for log space that only the next server to boot could free, for 68 minutes. | Fixed; its author reran the reproduction. |
+| 16 | Under a cap, a drain waited for log space that only the next server to boot could free, for 68 minutes. | Fixed: 950 refused writes became 0. |
 | 17 | Servers were powered off and booted again while all logs were full. | Fixed by its author; not repeated. |
 | 18 | `status` counts a home with an undiscovered corrupt sector, so the loss of the other home gives `EIO`. | **Limit**, now documented |
 | 19 | **Stale read, outside the fault model.** Both logs are rolled back and the manager is killed right after a write. With 2 s in between at time scale 20, the read fails with `EIO`. | **Limit**, now documented |
@@ -104,7 +106,7 @@ checks of single sentences in the docs.
 | 22 | Restoring a lost log's files did not end the `EIO`, as the docs claimed. | Docs fixed: `volume accept-loss` then keeps its records. |
 | 23 | A volume with lost records looked deleted to new connections, and `cluster up` waited 120 s. | Fixed, with a test by its author |
 | 24 | `metadata restore` did not say that a node removed after the backup needs `--removed-node`. | Fixed |
-| 25 | **Outage.** One flipped bit in one etcd member's log kept the whole cluster down after a restart. | Fixed |
+| 25 | **Outage.** One flipped bit in one etcd member's log kept the whole cluster down after a restart. | Fixed: 3 of 3 members |
 | 26 | `cluster up` directly after a `SIGKILL` found a port still in use. | Seen once, and not since its fix |
 | 27 | **Outage.** Like 25, with a database that was missing, empty or older than the member's snapshot. | Fixed: 10 of 10 kinds of damage heal |
 
