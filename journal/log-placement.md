@@ -59,3 +59,9 @@ Its logs are about 114 MiB, so a busy volume fills a pair in seconds, faster tha
 On seed 104 writes waited up to 30 s, and 5% of reads waited behind them. Giving such a volume the
 pairs of several groups brought write p99 to 42 ms and slow reads to 1.3%. What remains on that seed
 is queueing on one volume that has not been spread yet.
+
+## A full home log under `idle-timeout`
+
+On 6 servers, seed 301 refused 92,584 writes in a day while the mean log fill was 3%. A busy volume logged
+on a saturated home, whose log filled in four hours. It now moves to another home or to a shared group at
+65%. The same run then refused none, and write p99 fell from 217 s to 39 ms.

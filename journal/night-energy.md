@@ -28,6 +28,8 @@ The defaults are 0.5, 1.1 and 2.5. The parts of A were not measured apart, excep
 [consolidation](power-policy.md#what-each-mechanism-gains). It costs 60 to 100 W for the first six to
 eight hours.
 
+A whole week of seed 12 took 86.4 kWh at `348a597` and 80.3 kWh at `1450916`.
+
 Residency must not depend on placement. A volume beside a night reader sleeps at no cost, so the
 budget's real decisions would change with each move. A second evaluation of the budget, as if no two
 volumes shared a disk, decides instead.
