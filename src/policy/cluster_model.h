@@ -257,4 +257,12 @@ struct ClusterModel {
   StallBudget stall_budget;
 };
 
+// Calls visit(disk, share) for the serving disk of each home group.
+template <typename Model, typename Visitor>
+void VisitServingDisks(Model& model, const VolumeModel& volume, Visitor visit) {
+  for (const HomeGroup& group : volume.layout.groups) {
+    if (const auto disk = model.FindServingDisk(group)) visit(model.GetDisk(*disk), group.share);
+  }
+}
+
 }  // namespace spindown

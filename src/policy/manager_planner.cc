@@ -38,9 +38,8 @@ NodeLoads::iterator FindLightestHost(NodeLoads& hosts) {
 // out of the shed reserve.
 std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeModel& volume) {
   std::map<NodeId, double> shares;
-  for (const HomeGroup& group : volume.layout.groups) {
-    if (const auto disk = model.FindServingDisk(group)) shares[disk->node] += group.share;
-  }
+  VisitServingDisks(model, volume,
+                    [&](const DiskModel& disk, double share) { shares[disk.id.node] += share; });
   if (shares.empty()) return std::nullopt;
   const NodeModel& node =
       model.nodes[std::ranges::max_element(shares, {}, &decltype(shares)::value_type::second)

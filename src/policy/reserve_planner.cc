@@ -29,11 +29,9 @@ void MarkRecentlyReadNodes(ClusterModel& model) {
   for (NodeModel& node : model.nodes) node.has_recent_read = false;
   for (const auto& [id, volume] : model.volumes) {
     if (volume.is_awake() || volume.history.idle_time() >= kRecentReadTime) continue;
-    for (const HomeGroup& group : volume.layout.groups) {
-      if (const auto disk = model.FindServingDisk(group)) {
-        model.nodes[disk->node].has_recent_read = true;
-      }
-    }
+    VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
+      model.nodes[disk.id.node].has_recent_read = true;
+    });
   }
 }
 

@@ -115,14 +115,6 @@ std::optional<Decision> Decide(const ClusterModel& model, const VolumeModel& vol
   }
 }
 
-// Calls visit(disk, share) for the serving disk of each home group.
-template <typename Visitor>
-void VisitServingDisks(ClusterModel& model, const VolumeModel& volume, Visitor visit) {
-  for (const HomeGroup& group : volume.layout.groups) {
-    if (const auto disk = model.FindServingDisk(group)) visit(model.GetDisk(*disk), group.share);
-  }
-}
-
 // A standby node whose volumes all sleep replaces a node that is powered only for the shed reserve.
 double GetReserveWattsPerGroup(const ClusterModel& model, const NodeModel& node) {
   if (!node.is_standby_candidate() || model.config.policy.shed_reserve_percent == 0) return 0;
