@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "rpc/volume_messages.h"
 
 namespace spindown {
@@ -124,7 +125,11 @@ class SessionConnection final : public VolumeConnection {
       : state_(boost::make_local_shared<ConnectionState>(session, session->attachment,
                                                          ++session->last_connection_number)),
         session_(*session),
-        size_(size) {}
+        size_(size) {
+    working_set_.AddObject(*state_);
+    working_set_.AddObject(session_);
+    working_set_.AddObject(*state_->attachment);
+  }
   ~SessionConnection() override { DropUnsentWrites(); }
 
   VolumeId volume_id() const override { return session_.channel.volume(); }
@@ -203,6 +208,7 @@ class SessionConnection final : public VolumeConnection {
   }
 
   Future<Result<>> StartWrite(ByteRange range, Payload&& data) {
+    working_set_.Prefetch();
     if (!IsValidRange(range)) return MakeReadyFuture<Result<>>(MakeRangeError(range));
     const Promise<Result<>> promise;
     session_.write_scope.Spawn(RunWrite(state_, range, std::move(data), promise));
@@ -212,6 +218,7 @@ class SessionConnection final : public VolumeConnection {
   boost::local_shared_ptr<ConnectionState> state_;
   VolumeSession& session_;
   uint64_t size_;
+  WorkingSet working_set_;  // Of a write.
 };
 
 }  // namespace

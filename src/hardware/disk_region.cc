@@ -1,6 +1,7 @@
 #include "hardware/disk_region.h"
 
 #include <algorithm>
+#include "base/prefetch.h"
 
 namespace spindown {
 namespace {
@@ -49,6 +50,7 @@ DiskRegion::DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, Regio
 
 template <typename T, typename Start>
 Future<Result<T>> DiskRegion::StartOperation(Start start) {
+  PrefetchObject(mechanism_);
   const Promise<Result<T>> promise;
   if (mechanism_.failure()) {
     promise.SetValue(std::unexpected(*mechanism_.failure()));

@@ -14,17 +14,18 @@ void StreamIndex::AddRecord(const RecordDescriptor& record, SegmentAllocator& se
   TruncateRecords(record.start_index, segments);
   if (record.index < GetEndIndex()) return;
   if (record.index > GetEndIndex()) entries_.resize(record.index - start_index_);
-  entries_.push_back({.version = record.version,
-                      .volume_sector = record.range.offset / kSectorSize,
-                      .sector_count = record.range.length / kSectorSize,
-                      .log_sector = record.data_sector});
-  if (Entry& entry = entries_.back(); entry.GetDataSize() > kLogBlockSize) {
+  Entry entry{.version = record.version,
+              .volume_sector = record.range.offset / kSectorSize,
+              .sector_count = record.range.length / kSectorSize,
+              .log_sector = record.data_sector};
+  if (entry.GetDataSize() > kLogBlockSize) {
     entry.checksum = first_checksum_number_ + checksums_.size();
     checksums_.insert(checksums_.end(), record.data_checksums.begin(), record.data_checksums.end());
   } else if (entry.GetDataSize() > 0) {
     entry.checksum = record.data_checksums.front();
   }
-  live_bytes_ += entries_.back().GetLiveSize();
+  live_bytes_ += entry.GetLiveSize();
+  entries_.push_back(entry);
 
   if (spans_.empty() || spans_.back().sequence != segments.last_sequence()) {
     spans_.push_back({.sequence = segments.last_sequence()});

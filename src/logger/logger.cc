@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/payload_cursor.h"
+#include "base/prefetch.h"
 
 namespace spindown {
 namespace {
@@ -39,6 +40,7 @@ Logger::Logger(LoggerOptions options)
               options_.runtime) {}
 
 void Logger::AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
+  PrefetchObject(*this);
   if (request.records.empty()) {
     tasks_.Spawn(ReportFill(request.header, std::move(reply)));
   } else if (CanServe(request.header)) {
@@ -212,6 +214,7 @@ void Logger::EnqueueAppend(AppendLogRequest&& request, Reply<AppendLogResponse>&
 Result<> Logger::AcceptRecords(AppendLogRequest& request) {
   const StreamKey key{request.header.volume, request.stream};
   LogStream* stream = index_.FindStream(key);
+  if (stream != nullptr) PrefetchObject(*stream);
   const std::optional<uint64_t> next_index = stream == nullptr ? 0 : stream->next_index;
   if (!next_index || request.first_index > *next_index) {
     options_.runtime.probes.RecordHit("logger.append_out_of_order");

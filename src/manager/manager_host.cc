@@ -3,6 +3,8 @@
 #include <map>
 #include <utility>
 
+#include <absl/container/flat_hash_map.h>
+#include "base/prefetch.h"
 #include "manager/volume_manager.h"
 
 namespace spindown {
@@ -48,6 +50,7 @@ class Host final : public ManagerHost {
       started_epoch = directive.epoch;
       assignment.manager = std::make_unique<VolumeManager>(context_, directive, manager_stopped_);
     }
+    RebuildManagerLookup();
   }
 
   std::vector<VolumeReport> BuildReports() override {
@@ -72,28 +75,37 @@ class Host final : public ManagerHost {
                      volume);
   }
 
-  const Assignment* FindRunningAssignment(VolumeId volume) const {
-    const auto entry = assignments_.find(volume);
-    return entry == assignments_.end() || !entry->second.manager ? nullptr : &entry->second;
+  void RebuildManagerLookup() {
+    manager_lookup_.clear();
+    for (const auto& [volume, assignment] : assignments_) {
+      if (assignment.manager) manager_lookup_.emplace(volume, assignment.manager.get());
+    }
+  }
+
+  VolumeManager* FindManager(VolumeId volume) const {
+    const auto entry = manager_lookup_.find(volume);
+    if (entry == manager_lookup_.end()) return nullptr;
+    PrefetchObject(*entry->second);
+    return entry->second;
   }
 
   template <typename Request>
   void RegisterVolumeRequest() {
     context_.server.RegisterCallback<Request>(
         [this](Request&& request, Reply<typename Request::Response> reply) {
-          const Assignment* const assignment = FindRunningAssignment(request.volume);
-          if (assignment == nullptr || assignment->epoch != request.epoch) {
+          VolumeManager* const manager = FindManager(request.volume);
+          if (manager == nullptr || manager->epoch() != request.epoch) {
             reply.Send(MakeNotManagerError(request.volume));
           } else {
-            assignment->manager->HandleRequest(std::move(request), std::move(reply));
+            manager->HandleRequest(std::move(request), std::move(reply));
           }
         });
   }
 
   Result<EmptyResponse> ReleaseLog(const ReleaseLogRequest& request) const {
-    const Assignment* const assignment = FindRunningAssignment(request.volume);
-    if (assignment == nullptr) return MakeNotManagerError(request.volume);
-    assignment->manager->ReleaseLog(request);
+    VolumeManager* const manager = FindManager(request.volume);
+    if (manager == nullptr) return MakeNotManagerError(request.volume);
+    manager->ReleaseLog(request);
     return {};
   }
 
@@ -106,6 +118,7 @@ class Host final : public ManagerHost {
         assignment.final_report = assignment.manager->BuildReport();
         assignment.manager.reset();
       }
+      RebuildManagerLookup();
       context_.request_report();
     }
   }
@@ -114,7 +127,8 @@ class Host final : public ManagerHost {
   ChangeSignal manager_stopped_;
   // A second manager in one epoch would reuse versions, so an epoch is started at most once.
   std::map<VolumeId, Epoch> started_epochs_;
-  std::map<VolumeId, Assignment> assignments_;
+  std::map<VolumeId, Assignment> assignments_;  // Ordered, for deterministic iteration.
+  absl::flat_hash_map<VolumeId, VolumeManager*> manager_lookup_;
   TaskScope tasks_;
 };
 

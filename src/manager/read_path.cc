@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "manager/byte_ranges.h"
 
 namespace spindown::manager {
@@ -30,6 +31,8 @@ void ReadPath::Read(ByteRange range, Reply<ReadVolumeResponse> reply) {
 }
 
 Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
+  volume_.host.cache.Prefetch(volume_.cache_owner, range.offset);
+  PrefetchObject(volume_.FindRun(range.offset));
   const ScopedCount count = IncrementScoped(read_count_);
   const TimePoint arrival_time = volume_.model_clock.GetTime();
   const ReadBarrier::Ticket ticket = barrier_.TakeTicket();

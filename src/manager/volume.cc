@@ -43,20 +43,21 @@ void Volume::AppendRuns(std::span<const RunState> stored_runs) {
     }
     for (const HomeRecord& home : homes) home_disks.insert(home.disk);
     runs.emplace_back(placement.range, backlog).LoadHomes(homes, host.cluster);
-    run_end_offsets_.push_back(placement.range.end());
+    run_lookup_.push_back({placement.range.end(), &runs.back()});
+    first_run_size_ = run_lookup_.front().end_offset;
   }
 }
 
 size_t Volume::FindRunIndex(uint64_t offset) const {
   // Runs usually have equal sizes.
-  const size_t index = offset / run_end_offsets_.front();
-  if (index == 0 || (index < run_end_offsets_.size() && run_end_offsets_[index - 1] <= offset &&
-                     offset < run_end_offsets_[index])) {
+  const size_t index = offset / first_run_size_;
+  if (index == 0 || (index < run_lookup_.size() && run_lookup_[index - 1].end_offset <= offset &&
+                     offset < run_lookup_[index].end_offset)) {
     return index;
   }
-  const auto end_offset = std::ranges::upper_bound(run_end_offsets_, offset);
-  SPINDOWN_CHECK(end_offset != run_end_offsets_.end());
-  return end_offset - run_end_offsets_.begin();
+  const auto entry = std::ranges::upper_bound(run_lookup_, offset, {}, &RunLookupEntry::end_offset);
+  SPINDOWN_CHECK(entry != run_lookup_.end());
+  return entry - run_lookup_.begin();
 }
 
 void Volume::ApplyRecord(const Redirect& entry, TimePoint model_time) {

@@ -41,7 +41,7 @@ struct Volume {
   void AppendRuns(std::span<const RunState> stored_runs);
   // Requires an `offset` within a run.
   size_t FindRunIndex(uint64_t offset) const;
-  Run& FindRun(uint64_t offset) { return runs[FindRunIndex(offset)]; }
+  Run& FindRun(uint64_t offset) { return *run_lookup_[FindRunIndex(offset)].run; }
 
   // Applies a committed record to its run and to the allocation map, in version order.
   void ApplyRecord(const Redirect& entry, TimePoint model_time);
@@ -130,8 +130,14 @@ struct Volume {
   std::string last_wake_reason;
 
  private:
+  struct RunLookupEntry {
+    uint64_t end_offset = 0;
+    Run* run = nullptr;
+  };
+
   ChangeSignal& stopped_;
-  std::vector<uint64_t> run_end_offsets_;
+  std::vector<RunLookupEntry> run_lookup_;
+  uint64_t first_run_size_ = 0;
 };
 
 }  // namespace spindown::manager

@@ -20,6 +20,7 @@ class VolumeManager {
   // Notifies `stopped` when the manager can no longer continue in its epoch.
   VolumeManager(HostContext& host, VolumeDirective directive, ChangeSignal& stopped);
 
+  Epoch epoch() const { return volume_.epoch(); }
   bool IsStopped() const { return volume_.phase == ManagerPhase::kStopped; }
   VolumeReport BuildReport() const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "base/prefetch.h"
 
 namespace spindown::manager {
 namespace {
@@ -80,6 +81,7 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
     reply.Send(ForwardError(valid));
     return;
   }
+  PrefetchObject(volume_.FindRun(request.range.offset));
   const uint64_t status_index = request.write_id - first_write_id_;
   while (statuses_.size() <= status_index) statuses_.push_back(WriteStatus::kUnknown);
   WriteStatus& status = statuses_[status_index];

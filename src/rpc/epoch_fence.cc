@@ -25,8 +25,8 @@ Task<Result<>> EpochFence::Admit(ManagerHeader header) {
                         header.boot_id, boot_id_);
   }
   RaiseEpoch(header.volume, header.epoch);
-  VolumeFence& fence = volumes_[header.volume];
   while (!IsAdmitted(header)) {
+    VolumeFence& fence = volumes_[header.volume];  // Moves when the table grows.
     if (header.epoch < fence.epoch) {
       co_return MakeError(ErrorCode::kFenced, "epoch={} of volume {} is below epoch {}",
                           header.epoch, header.volume, fence.epoch);
@@ -41,7 +41,12 @@ EpochFence::WriteGuard EpochFence::BeginWrite(const ManagerHeader& header) {
   SPINDOWN_CHECK(header.epoch == fence.epoch);
   fence.write_epoch = header.epoch;
   ++fence.write_count;
-  return WriteGuard(&fence);
+  return WriteGuard(this, {header.volume});
+}
+
+void EpochFence::EndWrite(VolumeId volume) {
+  VolumeFence& fence = volumes_[volume];
+  if (--fence.write_count == 0) fence.drained.NotifyAll();
 }
 
 }  // namespace spindown

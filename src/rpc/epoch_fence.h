@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <memory>
@@ -20,14 +20,13 @@ class EpochFence {
     WaitQueue drained;
   };
   struct WriteReleaser {
-    void operator()(VolumeFence* fence) const {
-      if (--fence->write_count == 0) fence->drained.NotifyAll();
-    }
+    VolumeId volume;
+    void operator()(EpochFence* fence) const { fence->EndWrite(volume); }
   };
 
  public:
   // Delays requests of higher epochs until it is destroyed. Must not outlive the EpochFence.
-  using WriteGuard = std::unique_ptr<VolumeFence, WriteReleaser>;
+  using WriteGuard = std::unique_ptr<EpochFence, WriteReleaser>;
 
   explicit EpochFence(BootId boot_id) : boot_id_(boot_id) {}
 
@@ -42,8 +41,10 @@ class EpochFence {
   WriteGuard BeginWrite(const ManagerHeader& header);
 
  private:
+  void EndWrite(VolumeId volume);
+
   BootId boot_id_;
-  absl::node_hash_map<VolumeId, VolumeFence> volumes_;
+  absl::flat_hash_map<VolumeId, VolumeFence> volumes_;
 };
 
 }  // namespace spindown

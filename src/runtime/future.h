@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/pool.h"
+#include "base/prefetch.h"
 #include "runtime/wait_queue.h"
 
 namespace spindown {
@@ -50,6 +51,8 @@ class Promise {
  public:
   Future<T> GetFuture() const { return Future<T>(state_); }
   bool is_set() const { return state_->value.has_value(); }
+  // Hides the memory latency of a later SetValue.
+  void Prefetch() const { PrefetchObject(*state_); }
 
   void SetValue(T value) const {
     if (is_set()) return;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "runtime/clock.h"
 
 namespace spindown {
@@ -33,7 +34,11 @@ class TimerQueue {
   }
 
   // Disarms and returns the earliest timer, without firing it. Requires a nonempty queue.
-  Timer& Pop() { return RemoveAt(0); }
+  Timer& Pop() {
+    Timer& timer = RemoveAt(0);
+    if (!empty()) PrefetchBytes(entries_[0].timer, kCacheLineSize);
+    return timer;
+  }
 
  private:
   struct Entry {

@@ -90,6 +90,7 @@ std::vector<VolumeId> LoadDriver::ListRecentlyReadVolumes(Duration period) const
 void LoadDriver::PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_requests) const {
   if (upcoming_requests.size() < 5) return;
   __builtin_prefetch(&checker_.lower_bounds()[upcoming_requests[4].volume_index]);
+  PrefetchBytes(connections_[upcoming_requests[1].volume_index].get(), 3 * kCacheLineSize);
   const auto prefetch = [&](size_t distance, void (SparseContents::*stage)(uint64_t) const) {
     const WorkloadRequest& request = upcoming_requests[distance];
     (checker_.lower_bounds()[request.volume_index].*stage)(request.range.offset);

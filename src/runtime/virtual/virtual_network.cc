@@ -62,6 +62,7 @@ class RequestPacket final : public DetachedTimer, public Responder {
   }
 
   void SendResponse(Result<MessagePtr>&& response) {
+    promise_.Prefetch();
     needs_response_ = false;
     const uint64_t size = response ? (*response)->GetDataSize() : 0;
     SPINDOWN_CHECK(size <= kMaxMessageSize);
