@@ -7,6 +7,9 @@
 namespace spindown::fault_simulation {
 namespace {
 
+constexpr double kScanProbability = 0.1;
+constexpr uint64_t kScanReadSize = 8 * kKiB;
+constexpr uint64_t kMaxScanLength = 64 * kKiB;
 constexpr double kReconnectProbability = 0.1;  // After each burst.
 constexpr double kWriterMoveProbability = 0.3;
 constexpr double kAllocationQueryProbability = 0.05;
@@ -60,6 +63,7 @@ Task<> ClientWorkload::RunClient(Client client) {
     for (uint64_t count = 1 + random_.DrawBelow(kMaxQueueDepth); count > 0; --count) {
       burst.Spawn(SendRequests(client, 1 + random_.DrawBelow(kMaxBurstLength)));
     }
+    if (random_.DrawBernoulli(kScanProbability)) burst.Spawn(ScanVolume(client));
     co_await burst.Join();
     if (client.session->is_closed && random_.DrawBernoulli(0.5)) continue;
     if (random_.DrawBernoulli(kReconnectProbability)) client.session->Close();
@@ -91,6 +95,13 @@ Task<> ClientWorkload::SendRequests(const Client& client, uint64_t count) {
   for (; count > 0; --count) {
     co_await context_.clock.SleepFor(DrawDuration(random_, 10us, 20ms));
     co_await SendRequest(client, DrawRequest(client, write_fraction));
+  }
+}
+
+Task<> ClientWorkload::ScanVolume(const Client& client) {
+  const uint64_t scan_end = std::min(GetVolume(client).size, kMaxScanLength);
+  for (ByteRange range{0, kScanReadSize}; range.end() <= scan_end; range.offset = range.end()) {
+    co_await SendRequest(client, {.range = range});
   }
 }
 

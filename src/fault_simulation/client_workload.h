@@ -42,6 +42,8 @@ class ClientWorkload {
   }
   Task<> RunClient(Client client);
   Task<> Connect(Client& client);
+  Task<> ScanVolume(const Client& client);
+
   Task<> SendRequests(const Client& client, uint64_t count);
   SessionRequest DrawRequest(const Client& client, double write_fraction);
   // Records the request in the history. Closes the session unless it succeeds.

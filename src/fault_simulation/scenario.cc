@@ -34,7 +34,7 @@ Config DrawConfig(Random& random) {
       .scrub_interval = DrawChoice<Duration>(random, {0s, 5s, 30s}),
       .write_buffer_fraction = DrawChoice(random, {0.0, 0.25}),
       .cache_block_size = DrawChoice(random, {4 * kKiB, 64 * kKiB}),
-      .read_ahead_size = DrawChoice<uint64_t>(random, {0, 8 * kKiB, 64 * kKiB}),
+      .read_ahead_size = DrawChoice<uint64_t>(random, {0, kSectorSize, 8 * kKiB, 64 * kKiB}),
   };
   return config;
 }

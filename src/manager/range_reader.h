@@ -29,6 +29,7 @@ class RangeReader {
   void AddEntries(Run& run, std::span<const Redirect> entries);
   // True if the read needs exactly one source, which is a home that a part of `range` needs too.
   bool NeedsOnlyHomeOf(ByteRange range) const;
+  bool AreSourcesSpinning() const { return FindWorstRank() <= SourceRank::kSpinningLog; }
 
   // Fails with kIoError if a sector has no intact copy. If no copy is reachable, a client read
   // waits until `deadline`, in model time, and then fails with kIoError; any other read fails with

@@ -10,6 +10,12 @@ namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kMaxReadAheadFactor = 8;
+// A sequence of this many maximal read-aheads starts to be prefetched, by 1/kMinPrefetchFactor of
+// its length. With several prefetches queued, a disk loses no rotation between them.
+constexpr uint64_t kMinPrefetchFactor = 4;
+constexpr uint32_t kMaxPrefetchCount = 16;
+// Prefetched blocks must not leave the cache's probationary queue before they are read.
+constexpr uint64_t kMinPrefetchDistancesPerCache = 32;
 // After a slow insertion into the cache, fills pause for this multiple of its duration.
 constexpr int kFillPauseFactor = 16;
 constexpr Duration kMaxFillPause = 1s;
@@ -44,6 +50,7 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
       should_skip_cache
           ? std::nullopt
           : volume_.host.cache.Read(volume_.cache_owner, range, sequential_length > 0);
+  ExtendPrefetch(recent_sequences_.front());
   ReadResult result;
   if (cached) {
     result.data = *std::move(cached);
@@ -79,31 +86,23 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
                                  volume_.id())};
   }
 
-  const auto covering_fill = std::ranges::find_if(
-      fills_, [&](const CacheFill& fill) { return fill.range.Contains(range); });
-  if (covering_fill != fills_.end()) {
-    const bool has_stalled = covering_fill->reader->has_stalled();
-    co_await covering_fill->completed.Wait();
+  // The fills of a sequence usually complete in offset order.
+  const auto last_fill = std::ranges::find_if(
+      fills_, [&](const CacheFill& fill) { return fill.range.Contains({range.end() - 1, 1}); });
+  if (last_fill != fills_.end()) {
+    const bool has_stalled = last_fill->reader->has_stalled();
+    co_await last_fill->completed.Wait();
     if (std::optional<Payload> cached = cache.Read(volume_.cache_owner, range)) {
       co_return {.data = *std::move(cached), .has_stalled = has_stalled};
     }
   }
 
   RangeReader fill_reader(volume_, IoPriority::kClientRead);
-  CacheFill fill{.range = SelectFillRange(range, sequential_length), .reader = &fill_reader};
-  fill_reader.AddRange(fill.range);
+  const ByteRange fill_range = SelectFillRange(range, sequential_length);
+  fill_reader.AddRange(fill_range);
   if (fill_reader.NeedsOnlyHomeOf(range)) {
-    fills_.push_front(fill);
-    const Version start_version = volume_.committed_version;
-    const Result<> read = co_await fill_reader.Read(deadline);
-    fill.unlink();
-    fill.completed.NotifyAll();
-    if (read) {
-      const Payload data = fill_reader.TakeData();
-      if (!volume_.FindRun(range.offset).MayHaveChanged(fill.range, start_version)) {
-        FillCache(fill.range.offset, data);
-      }
-      co_return {data.Slice(range.offset - fill.range.offset, range.length), true,
+    if (const Result<Payload> data = co_await ReadIntoCache(fill_range, fill_reader, deadline)) {
+      co_return {data->Slice(range.offset - fill_range.offset, range.length), true,
                  fill_reader.has_stalled()};
     }
   }
@@ -119,6 +118,52 @@ Task<ReadPath::ReadResult> ReadPath::ReadWithoutCache(ByteRange range, TimePoint
              reader.has_stalled()};
 }
 
+Task<Result<Payload>> ReadPath::ReadIntoCache(ByteRange range, RangeReader& reader,
+                                              TimePoint deadline) {
+  CacheFill fill{.range = range, .reader = &reader};
+  fills_.push_front(fill);
+  const Version start_version = volume_.committed_version;
+  const Result<> read = co_await reader.Read(deadline);
+  fill.unlink();
+  fill.completed.NotifyAll();
+  if (!read) co_return ForwardError(read);
+  Payload data = reader.TakeData();
+  if (!volume_.FindRun(range.offset).MayHaveChanged(range, start_version)) {
+    FillCache(range.offset, data);
+  }
+  co_return data;
+}
+
+void ReadPath::ExtendPrefetch(Sequence& sequence) {
+  const IoTuning& tuning = volume_.host.tuning;
+  const uint64_t size =
+      AlignUp(tuning.read_ahead_size * kMaxReadAheadFactor, tuning.cache_block_size);
+  const uint64_t distance =
+      std::min({sequence.range.length / kMinPrefetchFactor, kMaxPrefetchCount * size,
+                volume_.host.config.node.cache_size / kMinPrefetchDistancesPerCache});
+  if (size == 0 || distance < size) return;
+  const uint64_t run_end = volume_.FindRun(sequence.range.end() - 1).range().end();
+  uint64_t& offset = sequence.prefetch_end;
+  offset = std::max(offset, AlignUp(sequence.range.end(), tuning.cache_block_size));
+  for (; offset + size <= std::min(sequence.range.end() + distance, run_end) &&
+         prefetch_count_ < kMaxPrefetchCount;
+       offset += size) {
+    tasks_.Spawn(Prefetch({offset, size}));
+  }
+}
+
+Task<> ReadPath::Prefetch(ByteRange range) {
+  if (volume_.host.cache.Read(volume_.cache_owner, range, true)) co_return;
+  RangeReader reader(volume_, IoPriority::kClientRead);
+  reader.AddRange(range);
+  if (!reader.NeedsOnlyHomeOf(range) || !reader.AreSourcesSpinning()) co_return;
+  const ScopedCount count = IncrementScoped(prefetch_count_);
+  volume_.RecordProbe("manager.sequence_prefetched");
+  ++volume_.counters.home_read_count;
+  // After a failure, the client's own read retries the range or reports the error.
+  std::ignore = co_await ReadIntoCache(range, reader, volume_.model_clock.GetTime());
+}
+
 void ReadPath::FillCache(uint64_t offset, const Payload& data) {
   HostContext& host = volume_.host;
   const TimePoint start_time = volume_.clock.GetTime();
@@ -132,12 +177,16 @@ void ReadPath::FillCache(uint64_t offset, const Payload& data) {
 }
 
 uint64_t ReadPath::TrackSequence(ByteRange range) {
-  auto* const sequence = std::ranges::find(recent_sequences_.begin(), recent_sequences_.end() - 1,
-                                           range.offset, &ByteRange::end);
-  const uint64_t length = sequence->end() == range.offset ? sequence->length : 0;
-  std::shift_right(recent_sequences_.begin(), sequence + 1, 1);
-  recent_sequences_.front() = MakeRange(range.offset - length, range.end());
-  return length;
+  const auto is_continued = [&](const Sequence& other) {
+    return other.range.end() == range.offset;
+  };
+  auto* const replaced =
+      std::find_if(recent_sequences_.begin(), recent_sequences_.end() - 1, is_continued);
+  const Sequence previous = is_continued(*replaced) ? *replaced : Sequence{{range.offset, 0}};
+  std::shift_right(recent_sequences_.begin(), replaced + 1, 1);
+  recent_sequences_.front() = {MakeRange(previous.range.offset, range.end()),
+                               previous.prefetch_end};
+  return previous.range.length;
 }
 
 ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {

@@ -36,6 +36,45 @@ TEST_F(ReadPathTest, LargePassthroughWriteInvalidatesTheBlocksOfAWarmUpFill) {
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
+class PrefetchTest : public ManagerFixture {
+ protected:
+  static constexpr uint64_t kReadSize = 64 * kKiB;
+
+  void SetUp() override {
+    record_.is_preallocated = true;
+    config_.node.cache_size = kGiB;
+    StartCluster();
+  }
+  void ReadSequence(ByteRange range) {
+    for (uint64_t offset = range.offset; offset < range.end(); offset += kReadSize) {
+      ASSERT_TRUE(Call(ReadVolumeRequest{.range = {offset, kReadSize}}));
+    }
+  }
+};
+
+TEST_F(PrefetchTest, ContinuationOfASequenceHitsTheCacheAndReflectsWrites) {
+  ReadSequence({0, 6 * kMiB});
+  const ByteRange prefetched_block{(6 * kMiB) + (768 * kKiB), kBlock.length};
+  Write(prefetched_block, 'a');
+  world_.RunFor(1s);
+  const uint64_t home_read_count = GetReport().counters.home_read_count;
+  ASSERT_TRUE(Call(ReadVolumeRequest{.range = {(6 * kMiB) + kReadSize, 256 * kKiB}}));
+  EXPECT_EQ(Read(prefetched_block), "aaaaaaaa");
+  EXPECT_EQ(GetReport().counters.home_read_count, home_read_count);
+  EXPECT_GT(CountProbeHits("manager.sequence_prefetched"), 0);
+}
+
+TEST_F(PrefetchTest, CachedSequenceWakesNoDisk) {
+  for (const uint64_t offset : {2 * kMiB, kMiB, uint64_t{0}}) ReadSequence({offset, kMiB});
+  for (const NodeId node : {1, 2}) GetDisk(node).ApplyDirective({1s});
+  world_.RunFor(10s);
+  ReadSequence({0, 3 * kMiB});
+  world_.RunFor(1s);
+  for (const NodeId node : {1, 2}) {
+    EXPECT_EQ(GetDisk(node).BuildReport().state, DiskState::kStandby);
+  }
+}
+
 TEST_F(ReadPathTest, PausedLoggerDoesNotMakeACachedReadMissTheTarget) {
   config_.node.cache_size = kMiB;
   StartCluster();
