@@ -83,14 +83,18 @@ TEST_F(ElectionTest, PausedLeaderCannotCommitAfterItIsDeposed) {
 
 TEST_F(ElectionTest, CommitsWithUnknownOutcomesAreAppliedOnce) {
   std::erase_if(controllers, [](auto& process) { return process->controller.leader() == nullptr; });
-  std::vector<Future<Result<VolumeId>>> creations;
-  for (VolumeId id = 1; id <= 20; ++id) {
-    creations.push_back(GetLeader().CreateVolume({fmt::format("v{}", id), kGiB}));
-  }
   metadata.SetFaults({.unknown_outcome_probability = 0.5});
-  for (VolumeId id = 1; id <= 20; ++id) {
-    EXPECT_EQ(Await(creations[id - 1]).value_or(0), id);
-    EXPECT_EQ(GetEpoch(id).epoch, 1);
+  // Each round has a transaction for one volume, and one for a batch of two.
+  constexpr VolumeId kRoundSize = 3;
+  for (VolumeId first_id = 1; first_id <= 20 * kRoundSize; first_id += kRoundSize) {
+    std::map<VolumeId, Future<Result<VolumeId>>> creations;
+    for (VolumeId id = first_id; id < first_id + kRoundSize; ++id) {
+      creations.emplace(id, GetLeader().CreateVolume({fmt::format("v{}", id), kGiB}));
+    }
+    for (const auto& [id, creation] : creations) {
+      EXPECT_EQ(Await(creation).value_or(0), id);
+      EXPECT_EQ(GetEpoch(id).epoch, 1);
+    }
   }
   EXPECT_TRUE(world.probes().hit_counts().contains("controller.unknown_commit_was_applied"));
 }

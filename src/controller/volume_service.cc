@@ -23,13 +23,6 @@ constexpr Duration kGarbageHintTimeout = 5s;
 constexpr uint32_t kMaxAwaitedCreationCount = 8;
 constexpr Duration kCreationBurstGap = 1min;
 
-Result<> ValidateSize(uint64_t size) {
-  if (size != 0 && size % kSectorSize == 0 && size <= kMaxVolumeSize) return {};
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "invalid volume size {}: expected a positive multiple of {} bytes, at most {}",
-                   size, kSectorSize, FormatSize(kMaxVolumeSize));
-}
-
 Result<> UpdateClients(VolumeRecord& record, const VolumeUpdate& update) {
   std::set clients(record.allowed_clients.begin(), record.allowed_clients.end());
   if (update.revoked_client) clients.erase(*update.revoked_client);
@@ -45,42 +38,12 @@ Result<> UpdateClients(VolumeRecord& record, const VolumeUpdate& update) {
   return {};
 }
 
-std::string DescribeVolume(const VolumeRecord& record) {
-  return fmt::format("size {}, class {}, {} replicas, {} allowed clients", FormatSize(record.size),
-                     FormatEnum(record.volume_class), record.replica_count,
-                     record.allowed_clients.size());
-}
-
 }  // namespace
 
-Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name) {
-  for (const auto& [id, volume] : cluster.volumes()) {
-    if (volume.record().name == name) return &volume;
-  }
-  return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
-}
-
-Task<Result<>> VolumeService::Load() {
-  std::optional<VolumeCounterRecord> counter;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(counter); !loaded) co_return loaded;
-  if (counter) last_id_ = counter->last_id;
-  const auto& volumes = context_.cluster.volumes();
-  if (!volumes.empty()) last_id_ = std::max(last_id_, volumes.rbegin()->first);
-  co_return {};
-}
-
 Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specification) {
-  Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
-  Result<VolumeRecord> record = MakeRecord(specification);
-  if (!record) co_return ForwardError(record);
-  const VolumeId id = last_id_ = record->id;
-  const Result<Revision> revision = co_await context_.store.Write(
-      {.puts = {MakePut("", VolumeCounterRecord{id}), MakePut(id, *record),
-                MakePut(record->name, VolumeNameRecord{record->name, id})}});
-  if (!revision) co_return ForwardError(revision);
-  context_.events.RecordEvent("volume_created", record->name, DescribeVolume(*record));
-  context_.cluster.ApplyVolumeRecord({*std::move(record), *revision});
-  permit = {};
+  const Result<VolumeId> created = co_await creator_.CreateRecord(specification);
+  if (!created) co_return ForwardError(created);
+  const VolumeId id = *created;
   const bool is_bulk = CountCreation() > kMaxAwaitedCreationCount;
 
   const Result<> serving = co_await WaitForVolume(
@@ -105,7 +68,7 @@ Task<Result<>> VolumeService::UpdateVolume(VolumeId id, VolumeUpdate update) {
   if (!record) co_return ForwardError(record);
   const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, *record)}});
   if (!revision) co_return ForwardError(revision);
-  context_.events.RecordEvent("volume_updated", record->name, DescribeVolume(*record));
+  context_.events.RecordEvent("volume_updated", record->name, FormatVolumeAttributes(*record));
   context_.cluster.ApplyVolumeRecord({*std::move(record), *revision});
   permit = {};
 
@@ -181,30 +144,6 @@ uint32_t VolumeService::CountCreation() {
   return ++burst_creation_count_;
 }
 
-Result<VolumeRecord> VolumeService::MakeRecord(const VolumeSpecification& specification) const {
-  SPINDOWN_RETURN_IF_ERROR(CheckName("volume", specification.name));
-  SPINDOWN_RETURN_IF_ERROR(ValidateSize(specification.size));
-  if (specification.replica_count != 2 && specification.replica_count != 3) {
-    return MakeError(ErrorCode::kInvalidArgument, "invalid replica count {}: expected 2 or 3",
-                     specification.replica_count);
-  }
-  if (FindVolumeByName(context_.cluster, specification.name)) {
-    return MakeError(ErrorCode::kAlreadyExists, "volume {} already exists", specification.name);
-  }
-  if (context_.cluster.volumes().size() >= kMaxVolumeCount) {
-    return MakeError(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} volumes",
-                     kMaxVolumeCount);
-  }
-  VolumeRecord record{.id = last_id_ + 1,
-                      .name = specification.name,
-                      .size = specification.size,
-                      .volume_class = specification.volume_class,
-                      .replica_count = specification.replica_count,
-                      .is_preallocated = specification.is_preallocated};
-  SPINDOWN_RETURN_IF_ERROR(PlaceRuns(record));
-  return record;
-}
-
 Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
                                                       const VolumeUpdate& update) const {
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, FindVolumeById(context_, id));
@@ -212,23 +151,18 @@ Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
   record.volume_class = update.volume_class.value_or(record.volume_class);
   SPINDOWN_RETURN_IF_ERROR(UpdateClients(record, update));
   if (!update.size) return record;
-  SPINDOWN_RETURN_IF_ERROR(ValidateSize(*update.size));
+  SPINDOWN_RETURN_IF_ERROR(ValidateVolumeSize(*update.size));
   if (*update.size < record.size) {
     return MakeError(ErrorCode::kConflict, "volume {} cannot shrink from {} to {} bytes",
                      record.name, record.size, *update.size);
   }
   record.size = *update.size;
-  SPINDOWN_RETURN_IF_ERROR(PlaceRuns(record));
-  return record;
-}
-
-Result<> VolumeService::PlaceRuns(VolumeRecord& record) const {
-  if (!record.runs.empty() && record.runs.back().range.end() >= record.size) return {};
-  SPINDOWN_ASSIGN_OR_RETURN(
-      const std::vector<RunPlacement> runs,
-      context_.planner.policy().PlaceRuns(context_.cluster.observation(), record));
+  if (record.runs.back().range.end() >= record.size) return record;
+  const RunPlacer place_runs =
+      context_.planner.policy().MakeRunPlacer(context_.cluster.observation());
+  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<RunPlacement> runs, place_runs(record));
   record.runs.insert(record.runs.end(), runs.begin(), runs.end());
-  return {};
+  return record;
 }
 
 }  // namespace spindown

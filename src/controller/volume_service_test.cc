@@ -1,3 +1,6 @@
+#include <array>
+#include <set>
+
 #include "base/text.h"
 #include "controller/testing/controller_fixture.h"
 
@@ -30,6 +33,29 @@ TEST_F(VolumeServiceTest, OneOfTwoConcurrentCreationsOfOneNameSucceeds) {
   const auto second = GetLeader().CreateVolume({"share", kGiB});
   EXPECT_TRUE(Await(first));
   EXPECT_TRUE(HasError(Await(second), ErrorCode::kAlreadyExists));
+}
+
+TEST_F(VolumeServiceTest, ConcurrentCreationsShareTransactions) {
+  std::vector<Future<Result<VolumeId>>> creations;
+  while (creations.size() < 100) {
+    creations.push_back(GetLeader().CreateVolume({fmt::format("v{}", creations.size()), kGiB}));
+  }
+  std::set<Revision> revisions;
+  for (VolumeId id = 1; id <= creations.size(); ++id) {
+    ASSERT_EQ(Await(creations[id - 1]).value(), id);
+    revisions.insert(PeekRecord<VolumeRecord>(metadata, id).revision);
+  }
+  EXPECT_EQ(revisions.size(), 3);
+}
+
+TEST_F(VolumeServiceTest, RejectedCreationsDoNotFailTheirBatch) {
+  const std::array creations = {
+      GetLeader().CreateVolume({"a", kGiB}),     GetLeader().CreateVolume({"b", kGiB}),
+      GetLeader().CreateVolume({"b", kGiB}),     GetLeader().CreateVolume({"c", kGiB}),
+      GetLeader().CreateVolume({"d", 2 * kTiB}), GetLeader().CreateVolume({"d", kGiB})};
+  EXPECT_TRUE(HasError(Await(creations[2]), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(HasError(Await(creations[4]), ErrorCode::kNoSpace));
+  EXPECT_EQ(Await(creations[5]).value(), 4);
 }
 
 TEST_F(VolumeServiceTest, ResizeCompletesWhenAppliedAndNeverShrinks) {

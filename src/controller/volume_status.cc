@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace spindown {
 namespace {
 
@@ -132,6 +134,12 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
   status.logger_nodes = FindLoggerNodes(context.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;
+}
+
+std::string FormatVolumeAttributes(const VolumeRecord& record) {
+  return fmt::format("size {}, class {}, {} replicas, {} allowed clients", FormatSize(record.size),
+                     FormatEnum(record.volume_class), record.replica_count,
+                     record.allowed_clients.size());
 }
 
 }  // namespace spindown

@@ -34,4 +34,7 @@ bool IsIntact(const ClusterState& cluster, const HomeRecord& home);
 // True if `node` has a home of a run that has no intact home elsewhere.
 bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node);
 
+// Returns the attributes that an operator sets, for the reason of an event.
+std::string FormatVolumeAttributes(const VolumeRecord& record);
+
 }  // namespace spindown

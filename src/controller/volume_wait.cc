@@ -14,6 +14,13 @@ Result<VolumeEntry*> FindVolumeById(LeaderContext& context, VolumeId id) {
   return MakeError(ErrorCode::kNotFound, "the volume with ID {} has been deleted", id);
 }
 
+Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name) {
+  for (const auto& [id, volume] : cluster.volumes()) {
+    if (volume.record().name == name) return &volume;
+  }
+  return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
+}
+
 bool IsVolumeSleeping(const LeaderContext& context, const VolumeEntry& volume) {
   return GetVolumeStatus(context, volume).condition == VolumeCondition::kSleeping;
 }

@@ -15,6 +15,7 @@ using VolumePredicate = std::function<bool(const VolumeEntry&)>;
 
 // Fails with kNotFound.
 Result<VolumeEntry*> FindVolumeById(LeaderContext& context, VolumeId id);
+Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name);
 bool IsVolumeSleeping(const LeaderContext& context, const VolumeEntry& volume);
 bool IsVolumeAwake(const LeaderContext& context, const VolumeEntry& volume);
 

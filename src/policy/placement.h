@@ -7,7 +7,7 @@
 
 namespace spindown {
 
-// See PowerPolicy::PlaceRuns.
+// See RunPlacer.
 Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
                                                const VolumeRecord& volume, SpaceMap& space);
 

@@ -39,6 +39,23 @@ TEST_F(PlacementTest, OnlySecondHomesOfNonArchivesAreStriped) {
   EXPECT_EQ(ListDisks(CreateVolume(100 * kGiB, VolumeClass::kArchive), 1).size(), 1);
 }
 
+TEST_F(PlacementTest, OnePlacerForManyVolumesEqualsOneForEach) {
+  StartCluster(24, 12);
+  const ClusterObservation empty_cluster = cluster_;
+  for (uint64_t index = 1; index <= 96; ++index) {
+    CreateVolume(((index * 739) % 2000) * kGiB,
+                 index % 3 == 0 ? VolumeClass::kArchive : VolumeClass::kStandard);
+  }
+  const RunPlacer place_runs = policy_->MakeRunPlacer(empty_cluster);
+  for (const auto& [id, volume] : cluster_.volumes) {
+    VolumeRecord record = volume.record;
+    record.runs.clear();
+    EXPECT_TRUE(std::ranges::equal(place_runs(record).value(), volume.record.runs, {},
+                                   &RunPlacement::disks, &RunPlacement::disks))
+        << "volume " << id;
+  }
+}
+
 TEST_F(PlacementTest, FullServersKeepOnePartner) {
   StartCluster(8, 12);
   for (uint64_t size = 7 * kGiB; size < 2 * kTiB; size += 71 * kGiB) {
@@ -69,11 +86,12 @@ TEST_F(PlacementTest, ReplicasAreInDifferentRacks) {
 
 TEST_F(PlacementTest, HeadroomIsUsedBeforeVolumeIsRefused) {
   StartCluster(2, 1);
-  EXPECT_TRUE(policy_->PlaceRuns(cluster_, {.id = 1, .size = kHomeCapacity}));
-  EXPECT_TRUE(HasError(policy_->PlaceRuns(cluster_, {.id = 1, .size = kHomeCapacity + 1}),
+  EXPECT_TRUE(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kHomeCapacity}));
+  EXPECT_TRUE(HasError(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kHomeCapacity + 1}),
                        ErrorCode::kNoSpace));
-  EXPECT_TRUE(HasError(policy_->PlaceRuns(cluster_, {.id = 1, .size = kMiB, .replica_count = 3}),
-                       ErrorCode::kNoSpace));
+  EXPECT_TRUE(
+      HasError(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kMiB, .replica_count = 3}),
+               ErrorCode::kNoSpace));
 }
 
 TEST_F(PlacementTest, LostDiskIsReplacedWithinItsServer) {

@@ -30,7 +30,7 @@ class PolicyFixture : public testing::Test {
     VolumeRecord record = {.id = static_cast<VolumeId>(cluster_.volumes.size() + 1),
                            .size = size,
                            .volume_class = volume_class};
-    record.runs = policy_->PlaceRuns(cluster_, record).value();
+    record.runs = policy_->MakeRunPlacer(cluster_)(record).value();
     cluster_.volumes[record.id].record = record;
     return record.id;
   }

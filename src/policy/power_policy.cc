@@ -59,11 +59,11 @@ class PlanningPolicy final : public PowerPolicy {
     return PlanningPolicy(*this).BuildPlan(cluster, cap);
   }
 
-  Result<std::vector<RunPlacement>> PlaceRuns(const ClusterObservation& cluster,
-                                              const VolumeRecord& volume) override {
+  RunPlacer MakeRunPlacer(const ClusterObservation& cluster) override {
     model_.UpdateMembership(cluster);
-    SpaceMap space(model_, cluster, {});
-    return PlaceNewRuns(model_, volume, space);
+    return [this, space = SpaceMap(model_, cluster, {})](const VolumeRecord& volume) mutable {
+      return PlaceNewRuns(model_, volume, space);
+    };
   }
 
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -56,6 +57,10 @@ struct HomeMove {
   std::string reason;
 };
 
+// Returns the runs that extend `volume.runs` to cover `volume.size`, or kNoSpace. The runs of each
+// call occupy space for the later ones.
+using RunPlacer = std::function<Result<std::vector<RunPlacement>>(const VolumeRecord& volume)>;
+
 // Decides from observations alone: it performs no I/O and is deterministic.
 class PowerPolicy {
  public:
@@ -68,9 +73,8 @@ class PowerPolicy {
   // Returns the plan that `cap` would cause, without changing the policy's state.
   virtual PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const = 0;
 
-  // Returns the runs that extend `volume.runs` to cover `volume.size`, or kNoSpace.
-  virtual Result<std::vector<RunPlacement>> PlaceRuns(const ClusterObservation& cluster,
-                                                      const VolumeRecord& volume) = 0;
+  // The placer is valid until it fails, `cluster` changes, or another method is called.
+  virtual RunPlacer MakeRunPlacer(const ClusterObservation& cluster) = 0;
   // Returns a bounded batch of moves to start now. They replace the homes on `lost_disks` and on
   // evacuating nodes first, and then balance load and activity. Called every minute of model time,
   // and promptly when `lost_disks` changes or a move completes.

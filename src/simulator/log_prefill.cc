@@ -35,9 +35,8 @@ class SuspendablePolicy final : public PowerPolicy {
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
     return policy_->PreviewCap(cluster, cap);
   }
-  Result<std::vector<RunPlacement>> PlaceRuns(const ClusterObservation& cluster,
-                                              const VolumeRecord& volume) override {
-    return policy_->PlaceRuns(cluster, volume);
+  RunPlacer MakeRunPlacer(const ClusterObservation& cluster) override {
+    return policy_->MakeRunPlacer(cluster);
   }
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                   const std::vector<DiskId>& lost_disks) override {

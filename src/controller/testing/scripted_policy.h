@@ -29,8 +29,7 @@ class ScriptedPolicy final : public PowerPolicy {
 
   const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override;
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override;
-  Result<std::vector<RunPlacement>> PlaceRuns(const ClusterObservation& cluster,
-                                              const VolumeRecord& volume) override;
+  RunPlacer MakeRunPlacer(const ClusterObservation& cluster) override;
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                   const std::vector<DiskId>& lost_disks) override;
   std::string SaveHistory(VolumeId volume) const override { return script_.histories[volume]; }
