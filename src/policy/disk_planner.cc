@@ -14,6 +14,10 @@ constexpr Duration kLogSwitchTime = 30s;
 // Until this age, little is known about the read load of a volume.
 constexpr Duration kSteadyAge = 30min;
 
+bool IsSpinningOrStarting(const DiskModel& disk) {
+  return IsSpinning(disk.report.state) || disk.report.state == DiskState::kSpinningUp;
+}
+
 // Under `idle-timeout` only I/O keeps the disks of most volumes spinning.
 bool HoldsDisks(const ClusterModel& model, const VolumeModel& volume) {
   return volume.is_awake() && (model.kind != PolicyKind::kIdleTimeout || volume.is_commanded ||
@@ -71,14 +75,31 @@ void MarkUnreclaimedLogs(ClusterModel& model, const VolumeObservation& volume) {
   }
 }
 
+// A batch of a reclaim pass can read many logs. While it waits for one to spin up, the others would
+// reach their idle timeout, so that every batch would wait for a spin-up.
+void MarkTurnSourceLogs(ClusterModel& model, const VolumeObservation& volume) {
+  if (std::ranges::none_of(volume.report.home_disks, [&](const HomeDiskReport& report) {
+        return report.pending_bytes > 0 && model.GetDisk(report.disk).turn_start &&
+               model.nodes[report.disk.node].is_running();
+      })) {
+    return;
+  }
+  for (const StreamRecord& stream : volume.state.streams) {
+    if (!stream.end_index) continue;
+    for (const StreamMember& member : stream.members) {
+      DiskModel& disk = model.GetDisk(member.disk);
+      if (IsSpinningOrStarting(disk)) disk.is_needed_for_log = true;
+    }
+  }
+}
+
 bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
   if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_copying || disk.turn_start) {
     return true;
   }
   if (disk.has_sleep_command) return false;
   if (model.kind == PolicyKind::kAlwaysOn) return true;
-  return model.kind == PolicyKind::kAdaptive && disk.cycle_credit < 1 &&
-         (IsSpinning(disk.report.state) || disk.report.state == DiskState::kSpinningUp);
+  return model.kind == PolicyKind::kAdaptive && disk.cycle_credit < 1 && IsSpinningOrStarting(disk);
 }
 
 // A drain would otherwise wait for one spin-up after another.
@@ -96,6 +117,7 @@ void MarkNeededHomeDisks(ClusterModel& model) {
   }
   for (const auto& [id, volume] : model.volumes) {
     if (volume.is_awake()) MarkUnreclaimedLogs(model, *volume.observation);
+    MarkTurnSourceLogs(model, *volume.observation);
   }
   // A home that wakes catches up at once.
   for (NodeModel& node : model.nodes) {
