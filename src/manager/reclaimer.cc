@@ -1,6 +1,8 @@
 #include "manager/reclaimer.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 #include <utility>
 
 #include "manager/byte_ranges.h"
@@ -19,7 +21,17 @@ constexpr Duration kMaxEagerBatchAge = 10s;
 constexpr int kMinEagerPassCount = 8;
 constexpr Duration kLargeBacklogBatchAge = 30s;
 
+// Volumes that start together would otherwise run all their lazy passes together. Multiples of the
+// golden ratio spread consecutive volume IDs evenly.
+Duration GetFirstLazyAge(const Volume& volume) {
+  const double phase = std::fmod((volume.id() - 1) * std::numbers::phi, 1);
+  return FromSeconds(ToSeconds(volume.config().lazy_reclaim_age) * (1 - phase));
+}
+
 }  // namespace
+
+Reclaimer::Reclaimer(Volume& volume, StateCommitter& committer)
+    : volume_(volume), committer_(committer), lazy_age_(GetFirstLazyAge(volume)) {}
 
 Task<> Reclaimer::RunLoop() {
   ChangeSignal::Subscription requests(volume_.reclaim_requested, volume_.model_clock);
@@ -37,13 +49,14 @@ Task<> Reclaimer::RunLoop() {
 
 void Reclaimer::AdvanceLazyVersion() {
   const TimePoint now = volume_.model_clock.GetTime();
-  const Duration interval = volume_.GetBacklogFraction() >= kLazyBacklogThreshold
-                                ? std::min(kLargeBacklogBatchAge, volume_.config().lazy_reclaim_age)
-                                : volume_.config().lazy_reclaim_age;
   if (now >= next_lazy_time_) {
     lazy_version_ = volume_.committed_version;
     next_lazy_time_ = TimePoint::max();
+    lazy_age_ = volume_.config().lazy_reclaim_age;
   }
+  const Duration interval = volume_.GetBacklogFraction() >= kLazyBacklogThreshold
+                                ? std::min(kLargeBacklogBatchAge, lazy_age_)
+                                : lazy_age_;
   if (volume_.backlog.entry_count > 0) next_lazy_time_ = std::min(next_lazy_time_, now + interval);
 }
 

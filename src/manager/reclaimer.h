@@ -16,7 +16,7 @@ namespace spindown::manager {
 // only if Volume::IsReclaimForced.
 class Reclaimer {
  public:
-  Reclaimer(Volume& volume, StateCommitter& committer) : volume_(volume), committer_(committer) {}
+  Reclaimer(Volume& volume, StateCommitter& committer);
 
   // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
@@ -37,6 +37,7 @@ class Reclaimer {
 
   Volume& volume_;
   StateCommitter& committer_;
+  Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.
   // The kLazy homes are due if they lack a version up to this one.
   Version lazy_version_;
   TimePoint next_lazy_time_ = TimePoint::max();  // Model time.
