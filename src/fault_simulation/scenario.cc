@@ -35,7 +35,10 @@ Config DrawConfig(Random& random) {
       .write_buffer_fraction = DrawChoice(random, {0.0, 0.25}),
       .cache_block_size = DrawChoice(random, {4 * kKiB, 64 * kKiB}),
       .read_ahead_size = DrawChoice<uint64_t>(random, {0, kSectorSize, 8 * kKiB, 64 * kKiB}),
+      .max_reclaim_mib_per_second = DrawChoice(random, {0.0, 0.0, 0.25}),
+      .append_interval = DrawChoice<Duration>(random, {0ms, 0ms, 5ms}),
   };
+  config.policy.colocates_managers = random.DrawBernoulli(0.5);
   return config;
 }
 
