@@ -146,8 +146,8 @@ Task<> SleepService::DeleteCommand(VolumeId id) {
 bool SleepService::UsesOnlyPlannedLogs(const VolumeEntry& volume) const {
   const std::vector<LogPair>& pairs = context_.planner.plan().volumes.at(volume.id()).log_pairs;
   return std::ranges::all_of(volume.observation.state.streams, [&](const StreamRecord& stream) {
-    const auto [first, second] = std::minmax(stream.members[0].disk, stream.members[1].disk);
-    return stream.end_index || std::ranges::count(pairs, LogPair{first, second}) > 0;
+    return stream.end_index ||
+           std::ranges::any_of(pairs, [&](const LogPair& pair) { return stream.IsOnPair(pair); });
   });
 }
 

@@ -34,7 +34,8 @@ IoTuning SelectIoTuning(const Config& config) {
           .warm_up_fill_size = block_size,
           .read_ahead_size = config.manager.read_ahead_size,
           .background_batch = {.data_size = LimitBatchSize(512 * kKiB, config.manager),
-                               .range_count = 1024}};
+                               .range_count = 1024},
+          .stripes_appends = true};
 }
 
 }  // namespace spindown::manager

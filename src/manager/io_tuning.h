@@ -29,6 +29,8 @@ struct IoTuning {
   // Buffered writes of a node beyond this size start a reclaim pass.
   uint64_t max_unflushed_size = UINT64_MAX;
   BatchLimits background_batch;
+  // A volume that saturates one log pair appends to several.
+  bool stripes_appends = false;
 };
 
 IoTuning SelectIoTuning(const Config& config);

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "manager/state_committer.h"
@@ -20,9 +23,12 @@ class CommitListener {
   ~CommitListener() = default;
 };
 
-// Commits the records of a volume in queue order, on the best of its open streams. When another
-// stream becomes the best, all uncommitted records are sent there too, under the same versions, and
-// the first commit counts. A queued record is never given up.
+// Commits the records of a volume in queue order, on the best of its open streams. While more data
+// is uncommitted than one pair writes without queueing, it stripes batches over equally good
+// streams. A record that becomes durable early then waits for its predecessors.
+//
+// When a stream is delayed or fails, its records are sent to a better one too, under the same
+// versions, and the first durable copy counts. A queued record is never given up.
 class LogWriter final : private StreamAppender::Observer {
  public:
   LogWriter(Volume& volume, StateCommitter& committer);
@@ -36,7 +42,7 @@ class LogWriter final : private StreamAppender::Observer {
   // Orders the streams as in the volume's directive.
   void SortStreams();
 
-  // Returns the stream that gets the next record, or null if every stream is failing.
+  // Returns the best stream, or null if every stream is failing.
   StreamAppender* SelectStream(TimePoint now) const;
   uint64_t GetMaxRecordSize() const {
     return GetMaxAppendSize(volume_.host.cluster.min_log_capacity());
@@ -60,9 +66,16 @@ class LogWriter final : private StreamAppender::Observer {
     LogRecord record;
     AppendClass append_class = AppendClass::kClient;
     CommitListener* listener = nullptr;
+    absl::InlinedVector<StreamId, 2> sent_streams;
+    // Set if the record is durable before a predecessor. See Stream::early_indexes.
+    std::optional<LogLocation> early_location;
   };
+  using Appenders = absl::InlinedVector<StreamAppender*, 2>;
 
   void HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) override;
+  void CommitOldestRecord(LogLocation location);
+  // Has the queued records that depend on `stream` sent again.
+  void DiscardCopies(Stream& stream);
   void HandleStreamChange() override;
   void UpdateSpacePressure();
 
@@ -70,7 +83,16 @@ class LogWriter final : private StreamAppender::Observer {
   Task<> RunSendLoop();
   Task<> RunHedgeLoop();
   void SendQueuedRecords();
-  void SendBatch(StreamAppender& appender, TimePoint now);
+  void DeactivateStreams(const StreamAppender& best, TimePoint now);
+  // Returns the least loaded stream of the stripe that starts with `best`.
+  StreamAppender& SelectStripeMember(StreamAppender& best, TimePoint now);
+  // True if `queued` is neither durable nor in flight on an active stream.
+  bool MustSend(const QueuedRecord& queued) const;
+  // Returns the position after the batch.
+  uint64_t SendBatch(StreamAppender& appender, uint64_t position, TimePoint now);
+  uint64_t GetStreamWindowSize() const;
+  // The stripe gains a stream for each multiple of this size in `mean_queued_size_`.
+  uint64_t GetSaturationSize() const;
 
   Volume& volume_;
   StateCommitter& committer_;
@@ -78,6 +100,11 @@ class LogWriter final : private StreamAppender::Observer {
   uint64_t first_position_ = 0;  // Of the front of `queue_`.
   uint64_t sent_end_position_ = 0;
   uint64_t queued_size_ = 0;
+  double mean_queued_size_ = 0;  // As found by recently appended records.
+  size_t stripe_width_ = 1;
+  // Each record that was sent is durable or in flight on one of these, unless `must_resend_`.
+  Appenders active_appenders_;
+  bool must_resend_ = false;
   ScopedCount stream_wait_;  // Set while records are queued and every stream is failing.
   WaitQueue send_requested_;
   WaitQueue record_queued_;

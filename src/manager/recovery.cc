@@ -151,7 +151,8 @@ Task<> Recovery::ApplyRecords(Version version) {
   volume_.committed_version = version;
   for (auto& [stream_id, stream] : volume_.streams) {
     const std::vector<Redirect>& records = records_[stream_id];
-    stream.first_unapplied_index = records.empty() ? UINT64_MAX : records.front().index;
+    stream.first_unapplied_index =
+        records.empty() ? UINT64_MAX : std::ranges::min(records, {}, &Redirect::index).index;
   }
 }
 

@@ -51,7 +51,7 @@ class Recovery final : private CommitListener {
   LogWriter& writer_;
   std::function<void()> start_reclaim_;
   bool has_started_reclaim_ = false;
-  std::map<StreamId, std::vector<Redirect>> records_;  // Committed and unapplied, in index order.
+  std::map<StreamId, std::vector<Redirect>> records_;  // Committed and unapplied.
   // The records whose copies have not committed yet. Hedging and interrupted recoveries leave
   // several copies of a record. One committed copy suffices.
   std::map<std::pair<Version, ByteRange>, LogRecord> tail_records_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdint>
@@ -23,6 +25,8 @@ struct Stream : StreamRecord {
   std::array<BootId, 2> verified_boot_ids{};
   // Holds back truncation during a recovery, for the records that are in no redirect map yet.
   uint64_t first_unapplied_index = UINT64_MAX;
+  // Hold back truncation too: the durable records that wait for predecessors on other streams.
+  absl::btree_set<uint64_t> early_indexes;
   // Set until the metadata store has the stream: the revisions of the members' NodeRecords.
   std::optional<std::array<Revision, 2>> opening_node_revisions;
   // A member lacks a committed record, or holds it with a wrong checksum.
@@ -40,9 +44,6 @@ struct Stream : StreamRecord {
   }
   bool HasRestarted(size_t member) const {
     return disks[member]->boot_id > verified_boot_ids[member];
-  }
-  bool IsOnPair(const LogPair& pair) const {
-    return std::ranges::is_permutation(pair, LogPair{members[0].disk, members[1].disk});
   }
 };
 

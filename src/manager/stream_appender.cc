@@ -48,7 +48,6 @@ void StreamAppender::Append(uint64_t first_position, Records records, AppendClas
   Batch& batch =
       batches_.emplace_back(first_position, next_index_, append_class, now, std::move(records));
   next_index_ += batch.records.size();
-  end_position_ = first_position + batch.records.size();
   for (size_t member = 0; member < batch.calls.size(); ++member) {
     batch.calls[member] = SendBatch(batch, member);
   }

@@ -38,8 +38,7 @@ class StreamAppender {
   StreamAppender(Volume& volume, Stream& stream, Observer& observer);
 
   Stream& stream() const { return stream_; }
-  // The queue position after the last record that was sent to this stream.
-  uint64_t end_position() const { return end_position_; }
+  uint64_t uncommitted_count() const { return next_index_ - stream_.committed_end_index; }
   double fill_fraction() const {
     return std::max(stream_.disks[0]->log_fill_fraction, stream_.disks[1]->log_fill_fraction);
   }
@@ -79,7 +78,6 @@ class StreamAppender {
   Observer& observer_;
   std::deque<Batch> batches_;
   uint64_t next_index_ = 0;
-  uint64_t end_position_ = 0;
   uint32_t failure_count_ = 0;  // Since the last commit.
   bool is_broken_ = false;
   TimePoint slow_until_;

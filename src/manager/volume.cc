@@ -83,7 +83,10 @@ Stream* Volume::FindStream(StreamId stream_id) {
 std::map<StreamId, uint64_t> Volume::ComputeStartIndexes() const {
   std::map<StreamId, uint64_t> start_indexes;
   for (const auto& [stream_id, stream] : streams) {
-    start_indexes[stream_id] = std::min(stream.committed_end_index, stream.first_unapplied_index);
+    const uint64_t first_early_index =
+        stream.early_indexes.empty() ? UINT64_MAX : *stream.early_indexes.begin();
+    start_indexes[stream_id] =
+        std::min({stream.committed_end_index, stream.first_unapplied_index, first_early_index});
   }
   for (const Run& run : runs) {
     for (const LogLocation& pin : run.pins()) {

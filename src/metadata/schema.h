@@ -123,6 +123,10 @@ struct StreamRecord {
   uint64_t start_index = 0;
   std::optional<uint64_t> end_index;  // Exclusive. Set once, when the stream is sealed.
   uint64_t committed_end_index = 0;   // Every lower index has been durable on both members.
+
+  bool IsOnPair(const std::array<DiskId, 2>& pair) const {
+    return std::ranges::is_permutation(pair, std::array{members[0].disk, members[1].disk});
+  }
 };
 
 // One copy of one run. A disk creates it on first use, with watermark 0 and zeros as contents.

@@ -10,6 +10,7 @@ namespace spindown {
 namespace {
 
 constexpr size_t kGroupSize = 4;
+constexpr size_t kPairsPerGroup = kGroupSize / 2;
 // A change of a group makes managers resend their uncommitted records, and queued records count
 // toward a log's fill. Faster changes would cause each other, and no record would commit.
 constexpr Duration kMinChangeInterval = 1s;
@@ -277,9 +278,12 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
     if (!pairs.empty()) continue;
     const size_t first_index =
         group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
-    // A volume that fills logs faster than its group replaces them overflows into further groups.
-    const size_t group_count = std::min(
-        {1 + static_cast<size_t>(GetSpaceLoad(volume)), kMaxGroupsPerVolume, groups_.size()});
+    // A volume overflows into further groups if it fills logs faster than its group replaces them,
+    // or if a burst would saturate both of the group's pairs.
+    const double load =
+        std::max(GetSpaceLoad(volume), GetVolumeLoad(model, volume) / kPairsPerGroup);
+    const size_t group_count =
+        std::min({1 + static_cast<size_t>(load), kMaxGroupsPerVolume, groups_.size()});
     for (size_t offset = 0; offset < group_count; ++offset) {
       const size_t index = (first_index + offset) % groups_.size();
       pairs.insert(pairs.end(), group_pairs[index].begin(), group_pairs[index].end());

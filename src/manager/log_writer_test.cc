@@ -1,0 +1,102 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+class LogWriterTest : public ManagerFixture {
+ protected:
+  static constexpr uint64_t kWriteSize = 64 * kKiB;
+
+  // Queues 16 MiB of writes at once, and returns the time until the last is acknowledged.
+  Duration SaturateLogs() {
+    const TimePoint start_time = GetTime();
+    std::vector<PendingCall<EmptyResponse>> writes;
+    for (uint64_t offset = 0; offset < record_.size; offset += kWriteSize) {
+      writes.push_back(Send(MakeWrite({offset, kWriteSize}, 'a')));
+    }
+    EXPECT_TRUE(world_.RunToCompletion(std::move(writes.back())));
+    return GetTime() - start_time;
+  }
+
+  void StartWithLargeLogs() {
+    config_.disk.log_capacity = 128 * kMiB;
+    config_.manager.hedge_delay = 1s;
+    StartCluster();
+  }
+
+  // Leaves sector 0 in flight to the paused node 3, and sector 1 durable on the second pair.
+  std::array<PendingCall<EmptyResponse>, 2> StripeOverPausedPair() {
+    SaturateLogs();
+    ReclaimEverything();
+    GetProcess(3).Pause();
+    auto first_write = Send(MakeWrite({0, kSectorSize}, 'b'));
+    world_.RunFor(1ms);
+    auto second_write = Send(MakeWrite({kSectorSize, kSectorSize}, 'c'));
+    const uint64_t early_count = CountProbeHits("manager.record_durable_early");
+    world_.RunFor(100ms);
+    EXPECT_EQ(CountProbeHits("manager.record_durable_early"), early_count + 1);
+    EXPECT_FALSE(second_write.is_ready());
+    return {std::move(first_write), std::move(second_write)};
+  }
+};
+
+TEST_F(LogWriterTest, SecondPairRaisesTheThroughputOfASaturatedVolume) {
+  StartWithLargeLogs();
+  SaturateLogs();
+  const Duration two_pair_duration = SaturateLogs();
+  directive_.log_pairs.pop_back();
+  ReclaimEverything();
+  EXPECT_GT(ToSeconds(SaturateLogs()), 1.5 * ToSeconds(two_pair_duration));
+}
+
+TEST_F(LogWriterTest, StripingEndsWithTheSaturation) {
+  StartWithLargeLogs();
+  const auto write_two_at_a_time = [&] {
+    for (int count = 0; count < 512; ++count) {
+      const auto first_write = Send(MakeWrite({kWriteSize, kWriteSize}, 'b'));
+      Write({0, kWriteSize}, 'b');
+    }
+    ReclaimEverything();
+  };
+  SaturateLogs();
+  write_two_at_a_time();
+  const uint64_t striped_count = CountProbeHits("manager.append_striped");
+  write_two_at_a_time();
+  EXPECT_EQ(CountProbeHits("manager.append_striped"), striped_count);
+}
+
+TEST_F(LogWriterTest, RecordThatWaitsForItsPredecessorIsNotTruncated) {
+  StartWithLargeLogs();
+  auto writes = StripeOverPausedPair();
+  EXPECT_TRUE(Call(AttachVolumeRequest{.token = 7}));  // Stores the start indexes at once.
+  EXPECT_TRUE(world_.RunToCompletion(std::move(writes[1])));
+  FailOver();
+  EXPECT_EQ(Read({0, 3 * kSectorSize}), "bca");
+}
+
+TEST_F(LogWriterTest, WaitingRecordIsLoggedAgainIfItsPairIsDestroyed) {
+  StartWithLargeLogs();
+  auto writes = StripeOverPausedPair();
+  RemoveNode(5);
+  RemoveNode(6);
+  world_.RunFor(200ms);
+  GetProcess(3).Resume();
+  EXPECT_TRUE(world_.RunToCompletion(std::move(writes[1])));
+  EXPECT_EQ(Read({0, 3 * kSectorSize}), "bca");
+}
+
+TEST_F(LogWriterTest, RecoveryAcceptsAGapBelowAnUnacknowledgedRecord) {
+  StartWithLargeLogs();
+  const auto writes = StripeOverPausedPair();
+  KillManager();
+  KillNode(3);
+  RemoveNode(4);
+  StartNode(3);
+  StartManager();
+  WaitUntilServing();
+  ReclaimEverything();
+  EXPECT_EQ(Read({0, 3 * kSectorSize}), "aca");
+}
+
+}  // namespace
+}  // namespace spindown::manager
