@@ -5,10 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-if ! command -v llvm-bolt-22 > /dev/null; then
-  echo "llvm-bolt-22 is missing; install the package bolt-22" >&2
-  exit 1
-fi
+scripts/install-dependencies.sh build profile-guided
 
 build_binary() {
   local directory=$1 flags=$2
