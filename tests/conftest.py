@@ -1,4 +1,5 @@
 import os
+import shutil
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -6,6 +7,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.deployment import Deployment  # noqa: E402
 from harness.ports import reserve_ports  # noqa: E402
 
 
@@ -59,3 +61,11 @@ def start_module_cluster(tmp_path_factory):
 def shared_cluster(start_module_cluster):
     """A cluster without disk delays or sleep, for tests that use only their own volumes."""
     return start_module_cluster(nodes=4, gateways=2, disk_profile="passthrough", policy="always-on")
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    """A Deployment with credentials and reserved ports, and no running daemon."""
+    with reserve_ports() as base_port, Deployment(tmp_path, base_port) as deployment:
+        yield deployment
+    shutil.rmtree(tmp_path)

@@ -24,10 +24,15 @@ Option MetadataOptions::AddTo(Command command) {
 
 Result<std::unique_ptr<MetadataStore>> MetadataOptions::Connect(
     EventLoop& loop, const DaemonCredentials& credentials) const {
+  // Otherwise the keys of "/site-1" would include those of "/site-10".
+  if (!key_prefix.ends_with('/')) {
+    return MakeError(ErrorCode::kInvalidArgument, "--etcd-prefix {:?} must end with '/'",
+                     key_prefix);
+  }
   const std::vector<std::string> urls = absl::StrSplit(endpoints, ',');
   for (const std::string& url : urls) SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(url));
-  return CreateEtcdStore(loop,
-                         {.endpoints = urls, .key_prefix = key_prefix, .tls = credentials.tls()});
+  return CreateEtcdStore(
+      loop, {.endpoints = urls, .key_prefix = key_prefix, .tls = credentials.etcd_tls()});
 }
 
 DaemonTasks::DaemonTasks(EventLoop& loop) : loop_(loop), signals_(loop, {SIGTERM, SIGINT}) {

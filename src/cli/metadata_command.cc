@@ -22,6 +22,8 @@ struct StoreOptions {
   std::string cluster_directory;
   MetadataOptions metadata;
   std::string credentials_directory;
+
+  bool is_local() const { return metadata.endpoints.empty() && !cluster_directory.empty(); }
 };
 
 struct BackupOptions : StoreOptions {
@@ -40,7 +42,7 @@ struct RestoreOptions : StoreOptions {
 
 Result<std::unique_ptr<MetadataStore>> ConnectToStore(EventLoop& loop,
                                                       const StoreOptions& options) {
-  if (!options.cluster_directory.empty()) {
+  if (options.is_local()) {
     SPINDOWN_ASSIGN_OR_RETURN(const auto directory,
                               ClusterDirectory::Open(options.cluster_directory));
     return ConnectToEtcd(loop, directory, directory.GetEtcdUrls());
@@ -57,6 +59,10 @@ Result<> BackUpMetadata(const BackupOptions& options) {
   EventLoop loop;
   SPINDOWN_ASSIGN_OR_RETURN(const auto store, ConnectToStore(loop, options));
   SPINDOWN_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot, loop.Run(ReadBackup(*store)));
+  if (snapshot.values().empty()) {
+    return MakeError(ErrorCode::kNotFound, "etcd has no keys under --etcd-prefix {}",
+                     options.metadata.key_prefix);
+  }
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(options.output_path, EncodeSnapshotFrame(snapshot)));
   fmt::print("Wrote {} keys to {}\n", snapshot.values().size(), options.output_path);
   return {};
@@ -151,7 +157,7 @@ Result<> RestoreLocalCluster(const RestoreOptions& options) {
 }
 
 Result<> RestoreMetadata(const RestoreOptions& options) {
-  if (!options.cluster_directory.empty()) return RestoreLocalCluster(options);
+  if (options.is_local()) return RestoreLocalCluster(options);
   if (options.input_paths.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "--dir, or --etcd and FILE, are required");
   }
@@ -160,10 +166,12 @@ Result<> RestoreMetadata(const RestoreOptions& options) {
 }
 
 void AddStoreOptions(Command command, StoreOptions& options) {
-  const Option directory =
-      command.AddOption("--dir", options.cluster_directory, "Directory of a cluster on this host.")
-          .SetValueName("DIR");
-  options.metadata.AddTo(command).Exclude(directory);
+  command
+      .AddOption("--dir", options.cluster_directory,
+                 "Directory of a cluster on this host. --etcd overrides it.")
+      .SetValueName("DIR")
+      .SetEnvironmentVariable("SPINDOWN_DIR");
+  options.metadata.AddTo(command);
   AddCredentialsOption(command, options.credentials_directory);
 }
 

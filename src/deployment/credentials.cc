@@ -35,6 +35,12 @@ fs::path GetKeyPath(const fs::path& directory, std::string_view role) {
   return directory / fmt::format("{}-key.pem", role);
 }
 
+TlsFiles GetRoleFiles(const fs::path& directory, std::string_view role) {
+  return {.ca_certificate = GetCertificatePath(directory, kAuthorityRole),
+          .certificate = GetCertificatePath(directory, role),
+          .private_key = GetKeyPath(directory, role)};
+}
+
 // The certificate is written last, so that its presence implies that of the key.
 Result<> SaveKeyPair(const KeyPair& pair, const fs::path& directory, std::string_view role) {
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
@@ -137,14 +143,14 @@ Result<DaemonCredentials> DaemonCredentials::Load(const fs::path& directory) {
   if (const TlsFiles files = credentials.GetTlsFiles(); fs::exists(files.certificate)) {
     SPINDOWN_ASSIGN_OR_RETURN(credentials.tls_, TlsContext::Load(files));
   }
+  if (const fs::path etcd_directory = directory / "etcd"; fs::exists(etcd_directory)) {
+    SPINDOWN_ASSIGN_OR_RETURN(credentials.etcd_tls_,
+                              TlsContext::Load(GetRoleFiles(etcd_directory, kClientRole)));
+  }
   return credentials;
 }
 
-TlsFiles DaemonCredentials::GetTlsFiles() const {
-  return {.ca_certificate = GetCertificatePath(directory_, kAuthorityRole),
-          .certificate = GetCertificatePath(directory_, kMemberRole),
-          .private_key = GetKeyPath(directory_, kMemberRole)};
-}
+TlsFiles DaemonCredentials::GetTlsFiles() const { return GetRoleFiles(directory_, kMemberRole); }
 
 Result<TlsContext> DaemonCredentials::LoadNbdServerContext() const {
   TlsFiles files = GetTlsFiles();

@@ -44,6 +44,8 @@ class DaemonCredentials {
   static Result<DaemonCredentials> Load(const std::filesystem::path& directory);
 
   const std::optional<TlsContext>& tls() const { return tls_; }
+  // Differs from tls() if the directory has credentials from the authority of an external etcd.
+  const std::optional<TlsContext>& etcd_tls() const { return etcd_tls_ ? etcd_tls_ : tls_; }
   TlsFiles GetTlsFiles() const;
   // Returns a context that trusts NBD clients instead of cluster members.
   Result<TlsContext> LoadNbdServerContext() const;
@@ -56,6 +58,7 @@ class DaemonCredentials {
  private:
   std::filesystem::path directory_;
   std::optional<TlsContext> tls_;
+  std::optional<TlsContext> etcd_tls_;
 };
 
 }  // namespace spindown

@@ -115,3 +115,11 @@ def test_new_and_grown_volume_never_shows_a_deleted_volume(start_cluster):
     cluster.wait_for_volume("new", offloaded_bytes=0)
     for offset in offsets:
         assert connection.pread(MIB, offset) == b"y" * 512 + bytes(MIB - 512)
+
+
+def test_metadata_backup_takes_its_directory_from_the_environment(
+    shared_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("SPINDOWN_DIR", str(shared_cluster.directory))
+    run_spindown("metadata", "backup", tmp_path / "backup.metadata")
+    assert (tmp_path / "backup.metadata").stat().st_size > 0

@@ -232,6 +232,11 @@ class EtcdStore final : public MetadataStore {
     if (!response) {
       co_return MakeError(ErrorCode::kUnavailable, "etcd: {}", response.error().message);
     }
+    if (response->status == 404) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "{} has no etcd JSON API; set enable-grpc-gateway on that member",
+                          endpoint);
+    }
     co_return MakeError(ErrorCode::kUnavailable, "etcd at {} returned status {}: {}", endpoint,
                         response->status, response->body.substr(0, kMaxQuotedBodySize));
   }
