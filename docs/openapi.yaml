@@ -428,8 +428,8 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/CapOutcome"}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      operationId: restorePower
-      summary: Clear the cap and end an emergency.
+      operationId: clearCap
+      summary: Remove the cap.
       x-role: power
       responses:
         "200":
@@ -451,6 +451,16 @@ paths:
           description: Success.
           content:
             application/json: {schema: {$ref: "#/components/schemas/ShutdownOutcome"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endEmergency
+      summary: End the emergency. Does not wait for the servers to boot.
+      x-role: power
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Power"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/power/report:
     get:

@@ -18,6 +18,10 @@ struct CapOptions : ClientOptions {
   bool is_dry_run = false;
 };
 
+struct RestoreOptions : ClientOptions {
+  std::string only_limit;
+};
+
 struct EmergencyOptions : ClientOptions {
   double deadline_seconds = 0;
 };
@@ -78,8 +82,14 @@ Result<> CapPower(const CapOptions& options) {
   return ApplyCap(options, body);
 }
 
-Result<> RestorePower(const ClientOptions& options) {
-  return options.CallAndPrint({"DELETE", "/v1/power/cap"}, PrintPowerSummary);
+Result<> RestorePower(const RestoreOptions& options) {
+  ApiJson power;
+  for (const std::string limit : {"cap", "emergency"}) {
+    if (!options.only_limit.empty() && options.only_limit != limit) continue;
+    SPINDOWN_ASSIGN_OR_RETURN(power, options.Call({"DELETE", "/v1/power/" + limit}));
+  }
+  options.Print(power, PrintPowerSummary);
+  return {};
 }
 
 void PrintEmergencyOutcome(const ApiJson& outcome) {
@@ -160,7 +170,12 @@ void AddPowerCommand(Command root) {
   cap.command.AddOption("--machines", cap.options.max_machines, "Most powered servers.");
   cap.command.AddOption("--watts", cap.options.max_watts, "Most watts of all servers.");
 
-  AddClientCommand(group, "restore", RestorePower, "Remove the cap, and end an emergency.");
+  auto restore =
+      AddClientCommand(group, "restore", RestorePower, "Remove the cap, and end an emergency.");
+  restore.command
+      .AddOption("--only", restore.options.only_limit, "End this limit, and keep the other.")
+      .SetValueName("LIMIT")
+      .RequireChoice({"cap", "emergency"});
 
   auto emergency = AddClientCommand(group, "emergency", DeclareEmergency,
                                     "Stop writes, seal the logs and power off every server.");

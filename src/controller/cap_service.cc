@@ -56,6 +56,19 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
   return volumes;
 }
 
+// Includes the servers that are off only because of an emergency. Otherwise a shed during a power
+// outage would hold the cluster at 0 machines after it.
+uint32_t CountShedBase(const LeaderContext& context) {
+  const bool includes_planned_nodes =
+      context.is_shutting_down() || context.GetTime() < context.emergency_recovery_deadline;
+  return std::ranges::count_if(context.cluster.nodes(), [&](const auto& entry) {
+    const auto& [id, node] = entry;
+    return context.cluster.IsPowered(node) ||
+           (includes_planned_nodes && !node.record().is_removed &&
+            context.planner.ShouldBePowered(id));
+  });
+}
+
 // A watt cap reserves power for only one spin-up on each server.
 bool HasConcurrentSpinUps(const ClusterState& cluster) {
   return std::ranges::any_of(cluster.observation().nodes, [](const auto& entry) {
@@ -117,8 +130,8 @@ CapRecord CapService::MakeRecord(const CapRequest& request) const {
     record.expiry_time = context_.runtime.clock.GetWallTime() + *request.expires_after;
   }
   if (!request.shed_percent) return record;
-  record.shed_base_count = record_ && record_->shed_percent ? record_->shed_base_count
-                                                            : context_.cluster.CountPoweredNodes();
+  record.shed_base_count =
+      record_ && record_->shed_percent ? record_->shed_base_count : CountShedBase(context_);
   const double shed_count = std::ceil(record.shed_base_count * *request.shed_percent / 100);
   record.cap.max_machine_count = record.shed_base_count - static_cast<uint32_t>(shed_count);
   return record;

@@ -105,7 +105,9 @@ Future<Result<CapOutcome>> Leader::SetCap(CapRequest request) {
   return StartStoreOperation(caps_.SetCap(request));
 }
 
-Future<Result<>> Leader::RestorePower() { return StartStoreOperation(EndPowerLimits()); }
+Future<Result<>> Leader::RestorePower(RestoreRequest request) {
+  return StartStoreOperation(EndPowerLimits(request));
+}
 
 Future<Result<ShutdownOutcome>> Leader::StartEmergency(Duration deadline) {
   return StartOperation(shutdown_.StartEmergency(deadline));
@@ -175,8 +177,11 @@ Task<Result<EnergyReport>> Leader::ReadLedger(EnergyLedger::Day first, EnergyLed
   co_return co_await ledger_.BuildReport(first, last);
 }
 
-Task<Result<>> Leader::EndPowerLimits() {
-  if (Result<> cleared = co_await caps_.ClearCap(); !cleared) co_return cleared;
+Task<Result<>> Leader::EndPowerLimits(RestoreRequest request) {
+  if (request.should_clear_cap) {
+    if (Result<> cleared = co_await caps_.ClearCap(); !cleared) co_return cleared;
+  }
+  if (!request.should_end_emergency) co_return {};
   co_return co_await shutdown_.EndEmergency("restored by request");
 }
 

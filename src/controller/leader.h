@@ -57,8 +57,8 @@ class Leader {
 
   // Completes when the cap is met or cannot be approached further. The cap stays in both cases.
   Future<Result<CapOutcome>> SetCap(CapRequest request);
-  // Clears the cap and ends an emergency. Does not wait for boots.
-  Future<Result<>> RestorePower();
+  // Does not wait for boots.
+  Future<Result<>> RestorePower(RestoreRequest request = {});
   // Completes when every server is off, or at `deadline` (unscaled, from now). It is the only
   // operation that does not need the metadata store.
   Future<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
@@ -94,7 +94,7 @@ class Leader {
   Task<> RunControlLoop();
   Task<Result<>> CollectReports();
   Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last);
-  Task<Result<>> EndPowerLimits();
+  Task<Result<>> EndPowerLimits(RestoreRequest request);
 
   LeaderContext context_;
   DirectivePublisher publisher_{context_};

@@ -55,6 +55,8 @@ struct LeaderContext {
   // The operator's cap. ClusterObservation::cap can be lower; see BootSequencer::GetPolicyCap.
   std::optional<PowerCap> cap;
   ShutdownPhase shutdown_phase = ShutdownPhase::kNone;
+  // Until then, servers can still be off because of the last emergency.
+  TimePoint emergency_recovery_deadline;
 };
 
 }  // namespace spindown

@@ -44,6 +44,11 @@ struct CapRequest {
   bool is_dry_run = false;
 };
 
+struct RestoreRequest {
+  bool should_clear_cap = true;
+  bool should_end_emergency = true;
+};
+
 struct CapOutcome {
   PowerCap cap;
   uint32_t powered_before = 0;

@@ -82,6 +82,7 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline)
   }
   co_await context_.planner.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
                                       deadline);
+  if (!emergency_) co_return MakeOutcome(start_time, "the emergency has ended");
   const std::string obstacle = FindPoweredNode();
   co_return MakeOutcome(start_time, obstacle.empty() ? FindUnsealedVolume() : obstacle);
 }
@@ -91,6 +92,10 @@ Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
   SetPhase(ShutdownPhase::kNone);
   if (!std::exchange(emergency_, std::nullopt)) co_return {};
   context_.cluster.observation().should_reclaim_all = false;
+  context_.emergency_recovery_deadline =
+      context_.GetTime() + GetShutdownTimeout(context_.config) +
+      context_.ToClockDuration(context_.config.controller.boot_interval *
+                               std::ssize(context_.cluster.nodes()));
   context_.events.RecordEvent("emergency_ended", kClusterSubject, std::move(reason));
   co_return co_await SaveEmergency();
 }

@@ -35,6 +35,27 @@ TEST_F(ShutdownTest, EmergencySealsAndStaysOffUntilRestored) {
   ExpectServing();
 }
 
+TEST_F(ShutdownTest, ShedDuringEmergencyCountsThePlannedServers) {
+  RunEmergency();
+  const CapOutcome shed = Await(GetLeader().SetCap({.shed_percent = 50})).value();
+  EXPECT_EQ(shed.cap.max_machine_count, kNodeCount / 2);
+}
+
+TEST_F(ShutdownTest, ShedAfterEmergencyCountsTheServersThatHaveNotBooted) {
+  RunEmergency();
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  const CapOutcome shed = Await(GetLeader().SetCap({.shed_percent = 50})).value();
+  EXPECT_EQ(shed.cap.max_machine_count, kNodeCount / 2);
+}
+
+TEST_F(ShutdownTest, RestoreInterruptsEmergency) {
+  const auto emergency = GetLeader().StartEmergency(2min);
+  world.RunFor(3s);
+  ASSERT_TRUE(Await(GetLeader().RestorePower({.should_clear_cap = false})));
+  EXPECT_EQ(Await(emergency).value().obstacle, "the emergency has ended");
+  ExpectServing();
+}
+
 TEST_F(ShutdownTest, UnfinishedReclaimDoesNotMissTheDeadline) {
   GetServer(1).reports[volume].home_disks = {{.disk = {1, 0}, .pending_bytes = kGiB}};
   world.RunFor(1s);

@@ -23,7 +23,7 @@ SETUP_CALLS = [
     ("setCap", {}, {"shed_percent": 30, "expires_in_seconds": 600}),
 ]
 TEARDOWN_CALLS = [
-    ("restorePower", {}, None),
+    ("clearCap", {}, None),
     ("restartNode", NODE, None),
     ("reinstateDisk", NODE, None),
     ("drainNode", NODE, None),
@@ -34,6 +34,7 @@ TEARDOWN_CALLS = [
     ("removeNode", NODE, None),
     ("quiesceCluster", {}, None),
     ("startEmergency", {}, {"deadline_seconds": 600}),
+    ("endEmergency", {}, None),
 ]
 
 

@@ -143,8 +143,12 @@ Task<Result<HttpResponse>> SetCap(const ApiCall& call) {
   co_return MakeApiResponse(DescribeCapOutcome(**leader, *outcome));
 }
 
-Result<Future<Result<>>> RestorePower(Leader& leader, const ApiCall& /*call*/) {
-  return leader.RestorePower();
+Result<Future<Result<>>> ClearCap(Leader& leader, const ApiCall& /*call*/) {
+  return leader.RestorePower({.should_end_emergency = false});
+}
+
+Result<Future<Result<>>> EndEmergency(Leader& leader, const ApiCall& /*call*/) {
+  return leader.RestorePower({.should_clear_cap = false});
 }
 
 Result<HttpResponse> RenderShutdown(const Result<ShutdownOutcome>& outcome) {
@@ -172,8 +176,9 @@ using enum ApiRole;
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/power", kReadOnly, ServeCommand<RefreshReports, ViewPower>},
     {"PUT", "/v1/power/cap", kPower, SetCap},
-    {"DELETE", "/v1/power/cap", kPower, ServeCommand<RestorePower, ViewPower>},
+    {"DELETE", "/v1/power/cap", kPower, ServeCommand<ClearCap, ViewPower>},
     {"POST", "/v1/power/emergency", kPower, StartEmergency},
+    {"DELETE", "/v1/power/emergency", kPower, ServeCommand<EndEmergency, ViewPower>},
     {"GET", "/v1/power/report", kReadOnly, GetReport},
     {"POST", "/v1/cluster/quiesce", kAdministrator, QuiesceCluster},
 });
