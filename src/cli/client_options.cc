@@ -5,7 +5,9 @@
 #include <cstdlib>
 
 #include "base/result_macros.h"
-#include "deployment/cluster_launcher.h"
+#include "cli/table.h"
+#include "deployment/cluster_access.h"
+#include "deployment/cluster_processes.h"
 #include "deployment/credentials.h"
 
 namespace spindown {
@@ -106,7 +108,7 @@ Result<ApiJson> ClientOptions::Call(const ApiRequest& request) const {
 
 void ClientOptions::Print(const ApiJson& response, const ResponsePrinter& print) const {
   if (should_print_json) {
-    fmt::print("{}\n", response.dump(2));
+    PrintJson(response);
   } else {
     print(response);
   }

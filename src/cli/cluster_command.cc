@@ -6,7 +6,10 @@
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "cli/config_options.h"
+#include "cli/table.h"
+#include "deployment/cluster_access.h"
 #include "deployment/cluster_launcher.h"
+#include "deployment/cluster_shutdown.h"
 #include "deployment/credentials.h"
 #include "deployment/host_memory.h"
 
@@ -18,8 +21,12 @@ constexpr uint32_t kMaxNodeCount = 2000;
 constexpr uint32_t kMaxGatewayCount = 64;
 constexpr uint32_t kMaxPort = 65535;
 
-struct UpOptions {
+struct ClusterOptions {
   std::string directory;
+  bool should_print_json = false;
+};
+
+struct UpOptions : ClusterOptions {
   std::optional<uint32_t> node_count;
   std::optional<uint32_t> gateway_count;
   std::optional<uint32_t> base_port;
@@ -33,10 +40,6 @@ struct UpOptions {
             .internal_base_port = internal_base_port.value_or(topology.internal_base_port),
             .uses_tls = uses_tls || topology.uses_tls};
   }
-};
-
-struct DownOptions {
-  std::string directory;
 };
 
 // All nodes share the memory and the file system of one host.
@@ -81,24 +84,21 @@ Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
   }
   SPINDOWN_RETURN_IF_ERROR(TolerateDamage(launcher.WaitForVolumes(), is_new_cluster));
   launcher.KeepRunning();
-  fmt::print("The cluster serves NBD on {}. Dashboard and API: {}\nDashboard token: {}\n",
-             directory.GetGatewayAddress(0), directory.MakeUrl(directory.GetApiAddress(0)),
-             (directory.GetCredentialsDirectory() / kReadOnlyTokenFile).string());
   return {};
 }
 
-Result<> CreateCluster(const UpOptions& options) {
+Result<ClusterDirectory> CreateCluster(const UpOptions& options) {
   const uint32_t node_count = options.node_count.value_or(kDefaultNodeCount);
   SPINDOWN_ASSIGN_OR_RETURN(const Config config,
                             options.config.Apply(MakeSingleHostDefaults(node_count)));
   SPINDOWN_ASSIGN_OR_RETURN(
-      const auto directory,
-      ClusterDirectory::Create(options.directory, options.OverrideTopology({})));
+      auto directory, ClusterDirectory::Create(options.directory, options.OverrideTopology({})));
   std::vector<NodeId> nodes(node_count);
   std::iota(nodes.begin(), nodes.end(), 1);
-  Result<> launched = LaunchCluster(directory, config, nodes);
-  if (!launched) directory.Delete();
-  return launched;
+  const Result<> launched = LaunchCluster(directory, config, nodes);
+  if (launched) return directory;
+  directory.Delete();
+  return ForwardError(launched);
 }
 
 Result<> CheckConfigChange(const ClusterDirectory& directory, const Config& saved,
@@ -142,27 +142,53 @@ Result<> RestartCluster(const UpOptions& options, const ClusterDirectory& direct
   return {};
 }
 
+void PrintAddresses(const UpOptions& options, const ClusterDirectory& directory) {
+  const std::string nbd_address = directory.GetGatewayAddress(0);
+  const std::string api_url = directory.MakeUrl(directory.GetApiAddress(0));
+  const std::string token_file = directory.GetCredentialsDirectory() / kReadOnlyTokenFile;
+  if (options.should_print_json) {
+    PrintJson(
+        {{"nbd_address", nbd_address}, {"api_url", api_url}, {"read_only_token_file", token_file}});
+  } else {
+    fmt::print("The cluster serves NBD on {}. Dashboard and API: {}\nDashboard token: {}\n",
+               nbd_address, api_url, token_file);
+  }
+}
+
 Result<> RunClusterUp(const UpOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.directory));
   SPINDOWN_ASSIGN_OR_RETURN(const auto lock, LockCluster(options.directory));
-  const Result<ClusterDirectory> directory = ClusterDirectory::Open(options.directory);
-  if (HasError(directory, ErrorCode::kNotFound)) return CreateCluster(options);
-  return directory ? RestartCluster(options, *directory) : ForwardError(directory);
-}
-
-Result<> RunClusterDown(const DownOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
-  SPINDOWN_ASSIGN_OR_RETURN(const auto lock, LockCluster(options.directory));
-  SPINDOWN_RETURN_IF_ERROR(StopCluster(directory));
-  fmt::print("The cluster is stopped. Its data remains in {}\n", directory.path().string());
+  Result<ClusterDirectory> directory = ClusterDirectory::Open(options.directory);
+  if (directory) {
+    SPINDOWN_RETURN_IF_ERROR(RestartCluster(options, *directory));
+  } else if (HasError(directory, ErrorCode::kNotFound)) {
+    directory = CreateCluster(options);
+  }
+  if (!directory) return ForwardError(directory);
+  PrintAddresses(options, *directory);
   return {};
 }
 
-void AddDirectoryOption(Command command, std::string& directory) {
-  command.AddOption("--dir", directory, "Directory of the cluster's data, logs and credentials.")
+Result<> RunClusterDown(const ClusterOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto lock, LockCluster(options.directory));
+  SPINDOWN_RETURN_IF_ERROR(StopCluster(directory));
+  if (options.should_print_json) {
+    PrintJson({{"directory", directory.path().string()}});
+  } else {
+    fmt::print("The cluster is stopped. Its data remains in {}\n", directory.path().string());
+  }
+  return {};
+}
+
+void AddClusterOptions(Command command, ClusterOptions& options) {
+  command
+      .AddOption("--dir", options.directory,
+                 "Directory of the cluster's data, logs and credentials.")
       .SetValueName("DIR")
       .Require()
       .SetEnvironmentVariable("SPINDOWN_DIR");
+  command.AddFlag("--json", options.should_print_json, "Print JSON.");
 }
 
 }  // namespace
@@ -173,7 +199,7 @@ void AddClusterCommand(Command root) {
       "up", "Create or restart a cluster on loopback, and return when it serves.");
   UpOptions& options = up.BindAction(RunClusterUp);
   const ClusterTopology topology;
-  AddDirectoryOption(up, options.directory);
+  AddClusterOptions(up, options);
   up.AddOption("--nodes", options.node_count,
                fmt::format("Storage servers. Default: {}.", kDefaultNodeCount))
       .RequireRange(2, kMaxNodeCount);
@@ -196,7 +222,7 @@ void AddClusterCommand(Command root) {
   options.config.AddTo(up);
 
   Command down = group.AddSubcommand("down", "Stop every process of a cluster, and keep its data.");
-  AddDirectoryOption(down, down.BindAction(RunClusterDown).directory);
+  AddClusterOptions(down, down.BindAction(RunClusterDown));
 }
 
 }  // namespace spindown

@@ -7,6 +7,7 @@
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "cli/daemon.h"
+#include "deployment/cluster_access.h"
 #include "deployment/cluster_launcher.h"
 #include "metadata/journal/metadata_journal.h"
 #include "metadata/journal/metadata_restore.h"

@@ -5,6 +5,7 @@
 #include "cli/evacuation.h"
 #include "cli/rolling_restart.h"
 #include "cli/status_output.h"
+#include "deployment/cluster_access.h"
 #include "deployment/cluster_launcher.h"
 
 namespace spindown {

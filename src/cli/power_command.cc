@@ -69,6 +69,10 @@ Result<> ShedPower(const CapOptions& options) {
                      "'{}' is not a percentage above 0 and up to 100, such as 30%",
                      options.shed_share);
   }
+  if (*percent < 1 && !options.shed_share.ends_with('%')) {
+    return MakeError(ErrorCode::kInvalidArgument, "'{0}' is ambiguous; write {0}% or {1:g}%",
+                     options.shed_share, 100 * *percent);
+  }
   return ApplyCap(options, {{"shed_percent", *percent}});
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/result_macros.h"
+#include "cli/table.h"
 #include "fault_simulation/seed_runner.h"
 
 namespace spindown {
@@ -39,16 +40,16 @@ struct Summary {
 
   double GetSimulatedHours() const { return simulated_time / 1.0h; }
 
-  void PrintJson() const {
+  void PrintAsJson() const {
     const nlohmann::ordered_json json = {{"seed_count", seed_count},
                                          {"failed_seeds", failed_seeds},
                                          {"request_count", request_count},
                                          {"simulated_hours", GetSimulatedHours()},
                                          {"probe_seed_counts", probe_seed_counts}};
-    fmt::print("{}\n", json.dump(2));
+    PrintJson(json);
   }
 
-  void PrintText() const {
+  void PrintAsText() const {
     fmt::print("{:>7}  PROBE\n", "SEEDS");
     for (const auto& [name, count] : probe_seed_counts) fmt::print("{:>7}  {}\n", count, name);
     fmt::print("\n{} seeds, {} failed, {} requests, {:.1f} simulated hours\n", seed_count,
@@ -72,9 +73,9 @@ Result<> RunSimulateFaults(const SimulateFaultsOptions& options) {
                  [&](const SeedResult& result) { summary.AddResult(result); }));
   }
   if (options.is_json) {
-    summary.PrintJson();
+    summary.PrintAsJson();
   } else {
-    summary.PrintText();
+    summary.PrintAsText();
   }
   if (summary.failed_seeds.empty()) return {};
   return MakeError(ErrorCode::kCorrupt, "{} of {} seeds failed", summary.failed_seeds.size(),

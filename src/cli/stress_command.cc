@@ -7,6 +7,7 @@
 #include "base/histogram.h"
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "cli/table.h"
 #include "gateway/nbd/protocol.h"
 #include "workload/load/random_load.h"
 
@@ -91,7 +92,7 @@ Result<> RunStress(const StressOptions& options) {
   summary["violation_count"] = violations.size();
   if (options.prints_json) {
     summary["violations"] = violations;
-    fmt::print("{}\n", summary.dump(2));
+    PrintJson(summary);
   } else {
     for (const auto& [name, value] : summary.items()) fmt::print("{:20}{}\n", name, value.dump());
   }

@@ -69,4 +69,8 @@ std::string FormatFields(const ApiJson& object, const std::vector<Column>& colum
   return AlignColumns(cells);
 }
 
+void PrintJson(const ApiJson& value) {
+  fmt::print("{}\n", value.dump(2, ' ', /*ensure_ascii=*/false, ApiJson::error_handler_t::replace));
+}
+
 }  // namespace spindown

@@ -24,4 +24,7 @@ std::string FormatTable(const ApiJson& rows, const std::vector<Column>& columns)
 // One line for each column.
 std::string FormatFields(const ApiJson& object, const std::vector<Column>& columns);
 
+// Prints `value` to standard output, and replaces bytes that are not UTF-8.
+void PrintJson(const ApiJson& value);
+
 }  // namespace spindown

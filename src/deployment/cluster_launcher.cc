@@ -7,11 +7,8 @@
 
 #include "base/files.h"
 #include "base/result_macros.h"
-#include "deployment/credentials.h"
-#include "deployment/etcd_log.h"
-#include "metadata/etcd/etcd_store.h"
-#include "metadata/records.h"
-#include "metadata/schema.h"
+#include "deployment/cluster_access.h"
+#include "deployment/cluster_shutdown.h"
 #include "runtime/posix/tcp.h"
 
 namespace spindown {
@@ -20,11 +17,9 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kNodeSpawnTimeout = 15s;
-constexpr Duration kQuiesceTimeout = 5s;
 constexpr Duration kAddressReleaseTimeout = 2s;
 // A process that was killed just before the launcher was created can still hold its PID file.
 constexpr Duration kKilledProcessExitTime = 250ms;
-constexpr Duration kExitTimeout = 20s;
 
 TimePoint GetTime() { return std::chrono::steady_clock::now(); }
 
@@ -34,38 +29,6 @@ std::string DescribeExit(const ClusterProcess& process) {
   for (std::string line; std::getline(log, line);) last_line = line;
   return fmt::format("{} is not running; {} ends with: {}", process.name,
                      process.specification.log_path.string(), last_line);
-}
-
-Result<> StopProcesses(const std::vector<ClusterProcess>& processes, int signal_number) {
-  std::vector<std::unique_ptr<DetachedProcess>> handles;
-  for (const ClusterProcess& process : processes) {
-    if (auto handle = process.Find()) {
-      handle->SendSignal(signal_number);
-      handle->SendSignal(SIGCONT);
-      handles.push_back(std::move(handle));
-    }
-  }
-  const TimePoint deadline = GetTime() + kExitTimeout;
-  for (const auto& handle : handles) {
-    if (!handle->WaitForExit(deadline - GetTime())) handle->SendSignal(SIGKILL);
-  }
-  for (const auto& handle : handles) {
-    if (!handle->WaitForExit(kExitTimeout)) {
-      return MakeError(ErrorCode::kTimeout, "process {} did not exit after SIGKILL",
-                       handle->process_id());
-    }
-  }
-  return {};
-}
-
-// Shortens the next recovery. No promise depends on its success.
-Result<> QuiesceCluster(const ClusterDirectory& directory) {
-  SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions options, LoadApiClientOptions(directory));
-  options.retry_timeout = 0s;
-  options.response_timeout = kQuiesceTimeout;
-  SPINDOWN_RETURN_IF_ERROR(
-      ApiClient(options).Call({.method = "POST", .target = "/v1/cluster/quiesce"}));
-  return {};
 }
 
 const ApiJson* FindByField(const ApiJson& objects, const char* field, const ApiJson& value) {
@@ -88,41 +51,6 @@ Result<> CheckNode(const ClusterProcess& process, const ApiJson& status) {
 }
 
 }  // namespace
-
-Result<std::unique_ptr<MetadataStore>> ConnectToEtcd(EventLoop& loop,
-                                                     const ClusterDirectory& directory,
-                                                     const std::vector<std::string>& urls) {
-  SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
-                            DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
-  return CreateEtcdStore(loop, {.endpoints = urls, .tls = credentials.tls()});
-}
-
-Result<NodeId> FindUnusedNodeId(const ClusterDirectory& directory) {
-  EventLoop loop;
-  SPINDOWN_ASSIGN_OR_RETURN(const auto store,
-                            ConnectToEtcd(loop, directory, directory.GetEtcdUrls()));
-  SPINDOWN_ASSIGN_OR_RETURN(const auto nodes, loop.Run(ListRecords<NodeRecord>(*store)));
-  return nodes.empty() ? 1 : nodes.back().record.id + 1;
-}
-
-bool HasEtcdQuorumData(const ClusterDirectory& directory) {
-  uint32_t intact_count = 0;
-  for (uint32_t index = 0; index < kEtcdMemberCount; ++index) {
-    intact_count += HasEtcdData(directory.GetEtcdDirectory(index)) ? 1 : 0;
-  }
-  return intact_count > kEtcdMemberCount / 2 && !exists(directory.GetRestoreMarkerPath());
-}
-
-Result<ApiClientOptions> LoadApiClientOptions(const ClusterDirectory& directory) {
-  SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
-                            DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
-  ApiClientOptions options = {.tls = credentials.tls()};
-  SPINDOWN_ASSIGN_OR_RETURN(options.token, credentials.GetSecret(kAdministratorTokenFile));
-  for (uint32_t index = 0; index < kControllerCount; ++index) {
-    options.endpoints.push_back(directory.MakeUrl(directory.GetApiAddress(index)));
-  }
-  return options;
-}
 
 ClusterLauncher::ClusterLauncher(const ClusterDirectory& directory)
     : directory_(directory), creation_time_(GetTime()) {
@@ -280,20 +208,6 @@ Result<> ClusterLauncher::WaitForVolumes() {
                    "the nodes that `spindown status` names, if possible, and then run `spindown "
                    "volume accept-loss NAME`",
                    fmt::join(damaged_names, ", "));
-}
-
-Result<> StopCluster(const ClusterDirectory& directory) {
-  std::ignore = QuiesceCluster(directory);
-  // Controllers stop before nodes, so that they start no failover. The BMC simulator ends its nodes
-  // unless it has crashed. etcd loses nothing to SIGKILL, whereas SIGTERM makes it wait for a
-  // leadership transfer.
-  const std::array outcomes = {StopProcesses(ListGatewayProcesses(directory), SIGTERM),
-                               StopProcesses(ListControllerProcesses(directory), SIGTERM),
-                               StopProcesses({GetBmcProcess(directory)}, SIGTERM),
-                               StopProcesses(ListNodeProcesses(directory), SIGTERM),
-                               StopProcesses(ListEtcdProcesses(directory), SIGKILL)};
-  for (const Result<>& outcome : outcomes) SPINDOWN_RETURN_IF_ERROR(outcome);
-  return {};
 }
 
 }  // namespace spindown

@@ -8,22 +8,8 @@
 #include "deployment/api_client.h"
 #include "deployment/cluster_directory.h"
 #include "deployment/cluster_processes.h"
-#include "metadata/metadata_store.h"
 
 namespace spindown {
-
-// Returns the endpoints and the administrator's token of the cluster in `directory`.
-Result<ApiClientOptions> LoadApiClientOptions(const ClusterDirectory& directory);
-
-Result<std::unique_ptr<MetadataStore>> ConnectToEtcd(EventLoop& loop,
-                                                     const ClusterDirectory& directory,
-                                                     const std::vector<std::string>& urls);
-
-// Returns an ID above that of every node that has ever registered.
-Result<NodeId> FindUnusedNodeId(const ClusterDirectory& directory);
-
-// False if the metadata must be restored before the cluster can start.
-bool HasEtcdQuorumData(const ClusterDirectory& directory);
 
 // Starts those processes of a single-host cluster that are not running. Its destructor stops the
 // processes that it started, unless KeepRunning was called. While it exists, SIGINT, SIGTERM and
@@ -66,9 +52,5 @@ class ClusterLauncher {
   sigset_t previous_signal_mask_{};
   std::vector<StartedProcess> started_;
 };
-
-// Seals the logs if the cluster serves, and then ends each of its processes.
-// The caller holds the lock of LockCluster.
-Result<> StopCluster(const ClusterDirectory& directory);
 
 }  // namespace spindown

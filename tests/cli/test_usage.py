@@ -30,6 +30,7 @@ def test_version_and_help_go_to_standard_output():
         ("volume create v --size 1G --replicas -2", "--replicas"),
         ("volume delete v/clients/vm1", "contains '/'"),
         ("power shed 130%", "not a percentage"),
+        ("power shed 0.3", "write 0.3% or 30%"),
         ("power cap", "--machines or --watts is required"),
         ("status", "--dir or --endpoint is required"),
         ("config list --set disk.color=red", "disk.color: unknown setting"),

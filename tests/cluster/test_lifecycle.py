@@ -31,6 +31,14 @@ def test_data_survives_down_and_up(start_cluster):
     assert cluster.connect("share").pread(MIB, 512) == data
 
 
+def test_json_of_up_suffices_to_reach_the_cluster(start_cluster):
+    cluster = start_cluster(nodes=2)
+    output = cluster.run_json("cluster", "up")
+    options = ["--endpoint", output["api_url"], "--token-file", output["read_only_token_file"]]
+    assert cluster.run_json("status", *options)["gateways"][0]["address"] == output["nbd_address"]
+    assert cluster.run_json("cluster", "down") == {"directory": str(cluster.directory)}
+
+
 def test_up_starts_only_the_dead_processes(start_cluster):
     cluster = start_cluster(nodes=4, policy="always-on")
     cluster.create_volume("share")
