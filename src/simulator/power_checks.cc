@@ -43,11 +43,16 @@ ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
   const auto stays_powered = [&](NodeId node) {
     return cluster.GetServer(node).IsPowered() && !is_in_reserve(node);
   };
+  // False for an archive whose servers have yet to boot.
+  const auto needs_reserve = [&](const std::vector<NodeId>& home_nodes) {
+    return std::ranges::any_of(home_nodes, is_in_reserve) &&
+           std::ranges::none_of(home_nodes, stays_powered);
+  };
   for (const auto& [id, volume] : volumes) {
     if (is_in_reserve(volume.manager) || std::ranges::any_of(volume.logger_nodes, is_in_reserve)) {
       return ReserveStatus::kNeedsDrain;
     }
-    if (volume.is_awake && !volume.HasHomeOfEveryRun(stays_powered)) {
+    if (volume.is_awake && std::ranges::any_of(volume.home_node_sets, needs_reserve)) {
       return ReserveStatus::kHoldsLastHomes;
     }
   }
@@ -55,10 +60,8 @@ ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
   ReserveStatus status = ReserveStatus::kHeld;
   for (const VolumeId id : recently_read_volumes) {
     for (const std::vector<NodeId>& nodes : volumes.at(id).home_node_sets) {
-      if (std::ranges::any_of(nodes, stays_powered)) continue;
-      const auto needed_node = std::ranges::find_if(nodes, is_in_reserve);
-      if (needed_node == nodes.end()) continue;  // An archive whose server has yet to boot.
-      reserve.erase(*needed_node);
+      if (!needs_reserve(nodes)) continue;
+      reserve.erase(*std::ranges::find_if(nodes, is_in_reserve));
       status = ReserveStatus::kHeldBySpare;
     }
   }

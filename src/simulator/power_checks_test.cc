@@ -45,6 +45,14 @@ TEST_F(PowerChecksTest, LastReadableHomeOnReserveServerIsANeededCopy) {
   EXPECT_EQ(CheckShedReserve(cluster_, {}), ReserveStatus::kHoldsLastHomes);
 }
 
+TEST_F(PowerChecksTest, HomeThatWaitsForABootNeedsNoReserveServer) {
+  state_.runs.front().homes[0].disk.node = reserve_.front();
+  state_.runs.front().homes[1].is_readable = false;
+  StoreState();
+  cluster_.GetServer(reserve_.front()).power().Reset(ResetType::kForceOff);
+  EXPECT_EQ(CheckShedReserve(cluster_, {}), ReserveStatus::kHeld);
+}
+
 TEST_F(PowerChecksTest, ServersThatAreAlreadyOffAreNoReserve) {
   for (const NodeId node : reserve_) cluster_.GetServer(node).power().Reset(ResetType::kForceOff);
   EXPECT_EQ(CheckShedReserve(cluster_, {}), ReserveStatus::kTooSmall);

@@ -28,12 +28,6 @@ VolumeFootprint BuildFootprint(const VolumeState& state) {
 
 }  // namespace
 
-bool VolumeFootprint::HasHomeOfEveryRun(const std::function<bool(NodeId)>& is_available) const {
-  return std::ranges::all_of(home_node_sets, [&](const std::vector<NodeId>& nodes) {
-    return std::ranges::any_of(nodes, is_available);
-  });
-}
-
 bool VolumeFootprint::HasLastPoweredHomeOn(SimulatedCluster& cluster, NodeId node) const {
   return std::ranges::any_of(home_node_sets, [&](const std::vector<NodeId>& nodes) {
     return std::ranges::count(nodes, node) > 0 && std::ranges::none_of(nodes, [&](NodeId other) {

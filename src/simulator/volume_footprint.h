@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+
 #include <map>
 #include <set>
 #include <vector>
@@ -26,8 +26,7 @@ struct VolumeFootprint {
   std::set<NodeId> logger_nodes;  // Of the streams that are open or have live records.
   std::set<std::vector<NodeId>> home_node_sets;  // Of the readable homes of each run.
 
-  // True if every run has a readable home on a node for which `is_available` holds.
-  bool HasHomeOfEveryRun(const std::function<bool(NodeId)>& is_available) const;
+  
   // True if `node` has a readable home of a run that has none on another powered server.
   bool HasLastPoweredHomeOn(SimulatedCluster& cluster, NodeId node) const;
 };
