@@ -73,7 +73,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
     disk.pending_age = {};
     disk.is_backlog_urgent = false;
     disk.has_busy_volume = false;
-    disk.idle_group_count = 0;
+
     disk.read_rate = 0;
     disk.is_read_preferred = false;
     disk.was_needed_for_homes = std::exchange(disk.is_needed_for_homes, false);
@@ -216,15 +216,10 @@ void ClusterModel::Observe(const ClusterObservation& cluster) {
   typical_bursts = EstimateTypicalBursts(*this);
 }
 
-SleepCandidate ClusterModel::BuildSleepCandidate(const VolumeModel& volume) const {
-  // An awake archive also keeps its server, and thus the other disks of it, powered.
-  const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
-  return {.volume = volume.observation->record.id,
-          .is_sleeping = volume.is_within_stall_budget,
-          .saves_server = is_archive,
-          .saved_watts = is_archive ? GetStandbyNodeWatts() : 0,
-          .bursts = volume.history.EstimateBurstRisk(typical_bursts.at(volume.volume_class())),
-          .unscheduled_starts = volume.history.EstimateUnscheduledRisk()};
+StallRisk ClusterModel::EstimateStallRisk(const VolumeModel& volume) const {
+  if (profile.spin_up_time < config.policy.target_latency) return {};
+  return {volume.history.EstimateBurstRisk(typical_bursts.at(volume.volume_class())),
+          volume.history.EstimateUnscheduledRisk()};
 }
 
 size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {

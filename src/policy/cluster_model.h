@@ -56,8 +56,10 @@ struct DiskModel {
   std::optional<TimePoint> turn_start;  // Set during a reclaim turn.
 
   bool has_busy_volume = false;  // It serves a volume that is awake regardless of the stall budget.
-  uint32_t idle_group_count = 0;  // The home groups of idle volumes that it serves.
-  double read_rate = 0;           // Expected client reads per second if no second home shares them.
+  bool is_within_stall_budget = false;
+  std::optional<size_t> sleep_candidate_index;  // Set only within SpendStallBudget.
+  bool is_over_stall_budget = false;            // It spins for idle volumes.
+  double read_rate = 0;  // Expected client reads per second if no second home shares them.
   bool is_read_preferred = false;
   bool is_needed_for_homes = false;
   bool was_needed_for_homes = false;
@@ -69,6 +71,11 @@ struct DiskModel {
   bool is_log_member = false;  // Of a planned log pair.
   std::optional<TimePoint> last_log_time;
 
+  bool is_spinning_or_starting() const {
+    return IsSpinning(report.state) || report.state == DiskState::kSpinningUp;
+  }
+  // Its start/stop budget does not allow another cycle yet.
+  bool must_keep_spinning() const { return cycle_credit < 1 && is_spinning_or_starting(); }
   void MarkLogMember(TimePoint now) {
     is_log_member = true;
     last_log_time = now;
@@ -161,8 +168,15 @@ struct VolumeModel {
   std::string_view reason;
   bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
   bool is_within_stall_budget = false;
-  // The share of recent off-peak time in which its size did not justify its expected stalls.
+  bool is_over_stall_budget = false;  // Both are false unless it is idle.
+  // The share of recent off-peak time in which it was over the stall budget.
   double over_budget_share = 0;
+
+  bool needs_core = false;  // Elsewhere, it would often keep its nodes out of the shed reserve.
+
+  // Set during a steady episode of reads: whether most volumes have been idle throughout it.
+  std::optional<bool> is_episode_off_peak;
+  std::optional<TimePoint> last_off_peak_job_time;  // The end of the last such episode.
   bool is_resident = false;  // It is expected to stay awake around the clock.
   bool is_capped = false;    // It is in demand, but a cap leaves a run without a powered home.
   bool should_reclaim_eagerly = false;
@@ -227,8 +241,7 @@ struct ClusterModel {
   bool CanHostLog(const DiskModel& disk) const;
   double GetStandbySavingWatts() const { return profile.idle_watts - profile.standby_watts; }
   double GetStandbyNodeWatts() const { return config.node.disk_count * profile.standby_watts; }
-  // The result lacks the watts of the volume's own disks.
-  SleepCandidate BuildSleepCandidate(const VolumeModel& volume) const;
+  StallRisk EstimateStallRisk(const VolumeModel& volume) const;
   bool IsWithin(std::optional<TimePoint> event_time, Duration duration) const {
     return event_time && time - *event_time < duration;
   }

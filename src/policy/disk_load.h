@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
@@ -13,7 +15,10 @@ struct RunLoad {
   uint32_t index = 0;
   const RunPlacement* placement = nullptr;
   double load = 0;  // Its peak five-minute read rate, as a share of what a disk sustains.
+  uint64_t volume_size = 0;
   bool is_resident = false;
+  bool needs_core = false;
+  NodeId standby_node = 0;  // A node outside the core that serves the volume, or 0.
 
   uint64_t size() const { return placement->range.length; }
   double GetDensity() const { return load / static_cast<double>(size()); }
@@ -34,9 +39,10 @@ using ClusterLoad = std::vector<std::vector<DiskLoad>>;
 ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space);
 
 // Returns the next step of moving `run` from `source` to `target`: that move, or, if `target` is
-// full, the opposite move of its quietest run that `can_evict` accepts.
+// full, the opposite move of one of its runs that `can_evict` accepts.
 std::optional<HomeMove> StartMove(const SpaceMap& space, const RunLoad& run, DiskLoad& source,
-                                  DiskLoad& target, bool (*can_evict)(const RunLoad&),
+                                  DiskLoad& target,
+                                  absl::FunctionRef<bool(const RunLoad&)> can_evict,
                                   std::string_view reason);
 
 }  // namespace spindown

@@ -14,10 +14,6 @@ constexpr Duration kLogSwitchTime = 30s;
 // Until this age, little is known about the read load of a volume.
 constexpr Duration kSteadyAge = 30min;
 
-bool IsSpinningOrStarting(const DiskModel& disk) {
-  return IsSpinning(disk.report.state) || disk.report.state == DiskState::kSpinningUp;
-}
-
 // Under `idle-timeout` only I/O keeps the disks of most volumes spinning.
 bool HoldsDisks(const ClusterModel& model, const VolumeModel& volume) {
   return volume.is_awake() && (model.kind != PolicyKind::kIdleTimeout || volume.is_commanded ||
@@ -29,6 +25,7 @@ void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const
                      DiskModel& disk) {
   disk.is_read_preferred = true;
   if (!group.copy_targets.empty()) disk.is_copying = true;
+  if (disk.is_over_stall_budget) disk.is_needed_for_homes = true;
   if (!HoldsDisks(model, volume)) return;
   disk.is_needed_for_homes = true;
   if (!volume.is_within_stall_budget && !volume.is_commanded && volume.age > kSteadyAge) {
@@ -88,7 +85,7 @@ void MarkTurnSourceLogs(ClusterModel& model, const VolumeObservation& volume) {
     if (!stream.end_index) continue;
     for (const StreamMember& member : stream.members) {
       DiskModel& disk = model.GetDisk(member.disk);
-      if (IsSpinningOrStarting(disk)) disk.is_needed_for_log = true;
+      if (disk.is_spinning_or_starting()) disk.is_needed_for_log = true;
     }
   }
 }
@@ -99,7 +96,7 @@ bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
   }
   if (disk.has_sleep_command) return false;
   if (model.kind == PolicyKind::kAlwaysOn) return true;
-  return model.kind == PolicyKind::kAdaptive && disk.cycle_credit < 1 && IsSpinningOrStarting(disk);
+  return model.kind == PolicyKind::kAdaptive && disk.must_keep_spinning();
 }
 
 // A drain would otherwise wait for one spin-up after another.

@@ -41,12 +41,15 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
 
 std::optional<HomeMove> ConsolidateRun(const SpaceMap& space, const RunLoad& run, DiskLoad& source,
                                        std::span<DiskLoad* const> targets) {
+  const auto can_evict = [&](const RunLoad& other) {
+    return !other.needs_core && (run.is_resident || other.volume_size > 2 * run.volume_size);
+  };
   for (DiskLoad* target : targets) {
     if (target == &source) break;
     if (!target->can_start_move || target->load + run.load > kModerateLoadFraction) continue;
-    if (auto move = StartMove(
-            space, run, source, *target, [](const RunLoad& other) { return !other.is_resident; },
-            "its volume is awake around the clock")) {
+    if (auto move = StartMove(space, run, source, *target, can_evict,
+                              run.is_resident ? "its volume is awake around the clock"
+                                              : "its volume is often awake off-peak")) {
       return move;
     }
   }
@@ -88,7 +91,7 @@ void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, Cl
   for (DiskLoad* source : disks | std::views::reverse) {
     if (!source->can_start_move) continue;
     const auto run = std::ranges::find_if(source->runs, [&](const RunLoad& candidate) {
-      return candidate.is_resident &&
+      return (is_core(source) ? candidate.is_resident : candidate.needs_core) &&
              model.volumes.at(candidate.volume).history.schedule().is_day_known();
     });
     if (run == source->runs.end()) continue;

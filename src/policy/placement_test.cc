@@ -138,22 +138,44 @@ TEST_F(PlacementTest, IsolatedReadBurstStartsNoMove) {
   EXPECT_EQ(ApplyMoves(), 0);
 }
 
-TEST_F(PlacementTest, VolumesOverTheStallBudgetAreConsolidatedAndMovesStop) {
-  StartCluster(8, 6);
+TEST_F(PlacementTest, VolumesOverTheStallBudgetMoveToTheCoreAndMovesStop) {
+  StartCluster(20, 2);
   read_rates_[CreateVolume(50 * kGiB)] = 13;
   std::vector<VolumeId> idle_volumes;
-  for (int index = 0; index < 12; ++index) {
-    for (const uint64_t size : {20 * kGiB, kTiB}) idle_volumes.push_back(CreateVolume(size));
+  for (int index = 0; index < 8; ++index) {
+    for (const uint64_t size : {20 * kGiB, 20 * kGiB, 1450 * kGiB})
+      idle_volumes.push_back(CreateVolume(size));
   }
-  for (size_t index = 0; index < 96; ++index) {
-    RecordReads(idle_volumes[index % idle_volumes.size()], 20);
+  for (size_t index = 0; index < 144; ++index) {
+    RecordReads(idle_volumes[index % idle_volumes.size()], 30);
     RunFor(15min);
   }
-  const size_t initial_count = CountSpinningDisks();
+  const size_t initial_count = CountPoweredNodes();
   int round_count = 0;
   while (ApplyMoves() > 0) ASSERT_LT(++round_count, 1000);
   RunFor(15min);
-  EXPECT_LE(CountSpinningDisks(), initial_count - 4);
+  EXPECT_LE(CountPoweredNodes(), initial_count - 2);
+}
+
+TEST_F(PlacementTest, VolumeWithAnOffPeakJobMovesToTheCore) {
+  config_.policy.consolidates_off_peak_jobs = true;
+  StartCluster(20, 2);
+  CreateVolume(6 * kTiB);
+  CreateVolume(6 * kTiB);
+  const VolumeId volume = CreateVolume(200 * kGiB);
+  RunFor(20h);
+  const auto is_in_reserve = [&](DiskId disk) {
+    return std::ranges::count(plan_.shed_reserve, disk.node) > 0;
+  };
+  ASSERT_TRUE(std::ranges::any_of(ListDisks(volume, 0), is_in_reserve));
+  read_rates_[volume] = 1;
+  RunFor(30min);
+  read_rates_.clear();
+  RunFor(30min);
+  int round_count = 0;
+  while (ApplyMoves() > 0) ASSERT_LT(++round_count, 1000);
+  RunFor(kStep);
+  EXPECT_FALSE(std::ranges::any_of(ListDisks(volume, 0), is_in_reserve));
 }
 
 }  // namespace

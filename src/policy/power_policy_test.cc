@@ -183,6 +183,23 @@ TEST_F(PowerPolicyTest, PeriodicReaderStaysWithinStartStopBudget) {
               testing::AllOf(testing::Gt(2), testing::Le(12)));
 }
 
+TEST_F(PowerPolicyTest, SmallStallBudgetKeepsOnlyTheDiskWithTheMostBurstsSpinning) {
+  StartCluster(6, 12);
+  read_rates_[CreateVolume(kHomeCapacity)] = 12;
+  const VolumeId large = CreateVolume(4 * kTiB);
+  const std::array volumes = {large, CreateVolume(kGiB), CreateVolume(kGiB), CreateVolume(kGiB)};
+  for (size_t index = 0; index < 12; ++index) {
+    RecordReads(volumes[index % volumes.size()], 40);
+    RunFor(3h);
+  }
+  EXPECT_EQ(GetState(volumes[1]), kReduced);
+  EXPECT_EQ(GetState(large), kSleeping);
+  for (const DiskId disk : ListDisks(large, 0)) {
+    if (disk == GetHome(large, 0)) continue;  // It also serves the volume that is being read.
+    EXPECT_EQ(IsSpinning(GetDisk(disk).state), disk == GetHome(volumes[1], 0));
+  }
+}
+
 TEST_F(PowerPolicyTest, AnyOneFailureLeavesOneLogPair) {
   for (const uint32_t node_count : {3, 4, 10}) {
     config_.policy.name = "offload";

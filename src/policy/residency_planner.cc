@@ -1,31 +1,32 @@
 #include "policy/residency_planner.h"
 
-#include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace spindown {
 namespace {
 
 constexpr Duration kUpdateInterval = 5min;
-constexpr Duration kAwakeShareTimeConstant = 3h;
+constexpr Duration kOverBudgetTimeConstant = 3h;
 // Moves take hours, so the two thresholds are far apart.
-constexpr double kResidentStartShare = 0.5;
-constexpr double kResidentEndShare = 0.05;
+constexpr double kOverBudgetStartShare = 0.5;
+constexpr double kOverBudgetEndShare = 0.05;
+constexpr Duration kMaxJobInterval = 48h;
 
-// Returns, in ascending order, the volumes that would sleep if no two shared a disk.
-std::vector<VolumeId> SelectUnsharedSleepers(const ClusterModel& model) {
-  std::vector<SleepCandidate> candidates;
-  for (const auto& [id, volume] : model.volumes) {
-    if (volume.history.schedule().is_continuous()) continue;
-    SleepCandidate& candidate = candidates.emplace_back(model.BuildSleepCandidate(volume));
-    candidate.is_sleeping = true;
-    candidate.saved_watts += model.GetStandbySavingWatts() *
-                             static_cast<double>(volume.observation->record.size) /
-                             static_cast<double>(model.profile.capacity);
-    if (!volume.history.schedule().is_time_known()) candidate.unscheduled_starts = {};
+void DetectOffPeakJob(TimePoint now, bool is_off_peak, VolumeModel& volume) {
+  if (volume.history.IsSteady()) {
+    volume.is_episode_off_peak = is_off_peak && volume.is_episode_off_peak.value_or(true);
+  } else if (std::exchange(volume.is_episode_off_peak, std::nullopt).value_or(false)) {
+    volume.last_off_peak_job_time = now;
   }
-  std::vector<VolumeId> volumes = model.stall_budget.SelectVolumesToSleep(std::move(candidates));
-  std::ranges::sort(volumes);
-  return volumes;
+}
+
+// A first night does not count, because its risk of unscheduled starts does not recur.
+void UpdateOverBudgetShare(VolumeModel& volume) {
+  if (!volume.history.schedule().is_time_known()) return;
+  volume.over_budget_share =
+      std::lerp(volume.is_over_stall_budget ? 1.0 : 0.0, volume.over_budget_share,
+                GetDecayFactor(kUpdateInterval, kOverBudgetTimeConstant));
 }
 
 }  // namespace
@@ -33,20 +34,19 @@ std::vector<VolumeId> SelectUnsharedSleepers(const ClusterModel& model) {
 void ClassifyResidentVolumes(ClusterModel& model) {
   if (model.IsWithin(model.last_residency_time, kUpdateInterval)) return;
   model.last_residency_time = model.time;
-  const double retained_weight =
-      model.IsMostlyIdle() ? GetDecayFactor(kUpdateInterval, kAwakeShareTimeConstant) : 1;
-  const std::vector<VolumeId> sleepers = SelectUnsharedSleepers(model);
+  const bool is_off_peak = model.IsMostlyIdle();
   for (auto& [id, volume] : model.volumes) {
-    const bool is_always_awake =
-        volume.history.schedule().is_continuous() || volume.volume_class() == VolumeClass::kLatency;
-    if (!is_always_awake) {
-      volume.over_budget_share = std::lerp(std::ranges::binary_search(sleepers, id) ? 0.0 : 1.0,
-                                           volume.over_budget_share, retained_weight);
-    }
+    if (model.config.policy.consolidates_off_peak_jobs)
+      DetectOffPeakJob(model.time, is_off_peak, volume);
+    if (is_off_peak) UpdateOverBudgetShare(volume);
+    const bool is_often_awake =
+        model.IsWithin(volume.last_off_peak_job_time, kMaxJobInterval) ||
+        volume.over_budget_share >
+            (volume.needs_core ? kOverBudgetEndShare : kOverBudgetStartShare);
     volume.is_resident =
-        is_always_awake ||
-        (volume.volume_class() != VolumeClass::kArchive &&
-         volume.over_budget_share > (volume.is_resident ? kResidentEndShare : kResidentStartShare));
+        volume.history.schedule().is_continuous() || volume.volume_class() == VolumeClass::kLatency;
+    volume.needs_core =
+        volume.is_resident || (is_often_awake && volume.volume_class() != VolumeClass::kArchive);
   }
 }
 

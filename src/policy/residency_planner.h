@@ -4,8 +4,7 @@
 
 namespace spindown {
 
-// Sets VolumeModel::is_resident. The result does not depend on placement, so that the moves which
-// it causes do not change it.
+// Sets VolumeModel::is_resident and VolumeModel::needs_core.
 void ClassifyResidentVolumes(ClusterModel& model);
 
 }  // namespace spindown

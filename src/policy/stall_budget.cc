@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace spindown {
 namespace {
@@ -14,29 +15,27 @@ constexpr double kRateNoiseFactor = 1.25;
 // 1% of the windows may miss the target. Each window earns most of that as credit, and each unit of
 // credit doubles the planned risk, so that a violation is unlikely before it has been earned.
 constexpr double kCreditPerWindow = 0.0075;
-constexpr double kViolationRateWithoutCredit = 0.003;
+constexpr double kViolationRateWithoutCredit = 0.002;
 constexpr double kMinViolationCredit = -2;
 constexpr double kMaxViolationCredit = 2.5;
-// Keeping a server powered costs ten times as much as keeping a disk spinning.
-constexpr double kServerRiskFactor = 10;
-// A sleeping volume keeps sleeping up to this multiple of the risk at which one may start to.
-constexpr double kHysteresis = 3;
+// Keeping a server powered, and its share of the shed reserve, costs this many spinning disks.
+constexpr double kServerRiskFactor = 15;
+// A candidate keeps sleeping up to this multiple of the risk at which one may start to.
+constexpr double kHysteresis = 1.5;
 
 // Estimates the probability that the stalls of a set of sleeping volumes exceed an allowance.
 class ViolationModel {
  public:
   explicit ViolationModel(double allowance) : allowance_(allowance) {}
 
-  void Add(const SleepCandidate& candidate) {
-    const double mean =
-        candidate.bursts.wakes_per_second * kWindowSeconds * candidate.bursts.stalls_per_wake;
-    burst_mean_ += mean;
-    burst_half_variance_ += mean * candidate.bursts.stalls_per_wake;
-    const WakeRisk& starts = candidate.unscheduled_starts;
-    if (starts.stalls_per_wake > 0) {
-      start_probability_ +=
-          starts.wakes_per_second * kWindowSeconds * std::exp(-allowance_ / starts.stalls_per_wake);
-    }
+  // Raises the share of a volume's reads that would stall from `old_share` to `new_share`.
+  void Expose(const StallRisk& risk, double old_share, double new_share) {
+    const double mean = risk.bursts.wakes_per_second * kWindowSeconds * risk.bursts.stalls_per_wake;
+    burst_mean_ += mean * (new_share - old_share);
+    burst_half_variance_ +=
+        mean * risk.bursts.stalls_per_wake * ((new_share * new_share) - (old_share * old_share));
+    start_probability_ += GetStartProbability(risk.unscheduled_starts, new_share) -
+                          GetStartProbability(risk.unscheduled_starts, old_share);
   }
 
   // Bursts are approximated by the compound Poisson distribution with exponential sizes that has
@@ -52,17 +51,25 @@ class ViolationModel {
   }
 
  private:
+  double GetStartProbability(const WakeRisk& starts, double share) const {
+    const double stall_count = starts.stalls_per_wake * share;
+    if (stall_count <= 0) return 0;
+    return starts.wakes_per_second * kWindowSeconds * std::exp(-allowance_ / stall_count);
+  }
+
   double allowance_;
   double burst_mean_ = 0;
   double burst_half_variance_ = 0;
   double start_probability_ = 0;
 };
 
-double GetStallsPerJoule(const SleepCandidate& candidate) {
-  const double stalls_per_second =
-      (candidate.bursts.wakes_per_second * candidate.bursts.stalls_per_wake) +
-      (candidate.unscheduled_starts.wakes_per_second *
-       candidate.unscheduled_starts.stalls_per_wake);
+double GetStallsPerJoule(std::span<const StallRisk> risks, const SleepCandidate& candidate) {
+  double stalls_per_second = 0;
+  for (const auto [index, share] : candidate.exposures) {
+    for (const WakeRisk& wakes : {risks[index].bursts, risks[index].unscheduled_starts}) {
+      stalls_per_second += share * wakes.wakes_per_second * wakes.stalls_per_wake;
+    }
+  }
   if (stalls_per_second <= 0) return 0;
   return stalls_per_second / (candidate.saved_watts * (candidate.is_sleeping ? kHysteresis : 1));
 }
@@ -80,24 +87,35 @@ void StallBudget::Observe(const Sample& sample) {
   }
 }
 
-std::vector<VolumeId> StallBudget::SelectVolumesToSleep(
-    std::vector<SleepCandidate> candidates) const {
-  std::ranges::stable_sort(candidates, {}, GetStallsPerJoule);
+std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
+                                              std::span<const SleepCandidate> candidates) const {
+  std::vector<std::pair<double, size_t>> ranking;
+  ranking.reserve(candidates.size());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    ranking.emplace_back(GetStallsPerJoule(risks, candidates[index]), index);
+  }
+  std::ranges::sort(ranking);
+
   const double max_probability = kViolationRateWithoutCredit * std::exp2(violation_credit_);
   ViolationModel accepted(GetStallAllowance());
-  std::vector<VolumeId> selected_volumes;
-  for (const SleepCandidate& candidate : candidates) {
+  std::vector<double> exposed_shares(risks.size());
+  std::vector<bool> is_selected(candidates.size());
+  for (const size_t index : ranking | std::views::values) {
+    const SleepCandidate& candidate = candidates[index];
     ViolationModel extended = accepted;
-    extended.Add(candidate);
+    for (const auto [risk_index, share] : candidate.exposures) {
+      const double old_share = exposed_shares[risk_index];
+      extended.Expose(risks[risk_index], old_share, old_share + share);
+    }
     const double factor = (candidate.saves_server ? kServerRiskFactor : 1) /
                           (candidate.is_sleeping ? 1 : kHysteresis);
-    if (extended.GetProbability() > std::max(factor * max_probability, accepted.GetProbability())) {
-      continue;
-    }
+    const double probability = extended.GetProbability();
+    if (probability > factor * max_probability && probability > accepted.GetProbability()) continue;
     accepted = extended;
-    selected_volumes.push_back(candidate.volume);
+    for (const auto [risk_index, share] : candidate.exposures) exposed_shares[risk_index] += share;
+    is_selected[index] = true;
   }
-  return selected_volumes;
+  return is_selected;
 }
 
 // The lower quartile of recent windows ignores a temporary rise of the read rate, such as a backup

@@ -1,21 +1,33 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
+#include <span>
+
 #include <vector>
 
-#include "base/identifiers.h"
 #include "policy/read_history.h"
 
 namespace spindown {
 
-// An idle volume that may sleep.
+// The events that would stall reads of an idle volume if all its disks were in standby.
+struct StallRisk {
+  WakeRisk bursts;
+  WakeRisk unscheduled_starts;
+};
+
+// A disk, or a set of disks, that serves only idle volumes.
 struct SleepCandidate {
-  VolumeId volume = 0;
+  struct Exposure {
+    size_t risk_index = 0;
+    double share = 1;  // Of that volume's reads.
+  };
+
   bool is_sleeping = false;
   bool saves_server = false;
   double saved_watts = 0;
-  WakeRisk bursts;
-  WakeRisk unscheduled_starts;
+  absl::InlinedVector<Exposure, 4> exposures;  // At most one for each volume.
 };
 
 // Spends the slow reads that the latency target allows on the sleeps that save the most energy. The
@@ -34,8 +46,10 @@ class StallBudget {
 
   // Takes the reads of the whole cluster.
   void Observe(const Sample& sample);
-  // Returns the volumes that sleep: those with the fewest expected stalls for each joule saved.
-  std::vector<VolumeId> SelectVolumesToSleep(std::vector<SleepCandidate> candidates) const;
+  // Returns, for each candidate, whether it sleeps. Those with the fewest expected stalls for each
+  // joule saved do.
+  std::vector<bool> SelectSleepers(std::span<const StallRisk> risks,
+                                   std::span<const SleepCandidate> candidates) const;
   // The slow reads per second that the target allows at the current read rate.
   double GetAllowedSlowRate() const { return slow_share_ * read_rate_.per_second(); }
 

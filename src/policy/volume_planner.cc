@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "policy/sleep_planner.h"
+
 namespace spindown {
 namespace {
 
@@ -115,33 +117,6 @@ std::optional<Decision> Decide(const ClusterModel& model, const VolumeModel& vol
   }
 }
 
-// A standby node whose volumes all sleep replaces a node that is powered only for the shed reserve.
-double GetReserveWattsPerGroup(const ClusterModel& model, const NodeModel& node) {
-  if (!node.is_standby_candidate() || model.config.policy.shed_reserve_percent == 0) return 0;
-  uint32_t group_count = 0;
-  for (const DiskModel& disk : node.disks) {
-    if (disk.has_busy_volume) return 0;
-    group_count += disk.idle_group_count;
-  }
-  return model.GetStandbyNodeWatts() / group_count;
-}
-
-// A disk that spins for another reason neither saves energy nor stalls a read.
-SleepCandidate BuildCandidate(ClusterModel& model, const VolumeModel& volume) {
-  SleepCandidate candidate = model.BuildSleepCandidate(volume);
-  double exposed_share = 0;
-  VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
-    if (disk.has_busy_volume) return;
-    candidate.saved_watts += GetReserveWattsPerGroup(model, model.nodes[disk.id.node]);
-    exposed_share += share;
-    candidate.saved_watts += model.GetStandbySavingWatts() / disk.idle_group_count;
-  });
-  if (model.profile.spin_up_time < model.config.policy.target_latency) exposed_share = 0;
-  candidate.bursts.stalls_per_wake *= exposed_share;
-  candidate.unscheduled_starts.stalls_per_wake *= exposed_share;
-  return candidate;
-}
-
 bool IsInBurst(ClusterModel& model, const VolumeModel& volume) {
   if (!model.IsWithin(volume.last_stall_time, 2 * kBurstHoldTime)) return false;
   Duration hold_time = kBurstHoldTime;
@@ -152,22 +127,12 @@ bool IsInBurst(ClusterModel& model, const VolumeModel& volume) {
          volume.history.idle_time() < hold_time;
 }
 
-void SpendStallBudget(ClusterModel& model, const std::vector<VolumeModel*>& idle_volumes) {
-  std::vector<SleepCandidate> candidates;
-  for (VolumeModel* volume : idle_volumes) {
-    candidates.push_back(BuildCandidate(model, *volume));
-    volume->is_within_stall_budget = false;
-    Apply({kReduced, "idle, but its expected stalls exceed the stall budget"}, *volume);
+Decision DecideIdle(ClusterModel& model, const VolumeModel& volume) {
+  if (!volume.is_within_stall_budget) {
+    return {kReduced, "idle, but its expected stalls exceed the stall budget"};
   }
-  for (const VolumeId id : model.stall_budget.SelectVolumesToSleep(std::move(candidates))) {
-    VolumeModel& volume = model.volumes.at(id);
-    volume.is_within_stall_budget = true;
-
-    Apply(IsInBurst(model, volume)
-              ? Decision{kReduced, "read miss"}
-              : Decision{kSleeping, "idle, and its expected stalls fit the stall budget"},
-          volume);
-  }
+  if (IsInBurst(model, volume)) return {kReduced, "read miss"};
+  return {kSleeping, "idle, and its expected stalls fit the stall budget"};
 }
 
 double GetExpectedHomeReadRate(const ClusterModel& model, const VolumeModel& volume) {
@@ -233,18 +198,20 @@ void PlanVolumeStates(ClusterModel& model) {
     if (!decision) decision = Decide(model, volume);
     if (!decision) {
       idle_volumes.push_back(&volume);
-      VisitServingDisks(model, volume,
-                        [](DiskModel& disk, double /*share*/) { ++disk.idle_group_count; });
       continue;
     }
     Apply(*decision, volume);
     volume.is_within_stall_budget = false;
+    volume.is_over_stall_budget = false;
+
     if (volume.is_awake()) {
       VisitServingDisks(model, volume,
                         [](DiskModel& disk, double /*share*/) { disk.has_busy_volume = true; });
     }
   }
   SpendStallBudget(model, idle_volumes);
+  for (VolumeModel* volume : idle_volumes) Apply(DecideIdle(model, *volume), *volume);
+
   ActivateSecondHomes(model);
 }
 
