@@ -174,9 +174,6 @@ struct VolumeModel {
 
   bool needs_core = false;  // Elsewhere, it would often keep its nodes out of the shed reserve.
 
-  // Set during a steady episode of reads: whether most volumes have been idle throughout it.
-  std::optional<bool> is_episode_off_peak;
-  std::optional<TimePoint> last_off_peak_job_time;  // The end of the last such episode.
   bool is_resident = false;  // It is expected to stay awake around the clock.
   bool is_capped = false;    // It is in demand, but a cap leaves a run without a powered home.
   bool should_reclaim_eagerly = false;

@@ -157,26 +157,5 @@ TEST_F(PlacementTest, VolumesOverTheStallBudgetMoveToTheCoreAndMovesStop) {
   EXPECT_LE(CountPoweredNodes(), initial_count - 2);
 }
 
-TEST_F(PlacementTest, VolumeWithAnOffPeakJobMovesToTheCore) {
-  config_.policy.consolidates_off_peak_jobs = true;
-  StartCluster(20, 2);
-  CreateVolume(6 * kTiB);
-  CreateVolume(6 * kTiB);
-  const VolumeId volume = CreateVolume(200 * kGiB);
-  RunFor(20h);
-  const auto is_in_reserve = [&](DiskId disk) {
-    return std::ranges::count(plan_.shed_reserve, disk.node) > 0;
-  };
-  ASSERT_TRUE(std::ranges::any_of(ListDisks(volume, 0), is_in_reserve));
-  read_rates_[volume] = 1;
-  RunFor(30min);
-  read_rates_.clear();
-  RunFor(30min);
-  int round_count = 0;
-  while (ApplyMoves() > 0) ASSERT_LT(++round_count, 1000);
-  RunFor(kStep);
-  EXPECT_FALSE(std::ranges::any_of(ListDisks(volume, 0), is_in_reserve));
-}
-
 }  // namespace
 }  // namespace spindown

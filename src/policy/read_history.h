@@ -51,8 +51,6 @@ class ReadHistory {
   bool is_restored() const { return is_restored_; }
   // True while an episode that is more than one burst continues.
   bool is_in_use() const { return episode_ && episode_->active_minute_count > 1; }
-  // True while an episode that enters the schedule continues.
-  bool IsSteady() const;
   const WeeklySchedule& schedule() const { return schedule_; }
   const WakeStatistics& bursts() const { return learned_.bursts; }
   // The highest five-minute rate of home reads in recent days, without isolated bursts.
@@ -92,6 +90,7 @@ class ReadHistory {
     uint64_t early_read_count = 0;
   };
 
+  bool IsSteady() const;
   void UpdateAverages(const Sample& sample);
   void RecordReads(const Sample& sample);
   void RecordWake(WakeStatistics& statistics) const;

@@ -1,7 +1,6 @@
 #include "policy/residency_planner.h"
 
 #include <cmath>
-#include <utility>
 
 namespace spindown {
 namespace {
@@ -11,15 +10,6 @@ constexpr Duration kOverBudgetTimeConstant = 3h;
 // Moves take hours, so the two thresholds are far apart.
 constexpr double kOverBudgetStartShare = 0.5;
 constexpr double kOverBudgetEndShare = 0.05;
-constexpr Duration kMaxJobInterval = 48h;
-
-void DetectOffPeakJob(TimePoint now, bool is_off_peak, VolumeModel& volume) {
-  if (volume.history.IsSteady()) {
-    volume.is_episode_off_peak = is_off_peak && volume.is_episode_off_peak.value_or(true);
-  } else if (std::exchange(volume.is_episode_off_peak, std::nullopt).value_or(false)) {
-    volume.last_off_peak_job_time = now;
-  }
-}
 
 // A first night does not count, because its risk of unscheduled starts does not recur.
 void UpdateOverBudgetShare(VolumeModel& volume) {
@@ -36,13 +26,11 @@ void ClassifyResidentVolumes(ClusterModel& model) {
   model.last_residency_time = model.time;
   const bool is_off_peak = model.IsMostlyIdle();
   for (auto& [id, volume] : model.volumes) {
-    if (model.config.policy.consolidates_off_peak_jobs)
-      DetectOffPeakJob(model.time, is_off_peak, volume);
     if (is_off_peak) UpdateOverBudgetShare(volume);
     const bool is_often_awake =
-        model.IsWithin(volume.last_off_peak_job_time, kMaxJobInterval) ||
+
         volume.over_budget_share >
-            (volume.needs_core ? kOverBudgetEndShare : kOverBudgetStartShare);
+        (volume.needs_core ? kOverBudgetEndShare : kOverBudgetStartShare);
     volume.is_resident =
         volume.history.schedule().is_continuous() || volume.volume_class() == VolumeClass::kLatency;
     volume.needs_core =

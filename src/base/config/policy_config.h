@@ -21,10 +21,6 @@ struct PolicyConfig {
   bool uses_forecast = true;
   bool spreads_volumes = true;
   bool consolidates_volumes = true;
-  // Saves up to 0.9 points once its moves are done. It is off because they cost about a week of
-  // that saving. Turn it on if nightly jobs keep their volumes for months. See
-  // journal/night-energy.md.
-  bool consolidates_off_peak_jobs = false;
   bool separates_archives = true;
   // Shortens the write latency tail. Off because each dedicated disk spins only for its log. Turn
   // it on where the powered servers have empty disks. See journal/log-placement.md.
@@ -63,10 +59,7 @@ struct PolicyConfig {
                       "Migrates a busy volume to more disks.");
     visitor.VisitFlag(
         "policy.consolidate_volumes", consolidates_volumes,
-        "Lets the adaptive policy migrate volumes that are read around the clock to few disks.");
-    visitor.VisitFlag(
-        "policy.consolidate_off_peak_jobs", consolidates_off_peak_jobs,
-        "Also migrates volumes with nightly jobs off the servers of the shed reserve.");
+        "Lets the adaptive policy migrate volumes that stay awake at night to few servers.");
     visitor.VisitFlag("policy.separate_archives", separates_archives,
                       "Places volumes of class archive on their own servers.");
     visitor.VisitFlag("policy.dedicate_log_disks", dedicates_log_disks,
