@@ -9,7 +9,7 @@ scripts/install-dependencies.sh build profile-guided
 
 build_binary() {
   local directory=$1 flags=$2
-  cmake --preset release -B "$directory" -DCMAKE_CXX_FLAGS="-O3 -DNDEBUG $flags" "${@:3}"
+  cmake --preset release -B "$directory" -DCMAKE_CXX_FLAGS="-O2 -DNDEBUG $flags" "${@:3}"
   cmake --build "$directory" --parallel "${JOBS:-$(nproc)}" --target spindown
 }
 
@@ -27,9 +27,11 @@ llvm-profdata-22 merge --output "$profile.profdata" "$profile.profraw"
 
 # Objects that were compiled with an earlier profile cannot be linked with new ones.
 rm -rf build/profile-guided
-# Fused multiply-add would change the results.
+# Fused multiply-add would change the results. Unrolled and vectorized loops cost more instruction
+# cache misses than they save.
 build_binary build/profile-guided "-gline-tables-only -flto=thin -march=${MARCH:-native} \
--ffp-contract=off -fprofile-use=$profile.profdata -Wno-backend-plugin" \
+-ffp-contract=off -fno-unroll-loops -fno-vectorize -fno-slp-vectorize -mprefer-vector-width=128 \
+-fprofile-use=$profile.profdata -Wno-backend-plugin" \
   -DCMAKE_EXE_LINKER_FLAGS=-Wl,--emit-relocs "$@"
 
 # BOLT packs the frequently executed code into huge pages.
