@@ -182,6 +182,7 @@ HomePtr HomeDisk::AddHome(HomeEntry entry, Home::Stage stage) {
 Task<Result<>> HomeDisk::StoreTable() {
   const uint64_t change_count = change_count_;
   HomeTable::Contents table;
+  table.entries.reserve(homes_.size());
   for (const auto& [key, home] : homes_) {
     if (home->stage != Home::Stage::kReserved) table.entries.push_back(home->entry);
   }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/payload_cursor.h"
+#include "base/prefetch.h"
 #include "manager/byte_ranges.h"
 #include "manager/payload_compaction.h"
 
@@ -27,6 +28,7 @@ std::optional<Payload> BlockCache::Read(OwnerId owner, ByteRange range, bool is_
     const auto entry = blocks_.find(Key(owner, start));
     if (entry == blocks_.end() || entry->second.data.empty()) return std::nullopt;
     Block& block = entry->second;
+    PrefetchBytes(block.data.segments().data(), block.data.segments().size_bytes());
     if (!is_sequential && block.frequency < kMaxFrequency) ++block.frequency;
     const ByteRange part = IntersectRanges(range, {start, block_size_});
     PayloadCursor(block.data).Skip(part.offset - start).AppendTo(data, part.length);

@@ -54,6 +54,7 @@ void LogWriter::SealStream(Stream& stream) {
   std::erase_if(appenders_, is_sealed);
   DiscardCopies(stream);
   stream.end_index = stream.committed_end_index;
+  RebuildWorkingSet();
   HandleStreamChange();
 }
 
@@ -77,7 +78,16 @@ void LogWriter::SortStreams() {
       return appender->stream().IsOnPair(pair);
     });
   });
+  RebuildWorkingSet();
   HandleStreamChange();
+}
+
+void LogWriter::RebuildWorkingSet() {
+  working_set_.Clear();
+  if (appenders_.empty()) return;
+  working_set_.AddObject(appenders_.front());
+  appenders_.front()->AddStateTo(working_set_);
+  tasks_.AddFramesTo(working_set_);
 }
 
 StreamAppender* LogWriter::SelectStream(TimePoint now) const {

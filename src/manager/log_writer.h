@@ -60,6 +60,8 @@ class LogWriter final : private StreamAppender::Observer {
   void AppendCopy(const LogRecord& record, AppendClass append_class, CommitListener& listener);
   // Completes when every record that is queued now has committed.
   Task<> AwaitCommits();
+  // Hides the memory latency of a following Append.
+  void Prefetch() const { working_set_.Prefetch(); }
 
  private:
   struct QueuedRecord {
@@ -77,6 +79,7 @@ class LogWriter final : private StreamAppender::Observer {
   // Has the queued records that depend on `stream` sent again.
   void DiscardCopies(Stream& stream);
   void HandleStreamChange() override;
+  void RebuildWorkingSet();
   void UpdateSpacePressure();
 
   uint64_t end_position() const { return first_position_ + queue_.size(); }
@@ -110,6 +113,7 @@ class LogWriter final : private StreamAppender::Observer {
   WaitQueue record_queued_;
   WaitQueue committed_;
   std::vector<std::unique_ptr<StreamAppender>> appenders_;
+  WorkingSet working_set_;
   TaskScope tasks_;
 };
 

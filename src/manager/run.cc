@@ -136,8 +136,10 @@ void Run::CompletePass(Home& home) {
 }
 
 void Run::AddPin(const Redirect& entry) {
-  const auto pin = std::ranges::find(pins_, entry.stream, &LogLocation::stream);
-  if (pin == pins_.end()) {
+  // The streams that take appends are usually last.
+  const auto pin =
+      std::ranges::find(pins_.rbegin(), pins_.rend(), entry.stream, &LogLocation::stream);
+  if (pin == pins_.rend()) {
     pins_.push_back({entry.stream, entry.index});
   } else {
     pin->index = std::min(pin->index, entry.index);

@@ -54,6 +54,16 @@ void StreamAppender::Append(uint64_t first_position, Records records, AppendClas
   batch_sent_.NotifyOne();
 }
 
+void StreamAppender::AddStateTo(WorkingSet& working_set) const {
+  working_set.AddObject(*this);
+  working_set.AddBytes(&stream_, 2 * kCacheLineSize);
+  for (const DiskStatus* const disk : stream_.disks) {
+    working_set.AddObject(disk->view);
+    working_set.AddObject(disk->log_fill_fraction);
+  }
+  tasks_.AddFramesTo(working_set);
+}
+
 PendingCall<AppendLogResponse> StreamAppender::SendBatch(const Batch& batch, size_t member) const {
   return volume_.CallNode(*stream_.disks[member], stream_.members[member].boot_id,
                           AppendLogRequest{.disk_index = stream_.members[member].disk.index,

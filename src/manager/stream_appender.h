@@ -56,6 +56,8 @@ class StreamAppender {
 
   // Sends `records`, which are at consecutive positions of the LogWriter's queue.
   void Append(uint64_t first_position, Records records, AppendClass append_class, TimePoint now);
+  // Adds the state that Append and GetHealth use.
+  void AddStateTo(WorkingSet& working_set) const;
 
  private:
   struct Batch {

@@ -64,6 +64,7 @@ class VolumeManager {
     read_path_.Read(request.range, std::move(reply));
   }
   void ServeRequest(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
+    writer_.Prefetch();
     write_path_.Write(std::move(request), std::move(reply));
   }
   // Dropping `reply` fails a request above the bound with kUnavailable.

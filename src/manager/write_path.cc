@@ -255,6 +255,7 @@ void WritePath::SendNextRecord(AcceptedWrite& write) {
   }
   write.sent_length += length;
   volume_.host.cache.Prefetch(volume_.cache_owner, offset);
+  if (!run.pins().empty()) PrefetchObject(run.pins().back());
   run.redirects().Prefetch(offset);
   writer_.Append(std::move(record), AppendClass::kClient, *this);
 }

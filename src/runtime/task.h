@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/pool.h"
+#include "base/prefetch.h"
 #include "runtime/wait_queue.h"
 
 namespace spindown {
@@ -34,6 +35,12 @@ class TaskScope {
   // Completes when the scope has no task.
   Task<> Join();
   bool empty() const { return tasks_.empty(); }
+  // Adds the start of each task's coroutine frame.
+  void AddFramesTo(WorkingSet& working_set) const {
+    for (const Waiter& task : tasks_) {
+      working_set.AddBytes(task.coroutine.address(), 3 * kCacheLineSize);
+    }
+  }
 
  private:
   friend struct TaskPromiseBase;

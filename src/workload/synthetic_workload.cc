@@ -14,7 +14,7 @@
 namespace spindown {
 namespace {
 
-constexpr size_t kBatchSize = 512;
+constexpr size_t kBatchSize = 4096;
 constexpr Duration kRateInterval = 1min;
 constexpr double kRateSigma = 0.5;
 constexpr uint64_t kMeanReadSize = 32 * kKiB;
