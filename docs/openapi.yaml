@@ -546,11 +546,12 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [nodes, gateways, volumes, power, repair, capacity, policy, leader_url]
+      required: [nodes, gateways, volumes, etcd_members, power, repair, capacity, policy, leader_url]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
         volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        etcd_members: {type: array, items: {$ref: "#/components/schemas/EtcdMember"}}
         power: {$ref: "#/components/schemas/Power"}
         repair: {$ref: "#/components/schemas/Repair"}
         capacity: {$ref: "#/components/schemas/Capacity"}
@@ -570,6 +571,13 @@ components:
       properties:
         pid: {type: [integer, "null"]}
         address: {type: string}
+    EtcdMember:
+      type: object
+      additionalProperties: false
+      required: [url, is_healthy]
+      properties:
+        url: {type: string}
+        is_healthy: {type: boolean, description: At the last probe it had a quorum and no alarm.}
     Repair:
       type: object
       additionalProperties: false

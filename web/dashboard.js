@@ -258,6 +258,11 @@ function describePowerAlert({ is_emergency, cap }) {
   return cap?.obstacle ? `The power cap is not met: ${cap.obstacle}` : "";
 }
 
+function describeEtcdAlert(members) {
+  const urls = members.filter((member) => !member.is_healthy).map((member) => member.url);
+  return urls.length > 0 ? `Unhealthy etcd members: ${urls.join(", ")}` : "";
+}
+
 async function fetchJson(path) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
@@ -280,7 +285,7 @@ async function renderDashboard() {
   clusterStatus = status;
   getElement("dashboard").hidden = false;
   getElement("summary").textContent = `policy ${status.policy}, updated ${formatTime(Date.now())}`;
-  showAlert(describePowerAlert(status.power));
+  showAlert(describePowerAlert(status.power) || describeEtcdAlert(status.etcd_members));
   renderPower(status.power, timeline.samples);
   renderLatency(timeline);
   renderStorage(status, timeline.samples);

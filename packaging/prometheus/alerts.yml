@@ -39,6 +39,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A power emergency has stopped the cluster.
+      - alert: SpindownEtcdMemberDown
+        expr: spindown_etcd_member_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd member {{ $labels.member }} is unhealthy."
+      - alert: SpindownNoStandbyController
+        expr: count without (instance) (spindown_controller_is_leader) < 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Only one controller is running.
       - alert: SpindownVolumeDegraded
         expr: spindown_volume_missing_replicas > 0
         for: 30m

@@ -172,3 +172,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Volumes reserve over 85% of the disks in service."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_etcd_member_up{member="m1"}', values: 1x9 0x9}
+    alert_rule_test:
+      - {alertname: SpindownEtcdMemberDown, eval_time: 14m}
+      - alertname: SpindownEtcdMemberDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, member: m1}
+            exp_annotations: {summary: "etcd member m1 is unhealthy."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_controller_is_leader{instance="a"}', values: 1x19}
+      - {series: 'spindown_controller_is_leader{instance="b"}', values: 0x9 stale}
+    alert_rule_test:
+      - {alertname: SpindownNoStandbyController, eval_time: 14m}
+      - alertname: SpindownNoStandbyController
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Only one controller is running."}

@@ -22,8 +22,7 @@ Option MetadataOptions::AddTo(Command command) {
   return option;
 }
 
-Result<std::unique_ptr<MetadataStore>> MetadataOptions::Connect(
-    EventLoop& loop, const DaemonCredentials& credentials) const {
+Result<EtcdOptions> MetadataOptions::BuildEtcdOptions(const DaemonCredentials& credentials) const {
   // Otherwise the keys of "/site-1" would include those of "/site-10".
   if (!key_prefix.ends_with('/')) {
     return MakeError(ErrorCode::kInvalidArgument, "--etcd-prefix {:?} must end with '/'",
@@ -31,8 +30,13 @@ Result<std::unique_ptr<MetadataStore>> MetadataOptions::Connect(
   }
   const std::vector<std::string> urls = absl::StrSplit(endpoints, ',');
   for (const std::string& url : urls) SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(url));
-  return CreateEtcdStore(
-      loop, {.endpoints = urls, .key_prefix = key_prefix, .tls = credentials.etcd_tls()});
+  return EtcdOptions{.endpoints = urls, .key_prefix = key_prefix, .tls = credentials.etcd_tls()};
+}
+
+Result<std::unique_ptr<MetadataStore>> MetadataOptions::Connect(
+    EventLoop& loop, const DaemonCredentials& credentials) const {
+  SPINDOWN_ASSIGN_OR_RETURN(EtcdOptions options, BuildEtcdOptions(credentials));
+  return CreateEtcdStore(loop, std::move(options));
 }
 
 DaemonTasks::DaemonTasks(EventLoop& loop) : loop_(loop), signals_(loop, {SIGTERM, SIGINT}) {

@@ -20,7 +20,8 @@ struct MetadataOptions {
 
   // Returns the option --etcd.
   Option AddTo(Command command);
-  // Refuses a plaintext endpoint beyond loopback.
+  // Both refuse a plaintext endpoint beyond loopback.
+  Result<EtcdOptions> BuildEtcdOptions(const DaemonCredentials& credentials) const;
   Result<std::unique_ptr<MetadataStore>> Connect(EventLoop& loop,
                                                  const DaemonCredentials& credentials) const;
 };

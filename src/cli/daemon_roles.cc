@@ -12,6 +12,7 @@
 #include "controller/controller.h"
 #include "controller/gateway_heartbeat.h"
 #include "deployment/etcd_member.h"
+#include "deployment/etcd_monitor.h"
 #include "gateway/nbd/nbd_server.h"
 #include "hardware/bmc/bmc_agent.h"
 #include "hardware/bmc/bmc_simulator.h"
@@ -133,7 +134,9 @@ Result<> RunControllerDaemon(const ControllerDaemonOptions& options) {
                          .bmc = *bmc,
                          .config = process.config,
                          .api_url = credentials.MakeUrl(api_address)});
-  ApiHandler api(controller, tokens);
+  SPINDOWN_ASSIGN_OR_RETURN(const EtcdOptions etcd, options.metadata.BuildEtcdOptions(credentials));
+  EtcdMonitor etcd_monitor(process.loop, etcd);
+  ApiHandler api(controller, etcd_monitor.health(), tokens);
   SPINDOWN_ASSIGN_OR_RETURN(
       const auto server,
       HttpServer::Start(
@@ -141,6 +144,7 @@ Result<> RunControllerDaemon(const ControllerDaemonOptions& options) {
           [&api](HttpRequest request) { return api.HandleRequest(std::move(request)); }));
   DaemonTasks tasks(process.loop);
   tasks.Spawn(ReportUnreachableStore(*process.metadata));
+  tasks.Spawn(etcd_monitor.ProbeMembers());
   return tasks.Run();
 }
 

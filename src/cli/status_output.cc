@@ -59,6 +59,16 @@ std::string FormatCapacity(const ApiJson& capacity) {
                      FormatSizeValue(capacity.at("total_bytes")));
 }
 
+std::string FormatEtcdHealth(const ApiJson& members) {
+  std::vector<std::string> unhealthy_urls;
+  for (const ApiJson& member : members) {
+    if (member.at("is_healthy") == false) unhealthy_urls.push_back(member.at("url"));
+  }
+  if (unhealthy_urls.empty()) return fmt::format("{} healthy", members.size());
+  return fmt::format("{} of {} unhealthy: {}", unhealthy_urls.size(), members.size(),
+                     fmt::join(unhealthy_urls, ", "));
+}
+
 bool IsNodeUnhealthy(const ApiJson& node) {
   return node.at("power_state") == "failed" ||
          std::ranges::any_of(node.at("disks"),
@@ -100,6 +110,7 @@ void PrintStatusSection(const ApiJson& status, const StatusSection& section) {
 
 void PrintStatus(const ApiJson& status) {
   fmt::print("{}", FormatFields(status, {{"Leader", "leader_url"},
+                                         {"etcd members", "etcd_members", FormatEtcdHealth},
                                          {"Power policy", "policy"},
                                          {"Capacity", "capacity", FormatCapacity},
                                          {"Repair", "repair", FormatRepair}}));

@@ -99,6 +99,22 @@ def test_dashboard_follows_a_shed_and_requests_only_its_origin(cluster, browser)
     assert browser.get_log("browser") == []
 
 
+def test_dead_etcd_member_appears_in_dashboard_status_and_metrics(cluster, browser):
+    def wait_until_healthy():
+        wait_until(lambda: "3 healthy" in cluster.run("status").stdout, "etcd is healthy")
+
+    wait_until_healthy()
+    url = cluster.get_status()["etcd_members"][1]["url"]
+    submit_token(browser, cluster.get_token("read-only"))
+    cluster.kill_process("etcd2")
+    wait_for_text(browser, "alert", f"Unhealthy etcd members: {url}")
+    assert f"of 3 unhealthy: {url}" in cluster.run("status").stdout
+    metrics = ApiClient(cluster).send_request("GET", "/metrics").text
+    assert f'spindown_etcd_member_up{{member="{url}"}} 0' in metrics
+    cluster.start()
+    wait_until_healthy()
+
+
 def test_dashboard_reports_an_invalid_token(browser):
     submit_token(browser, "invalid")
     wait_for_text(browser, "alert", "expected a valid token")

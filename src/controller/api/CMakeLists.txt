@@ -3,7 +3,8 @@ pkg_check_modules(PROMETHEUS_CORE REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 spindown_add_module(controller_api
                     DEPENDS absl::time nlohmann_json::nlohmann_json OpenSSL::Crypto
-                            PkgConfig::PROMETHEUS_CORE spindown_controller spindown_http
+                            PkgConfig::PROMETHEUS_CORE spindown_controller spindown_deployment
+                            spindown_http
                     TEST_DEPENDS spindown_controller_testing)
 
 # Writes each static file as a string literal, which static_files.cc includes.

@@ -131,6 +131,7 @@ Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
   }
 
   const ApiCall call{.controller = controller_,
+                     .etcd_health = etcd_health_,
                      .target = *target,
                      .parameters = *MatchPath(route->path, target->path),
                      .body = std::move(request.body)};

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/controller.h"
+#include "deployment/etcd_monitor.h"
 #include "http/http_message.h"
 
 namespace spindown {
@@ -18,14 +19,15 @@ struct ApiTokens {
 // Serves the API, the metrics and the dashboard of one controller; see docs/api.md.
 class ApiHandler {
  public:
-  ApiHandler(Controller& controller, ApiTokens tokens)
-      : controller_(controller), tokens_(std::move(tokens)) {}
+  ApiHandler(Controller& controller, const EtcdHealth& etcd_health, ApiTokens tokens)
+      : controller_(controller), etcd_health_(etcd_health), tokens_(std::move(tokens)) {}
 
   // The task must not outlive this object or the Controller.
   Task<HttpResponse> HandleRequest(HttpRequest request);
 
  private:
   Controller& controller_;
+  const EtcdHealth& etcd_health_;
   ApiTokens tokens_;
 };
 

@@ -14,7 +14,8 @@ using testing::HasSubstr;
 class ApiTest : public ControllerFixture {
  protected:
   HttpResponse SendTo(Controller& controller, HttpRequest request, const std::string& token) {
-    ApiHandler handler(controller,
+    const EtcdHealth etcd_health;
+    ApiHandler handler(controller, etcd_health,
                        {.administrator = "admin", .power = "solar", .read_only = "view"});
     request.headers["authorization"] = "Bearer " + token;
     return Await(handler.HandleRequest(std::move(request)));

@@ -20,7 +20,15 @@ Task<Result<HttpResponse>> GetHealth(const ApiCall& call) {
 
 Task<Result<HttpResponse>> GetMetrics(const ApiCall& call) {
   co_return MakeApiResponse("text/plain; version=0.0.4; charset=utf-8",
-                            FormatMetrics(call.controller.leader()));
+                            FormatMetrics(call.controller.leader(), call.etcd_health));
+}
+
+ApiJson DescribeEtcdMembers(const EtcdHealth& health) {
+  ApiJson members = ApiJson::array();
+  for (const auto& [url, is_healthy] : health) {
+    members.push_back({{"url", url}, {"is_healthy", is_healthy}});
+  }
+  return members;
 }
 
 ApiJson DescribeGateways(const GatewayRegistry& registry) {
@@ -54,6 +62,7 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
       {"nodes", nullptr},
       {"gateways", DescribeGateways(leader.gateways())},
       {"volumes", nullptr},
+      {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
       {"power", DescribePower(leader)},
       {"repair", nullptr},
       {"capacity",

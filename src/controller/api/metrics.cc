@@ -155,12 +155,16 @@ void AddLatencyMetrics(MetricSet& metrics, const Leader& leader) {
 
 }  // namespace
 
-std::string FormatMetrics(const Leader* leader) {
+std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health) {
   MetricSet metrics;
   metrics.AddSample("controller_is_leader", "1 on the elected controller.", leader != nullptr);
   if (leader == nullptr) return std::move(metrics).Serialize();
   metrics.AddSample("metadata_store_up", "1 if the leader reaches the metadata store.",
                     leader->context().store.IsTermConfirmed());
+  for (const auto& [url, is_healthy] : etcd_health) {
+    metrics.AddSample("etcd_member_up", "1 if the member has a quorum and no alarm.", is_healthy,
+                      {{"member", url}});
+  }
   AddPowerMetrics(metrics, *leader);
   AddNodeMetrics(metrics, *leader);
   AddVolumeMetrics(metrics, leader->context());

@@ -3,11 +3,12 @@
 #include <string>
 
 #include "controller/leader.h"
+#include "deployment/etcd_monitor.h"
 
 namespace spindown {
 
 // Returns the metrics of docs/monitoring.md in the Prometheus text format, from memory. `leader` is
 // null on a standby.
-std::string FormatMetrics(const Leader* leader);
+std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health);
 
 }  // namespace spindown

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "controller/controller.h"
+#include "deployment/etcd_monitor.h"
 #include "http/http_message.h"
 
 namespace spindown {
@@ -18,6 +19,7 @@ enum class ApiRole : uint8_t { kAnonymous, kReadOnly, kPower, kAdministrator };
 // An authorized request that matches a Route.
 struct ApiCall {
   Controller& controller;
+  const EtcdHealth& etcd_health;
   HttpTarget target;
   std::vector<std::string> parameters;  // The path segments that match placeholders, in order.
   std::string body;

@@ -99,7 +99,9 @@ Task<Result<HttpResponse>> CreateVolume(const ApiCall& call) {
   if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
   const Result<VolumeId> id = co_await call.controller.leader()->CreateVolume(specification);
   if (!id) co_return ForwardError(id);
-  co_return RenderView({.controller = call.controller, .parameters = {specification.name}},
+  co_return RenderView({.controller = call.controller,
+                        .etcd_health = call.etcd_health,
+                        .parameters = {specification.name}},
                        ViewVolume);
 }
 

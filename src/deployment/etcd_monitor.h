@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "http/http_client.h"
+#include "metadata/etcd/etcd_store.h"
+
+namespace spindown {
+
+// By client URL, whether an etcd member has a quorum and no alarm.
+using EtcdHealth = std::map<std::string, bool>;
+
+// Probes every etcd member periodically. The metadata store hides the failure of one member, but an
+// operator must repair it before a second one fails.
+class EtcdMonitor {
+ public:
+  EtcdMonitor(EventLoop& loop, const EtcdOptions& options);
+
+  // Runs until it is cancelled.
+  Task<> ProbeMembers();
+  // A member is unhealthy until it first answers.
+  const EtcdHealth& health() const { return health_; }
+
+ private:
+  Task<> ProbePeriodically(std::string url);
+
+  Clock& clock_;
+  std::unique_ptr<HttpClient> http_;
+  EtcdHealth health_;
+};
+
+}  // namespace spindown
