@@ -43,4 +43,4 @@ The difference between the first two rows is the gain from probing a node whose 
   nothing: its copies were already unavailable. Without that wait, the 55 s became 4.5 s.
 - **`volume create` and spin-ups.** Returning when the manager served let the first write stall for 9.4 s.
   Always waiting for the disks created 327 volumes in two minutes on 600 nodes. Now only the first 8 of a
-  burst wait, and 2,400 take under 65 s.
+  burst wait, and 2,400 took under 65 s. [Batches](volume-creation.md) shortened that further.

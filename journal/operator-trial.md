@@ -17,6 +17,23 @@ five nodes, and `controller.failure_timeout_ms` raised to 10 s because emulation
 A reboot of all hosts, `SIGKILL` of daemons, removal of the package, an emergency under a mounted ext4
 and the recovery from the loss of all etcd members worked as documented.
 
+## Power scripts and an existing etcd
+
+The UPS script was run by `upsmon` 2.8.0 as the user `nut`, with the driver `dummy-ups`, through two outages.
+The tests now extract the scripts and etcd's settings from the pages, so that they run the published text.
+Reading the code against these procedures, and running them, gave these results:
+
+| Assumption | Finding | Action |
+| --- | --- | --- |
+| The solar and UPS scripts are independent | A shed during an emergency counted 0 powered servers, so its cap allowed 0 machines for as long as it was repeated | Count the servers that will boot. Refusing the shed would have booted all of them while power is short |
+| Both can call `power restore` | The solar controller then boots the cluster on battery, and the UPS removes the cap | `--only cap` and `--only emergency` |
+| Any controller accepts the HTTP request | A standby answers 503 until it knows the leader | `curl --retry` |
+| An existing etcd can adopt this cluster's certificates | Its other clients would have to trust them too | Separate credentials in `etcd/`. Adding its authority to `ca-cert.pem` would let that authority admit cluster members |
+| etcd serves JSON by default | Not with `--config-file` | The error names `enable-grpc-gateway` |
+| Any two prefixes are disjoint | `/site-1` includes `/site-10` | A prefix must end with `/` |
+| A daily backup is harmless | With a wrong prefix or an emptied etcd, it replaced the last backup with 0 keys | It fails |
+| An operator notices a dead etcd member | No status field, metric or alert showed it | The controller probes `/health` |
+
 ## Log rotation
 
 | Option | Assessment |
