@@ -84,7 +84,8 @@ explanation, and gave 85%. Both series are in the docs.
 
 - Volumes that start together reach `manager.lazy_reclaim_age_seconds` together. In the second run, 16% of
   the reads were slow in the 10 s after second 900, and the pages of the new homes filled the tmpfs of two
-  hosts. The two effects were not separated. A random first interval would spread the passes.
+  hosts. The two effects were not separated. The first interval now differs between volumes; this run was not
+  repeated for that.
 - Creating a volume rebuilds the space map, so the rate falls to about 30 a second at 2,400 volumes.
 
 ## Memory over an hour

@@ -1,14 +1,14 @@
 #!/bin/bash
-# Verifies model/protocol.pml exhaustively, and checks that each of its BUG_ variants violates an
-# assertion. Requires spin and a C compiler.
+# Verifies both models exhaustively, and checks that each BUG_ variant violates an assertion.
+# Requires spin and a C compiler.
 set -euo pipefail
 
-model="$(realpath "$(dirname "$0")")/protocol.pml"
+model_directory="$(realpath "$(dirname "$0")")"
 work_directory="$(mktemp -d)"
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
-# Usage: run_verifier OPTIMIZATION_FLAG MACRO_DEFINITION... Writes the file `output`.
+# Usage: run_verifier OPTIMIZATION_FLAG MACRO_DEFINITION... Writes `output` for $model.
 run_verifier() {
   rm -f pan pan.c
   spin "${@:2}" -a "$model"
@@ -23,14 +23,22 @@ fail_check() {
   exit 1
 }
 
+# Usage: verify_model DESCRIPTION MACRO_DEFINITION...
+verify_model() {
+  run_verifier -O2 "${@:2}"
+  if ! grep -q "errors: 0" output || grep -Eq "not completed|depth too small" output; then
+    fail_check "verification failed with $1"
+  fi
+  echo "verified $1: $(awk '/states, stored/ {print $1}' output) states"
+}
+
 # Usage: verify_bounds EPOCH_COUNT WRITE_COUNT RESTART_COUNT
 verify_bounds() {
-  run_verifier -O2 "-DEPOCH_COUNT=$1" "-DWRITE_COUNT=$2" "-DRESTART_COUNT=$3"
-  if ! grep -q "errors: 0" output || grep -Eq "not completed|depth too small" output; then
-    fail_check "verification failed with epochs=$1 writes=$2 restarts=$3"
-  fi
-  echo "verified epochs=$1 writes=$2 restarts=$3: $(awk '/states, stored/ {print $1}' output) states"
+  verify_model "epochs=$1 writes=$2 restarts=$3" \
+    "-DEPOCH_COUNT=$1" "-DWRITE_COUNT=$2" "-DRESTART_COUNT=$3"
 }
+
+list_bugs() { grep -o 'BUG_[A-Z_]\+' "$model" | sort -u; }
 
 # Usage: finds_violation BUG EPOCH_COUNT WRITE_COUNT RESTART_COUNT
 finds_violation() {
@@ -38,13 +46,21 @@ finds_violation() {
   grep -q "assertion violated" output
 }
 
+model="$model_directory/protocol.pml"
 verify_bounds 2 1 2
 verify_bounds 2 2 1
 verify_bounds 3 1 1
 
-mapfile -t bugs < <(grep -o 'BUG_[A-Z_]\+' "$model" | sort -u)
-for bug in "${bugs[@]}"; do
+for bug in $(list_bugs); do
   finds_violation "$bug" 2 1 2 || finds_violation "$bug" 2 2 0 || finds_violation "$bug" 3 1 0 ||
     fail_check "$bug violates no assertion"
+  echo "caught $bug"
+done
+
+model="$model_directory/striping.pml"
+verify_model striping
+for bug in $(list_bugs); do
+  run_verifier -O0 "-D$bug"
+  grep -q "assertion violated" output || fail_check "$bug violates no assertion"
   echo "caught $bug"
 done
