@@ -53,3 +53,38 @@ The allowance is now the lower quartile, and the bound grows with each window th
 Starting from 0.15% was too cautious: on seed 12 it kept 84 of 96 disks spinning. It starts at 0.3%.
 On 12 servers, with 5 reads/s at night, the budget woke the archives and three servers (374 W against
 260 W), so archives have their own, higher bound.
+
+## Spending the budget on disks
+
+Seeds with about 15 reads/s at night still drew 430 W at the weekend, with 12 servers powered instead of
+8. A dump by volume showed three causes:
+
+1. **The hysteresis locked volumes out.** One that had woken needed a third of the bound to sleep again, and
+   came after all sleeping ones. Volumes of 2 and 4 TB stayed awake while small ones held the budget.
+2. **Consolidation fragmented volumes.** 45 volumes had become resident. One of 1.1 TB was on 18 disks,
+   and 46 of the core's 48 disks spun.
+3. **The budget counted stalls that could not happen**, on disks that spun for another idle volume.
+
+The budget now selects disks, with a hysteresis of 1.5 instead of 3. I had rejected this above. The states
+need no change, though: a volume is awake only if none of its disks may sleep.
+
+To try variants in ten minutes, a temporary generator kept all night reads, but cut daytime reads to 0.3/s
+for each volume except for 90 minutes, and writes to under 1%. Mean disk watts of such weeks:
+
+| Variant | Seed 12 | 15 | 13 | 14 | 16 | 17 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 445 | 443 | 339 | 331 | 393 | 384 |
+| A sleep outside the core saves a whole server | 436 | | 339 | | 395 | |
+| D: that, disks as the unit, and no migration for the budget | 438 | 423 | 339 | 331 | 395 | 381 |
+| D, and the earlier residency | 417 | 420 | | | | |
+| D, and volumes with nightly jobs move to the core | 455 | 411 | 348 | 339 | 388 | 402 |
+| D, and volumes that really stay awake move to the core (chosen) | 422 | 410 | 340 | 334 | 398 | 383 |
+
+Empty cells were not run to the end. Seeds 12 and 15 have the small allowances. In the first three rows
+with D the bound tripled every 33 hours. Seed 15 then violated up to five windows, of six allowed, so the
+chosen variant doubles it. The last row also includes logs that keep spinning during a
+turn, and evicts the runs of the largest volumes first; neither was measured apart.
+
+The earlier residency did about as well, but needed a second evaluation of the budget and more moves.
+Moving the nightly jobs saved 5 to 15 W on some seeds once it was done, but its moves cost up to 1.5 kWh.
+It is `policy.consolidate_off_peak_jobs` in commit `e009414`.

@@ -48,3 +48,20 @@ the energy of such a short slice, so differences of 1% mean nothing.
 | Write buffer 50% | 1,293,197 | 16.0 ms | 9,058 | 0.587 |
 
 Larger blocks save accesses but lengthen each one, and add 31% more slow reads, so 64 KiB stays.
+
+## Prefetching sequences
+
+One window of a 100-server night had 3.1% slow reads, during a sequential job of up to 1,300 reads/s.
+Read-ahead was synchronous: each miss read up to 512 KiB, and the reads behind it waited. I guessed that
+the job had outrun it, which was wrong. Alone on a disk it sustained 4,000 reads/s. Its p99 had little
+margin for other I/O on that disk, though, and I did not find which I/O that was.
+
+Read p99 in ms, in virtual time on four servers:
+
+| Sequential reads | Synchronous | Prefetched (chosen) |
+| --- | --- | --- |
+| 200/s of 32 KiB | 8.9 | 0.6 |
+| 4,000/s of 32 KiB | 10.3 | 0.9 |
+| That job's volume, 14 minutes | 13.5 | 0.8 |
+
+A prefetch starts only after 2 MiB of a sequence, so the short runs of random loads cause none.

@@ -222,6 +222,13 @@ StallRisk ClusterModel::EstimateStallRisk(const VolumeModel& volume) const {
           volume.history.EstimateUnscheduledRisk()};
 }
 
+bool ClusterModel::HasServingDisk(const VolumeModel& volume, bool DiskModel::* flag) const {
+  return std::ranges::any_of(volume.layout.groups, [&](const HomeGroup& group) {
+    const std::optional<DiskId> disk = FindServingDisk(group);
+    return disk && GetDisk(*disk).*flag;
+  });
+}
+
 size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {
   return std::ranges::count_if(volume.layout.footprints, [&](const auto& entry) {
     return IsSpinning(GetDisk(entry.first).report.state);

@@ -219,6 +219,7 @@ struct ClusterModel {
   const DiskModel& GetDisk(DiskId id) const { return nodes.at(id.node).disks.at(id.index); }
   // Returns the first home of `group` that has not failed.
   std::optional<DiskId> FindServingDisk(const HomeGroup& group) const;
+  bool HasServingDisk(const VolumeModel& volume, bool DiskModel::* flag) const;
   size_t CountSpinningDisks(const VolumeModel& volume) const;
   // Of the usable disks of the nodes for which `is_included` holds.
   LogUse SumLogUse(bool (NodeModel::*is_included)() const) const;

@@ -143,8 +143,9 @@ TEST_F(PlacementTest, VolumesOverTheStallBudgetMoveToTheCoreAndMovesStop) {
   read_rates_[CreateVolume(50 * kGiB)] = 13;
   std::vector<VolumeId> idle_volumes;
   for (int index = 0; index < 8; ++index) {
-    for (const uint64_t size : {20 * kGiB, 20 * kGiB, 1450 * kGiB})
+    for (const uint64_t size : {20 * kGiB, 20 * kGiB, 1450 * kGiB}) {
       idle_volumes.push_back(CreateVolume(size));
+    }
   }
   for (size_t index = 0; index < 144; ++index) {
     RecordReads(idle_volumes[index % idle_volumes.size()], 30);

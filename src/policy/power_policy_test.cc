@@ -194,6 +194,8 @@ TEST_F(PowerPolicyTest, SmallStallBudgetKeepsOnlyTheDiskWithTheMostBurstsSpinnin
   }
   EXPECT_EQ(GetState(volumes[1]), kReduced);
   EXPECT_EQ(GetState(large), kSleeping);
+  EXPECT_THAT(plan_.volumes.at(large).reason, testing::HasSubstr("disks spinning"));
+
   for (const DiskId disk : ListDisks(large, 0)) {
     if (disk == GetHome(large, 0)) continue;  // It also serves the volume that is being read.
     EXPECT_EQ(IsSpinning(GetDisk(disk).state), disk == GetHome(volumes[1], 0));

@@ -1,6 +1,7 @@
 #include "policy/sleep_planner.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace spindown {
 namespace {
@@ -34,13 +35,14 @@ void AddExposure(const ClusterModel& model, SleepCandidate::Exposure exposure, D
 }
 
 bool IsKeptAwake(const ClusterModel& model, const VolumeModel& volume) {
-  bool has_kept_disk = false;
-  bool has_sleeping_disk = false;
-  VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-    if (disk.is_over_stall_budget) has_kept_disk = true;
-    if (disk.is_within_stall_budget) has_sleeping_disk = true;
-  });
-  return has_kept_disk && !has_sleeping_disk && volume.history.has_been_read();
+  return volume.history.has_been_read() &&
+         model.HasServingDisk(volume, &DiskModel::is_over_stall_budget) &&
+         !model.HasServingDisk(volume, &DiskModel::is_within_stall_budget);
+}
+
+void SetWithinBudget(bool is_within_budget, VolumeModel& volume) {
+  volume.is_within_stall_budget = is_within_budget;
+  volume.is_over_stall_budget = !is_within_budget;
 }
 
 }  // namespace
@@ -74,12 +76,10 @@ void SpendStallBudget(ClusterModel& model, std::span<VolumeModel* const> idle_vo
       disk.is_over_stall_budget = index && !is_selected[*index];
     }
   }
-  for (VolumeModel* volume : idle_volumes)
-    volume->is_within_stall_budget = !IsKeptAwake(model, *volume);
-  for (const auto [archive, index] : archive_candidates)
-    archive->is_within_stall_budget = is_selected[index];
-  for (VolumeModel* volume : idle_volumes)
-    volume->is_over_stall_budget = !volume->is_within_stall_budget;
+  for (VolumeModel* volume : idle_volumes) SetWithinBudget(!IsKeptAwake(model, *volume), *volume);
+  for (const auto [archive, index] : archive_candidates) {
+    SetWithinBudget(is_selected[index], *archive);
+  }
 }
 
 }  // namespace spindown

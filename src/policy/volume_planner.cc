@@ -132,6 +132,9 @@ Decision DecideIdle(ClusterModel& model, const VolumeModel& volume) {
     return {kReduced, "idle, but its expected stalls exceed the stall budget"};
   }
   if (IsInBurst(model, volume)) return {kReduced, "read miss"};
+  if (model.HasServingDisk(volume, &DiskModel::is_over_stall_budget)) {
+    return {kSleeping, "idle, but the stall budget keeps one or more of its disks spinning"};
+  }
   return {kSleeping, "idle, and its expected stalls fit the stall budget"};
 }
 
