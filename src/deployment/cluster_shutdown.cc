@@ -35,8 +35,9 @@ Result<> StopProcesses(const std::vector<ClusterProcess>& processes, int signal_
   }
   const TimePoint deadline = std::chrono::steady_clock::now() + kExitTimeout;
   for (const auto& handle : handles) {
-    if (!handle->WaitForExit(deadline - std::chrono::steady_clock::now()))
+    if (!handle->WaitForExit(deadline - std::chrono::steady_clock::now())) {
       handle->SendSignal(SIGKILL);
+    }
   }
   for (const auto& handle : handles) {
     if (!handle->WaitForExit(kExitTimeout)) {
