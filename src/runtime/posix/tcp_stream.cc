@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kReceiveBufferSize = 192 * kKiB;
 // Longer reads bypass the receive buffer.
 constexpr size_t kMinDirectReadSize = 64 * kKiB;
+// A long payload is usually followed by a header and another one, which should not be buffered.
+constexpr size_t kHeaderBufferSize = 2 * kKiB;
 constexpr Duration kAcknowledgementPollInterval = 1ms;
 
 // Converts the return value of a non-blocking system call.
@@ -38,6 +40,7 @@ TcpStream::~TcpStream() { Close(); }
 
 Task<Result<size_t>> TcpStream::ReadSome(std::span<char> destination) {
   if (!status_) co_return ForwardError(status_);
+  follows_long_read_ |= destination.size() >= kReceiveBufferSize;
   if (!buffered_input_.empty()) co_return TakeBufferedInput(destination);
   // Waiting before each system call keeps a fast peer from starving the other connections.
   for (bool must_wait = !tls_ || !tls_->HasBufferedInput();; must_wait = true) {
@@ -52,7 +55,8 @@ Task<Result<size_t>> TcpStream::ReadSome(std::span<char> destination) {
 }
 
 Result<size_t> TcpStream::TryReadBuffered(std::span<char> destination) {
-  BufferPtr buffer = Buffer::Allocate(kReceiveBufferSize);
+  BufferPtr buffer = Buffer::Allocate(
+      std::exchange(follows_long_read_, false) ? kHeaderBufferSize : kReceiveBufferSize);
   Result<size_t> size = TryRead(buffer->bytes());
   if (!size) return size;
   buffered_input_ = buffer->bytes().first(*size);

@@ -67,6 +67,7 @@ class TcpStream final : public ByteStream, private Timer {
 
   BufferPtr receive_buffer_;  // Null while no input is buffered: idle connections hold no memory.
   std::span<const char> buffered_input_;
+  bool follows_long_read_ = false;
 
   SendQueue send_queue_;
   uint64_t sent_size_ = 0;  // Of all data that has left `send_queue_`.
