@@ -19,7 +19,7 @@ namespace spindown {
 // The referenced objects must outlive the Logger.
 struct LoggerOptions {
   Runtime& runtime;
-  const LoggerConfig& config;
+  LoggerConfig config;
   BlockDevice& device;  // Of at least LogGeometry::kMinCapacity bytes.
   EpochFence& fence;
   WaitQueue& log_filled;  // Notified when Logger::IsShortOfSpace becomes true.

@@ -20,10 +20,13 @@ Task<Result<T>> MakeFailedTask(Error error) {
 
 LogService::LogService(LogServiceOptions options) : options_(std::move(options)) {
   const NodeOptions& node = options_.node;
+  LoggerConfig config = node.config.logger;
+  // A long write delays reads only on a rotating disk.
+  if (node.config.disk.is_passthrough()) config.max_group_commit_size = kMaxGroupSize;
   for (uint32_t disk_index = 0; disk_index < node.disks.GetDiskCount(); ++disk_index) {
     loggers_.push_back(std::make_unique<Logger>(LoggerOptions{
         .runtime = node.runtime,
-        .config = node.config.logger,
+        .config = config,
         .device = node.disks.GetDisk(disk_index).GetLogRegion(),
         .fence = options_.fence,
         .log_filled = log_filled_,
