@@ -14,6 +14,7 @@ HostContext::HostContext(ManagerHostOptions options)
       cluster(runtime),
       tuning(SelectIoTuning(config)),
       cache(tuning.cache_block_size),
+      cache_filler(cache, runtime.clock, tuning.slow_insertion_time),
       memory(cache, config.node.cache_size, config.manager.write_buffer_fraction,
              tuning.max_unflushed_size),
       relog_rate(runtime.model_clock, kRelogBytesPerSecond),

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "manager/block_cache.h"
+#include "manager/cache_filler.h"
 #include "manager/cluster_view.h"
 #include "manager/io_tuning.h"
 #include "manager/manager_host.h"
@@ -24,8 +25,8 @@ struct HostContext : ManagerHostOptions {
   ClusterView cluster;
   IoTuning tuning;
   BlockCache cache;
+  CacheFiller cache_filler;
   MemoryBudget memory;
-  TimePoint next_cache_fill_time;  // Until then, misses bypass the cache.
 
   RateLimiter relog_rate;  // Of re-logging that nothing waits for.
   RateLimiter reclaim_rate;

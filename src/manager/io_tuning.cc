@@ -23,15 +23,15 @@ IoTuning SelectIoTuning(const Config& config) {
       std::bit_floor(std::min(config.manager.cache_block_size, config.disk.extent_size));
   if (config.disk.is_passthrough()) {
     return {.cache_block_size = 4 * kKiB,
-            .warm_up_fill_size = block_size,
+            .warm_up_size = 4 * block_size,
             .max_cached_request_size = 128 * kKiB,
+            .read_balancing_step = 32,
             .slow_insertion_time = 1ms,
             .max_unflushed_size = 64 * kMiB,
             .background_batch = {.data_size = LimitBatchSize(2 * kMiB, config.manager),
-                                 .range_count = 128}};
+                                 .range_count = 64}};
   }
   return {.cache_block_size = block_size,
-          .warm_up_fill_size = block_size,
           .read_ahead_size = config.manager.read_ahead_size,
           .background_batch = {.data_size = LimitBatchSize(512 * kKiB, config.manager),
                                .range_count = 1024},

@@ -18,13 +18,16 @@ struct BatchLimits {
 // journal/host-file-writes.md.
 struct IoTuning {
   uint64_t cache_block_size = 0;
-  // A miss reads whole units of this size until the cache is full for the first time.
-  uint64_t warm_up_fill_size = 0;
+  // Until the cache is full for the first time, a miss prefetches its aligned unit of this size.
+  uint64_t warm_up_size = 0;
   uint64_t read_ahead_size = 0;
-  // Longer reads do not fill the cache, and longer writes invalidate it instead of updating it.
+  // Longer reads do not fill the cache. Longer writes invalidate it instead of updating it, and can
+  // defer reclaim.
   uint64_t max_cached_request_size = UINT64_MAX;
-  // An insertion into the cache that takes this long has stalled the event loop for new memory,
-  // which costs more than the misses that it saves.
+  // The count of outstanding short reads at which the next one prefers another copy. Reads that go
+  // to one node share its system calls and wakeups.
+  uint32_t read_balancing_step = 1;
+  // See CacheFiller.
   Duration slow_insertion_time = Duration::max();
   // Buffered writes of a node beyond this size start a reclaim pass.
   uint64_t max_unflushed_size = UINT64_MAX;

@@ -16,9 +16,8 @@ constexpr uint64_t kMinPrefetchFactor = 4;
 constexpr uint32_t kMaxPrefetchCount = 16;
 // Prefetched blocks must not leave the cache's probationary queue before they are read.
 constexpr uint64_t kMinPrefetchDistancesPerCache = 32;
-// After a slow insertion into the cache, fills pause for this multiple of its duration.
-constexpr int kFillPauseFactor = 16;
-constexpr Duration kMaxFillPause = 1s;
+// More would delay the client reads that share the home and the event loop with them.
+constexpr uint32_t kMaxWarmUpCount = 2;
 // A miss that has waited longer for its disk is refused. Otherwise an overloaded disk serves only
 // reads that the gateway has already resent, and the overload outlasts its cause.
 constexpr Duration kMaxMissQueueTime = kFirstReadTimeout - 3s;
@@ -102,6 +101,7 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
   fill_reader.AddRange(fill_range);
   if (fill_reader.NeedsOnlyHomeOf(range)) {
     if (const Result<Payload> data = co_await ReadIntoCache(fill_range, fill_reader, deadline)) {
+      WarmUpCache(range);
       co_return {data->Slice(range.offset - fill_range.offset, range.length), true,
                  fill_reader.has_stalled()};
     }
@@ -129,7 +129,7 @@ Task<Result<Payload>> ReadPath::ReadIntoCache(ByteRange range, RangeReader& read
   if (!read) co_return ForwardError(read);
   Payload data = reader.TakeData();
   if (!volume_.FindRun(range.offset).MayHaveChanged(range, start_version)) {
-    FillCache(range.offset, data);
+    volume_.host.cache_filler.InsertBlocks(volume_.cache_owner, range.offset, data);
   }
   co_return data;
 }
@@ -152,28 +152,24 @@ void ReadPath::ExtendPrefetch(Sequence& sequence) {
   }
 }
 
+void ReadPath::WarmUpCache(ByteRange missed_range) {
+  const HostContext& host = volume_.host;
+  if (host.tuning.warm_up_size == 0 || host.cache.has_been_full()) return;
+  if (prefetch_count_ >= kMaxWarmUpCount) return;
+  tasks_.Spawn(Prefetch(IntersectRanges(AlignOutward(missed_range, host.tuning.warm_up_size),
+                                        volume_.FindRun(missed_range.offset).range())));
+}
+
 Task<> ReadPath::Prefetch(ByteRange range) {
   if (volume_.host.cache.Read(volume_.cache_owner, range, true)) co_return;
   RangeReader reader(volume_, IoPriority::kClientRead);
   reader.AddRange(range);
   if (!reader.NeedsOnlyHomeOf(range) || !reader.AreSourcesSpinning()) co_return;
   const ScopedCount count = IncrementScoped(prefetch_count_);
-  volume_.RecordProbe("manager.sequence_prefetched");
+  volume_.RecordProbe("manager.range_prefetched");
   ++volume_.counters.home_read_count;
   // After a failure, the client's own read retries the range or reports the error.
   std::ignore = co_await ReadIntoCache(range, reader, volume_.model_clock.GetTime());
-}
-
-void ReadPath::FillCache(uint64_t offset, const Payload& data) {
-  HostContext& host = volume_.host;
-  const TimePoint start_time = volume_.clock.GetTime();
-  if (start_time < host.next_cache_fill_time) return;
-  host.cache.Insert(volume_.cache_owner, offset, data);
-  const TimePoint now = volume_.clock.GetTime();
-  if (now - start_time >= host.tuning.slow_insertion_time) {
-    host.next_cache_fill_time =
-        now + std::min(kFillPauseFactor * (now - start_time), kMaxFillPause);
-  }
 }
 
 uint64_t ReadPath::TrackSequence(ByteRange range) {
@@ -192,17 +188,14 @@ uint64_t ReadPath::TrackSequence(ByteRange range) {
 ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
   const HostContext& host = volume_.host;
   const IoTuning& tuning = host.tuning;
-  if (range.length > tuning.max_cached_request_size ||
-      volume_.clock.GetTime() < host.next_cache_fill_time) {
+  if (range.length > tuning.max_cached_request_size || host.cache_filler.IsPaused()) {
     return {};
   }
   const ByteRange run = volume_.FindRun(range.offset).range();
   const uint64_t read_ahead = std::clamp(sequential_length, tuning.read_ahead_size,
                                          tuning.read_ahead_size * kMaxReadAheadFactor);
   const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
-  const uint64_t alignment =
-      host.cache.has_been_full() ? tuning.cache_block_size : tuning.warm_up_fill_size;
-  const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), alignment);
+  const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), tuning.cache_block_size);
   return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};
 }
 

@@ -49,12 +49,12 @@ class ReadPath {
   // Reads `range` with `reader` and caches it. Misses within `range` wait for the result.
   Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader, TimePoint deadline);
   void ExtendPrefetch(Sequence& sequence);
+  void WarmUpCache(ByteRange missed_range);
   Task<> Prefetch(ByteRange range);
   // Returns the length of the sequence of recent reads that `range` continues.
   uint64_t TrackSequence(ByteRange range);
   // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
   ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);
-  void FillCache(uint64_t offset, const Payload& data);
   void CountRead(const ReadResult& result, Duration latency);
 
   Volume& volume_;

@@ -30,8 +30,11 @@ TEST_F(ReadPathTest, LargePassthroughWriteInvalidatesTheBlocksOfAWarmUpFill) {
   config_.node.cache_size = kMiB;
   StartWithReclaimedBlock();
   EXPECT_EQ(Read({kBlock.end(), kSectorSize}), "0");
+  world_.RunFor(1s);
+  const uint64_t home_read_count = GetReport().counters.home_read_count;
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
-  EXPECT_EQ(GetReport().counters.home_read_count, 1);
+  EXPECT_EQ(Read({252 * kKiB, kSectorSize}), "0");
+  EXPECT_EQ(GetReport().counters.home_read_count, home_read_count);
   Write({0, 256 * kKiB}, 'b');
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
@@ -61,7 +64,7 @@ TEST_F(PrefetchTest, ContinuationOfASequenceHitsTheCacheAndReflectsWrites) {
   ASSERT_TRUE(Call(ReadVolumeRequest{.range = {(6 * kMiB) + kReadSize, 256 * kKiB}}));
   EXPECT_EQ(Read(prefetched_block), "aaaaaaaa");
   EXPECT_EQ(GetReport().counters.home_read_count, home_read_count);
-  EXPECT_GT(CountProbeHits("manager.sequence_prefetched"), 0);
+  EXPECT_GT(CountProbeHits("manager.range_prefetched"), 0);
 }
 
 TEST_F(PrefetchTest, CachedSequenceWakesNoDisk) {
@@ -73,6 +76,20 @@ TEST_F(PrefetchTest, CachedSequenceWakesNoDisk) {
   for (const NodeId node : {1, 2}) {
     EXPECT_EQ(GetDisk(node).BuildReport().state, DiskState::kStandby);
   }
+}
+
+TEST_F(ReadPathTest, OnlyLongPassthroughReadsAreSpreadAtLowConcurrency) {
+  config_.disk.profile = "passthrough";
+  StartWithReclaimedBlock();
+  GetProcess(2).Pause();
+  const auto is_second_read_delayed = [&](uint64_t length) {
+    Send(ReadVolumeRequest{.range = {0, length}});
+    const auto second_read = Send(ReadVolumeRequest{.range = {length, length}});
+    world_.RunFor(100ms);
+    return !second_read.is_ready();
+  };
+  EXPECT_FALSE(is_second_read_delayed(4 * kKiB));
+  EXPECT_TRUE(is_second_read_delayed(256 * kKiB));
 }
 
 TEST_F(ReadPathTest, PausedLoggerDoesNotMakeACachedReadMissTheTarget) {

@@ -31,10 +31,11 @@ struct SourceCost {
 };
 
 // A home that the policy keeps spinning takes the reads that would queue on a preferred one.
-SourceCost GetSourceCost(SourceRank rank, const DiskStatus& disk) {
+SourceCost GetSourceCost(SourceRank rank, const DiskStatus& disk, uint32_t balancing_step) {
   const bool takes_overflow = rank == SourceRank::kSpinningHome && disk.view.is_kept_spinning;
-  return {takes_overflow ? SourceRank::kPreferredHome : rank, disk.outstanding_read_count, rank,
-          disk.last_client_read_time};
+  return {takes_overflow ? SourceRank::kPreferredHome : rank,
+          disk.outstanding_read_count / balancing_step, rank,
+          balancing_step == 1 ? disk.last_client_read_time : TimePoint()};
 }
 
 }  // namespace
@@ -68,7 +69,7 @@ void ReadPlanner::PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) c
   };
   for (const ByteRange allocated : volume_.allocation.FindAllocated(range)) {
     append_zeros_until(allocated.offset);
-    AppendDiskPiece(plan, allocated, SelectSource(run, Version{}, 0), 0);
+    AppendDiskPiece(plan, allocated, SelectSource(run, Version{}, 0, allocated.length), 0);
     offset = allocated.end();
   }
   append_zeros_until(range.end());
@@ -80,16 +81,19 @@ void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& pla
   } else if (auto data = volume_.write_buffer.Read(entry.version, entry.range())) {
     plan.push_back({.range = entry.range(), .data = *std::move(data)});
   } else {
-    AppendDiskPiece(plan, entry.range(), SelectSource(run, entry.version, entry.stream),
-                    entry.index);
+    AppendDiskPiece(plan, entry.range(),
+                    SelectSource(run, entry.version, entry.stream, entry.length), entry.index);
   }
 }
 
-Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream) const {
+Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
+                                 uint64_t length) const {
+  const IoTuning& tuning = volume_.host.tuning;
+  const uint32_t step = length > tuning.max_cached_request_size ? 1 : tuning.read_balancing_step;
   Source best;
   SourceCost best_cost;
   const auto consider_source = [&](const Source& source) {
-    const SourceCost cost = GetSourceCost(RankSource(source), *source.disk);
+    const SourceCost cost = GetSourceCost(RankSource(source), *source.disk, step);
     if (cost < best_cost && std::ranges::count(excluded_sources_, source) == 0) {
       best = source;
       best_cost = cost;

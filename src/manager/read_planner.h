@@ -64,7 +64,7 @@ class ReadPlanner {
   void PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) const;
   // Considers the readable homes whose watermark has reached `version`, and the members of
   // `stream` unless it is 0.
-  Source SelectSource(Run& run, Version version, StreamId stream) const;
+  Source SelectSource(Run& run, Version version, StreamId stream, uint64_t length) const;
 
   Volume& volume_;
   IoPriority priority_;
