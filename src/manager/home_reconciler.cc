@@ -180,7 +180,7 @@ Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
 Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
   Run& run = volume_.runs[run_index];
   const Version new_watermark = volume_.committed_version;
-  Run::BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
+  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
   // A range that is allocated later holds only versions above `new_watermark`, and zeros.
   for (const ByteRange allocated : volume_.allocation.FindAllocated(run.range())) {
     const uint64_t batch_size = volume_.host.tuning.background_batch.data_size;

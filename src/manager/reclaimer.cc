@@ -75,7 +75,8 @@ bool Reclaimer::StartDueWorkers() {
       }
     }
   }
-  return needs_polling || volume_.IsUnderWritePressure();
+  return needs_polling || volume_.IsUnderWritePressure() ||
+         volume_.reclaim_deferral.GetVersionLimit(now);
 }
 
 // Drops the records that every home has, and the flushed ones that only sleeping homes lack.
@@ -99,11 +100,22 @@ Duration Reclaimer::GetEagerBatchAge(const DiskStatus& disk) const {
   return std::clamp(busy_time / kMinEagerPassCount, kEagerBatchAge, kMaxEagerBatchAge);
 }
 
+bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
+  return home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
+}
+
+Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
+  const std::optional<Version> limit =
+      volume_.reclaim_deferral.GetVersionLimit(volume_.clock.GetTime());
+  return limit && !IsUrgent(run, home) ? *limit : volume_.committed_version;
+}
+
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (!run.HasPendingData(home)) return false;
   if (volume_.IsReclaimForced(run, home)) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
+  if (SelectPassVersion(run, home) <= home.pending_after) return false;
   return home.watermark < run.urgent_version ||
          home.pending_after < std::max(lazy_version_, volume_.write_buffer.flush_version()) ||
          (mode == ReclaimMode::kEager &&
@@ -132,9 +144,8 @@ Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount
 }
 
 Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
-  const bool is_urgent = home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
   HomeWriter writer(volume_, run, home,
-                    is_urgent ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
+                    IsUrgent(run, home) ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
   Result<> result;
   if (IsRepairDue(home)) {
     result = co_await RepairReportedRange(volume_, writer);
@@ -165,8 +176,9 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   const Version watermark = writer.GetHome().watermark;
-  const Version new_watermark = volume_.committed_version;
-  Run::BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
+  const Version new_watermark = SelectPassVersion(run, writer.GetHome());
+  if (new_watermark < volume_.committed_version) volume_.RecordProbe("manager.reclaim_deferred");
+  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {

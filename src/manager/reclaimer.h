@@ -9,7 +9,8 @@
 namespace spindown::manager {
 
 // Writes pending data to the readable homes of a volume, and rewrites their damaged ranges. A pass
-// covers all pending data of one home in offset order. Different disks work in parallel.
+// covers the pending data of one home in offset order, except what ReclaimDeferral holds back.
+// Different disks work in parallel.
 //
 // DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
 // is old, or when its memory, its log space or its share of the backlog bound is needed. kNone:
@@ -27,6 +28,9 @@ class Reclaimer {
   bool StartDueWorkers();
   void DropReclaimedBuffers();
   Duration GetEagerBatchAge(const DiskStatus& disk) const;
+  bool IsUrgent(const Run& run, const Home& home) const;
+  // Returns the watermark that a pass should reach.
+  Version SelectPassVersion(const Run& run, const Home& home) const;
   bool IsPassDue(const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
 

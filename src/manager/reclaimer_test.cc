@@ -1,3 +1,4 @@
+#include "manager/reclaim_deferral.h"
 #include "manager/testing/manager_fixture.h"
 
 namespace spindown::manager {
@@ -70,6 +71,36 @@ TEST_F(ReclaimerTest, NeitherHomeIsReclaimedFromALogWhileTheFirstOneSpins) {
   EXPECT_LE(metadata_.revision() - initial_revision, 3);
   KillNode(1);
   EXPECT_EQ(Read({1499 * 5 * kKiB, 5 * kKiB}), "aaaaaaaa00");
+}
+
+TEST_F(ReclaimerTest, LargePassthroughOverwritesAreReclaimedAfterTheirBurst) {
+  config_.disk.profile = "passthrough";
+  config_.disk.log_capacity = 128 * kMiB;
+  StartCluster();
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
+  const ByteRange overwritten{kMiB, 256 * kKiB};
+  const auto overwrite_for = [&](Duration duration, char byte) {
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time;) {
+      Write(overwritten, byte);
+      world_.RunFor(500ms);
+    }
+  };
+  overwrite_for(30s, 'a');
+  Write(kBlock, 'b');
+  overwrite_for(ReclaimDeferral::kMaxAge - 1s, 'c');
+  EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, overwritten.length + kBlock.length);
+
+  const uint64_t start_index = GetStoredState().streams[0].start_index;
+  overwrite_for(30s, 'd');
+  EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, overwritten.length);
+  EXPECT_GT(GetStoredState().streams[0].start_index, start_index);
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+  EXPECT_EQ(Read({kMiB, kSectorSize}), "d");
+
+  overwrite_for(30s, 'e');
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 15s));
+  EXPECT_EQ(Read({kMiB, kSectorSize}), "e");
 }
 
 TEST_F(ReclaimerTest, WriteDuringAPassStaysPending) {

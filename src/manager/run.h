@@ -84,7 +84,7 @@ class Run {
   bool MayHaveChanged(ByteRange range, Version version) const;
 
   // A pass writes all pending data up to `version` to a home, and then raises its watermark.
-  static void BeginPass(Home& home, Version version, TimePoint model_time);
+  void BeginPass(Home& home, Version version, TimePoint model_time) const;
   void CompletePass(Home& home);
 
   // The records up to this version pin log space that is needed, and should be reclaimed now.

@@ -11,6 +11,7 @@
 #include "manager/allocation_map.h"
 #include "manager/change_signal.h"
 #include "manager/host_context.h"
+#include "manager/reclaim_deferral.h"
 #include "manager/run.h"
 #include "manager/stream.h"
 #include "manager/wait_registry.h"
@@ -128,6 +129,7 @@ struct Volume {
   VolumeCounters counters;
   decltype(VolumeReport::read_latency_counts) read_latency_counts{};
   std::string last_wake_reason;
+  ReclaimDeferral reclaim_deferral;
 
  private:
   struct RunLookupEntry {
