@@ -8,7 +8,7 @@ from dataclasses import asdict
 from functools import partial
 from tempfile import NamedTemporaryFile
 
-from benchmarks.scenarios import DATA_SIZE, Load
+from benchmarks.scenarios import Load
 from harness.commands import BINARY, run_program
 
 PROGRAM_DIRECTORY = BINARY.parent / "benchmarks"
@@ -38,8 +38,8 @@ def run_block_load_phase(process: "subprocess.Popen[str]", load: Load, seconds: 
     return dict(json.loads(line))
 
 
-def run_fio(target: str, load: Load, seconds: float) -> Metrics:
-    """Apply a random load with uniform offsets."""
+def run_fio(target: str, size: int, load: Load, seconds: float) -> Metrics:
+    """Apply `load` to the first `size` bytes. Random offsets are uniform."""
     if target.startswith("rbd:"):
         engine_options = {"ioengine": "rbd", "pool": "rbd", "rbdname": target.removeprefix("rbd:")}
     else:
@@ -50,8 +50,8 @@ def run_fio(target: str, load: Load, seconds: float) -> Metrics:
             "output-format": "json",
             "name": "benchmark",
             **engine_options,
-            "size": DATA_SIZE,
-            "readwrite": "randrw",
+            "size": size,
+            "readwrite": "rw" if load.is_sequential else "randrw",
             "rwmixwrite": round(100 * load.write_share),
             "blocksize": load.request_size,
             "iodepth": load.queue_depth,

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from harness.cluster import KIB, MIB
 
-DATA_SIZE = 1024 * MIB
+GIB = 1024 * MIB
 
 
 @dataclass(frozen=True)
@@ -24,9 +24,10 @@ class Load:
 
 @dataclass(frozen=True)
 class Scenario:
-    """Loads that run in turn on a new cluster, after DATA_SIZE bytes have been written."""
+    """Loads that run in turn on a new cluster, after `data_size` bytes have been written."""
 
     loads: Sequence[Load]
+    data_size: int = GIB
     volume_count: int = 1
     # None selects the default `cluster up`, with its own node count, policy and cache.
     cache_size: str | None = "4G"
@@ -49,6 +50,8 @@ SCENARIOS = {
     "cached": Scenario(ALL_LOADS),
     "uncached": Scenario(ALL_LOADS, cache_size="64M", runs_on_ceph=False),
     "offloaded": Scenario(RANDOM_LOADS, cache_size="64M", is_offloaded=True, runs_on_ceph=False),
+    # Exceeds the logs and the caches, so every byte is reclaimed and every read reaches a disk.
+    "stream": Scenario(SEQUENTIAL_LOADS, data_size=5 * GIB),
     "16-volumes": Scenario([Load(share, 8) for share in (0, 1, 0.6)], volume_count=16),
     "fio": Scenario([*RANDOM_LOADS, *SEQUENTIAL_LOADS], cache_size=None, uses_fio=True),
     "fio-uncached": Scenario(RANDOM_LOADS, cache_size="256M", uses_fio=True, runs_on_ceph=False),

@@ -8,7 +8,7 @@ from subprocess import CompletedProcess
 from tempfile import TemporaryDirectory
 
 from benchmarks.ceph import run_ceph
-from benchmarks.scenarios import DATA_SIZE, Scenario
+from benchmarks.scenarios import Scenario
 from harness.cluster import Cluster
 from harness.commands import BINARY, run_program
 from harness.ports import reserve_ports
@@ -81,7 +81,7 @@ def start_spindown(binary: Path, scenario: Scenario) -> Iterator[RunningSystem]:
     with reserve_ports() as port, own_cluster(port, binary) as cluster:
         create_scenario_cluster(cluster, scenario)
         names = list_volume_names(scenario)
-        targets = [cluster.create_volume(name, DATA_SIZE // len(names)) for name in names]
+        targets = [cluster.create_volume(name, scenario.data_size // len(names)) for name in names]
         sleeping_names = names if scenario.is_offloaded else []
         for name in sleeping_names:
             cluster.run("volume", "sleep", name)
@@ -104,7 +104,7 @@ def start_ceph(scenario: Scenario) -> Iterator[RunningSystem]:
     ):
         names = list_volume_names(scenario)
         for name in names:
-            size = f"{DATA_SIZE // len(names)}B"
+            size = f"{scenario.data_size // len(names)}B"
             run_program("rbd", "create", name, "--size", size, "--image-feature", "layering")
         yield RunningSystem(Path(directory), [f"rbd:{name}" for name in names], process_ids)
 

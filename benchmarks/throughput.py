@@ -60,7 +60,7 @@ def measure_scenario(
     with start_block_load(system.targets) as run_load:
         run_load(INITIAL_FILL, 0)
         if scenario.uses_fio:
-            run_load = partial(run_fio, system.targets[0])
+            run_load = partial(run_fio, system.targets[0], scenario.data_size)
         for load in scenario.loads:
             run_load(load, warmup_seconds)
             start_cpu_seconds = get_cpu_seconds(system.process_ids)
@@ -107,7 +107,7 @@ def parse_results(lines: Iterable[str]) -> Results:
 def print_results(results: Results, roofline: Roofline) -> None:
     print_header(["Scenario", "Load", "System", "Requests/s", "Roofline", *MEDIAN_COLUMNS.values()])
     for (name, load), rounds_by_system in results.items():
-        limit = roofline.get_request_rate(load, SCENARIOS[name].volume_count)
+        limit = roofline.get_request_rate(load, SCENARIOS[name])
         for system_name, rounds in rounds_by_system.items():
             rates = format_spread([metrics["requests_per_second"] for metrics in rounds])
             medians = [statistics.median(row[key] for row in rounds) for key in MEDIAN_COLUMNS]
