@@ -28,7 +28,7 @@ void ReclaimDeferral::RecordWrite(ByteRange range, Version version, TimePoint no
       burst_.overwrite_share >= (burst_.is_deferred ? kMinShareToContinue : kMinShareToStart);
 }
 
-std::optional<Version> ReclaimDeferral::GetVersionLimit(TimePoint now) const {
+std::optional<ReclaimLimit> ReclaimDeferral::GetLimit(TimePoint now) const {
   if (!burst_.is_deferred || !IsInBurst(now)) return std::nullopt;
   const uint64_t end_position = AlignDown(position_, kStepSize);
   const TimePoint min_time = std::chrono::floor<std::chrono::seconds>(now - kMaxAge);
@@ -36,7 +36,7 @@ std::optional<Version> ReclaimDeferral::GetVersionLimit(TimePoint now) const {
     return write.position + burst_.max_overwrite_distance < end_position || write.time < min_time;
   });
   if (first_deferred == writes_.end()) return std::nullopt;
-  return Version{first_deferred->version.value - 1};
+  return ReclaimLimit{{first_deferred->version.value - 1}, first_deferred->time};
 }
 
 bool ReclaimDeferral::IsInBurst(TimePoint now) const {

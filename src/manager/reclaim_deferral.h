@@ -11,6 +11,12 @@
 
 namespace spindown::manager {
 
+// The end of a reclaim pass.
+struct ReclaimLimit {
+  Version version;
+  TimePoint time;  // No higher version was applied before this model time.
+};
+
 // Keeps reclaim behind a burst of large writes that overwrite each other, so that it does not copy
 // data that is about to be superseded. Other bursts are not deferred, because their data would have
 // to be read back from a log. See journal/reclaim-deferral.md.
@@ -19,13 +25,13 @@ class ReclaimDeferral {
   // Deferred writes are among this many most recently written bytes, and at most about this old.
   static constexpr uint64_t kMaxDistance = 2 * kGiB;
   static constexpr Duration kMaxAge = 10s;
-  // A longer interval between large writes ends a burst.
+  // A longer interval between large writes ends a burst. All times are model times.
   static constexpr Duration kMaxWriteInterval = 1s;
 
   // Requires ascending versions. Memory use is proportional to kMaxDistance / range.length.
   void RecordWrite(ByteRange range, Version version, TimePoint now);
-  // Returns the highest version that should be reclaimed, or nothing if there is no limit.
-  std::optional<Version> GetVersionLimit(TimePoint now) const;
+  // Returns nothing if no write is deferred.
+  std::optional<ReclaimLimit> GetLimit(TimePoint now) const;
 
  private:
   struct Write {

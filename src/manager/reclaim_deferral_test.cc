@@ -22,7 +22,8 @@ class ReclaimDeferralTest : public testing::Test {
     }
   }
   uint64_t CountDeferredWrites() const {
-    return version.value - deferral.GetVersionLimit(now).value_or(version).value;
+    const std::optional<ReclaimLimit> limit = deferral.GetLimit(now);
+    return limit ? version.value - limit->version.value : 0;
   }
 
   ReclaimDeferral deferral;
@@ -61,10 +62,10 @@ TEST_F(ReclaimDeferralTest, SlowWritesAreDeferredOnlyUntilTheAgeLimit) {
 
 TEST_F(ReclaimDeferralTest, LimitAdvancesInLargeSteps) {
   WriteCyclically(kGiB, 5000);
-  std::set<std::optional<Version>> limits;
+  std::set<uint64_t> limits;
   for (int index = 0; index < 1024; ++index) {
     WriteCyclically(kGiB, 1);
-    limits.insert(deferral.GetVersionLimit(now));
+    limits.insert(version.value - CountDeferredWrites());
   }
   EXPECT_THAT(limits.size(), AllOf(Ge(16), Le(17)));
 }

@@ -76,7 +76,7 @@ bool Reclaimer::StartDueWorkers() {
     }
   }
   return needs_polling || volume_.IsUnderWritePressure() ||
-         volume_.reclaim_deferral.GetVersionLimit(now);
+         volume_.reclaim_deferral.GetLimit(volume_.model_clock.GetTime());
 }
 
 // Drops the records that every home has, and the flushed ones that only sleeping homes lack.
@@ -104,10 +104,10 @@ bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
   return home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
 }
 
-Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
-  const std::optional<Version> limit =
-      volume_.reclaim_deferral.GetVersionLimit(volume_.clock.GetTime());
-  return limit && !IsUrgent(run, home) ? *limit : volume_.committed_version;
+ReclaimLimit Reclaimer::SelectPassLimit(const Run& run, const Home& home) const {
+  const ReclaimLimit latest{volume_.committed_version, volume_.model_clock.GetTime()};
+  if (IsUrgent(run, home)) return latest;
+  return volume_.reclaim_deferral.GetLimit(latest.time).value_or(latest);
 }
 
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
@@ -115,7 +115,7 @@ bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (volume_.IsReclaimForced(run, home)) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
-  if (SelectPassVersion(run, home) <= home.pending_after) return false;
+  if (SelectPassLimit(run, home).version <= home.pending_after) return false;
   return home.watermark < run.urgent_version ||
          home.pending_after < std::max(lazy_version_, volume_.write_buffer.flush_version()) ||
          (mode == ReclaimMode::kEager &&
@@ -176,9 +176,9 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   const Version watermark = writer.GetHome().watermark;
-  const Version new_watermark = SelectPassVersion(run, writer.GetHome());
+  const auto [new_watermark, limit_time] = SelectPassLimit(run, writer.GetHome());
   if (new_watermark < volume_.committed_version) volume_.RecordProbe("manager.reclaim_deferred");
-  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
+  run.BeginPass(writer.GetHome(), new_watermark, limit_time);
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {

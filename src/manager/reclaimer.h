@@ -29,8 +29,7 @@ class Reclaimer {
   void DropReclaimedBuffers();
   Duration GetEagerBatchAge(const DiskStatus& disk) const;
   bool IsUrgent(const Run& run, const Home& home) const;
-  // Returns the watermark that a pass should reach.
-  Version SelectPassVersion(const Run& run, const Home& home) const;
+  ReclaimLimit SelectPassLimit(const Run& run, const Home& home) const;
   bool IsPassDue(const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
 

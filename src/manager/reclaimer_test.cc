@@ -89,6 +89,7 @@ TEST_F(ReclaimerTest, LargePassthroughOverwritesAreReclaimedAfterTheirBurst) {
   Write(kBlock, 'b');
   overwrite_for(ReclaimDeferral::kMaxAge - 1s, 'c');
   EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, overwritten.length + kBlock.length);
+  EXPECT_GE(GetReport().home_disks.at(0).pending_age, ReclaimDeferral::kMaxAge - 1s);
 
   const uint64_t start_index = GetStoredState().streams[0].start_index;
   overwrite_for(30s, 'd');

@@ -23,7 +23,7 @@ struct Home : HomeRecord {
   Version pending_after;
   TimePoint pending_since;
   // Of the last reclaim pass or copy: its target watermark, the pending data that it covers, and
-  // its start in model time.
+  // a model time before which no higher version was applied.
   Version pass_version;
   uint64_t pass_size = 0;
   TimePoint pass_start_time;
