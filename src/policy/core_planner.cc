@@ -14,6 +14,8 @@ constexpr double kCoreHysteresis = 0.5;
 constexpr size_t kStandbyNodesPerSpare = 3;
 constexpr double kQuietDiskShare = 0.08;
 constexpr double kOverflowStartFill = 0.6;
+// Among thousands of logs, reclaim has always just emptied one.
+constexpr double kOverflowStartMeanFill = 0.65;
 constexpr double kOverflowEndFill = 0.2;
 
 // The best candidate comes first.
@@ -83,14 +85,15 @@ void SelectLogHosts(ClusterModel& model) {
   }
   const bool outgrows_core = model.CountFilledLogs(model.config.policy.reclaim_interval) >
                              kQuietDiskShare * core_disk_count;
+  const bool should_start_overflow = min_core_fill > kOverflowStartFill ||
+                                     total_core_fill > kOverflowStartMeanFill * core_disk_count;
   const bool can_end_overflow =
       min_core_fill <= kOverflowEndFill && total_core_fill <= kOverflowStartFill * core_disk_count;
   for (NodeModel& node : model.nodes) {
     const bool is_busy = node.demand >= NodeDemand::kServing &&
                          std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
     // A refused write is worse than a slow shed, so full logs overflow into the reserve.
-    const bool has_overflow =
-        node.is_log_host ? !can_end_overflow : min_core_fill > kOverflowStartFill;
+    const bool has_overflow = node.is_log_host ? !can_end_overflow : should_start_overflow;
     const bool takes_overflow =
         node.is_running() && !node.is_rotation_slot &&
         (has_overflow || model.cap_state.are_logs_filling || model.MustKeepLogs(node));

@@ -407,6 +407,18 @@ TEST_F(PowerCapTest, FullLogsDoNotOverflowIntoTheFreeSlot) {
   EXPECT_TRUE(plan_.nodes.at(plan_.shed_reserve.front()).disks.front().should_drain_log);
 }
 
+TEST_F(PowerCapTest, OneLogWithSpaceDoesNotPreventOverflowIntoTheReserve) {
+  StartBusyCluster();
+  const NodeId reserve_node = plan_.shed_reserve.front();
+  ASSERT_TRUE(plan_.nodes.at(reserve_node).disks.front().should_drain_log);
+  for (auto& [id, node] : cluster_.nodes) {
+    for (DiskReport& disk : node.disks) disk.log_fill_fraction = 0.89;
+  }
+  GetDisk(plan_.volumes.at(1).log_pairs.front().front()).log_fill_fraction = 0.5;
+  RunFor(kStep);
+  EXPECT_FALSE(plan_.nodes.at(reserve_node).disks.front().should_drain_log);
+}
+
 TEST_F(PowerCapTest, ShedKeepsALogHostWhoseRecordsFitNowhereElse) {
   StartBusyCluster();
   const NodeId overflow = plan_.shed_reserve.front();
