@@ -58,7 +58,7 @@ refuses a miss that has queued for 17 s.
 | --- | --- |
 | The group count followed a two-minute average, so six groups took 650 MB/s for the first 40 s. | Half of a 10 s average also counts. The backlog is gone after 20 s. |
 | A volume left its group only for one whose load, including its own, was lower than that of its neighbours. Two busy volumes therefore never separated. A unit test for the first cause found this. | The rule compares the other volumes' load on both sides. |
-| A volume of seed 101 writes about 9,000 times a second in its third minute. One log pair took 7,900, or 97 MB/s. | None. Using several pairs at once changes commit order and recovery. |
+| A volume of seed 101 writes about 9,000 times a second in its third minute. One log pair took 7,900, or 97 MB/s. | Later: [striped appends](striped-appends.md). |
 
 The last one also caused the 7,000 requests/s. Writes that overlap an unresolved one wait in the gateway,
 and each wake-up rescanned every waiting write of the range: 86% of the profile. The gateway now keeps only
@@ -103,8 +103,23 @@ homes to every server, and no shed reserve was left. Only the 600-server baselin
 Replacing a throttling log without waiting for spin-ups let a group change on every plan. With small logs and
 a write backlog, no append then committed. A group now changes at most once a second.
 
-## What remains
+## A reclaim turn that did not end
 
-The 600-server surge of seed 202 has a read p99 of 18.4 ms, but reads and writes of up to 104 s in two
-episodes, and one violated window. The pattern matches a volume that outgrows one log pair; I did not
-confirm that by volume. Seed 203 has 15.1 ms and no such episode.
+The final reclaim of `offload` (600 servers, seed 201) left 461 MiB after 2.5 hours. I first blamed a long
+migration, whose unreadable home holds back truncation. Seed 4 on 36 servers left 215 MiB too, and showed
+that the copy had ended after 400 s. The pass that followed read its data from dozens of logs in standby.
+Each batch waited 10 s for some of them, while the others reached their idle timeout of 5 s.
+
+| Option | Result |
+| --- | --- |
+| Prefer a standby home to standby logs | Not built. It does not help if no home has the data. |
+| Spin up all logs of the volume for a turn | Not built. Most turns read the other home and need no log. |
+| A log that already spins keeps spinning during a turn (chosen) | Nothing left after 533 s. The most cycled disk started 4 times instead of 36. |
+
+Over 24 hours from hour 56 at 3% load on 24 servers, `adaptive` used 10.97 kWh with the rule and 10.96 kWh
+without (one run each, `policy.target_percentile=50`).
+
+## One volume with latencies of 104 s
+
+The 600-server surge of seed 202 had a read p99 of 18.4 ms, but reads and writes of up to 104 s. One volume
+outgrew its log pair; see [striped-appends.md](striped-appends.md). Seed 203 had 15.1 ms and no such episode.
