@@ -60,7 +60,7 @@ class LogWriter final : private StreamAppender::Observer {
   void AppendCopy(const LogRecord& record, AppendClass append_class, CommitListener& listener);
   // Completes when every record that is queued now has committed.
   Task<> AwaitCommits();
-  // Hides the memory latency of a following Append.
+  // Hides the memory latency of a following Append or read barrier.
   void Prefetch() const { working_set_.Prefetch(); }
 
  private:

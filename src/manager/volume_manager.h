@@ -61,6 +61,7 @@ class VolumeManager {
   }
 
   void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {
+    writer_.Prefetch();
     read_path_.Read(request.range, std::move(reply));
   }
   void ServeRequest(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {

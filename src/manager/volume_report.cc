@@ -1,7 +1,6 @@
 #include "manager/volume_report.h"
 
 #include <algorithm>
-#include "base/prefetch.h"
 
 namespace spindown::manager {
 namespace {
@@ -69,8 +68,6 @@ void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeRep
 }  // namespace
 
 VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_state) {
-  for (const Run& run : volume.runs) PrefetchObject(run);
-  for (const RunPlacement& run : volume.record.runs) PrefetchBytes(run.disks.data(), 1);
   VolumeReport report{
       .volume = volume.id(),
       .epoch = volume.epoch(),

@@ -1,1 +1,1 @@
-spindown_add_module(rpc DEPENDS spindown_runtime absl::node_hash_map)
+spindown_add_module(rpc DEPENDS spindown_runtime absl::flat_hash_map)

@@ -37,8 +37,9 @@ class TaskScope {
   bool empty() const { return tasks_.empty(); }
   // Adds the start of each task's coroutine frame.
   void AddFramesTo(WorkingSet& working_set) const {
+    constexpr size_t kFramePrefixSize = 3 * kCacheLineSize;
     for (const Waiter& task : tasks_) {
-      working_set.AddBytes(task.coroutine.address(), 3 * kCacheLineSize);
+      working_set.AddBytes(task.coroutine.address(), kFramePrefixSize);
     }
   }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <utility>
+#include "base/prefetch.h"
 
 namespace spindown {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 // The volumes of 24 reference servers. Their peak load is 3% of the gateway's link.
 constexpr size_t kVolumesPerGateway = 96;
 constexpr uint64_t kMaxOutstandingCount = 4'000'000;
+constexpr size_t kConnectionPrefixSize = 3 * kCacheLineSize;  // Bytes to prefetch.
 constexpr uint64_t kMaxLoggedStaleReadCount = 10;
 
 }  // namespace
@@ -90,7 +92,7 @@ std::vector<VolumeId> LoadDriver::ListRecentlyReadVolumes(Duration period) const
 void LoadDriver::PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_requests) const {
   if (upcoming_requests.size() < 5) return;
   __builtin_prefetch(&checker_.lower_bounds()[upcoming_requests[4].volume_index]);
-  PrefetchBytes(connections_[upcoming_requests[1].volume_index].get(), 3 * kCacheLineSize);
+  PrefetchBytes(connections_[upcoming_requests[1].volume_index].get(), kConnectionPrefixSize);
   const auto prefetch = [&](size_t distance, void (SparseContents::*stage)(uint64_t) const) {
     const WorkloadRequest& request = upcoming_requests[distance];
     (checker_.lower_bounds()[request.volume_index].*stage)(request.range.offset);
