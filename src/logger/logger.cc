@@ -36,8 +36,7 @@ std::unexpected<Error> MakeMissingRecordError(StreamKey key, uint64_t index) {
 Logger::Logger(LoggerOptions options)
     : options_(std::move(options)),
       index_(LogGeometry(options_.device.GetSize())),
-      writer_(options_.device.GetSize(), options_.config.max_group_commit_size, index_,
-              options_.runtime) {}
+      writer_(options_.device.GetSize(), options_.max_group_size, index_, options_.runtime) {}
 
 void Logger::AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
   PrefetchObject(*this);

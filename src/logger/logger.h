@@ -19,12 +19,13 @@ namespace spindown {
 // The referenced objects must outlive the Logger.
 struct LoggerOptions {
   Runtime& runtime;
-  LoggerConfig config;
+  const LoggerConfig& config;
   BlockDevice& device;  // Of at least LogGeometry::kMinCapacity bytes.
   EpochFence& fence;
   WaitQueue& log_filled;  // Notified when Logger::IsShortOfSpace becomes true.
   // Called once the index has been rebuilt, and when the log fails.
   std::function<void()> handle_state_change;
+  uint64_t max_group_size = config.max_group_commit_size;
 };
 
 // Serves rpc/log_messages.h from the log of one disk. The first request after a boot rebuilds the

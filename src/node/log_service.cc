@@ -20,17 +20,18 @@ Task<Result<T>> MakeFailedTask(Error error) {
 
 LogService::LogService(LogServiceOptions options) : options_(std::move(options)) {
   const NodeOptions& node = options_.node;
-  LoggerConfig config = node.config.logger;
   // A long write delays reads only on a rotating disk.
-  if (node.config.disk.is_passthrough()) config.max_group_commit_size = kMaxGroupSize;
+  const uint64_t max_group_size =
+      node.config.disk.is_passthrough() ? kMaxGroupSize : node.config.logger.max_group_commit_size;
   for (uint32_t disk_index = 0; disk_index < node.disks.GetDiskCount(); ++disk_index) {
-    loggers_.push_back(std::make_unique<Logger>(LoggerOptions{
-        .runtime = node.runtime,
-        .config = config,
-        .device = node.disks.GetDisk(disk_index).GetLogRegion(),
-        .fence = options_.fence,
-        .log_filled = log_filled_,
-        .handle_state_change = [this, disk_index] { HandleStateChange(disk_index); }}));
+    loggers_.push_back(std::make_unique<Logger>(
+        LoggerOptions{.runtime = node.runtime,
+                      .config = node.config.logger,
+                      .device = node.disks.GetDisk(disk_index).GetLogRegion(),
+                      .fence = options_.fence,
+                      .log_filled = log_filled_,
+                      .handle_state_change = [this, disk_index] { HandleStateChange(disk_index); },
+                      .max_group_size = max_group_size}));
   }
   options_.server.RegisterCallback<AppendLogRequest>(
       [this](AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
