@@ -40,9 +40,11 @@ ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
 
   const std::map<VolumeId, VolumeFootprint> volumes = ReadVolumeFootprints(cluster);
   const auto is_in_reserve = [&](NodeId node) { return reserve.contains(node); };
-  const auto stays_powered = [&](NodeId node) {
-    return cluster.GetServer(node).IsPowered() && !is_in_reserve(node);
+  const auto is_powered = [&](NodeId node) { return cluster.GetServer(node).IsPowered(); };
+  const auto lacks_powered_home = [&](const std::vector<NodeId>& home_nodes) {
+    return std::ranges::none_of(home_nodes, is_powered);
   };
+  const auto stays_powered = [&](NodeId node) { return is_powered(node) && !is_in_reserve(node); };
   // False for an archive whose servers have yet to boot.
   const auto needs_reserve = [&](const std::vector<NodeId>& home_nodes) {
     return std::ranges::any_of(home_nodes, is_in_reserve) &&
@@ -52,7 +54,8 @@ ReserveStatus CheckShedReserve(SimulatedCluster& cluster,
     if (is_in_reserve(volume.manager) || std::ranges::any_of(volume.logger_nodes, is_in_reserve)) {
       return ReserveStatus::kNeedsDrain;
     }
-    if (volume.is_awake && std::ranges::any_of(volume.home_node_sets, needs_reserve)) {
+    if ((volume.is_awake && std::ranges::any_of(volume.home_node_sets, needs_reserve)) ||
+        (!volume.is_archive && std::ranges::any_of(volume.home_node_sets, lacks_powered_home))) {
       return ReserveStatus::kHoldsLastHomes;
     }
   }

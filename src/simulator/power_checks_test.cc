@@ -45,11 +45,18 @@ TEST_F(PowerChecksTest, LastReadableHomeOnReserveServerIsANeededCopy) {
   EXPECT_EQ(CheckShedReserve(cluster_, {}), ReserveStatus::kHoldsLastHomes);
 }
 
-TEST_F(PowerChecksTest, HomeThatWaitsForABootNeedsNoReserveServer) {
+TEST_F(PowerChecksTest, OnlyAnArchiveMayWaitForABoot) {
   state_.runs.front().homes[0].disk.node = reserve_.front();
   state_.runs.front().homes[1].is_readable = false;
   StoreState();
   cluster_.GetServer(reserve_.front()).power().Reset(ResetType::kForceOff);
+  EXPECT_EQ(CheckShedReserve(cluster_, {}), ReserveStatus::kHoldsLastHomes);
+
+  VolumeRecord record =
+      DecodeRecord<VolumeRecord>(cluster_.metadata().Get(MakeKey<VolumeRecord>(1)))->record;
+  record.volume_class = VolumeClass::kArchive;
+  ASSERT_TRUE(
+      cluster_.metadata().Commit({.puts = {{MakeKey<VolumeRecord>(1), EncodeRecord(record)}}}));
   EXPECT_EQ(CheckShedReserve(cluster_, {}), ReserveStatus::kHeld);
 }
 

@@ -41,6 +41,9 @@ std::map<VolumeId, VolumeFootprint> ReadVolumeFootprints(SimulatedCluster& clust
   for (const VolumeState& state : ReadRecords<VolumeState>(cluster.metadata())) {
     footprints[state.id] = BuildFootprint(state);
   }
+  for (const VolumeRecord& record : ReadRecords<VolumeRecord>(cluster.metadata())) {
+    footprints[record.id].is_archive = record.volume_class == VolumeClass::kArchive;
+  }
   for (const EpochRecord& epoch : ReadRecords<EpochRecord>(cluster.metadata())) {
     footprints[epoch.id].manager = epoch.manager;
   }
