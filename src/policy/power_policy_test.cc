@@ -57,6 +57,19 @@ TEST_F(PowerPolicyTest, OverloadActivatesSecondHomeAtOnceAndReleasesItLazily) {
   EXPECT_EQ(GetState(volume), kReduced);
 }
 
+TEST_F(PowerPolicyTest, OverloadThatViolatesAWindowHoldsSecondHomesForTwoHours) {
+  StartCluster(10, 4);
+  const VolumeId volume = CreateVolume(kGiB);
+  read_rates_[volume] = 200;
+  RunFor(1min);
+  cluster_.volumes.at(volume).report.counters.slow_read_count += 1000;
+  read_rates_[volume] = 5;
+  RunFor(110min);
+  EXPECT_EQ(GetState(volume), kActive);
+  RunFor(1h);
+  EXPECT_EQ(GetState(volume), kReduced);
+}
+
 TEST_F(PowerPolicyTest, QueueingOnManyVolumesActivatesTheirSecondHomes) {
   constexpr VolumeId kVolumeCount = 100;
   StartCluster(20, 12);

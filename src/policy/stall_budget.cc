@@ -78,7 +78,9 @@ double GetStallsPerJoule(std::span<const StallRisk> risks, const SleepCandidate&
 
 void StallBudget::Observe(const Sample& sample) {
   read_rate_.AddSample(sample.read_count, sample.elapsed);
+  queueing_violation_hold_ -= std::min(queueing_violation_hold_, sample.elapsed);
   window_.elapsed += sample.elapsed;
+
   window_.read_count += sample.read_count;
   window_.slow_read_count += sample.slow_read_count;
   window_.stalled_read_count += sample.stalled_read_count;
@@ -141,6 +143,7 @@ void StallBudget::FinishWindow() {
   recent_allowances_.push_back(stall_allowance * kWindowSeconds / ToSeconds(window_.elapsed));
   if (recent_allowances_.size() > kRecentWindowCount) recent_allowances_.pop_front();
 
+  if (allowance < 0) queueing_violation_hold_ = kRecentWindowCount * kWindowDuration;
   const bool is_violated_by_stalls = allowance >= 0 && stall_count > allowance;
   violation_credit_ =
       std::clamp(violation_credit_ + kCreditPerWindow - (is_violated_by_stalls ? 1 : 0),

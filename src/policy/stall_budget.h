@@ -53,6 +53,9 @@ class StallBudget {
   // The slow reads per second that the target allows at the current read rate.
   double GetAllowedSlowRate() const { return slow_share_ * read_rate_.per_second(); }
 
+  // True if queueing alone has violated one of the recent windows.
+  bool has_recent_queueing_violation() const { return queueing_violation_hold_ > 0s; }
+
  private:
   double GetStallAllowance() const;
   void FinishWindow();
@@ -63,6 +66,7 @@ class StallBudget {
   std::deque<double> recent_allowances_;
   // Windows that stalls were allowed to violate, minus those that they did violate.
   double violation_credit_ = 0;
+  Duration queueing_violation_hold_{};  // Counts down.
 };
 
 }  // namespace spindown

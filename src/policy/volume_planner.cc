@@ -19,6 +19,8 @@ constexpr Duration kBurstHoldTime = 60s;
 constexpr Duration kReserveBurstHoldTime = 6s;
 constexpr Duration kOverloadHoldTime = 20min;
 constexpr Duration kRecurringOverloadHoldTime = 1h;
+// A window that queueing violates shows that load rises faster than servers boot.
+constexpr Duration kHoldTimeAfterViolation = 2h;
 // Converts a forecast 15-minute mean to the rate of its busier minutes.
 constexpr double kForecastPeakFactor = 1.5;
 // Second homes are activated when a disk exceeds this multiple of its sustainable read rate, or
@@ -182,9 +184,13 @@ void ActivateSecondHomes(ClusterModel& model) {
                       [&](DiskModel& disk, double share) { disk.read_rate += read_rate * share; });
   }
   if (model.kind != PolicyKind::kAdaptive) return;
+
   for (auto& [id, volume] : model.volumes) {
     if (IsOverloaded(model, volume, total_slow_rate)) RecordOverload(model, volume);
-    if (volume.is_awake() && model.IsWithin(volume.last_overload_time, volume.overload_hold_time)) {
+    const Duration hold_time = model.stall_budget.has_recent_queueing_violation()
+                                   ? kHoldTimeAfterViolation
+                                   : volume.overload_hold_time;
+    if (volume.is_awake() && model.IsWithin(volume.last_overload_time, hold_time)) {
       volume.power_state = kActive;
       volume.reason = "its read load needs every home";
     }
