@@ -10,6 +10,10 @@ namespace {
 constexpr double kScanProbability = 0.1;
 constexpr uint64_t kScanReadSize = 8 * kKiB;
 constexpr uint64_t kMaxScanLength = 64 * kKiB;
+constexpr double kRewriteProbability = 0.05;
+constexpr uint64_t kRewriteSize = 5 * kKiB;
+constexpr uint64_t kRewrittenRangeCount = 3;
+constexpr int kRewriteCount = 24;
 constexpr double kReconnectProbability = 0.1;  // After each burst.
 constexpr double kWriterMoveProbability = 0.3;
 constexpr double kAllocationQueryProbability = 0.05;
@@ -64,6 +68,11 @@ Task<> ClientWorkload::RunClient(Client client) {
       burst.Spawn(SendRequests(client, 1 + random_.DrawBelow(kMaxBurstLength)));
     }
     if (random_.DrawBernoulli(kScanProbability)) burst.Spawn(ScanVolume(client));
+    if (client.is_writer && random_.DrawBernoulli(kRewriteProbability)) {
+      for (uint64_t index = 0; index < kRewrittenRangeCount; ++index) {
+        burst.Spawn(RewriteRange(client, {index * kRewriteSize, kRewriteSize}));
+      }
+    }
     co_await burst.Join();
     if (client.session->is_closed && random_.DrawBernoulli(0.5)) continue;
     if (random_.DrawBernoulli(kReconnectProbability)) client.session->Close();
@@ -102,6 +111,14 @@ Task<> ClientWorkload::ScanVolume(const Client& client) {
   const uint64_t scan_end = std::min(GetVolume(client).size, kMaxScanLength);
   for (ByteRange range{0, kScanReadSize}; range.end() <= scan_end; range.offset = range.end()) {
     co_await SendRequest(client, {.range = range});
+  }
+}
+
+// Saturates small logs, and causes the deferral of reclaim.
+Task<> ClientWorkload::RewriteRange(const Client& client, ByteRange range) {
+  for (int count = 0; count < kRewriteCount; ++count) {
+    co_await SendRequest(
+        client, {.type = SessionRequest::Type::kWrite, .range = range, .value = ++last_value_});
   }
 }
 

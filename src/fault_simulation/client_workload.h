@@ -43,6 +43,7 @@ class ClientWorkload {
   Task<> RunClient(Client client);
   Task<> Connect(Client& client);
   Task<> ScanVolume(const Client& client);
+  Task<> RewriteRange(const Client& client, ByteRange range);
 
   Task<> SendRequests(const Client& client, uint64_t count);
   SessionRequest DrawRequest(const Client& client, double write_fraction);

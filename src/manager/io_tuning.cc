@@ -24,7 +24,7 @@ IoTuning SelectIoTuning(const Config& config) {
   if (config.disk.is_passthrough()) {
     return {.cache_block_size = 4 * kKiB,
             .warm_up_size = 4 * block_size,
-            .max_cached_request_size = 128 * kKiB,
+            .max_cached_request_size = std::min(128 * kKiB, config.disk.extent_size),
             .read_balancing_step = 32,
             .slow_insertion_time = 1ms,
             .max_unflushed_size = 64 * kMiB,
