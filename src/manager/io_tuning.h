@@ -32,10 +32,15 @@ struct IoTuning {
   // Buffered writes of a node beyond this size start a reclaim pass.
   uint64_t max_unflushed_size = UINT64_MAX;
   BatchLimits background_batch;
+  uint64_t max_reclaim_batch_size = 0;  // See SelectReclaimBatch.
   // A volume that saturates one log pair appends to several.
   bool stripes_appends = false;
 };
 
 IoTuning SelectIoTuning(const Config& config);
+
+// Returns the limits for a volume with `uncommitted_size` bytes of writes in progress. Batches grow
+// with these up to `max_reclaim_batch_size`, so that reclaim keeps up on a saturated device.
+BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size);
 
 }  // namespace spindown::manager

@@ -52,6 +52,7 @@ class LogWriter final : private StreamAppender::Observer {
   WaitQueue& committed() { return committed_; }
   // True while the uncommitted records fill the pipeline.
   bool IsWindowFull() const;
+  uint64_t queued_size() const { return queued_size_; }
 
   // Requires at most GetMaxRecordSize() bytes of data. The records that are queued before the
   // caller suspends are sent together. Never calls `listener` inline.

@@ -30,8 +30,11 @@ Duration GetFirstLazyAge(const Volume& volume) {
 
 }  // namespace
 
-Reclaimer::Reclaimer(Volume& volume, StateCommitter& committer)
-    : volume_(volume), committer_(committer), lazy_age_(GetFirstLazyAge(volume)) {}
+Reclaimer::Reclaimer(Volume& volume, StateCommitter& committer, const LogWriter& log_writer)
+    : volume_(volume),
+      committer_(committer),
+      log_writer_(log_writer),
+      lazy_age_(GetFirstLazyAge(volume)) {}
 
 Task<> Reclaimer::RunLoop() {
   ChangeSignal::Subscription requests(volume_.reclaim_requested, volume_.model_clock);
@@ -182,7 +185,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
-    HomeBatch batch(volume_.host.tuning.background_batch);
+    HomeBatch batch(SelectReclaimBatch(volume_.host.tuning, log_writer_.queued_size()));
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
       batch.AddEntry(entry);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "manager/home_writer.h"
+#include "manager/log_writer.h"
 #include "manager/state_committer.h"
 
 namespace spindown::manager {
@@ -17,7 +18,7 @@ namespace spindown::manager {
 // only if Volume::IsReclaimForced.
 class Reclaimer {
  public:
-  Reclaimer(Volume& volume, StateCommitter& committer);
+  Reclaimer(Volume& volume, StateCommitter& committer, const LogWriter& log_writer);
 
   // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
@@ -40,6 +41,7 @@ class Reclaimer {
 
   Volume& volume_;
   StateCommitter& committer_;
+  const LogWriter& log_writer_;
   Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.
   // The kLazy homes are due if they lack a version up to this one.
   Version lazy_version_;

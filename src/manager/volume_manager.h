@@ -91,7 +91,7 @@ class VolumeManager {
   WritePath write_path_{volume_, committer_, writer_};
   ReadBarrier barrier_{volume_, committer_, writer_};
   ReadPath read_path_{volume_, barrier_};
-  Reclaimer reclaimer_{volume_, committer_};
+  Reclaimer reclaimer_{volume_, committer_, writer_};
   Relogger relogger_{volume_, committer_, writer_};
   HomeReconciler home_reconciler_{volume_, committer_};
   CopyVerifier verifier_{volume_, committer_};
