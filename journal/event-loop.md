@@ -78,8 +78,64 @@ serves any number of requests. The gateway can: it polls if at most six calls ar
 - **Sleeping 30 to 100 µs between iterations, to build batches, was another.** Such reads ran at 35,000 to
   44,000 a second and 73 to 92 µs, against 40,000 to 46,000 and 76 to 80 µs without any polling.
 
+## Fewer processes poll
+
+With fio at depth 32, a third of a read's profile was `sched_yield` and `epoll_wait`: five processes polled,
+among them a logger that only answered barriers and homes with few misses. The gateway now advises polling
+only at low concurrency. Otherwise each process polls above 30,000 calls a second of its own. That had failed
+before, probably because two homes shared the misses and neither reached the rate. Short misses now go to one
+home until it has 32 outstanding.
+
+Options were switched in a running cluster, in four to eight alternating runs of 1 s. Cells are the median
+reads/s, with CPU µs in parentheses. Each column is one cluster.
+
+| | All cached, 8 cores | 256 MiB cache, 12 cores | 256 MiB cache, 8 cores |
+| --- | --- | --- | --- |
+| All follow the gateway (before) | 77,133 (42) | 48,697 (100) | |
+| The same, misses to one home | | 47,627 (84) | 62,054 (67) |
+| Own rate | 87,745 (35) | 44,936 (82) | |
+| Own rate, misses to one home (chosen) | | 49,814 (67) | 54,418 (59) |
+| Only the gateway polls | 78,334 (31) | | |
+| No polling | 76,763 (29) | | |
+
+The last column is the cost of the choice: on that host, misses were faster if the logger polled too.
+
+Polling still pays on 4 cores. Without it, cached reads at depth 1 fell from 8,311 to 2,558 a second and saved
+little CPU time (332 µs against 372). Writes fell from 2,099 to 1,247 (593 µs against 1,466).
+
+**Batching in the gateway did not work.** fio issues requests one by one, so the gateway was made to collect
+them. Four variants stayed within the noise for writes, and holding calls slowed cached reads by 6 to 10%.
+
+| 4 KiB writes at depth 32 | 8 cores | 12 cores |
+| --- | --- | --- |
+| No batching | 20,464 (104) | 17,534 (101) |
+| Hold calls until they are half of those in progress | 17,276 (110) | 16,744 (96) |
+| Sleep 50 µs after a send | 19,213 (103) | 16,585 (99) |
+| Both | 17,415 (103) | |
+| Poll for more requests for 30 µs before a send | 20,304 (107) | 17,819 (95) |
+
+The three idle etcd members use about 15% of a core, which is 7 to 10 µs of each write. `GOMAXPROCS=1` did not
+lower that.
+
+## Large reads
+
+At depth 32 the gateway and the manager each spend 410 to 500 µs on 1 MiB, and `sendmsg` is 47% of the
+profile. But fio alone read only 1,761 MiB/s from the same device in one run, so relieving the threads gains
+little. Each row is a median against that of the unchanged code in the same cluster.
+
+| Option | Reads/s | Unchanged |
+| --- | --- | --- |
+| Read only 2 KiB with a header that follows a long payload (chosen; three clusters) | 1,865; 2,298; 2,204 | 1,801; 2,131; 2,225 |
+| Large sends in two worker threads, for 25% more CPU time | 2,006 | 2,062 |
+| Serve from the 4 KiB blocks of the cache | 1,497 | 1,929 |
+| The same with worker threads | 1,611 | 1,929 |
+| The first row, and `TCP_NOTSENT_LOWAT` of 128 KiB | 2,331 | 2,131 |
+| The first row, and forward by `splice` after a peek for the checksum | 2,356 | 2,225 |
+
+A pipe of 1 MiB held only about 970 KiB of socket data, so `splice` carried 880 KiB of each read. Socket
+buffers of 2 MiB gave 1,883 and 2,304, and a send buffer of 512 KiB 1,542 and 1,669, in separate clusters.
+
 ## Not built
 
 Several event loops in one process. One volume is ordered by one manager, and more volumes can use more
-gateway processes. The single threads of the gateway and the manager limit 1 MiB reads. Moving their large
-sends to worker threads made those slower; see [host-file-writes.md](host-file-writes.md).
+gateway processes.

@@ -82,6 +82,4 @@ One run each.
 ## The remaining gap
 
 The device writes at most 3,055 MiB/s, and each byte reaches it four times where Ceph's reaches it twice.
-Delaying reclaim would win a short benchmark, because a 1 GiB data set is overwritten in memory, but not a
-long stream. Writing large requests directly to the homes would halve the traffic. It needs copy-on-write
-homes and a second write path through recovery and fencing, and was not built.
+[reclaim-deferral.md](reclaim-deferral.md) continues from there, and revises the group and batch sizes.

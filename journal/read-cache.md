@@ -65,3 +65,16 @@ Read p99 in ms, in virtual time on four servers:
 | That job's volume, 14 minutes | 13.5 | 0.8 |
 
 A prefetch starts only after 2 MiB of a sequence, so the short runs of random loads cause none.
+
+## Warm-up without seeks
+
+With `passthrough` disks and direct I/O, fio's first reads at depth 1 ran at 0.7 times the rate of the
+`baseline` tag, which had read through the host's page cache. Each miss waited for a fill of 64 KiB, and
+1 GiB needs 16,384 of them. The first 5 s on a cold cache, one run each:
+
+| Until the cache first fills | Reads/s | p99, ms |
+| --- | --- | --- |
+| A miss reads 64 KiB (before) | 2,332 | 2.0 |
+| A miss reads 256 KiB | 3,310 | 1.1 |
+| A miss reads 4 KiB and prefetches 128 KiB, four at a time | 4,182 | 0.7 |
+| A miss reads 4 KiB and prefetches 256 KiB, two at a time (chosen) | 4,870 | 1.0 |
