@@ -38,3 +38,21 @@ a test that only overwrites hot sectors can hide a lost write behind the next on
 
 In one PostgreSQL run on a heavily loaded host, `umount` twice took almost five minutes, once while no
 spindown process was running. Ten further cycles with a stack sampler attached did not reproduce it.
+
+## The time to recover a whole cluster
+
+`benchmarks.recovery power-cut` rose from 11.2-11.7 s to 13.1-14.3 s on an 8-core machine. On a busy host with 32
+cores it takes 12.3-12.6 s. The logs of one more run, of 12.6 s:
+
+| Step | Seconds |
+| --- | --- |
+| Two etcd members verify their data and start | 0.6 |
+| They elect a leader and begin a new term, which admits the third member | 0.8 |
+| Controllers and nodes start, and managers are assigned | 0.3 |
+| The log disks spin up | 10.0 |
+| Loggers and managers recover | 0.4 |
+| The benchmark opens 96 connections, one at a time | 0.5 |
+
+The verification and the admission of etcd members were added between the first two measurements. They keep a
+rolled-back member from voting, so they stay. Starting the other processes before the third member would save
+about 0.25 s, and only for `cluster up`. I did not repeat the run on the 8-core machine.
