@@ -15,10 +15,8 @@ enum class ReserveStatus : uint8_t {
   kHeld,
   kHeldBySpare,  // A read needs a server that the plan still lists, and enough others remain.
   kTooSmall,
-  kNeedsDrain,  // A server of the reserve has a manager or live log records.
-                // An awake volume needs a server of the reserve, or one that is no archive has no
-                // powered home.
-  kHoldsLastHomes,
+  kNeedsDrain,      // A server of the reserve has a manager or live log records.
+  kHoldsLastHomes,  // An awake volume needs one, or a non-archive volume has no powered home.
 };
 
 // Takes the servers that the leader would shed now, and verifies that they are a shed reserve. The
