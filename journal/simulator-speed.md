@@ -78,3 +78,55 @@ That is 190,000 requests/s, and the aim is missed. Longer runs are slower, since
 600 servers run at 30,000 to 55,000 requests/s with the same flat profile. I infer that the state of 2,400
 volumes, and of the requests in flight, no longer fits the cache. The two costs that did grow quadratically
 are in [large-clusters.md](large-clusters.md).
+
+## The third attempt: overlapping the misses
+
+On 100 servers, about a third of the samples were on the first access to some per-volume object. I expected
+to recover 20% by loading those objects together, and got about half of that. The aim is still missed.
+
+One binary varies by 25% from minute to minute here. Variants that run at the same time, pinned to one core,
+see the same host: 17 copies of one binary differed from their core's reference by at most 0.7%. Sharing a
+core also evicts the cache more often, so this method probably overstates what prefetching gains.
+
+The rows are at peak on 100 servers. The first group switched one change at a time, in three runs.
+
+| Change | Gain, % | Kept |
+| --- | --- | --- |
+| Prefetch the caller's future when a response is sent | 1.5, 2.0, 1.8 | Yes |
+| The log writer's appender, stream, disks and coroutine frames, on a write | 1.2, 1.5, 1.0 | Yes |
+| The same on a read | 0.6, 0.2, 0.8 | Yes |
+| The placement run | 0.6, 0.6, 0.8 | Yes |
+| The logger and its stream | 0.3, 0.6, 0.1 | Yes |
+| The whole manager on arrival | 0.1, 0.4, 0.1 | Yes |
+| The manager again on an acknowledgement | -0.2, 0.3, 0.4 | No |
+| The runs before a volume report | -0.4, 0.1, 0.2 | No |
+| The gateway's session, the disk, cached blocks and pins | Each within the noise; 2.1 together | Yes |
+
+| Change | Gain, % | Kept |
+| --- | --- | --- |
+| Flat lookups of managers, epoch fences and runs, with most of the hints above. Not measured alone. | 8.0, 6.2 | Yes |
+| Profile-guided at `-O2`, without unrolling and vectorization | 1.8, 1.4 | Yes |
+| No PIE or PLT, and whole-program devirtualization | 0.8, 0.3 | No |
+| `[[clang::coro_await_elidable]]`, which nests coroutine frames | 0.6, 0.4 | No |
+| Temporal instead of non-temporal prefetches | 0.0, 0.1 | No |
+| A timer wheel instead of the heaps | None: 4.1 to 5.2% of the samples, against 3.4 to 4.0% (24 servers) | No |
+| Two levels of dense keys instead of the redirect map's B-tree | None: 8.7% of the samples, against about 7% (24 servers) | No |
+
+Memory latency is not the whole limit. With one release build, 4 servers ran at 158,000 to 175,000 requests/s
+while 24 ran at 125,000 to 132,000. Even a sixth of the per-volume state does not reach the aim.
+
+These runs alternated on one virtual machine, with all seven rows at once. They start on Wednesday 10:00.
+The product also changed between the commits; batched volume creation shortens the setup of 600 servers.
+
+| Servers, hours, policy | Build | Seconds at `f61b5c7` | At `89eebbf` |
+| --- | --- | --- | --- |
+| 24, 0.6, `adaptive` | Release | 60.9, 59.3, 51.8 | 55.1, 70.7, 50.3 |
+| | Profile-guided | 53.7, 51.4, 45.3 | 46.6, 58.7, 44.8 |
+| 24, 0.6, `idle-timeout` | Release | 80.4, 83.4, 86.2 | 71.0, 78.0, 68.9 |
+| | Profile-guided | 67.2, 87.5, 69.0 | 64.3, 81.3, 59.6 |
+| 100, 0.1, `adaptive` | Release | 57.6, 58.8, 50.9 | 53.0, 53.5, 43.3 |
+| | Profile-guided | 50.6, 75.1, 58.6 | 44.0, 51.2, 43.9 |
+| 600, 0.01, `adaptive` | Profile-guided | 72.5, 73.6, 58.0 | 59.9, 61.4, 50.4 |
+
+The median CPU time of all rows fell by 11%. For `adaptive` on 24 servers the gain is within the noise.
+`idle-timeout` has no single slow function: its eager reclaim adds home writes and home table updates.
