@@ -42,3 +42,10 @@ leaves spreading no target.
 Its first run, at 348a597, agreed within 0.6% in disk energy and 6.5% in read p99 (22.2 ms real, 20.8 ms
 simulated). It also showed the planner powering off a reserve server in the second in which it booted two
 others, and booting it again 7 s later. The run in docs/workloads.md follows that fix.
+
+## The start of a night run
+
+At `9ccf05a` the `offload` row differs by 3.2% in energy, against 0.5% earlier. The simulated disks spin down
+as the load starts, and the real ones 10 to 20 s into it. The simulation then spins six disks up again and
+keeps 15 spinning, while the real cluster keeps 17. Batched volume creation probably moved the simulator's idle
+timers earlier. I did not adjust `--start-delay` to match.
