@@ -21,3 +21,5 @@ to two cores, the end-to-end tests took 7 minutes 46 seconds.
 Later, with 181 end-to-end tests, on a clean Debian 12 pinned to two cores that other jobs shared, all steps took 66 minutes:
 9 for the packages, the build and the demo, 21 for `make test`, 16 for `make lint` and 20 for
 `make test-sanitize`. No test failed because of the core count.
+With 202 tests, at `4eb6c60`, the same steps took 12, 20, 13 and 17 minutes, and every test passed or, for
+lack of root, was skipped.
