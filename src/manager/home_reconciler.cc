@@ -37,7 +37,11 @@ Task<> HomeReconciler::RunLoop() {
   while (true) {
     bool is_converged = true;
     for (size_t index = 0; index < volume_.runs.size(); ++index) {
-      if (HasReplacedHome(index)) co_await DropReplacedHomes(index);
+      if (HasReplacedHome(index)) {
+        co_await DropReplacedHomes(index);
+      } else {
+        for (Home& home : volume_.runs[index].homes()) SetDropPending(home, false);
+      }
       NormalizeHomes(index);
       is_converged &= volume_.runs[index].homes().size() == volume_.record.runs[index].disks.size();
     }
@@ -76,11 +80,13 @@ Task<> HomeReconciler::DropReplacedHomes(size_t run_index) {
   Run& run = volume_.runs[run_index];
   const std::vector<DiskId> disks = volume_.record.runs[run_index].disks;
   PowerSummary desired_nodes = co_await ReadPowerStates(disks);
-  const auto can_drop = [&](const Home& home) {
-    return std::ranges::count(disks, home.disk) == 0 && !home.has_writer &&
+  const auto is_unneeded = [&](const Home& home) {
+    return std::ranges::count(disks, home.disk) == 0 &&
            (desired_nodes.is_any_on ||
             (!desired_nodes.may_any_be_draining && !home.status->IsAvailable()));
   };
+  const auto can_drop = [&](const Home& home) { return is_unneeded(home) && !home.has_writer; };
+  for (Home& home : run.homes()) SetDropPending(home, is_unneeded(home));
   if (std::ranges::none_of(run.homes(), can_drop)) co_return;
   for (Home& home : run.homes()) home.is_leaving = can_drop(home);
   co_await committer_.Commit();
@@ -88,6 +94,12 @@ Task<> HomeReconciler::DropReplacedHomes(size_t run_index) {
   desired_nodes = co_await ReadPowerStates(disks);
   if (disks == volume_.record.runs[run_index].disks && HasReplacedHome(run_index)) {
     RemoveHomes(run, [&](const Home& home) { return home.is_leaving && can_drop(home); });
+  }
+}
+
+void HomeReconciler::SetDropPending(Home& home, bool is_pending) {
+  if (std::exchange(home.is_drop_pending, is_pending) && !is_pending) {
+    volume_.reclaim_requested.Notify();
   }
 }
 

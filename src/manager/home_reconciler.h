@@ -39,6 +39,7 @@ class HomeReconciler {
   bool HasReplacedHome(size_t run_index) const;
   Task<PowerSummary> ReadPowerStates(std::vector<DiskId> disks);
   Task<> DropReplacedHomes(size_t run_index);
+  void SetDropPending(Home& home, bool is_pending);
   // Invalidates the homes of removed nodes, drops the unneeded unreadable ones, and sorts the rest.
   void NormalizeHomes(size_t run_index);
   // Returns true if a desired home is missing.

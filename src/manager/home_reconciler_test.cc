@@ -36,6 +36,31 @@ TEST_F(HomeReconcilerTest, WriteDuringAMigrationReachesTheNewHome) {
   EXPECT_EQ(Read({6 * kMiB, 512}), "a");
 }
 
+using MigrationUnderLoadTest = ManagerFixture;
+
+TEST_F(MigrationUnderLoadTest, ReplacedHomeIsDroppedDuringContinuousReclaim) {
+  config_.manager.lazy_reclaim_age = 20ms;  // Another pass is due whenever one ends.
+  StartCluster();
+  for (const NodeId node : {1, 2, 7}) GetView(node).reclaim_mode = ReclaimMode::kLazy;
+  Random random(1);
+  const auto write_for = [&](Duration duration) {
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time;) {
+      std::vector<PendingCall<EmptyResponse>> writes;
+      while (writes.size() < 8) {
+        const uint64_t offset = AlignDown(random.DrawBelow(kRunSize), kSectorSize);
+        writes.push_back(Send(MakeWrite({offset, kSectorSize}, 'a')));
+      }
+      ASSERT_TRUE(world_.RunToCompletion(std::move(writes.back())));
+    }
+  };
+  write_for(2s);
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  write_for(3min);
+  ASSERT_EQ(CountProbeHits("manager.home_copied"), 1);
+  EXPECT_EQ(GetStoredState().runs[0].homes.size(), 2);
+}
+
 using MoveWithinANodeTest = ManagerFixture;
 
 TEST_F(MoveWithinANodeTest, TwoHomesOnOneNodeDoNotReplaceALostHome) {

@@ -30,6 +30,8 @@ struct Home : HomeRecord {
 
   // One task at a time writes a home; otherwise older data could overwrite newer data.
   bool has_writer = false;
+  // No further writer may start, because a home with a writer cannot be dropped.
+  bool is_drop_pending = false;
   uint64_t write_sequence = 0;
   TimePoint retry_time;  // Of reclaim or repair after a failure.
   uint64_t copied_size = 0;
