@@ -1,4 +1,4 @@
-# Review of fault tests that were changed after they failed
+# Review of changed tests and gates
 
 ## Problem
 
@@ -40,3 +40,51 @@ powers off, including the damaged one.
 Two limits of the fault mix match limits of the product, which docs/guarantees.md states: files are zeroed
 only once in a seed, and no fault rolls back data sectors without their home table. The drawn repair delay
 never has its default of 15 minutes.
+
+## The shed reserve gate
+
+`d42587c` relaxed the reserve check after a 600-server night had failed it in 2 of 720 samples. Its author
+inferred the cause, an awake archive without a powered home, but had not observed it.
+
+**The cause is confirmed, and the old check was wrong.** Servers are powered on 200 ms apart, so an archive
+on several servers is awake before its last one has power. That run's event log has exactly two such
+wake-ups across a sample, at 01:35:20 and 01:42:30. A temporary build of `4eb6c60` then sampled every 100 ms:
+
+| `office-week` | Samples | Episodes without a powered home |
+| --- | --- | --- |
+| 600 servers, the same two hours and seed | 72,000 | 5, including those two. All were archives after a read miss, for 0.1 to 0.8 s. |
+| 24 servers, 62 hours from Wednesday 17:00, seed 301 | 2.2 million | 0 |
+
+**The replacement was weaker than it had to be.** It exempted every class, and its unit test expected `held`
+for a standard volume whose only home was off. `914181c` exempts only archives. It also checks sleeping
+volumes, which no gate did: their reads wait 70 s for a boot, within the limit of 90 s. With a policy mutated
+to power off sleeping standard volumes, the check of `d42587c` reported no `holds_last_homes` in 12 hours, and
+that of `914181c` reported it in 31% of the samples. Reports from builds between the two do not have this check.
+
+### Volumes with some disks spinning
+
+Since `e009414`, an idle volume is `sleeping` even if the stall budget keeps some of its disks spinning. That
+is consistent with P3 and the shed reserve, which protect awake volumes: those with a spinning home of every
+extent. It is wider than the starting design's `sleeping`, in which no home spins, and **the gate depends on
+it**. In 3,710 samples of the 24-server run above:
+
+| Also counted as awake | Samples without a reserve |
+| --- | --- |
+| Volumes read in the last 10 s (the gate) | 0 |
+| Volumes read in the last 60 s | 1 |
+| Sleeping volumes with a disk that the budget keeps spinning | 379 (10%), all at night |
+
+The first 33 hours had none of the 379, so I first reported that the label made no difference.
+
+## Other changes since `f61b5c7`
+
+| Change | Verdict |
+| --- | --- |
+| `e009414` replaces the consolidation test | A different assertion: powered servers instead of spinning disks. The old one fails on the new policy, which starts from 8 spinning disks and moves nothing; the old policy went from 13 to 7 in 51 rounds of moves. So it was outdated, not wrong, and the new policy ends one disk worse there. The new test goes from 12 servers to 9, fails without consolidation, and still requires that moves stop. |
+| `e009414` rewrites the stall budget tests | As strict: all five properties remain, and two are new. |
+| `fa7d605`: unknown commit outcomes in 20 rounds of 3 creations | Stricter: 60 volumes instead of 20, batches included, with the same fault rate and assertions. Batching had left the old test too few transactions to hit its probe. |
+| `fec8de9`: the polling test's calls come every 100 us instead of 30 us | Follows an intended change. A new test covers 30 us. |
+| `6ba1809`, `f656560`, `82155b0`: scans, rewrite bursts and more drawn settings | Nothing was removed or exempted. Every seed's schedule changes, so regression seeds no longer replay their bugs. By their author's run, all nine mutations are still caught, `skip-read-barrier` in 7 seeds instead of 13. |
+
+The fault simulation reaches the new paths unevenly. Of 400 seeds, 89 prefetch, 46 stripe, 2 discard a record
+that waits for its predecessor, and 1 defers reclaim.
