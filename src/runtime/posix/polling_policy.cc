@@ -21,22 +21,19 @@ TimePoint GetNextMultiple(TimePoint time, Duration period) {
 
 }  // namespace
 
-bool PollingPolicy::Window::IsLatencyBound() const {
+bool PollingPolicy::Window::JustifiesPolling(Duration elapsed) const {
   if (incoming_count > 0) return 2 * advised_incoming_count >= incoming_count;
-  return 2 * concurrent_outgoing_count <= outgoing_count;
-}
-
-bool PollingPolicy::Window::HasHighCallRate(Duration elapsed) const {
-  return elapsed <= (incoming_count > 0 ? incoming_count : outgoing_count) * kMaxCpuTimePerCall;
+  return 2 * concurrent_outgoing_count <= outgoing_count ||
+         elapsed <= outgoing_count * kMaxCpuTimePerCall;
 }
 
 bool PollingPolicy::BeginWait(TimePoint now) {
   if (now >= GetNextMultiple(window_.start_time, kWindow)) {
     if (is_polling_) backoff_ /= 2;
     const Duration elapsed = now - window_.start_time;
-    is_polling_advised_ = window_.IsLatencyBound();
-    is_polling_ = (is_polling_advised_ || window_.HasHighCallRate(elapsed)) &&
-                  now >= resume_time_ && elapsed <= window_.wait_count * kMaxMeanWaitInterval;
+    is_polling_advised_ = window_.JustifiesPolling(elapsed);
+    is_polling_ = is_polling_advised_ && now >= resume_time_ &&
+                  elapsed <= window_.wait_count * kMaxMeanWaitInterval;
     window_ = {.start_time = now};
   }
   ++window_.wait_count;

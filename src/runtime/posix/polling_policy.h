@@ -8,10 +8,9 @@ namespace spindown {
 
 // Decides whether the event loop busy-polls before it blocks. Polling saves the wakeup of a core,
 // which dominates the latency of a small request; see journal/event-loop.md. A busy process that
-// originates calls polls if few are in progress, so that latency limits their rate, and advises the
-// processes that serve them to do the same. Any process also polls if so many calls share the cost
-// that it is small for each. Polling is suspended when polls time out, as they do if the peers wait
-// for disks or cores.
+// originates calls polls if few are in progress, so that latency limits their rate, or if so many
+// share the cost that it is small for each. One that serves calls follows its callers. Polling is
+// suspended when polls time out, as they do if the peers wait for disks or cores.
 class PollingPolicy {
  public:
   static constexpr Duration kPollTimeout = 1ms;
@@ -23,7 +22,7 @@ class PollingPolicy {
   void BeginOutgoingCall();
   void EndOutgoingCall() { --concurrency_; }
   void RecordIncomingCall(bool is_polling_advised);
-  // Whether latency limited the calls of the previous window. Outgoing calls carry this.
+  // Whether the calls of the previous window justified polling. Outgoing calls carry this.
   bool is_polling_advised() const { return is_polling_advised_; }
 
  private:
@@ -36,8 +35,7 @@ class PollingPolicy {
     uint32_t incoming_count = 0;
     uint32_t advised_incoming_count = 0;
 
-    bool IsLatencyBound() const;
-    bool HasHighCallRate(Duration elapsed) const;
+    bool JustifiesPolling(Duration elapsed) const;
   };
 
   uint32_t concurrency_ = 0;

@@ -44,7 +44,7 @@ TEST_F(PollingPolicyTest, TimeoutsSuspendPollingUntilWaitsAreShort) {
 
 TEST_F(PollingPolicyTest, ServerFollowsTheAdviceOfItsCallers) {
   caller_advice = false;
-  EXPECT_EQ(MeasurePollingShare({100us}), 0);
+  EXPECT_EQ(MeasurePollingShare({30us}), 0);
   caller_advice = true;
   EXPECT_GT(MeasurePollingShare({100us}), 0.95);
 }
@@ -53,13 +53,6 @@ TEST_F(PollingPolicyTest, ConcurrentCallsPollOnlyAtAHighRate) {
   for (int index = 0; index < 32; ++index) policy.BeginOutgoingCall();
   EXPECT_EQ(MeasurePollingShare({100us}), 0);
   EXPECT_GT(MeasurePollingShare({30us}), 0.95);
-  EXPECT_FALSE(policy.is_polling_advised());
-}
-
-TEST_F(PollingPolicyTest, ServerPollsWithoutAdviceAtAHighRate) {
-  caller_advice = false;
-  EXPECT_GT(MeasurePollingShare({30us}), 0.95);
-  EXPECT_FALSE(policy.is_polling_advised());
 }
 
 }  // namespace
