@@ -24,7 +24,7 @@ struct IoTuning {
   // Longer reads do not fill the cache. Longer writes invalidate it instead of updating it, and can
   // defer reclaim.
   uint64_t max_cached_request_size = UINT64_MAX;
-  // The count of outstanding short reads at which the next one prefers another copy. Reads that go
+  // The count of outstanding short reads at which the next one prefers another home. Reads that go
   // to one node share its system calls and wakeups.
   uint32_t read_balancing_step = 1;
   // See CacheFiller.

@@ -92,6 +92,17 @@ TEST_F(ReadPathTest, OnlyLongPassthroughReadsAreSpreadAtLowConcurrency) {
   EXPECT_TRUE(is_second_read_delayed(256 * kKiB));
 }
 
+TEST_F(ReadPathTest, ShortPassthroughReadsOfALogAreSpread) {
+  config_.disk.profile = "passthrough";
+  StartCluster();
+  Write(kBlock, 'a');
+  GetProcess(3).Pause();
+  Send(ReadVolumeRequest{.range = kBlock});
+  const auto second_read = Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(100ms);
+  EXPECT_TRUE(second_read.is_ready());
+}
+
 TEST_F(ReadPathTest, PausedLoggerDoesNotMakeACachedReadMissTheTarget) {
   config_.node.cache_size = kMiB;
   StartCluster();

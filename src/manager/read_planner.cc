@@ -93,7 +93,9 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
   Source best;
   SourceCost best_cost;
   const auto consider_source = [&](const Source& source) {
-    const SourceCost cost = GetSourceCost(RankSource(source), *source.disk, step);
+    // A logger reads and verifies whole blocks, which makes even short reads worth spreading.
+    const SourceCost cost =
+        GetSourceCost(RankSource(source), *source.disk, source.home != 0 ? step : 1);
     if (cost < best_cost && std::ranges::count(excluded_sources_, source) == 0) {
       best = source;
       best_cost = cost;
