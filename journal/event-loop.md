@@ -78,11 +78,11 @@ serves any number of requests. The gateway can: it polls if at most six calls ar
 - **Sleeping 30 to 100 µs between iterations, to build batches, was another.** Such reads ran at 35,000 to
   44,000 a second and 73 to 92 µs, against 40,000 to 46,000 and 76 to 80 µs without any polling.
 
-## Fewer processes poll
+## Fewer polling processes: reverted
 
 With fio at depth 32, a third of a read's profile was `sched_yield` and `epoll_wait`: five processes polled,
-among them a logger that only answered barriers and homes with few misses. The gateway now advises polling
-only at low concurrency. Otherwise each process polls above 30,000 calls a second of its own. That had failed
+among them a logger that only answered barriers and homes with few misses. In `fec8de9` the gateway advised
+polling only at low concurrency. Otherwise each process polled above 30,000 calls a second of its own. That had failed
 before, probably because two homes shared the misses and neither reached the rate. Short misses now go to one
 home until it has 32 outstanding.
 
@@ -92,13 +92,19 @@ reads/s, with CPU µs in parentheses. Each column is one cluster.
 | | All cached, 8 cores | 256 MiB cache, 12 cores | 256 MiB cache, 8 cores |
 | --- | --- | --- | --- |
 | All follow the gateway (before) | 77,133 (42) | 48,697 (100) | |
-| The same, misses to one home | | 47,627 (84) | 62,054 (67) |
+| The same, misses to one home (chosen) | | 47,627 (84) | 62,054 (67) |
 | Own rate | 87,745 (35) | 44,936 (82) | |
-| Own rate, misses to one home (chosen) | | 49,814 (67) | 54,418 (59) |
+| Own rate, misses to one home | | 49,814 (67) | 54,418 (59) |
 | Only the gateway polls | 78,334 (31) | | |
 | No polling | 76,763 (29) | | |
 
-The last column is the cost of the choice: on that host, misses were faster if the logger polled too.
+The first column misled, and the last one was right. In the full benchmark on 12 cores, the own-rate rule gave
+51,120 deep fio reads a second (44,441 to 60,909) at 50 µs, only 1.8 times Ceph's rate. After the revert, a
+separate run gave 73,121 (65,568 to 75,112) at 55 µs. The rate was preferred to the CPU time.
+
+Sending short reads of a log to one member was wrong too: about 15,000 a second against 20,000, on a busy
+host. Logs are balanced again. The benchmark's off-loaded deep reads still ran at only 13,083 in one round,
+against 44,983 at `06cf117`. The cause was not found. Both are single rounds on different hosts.
 
 Polling still pays on 4 cores. Without it, cached reads at depth 1 fell from 8,311 to 2,558 a second and saved
 little CPU time (332 µs against 372). Writes fell from 2,099 to 1,247 (593 µs against 1,466).
