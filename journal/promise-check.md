@@ -22,6 +22,7 @@ the product, and are not in the repository.
 | I/O continues without etcd and controllers | 40 s outages under load |
 | `metadata restore` loses no write | Nine losses of all of etcd under load, with old backups |
 | A hard cap holds through failures | Sample node processes or watts while nodes are killed |
+| An acknowledged creation yields exactly one volume | 300 creations, 30 at a time with duplicate names, while the controllers or two etcd members are killed or paused |
 | New, grown and trimmed ranges read as zeros | Volumes from 512 B to 5 TiB, across restarts |
 | Commands, exit codes and JSON fields match the contract | 57 commands; the cycle of sleep, write, manager kill, read miss, wake, shed and emergency with the defaults and nine other option sets, up to 100 nodes; `fio --verify`; `replay`; `simulate` with random traces, volumes, events and logs down to 1 MiB |
 
@@ -37,6 +38,17 @@ sector names its volume, its index and a unique write ID, and the checker tests 
 sector. Zeros are not unique, so reads of zeros get only a necessary condition. In some clusters another
 client pipelines sequential writes of up to 2 MiB. Seeded steps draw from 21 kinds of faults and commands.
 
+Those clients are too slow to saturate a log, so some clusters add a client in C++. It never overlaps its own
+unresolved writes. Each sector that it reads must hold at least the highest write ID that was acknowledged or
+read before. A temporary build that prints the probes showed that each load reaches its path.
+
+| Load | Profile | Path |
+| --- | --- | --- |
+| Three sequential readers, with overwrites just ahead of them | Both | Prefetch, cache warm-up |
+| 96 writes in flight, and reads of the same ranges | `sas-10k` | Striping, and records that wait for a predecessor |
+| 32 writes and 32 reads in flight, mainly of 1 MiB | `passthrough` | Log wrap and full logs |
+| Aligned overwrites of 256 KiB to 1 MiB | `passthrough` | Deferred reclaim, which the previous load never reached |
+
 ### Can the check fail?
 
 | Mutation of the product | Result |
@@ -44,6 +56,9 @@ client pipelines sequential writes of up to 2 MiB. Seeded steps draw from 21 kin
 | Acknowledge before the log write | Caught: `EIO` after a power cut |
 | No `fdatasync` | Caught: no volume serves after the first shutdown of the image |
 | Trust a rolled-back home | **Missed in two random runs**, caught by a directed check |
+| Cache a prefetch that a write has overtaken | Caught: 1,491 violations |
+| Raise the watermark past deferred writes | Caught: 317,228 violations |
+| Truncate a striped record that waits for its predecessor | **Missed** in 14 steps; a unit test of the product catches it |
 
 Reclaim is lazy, so the few seconds between a snapshot and its rollback rarely changed a home. The step
 now forces a reclaim in between, and reports 16,159 violations for that mutation. The random rollbacks
@@ -64,12 +79,22 @@ up to `5f69dc3` therefore tested mainly logs.
 | `2483a5c` | Shutdowns of the image | Yes | 30 | 27,883 | 18,741 | 0 | 0 |
 | `1fab0d7` | 7 clusters | Yes | 348 | 670,678 | 446,620 | 0 | 0 |
 | `1fab0d7` | Shutdowns of the image | Yes | 30 | 32,546 | 22,761 | 0 | 0 |
+| `4eb6c60` | 12 clusters, 5 with the C++ client | Yes | 203 | 653,553 | 959,082 | 0 | 0 |
+| `fc62788` | 3 clusters with it, printing probes | Yes | 27 | 161,392 | 76,118 | 0 | 0 |
+| `084ae3c` | 3 clusters with it, sanitizer build | Yes | 49 | 218,774 | 241,915 | 0 | 0 |
+| `cfc73e5` | 11 clusters, 5 with it | Yes | 258 | 1,045,684 | 1,583,832 | 0 | 0 |
+| `0bd015d` | 12 clusters, 5 with it | Yes | 211 | 600,950 | 712,130 | 0 | 0 |
+| `cc9db1f` | 5 clusters with it | Yes | 89 | 651,342 | 697,769 | 0 | 0 |
+| `cc9db1f` | Shutdowns of the image, with it | Yes | 18 | 38,103 | 184,696 | 0 | 0 |
 
 Gateway kills, takeovers and cluster restarts close connections, which is not counted as an error. One
-cluster at `c56f9d6` ended early with finding 26. The slowest request of the last two rows took 11.2 s.
+cluster at `c56f9d6` ended early with finding 26. A twelfth at `cfc73e5` is left out: its Python client ran out
+of memory before it had checked its history. The slowest request of the last two rows took 12.0 s, on an
+overloaded host.
 
 The directed checks ran again with TLS at the last commit of the table; `fio` ran without. These ran only
-on earlier commits: 100 nodes, `replay`, a full host file system, and a restore after a volume's deletion.
+on earlier commits: most option sets of the command cycle, 100 nodes, `replay`, random `simulate` inputs, a full
+host file system, and a restore after a volume's deletion.
 
 In 1,000 random `simulate` inputs, over several commits, no read was stale, no write lost and no power-off
 unsafe. Of the last 400, 21 had refused writes, failed reads or a write p99 above 7 s. Each of these
@@ -109,6 +134,8 @@ checks of single sentences in the docs.
 | 25 | **Outage.** One flipped bit in one etcd member's log kept the whole cluster down after a restart. | Fixed: 3 of 3 members |
 | 26 | `cluster up` directly after a `SIGKILL` found a port still in use. | Seen once, and not since its fix |
 | 27 | **Outage.** Like 25, with a database that was missing, empty or older than the member's snapshot. | Fixed: 10 of 10 kinds of damage heal |
+| 28 | A deferred reclaim pass reset the age of the pending writes, so `volume wake` could return before their reclaim. Found by reading. | Fixed, with a unit test by its author |
+| 29 | **Hang.** Under saturating writes, `node drain` and `node remove` did not return in 290 s: a replaced home was dropped only between reclaim passes, which had no gap. | Fixed in `0bd015d`, with a unit test. Three drains under that load took 4 to 13 s; the slowest removal took 34 s. |
 
 25 and 27 were side effects of the check for a rolled-back etcd member: after a restart of all three,
 each waits for the other two, so one that cannot start stops them all. Other corruption that makes etcd
@@ -121,7 +148,8 @@ home nodes. With `passthrough`, `status` can still say `sleeping` directly after
 ## Review of changed tests
 
 Every change to `tests/faults/`, `tests/mutations/` and `src/fault_simulation/` since `348a597` was
-reviewed. No limit or workload was reduced, and no seed was removed.
+reviewed. No limit or workload was reduced, and no seed was removed. Later changes are in
+[test-review.md](test-review.md).
 
 | Change | Verdict |
 | --- | --- |

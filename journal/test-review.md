@@ -83,7 +83,7 @@ The first 33 hours had none of the 379, so I first reported that the label made 
 | `e009414` replaces the consolidation test | A different assertion: powered servers instead of spinning disks. The old one fails on the new policy, which starts from 8 spinning disks and moves nothing; the old policy went from 13 to 7 in 51 rounds of moves. So it was outdated, not wrong, and the new policy ends one disk worse there. The new test goes from 12 servers to 9, fails without consolidation, and still requires that moves stop. |
 | `e009414` rewrites the stall budget tests | As strict: all five properties remain, and two are new. |
 | `fa7d605`: unknown commit outcomes in 20 rounds of 3 creations | Stricter: 60 volumes instead of 20, batches included, with the same fault rate and assertions. Batching had left the old test too few transactions to hit its probe. |
-| `fec8de9`: the polling test's calls come every 100 us instead of 30 us | Follows an intended change. A new test covers 30 us. |
+| `fec8de9`: the polling test's calls come every 100 us instead of 30 us | Followed an intended change. `8c1986a` reverted both. |
 | `6ba1809`, `f656560`, `82155b0`: scans, rewrite bursts and more drawn settings | Nothing was removed or exempted. Every seed's schedule changes, so regression seeds no longer replay their bugs. By their author's run, all nine mutations are still caught, `skip-read-barrier` in 7 seeds instead of 13. |
 
 The fault simulation reaches the new paths unevenly. Of 400 seeds, 89 prefetch, 46 stripe, 2 discard a record
