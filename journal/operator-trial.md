@@ -66,3 +66,18 @@ On that machine `power shed 30%` of 600 servers failed after 34 s, while the con
 other. An earlier occurrence had been wrongly attributed to a busy host. A profile showed 23% of the
 leader's time in `FindPowerOffObstacle`, which scanned every run of the cluster for each of 180 draining
 nodes, in each plan and each status request. With an index of each node's volumes the shed took 9.4 s.
+
+## etcd 3.5
+
+Debian 13 has etcd 3.5, so upgrading a host replaces the program that `daemon etcd` runs. The expected
+failures were in the parsers of etcd's log and database, and in the JSON gateway. There were none.
+
+| Check, with Debian's builds | Result |
+| --- | --- |
+| 3.5.16 and 3.5.30 first in `PATH`: the 23 client tests, and 30 end-to-end tests of the lifecycle, an external etcd with TLS, restores, and rolled-back or corrupt members | All passed unchanged |
+| 3.4.23 to 3.5.16, one member at a time, with TLS, under checked load | No failed request, and no member was replaced |
+| A backup from 3.4.23, restored into 3.5.30 after a disk replacement and further writes | The latest write was read back |
+| 3.4.23 on the data of 3.5 | etcd exits with `invalid downgrade`, which `cluster up` prints |
+
+No build of 3.6 was available. `daemon etcd` now refuses it: a misread log could start the wrong member
+first, and a misread database would be deleted as corrupt. An external etcd involves neither parser.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdio>
 
 #include "base/files.h"
 #include "base/result_macros.h"
@@ -26,6 +27,22 @@ Result<> ValidateOptions(const EtcdMemberOptions& options) {
     SPINDOWN_RETURN_IF_ERROR(options.credentials.CheckAddress(address));
   }
   return options.credentials.CheckAddress(options.listen_address);
+}
+
+// The admission parses etcd's log and database, and deletes those that it finds corrupt.
+Result<> CheckEtcdVersion() {
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+  FILE* const output = popen("etcd --version 2>&1", "re");
+  if (output == nullptr) return MakeFileError("execute", "etcd");
+  std::string line(256, '\0');
+  line.resize(std::fread(line.data(), 1, line.size(), output));
+  pclose(output);
+  line.resize(std::min(line.size(), line.find('\n')));
+  if (line.starts_with("etcd Version: 3.4.") || line.starts_with("etcd Version: 3.5.")) return {};
+  return MakeError(ErrorCode::kUnsupportedVersion,
+                   "etcd 3.4 or 3.5 (Debian package etcd-server) must be in PATH, but `etcd "
+                   "--version` printed: {}",
+                   line);
 }
 
 void AppendTlsArguments(const TlsFiles& files, std::vector<std::string>& arguments) {
@@ -69,6 +86,7 @@ std::string GetEtcdPeerAddress(const std::string& address) {
 
 Result<> ExecuteEtcdMember(const EtcdMemberOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(ValidateOptions(options));
+  SPINDOWN_RETURN_IF_ERROR(CheckEtcdVersion());
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory));
   // The admission can empty the data directory, after which the member must not bootstrap.
   const bool is_new_cluster = options.should_bootstrap && !HasEtcdData(options.data_directory);
@@ -77,7 +95,7 @@ Result<> ExecuteEtcdMember(const EtcdMemberOptions& options) {
   // etcd exits if an ETCD_* variable of the environment duplicates one of its arguments.
   const std::array<char*, 1> empty_environment = {nullptr};
   execvpe("etcd", MakeArgumentPointers(arguments).data(), empty_environment.data());
-  return MakeFileError("execute", "etcd (Debian package etcd-server)");
+  return MakeFileError("execute", "etcd");
 }
 
 }  // namespace spindown

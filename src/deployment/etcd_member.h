@@ -28,7 +28,7 @@ struct EtcdMemberOptions {
   }
 };
 
-// Replaces the calling process with etcd, and returns only on failure. Unless the member
+// Replaces the calling process with etcd 3.4 or 3.5, and returns only on failure. Unless the member
 // bootstraps, it first waits until it can vote safely; see deployment/etcd_admission.h.
 Result<> ExecuteEtcdMember(const EtcdMemberOptions& options);
 

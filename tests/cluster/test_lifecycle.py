@@ -74,6 +74,18 @@ def test_occupied_port_leaves_nothing_running_and_allows_a_retry(unstarted_clust
     cluster.create(nodes=2)
 
 
+def test_missing_or_unsupported_etcd_is_named(unstarted_cluster, tmp_path, monkeypatch):
+    cluster = unstarted_cluster
+    command = ["cluster", "up", "--base-port", cluster.base_port]
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert "package etcd-server" in cluster.run(*command, exit_code=1).stderr
+
+    (tmp_path / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.6.0\n")
+    (tmp_path / "etcd").chmod(0o700)
+    message = cluster.run(*command, exit_code=1).stderr
+    assert "3.4 or 3.5" in message and "3.6.0" in message
+
+
 def test_up_waits_for_a_port_that_a_dying_process_holds(unstarted_cluster):
     cluster = unstarted_cluster
     with ThreadPoolExecutor() as executor:
