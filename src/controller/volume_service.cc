@@ -45,7 +45,6 @@ Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specifica
   if (!created) co_return ForwardError(created);
   const VolumeId id = *created;
   const bool is_bulk = CountCreation() > kMaxAwaitedCreationCount;
-
   const Result<> serving = co_await WaitForVolume(
       context_, id, "start serving", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
         return context_.cluster.IsServing(volume) &&

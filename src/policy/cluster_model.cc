@@ -47,7 +47,7 @@ void InitializeVolume(const ClusterModel& model, VolumeModel& volume) {
   volume.counters = volume.observation->report.counters;
   if (!volume.history.is_restored() || model.CountSpinningDisks(volume) > 0) return;
   volume.power_state = VolumePowerState::kSleeping;
-  volume.is_within_stall_budget = true;
+  volume.stall_decision = StallDecision::kWithinBudget;
 }
 
 void ResetNode(const ClusterModel& model, NodeModel& node) {
@@ -73,7 +73,6 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
     disk.pending_age = {};
     disk.is_backlog_urgent = false;
     disk.has_busy_volume = false;
-
     disk.read_rate = 0;
     disk.is_read_preferred = false;
     disk.was_needed_for_homes = std::exchange(disk.is_needed_for_homes, false);
@@ -202,7 +201,6 @@ void ClusterModel::Observe(const ClusterObservation& cluster) {
   elapsed = std::exchange(has_observed, true) ? cluster.time - time : Duration::zero();
   time = cluster.time;
   wall_time = cluster.wall_time;
-
   should_reclaim_all = cluster.should_reclaim_all;
 
   for (NodeModel& node : nodes) ResetNode(*this, node);
@@ -222,10 +220,10 @@ StallRisk ClusterModel::EstimateStallRisk(const VolumeModel& volume) const {
           volume.history.EstimateUnscheduledRisk()};
 }
 
-bool ClusterModel::HasServingDisk(const VolumeModel& volume, bool DiskModel::* flag) const {
+bool ClusterModel::HasServingDisk(const VolumeModel& volume, StallDecision decision) const {
   return std::ranges::any_of(volume.layout.groups, [&](const HomeGroup& group) {
     const std::optional<DiskId> disk = FindServingDisk(group);
-    return disk && GetDisk(*disk).*flag;
+    return disk && GetDisk(*disk).stall_decision == decision;
   });
 }
 

@@ -39,6 +39,13 @@ enum class NodeDemand : uint8_t {
   kRequest,        // A read or a recovery waits for it.
 };
 
+// What SpendStallBudget decided for a disk or a volume.
+enum class StallDecision : uint8_t {
+  kNone,  // The volume is not idle, or the disk is no sleep candidate.
+  kWithinBudget,
+  kOverBudget,  // It stays awake although it is idle.
+};
+
 struct DiskModel {
   DiskId id;
   DiskReport report;
@@ -56,9 +63,7 @@ struct DiskModel {
   std::optional<TimePoint> turn_start;  // Set during a reclaim turn.
 
   bool has_busy_volume = false;  // It serves a volume that is awake regardless of the stall budget.
-  bool is_within_stall_budget = false;
-  std::optional<size_t> sleep_candidate_index;  // Set only within SpendStallBudget.
-  bool is_over_stall_budget = false;            // It spins for idle volumes.
+  StallDecision stall_decision = StallDecision::kNone;
   double read_rate = 0;  // Expected client reads per second if no second home shares them.
   bool is_read_preferred = false;
   bool is_needed_for_homes = false;
@@ -108,8 +113,8 @@ struct NodeModel {
   // A core node, or one that serves volumes while writes outgrow the quiet disks of the core.
   bool is_log_host = false;
   double min_log_cost = 0;  // Of its disks in no log group. It prunes the search for a log disk.
-  // Under a cap, its slot rotates among the nodes that must
-  // reclaim. It stays free of logs, because full logs cannot be drained.
+  // Under a cap, its slot rotates among the nodes that must reclaim. It stays free of logs, because
+  // full logs cannot be drained.
   bool is_rotation_slot = false;
   double resident_size = 0;  // The bytes that it serves of resident volumes.
   NodeDemand demand = NodeDemand::kNone;
@@ -120,6 +125,7 @@ struct NodeModel {
   std::optional<TimePoint> last_wait_time;
 
   bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
+  bool has_busy_volume() const { return std::ranges::any_of(disks, &DiskModel::has_busy_volume); }
   // It joins the shed reserve, without a boot, whenever its volumes sleep.
   bool is_standby_candidate() const { return is_permanent && !is_core; }
   bool is_running() const { return is_usable && power_state == NodePowerState::kOn; }
@@ -136,10 +142,7 @@ struct NodeModel {
   Duration GetBacklogAge() const;
   uint64_t SumLiveLogBytes() const;
   double SumReadRates() const;
-  bool is_serving_volumes() const {
-    return is_running() &&
-           (has_last_homes || std::ranges::any_of(disks, &DiskModel::has_busy_volume));
-  }
+  bool is_serving_volumes() const { return is_running() && (has_last_homes || has_busy_volume()); }
   void RaiseDemand(NodeDemand minimum) { demand = std::max(demand, minimum); }
 };
 
@@ -167,13 +170,11 @@ struct VolumeModel {
   VolumePowerState power_state = VolumePowerState::kActive;
   std::string_view reason;
   bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
-  bool is_within_stall_budget = false;
-  bool is_over_stall_budget = false;  // Both are false unless it is idle.
+  StallDecision stall_decision = StallDecision::kNone;
   // The share of recent off-peak time in which it was over the stall budget.
   double over_budget_share = 0;
 
-  bool needs_core = false;  // Elsewhere, it would often keep its nodes out of the shed reserve.
-
+  bool needs_core = false;   // Elsewhere, it would often keep its nodes out of the shed reserve.
   bool is_resident = false;  // It is expected to stay awake around the clock.
   bool is_capped = false;    // It is in demand, but a cap leaves a run without a powered home.
   bool should_reclaim_eagerly = false;
@@ -219,7 +220,7 @@ struct ClusterModel {
   const DiskModel& GetDisk(DiskId id) const { return nodes.at(id.node).disks.at(id.index); }
   // Returns the first home of `group` that has not failed.
   std::optional<DiskId> FindServingDisk(const HomeGroup& group) const;
-  bool HasServingDisk(const VolumeModel& volume, bool DiskModel::* flag) const;
+  bool HasServingDisk(const VolumeModel& volume, StallDecision decision) const;
   size_t CountSpinningDisks(const VolumeModel& volume) const;
   // Of the usable disks of the nodes for which `is_included` holds.
   LogUse SumLogUse(bool (NodeModel::*is_included)() const) const;

@@ -90,8 +90,7 @@ void SelectLogHosts(ClusterModel& model) {
   const bool can_end_overflow =
       min_core_fill <= kOverflowEndFill && total_core_fill <= kOverflowStartFill * core_disk_count;
   for (NodeModel& node : model.nodes) {
-    const bool is_busy = node.demand >= NodeDemand::kServing &&
-                         std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
+    const bool is_busy = node.demand >= NodeDemand::kServing && node.has_busy_volume();
     // A refused write is worse than a slow shed, so full logs overflow into the reserve.
     const bool has_overflow = node.is_log_host ? !can_end_overflow : should_start_overflow;
     const bool takes_overflow =

@@ -11,16 +11,13 @@ namespace spindown {
 
 // The first home of a run.
 struct RunLoad {
-  VolumeId volume = 0;
+  const VolumeModel* volume = nullptr;
   uint32_t index = 0;
-  const RunPlacement* placement = nullptr;
   double load = 0;  // Its peak five-minute read rate, as a share of what a disk sustains.
-  uint64_t volume_size = 0;
-  bool is_resident = false;
-  bool needs_core = false;
-  NodeId standby_node = 0;  // A node outside the core that serves the volume, or 0.
 
-  uint64_t size() const { return placement->range.length; }
+  const VolumeRecord& record() const { return volume->observation->record; }
+  const RunPlacement& placement() const { return record().runs[index]; }
+  uint64_t size() const { return placement().range.length; }
   double GetDensity() const { return load / static_cast<double>(size()); }
 };
 
@@ -40,8 +37,8 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space);
 
 // Returns the next step of moving `run` from `source` to `target`: that move, or, if `target` is
 // full, the opposite move of one of its runs that `can_evict` accepts.
-std::optional<HomeMove> StartMove(const SpaceMap& space, const RunLoad& run, DiskLoad& source,
-                                  DiskLoad& target,
+std::optional<HomeMove> StartMove(const ClusterModel& model, const SpaceMap& space,
+                                  const RunLoad& run, DiskLoad& source, DiskLoad& target,
                                   absl::FunctionRef<bool(const RunLoad&)> can_evict,
                                   std::string_view reason);
 

@@ -10,7 +10,6 @@ constexpr Duration kFixedIdleTimeout = 60s;
 constexpr Duration kReleasedIdleTimeout = 5s;
 // Covers the time for which a manager can keep appending to a pair that is no longer planned.
 constexpr Duration kLogSwitchTime = 30s;
-
 // Until this age, little is known about the read load of a volume.
 constexpr Duration kSteadyAge = 30min;
 
@@ -25,10 +24,11 @@ void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const
                      DiskModel& disk) {
   disk.is_read_preferred = true;
   if (!group.copy_targets.empty()) disk.is_copying = true;
-  if (disk.is_over_stall_budget) disk.is_needed_for_homes = true;
+  if (disk.stall_decision == StallDecision::kOverBudget) disk.is_needed_for_homes = true;
   if (!HoldsDisks(model, volume)) return;
   disk.is_needed_for_homes = true;
-  if (!volume.is_within_stall_budget && !volume.is_commanded && volume.age > kSteadyAge) {
+  if (volume.stall_decision != StallDecision::kWithinBudget && !volume.is_commanded &&
+      volume.age > kSteadyAge) {
     disk.has_steady_volume = true;
   }
 }

@@ -28,8 +28,8 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
       continue;
     }
     const std::tuple rank(std::max(load, kModerateLoadFraction),
-                          run.is_resident && !model.nodes[disk.id.node].is_core,
-                          run.is_resident && disk.resident_size == 0, is_remote,
+                          run.volume->is_resident && !model.nodes[disk.id.node].is_core,
+                          run.volume->is_resident && disk.resident_size == 0, is_remote,
                           std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
                           disk.runs.empty(), load);
     if (target != nullptr && rank >= best_rank) continue;
@@ -39,17 +39,19 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
   return target;
 }
 
-std::optional<HomeMove> ConsolidateRun(const SpaceMap& space, const RunLoad& run, DiskLoad& source,
+std::optional<HomeMove> ConsolidateRun(const ClusterModel& model, const SpaceMap& space,
+                                       const RunLoad& run, DiskLoad& source,
                                        std::span<DiskLoad* const> targets) {
   const auto can_evict = [&](const RunLoad& other) {
-    return !other.needs_core && (run.is_resident || other.volume_size > 2 * run.volume_size);
+    return !other.volume->needs_core &&
+           (run.volume->is_resident || other.record().size > 2 * run.record().size);
   };
   for (DiskLoad* target : targets) {
     if (target == &source) break;
     if (!target->can_start_move || target->load + run.load > kModerateLoadFraction) continue;
-    if (auto move = StartMove(space, run, source, *target, can_evict,
-                              run.is_resident ? "its volume is awake around the clock"
-                                              : "its volume is often awake off-peak")) {
+    if (auto move = StartMove(model, space, run, source, *target, can_evict,
+                              run.volume->is_resident ? "its volume is awake around the clock"
+                                                      : "its volume is often awake off-peak")) {
       return move;
     }
   }
@@ -66,7 +68,7 @@ void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, Cluste
     DiskLoad* const target = FindSpreadingTarget(model, source, busiest, cluster);
     if (target == nullptr) continue;
     if (auto move = StartMove(
-            space, busiest, source, *target, [](const RunLoad& /*run*/) { return true; },
+            model, space, busiest, source, *target, [](const RunLoad& /*run*/) { return true; },
             "its disk is overloaded")) {
       moves.push_back(*std::move(move));
     }
@@ -91,11 +93,11 @@ void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, Cl
   for (DiskLoad* source : disks | std::views::reverse) {
     if (!source->can_start_move) continue;
     const auto run = std::ranges::find_if(source->runs, [&](const RunLoad& candidate) {
-      return (is_core(source) ? candidate.is_resident : candidate.needs_core) &&
-             model.volumes.at(candidate.volume).history.schedule().is_day_known();
+      return (is_core(source) ? candidate.volume->is_resident : candidate.volume->needs_core) &&
+             candidate.volume->history.schedule().is_day_known();
     });
     if (run == source->runs.end()) continue;
-    if (auto move = ConsolidateRun(space, *run, *source, targets)) {
+    if (auto move = ConsolidateRun(model, space, *run, *source, targets)) {
       moves.push_back(*std::move(move));
     }
   }

@@ -248,24 +248,7 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
   usable_log_size_ = EstimateUsableLogSize(model);
   ResizeGroups(model);
   AssignVolumes(model);
-  for (LogGroup& group : groups_) {
-    std::erase_if(group.disks, [&](DiskId id) { return !IsEligible(model, id); });
-    for (const DiskId id : group.disks) model.GetDisk(id).MarkLogMember(model.time);
-  }
-  UpdateMinLogCosts(model);
-  std::vector<std::vector<LogPair>> group_pairs;
-  for (LogGroup& group : groups_) {
-    LeaveSleepingHomeNodes(model, group.disks);
-    if (model.IsWithin(group.change_time, kMinChangeInterval)) {
-      FillGroup(model, group.disks);
-    } else {
-      const std::vector<DiskId> previous_disks = group.disks;
-      UpdateMembers(model, group.disks);
-      if (group.disks != previous_disks) group.change_time = model.time;
-    }
-    SeparateRacks(model, group.disks);
-    group_pairs.push_back(BuildPairs(group.disks));
-  }
+  const std::vector<std::vector<LogPair>> group_pairs = UpdateGroups(model);
 
   const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
   // The first group spins without volumes too, so that the first write to a new one need not wait.
@@ -294,6 +277,28 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
     if (!is_group_used[index]) continue;
     for (const DiskId id : groups_[index].disks) model.GetDisk(id).is_needed_for_log = true;
   }
+}
+
+std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(ClusterModel& model) {
+  for (LogGroup& group : groups_) {
+    std::erase_if(group.disks, [&](DiskId id) { return !IsEligible(model, id); });
+    for (const DiskId id : group.disks) model.GetDisk(id).MarkLogMember(model.time);
+  }
+  UpdateMinLogCosts(model);
+  std::vector<std::vector<LogPair>> group_pairs;
+  for (LogGroup& group : groups_) {
+    LeaveSleepingHomeNodes(model, group.disks);
+    if (model.IsWithin(group.change_time, kMinChangeInterval)) {
+      FillGroup(model, group.disks);
+    } else {
+      const std::vector<DiskId> previous_disks = group.disks;
+      UpdateMembers(model, group.disks);
+      if (group.disks != previous_disks) group.change_time = model.time;
+    }
+    SeparateRacks(model, group.disks);
+    group_pairs.push_back(BuildPairs(group.disks));
+  }
+  return group_pairs;
 }
 
 double LogPlanner::GetSpaceLoad(const VolumeModel& volume) const {

@@ -27,6 +27,8 @@ class LogPlanner {
   double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const;
   void ResizeGroups(const ClusterModel& model);
   void AssignVolumes(const ClusterModel& model);
+  // Selects the disks of each group, and returns its log pairs.
+  std::vector<std::vector<LogPair>> UpdateGroups(ClusterModel& model);
 
   double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;

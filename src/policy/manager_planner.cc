@@ -44,8 +44,7 @@ std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeMod
   const NodeModel& node =
       model.nodes[std::ranges::max_element(shares, {}, &decltype(shares)::value_type::second)
                       ->first];
-  const bool is_busy = volume.is_awake() && node.has_last_homes &&
-                       std::ranges::any_of(node.disks, &DiskModel::has_busy_volume);
+  const bool is_busy = volume.is_awake() && node.has_last_homes && node.has_busy_volume();
   if (!node.is_available() || (!node.is_core && !is_busy)) return std::nullopt;
   return node.id;
 }

@@ -14,9 +14,9 @@ constexpr double kOverBudgetEndShare = 0.05;
 // A first night does not count, because its risk of unscheduled starts does not recur.
 void UpdateOverBudgetShare(VolumeModel& volume) {
   if (!volume.history.schedule().is_time_known()) return;
-  volume.over_budget_share =
-      std::lerp(volume.is_over_stall_budget ? 1.0 : 0.0, volume.over_budget_share,
-                GetDecayFactor(kUpdateInterval, kOverBudgetTimeConstant));
+  const bool is_over_budget = volume.stall_decision == StallDecision::kOverBudget;
+  volume.over_budget_share = std::lerp(is_over_budget ? 1.0 : 0.0, volume.over_budget_share,
+                                       GetDecayFactor(kUpdateInterval, kOverBudgetTimeConstant));
 }
 
 }  // namespace
@@ -27,10 +27,8 @@ void ClassifyResidentVolumes(ClusterModel& model) {
   const bool is_off_peak = model.IsMostlyIdle();
   for (auto& [id, volume] : model.volumes) {
     if (is_off_peak) UpdateOverBudgetShare(volume);
-    const bool is_often_awake =
-
-        volume.over_budget_share >
-        (volume.needs_core ? kOverBudgetEndShare : kOverBudgetStartShare);
+    const bool is_often_awake = volume.over_budget_share >
+                                (volume.needs_core ? kOverBudgetEndShare : kOverBudgetStartShare);
     volume.is_resident =
         volume.history.schedule().is_continuous() || volume.volume_class() == VolumeClass::kLatency;
     volume.needs_core =

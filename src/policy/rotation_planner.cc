@@ -47,8 +47,8 @@ std::vector<NodeModel*> ListLoggers(ClusterModel& model, bool needs_serving_logg
     if (node.is_running() && is_logger) loggers.push_back(&node);
   }
   std::ranges::stable_sort(loggers, std::greater(), [](const NodeModel* node) {
-    return std::tuple(std::ranges::any_of(node->disks, &DiskModel::has_busy_volume),
-                      !node->is_rotation_slot, node->SumReadRates(), node->SumLiveLogBytes());
+    return std::tuple(node->has_busy_volume(), !node->is_rotation_slot, node->SumReadRates(),
+                      node->SumLiveLogBytes());
   });
   return loggers;
 }

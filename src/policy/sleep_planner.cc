@@ -1,5 +1,7 @@
 #include "policy/sleep_planner.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -10,23 +12,20 @@ namespace {
 double GetReserveWatts(const ClusterModel& model, const NodeModel& node) {
   const bool can_join_reserve = node.is_standby_candidate() &&
                                 model.config.policy.shed_reserve_percent > 0 &&
-                                std::ranges::none_of(node.disks, &DiskModel::has_busy_volume);
+                                !node.has_busy_volume();
   return can_join_reserve ? model.GetStandbyNodeWatts() : 0;
 }
 
-// A disk that spins for another reason neither saves energy nor stalls a read.
-void AddExposure(const ClusterModel& model, SleepCandidate::Exposure exposure, DiskModel& disk,
-                 std::vector<SleepCandidate>& candidates) {
-  if (disk.has_busy_volume || disk.must_keep_spinning()) return;
-  if (!disk.sleep_candidate_index) {
-    disk.sleep_candidate_index = candidates.size();
-    candidates.push_back(
-        {.is_sleeping = disk.is_within_stall_budget ||
-                        (!disk.is_over_stall_budget && !IsSpinning(disk.report.state)),
-         .saved_watts =
-             model.GetStandbySavingWatts() + GetReserveWatts(model, model.nodes[disk.id.node])});
-  }
-  auto& exposures = candidates[*disk.sleep_candidate_index].exposures;
+SleepCandidate MakeDiskCandidate(const ClusterModel& model, const DiskModel& disk) {
+  return {.is_sleeping = disk.stall_decision == StallDecision::kNone
+                             ? !IsSpinning(disk.report.state)
+                             : disk.stall_decision == StallDecision::kWithinBudget,
+          .saved_watts =
+              model.GetStandbySavingWatts() + GetReserveWatts(model, model.nodes[disk.id.node])};
+}
+
+void AddExposure(SleepCandidate::Exposure exposure, SleepCandidate& candidate) {
+  auto& exposures = candidate.exposures;
   if (!exposures.empty() && exposures.back().risk_index == exposure.risk_index) {
     exposures.back().share += exposure.share;
   } else {
@@ -36,13 +35,12 @@ void AddExposure(const ClusterModel& model, SleepCandidate::Exposure exposure, D
 
 bool IsKeptAwake(const ClusterModel& model, const VolumeModel& volume) {
   return volume.history.has_been_read() &&
-         model.HasServingDisk(volume, &DiskModel::is_over_stall_budget) &&
-         !model.HasServingDisk(volume, &DiskModel::is_within_stall_budget);
+         model.HasServingDisk(volume, StallDecision::kOverBudget) &&
+         !model.HasServingDisk(volume, StallDecision::kWithinBudget);
 }
 
-void SetWithinBudget(bool is_within_budget, VolumeModel& volume) {
-  volume.is_within_stall_budget = is_within_budget;
-  volume.is_over_stall_budget = !is_within_budget;
+StallDecision ToStallDecision(bool is_within_budget) {
+  return is_within_budget ? StallDecision::kWithinBudget : StallDecision::kOverBudget;
 }
 
 }  // namespace
@@ -50,19 +48,24 @@ void SetWithinBudget(bool is_within_budget, VolumeModel& volume) {
 void SpendStallBudget(ClusterModel& model, std::span<VolumeModel* const> idle_volumes) {
   std::vector<StallRisk> risks;
   std::vector<SleepCandidate> candidates;
+  absl::flat_hash_map<const DiskModel*, size_t> disk_candidates;
   std::vector<std::pair<VolumeModel*, size_t>> archive_candidates;
   for (VolumeModel* volume : idle_volumes) {
     const size_t risk_index = risks.size();
     risks.push_back(model.EstimateStallRisk(*volume));
     if (volume->volume_class() != VolumeClass::kArchive) {
-      VisitServingDisks(model, *volume, [&](DiskModel& disk, double share) {
-        AddExposure(model, {risk_index, share}, disk, candidates);
+      VisitServingDisks(model, *volume, [&](const DiskModel& disk, double share) {
+        // A disk that spins for another reason neither saves energy nor stalls a read.
+        if (disk.has_busy_volume || disk.must_keep_spinning()) return;
+        const auto [entry, is_new] = disk_candidates.try_emplace(&disk, candidates.size());
+        if (is_new) candidates.push_back(MakeDiskCandidate(model, disk));
+        AddExposure({risk_index, share}, candidates[entry->second]);
       });
       continue;
     }
     // An archive sleeps as a whole, because any of its disks would keep a server powered.
     archive_candidates.emplace_back(volume, candidates.size());
-    candidates.push_back({.is_sleeping = volume->is_within_stall_budget,
+    candidates.push_back({.is_sleeping = volume->stall_decision == StallDecision::kWithinBudget,
                           .saves_server = true,
                           .saved_watts = model.GetStandbyNodeWatts(),
                           .exposures = {{risk_index}}});
@@ -71,14 +74,17 @@ void SpendStallBudget(ClusterModel& model, std::span<VolumeModel* const> idle_vo
   const std::vector<bool> is_selected = model.stall_budget.SelectSleepers(risks, candidates);
   for (NodeModel& node : model.nodes) {
     for (DiskModel& disk : node.disks) {
-      const std::optional<size_t> index = std::exchange(disk.sleep_candidate_index, std::nullopt);
-      disk.is_within_stall_budget = index && is_selected[*index];
-      disk.is_over_stall_budget = index && !is_selected[*index];
+      const auto entry = disk_candidates.find(&disk);
+      disk.stall_decision = entry == disk_candidates.end()
+                                ? StallDecision::kNone
+                                : ToStallDecision(is_selected[entry->second]);
     }
   }
-  for (VolumeModel* volume : idle_volumes) SetWithinBudget(!IsKeptAwake(model, *volume), *volume);
+  for (VolumeModel* volume : idle_volumes) {
+    volume->stall_decision = ToStallDecision(!IsKeptAwake(model, *volume));
+  }
   for (const auto [archive, index] : archive_candidates) {
-    SetWithinBudget(is_selected[index], *archive);
+    archive->stall_decision = ToStallDecision(is_selected[index]);
   }
 }
 

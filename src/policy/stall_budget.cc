@@ -80,7 +80,6 @@ void StallBudget::Observe(const Sample& sample) {
   read_rate_.AddSample(sample.read_count, sample.elapsed);
   queueing_violation_hold_ -= std::min(queueing_violation_hold_, sample.elapsed);
   window_.elapsed += sample.elapsed;
-
   window_.read_count += sample.read_count;
   window_.slow_read_count += sample.slow_read_count;
   window_.stalled_read_count += sample.stalled_read_count;

@@ -4,7 +4,6 @@
 
 #include <deque>
 #include <span>
-
 #include <vector>
 
 #include "policy/read_history.h"

@@ -38,7 +38,7 @@ struct Decision {
   bool should_reclaim_eagerly = false;
 };
 
-void Apply(const Decision& decision, VolumeModel& volume) {
+void ApplyDecision(const Decision& decision, VolumeModel& volume) {
   volume.power_state = decision.state;
   volume.reason = decision.reason;
   volume.should_reclaim_eagerly = decision.should_reclaim_eagerly;
@@ -106,7 +106,7 @@ std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeMo
   return std::nullopt;
 }
 
-std::optional<Decision> Decide(const ClusterModel& model, const VolumeModel& volume) {
+std::optional<Decision> DecideByPolicy(const ClusterModel& model, const VolumeModel& volume) {
   switch (model.kind) {
     case PolicyKind::kAlwaysOn:
       return Decision{kActive, "policy always-on"};
@@ -119,7 +119,7 @@ std::optional<Decision> Decide(const ClusterModel& model, const VolumeModel& vol
   }
 }
 
-bool IsInBurst(ClusterModel& model, const VolumeModel& volume) {
+bool IsInBurst(const ClusterModel& model, const VolumeModel& volume) {
   if (!model.IsWithin(volume.last_stall_time, 2 * kBurstHoldTime)) return false;
   Duration hold_time = kBurstHoldTime;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
@@ -129,12 +129,12 @@ bool IsInBurst(ClusterModel& model, const VolumeModel& volume) {
          volume.history.idle_time() < hold_time;
 }
 
-Decision DecideIdle(ClusterModel& model, const VolumeModel& volume) {
-  if (!volume.is_within_stall_budget) {
+Decision DecideIdle(const ClusterModel& model, const VolumeModel& volume) {
+  if (volume.stall_decision == StallDecision::kOverBudget) {
     return {kReduced, "idle, but its expected stalls exceed the stall budget"};
   }
   if (IsInBurst(model, volume)) return {kReduced, "read miss"};
-  if (model.HasServingDisk(volume, &DiskModel::is_over_stall_budget)) {
+  if (model.HasServingDisk(volume, StallDecision::kOverBudget)) {
     return {kSleeping, "idle, but the stall budget keeps one or more of its disks spinning"};
   }
   return {kSleeping, "idle, and its expected stalls fit the stall budget"};
@@ -148,7 +148,7 @@ double GetExpectedHomeReadRate(const ClusterModel& model, const VolumeModel& vol
 
 // The queue model detects overload before reads are slow. The feedback covers what it cannot see,
 // such as skew within a volume.
-bool IsOverloaded(ClusterModel& model, const VolumeModel& volume, double total_slow_rate) {
+bool IsOverloaded(const ClusterModel& model, const VolumeModel& volume, double total_slow_rate) {
   const double read_rate = GetExpectedHomeReadRate(model, volume);
   const double significant_rate = kSignificantShare * model.max_disk_read_rate;
   if (read_rate <= significant_rate) return false;
@@ -204,23 +204,20 @@ void PlanVolumeStates(ClusterModel& model) {
   for (auto& [id, volume] : model.volumes) {
     std::optional<Decision> decision = DecideByCommand(model, volume);
     volume.is_commanded = decision.has_value();
-    if (!decision) decision = Decide(model, volume);
+    if (!decision) decision = DecideByPolicy(model, volume);
     if (!decision) {
       idle_volumes.push_back(&volume);
       continue;
     }
-    Apply(*decision, volume);
-    volume.is_within_stall_budget = false;
-    volume.is_over_stall_budget = false;
-
+    ApplyDecision(*decision, volume);
+    volume.stall_decision = StallDecision::kNone;
     if (volume.is_awake()) {
       VisitServingDisks(model, volume,
                         [](DiskModel& disk, double /*share*/) { disk.has_busy_volume = true; });
     }
   }
   SpendStallBudget(model, idle_volumes);
-  for (VolumeModel* volume : idle_volumes) Apply(DecideIdle(model, *volume), *volume);
-
+  for (VolumeModel* volume : idle_volumes) ApplyDecision(DecideIdle(model, *volume), *volume);
   ActivateSecondHomes(model);
 }
 
