@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/log_messages.h"
+
 namespace spindown::fault_simulation {
 namespace {
 
@@ -14,6 +16,10 @@ constexpr double kRewriteProbability = 0.05;
 constexpr uint64_t kRewriteSize = 5 * kKiB;
 constexpr uint64_t kRewrittenRangeCount = 3;
 constexpr int kRewriteCount = 24;
+// The first overwrites of a burst start the deferral of reclaim, and the others prolong it.
+constexpr int kOverwriteBurstLength = 96;
+constexpr int kDeferralStartCount = 48;
+constexpr Duration kOverwriteInterval = 500ms;
 constexpr double kReconnectProbability = 0.1;  // After each burst.
 constexpr double kWriterMoveProbability = 0.3;
 constexpr double kAllocationQueryProbability = 0.05;
@@ -45,6 +51,22 @@ void ClientWorkload::StartClients() {
     for (const bool is_writer : {true, true, false}) {
       clients_.Spawn(RunClient({++id, volume, is_writer, DrawDuration(random_, 500ms, 2min)}));
     }
+  }
+  StartOverwriter(++id);
+}
+
+// Only passthrough disks defer reclaim, and only for records that are larger than an extent. The
+// overwritten range is in the second half of the volume, so that it hides few other writes.
+void ClientWorkload::StartOverwriter(uint32_t client_id) {
+  const DiskConfig& disk = context_.cluster.config().disk;
+  const uint64_t length = disk.extent_size + kSectorSize;
+  if (!disk.is_passthrough() || length > GetMaxAppendSize(disk.log_capacity)) return;
+  for (VolumeId volume = 1; volume <= context_.scenario.volumes.size(); ++volume) {
+    const uint64_t volume_size = context_.scenario.volumes[volume - 1].size;
+    if (2 * length > volume_size) continue;
+    const Client client{client_id, volume, /*is_writer=*/true, DrawDuration(random_, 500ms, 2min)};
+    clients_.Spawn(RunOverwriter(client, {volume_size - length, length}));
+    return;
   }
 }
 
@@ -81,6 +103,19 @@ Task<> ClientWorkload::RunClient(Client client) {
   }
 }
 
+Task<> ClientWorkload::RunOverwriter(Client client, ByteRange range) {
+  const absl::Cleanup closer = [&client] { client.session->Close(); };
+  while (true) {
+    for (int count = 0; count < kOverwriteBurstLength; ++count) {
+      co_await Connect(client);
+      co_await SendRequest(
+          client, {.type = SessionRequest::Type::kWrite, .range = range, .value = ++last_value_});
+      if (count >= kDeferralStartCount) co_await context_.clock.SleepFor(kOverwriteInterval);
+    }
+    co_await context_.clock.SleepFor(DrawDuration(random_, 1s, 1min));
+  }
+}
+
 Task<> ClientWorkload::Connect(Client& client) {
   while (!client.session || client.session->is_closed) {
     size_t index = random_.DrawBelow(gateways_.size());
@@ -114,7 +149,7 @@ Task<> ClientWorkload::ScanVolume(const Client& client) {
   }
 }
 
-// Saturates small logs, and causes the deferral of reclaim.
+// Saturates small logs, and can cause a short deferral of reclaim.
 Task<> ClientWorkload::RewriteRange(const Client& client, ByteRange range) {
   for (int count = 0; count < kRewriteCount; ++count) {
     co_await SendRequest(

@@ -11,7 +11,8 @@
 namespace spindown::fault_simulation {
 
 // Concurrent clients that record their history. Each volume has two writers and a reader. A client
-// abandons its connection after a timeout or at random, and continues on any gateway.
+// abandons its connection after a timeout or at random, and continues on any gateway. If the
+// configuration allows deferred reclaim, one volume has a third writer that causes it.
 class ClientWorkload {
  public:
   ClientWorkload(SimulationContext& context, DurabilityChecker& durability);
@@ -40,11 +41,12 @@ class ClientWorkload {
   const VolumeSpecification& GetVolume(const Client& client) const {
     return context_.scenario.volumes[client.volume - 1];
   }
+  void StartOverwriter(uint32_t client_id);
   Task<> RunClient(Client client);
+  Task<> RunOverwriter(Client client, ByteRange range);
   Task<> Connect(Client& client);
   Task<> ScanVolume(const Client& client);
   Task<> RewriteRange(const Client& client, ByteRange range);
-
   Task<> SendRequests(const Client& client, uint64_t count);
   SessionRequest DrawRequest(const Client& client, double write_fraction);
   // Records the request in the history. Closes the session unless it succeeds.
