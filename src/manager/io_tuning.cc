@@ -30,7 +30,8 @@ IoTuning SelectIoTuning(const Config& config) {
         .slow_insertion_time = 1ms,
         .max_unflushed_size = 64 * kMiB,
         .background_batch = {.data_size = LimitBatchSize(kMiB, config.manager), .range_count = 64},
-        .max_reclaim_batch_size = LimitBatchSize(8 * kMiB, config.manager)};
+        .max_reclaim_batch_size = LimitBatchSize(8 * kMiB, config.manager),
+        .hedges_only_stalls = true};
   }
   return {.cache_block_size = block_size,
           .read_ahead_size = config.manager.read_ahead_size,
@@ -39,10 +40,11 @@ IoTuning SelectIoTuning(const Config& config) {
           .stripes_appends = true};
 }
 
-BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size) {
+BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size,
+                               uint32_t worker_count) {
   BatchLimits limits = tuning.background_batch;
   const uint64_t size = std::bit_floor(std::min(uncommitted_size, tuning.max_reclaim_batch_size));
-  limits.data_size = std::max(limits.data_size, size);
+  limits.data_size = std::max(limits.data_size, 2 * size / std::max(worker_count, 2U));
   return limits;
 }
 

@@ -35,12 +35,18 @@ struct IoTuning {
   uint64_t max_reclaim_batch_size = 0;  // See SelectReclaimBatch.
   // A volume that saturates one log pair appends to several.
   bool stripes_appends = false;
+  // Each commit of a log pair restarts its hedge delay. Appends then queue for a resource that all
+  // pairs share, such as the link, and hedges would multiply its load.
+  bool hedges_only_stalls = false;
 };
 
 IoTuning SelectIoTuning(const Config& config);
 
 // Returns the limits for a volume with `uncommitted_size` bytes of writes in progress. Batches grow
-// with these up to `max_reclaim_batch_size`, so that reclaim keeps up on a saturated device.
-BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size);
+// with these up to `max_reclaim_batch_size`, so that reclaim keeps up on a saturated device. If
+// `worker_count` exceeds two, the workers share the size of two batches, so that appends keep
+// theirs.
+BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size,
+                               uint32_t worker_count);
 
 }  // namespace spindown::manager

@@ -65,6 +65,27 @@ TEST_F(LogWriterTest, StripingEndsWithTheSaturation) {
   EXPECT_EQ(CountProbeHits("manager.append_striped"), striped_count);
 }
 
+TEST_F(LogWriterTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
+  config_.disk.profile = "passthrough";
+  config_.disk.log_capacity = 128 * kMiB;
+  StartCluster();
+  // The latency rises to three times the hedge delay, as in a growing queue.
+  std::vector<PendingCall<EmptyResponse>> writes;
+  for (Duration delay = 0ms; delay < 3 * config_.manager.hedge_delay; delay += 10ms) {
+    world_.fabric().SetSendDelay(GetNodeAddress(3), delay);
+    writes.push_back(Send(MakeWrite(kBlock, 'a')));
+    world_.RunFor(10ms);
+  }
+  EXPECT_TRUE(world_.RunToCompletion(std::move(writes.back())));
+  EXPECT_EQ(CountProbeHits("manager.append_hedged"), 0);
+
+  GetProcess(3).Pause();
+  const TimePoint start_time = GetTime();
+  Write(kBlock, 'b');
+  EXPECT_LT(GetTime() - start_time, 2 * config_.manager.hedge_delay);
+  EXPECT_EQ(CountProbeHits("manager.append_hedged"), 1);
+}
+
 TEST_F(LogWriterTest, RecordThatWaitsForItsPredecessorIsNotTruncated) {
   StartWithLargeLogs();
   auto writes = StripeOverPausedPair();

@@ -82,6 +82,12 @@ bool Reclaimer::StartDueWorkers() {
          volume_.reclaim_deferral.GetLimit(volume_.model_clock.GetTime());
 }
 
+uint32_t Reclaimer::CountWorkers() const {
+  uint32_t total_count = 0;
+  for (const auto& [disk, worker_count] : worker_counts_) total_count += worker_count;
+  return total_count;
+}
+
 // Drops the records that every home has, and the flushed ones that only sleeping homes lack.
 void Reclaimer::DropReclaimedBuffers() {
   Version reclaimed = volume_.committed_version;
@@ -186,7 +192,8 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
-    HomeBatch batch(SelectReclaimBatch(volume_.host.tuning, log_writer_.queued_size()));
+    HomeBatch batch(
+        SelectReclaimBatch(volume_.host.tuning, log_writer_.queued_size(), CountWorkers()));
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
       batch.AddEntry(entry);

@@ -27,6 +27,7 @@ class Reclaimer {
   void AdvanceLazyVersion();
   // Returns true if more work can become due without a notification.
   bool StartDueWorkers();
+  uint32_t CountWorkers() const;
   void DropReclaimedBuffers();
   Duration GetEagerBatchAge(const DiskStatus& disk) const;
   bool IsUrgent(const Run& run, const Home& home) const;

@@ -40,7 +40,7 @@ StreamHealth StreamAppender::GetHealth(TimePoint now) const {
 
 TimePoint StreamAppender::GetHedgeTime() const {
   if (batches_.empty()) return TimePoint::max();
-  return batches_.front().send_time + volume_.config().hedge_delay;
+  return std::max(batches_.front().send_time, progress_time_) + volume_.config().hedge_delay;
 }
 
 void StreamAppender::Append(uint64_t first_position, Records records, AppendClass append_class,
@@ -96,6 +96,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
 void StreamAppender::CommitOldestBatch() {
   const TimePoint now = volume_.clock.GetTime();
   if (now >= GetHedgeTime()) slow_until_ = now + DiskStatus::kPenaltyDuration;
+  if (volume_.host.tuning.hedges_only_stalls) progress_time_ = now;
   WatchFillFraction();
   failure_count_ = 0;
 
