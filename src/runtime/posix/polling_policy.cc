@@ -7,7 +7,9 @@ namespace {
 
 constexpr Duration kWindow = 20ms;
 constexpr Duration kMaxMeanWaitInterval = 800us;
-constexpr Duration kMaxCpuTimePerCall = 33us;
+// A polling process spends the mean interval between calls on each of them.
+constexpr Duration kMaxReceiverCallInterval = 33us;
+constexpr Duration kMaxWholePathCallInterval = 10us;
 constexpr uint32_t kMaxLowConcurrency = 6;
 constexpr uint32_t kToleratedTimeoutCount = 4;
 constexpr uint32_t kWaitsPerToleratedTimeout = 16;
@@ -21,19 +23,25 @@ TimePoint GetNextMultiple(TimePoint time, Duration period) {
 
 }  // namespace
 
-bool PollingPolicy::Window::JustifiesPolling(Duration elapsed) const {
-  if (incoming_count > 0) return 2 * advised_incoming_count >= incoming_count;
-  return 2 * concurrent_outgoing_count <= outgoing_count ||
-         elapsed <= outgoing_count * kMaxCpuTimePerCall;
+PollingAdvice PollingPolicy::Window::SelectAdvice(Duration elapsed) const {
+  const bool should_whole_path_poll =
+      incoming_count > 0 ? 2 * whole_path_incoming_count >= incoming_count
+                         : 2 * concurrent_outgoing_count <= outgoing_count ||
+                               elapsed <= outgoing_count * kMaxWholePathCallInterval;
+  if (should_whole_path_poll) return PollingAdvice::kWholePath;
+  return elapsed <= concurrent_outgoing_count * kMaxReceiverCallInterval ? PollingAdvice::kReceiver
+                                                                         : PollingAdvice::kNone;
 }
 
 bool PollingPolicy::BeginWait(TimePoint now) {
   if (now >= GetNextMultiple(window_.start_time, kWindow)) {
     if (is_polling_) backoff_ /= 2;
     const Duration elapsed = now - window_.start_time;
-    is_polling_advised_ = window_.JustifiesPolling(elapsed);
-    is_polling_ = is_polling_advised_ && now >= resume_time_ &&
-                  elapsed <= window_.wait_count * kMaxMeanWaitInterval;
+    advice_ = window_.SelectAdvice(elapsed);
+    const bool is_advised = advice_ != PollingAdvice::kNone ||
+                            2 * window_.advised_incoming_count > window_.incoming_count;
+    is_polling_ =
+        is_advised && now >= resume_time_ && elapsed <= window_.wait_count * kMaxMeanWaitInterval;
     window_ = {.start_time = now};
   }
   ++window_.wait_count;
@@ -45,9 +53,10 @@ void PollingPolicy::BeginOutgoingCall() {
   if (++concurrency_ > kMaxLowConcurrency) ++window_.concurrent_outgoing_count;
 }
 
-void PollingPolicy::RecordIncomingCall(bool is_polling_advised) {
+void PollingPolicy::RecordIncomingCall(PollingAdvice advice) {
   ++window_.incoming_count;
-  if (is_polling_advised) ++window_.advised_incoming_count;
+  if (advice != PollingAdvice::kNone) ++window_.advised_incoming_count;
+  if (advice == PollingAdvice::kWholePath) ++window_.whole_path_incoming_count;
 }
 
 void PollingPolicy::RecordPollTimeout(TimePoint now) {

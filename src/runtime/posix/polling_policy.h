@@ -6,11 +6,19 @@
 
 namespace spindown {
 
+// The processes that the sender of a request advises to poll. The values are in the wire format.
+enum class PollingAdvice : uint8_t {
+  kNone = 0,
+  kWholePath = 1,  // The receiver and the processes that it calls.
+  kReceiver = 2,
+};
+
 // Decides whether the event loop busy-polls before it blocks. Polling saves the wakeup of a core,
-// which dominates the latency of a small request; see journal/event-loop.md. A busy process that
-// originates calls polls if few are in progress, so that latency limits their rate, or if so many
-// share the cost that it is small for each. One that serves calls follows its callers. Polling is
-// suspended when polls time out, as they do if the peers wait for disks or cores.
+// which dominates the latency of a small request; see journal/event-loop.md. The whole path of a
+// busy originator polls if few calls are in progress, so that latency limits their rate, or if so
+// many share the cost that it is small for each. At a third of that rate of concurrent calls, only
+// their sender and receivers poll. Polling is suspended when polls time out, as they do if the
+// peers wait for disks or cores.
 class PollingPolicy {
  public:
   static constexpr Duration kPollTimeout = 1ms;
@@ -21,9 +29,9 @@ class PollingPolicy {
 
   void BeginOutgoingCall();
   void EndOutgoingCall() { --concurrency_; }
-  void RecordIncomingCall(bool is_polling_advised);
-  // Whether the calls of the previous window justified polling. Outgoing calls carry this.
-  bool is_polling_advised() const { return is_polling_advised_; }
+  void RecordIncomingCall(PollingAdvice advice);
+  // Derived from the calls of the previous window. Outgoing calls carry this.
+  PollingAdvice advice() const { return advice_; }
 
  private:
   struct Window {
@@ -34,13 +42,14 @@ class PollingPolicy {
     uint32_t concurrent_outgoing_count = 0;
     uint32_t incoming_count = 0;
     uint32_t advised_incoming_count = 0;
+    uint32_t whole_path_incoming_count = 0;
 
-    bool JustifiesPolling(Duration elapsed) const;
+    PollingAdvice SelectAdvice(Duration elapsed) const;
   };
 
   uint32_t concurrency_ = 0;
   Window window_;
-  bool is_polling_advised_ = false;
+  PollingAdvice advice_ = PollingAdvice::kNone;
   bool is_polling_ = false;
   TimePoint resume_time_;
   Duration backoff_{};

@@ -30,7 +30,7 @@ class PollingPolicyTest : public testing::Test {
 
   PollingPolicy policy;
   TimePoint now;
-  std::optional<bool> caller_advice;
+  std::optional<PollingAdvice> caller_advice;
 };
 
 TEST_F(PollingPolicyTest, LowEventRateNeverPolls) {
@@ -43,16 +43,29 @@ TEST_F(PollingPolicyTest, TimeoutsSuspendPollingUntilWaitsAreShort) {
 }
 
 TEST_F(PollingPolicyTest, ServerFollowsTheAdviceOfItsCallers) {
-  caller_advice = false;
+  caller_advice = PollingAdvice::kNone;
   EXPECT_EQ(MeasurePollingShare({30us}), 0);
-  caller_advice = true;
+  caller_advice = PollingAdvice::kWholePath;
   EXPECT_GT(MeasurePollingShare({100us}), 0.95);
+  EXPECT_EQ(policy.advice(), PollingAdvice::kWholePath);
+}
+
+TEST_F(PollingPolicyTest, ReceiverAdvisesOthersOnlyIfItHasManyConcurrentCalls) {
+  caller_advice = PollingAdvice::kReceiver;
+  EXPECT_GT(MeasurePollingShare({30us}), 0.95);
+  EXPECT_EQ(policy.advice(), PollingAdvice::kNone);
+  for (int index = 0; index < 32; ++index) policy.BeginOutgoingCall();
+  EXPECT_GT(MeasurePollingShare({30us}), 0.95);
+  EXPECT_EQ(policy.advice(), PollingAdvice::kReceiver);
 }
 
 TEST_F(PollingPolicyTest, ConcurrentCallsPollOnlyAtAHighRate) {
   for (int index = 0; index < 32; ++index) policy.BeginOutgoingCall();
   EXPECT_EQ(MeasurePollingShare({100us}), 0);
   EXPECT_GT(MeasurePollingShare({30us}), 0.95);
+  EXPECT_EQ(policy.advice(), PollingAdvice::kReceiver);
+  EXPECT_GT(MeasurePollingShare({9us}), 0.95);
+  EXPECT_EQ(policy.advice(), PollingAdvice::kWholePath);
 }
 
 }  // namespace

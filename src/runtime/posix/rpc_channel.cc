@@ -120,7 +120,7 @@ void RemoteChannel::SendRequest(Request request) {
   const Result<> sent =
       stream_->GetQueuedSize() < kMaxQueuedRequestSize
           ? SendRequestFrame(*stream_, request.call_id, request.method, *request.message,
-                             loop_.polling_policy().is_polling_advised())
+                             loop_.polling_policy().advice())
           : MakeError(ErrorCode::kUnavailable, "the send queue to {} is full", address_);
   if (!sent) CompleteCall(request.call_id, ForwardError(sent));
 }

@@ -21,7 +21,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::kRequest;
   boost::endian::little_uint16_t method = 0;
   boost::endian::little_uint56_t call_id = 0;
-  uint8_t polling_hint = 0;
+  PollingAdvice polling_advice = PollingAdvice::kNone;
   boost::endian::little_uint32_t fields_size = 0;
   boost::endian::little_uint32_t attachment_size = 0;
   boost::endian::little_uint32_t body_checksum = 0;
@@ -81,12 +81,9 @@ Result<> SendMessage(ByteStream& stream, const FrameHeader& header, const Messag
 }  // namespace
 
 Result<> SendRequestFrame(ByteStream& stream, CallId call_id, MethodId method,
-                          const Message& request, bool is_polling_advised) {
-  return SendMessage(stream,
-                     {.method = method,
-                      .call_id = call_id,
-                      .polling_hint = static_cast<uint8_t>(is_polling_advised)},
-                     request);
+                          const Message& request, PollingAdvice polling_advice) {
+  return SendMessage(
+      stream, {.method = method, .call_id = call_id, .polling_advice = polling_advice}, request);
 }
 
 void SendResponseFrame(ByteStream& stream, CallId call_id, const Result<MessagePtr>& response) {
@@ -120,7 +117,7 @@ Task<Result<>> ReadFrame(ByteStream& stream, Frame& frame) {
   frame.kind = header.kind;
   frame.method = header.method;
   frame.call_id = header.call_id;
-  frame.is_polling_advised = header.polling_hint != 0;
+  frame.polling_advice = header.polling_advice;
   frame.attachment = *std::move(attachment);
   co_return {};
 }

@@ -7,6 +7,7 @@
 
 #include "runtime/network.h"
 #include "runtime/posix/byte_stream.h"
+#include "runtime/posix/polling_policy.h"
 
 namespace spindown {
 
@@ -19,14 +20,15 @@ struct Frame {
   FrameKind kind = FrameKind::kRequest;
   MethodId method = 0;  // 0 unless the frame is a request.
   CallId call_id = 0;
-  bool is_polling_advised = false;  // See PollingPolicy.
+  PollingAdvice polling_advice = PollingAdvice::kNone;
   std::string fields;
   Payload attachment;
 };
 
 // Fails with kLimitExceeded, and sends nothing, if the encoding exceeds kMaxMessageSize.
 Result<> SendRequestFrame(ByteStream& stream, CallId call_id, MethodId method,
-                          const Message& request, bool is_polling_advised = false);
+                          const Message& request,
+                          PollingAdvice polling_advice = PollingAdvice::kNone);
 // Sends kLimitExceeded in place of a response whose encoding exceeds kMaxMessageSize.
 void SendResponseFrame(ByteStream& stream, CallId call_id, const Result<MessagePtr>& response);
 

@@ -97,7 +97,7 @@ Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
   while (status) {
     status = co_await ReadFrame(peer, frame);
     if (!status) break;
-    loop_.polling_policy().RecordIncomingCall(frame.is_polling_advised);
+    loop_.polling_policy().RecordIncomingCall(frame.polling_advice);
     DispatchRequest(handler_, connection, frame);
     status = co_await peer.Flush(kMaxQueuedResponseSize);
   }
