@@ -22,6 +22,14 @@ void BlockCache::SetCapacity(uint64_t capacity) {
   EvictExcessBlocks();
 }
 
+bool BlockCache::Contains(OwnerId owner, ByteRange range) const {
+  for (uint64_t start = GetBlockOffset(range.offset); start < range.end(); start += block_size_) {
+    const auto entry = blocks_.find(Key(owner, start));
+    if (entry == blocks_.end() || entry->second.data.empty()) return false;
+  }
+  return true;
+}
+
 std::optional<Payload> BlockCache::Read(OwnerId owner, ByteRange range, bool is_sequential) {
   Payload data;
   for (uint64_t start = GetBlockOffset(range.offset); start < range.end(); start += block_size_) {

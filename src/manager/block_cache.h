@@ -31,6 +31,7 @@ class BlockCache {
   // Evicts blocks until they occupy at most `capacity` bytes.
   void SetCapacity(uint64_t capacity);
 
+  bool Contains(OwnerId owner, ByteRange range) const;
   // Returns the contents of `range` if all of its blocks are cached. A read that continues the
   // previous one does not make a block more likely to be read again, so it is not counted.
   std::optional<Payload> Read(OwnerId owner, ByteRange range, bool is_sequential = false);

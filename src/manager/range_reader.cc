@@ -35,9 +35,11 @@ void RangeReader::AddEntries(Run& run, std::span<const Redirect> entries) {
   }
 }
 
-bool RangeReader::NeedsOnlyHomeOf(ByteRange range) const {
+bool RangeReader::NeedsOnlySourceOf(ByteRange range) const {
+  const bool allows_log = volume_.host.tuning.read_ahead_size == 0;
   const auto* const needed = std::ranges::find_if(plan_, [&](const ReadPiece& piece) {
-    return piece.source.home != 0 && piece.range.Overlaps(range);
+    return (allows_log ? piece.source.disk != nullptr : piece.source.home != 0) &&
+           piece.range.Overlaps(range);
   });
   return needed != plan_.end() && std::ranges::all_of(plan_, [&](const ReadPiece& piece) {
            return !piece.data.empty() || piece.source == needed->source;

@@ -27,8 +27,9 @@ class RangeReader {
   void AddRange(ByteRange range) { planner_.PlanRange(range, plan_); }
   // Equivalent to AddRange for each of these current entries of `run` that has data, but faster.
   void AddEntries(Run& run, std::span<const Redirect> entries);
-  // True if the read needs exactly one source, which is a home that a part of `range` needs too.
-  bool NeedsOnlyHomeOf(ByteRange range) const;
+  // True if the read needs exactly one source, which a part of `range` needs too. With read-ahead
+  // it must be a home, because each further record of a log costs a seek.
+  bool NeedsOnlySourceOf(ByteRange range) const;
   bool AreSourcesSpinning() const { return FindWorstRank() <= SourceRank::kSpinningLog; }
 
   // Fails with kIoError if a sector has no intact copy. If no copy is reachable, a client read

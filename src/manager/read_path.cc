@@ -99,11 +99,11 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
   RangeReader fill_reader(volume_, IoPriority::kClientRead);
   const ByteRange fill_range = SelectFillRange(range, sequential_length);
   fill_reader.AddRange(fill_range);
-  if (fill_reader.NeedsOnlyHomeOf(range)) {
+  if (fill_reader.NeedsOnlySourceOf(range)) {
     if (const Result<Payload> data = co_await ReadIntoCache(fill_range, fill_reader, deadline)) {
-      WarmUpCache(range);
-      co_return {data->Slice(range.offset - fill_range.offset, range.length), true,
-                 fill_reader.has_stalled()};
+      if (fill_reader.has_read_home()) WarmUpCache(range);
+      co_return {data->Slice(range.offset - fill_range.offset, range.length),
+                 fill_reader.has_read_home(), fill_reader.has_stalled()};
     }
   }
   // This also follows a failed fill, whose destroyed sector may be outside of `range`.
@@ -161,10 +161,10 @@ void ReadPath::WarmUpCache(ByteRange missed_range) {
 }
 
 Task<> ReadPath::Prefetch(ByteRange range) {
-  if (volume_.host.cache.Read(volume_.cache_owner, range, true)) co_return;
+  if (volume_.host.cache.Contains(volume_.cache_owner, range)) co_return;
   RangeReader reader(volume_, IoPriority::kClientRead);
   reader.AddRange(range);
-  if (!reader.NeedsOnlyHomeOf(range) || !reader.AreSourcesSpinning()) co_return;
+  if (!reader.NeedsOnlySourceOf(range) || !reader.AreSourcesSpinning()) co_return;
   const ScopedCount count = IncrementScoped(prefetch_count_);
   volume_.RecordProbe("manager.range_prefetched");
   ++volume_.counters.home_read_count;

@@ -39,6 +39,27 @@ TEST_F(ReadPathTest, LargePassthroughWriteInvalidatesTheBlocksOfAWarmUpFill) {
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
+TEST_F(ReadPathTest, LogReadIsCachedWithoutReadAheadAndReflectsWrites) {
+  config_.manager.read_ahead_size = 0;
+  config_.manager.cache_block_size = kBlock.length;
+  config_.node.cache_size = kMiB;
+  StartCluster();
+  Write(kBlock, 'a');
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  const auto count_disk_reads = [&] {
+    uint64_t count = 0;
+    for (NodeId node = 1; node <= kNodeCount; ++node)
+      count += CountAccesses(node, IoPriority::kClientRead);
+    return count;
+  };
+  EXPECT_EQ(count_disk_reads(), 1);
+  Write({0, kSectorSize}, 'b');
+  EXPECT_EQ(Read(kBlock), "baaaaaaa");
+  EXPECT_EQ(count_disk_reads(), 1);
+  EXPECT_EQ(GetReport().counters.home_read_count, 0);
+}
+
 class PrefetchTest : public ManagerFixture {
  protected:
   static constexpr uint64_t kReadSize = 64 * kKiB;
