@@ -39,7 +39,7 @@ Task<Result<PhaseResult>> ClosedLoopLoad::RunPhase(LoadPhase phase) {
   start_time_ = clock_.GetTime();
   TaskScope workers;
   for (Volume& volume : volumes_) {
-    volume.issued_size = 0;
+    volume.position = volume.phase_start_position = AlignUp(volume.position, kRangeSize);
     for (uint32_t index = 0; index < phase.queue_depth; ++index) workers.Spawn(RunWorker(volume));
   }
   co_await workers.Join();
@@ -48,7 +48,8 @@ Task<Result<PhaseResult>> ClosedLoopLoad::RunPhase(LoadPhase phase) {
 }
 
 bool ClosedLoopLoad::IsFinished(const Volume& volume) const {
-  if (phase_.seconds == 0) return volume.issued_size >= volume.target->GetSize();
+  if (phase_.seconds == 0)
+    return volume.position - volume.phase_start_position >= volume.target->GetSize();
   return clock_.GetTime() >= start_time_ + FromSeconds(phase_.seconds);
 }
 
@@ -60,10 +61,10 @@ ClosedLoopLoad::Request ClosedLoopLoad::DrawRequest(Volume& volume) {
   do {
     request.range.offset =
         phase_.is_sequential
-            ? volume.issued_size % volume.target->GetSize()
+            ? volume.position % volume.target->GetSize()
             : (volume.ranges_by_rank[volume.ranks.DrawRank(random_)] * kRangeSize) +
                   AlignDown(random_.DrawBelow(kRangeSize), phase_.request_size);
-    volume.issued_size += phase_.request_size;
+    volume.position += phase_.request_size;
   } while (std::ranges::any_of(volume.requests_in_flight, is_conflicting));
   return request;
 }

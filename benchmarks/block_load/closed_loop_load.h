@@ -51,7 +51,9 @@ class ClosedLoopLoad {
     std::vector<uint32_t> ranges_by_rank;
     ZipfDistribution ranks;
     std::list<Request> requests_in_flight;
-    uint64_t issued_size = 0;  // In the current phase.
+    // A sequential phase continues the previous one, so that it does not repeat its warm-up.
+    uint64_t position = 0;
+    uint64_t phase_start_position = 0;
   };
 
   bool IsFinished(const Volume& volume) const;
