@@ -52,6 +52,21 @@ TEST_F(ReclaimerTest, LazyHomeWaitsForTheAgeLimit) {
   EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, 0);
 }
 
+TEST_F(ReclaimerTest, VolumeIdAdvancesOnlyTheFirstLazyPass) {
+  config_.manager.lazy_reclaim_age = 1000s;
+  record_.id = directive_.volume = 2;
+  StartCluster();
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kLazy;
+  const TimePoint start_time = GetTime();
+  for (const TimePoint pass_time : {start_time + 382s, start_time + 1382s}) {
+    Write(kBlock, 'a');
+    world_.RunFor(pass_time - 5s - GetTime());
+    EXPECT_EQ(GetReport().offloaded_bytes, kBlock.length);
+    world_.RunFor(30s);  // Includes a spin-up.
+    EXPECT_EQ(GetReport().offloaded_bytes, 0);
+  }
+}
+
 TEST_F(ReclaimerTest, NeitherHomeIsReclaimedFromALogWhileTheFirstOneSpins) {
   config_.node.cache_size = 8 * kMiB;
   StartCluster();

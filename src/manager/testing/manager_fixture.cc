@@ -107,10 +107,10 @@ void ManagerFixture::CorruptSector(NodeId node, char byte, size_t sector_index) 
 void ManagerFixture::StartManager(std::vector<StreamProgress> open_streams) {
   const Epoch epoch = ++directive_.epoch;
   const EpochRecord record{
-      kVolume, epoch, kManagerNode, epoch, GetManagerAddress(epoch), std::move(open_streams)};
-  const EpochPageRecord page{.epochs = std::vector(kVolume + 1, epoch)};
+      record_.id, epoch, kManagerNode, epoch, GetManagerAddress(epoch), std::move(open_streams)};
+  const EpochPageRecord page{.epochs = std::vector(record_.id + 1, epoch)};
   ASSERT_TRUE(
-      metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kVolume), EncodeRecord(record)},
+      metadata_.Commit({.puts = {{MakeKey<EpochRecord>(record_.id), EncodeRecord(record)},
                                  {MakeKey<EpochPageRecord>(page.id), EncodeRecord(page)}}}));
   managers_.push_back(std::make_unique<ManagerProcess>(*this, epoch));
   PublishViews();
@@ -123,12 +123,13 @@ void ManagerFixture::FailOver() {
 }
 
 VolumeState ManagerFixture::GetStoredState() {
-  return DecodeRecord<VolumeState>(metadata_.Get(MakeKey<VolumeState>(kVolume))).value().record;
+  return DecodeRecord<VolumeState>(metadata_.Get(MakeKey<VolumeState>(record_.id))).value().record;
 }
 
 void ManagerFixture::StoreRecord() {
   directive_.record_revision =
-      metadata_.Commit({.puts = {{MakeKey<VolumeRecord>(kVolume), EncodeRecord(record_)}}}).value();
+      metadata_.Commit({.puts = {{MakeKey<VolumeRecord>(record_.id), EncodeRecord(record_)}}})
+          .value();
 }
 
 bool ManagerFixture::WaitUntil(const std::function<bool()>& condition, Duration timeout) {

@@ -68,7 +68,7 @@ class ManagerFixture : public testing::Test {
   // Sends `request` to the manager of `request.epoch`, or to the newest one if that is 0.
   template <typename Request>
   auto Send(Request request) {
-    request.volume = kVolume;
+    request.volume = record_.id;
     if (request.epoch == 0) request.epoch = directive_.epoch;
     Network& network = gateway_.network();
     const PeerId peer = network.ResolvePeer(GetManagerAddress(request.epoch));
