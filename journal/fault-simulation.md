@@ -39,6 +39,19 @@ left the duration of one commit as a window. Three ways to close it were conside
 Every traced full-log deadlock had 64 KiB logs. The zeroed-range bug passed 150,000 seeds unnoticed, because
 no fault produced it: a sweep says nothing about faults that it does not inject.
 
+## Reaching deferred reclaim
+
+Only 1 of 400 seeds ran a deferred pass. A deferral needs `passthrough` disks and about 45 overwrites that
+are larger than an extent, and ends 1 s after the last one. The clients' rewrites of 5 KiB qualified only with
+the smallest extents, and were short. An additional client now sizes its writes by the extent and prolongs each
+burst by 24 s. 560 of seeds 4,001 to 20,000 run a deferred pass, and none fails. `truncate-deferred-writes` is
+caught in 31 of the first 1,000 seeds, of which 34 run such a pass.
+
+The client changes the execution of the seeds that have it, at most one in twelve. `trust-rolled-back-log`,
+the mutation that is hardest to catch, is caught in 41 of seeds 1 to 12,000 with the client and in 45 without:
+six seeds were lost and two gained, too few to tell masking from chance. Only one of the first 1,000 seeds
+catches it now, so an unrelated change can leave none.
+
 ## Checks that were changed after they failed
 
 These edits relaxed a check. [test-review.md](test-review.md) has a second review of each.

@@ -45,7 +45,7 @@ While reviewing, I found that a record could wait forever: its early copy was di
 after its hedged copy had been ignored as redundant. Such a record is now sent again.
 
 Removing the pin of an early record fails a unit test and the model, but only 1 of 1,000 fault seeds, by an
-assertion. It is therefore not among the mutations.
+assertion. Its mutation, `truncate-early-record`, therefore runs the unit tests.
 
 ## The next limit
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Applies each deliberate bug to a temporary copy of the sources, and requires that the fault
-# simulation reports a broken promise. A crash or a timeout alone does not count.
+# simulation reports a broken promise. A crash or a timeout alone does not count. A patch
+# with a line "Caught by the unit tests of: MODULE" must fail one of those tests instead.
 # Usage: run.sh [SEED_COUNT] [JOB_COUNT]
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -15,16 +16,40 @@ cd "$work_directory"
 export CCACHE_BASEDIR=$work_directory
 cmake --preset develop >/dev/null
 
-exit_code=0
-for patch in tests/mutations/*.patch; do
-  git apply "$patch"
-  cmake --build build/develop --target spindown --parallel "$job_count" -- --quiet
+build_target() {
+  cmake --build build/develop --target "$1" --parallel "$job_count" -- --quiet || exit
+}
+
+expect_broken_promise() {
+  local pattern='^seed [0-9]*: \(P[1-4]\|cap\)'
+  build_target spindown
   build/develop/spindown simulate-faults --count "$seed_count" --jobs "$job_count" \
     >/dev/null 2>violations.txt || true
-  git apply --reverse "$patch"
+  echo "a promise is broken in $(grep --count "$pattern" violations.txt) of $seed_count seeds"
+  grep --max-count=1 "$pattern" violations.txt
+}
 
-  violation_count=$(grep --count '^seed [0-9]*: \(P[1-4]\|cap\)' violations.txt) || exit_code=1
-  echo "$(basename "$patch" .patch): a promise is broken in $violation_count of $seed_count seeds"
-  grep --max-count=1 '^seed [0-9]*: \(P[1-4]\|cap\)' violations.txt || true
+expect_failed_unit_test() {
+  local module=$1
+  build_target "${module}_test"
+  "build/develop/src/$module/${module}_test" >unit_test_output.txt || true
+  grep --max-count=1 '^\[  FAILED  \]' unit_test_output.txt
+}
+
+missed_patches=()
+for patch in tests/mutations/*.patch; do
+  echo "== $(basename "$patch" .patch)"
+  module=$(sed --quiet 's/^Caught by the unit tests of: //p' "$patch")
+  git apply "$patch"
+  if [[ -n $module ]]; then
+    expect_failed_unit_test "$module" || missed_patches+=("$patch")
+  else
+    expect_broken_promise || missed_patches+=("$patch")
+  fi
+  git apply --reverse "$patch"
 done
-exit "$exit_code"
+
+if [[ ${#missed_patches[@]} -gt 0 ]]; then
+  echo "Not caught: ${missed_patches[*]}" >&2
+  exit 1
+fi
