@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kWindow = 20ms;
 constexpr Duration kMaxMeanWaitInterval = 800us;
 // A polling process spends the mean interval between calls on each of them.
-constexpr Duration kMaxReceiverCallInterval = 33us;
+constexpr Duration kMaxReceiverCallInterval = 25us;
 constexpr Duration kMaxWholePathCallInterval = 10us;
 constexpr uint32_t kMaxLowConcurrency = 6;
 constexpr uint32_t kToleratedTimeoutCount = 4;

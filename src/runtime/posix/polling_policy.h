@@ -16,7 +16,7 @@ enum class PollingAdvice : uint8_t {
 // Decides whether the event loop busy-polls before it blocks. Polling saves the wakeup of a core,
 // which dominates the latency of a small request; see journal/event-loop.md. The whole path of a
 // busy originator polls if few calls are in progress, so that latency limits their rate, or if so
-// many share the cost that it is small for each. At a third of that rate of concurrent calls, only
+// many share the cost that it is small for each. At a lower rate of concurrent calls, only
 // their sender and receivers poll. Polling is suspended when polls time out, as they do if the
 // peers wait for disks or cores.
 class PollingPolicy {

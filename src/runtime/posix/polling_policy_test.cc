@@ -44,7 +44,7 @@ TEST_F(PollingPolicyTest, TimeoutsSuspendPollingUntilWaitsAreShort) {
 
 TEST_F(PollingPolicyTest, ServerFollowsTheAdviceOfItsCallers) {
   caller_advice = PollingAdvice::kNone;
-  EXPECT_EQ(MeasurePollingShare({30us}), 0);
+  EXPECT_EQ(MeasurePollingShare({20us}), 0);
   caller_advice = PollingAdvice::kWholePath;
   EXPECT_GT(MeasurePollingShare({100us}), 0.95);
   EXPECT_EQ(policy.advice(), PollingAdvice::kWholePath);
@@ -52,17 +52,17 @@ TEST_F(PollingPolicyTest, ServerFollowsTheAdviceOfItsCallers) {
 
 TEST_F(PollingPolicyTest, ReceiverAdvisesOthersOnlyIfItHasManyConcurrentCalls) {
   caller_advice = PollingAdvice::kReceiver;
-  EXPECT_GT(MeasurePollingShare({30us}), 0.95);
+  EXPECT_GT(MeasurePollingShare({20us}), 0.95);
   EXPECT_EQ(policy.advice(), PollingAdvice::kNone);
   for (int index = 0; index < 32; ++index) policy.BeginOutgoingCall();
-  EXPECT_GT(MeasurePollingShare({30us}), 0.95);
+  EXPECT_GT(MeasurePollingShare({20us}), 0.95);
   EXPECT_EQ(policy.advice(), PollingAdvice::kReceiver);
 }
 
 TEST_F(PollingPolicyTest, ConcurrentCallsPollOnlyAtAHighRate) {
   for (int index = 0; index < 32; ++index) policy.BeginOutgoingCall();
   EXPECT_EQ(MeasurePollingShare({100us}), 0);
-  EXPECT_GT(MeasurePollingShare({30us}), 0.95);
+  EXPECT_GT(MeasurePollingShare({20us}), 0.95);
   EXPECT_EQ(policy.advice(), PollingAdvice::kReceiver);
   EXPECT_GT(MeasurePollingShare({9us}), 0.95);
   EXPECT_EQ(policy.advice(), PollingAdvice::kWholePath);
