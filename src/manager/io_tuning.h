@@ -29,7 +29,8 @@ struct IoTuning {
   uint32_t read_balancing_step = 1;
   // See CacheFiller.
   Duration slow_insertion_time = Duration::max();
-  // Buffered writes of a node beyond this size start a reclaim pass.
+  // A write above `max_cached_request_size` starts a reclaim pass if its node buffers more than
+  // this. Shorter writes accumulate for longer, so that more of them merge.
   uint64_t max_unflushed_size = UINT64_MAX;
   BatchLimits background_batch;
   uint64_t max_reclaim_batch_size = 0;  // See SelectReclaimBatch.

@@ -52,6 +52,21 @@ TEST_F(ReclaimerTest, LazyHomeWaitsForTheAgeLimit) {
   EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, 0);
 }
 
+TEST_F(ReclaimerTest, OnlyALongPassthroughWriteStartsAnEarlyPass) {
+  config_.disk.profile = "passthrough";
+  config_.disk.capacity = 4 * kGiB;
+  config_.disk.log_capacity = kGiB;
+  config_.node.cache_size = 4 * kGiB;
+  StartCluster();
+  GetView(1).reclaim_mode = ReclaimMode::kLazy;
+  for (int count = 0; count < 600; ++count) Write({0, 128 * kKiB}, 'a');
+  world_.RunFor(2s);
+  EXPECT_GT(GetReport().home_disks.at(0).pending_bytes, 0);
+  Write({0, 256 * kKiB}, 'b');
+  world_.RunFor(2s);
+  EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, 0);
+}
+
 TEST_F(ReclaimerTest, VolumeIdAdvancesOnlyTheFirstLazyPass) {
   config_.manager.lazy_reclaim_age = 1000s;
   record_.id = directive_.volume = 2;

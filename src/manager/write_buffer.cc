@@ -8,22 +8,24 @@
 
 namespace spindown::manager {
 
-MemoryBudget::MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction,
-                           uint64_t max_unflushed_size)
+MemoryBudget::MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction)
     : cache_(cache),
       total_size_(total_size),
-      max_buffered_size_(static_cast<uint64_t>(total_size * write_buffer_fraction)),
-      max_unflushed_size_(std::min(max_unflushed_size, max_buffered_size_ / 2)) {
+      max_buffered_size_(static_cast<uint64_t>(total_size * write_buffer_fraction)) {
   cache_.SetCapacity(total_size_);
+}
+
+void MemoryBudget::LimitUnflushedSize(uint64_t max_size) {
+  if (unflushed_size_ > max_size) {
+    std::ranges::max(buffers_, {}, &WriteBuffer::unflushed_size_)->RequestFlush();
+  }
 }
 
 void MemoryBudget::EnforceLimits() {
   while (buffered_size_ > max_buffered_size_) {
     std::ranges::max(buffers_, {}, &WriteBuffer::size_)->DropOldestRecord();
   }
-  if (unflushed_size_ > max_unflushed_size_) {
-    std::ranges::max(buffers_, {}, &WriteBuffer::unflushed_size_)->RequestFlush();
-  }
+  LimitUnflushedSize(max_buffered_size_ / 2);
   cache_.SetCapacity(total_size_ - buffered_size_);
 }
 

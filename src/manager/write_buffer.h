@@ -16,13 +16,14 @@ namespace spindown::manager {
 class WriteBuffer;
 
 // Divides the memory of a node between its write buffers and its read cache, which gets whatever
-// the buffers do not use. At half of their limit, or at `max_unflushed_size`, it asks the largest
-// buffer to flush; at the limit it evicts that buffer's oldest records, which are then read from a
-// log.
+// the buffers do not use. At half of their limit it asks the largest buffer to flush; at the limit
+// it evicts that buffer's oldest records, which are then read from a log.
 class MemoryBudget {
  public:
-  MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction,
-               uint64_t max_unflushed_size = UINT64_MAX);
+  MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction);
+
+  // Asks the largest buffer to flush if more than `max_size` bytes of all buffers are unflushed.
+  void LimitUnflushedSize(uint64_t max_size);
 
  private:
   friend class WriteBuffer;
@@ -32,7 +33,6 @@ class MemoryBudget {
   BlockCache& cache_;
   uint64_t total_size_;
   uint64_t max_buffered_size_;
-  uint64_t max_unflushed_size_;
   uint64_t buffered_size_ = 0;
   uint64_t unflushed_size_ = 0;
   std::vector<WriteBuffer*> buffers_;
