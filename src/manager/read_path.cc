@@ -18,6 +18,10 @@ constexpr uint32_t kMaxPrefetchCount = 16;
 constexpr uint64_t kMinPrefetchDistancesPerCache = 32;
 // More would delay the client reads that share the home and the event loop with them.
 constexpr uint32_t kMaxWarmUpCount = 2;
+// A slower warm-up read competes with client reads for a core or the device. It suspends the
+// warm-up for kWarmUpPause.
+constexpr Duration kMaxWarmUpReadTime = 3ms;
+constexpr Duration kWarmUpPause = 200ms;
 // A miss that has waited longer for its disk is refused. Otherwise an overloaded disk serves only
 // reads that the gateway has already resent, and the overload outlasts its cause.
 constexpr Duration kMaxMissQueueTime = kFirstReadTimeout - 3s;
@@ -101,7 +105,7 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
   fill_reader.AddRange(fill_range);
   if (fill_reader.NeedsOnlySourceOf(range)) {
     if (const Result<Payload> data = co_await ReadIntoCache(fill_range, fill_reader, deadline)) {
-      if (fill_reader.has_read_home()) WarmUpCache(range);
+      if (fill_reader.has_read_home() && ShouldWarmUpCache()) tasks_.Spawn(WarmUpCache(range));
       co_return {data->Slice(range.offset - fill_range.offset, range.length),
                  fill_reader.has_read_home(), fill_reader.has_stalled()};
     }
@@ -152,12 +156,17 @@ void ReadPath::ExtendPrefetch(Sequence& sequence) {
   }
 }
 
-void ReadPath::WarmUpCache(ByteRange missed_range) {
-  const HostContext& host = volume_.host;
-  if (host.tuning.warm_up_size == 0 || host.cache.has_been_full()) return;
-  if (prefetch_count_ >= kMaxWarmUpCount) return;
-  tasks_.Spawn(Prefetch(IntersectRanges(AlignOutward(missed_range, host.tuning.warm_up_size),
-                                        volume_.FindRun(missed_range.offset).range())));
+bool ReadPath::ShouldWarmUpCache() const {
+  return volume_.host.tuning.warm_up_size > 0 && !volume_.host.cache.has_been_full() &&
+         prefetch_count_ < kMaxWarmUpCount && volume_.clock.GetTime() >= warm_up_resume_time_;
+}
+
+Task<> ReadPath::WarmUpCache(ByteRange missed_range) {
+  const TimePoint start_time = volume_.clock.GetTime();
+  co_await Prefetch(IntersectRanges(AlignOutward(missed_range, volume_.host.tuning.warm_up_size),
+                                    volume_.FindRun(missed_range.offset).range()));
+  const TimePoint end_time = volume_.clock.GetTime();
+  if (end_time - start_time > kMaxWarmUpReadTime) warm_up_resume_time_ = end_time + kWarmUpPause;
 }
 
 Task<> ReadPath::Prefetch(ByteRange range) {

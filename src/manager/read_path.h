@@ -49,7 +49,8 @@ class ReadPath {
   // Reads `range` with `reader` and caches it. Misses within `range` wait for the result.
   Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader, TimePoint deadline);
   void ExtendPrefetch(Sequence& sequence);
-  void WarmUpCache(ByteRange missed_range);
+  bool ShouldWarmUpCache() const;
+  Task<> WarmUpCache(ByteRange missed_range);
   Task<> Prefetch(ByteRange range);
   // Returns the length of the sequence of recent reads that `range` continues.
   uint64_t TrackSequence(ByteRange range);
@@ -61,6 +62,7 @@ class ReadPath {
   ReadBarrier& barrier_;
   uint32_t read_count_ = 0;
   uint32_t prefetch_count_ = 0;
+  TimePoint warm_up_resume_time_;
   std::array<Sequence, 8> recent_sequences_{};  // Most recently extended first.
   boost::intrusive::list<CacheFill, boost::intrusive::constant_time_size<false>> fills_;
   TaskScope tasks_;

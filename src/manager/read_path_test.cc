@@ -39,6 +39,23 @@ TEST_F(ReadPathTest, LargePassthroughWriteInvalidatesTheBlocksOfAWarmUpFill) {
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
+TEST_F(ReadPathTest, SlowWarmUpReadSuspendsTheWarmUp) {
+  config_.disk.profile = "passthrough";
+  config_.node.cache_size = kGiB;
+  record_.is_preallocated = true;
+  StartWithReclaimedBlock();
+  world_.fabric().SetSendDelay(GetManagerAddress(1), 5ms);
+  const auto count_prefetches_after_miss = [&](uint64_t offset) {
+    EXPECT_EQ(Read({offset, kSectorSize}), "0");
+    world_.RunFor(20ms);
+    return CountProbeHits("manager.range_prefetched");
+  };
+  EXPECT_EQ(count_prefetches_after_miss(kMiB), 1);
+  EXPECT_EQ(count_prefetches_after_miss(2 * kMiB), 1);
+  world_.RunFor(1s);
+  EXPECT_EQ(count_prefetches_after_miss(3 * kMiB), 2);
+}
+
 TEST_F(ReadPathTest, LogReadIsCachedWithoutReadAheadAndReflectsWrites) {
   config_.manager.read_ahead_size = 0;
   config_.manager.cache_block_size = kBlock.length;
