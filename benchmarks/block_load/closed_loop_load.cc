@@ -48,8 +48,9 @@ Task<Result<PhaseResult>> ClosedLoopLoad::RunPhase(LoadPhase phase) {
 }
 
 bool ClosedLoopLoad::IsFinished(const Volume& volume) const {
-  if (phase_.seconds == 0)
+  if (phase_.seconds == 0) {
     return volume.position - volume.phase_start_position >= volume.target->GetSize();
+  }
   return clock_.GetTime() >= start_time_ + FromSeconds(phase_.seconds);
 }
 

@@ -79,9 +79,15 @@ TEST_F(LogWriterTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
   EXPECT_TRUE(world_.RunToCompletion(std::move(writes.back())));
   EXPECT_EQ(CountProbeHits("manager.append_hedged"), 0);
 
-  GetProcess(3).Pause();
-  const TimePoint start_time = GetTime();
+  // New writes avoid the slow pair.
+  TimePoint start_time = GetTime();
   Write(kBlock, 'b');
+  EXPECT_LT(GetTime() - start_time, 10ms);
+
+  world_.fabric().SetSendDelay(GetNodeAddress(3), 0ms);
+  GetProcess(5).Pause();
+  start_time = GetTime();
+  Write(kBlock, 'c');
   EXPECT_LT(GetTime() - start_time, 2 * config_.manager.hedge_delay);
   EXPECT_EQ(CountProbeHits("manager.append_hedged"), 1);
 }

@@ -66,8 +66,9 @@ TEST_F(ReadPathTest, LogReadIsCachedWithoutReadAheadAndReflectsWrites) {
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
   const auto count_disk_reads = [&] {
     uint64_t count = 0;
-    for (NodeId node = 1; node <= kNodeCount; ++node)
+    for (NodeId node = 1; node <= kNodeCount; ++node) {
       count += CountAccesses(node, IoPriority::kClientRead);
+    }
     return count;
   };
   EXPECT_EQ(count_disk_reads(), 1);

@@ -95,7 +95,9 @@ Task<> StreamAppender::AwaitAcknowledgements() {
 
 void StreamAppender::CommitOldestBatch() {
   const TimePoint now = volume_.clock.GetTime();
-  if (now >= GetHedgeTime()) slow_until_ = now + DiskStatus::kPenaltyDuration;
+  if (now >= batches_.front().send_time + volume_.config().hedge_delay) {
+    slow_until_ = now + DiskStatus::kPenaltyDuration;
+  }
   if (volume_.host.tuning.hedges_only_stalls) progress_time_ = now;
   WatchFillFraction();
   failure_count_ = 0;
