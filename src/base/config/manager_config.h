@@ -27,7 +27,7 @@ struct ManagerConfig {
         "manager.request_timeout_seconds", request_timeout, {1s, 24h},
         "Longest wait of a request for a server or for log space before it fails.");
     visitor.VisitDuration("manager.hedge_delay_ms", hedge_delay, {1ms, 1s},
-                          "Time after which an append is repeated on another log pair.");
+                          "Time after which a stalled append is repeated on another log pair.");
     visitor.VisitDuration("manager.append_interval_ms", append_interval, {0ms, 20ms},
                           "Shortest time between two batches of appends of a volume.");
     visitor.VisitCount("manager.max_map_entry_count", max_map_entry_count, {16, 1'000'000'000},
