@@ -100,6 +100,43 @@ In 1,000 random `simulate` inputs, over several commits, no read was stale, no w
 unsafe. Of the last 400, 21 had refused writes, failed reads or a write p99 above 7 s. Each of these
 had logs of at most 64 MiB, and a cap or a failure.
 
+## A second harness
+
+The check of hedging, cached log reads and reclaim pacing used a new harness. One C++ libnbd client records
+every request and checks each sector online, including overlapping writes. A write of a closed connection
+must not follow one of a later connection. Its loads are 4 KiB at depths up to 128, 1 MiB at depth 32, sequential
+streams, unaligned requests up to 32 MiB, a reader that stalls, and a connection that closes with writes in
+flight. Each of 32 kinds of steps ends with a read of every volume. Most crashes suspend the writes first,
+because new ones would hide a loss. The files were on tmpfs, and partitions are still not covered.
+
+| Commit | Run | TLS | Steps | Reads | Acknowledged writes | NBD errors | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `e25a49a` | 11 clusters | Yes | 199 | 4,668,194 | 1,726,651 | 140 | 0 |
+| `e25a49a` | 3 clusters | No | 68 | 1,544,028 | 461,507 | 47 | 0 |
+| `ff3ab48` | 9 clusters | Yes | 180 | 4,377,403 | 2,420,641 | 0 | 0 |
+| `ff3ab48` | 2 clusters | No | 44 | 1,597,786 | 1,546,684 | 0 | 0 |
+| `ff3ab48` | 2 clusters, sanitizer build | One | 19 | 323,195 | 70,145 | 0 | 0 |
+| `ff3ab48` | Shutdowns of the image | Yes | 5 | 35,778 | 3,336 | 0 | 0 |
+| `23f672a` | 4 clusters | Yes | 65 | 1,987,087 | 636,434 | 0 | 0 |
+| `23f672a` | 1 cluster | No | 14 | 368,267 | 85,989 | 0 | 0 |
+
+All errors are `ENOSPC` under a cap (finding 30). No process crashed. The slowest request at the last two
+commits took 10.2 s, across an emergency. At `ff3ab48`, full logs gave `ENOSPC` and lost nothing in a power cut,
+erasing every home gave `EIO`, and fault seeds 700,001 to 701,500 passed. The command contract, concurrent
+creations, `volume accept-loss` and damage to etcd's files other than their deletion were not checked again.
+
+Four clusters at `e25a49a` ended early on wrong expectations of the harness. Two reported as a crash that
+`cluster up` restarts the BMC simulator. One rejected `ENOSPC` under a cap, which P4 allows. One required
+that reads finish after a shed, but they waited behind overlapping writes; that step now stops its writes first.
+
+| Mutation of the product | Result |
+| --- | --- |
+| Acknowledge after one copy | Caught: `EIO` after one logger was erased |
+| Trust a rolled-back home | Caught: 2,821 violations |
+| Truncate past the lowest watermark | Caught: 121,631 violations |
+| Cache a log read that a write has overtaken | Caught: 72 violations, with `manager.write_buffer_fraction=0` |
+| Skip the read barrier | **Missed** in 10 steps of pauses under load. Caught by a new step that queues a read in a paused gateway after a newer write. |
+
 ## Findings
 
 The random faults found no wrong data. Findings 6, 10, 25 and 27, the serious ones, came from directed
@@ -136,6 +173,8 @@ checks of single sentences in the docs.
 | 27 | **Outage.** Like 25, with a database that was missing, empty or older than the member's snapshot. | Fixed: 10 of 10 kinds of damage heal |
 | 28 | A deferred reclaim pass reset the age of the pending writes, so `volume wake` could return before their reclaim. Found by reading. | Fixed, with a unit test by its author |
 | 29 | **Hang.** Under saturating writes, `node drain` and `node remove` did not return in 290 s: a replaced home was dropped only between reclaim passes, which had no gap. | Fixed in `0bd015d`, with a unit test. Three drains under that load took 4 to 13 s; the slowest removal took 34 s. |
+| 30 | After a shed of 6 nodes with 16 or 64 MiB logs, saturating writes filled every log before a server could be drained. The exchange that the docs promised never started, and writes failed until `power restore`. | **Limit**, as in 5, now documented |
+| 31 | With `passthrough`, `d6c1239` stopped avoiding a slow logger that still commits. With one logger running for 1 ms in 13, deep 1 MiB writes kept 97-113% of their rate at `e25a49a` (3 runs) and 31-70% at `ff3ab48` (6 runs). | **Partly fixed**: 54-64% at `23f672a` (3 runs). No request took over 0.7 s. Probably a saturating load marks every pair as slow, so their ranks tie; that was not traced. |
 
 25 and 27 were side effects of the check for a rolled-back etcd member: after a restart of all three,
 each waits for the other two, so one that cannot start stops them all. Other corruption that makes etcd

@@ -88,3 +88,17 @@ The first 33 hours had none of the 379, so I first reported that the label made 
 
 The fault simulation reaches the new paths unevenly. Of 400 seeds, 89 prefetch, 46 stripe, 2 discard a record
 that waits for its predecessor, and 1 defers reclaim.
+
+## Changes from `e25a49a` to `23f672a`
+
+No file in `tests/faults/` changed, and no checker, limit or fault of the simulation. The mutation counts below are
+their author's; this review confirmed only that every patch applies at `ff3ab48`.
+
+| Change | Verdict |
+| --- | --- |
+| `b48d672` adds a writer that prolongs deferred reclaim | Stricter for that path. Its overwrites can hide a lost write in their own range. Together with the product changes, it alters the execution of 17 of the 83 regression seeds; all 83 pass at `ff3ab48`. |
+| `trust-rolled-back-log` is caught in 1 of 1,000 seeds instead of 4 | No clear loss over 12,000 seeds (41 against 45), but `run.sh` has no margin at 1,000. |
+| `956924c` adds three mutations, and lets a patch name a module's unit tests | The nine old patches still need a broken promise. Only the new `truncate-early-record` uses the weaker form, in which any failed test of the module counts, even one that fails without the patch. |
+| The polling tests send a call every 20 us instead of 30 us | Follows the intended change of the threshold from 33 us to 25 us. Every old assertion remains, the case without advice is harder, and the advice is now checked. No test separates the two thresholds. |
+| `05145f2`: the new hedging test pauses another node | Stricter: it first requires that new writes leave the slow pair, and keeps both assertions on the stall. |
+| The manager fixture takes its volume ID from the record | No effect on existing tests. |
