@@ -256,7 +256,7 @@ void LogWriter::DeactivateStreams(const StreamAppender& best, TimePoint now) {
     const StreamAppender& appender = *active_appenders_[index];
     if (&appender == &best) continue;
     if (appender.uncommitted_count() > 0) {
-      if (appender.GetHealth(now) == StreamHealth::kReady) continue;
+      if (!appender.NeedsHedge(now)) continue;
       must_resend_ = true;
     }
     active_appenders_.erase(active_appenders_.begin() + index);

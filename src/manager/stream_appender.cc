@@ -29,13 +29,23 @@ StreamHealth StreamAppender::GetHealth(TimePoint now) const {
   }
   const bool is_spinning = first->IsSpinning() && second->IsSpinning();
   if (batches_.empty()) return is_spinning ? StreamHealth::kReady : StreamHealth::kStandby;
-  if (is_spinning && now < GetHedgeTime()) return StreamHealth::kReady;
+  if (is_spinning && !IsOverdue(now)) return StreamHealth::kReady;
 
   const TimePoint send_time = batches_.front().send_time;
   const TimePoint service_time =
       is_spinning ? std::max({send_time, first->spinning_since, second->spinning_since})
                   : send_time + volume_.host.ToRealDuration(kMaxSpinUpWait);
   return now < service_time + kFailingAge ? StreamHealth::kDelayed : StreamHealth::kFailing;
+}
+
+bool StreamAppender::IsOverdue(TimePoint now) const {
+  return now >= batches_.front().send_time + volume_.config().hedge_delay;
+}
+
+bool StreamAppender::NeedsHedge(TimePoint now) const {
+  const StreamHealth health = GetHealth(now);
+  if (health == StreamHealth::kDelayed) return now >= progress_time_ + volume_.config().hedge_delay;
+  return health != StreamHealth::kReady;
 }
 
 TimePoint StreamAppender::GetHedgeTime() const {
@@ -95,9 +105,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
 
 void StreamAppender::CommitOldestBatch() {
   const TimePoint now = volume_.clock.GetTime();
-  if (now >= batches_.front().send_time + volume_.config().hedge_delay) {
-    slow_until_ = now + DiskStatus::kPenaltyDuration;
-  }
+  if (IsOverdue(now)) slow_until_ = now + DiskStatus::kPenaltyDuration;
   if (volume_.host.tuning.hedges_only_stalls) progress_time_ = now;
   WatchFillFraction();
   failure_count_ = 0;

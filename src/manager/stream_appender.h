@@ -46,7 +46,9 @@ class StreamAppender {
   bool IsBroken() const { return is_broken_ || stream_.HasRestarted(0) || stream_.HasRestarted(1); }
   bool WasRecentlySlow(TimePoint now) const { return now < slow_until_; }
   StreamHealth GetHealth(TimePoint now) const;
-  // The time at which the oldest uncommitted append is overdue, or TimePoint::max().
+  // Whether the uncommitted appends should be repeated on another stream.
+  bool NeedsHedge(TimePoint now) const;
+  // The time at which their age makes that true, or TimePoint::max().
   TimePoint GetHedgeTime() const;
 
   // Call when fill_fraction() may have risen, which an append of any volume can cause.
@@ -69,6 +71,7 @@ class StreamAppender {
     std::array<std::optional<PendingCall<AppendLogResponse>>, 2> calls;
   };
 
+  bool IsOverdue(TimePoint now) const;  // Requires an uncommitted append.
   PendingCall<AppendLogResponse> SendBatch(const Batch& batch, size_t member) const;
   Task<> AwaitAcknowledgements();
   void CommitOldestBatch();
@@ -82,7 +85,7 @@ class StreamAppender {
   uint64_t next_index_ = 0;
   uint32_t failure_count_ = 0;  // Since the last commit.
   bool is_broken_ = false;
-  TimePoint progress_time_;  // Of the last commit, if IoTuning::hedges_only_stalls.
+  TimePoint progress_time_ = TimePoint::min();  // The last commit, if IoTuning::hedges_only_stalls.
   TimePoint slow_until_;
   WaitQueue batch_sent_;
   WaitQueue log_filled_;
