@@ -119,8 +119,10 @@ because new ones would hide a loss. The files were on tmpfs, and partitions are 
 | `ff3ab48` | Shutdowns of the image | Yes | 5 | 35,778 | 3,336 | 0 | 0 |
 | `23f672a` | 4 clusters | Yes | 65 | 1,987,087 | 636,434 | 0 | 0 |
 | `23f672a` | 1 cluster | No | 14 | 368,267 | 85,989 | 0 | 0 |
+| `441b0c5` | 5 clusters, one with `sas-10k` | Yes | 67 | 1,356,808 | 416,623 | 0 | 0 |
+| `441b0c5` | 3 clusters, only a slow logger | No | 3 | 134,806 | 27,110 | 0 | 0 |
 
-All errors are `ENOSPC` under a cap (finding 30). No process crashed. The slowest request at the last two
+All errors are `ENOSPC` under a cap (finding 30). No process crashed. The slowest request at the last three
 commits took 10.2 s, across an emergency. At `ff3ab48`, full logs gave `ENOSPC` and lost nothing in a power cut,
 erasing every home gave `EIO`, and fault seeds 700,001 to 701,500 passed. The command contract, concurrent
 creations, `volume accept-loss` and damage to etcd's files other than their deletion were not checked again.
@@ -136,6 +138,29 @@ that reads finish after a shed, but they waited behind overlapping writes; that 
 | Truncate past the lowest watermark | Caught: 121,631 violations |
 | Cache a log read that a write has overtaken | Caught: 72 violations, with `manager.write_buffer_fraction=0` |
 | Skip the read barrier | **Missed** in 10 steps of pauses under load. Caught by a new step that queues a read in a paused gateway after a newer write. |
+
+### The rank of a slow pair
+
+`441b0c5` ranks a pair as delayed when its oldest append is overdue, even if it still commits. Two of the
+five clusters with TLS concentrated on paused, killed, erased and slow loggers under deep writes.
+A review of the change found no lost write, stale read or hang:
+
+- The conditions for a commit and for a read are unchanged.
+- Every stalled record is still hedged. While records are queued, the timer selects a stream at least once per
+  hedge delay. A stalled pair can outrank a delayed one, but on spinning disks it is failing after 1.5 s.
+- A pair that commits with a backlog older than 1.5 s is now failing too. If all are, writes wait and
+  the manager may open a fallback pair. Each commit and a timer retry their admission, so this costs only time.
+
+The change adds no test. These alternating runs without TLS give the share of the write rate that was
+kept with the slow logger of finding 31:
+
+| Measured by | Rate before, MiB/s | `441b0c5` | `23f672a` | `e25a49a` |
+| --- | --- | --- | --- | --- |
+| The change's author, on a busy host | 237-328 | 129%, 100%, 126% | 120%, 75%, 92% | 118%, 113%, 96% |
+| This check, on an overloaded host | 80-263 | 162%, 67%, 139% | 78%, 61%, 129% | Not run |
+
+`441b0c5` kept more than `23f672a` in all six pairs. But shares far above 100% show the noise, and the
+54-64% at `23f672a` were of more than 600 MiB/s, which none of these runs reached.
 
 ## Findings
 
@@ -174,7 +199,7 @@ checks of single sentences in the docs.
 | 28 | A deferred reclaim pass reset the age of the pending writes, so `volume wake` could return before their reclaim. Found by reading. | Fixed, with a unit test by its author |
 | 29 | **Hang.** Under saturating writes, `node drain` and `node remove` did not return in 290 s: a replaced home was dropped only between reclaim passes, which had no gap. | Fixed in `0bd015d`, with a unit test. Three drains under that load took 4 to 13 s; the slowest removal took 34 s. |
 | 30 | After a shed of 6 nodes with 16 or 64 MiB logs, saturating writes filled every log before a server could be drained. The exchange that the docs promised never started, and writes failed until `power restore`. | **Limit**, as in 5, now documented |
-| 31 | With `passthrough`, `d6c1239` stopped avoiding a slow logger that still commits. With one logger running for 1 ms in 13, deep 1 MiB writes kept 97-113% of their rate at `e25a49a` (3 runs) and 31-70% at `ff3ab48` (6 runs). | **Partly fixed**: 54-64% at `23f672a` (3 runs). No request took over 0.7 s. Probably a saturating load marks every pair as slow, so their ranks tie; that was not traced. |
+| 31 | With `passthrough`, `d6c1239` stopped avoiding a slow logger that still commits. With one logger running for 1 ms in 13, deep 1 MiB writes kept 97-113% of their rate at `e25a49a` (3 runs) and 31-70% at `ff3ab48` (6 runs). | 54-64% at `23f672a` (3 runs). **Probably fixed** in `441b0c5`, but measured only on a busy host: see [above](#the-rank-of-a-slow-pair). |
 
 25 and 27 were side effects of the check for a rolled-back etcd member: after a restart of all three,
 each waits for the other two, so one that cannot start stops them all. Other corruption that makes etcd
