@@ -104,7 +104,8 @@ separate run gave 73,121 (65,568 to 75,112) at 55 µs. The rate was preferred to
 
 Sending short reads of a log to one member was wrong too: about 15,000 a second against 20,000, on a busy
 host. Logs are balanced again. The benchmark's off-loaded deep reads still ran at only 13,083 in one round,
-against 44,983 at `06cf117`. The cause was not found. Both are single rounds on different hosts.
+against 44,983 at `06cf117`. Both are single rounds on different hosts, and the difference was probably noise: a
+later alternating comparison gave 28,933 (22,851-38,600) against 31,258 (24,094-39,162) at `f61b5c7`.
 
 Polling still pays on 4 cores. Without it, cached reads at depth 1 fell from 8,311 to 2,558 a second and saved
 little CPU time (332 µs against 372). Writes fell from 2,099 to 1,247 (593 µs against 1,466).
@@ -120,8 +121,31 @@ them. Four variants stayed within the noise for writes, and holding calls slowed
 | Both | 17,415 (103) | |
 | Poll for more requests for 30 µs before a send | 20,304 (107) | 17,819 (95) |
 
-The three idle etcd members use about 15% of a core, which is 7 to 10 µs of each write. `GOMAXPROCS=1` did not
-lower that.
+The three idle etcd members use about 15% of a core, which is 7 to 10 µs of each write. `GOMAXPROCS=1` seemed not
+to lower that, but etcd starts with an empty environment. Set through a wrapper, it gave 10%, and 8% with heartbeats
+of 100 ms. Neither is used: 600 nodes need 0.7 cores of etcd, and a failover needs the short heartbeats.
+
+## Advice with two ranges
+
+The own-rate rule had lost on misses and on the fastest clients, and following the gateway wasted a core in each
+logger. The advice now has a third value, which the receiver does not pass on. A process gives it above 40,000
+concurrent calls a second. The gateway therefore makes the manager poll, and the manager makes the homes poll only
+if it has many misses. Above 100,000 calls a second the whole path polls, as at low concurrency.
+
+Median reads/s at depth 32 on 12 cores, with CPU µs. Each column alternates its rows, four to six times.
+
+| | fio, cached | The same, other clusters | fio, 256 MiB cache | Verified client, cached |
+| --- | --- | --- | --- | --- |
+| All follow the gateway (before) | 74,891 (44) | 75,149 (45) | 57,177 (64) | 162,094 (25) |
+| Own rate | 77,286 (34) | | | 107,141 (23) |
+| No polling | 74,300 (29) | | | 73,326 (18) |
+| Two ranges (chosen) | | 74,555 (37) | 57,138 (65) | |
+
+The chosen rule gave 199,821 (16) with the verified client, in another cluster. On a quiet host, three alternating
+runs of fio gave 69,035 reads/s at 45 µs (42-59) before, and 71,241 at 35 µs (33-46) after.
+
+The table used a threshold of 30,000, which deep writes crossed between reclaim passes. With 40,000 they took 83 µs
+instead of 94, at 20,542 a second against 19,309.
 
 ## Large reads
 
@@ -140,6 +164,20 @@ little. Each row is a median against that of the unchanged code in the same clus
 
 A pipe of 1 MiB held only about 970 KiB of socket data, so `splice` carried 880 KiB of each read. Socket
 buffers of 2 MiB gave 1,883 and 2,304, and a send buffer of 512 KiB 1,542 and 1,669, in separate clusters.
+
+A later series with fio, five alternating runs each, stayed at the unchanged 2,246 reads/s: `SO_RCVLOWAT` of 256 KiB
+(2,231) or 1 MiB (2,227), `TCP_NOTSENT_LOWAT` (2,269), and polling (2,245).
+
+Splitting a read in the gateway lets the three sockets overlap. Reads/s of 1 MiB over 5 GiB, on 8 cores:
+
+| Parts | Depth 1 | Depth 32 | p99 at depth 32, ms |
+| --- | --- | --- | --- |
+| 1 MiB (kept) | 443 (403-467) | 2,046 (2,015-2,184) | 36 |
+| 512 KiB | 540 (486-569) | 1,925 (1,887-2,053) | 57 |
+| 256 KiB | 610 (604-646) | 1,792 (1,587-1,987) | 95 |
+
+Splitting only a lone read should get both gains, and is not built. The manager would have to serve its parts from
+the cache, which concurrent long reads bypass.
 
 ## Not built
 

@@ -78,3 +78,23 @@ With `passthrough` disks and direct I/O, fio's first reads at depth 1 ran at 0.7
 | A miss reads 256 KiB | 3,310 | 1.1 |
 | A miss reads 4 KiB and prefetches 128 KiB, four at a time | 4,182 | 0.7 |
 | A miss reads 4 KiB and prefetches 256 KiB, two at a time (chosen) | 4,870 | 1.0 |
+
+On few cores the warm-up competes with the client's reads, which then wait for whole time slices. Running the
+threads that populate the heap as `SCHED_IDLE` did not help (1,879 reads/s against 2,117 on 2 cores). No warm-up at
+all gave 4,965 there, but 5,022 against 6,739 on 12 cores. A prefetch of over 3 ms now suspends it for 0.2 s. The
+first 4 s at depth 1 and the next 4 s at depth 32, one run each, with p99 in ms:
+
+| Cores | Depth 1, before | After | Depth 32, before | After |
+| --- | --- | --- | --- | --- |
+| 2 | 2,064 (3.2) | 3,359 (1.4) | 30,953 (4.3) | 25,560 (6.1) |
+| 4 | 3,046 (1.7) | 4,528 (1.1) | 61,539 (1.4) | 46,647 (3.4) |
+| 12 | 6,108 (0.4) | 5,529 (0.6) | 72,781 (0.6) | 76,470 (0.6) |
+
+The cache fills later, which the second load pays for. Ceph reached 1,446 and 9,835 on 2 cores, so only the first
+load was short of twice its rate.
+
+## Reads of a log
+
+Only reads of a home filled the cache, because read-ahead in a log costs a seek for each record. Without read-ahead
+that reason is gone, and a logger reads 32 KiB for each miss. Skewed 4 KiB reads of an off-loaded volume at depth 32
+rose from 37,009 a second (36,253-44,062) to 83,699 (82,946-85,293), in three alternating runs on a quiet host.

@@ -71,3 +71,18 @@ path would. Over 3 GiB, in three alternating runs, it gave 973 (851 to 1,013) wr
 a sync of the checksum tree and the home table before each acknowledgement, and copy-on-write homes, so that a
 power cut cannot tear both copies. It would add a second write path to recovery and fencing, and would apply
 only while both homes are awake, which the power policy avoids.
+
+## Short writes accumulate
+
+A pass started after 64 MiB of any writes, a limit that had been chosen for large ones. For 4 KiB writes it
+rewrote every checksum leaf of 1 GiB for 16,384 writes, and few of them merged. They now wait for half of the write
+buffer, here 384 MiB. fio at depth 32 in three alternating runs, with CPU µs in parentheses. The host was
+quiet only in the first.
+
+| Writes/s | First 10 s | After 30 s |
+| --- | --- | --- |
+| 64 MiB | 21,548 (88) / 19,485 (93) / 12,601 (115) | 21,069 (87) / 8,885 (167) / 14,487 (115) |
+| 384 MiB (chosen) | 23,714 (80) / 17,436 (84) / 13,648 (111) | 23,616 (81) / 9,012 (147) / 16,791 (99) |
+| 384 MiB, and hold records until they are a third of those in flight | 20,181 (92) / 11,643 (116) / 13,204 (120) | 21,873 (87) / 12,335 (123) / 19,421 (87) |
+
+The cost is a longer log and more buffered data. The high p99 of large writes had [another cause](hedged-appends.md).
