@@ -69,7 +69,8 @@ std::optional<LogFrame> ParseFrame(std::string_view bytes, uint64_t nonce) {
   FramePrefix prefix{};
   if (bytes.size() < sizeof(prefix)) return std::nullopt;
   std::memcpy(&prefix, bytes.data(), sizeof(prefix));
-  if (prefix.nonce != nonce) return std::nullopt;
+  // Damage can zero everything after the nonce, and 0 is the checksum of an empty body.
+  if (prefix.nonce != nonce || prefix.body_size == 0) return std::nullopt;
   const std::string_view body = bytes.substr(sizeof(prefix), prefix.body_size);
   if (body.size() != prefix.body_size || ComputeCrc32c(body) != prefix.body_checksum) {
     return std::nullopt;

@@ -1,5 +1,7 @@
 #include "simulator/cluster/simulated_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "node/node.h"
@@ -100,6 +102,7 @@ Task<> SimulatedServer::SuperviseNode() {
     power_.HandleShutdown();
     DestroyProcess(ProcessEndCause::kPowerOff);
   } else {
+    spdlog::error("{} exits: {}", address_, outcome.error().message);
     refusal_ = outcome.error();
     power_.HandleCrash();
     DestroyProcess(ProcessEndCause::kRefusal);
