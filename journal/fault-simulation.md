@@ -52,6 +52,12 @@ the mutation that is hardest to catch, is caught in 41 of seeds 1 to 12,000 with
 six seeds were lost and two gained, too few to tell masking from chance. Only one of the first 1,000 seeds
 catches it now, so an unrelated change can leave none.
 
+## A valid frame of zeros
+
+Seed 86,089, alone in 100,000, never converged: a node exited at every boot. Damage had left the nonce of its
+identity file and zeroed the size and the checksum. The CRC32C of no bytes is 0, so the frame was intact, and its
+undecodable body was fatal. Log tables and trailers use the same frames. An empty body now counts as damage.
+
 ## Checks that were changed after they failed
 
 These edits relaxed a check. [test-review.md](test-review.md) has a second review of each.

@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-seed_count=${1:-1000}
+seed_count=${1:-3000}
 job_count=${2:-$(nproc)}
 work_directory=$(mktemp --directory)
 trap 'rm -rf "$work_directory"' EXIT
