@@ -121,8 +121,9 @@ because new ones would hide a loss. The files were on tmpfs, and partitions are 
 | `23f672a` | 1 cluster | No | 14 | 368,267 | 85,989 | 0 | 0 |
 | `441b0c5` | 5 clusters, one with `sas-10k` | Yes | 67 | 1,356,808 | 416,623 | 0 | 0 |
 | `441b0c5` | 3 clusters, only a slow logger | No | 3 | 134,806 | 27,110 | 0 | 0 |
+| `47adf63` | 4 clusters, one with `sas-10k`; one zeroes identity files and segment tables after their nonce | Yes | 42 | 967,939 | 270,590 | 0 | 0 |
 
-All errors are `ENOSPC` under a cap (finding 30). No process crashed. The slowest request at the last three
+All errors are `ENOSPC` under a cap (finding 30). No process crashed. The slowest request at the last four
 commits took 10.2 s, across an emergency. At `ff3ab48`, full logs gave `ENOSPC` and lost nothing in a power cut,
 erasing every home gave `EIO`, and fault seeds 700,001 to 701,500 passed. The command contract, concurrent
 creations, `volume accept-loss` and damage to etcd's files other than their deletion were not checked again.
