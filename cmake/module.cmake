@@ -1,10 +1,17 @@
 # Defines the library spindown_<name> from the *.cc files of the current directory, and the test
-# executable <name>_test from its *_test.cc files. main.cc belongs to neither.
+# executable <name>_test from its *_test.cc files. main.cc belongs to neither. Subdirectories
+# without a CMakeLists.txt are part of the module.
 #
 #   spindown_add_module(<name> [DEPENDS <target>...] [TEST_DEPENDS <target>...])
 function(spindown_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB nested_modules CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(nested_module IN LISTS nested_modules)
+    cmake_path(GET nested_module PARENT_PATH nested_directory)
+    file(GLOB_RECURSE nested_sources ${nested_directory}/*.cc)
+    list(REMOVE_ITEM sources ${nested_sources})
+  endforeach()
   set(test_sources ${sources})
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
   list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")

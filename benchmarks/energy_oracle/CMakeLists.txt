@@ -1,2 +1,2 @@
 add_executable(energy_oracle main.cc)
-target_link_libraries(energy_oracle PRIVATE spindown_hardware spindown_workload)
+target_link_libraries(energy_oracle PRIVATE spindown_device spindown_workload)

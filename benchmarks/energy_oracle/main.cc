@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/config/config.h"
-#include "hardware/disk_profile.h"
+#include "device/disk_profile.h"
 #include "workload/catalog.h"
 
 namespace spindown {

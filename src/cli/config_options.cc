@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/config/settings.h"
 #include "base/result_macros.h"
-#include "hardware/disk_profile.h"
+#include "device/disk_profile.h"
 
 namespace spindown {
 

@@ -10,19 +10,19 @@
 #include "base/text.h"
 #include "controller/api/api_server.h"
 #include "controller/controller.h"
-#include "controller/gateway_heartbeat.h"
+#include "controller/membership/gateway_heartbeat.h"
 #include "deployment/etcd_member.h"
 #include "deployment/etcd_monitor.h"
+#include "deployment/server_definition.h"
 #include "gateway/nbd/nbd_server.h"
-#include "hardware/bmc/bmc_agent.h"
-#include "hardware/bmc/bmc_simulator.h"
-#include "hardware/bmc/server_definition.h"
 #include "http/http_server.h"
 #include "metadata/journal/journaled_store.h"
 #include "node/node.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/posix_environment.h"
 #include "runtime/posix/tcp.h"
+#include "simulator/hardware/bmc/bmc_agent.h"
+#include "simulator/hardware/bmc/bmc_simulator.h"
 
 namespace spindown {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "cli/config_options.h"
 #include "cli/daemon.h"
-#include "hardware/bmc/redfish_client.h"
+#include "power/redfish/redfish_client.h"
 
 namespace spindown {
 

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "controller/election.h"
+#include "controller/election/election.h"
 #include "controller/leader.h"
-#include "controller/leader_context.h"
+#include "controller/state/leader_context.h"
 #include "rpc/rpc.h"
 
 namespace spindown {

@@ -1,4 +1,4 @@
 find_package(OpenSSL 3 REQUIRED)
-spindown_add_module(deployment DEPENDS nlohmann_json::nlohmann_json OpenSSL::Crypto spindown_bmc
+spindown_add_module(deployment DEPENDS nlohmann_json::nlohmann_json OpenSSL::Crypto spindown_redfish
                                        spindown_config spindown_etcd spindown_http spindown_posix
                     TEST_DEPENDS spindown_posix_testing)

@@ -7,8 +7,8 @@
 
 #include "base/result_macros.h"
 #include "base/text.h"
-#include "hardware/bmc/redfish.h"
-#include "hardware/bmc/server_definition.h"
+#include "deployment/server_definition.h"
+#include "power/redfish/redfish.h"
 
 namespace spindown {
 namespace {

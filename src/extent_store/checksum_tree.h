@@ -8,7 +8,7 @@
 #include <list>
 #include <vector>
 
-#include "hardware/block_device.h"
+#include "device/block_device.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 

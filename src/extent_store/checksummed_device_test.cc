@@ -6,8 +6,8 @@
 #include <map>
 
 #include "base/checksum.h"
-#include "hardware/disk.h"
-#include "hardware/superblock.h"
+#include "device/disk.h"
+#include "device/superblock.h"
 #include "runtime/virtual/virtual_process.h"
 
 namespace spindown {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "device/disk_profile.h"
 #include "extent_store/home_disk.h"
-#include "hardware/disk_profile.h"
 
 namespace spindown {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/config/config.h"
-#include "hardware/block_device.h"
+#include "device/block_device.h"
 #include "metadata/schema.h"
 #include "rpc/epoch_fence.h"
 #include "rpc/rpc.h"

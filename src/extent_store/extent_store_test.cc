@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "hardware/disk.h"
-#include "hardware/superblock.h"
+#include "device/disk.h"
+#include "device/superblock.h"
 #include "rpc/home_messages.h"
 #include "runtime/virtual/virtual_process.h"
 

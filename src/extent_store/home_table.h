@@ -2,9 +2,9 @@
 
 #include <vector>
 
+#include "device/block_device.h"
+#include "device/envelope.h"
 #include "extent_store/checksum_tree.h"
-#include "hardware/block_device.h"
-#include "hardware/envelope.h"
 #include "runtime/task.h"
 
 namespace spindown {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "controller/volume_status.h"
+#include "controller/volumes/volume_status.h"
 
 namespace spindown::fault_simulation {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "hardware/envelope.h"
+#include "device/envelope.h"
 
 namespace spindown {
 namespace {

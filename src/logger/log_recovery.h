@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "hardware/block_device.h"
+#include "device/block_device.h"
 #include "logger/log_index.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"

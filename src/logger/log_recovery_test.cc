@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "hardware/superblock.h"
+#include "device/superblock.h"
 #include "logger/logger_fixture.h"
 
 namespace spindown {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/config/logger_config.h"
-#include "hardware/block_device.h"
+#include "device/block_device.h"
 #include "logger/log_index.h"
 #include "logger/log_writer.h"
 #include "rpc/epoch_fence.h"

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "hardware/disk.h"
+#include "device/disk.h"
 #include "logger/logger.h"
 #include "runtime/virtual/virtual_process.h"
 

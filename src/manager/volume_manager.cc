@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "manager/recovery.h"
-#include "manager/volume_report.h"
+#include "manager/recovery/recovery.h"
+#include "manager/state/volume_report.h"
 
 namespace spindown::manager {
 

@@ -3,13 +3,13 @@
 #include <cstdint>
 #include <utility>
 
-#include "manager/copy_verifier.h"
-#include "manager/home_reconciler.h"
-#include "manager/read_path.h"
-#include "manager/reclaimer.h"
-#include "manager/relogger.h"
-#include "manager/stream_reconciler.h"
-#include "manager/write_path.h"
+#include "manager/read/read_path.h"
+#include "manager/reclaim/reclaimer.h"
+#include "manager/reclaim/relogger.h"
+#include "manager/repair/copy_verifier.h"
+#include "manager/repair/home_reconciler.h"
+#include "manager/write/stream_reconciler.h"
+#include "manager/write/write_path.h"
 
 namespace spindown::manager {
 

@@ -3,8 +3,8 @@
 #include <array>
 #include <string>
 
+#include "device/superblock.h"
 #include "extent_store/home_table.h"
-#include "hardware/superblock.h"
 #include "logger/log_format.h"
 
 namespace spindown {

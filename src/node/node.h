@@ -5,7 +5,7 @@
 
 #include "base/config/config.h"
 #include "base/identifiers.h"
-#include "hardware/disk.h"
+#include "device/disk.h"
 #include "metadata/metadata_store.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"

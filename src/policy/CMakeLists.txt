@@ -1,1 +1,1 @@
-spindown_add_module(policy DEPENDS spindown_hardware spindown_metadata spindown_rpc)
+spindown_add_module(policy DEPENDS spindown_device spindown_metadata spindown_rpc)

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "policy/queue_model.h"
+#include "policy/forecast/queue_model.h"
 
 namespace spindown {
 namespace {

@@ -11,11 +11,11 @@
 #include <string_view>
 #include <vector>
 
-#include "hardware/disk_profile.h"
+#include "device/disk_profile.h"
+#include "policy/forecast/read_history.h"
+#include "policy/placement/volume_layout.h"
 #include "policy/power_policy.h"
-#include "policy/read_history.h"
-#include "policy/stall_budget.h"
-#include "policy/volume_layout.h"
+#include "policy/sleep/stall_budget.h"
 
 namespace spindown {
 

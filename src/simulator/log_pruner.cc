@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "hardware/superblock.h"
+#include "device/superblock.h"
 #include "simulator/power_checks.h"
 #include "simulator/volume_footprint.h"
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <iterator>
 
-#include "hardware/disk_profile.h"
+#include "device/disk_profile.h"
 #include "simulator/log_prefill.h"
 #include "workload/distributions.h"
 #include "workload/office_week.h"

@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "controller/api/route.h"
-#include "controller/gateway_heartbeat.h"
+#include "controller/membership/gateway_heartbeat.h"
 #include "controller/testing/controller_fixture.h"
 
 namespace spindown {

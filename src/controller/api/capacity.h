@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "controller/cluster_state.h"
+#include "controller/state/cluster_state.h"
 
 namespace spindown {
 

@@ -8,8 +8,8 @@
 
 #include "base/text.h"
 #include "controller/api/capacity.h"
-#include "controller/node_status.h"
-#include "controller/volume_status.h"
+#include "controller/membership/node_status.h"
+#include "controller/volumes/volume_status.h"
 
 namespace spindown {
 namespace {

@@ -8,8 +8,8 @@
 #include <string>
 
 #include "controller/leader.h"
-#include "controller/node_status.h"
-#include "controller/volume_status.h"
+#include "controller/membership/node_status.h"
+#include "controller/volumes/volume_status.h"
 
 namespace spindown {
 

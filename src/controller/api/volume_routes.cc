@@ -5,7 +5,7 @@
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
-#include "controller/volume_wait.h"
+#include "controller/volumes/volume_wait.h"
 
 namespace spindown {
 namespace {

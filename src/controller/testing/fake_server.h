@@ -5,13 +5,13 @@
 #include <string>
 #include <vector>
 
-#include "controller/trigger.h"
-#include "hardware/server_power_model.h"
+#include "controller/state/trigger.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc.h"
+#include "simulator/hardware/server_power_model.h"
 
 namespace spindown {
 

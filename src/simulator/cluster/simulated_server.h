@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "hardware/disk.h"
-#include "hardware/server_power_model.h"
+#include "device/disk.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "runtime/virtual/virtual_process.h"
+#include "simulator/hardware/server_power_model.h"
 
 namespace spindown {
 

@@ -1,0 +1,123 @@
+#include "controller/election/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "rpc/control_messages.h"
+#include "rpc/rpc.h"
+
+namespace spindown {
+namespace {
+
+constexpr const char* kRenewalKey = "renewal";
+// A term is short if it ends within this many takeover timeouts.
+constexpr int kShortTermTimeoutCount = 5;
+constexpr int kMaxBackoffFactor = 8;
+
+}  // namespace
+
+Election::Election(Runtime& runtime, MetadataStore& metadata, Duration timeout, std::string api_url)
+    : runtime_(runtime), metadata_(metadata), timeout_(timeout), api_url_(std::move(api_url)) {}
+
+Task<> Election::Campaign() {
+  Clock& clock = runtime_.clock;
+  std::optional<Revision> observed_revision;
+  std::optional<TimePoint> expiry_time;
+  TimePoint previous_read_time = clock.GetTime();
+  TaskScope probes;
+  probes.Spawn(ProbeLeader());
+  for (;; co_await clock.SleepFor(GetPollInterval())) {
+    const TimePoint read_time = clock.GetTime();
+    const Result<KeyValue> renewal = co_await metadata_.Get(kRenewalKey);
+    if (!renewal || !co_await ReadLeader()) {
+      expiry_time.reset();  // The leader cannot renew during an outage either.
+      continue;
+    }
+    const bool is_renewed =
+        std::exchange(observed_revision, renewal->revision) != renewal->revision;
+    if (is_renewed) RecordRenewal(previous_read_time);
+    previous_read_time = read_time;
+    if (is_renewed || !expiry_time) expiry_time = clock.GetTime() + GetTakeoverTimeout();
+    const bool is_silent = clock.GetTime() - leader_activity_time_ >= GetSilenceTimeout();
+    // A record with the local address belongs to a process that no longer listens on it.
+    const bool is_vacant = leader_.revision == 0 || read_time >= expiry_time || is_silent ||
+                           leader_.record.address == runtime_.network.GetLocalAddress();
+    if (is_vacant && co_await ClaimTerm(renewal->revision)) co_return;
+  }
+}
+
+// The renewal can be as old as the previous read, which can precede an election within the store.
+// After a longer gap this process was probably cut off itself, so the renewal counts as new.
+void Election::RecordRenewal(TimePoint previous_read_time) {
+  const TimePoint now = runtime_.clock.GetTime();
+  const TimePoint renewal_time = now - previous_read_time < timeout_ ? previous_read_time : now;
+  leader_activity_time_ = std::max(leader_activity_time_, renewal_time);
+}
+
+Task<> Election::ProbeLeader() {
+  for (;; co_await runtime_.clock.SleepFor(GetPollInterval())) {
+    if (leader_.revision == 0) continue;
+    const PeerId peer = runtime_.network.ResolvePeer(leader_.record.address);
+    if (co_await CallPeer(runtime_.network, peer, ProbeLeaderRequest{}, GetSilenceTimeout())) {
+      leader_activity_time_ = runtime_.clock.GetTime();
+    }
+  }
+}
+
+Task<> Election::HoldTerm() {
+  const Transaction renewal{.comparisons = {{MakeKey<LeaderRecord>(""), leader_.revision}},
+                            .puts = {{kRenewalKey, ""}}};
+  for (;;) {
+    co_await runtime_.clock.SleepFor(GetRenewalInterval());
+    const TimePoint start_time = runtime_.clock.GetTime();
+    const Result<Revision> renewed = co_await metadata_.Commit(renewal);
+    if (HasError(renewed, ErrorCode::kConflict)) break;
+    if (renewed) renewal_time_ = start_time;
+  }
+  runtime_.probes.RecordHit("controller.deposed");
+  spdlog::warn("another controller has ended term {}", leader_.record.term);
+  leader_ = {};
+}
+
+bool Election::IsRecentlyRenewed() const {
+  return runtime_.clock.GetTime() - renewal_time_ < timeout_;
+}
+
+Task<bool> Election::ReadLeader() {
+  auto leader = co_await GetRecord<LeaderRecord>(metadata_, std::string());
+  if (!leader && leader.error().code != ErrorCode::kNotFound) co_return false;
+  SetLeader(std::move(leader).value_or(Stored<LeaderRecord>{}));
+  co_return true;
+}
+
+void Election::SetLeader(Stored<LeaderRecord> leader) {
+  if (leader.revision == leader_.revision) return;
+  leader_ = std::move(leader);
+  const TimePoint now = runtime_.clock.GetTime();
+  leader_activity_time_ = now;
+  backoff_factor_ = now < backoff_end_time_ ? std::min(2 * backoff_factor_, kMaxBackoffFactor) : 1;
+  backoff_end_time_ = now + (kShortTermTimeoutCount * backoff_factor_ * timeout_);
+}
+
+Duration Election::GetTakeoverTimeout() const {
+  return runtime_.clock.GetTime() < backoff_end_time_ ? backoff_factor_ * timeout_ : timeout_;
+}
+
+Task<bool> Election::ClaimTerm(Revision renewal_revision) {
+  const LeaderRecord record{.term = leader_.record.term + 1,
+                            .address = runtime_.network.GetLocalAddress(),
+                            .api_url = api_url_};
+  const std::string key = MakeKey<LeaderRecord>("");
+  renewal_time_ = runtime_.clock.GetTime();
+  const Result<Revision> revision = co_await metadata_.Commit(
+      {.comparisons = {{key, leader_.revision}, {kRenewalKey, renewal_revision}},
+       .puts = {{key, EncodeRecord(record)}, {kRenewalKey, ""}}});
+  if (!revision) co_return false;
+  SetLeader({record, *revision});
+  co_return true;
+}
+
+}  // namespace spindown

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/election/election.h"
+#include "metadata/records.h"
+#include "runtime/semaphore.h"
+
+namespace spindown {
+
+template <typename Record, typename Id>
+Transaction::Put MakePut(const Id& id, const Record& record) {
+  return {MakeKey<Record>(id), EncodeRecord(record)};
+}
+
+// The metadata store as one term uses it. Operations wait out an outage, so that no outcome is
+// unknown, and every transaction is conditional on the term.
+class LeaderStore {
+ public:
+  LeaderStore(Runtime& runtime, MetadataStore& metadata, const Election& election)
+      : runtime_(runtime), metadata_(metadata), election_(election) {}
+
+  // Fails with kUnavailable unless the term is renewed within a few seconds. It keeps an operation
+  // from blocking during an outage, and a deposed leader from commanding a BMC.
+  Task<Result<>> ConfirmTerm();
+  bool IsTermConfirmed() const { return election_.IsRecentlyRenewed(); }
+
+  // kConflict can also mean that an earlier attempt of this call has been applied.
+  Task<Result<Revision>> Commit(Transaction transaction);
+  // Applies `transaction`, whose keys only the leader writes, exactly once. Calls that share their
+  // first key must not overlap. Never completes in a term that has ended.
+  Task<Result<Revision>> Write(Transaction transaction);
+
+  // Fails with kNotFound for a missing record.
+  template <typename Record, typename Id>
+  Task<Result<Stored<Record>>> Get(Id id) {
+    return Retry([this, id] { return GetRecord<Record>(metadata_, id); });
+  }
+
+  template <typename Record>
+  Task<Result<std::vector<Stored<Record>>>> List() {
+    return Retry([this] { return ListRecords<Record>(metadata_); });
+  }
+
+  // Reads the only record of its type into `record`, if it exists.
+  template <typename Record>
+  Task<Result<>> LoadSingleton(std::optional<Record>& record) {
+    Result<Stored<Record>> stored = co_await Get<Record>(std::string());
+    if (!stored && stored.error().code != ErrorCode::kNotFound) co_return ForwardError(stored);
+    if (stored) record = std::move(stored->record);
+    co_return {};
+  }
+
+  // An unset `record` deletes the key.
+  template <typename Record>
+  Task<Result<Revision>> SaveSingleton(const std::optional<Record>& record) {
+    if (record) return Write({.puts = {MakePut("", *record)}});
+    return Write({.deletes = {MakeKey<Record>("")}});
+  }
+
+ private:
+  static constexpr Duration kRetryDelay = 200ms;
+  static constexpr uint64_t kMaxConcurrentRequestCount = 32;
+
+  template <typename Operation>
+  std::invoke_result_t<Operation> Retry(Operation operation) {
+    const Semaphore::Permit permit = co_await requests_.Acquire();
+    for (;; co_await runtime_.clock.SleepFor(kRetryDelay)) {
+      auto result = co_await operation();
+      if (!HasError(result, ErrorCode::kUnavailable) && !HasError(result, ErrorCode::kTimeout)) {
+        co_return result;
+      }
+    }
+  }
+
+  Runtime& runtime_;
+  MetadataStore& metadata_;
+  const Election& election_;
+  Semaphore requests_{kMaxConcurrentRequestCount};
+};
+
+}  // namespace spindown

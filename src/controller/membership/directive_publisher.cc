@@ -1,0 +1,164 @@
+#include "controller/membership/directive_publisher.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+// In a new term every node needs every view. Unbounded responses would take memory in proportion
+// to the square of the node count, and each one that timed out would be sent again.
+constexpr size_t kMaxViewsPerResponse = 128;
+
+// A disk that the plan does not cover yet is not spun up.
+DiskPlan GetDiskPlan(const NodePlan* plan, uint32_t index) {
+  if (plan == nullptr || index >= plan->disks.size()) return {.directive = {.idle_timeout = 1min}};
+  return plan->disks[index];
+}
+
+}  // namespace
+
+PendingCall<EmptyResponse> RequestHeartbeat(LeaderContext& context, const NodeEntry& node) {
+  constexpr Duration kTimeout = 1s;
+  Network& network = context.runtime.network;
+  const RequestHeartbeatRequest request{context.term, network.GetLocalAddress()};
+  return CallPeer(network, node.peer, request, kTimeout);
+}
+
+void DirectivePublisher::PublishPlan() {
+  for (const auto& [id, volume] : context_.cluster.volumes()) DraftVolumeDirective(volume);
+  const uint32_t spin_up_limit = ComputeSpinUpLimit();
+  for (auto& [id, node] : context_.cluster.nodes()) {
+    Publication& publication = publications_[id];
+    PublishView(node, publication);
+    if (PublishDirective(node, publication, spin_up_limit) && node.is_running()) {
+      node.unacknowledged_version = {context_.term, sequence_};
+      RequestHeartbeat(context_, node);
+    }
+  }
+}
+
+void DirectivePublisher::PublishDiskStates(const NodeEntry& node) {
+  const auto found = publications_.find(node.id());
+  if (found != publications_.end()) PublishView(node, found->second);
+}
+
+HeartbeatResponse DirectivePublisher::BuildResponse(const NodeEntry& node,
+                                                    const HeartbeatRequest& request) const {
+  HeartbeatResponse response{.version = {context_.term, sequence_},
+                             .is_term_unconfirmed = !context_.store.IsTermConfirmed()};
+  if (request.known_version == response.version) return response;
+  const auto get_sequence = [&](ControlVersion version) {
+    return version.term == context_.term ? version.sequence : 0;
+  };
+  const uint64_t view_sequence = get_sequence(request.view_cursor.value_or(request.known_version));
+  for (auto view = views_by_sequence_.upper_bound(view_sequence); view != views_by_sequence_.end();
+       ++view) {
+    if (response.changed_nodes.size() == kMaxViewsPerResponse) {
+      response.version = std::min(response.version, request.known_version);
+      response.view_cursor = {context_.term, view->first - 1};
+      return response;
+    }
+    response.changed_nodes.push_back(*view->second);
+  }
+  // The directive of an earlier boot would restart managers within their epochs.
+  const auto found = publications_.find(node.id());
+  if (found != publications_.end() &&
+      found->second.directive_sequence > get_sequence(request.known_version) &&
+      found->second.directive_boot_id == node.record().boot_id) {
+    response.directive = found->second.directive;
+  }
+  return response;
+}
+
+void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publication) {
+  const NodeRecord& record = node.record();
+  NodeView& view = draft_view_;
+  view.id = record.id;
+  view.address = record.address;
+  view.boot_id = record.boot_id;
+  view.unplanned_boot_id = record.unplanned_boot_id;
+  view.power_state = node.power_state();
+  view.is_removed = record.is_removed;
+  view.log_capacity = record.log_capacity;
+  view.disks.clear();
+  const NodePlan* const node_plan = context_.planner.FindNodePlan(record.id);
+  const bool is_draining = node.power_state() == NodePowerState::kDraining;
+  for (uint32_t index = 0; index < record.disk_count; ++index) {
+    const DiskPlan plan = GetDiskPlan(node_plan, index);
+    const DiskState state = node.observation.disks[index].state;
+    view.disks.push_back(
+        {.state = state == DiskState::kActive ? DiskState::kIdle : state,
+         .reclaim_mode = plan.reclaim_mode,
+         .is_read_preferred = plan.is_read_preferred,
+         .should_drain_log = plan.should_drain_log || is_draining || node.IsDiskRetired(index),
+         .is_drain_urgent = plan.is_drain_urgent,
+         .is_kept_spinning = !plan.directive.idle_timeout});
+  }
+  if (view == publication.view) return;
+  publication.view = view;
+  views_by_sequence_.erase(publication.view_sequence);
+  publication.view_sequence = ++sequence_;
+  views_by_sequence_.emplace(sequence_, &publication.view);
+}
+
+// A node that is marked failed keeps its volumes until they have new epochs: it may still run.
+void DirectivePublisher::DraftVolumeDirective(const VolumeEntry& volume) {
+  const NodeEntry* const node = context_.cluster.FindNode(volume.epoch.manager);
+  if (node == nullptr || node->record().boot_id != volume.epoch.manager_boot_id) return;
+  Publication& publication = publications_[node->id()];
+  std::vector<VolumeDirective>& directives = publication.draft.volumes;
+  if (publication.draft_volume_count == directives.size()) directives.emplace_back();
+  VolumeDirective& directive = directives[publication.draft_volume_count++];
+  directive.volume = volume.id();
+  directive.epoch = volume.epoch.epoch;
+  directive.record_revision = volume.record_revision;
+  directive.log_pairs = context_.planner.plan().volumes.at(volume.id()).log_pairs;
+  directive.should_quiesce = context_.is_shutting_down();
+}
+
+bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& publication,
+                                          uint32_t spin_up_limit) {
+  NodeDirective& draft = publication.draft;
+  draft.volumes.resize(std::exchange(publication.draft_volume_count, 0));
+  draft.disks.clear();
+  const NodePlan* const plan = context_.planner.FindNodePlan(node.id());
+  for (uint32_t index = 0; index < node.record().disk_count; ++index) {
+    draft.disks.push_back(GetDiskPlan(plan, index).directive);
+  }
+  draft.max_concurrent_spin_ups = spin_up_limit;
+  draft.power_off_revision = node.power_off_revision;
+
+  const BootId boot_id = node.record().boot_id;
+  if (draft == publication.directive && boot_id == publication.directive_boot_id) return false;
+  publication.directive = draft;
+  publication.directive_boot_id = boot_id;
+  publication.directive_sequence = ++sequence_;
+  return true;
+}
+
+// Shares among the running nodes what a hard watt cap leaves when every awake disk is active.
+uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
+  const std::optional<PowerCap>& cap = context_.cap;
+  if (!cap || !cap->max_watts || cap->is_soft) return 0;
+  const NodeConfig& server = context_.config.node;
+  const DiskProfile& profile = context_.disk_profile;
+  double headroom_watts = *cap->max_watts;
+  double round_watts = 0;  // Of one more spin-up on every running node.
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (!context_.cluster.IsPowered(node)) {
+      if (!node.record().is_removed) headroom_watts -= server.off_watts;
+      continue;
+    }
+    headroom_watts -= node.is_running() ? server.idle_watts : server.boot_watts;
+    round_watts += profile.spin_up_watts - profile.standby_watts;
+    for (uint32_t index = 0; index < node.record().disk_count; ++index) {
+      const bool is_awake = context_.planner.ShouldSpin({id, index}) ||
+                            IsSpinning(node.observation.disks[index].state);
+      headroom_watts -= is_awake ? profile.active_watts : profile.standby_watts;
+    }
+  }
+  if (headroom_watts >= round_watts * server.disk_count) return 0;
+  return headroom_watts > round_watts ? static_cast<uint32_t>(headroom_watts / round_watts) : 1;
+}
+
+}  // namespace spindown

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "controller/state/leader_context.h"
+
+namespace spindown {
+
+// Tracks gateways by their heartbeats, for `status` and NBD URIs.
+class GatewayRegistry {
+ public:
+  static constexpr size_t kMaxGatewayCount = 4096;
+
+  struct Gateway {
+    GatewayHeartbeatRequest identity;
+    TimePoint heartbeat_time;
+  };
+
+  explicit GatewayRegistry(LeaderContext& context) : context_(context) {}
+
+  // Reads the gateways that earlier terms knew, and starts saving changes.
+  Task<Result<>> Load();
+  Result<EmptyResponse> HandleHeartbeat(GatewayHeartbeatRequest heartbeat);
+
+  // By NBD address. A gateway that has been silent for a day is dropped.
+  const std::map<std::string, Gateway>& gateways() const { return gateways_; }
+  bool IsRunning(const Gateway& gateway) const;
+  // Names the first running gateway, or else the first known one.
+  std::optional<std::string> MakeNbdUri(std::string_view volume_name) const;
+
+ private:
+  Task<> SaveChanges();
+
+  LeaderContext& context_;
+  std::map<std::string, Gateway> gateways_;
+  Trigger changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

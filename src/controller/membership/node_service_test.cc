@@ -1,0 +1,108 @@
+#include "controller/testing/controller_fixture.h"
+#include "controller/volumes/volume_status.h"
+
+namespace spindown {
+namespace {
+
+using testing::ElementsAre;
+
+class NodeServiceTest : public ControllerFixture {
+ protected:
+  Result<> ApplyAction(NodeId node, NodeAction action) {
+    return Await(GetLeader().ApplyNodeAction(node, action));
+  }
+  std::vector<NodeId> GetHomeNodes() const {
+    const RunState run = PeekRecord<VolumeState>(metadata, volume).record.runs.at(0);
+    return {run.homes.at(0).disk.node, run.homes.at(1).disk.node};
+  }
+  uint32_t GetRedundancy() {
+    const LeaderContext& context = GetLeader().context();
+    return GetVolumeStatus(context, context.cluster.volumes().at(volume)).redundancy;
+  }
+
+  const VolumeId volume = CreateVolume();
+};
+
+TEST_F(NodeServiceTest, RestartCompletesAfterRejoiningFromEveryState) {
+  script.off_nodes = {5};
+  GetServer(6).Crash();
+  world.RunFor(20s);
+  for (const NodeId node : {6, 5, 4}) {
+    ASSERT_TRUE(ApplyAction(node, NodeAction::kRestart));
+    EXPECT_EQ(GetServer(node).start_count, 2);
+  }
+}
+
+TEST_F(NodeServiceTest, RestartRespectsHardCap) {
+  script.off_nodes_under_cap = {5};
+  ASSERT_TRUE(Await(GetLeader().SetCap({.shed_percent = 10})));
+  EXPECT_TRUE(HasError(ApplyAction(5, NodeAction::kRestart), ErrorCode::kConflict));
+}
+
+TEST_F(NodeServiceTest, PowerCutIsDetectedAsFailure) {
+  ASSERT_TRUE(ApplyAction(2, NodeAction::kPowerCut));
+  EXPECT_EQ(GetNodeState(2), NodePowerState::kFailed);
+  EXPECT_EQ(GetRedundancy(), 1);
+}
+
+TEST_F(NodeServiceTest, FailedDiskIsRepairedWithoutDelay) {
+  GetServer(2).has_failed_disk = true;
+  world.RunFor(6s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
+}
+
+TEST_F(NodeServiceTest, FailedNodeIsRepairedAfterTheDelayDespiteResets) {
+  GetServer(2).can_start = false;
+  GetServer(2).Crash();
+  world.RunFor(config.controller.repair_delay - 10s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 2));
+  world.RunFor(20s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
+  EXPECT_EQ(GetRedundancy(), 2);
+}
+
+TEST_F(NodeServiceTest, FailedNodeThatPinsFillingLogsIsRepairedEarly) {
+  GetServer(2).Crash();
+  GetServer(1).reports[volume].home_disks = {{.disk = {2, 0}, .pending_bytes = kGiB}};
+  world.RunFor(20s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 2));
+  GetServer(1).reports[volume].backlog_fraction = 0.7;
+  world.RunFor(6s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
+}
+
+TEST_F(NodeServiceTest, NodeThatIsOffIsNeitherDegradedNorRepaired) {
+  script.off_nodes = {2};
+  world.RunFor(2 * config.controller.repair_delay);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 2));
+  EXPECT_EQ(GetRedundancy(), 2);
+}
+
+TEST_F(NodeServiceTest, RunningNodeIsEvacuatedBeforeRemoval) {
+  ASSERT_TRUE(ApplyAction(1, NodeAction::kRemove));
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(3, 2));
+  world.RunFor(5min);
+  EXPECT_FALSE(GetServer(1).is_powered());
+  EXPECT_TRUE(HasError(ApplyAction(1, NodeAction::kRestart), ErrorCode::kNotFound));
+}
+
+TEST_F(NodeServiceTest, FailedNodeWithStreamIsRemovedImmediately) {
+  AddStream(volume, 2, 5);
+  GetServer(2).Crash();
+  ReplaceLeader();
+  ASSERT_TRUE(ApplyAction(2, NodeAction::kRemove));
+  world.RunFor(6s);
+  EXPECT_TRUE(GetServer(1).views[2].is_removed);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
+}
+
+TEST_F(NodeServiceTest, RetiredDiskLosesItsHomesAndLog) {
+  ASSERT_TRUE(Await(GetLeader().SetDiskRetired({2, 0}, true)));
+  world.RunFor(6s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
+  EXPECT_TRUE(GetServer(1).views[2].disks[0].should_drain_log);
+  EXPECT_FALSE(GetServer(1).views[2].disks[1].should_drain_log);
+}
+
+}  // namespace
+}  // namespace spindown

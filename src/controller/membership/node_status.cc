@@ -1,0 +1,57 @@
+#include "controller/membership/node_status.h"
+
+#include <algorithm>
+
+#include "controller/power/power_off_sequencer.h"
+
+namespace spindown {
+namespace {
+
+// A node reports a change promptly, so its report is preferred to an older reading.
+constexpr Duration kMaxReadingAge = 1s;
+
+std::string GetReason(const LeaderContext& context, const NodeEntry& node) {
+  if (node.power_state() == NodePowerState::kDraining) {
+    const std::string obstacle = FindPowerOffObstacle(context, node);
+    if (!obstacle.empty()) return fmt::format("{}; waiting: {}", node.state_reason, obstacle);
+  }
+  const NodePlan* const plan = context.planner.FindNodePlan(node.id());
+  return plan != nullptr && node.power_state() == NodePowerState::kOn ? plan->reason
+                                                                      : node.state_reason;
+}
+
+}  // namespace
+
+NodeStatus GetNodeStatus(const LeaderContext& context, const NodeEntry& node) {
+  NodeStatus status{.power_state = node.power_state(), .reason = GetReason(context, node)};
+  if (status.power_state == NodePowerState::kOff && context.cluster.IsPowered(node)) {
+    status.power_state = NodePowerState::kDraining;
+  }
+
+  // Only the BMC simulator reports disks and the process.
+  if (node.reading) status.disks = node.reading->disks;
+  const bool is_reading_current =
+      status.disks.size() == node.observation.disks.size() && node.GetBmcPowerState() &&
+      (!node.is_running() || context.GetTime() - node.reading_time < kMaxReadingAge);
+  const uint32_t reported_process_id = node.is_running() ? node.process_id : 0;
+  if (const uint32_t id = is_reading_current ? node.reading->process_id : reported_process_id) {
+    status.process_id = id;
+  }
+
+  status.disks.resize(node.observation.disks.size());
+  for (size_t index = 0; index < status.disks.size(); ++index) {
+    const DiskReport& report = node.observation.disks[index];
+    // The last report of a stopped node can count records that have since been re-logged.
+    if (node.is_running() || node.occupancy[index].stream_count > 0) {
+      status.live_log_bytes += report.live_log_bytes;
+      status.max_log_fill_fraction =
+          std::max(status.max_log_fill_fraction, report.log_fill_fraction);
+    }
+    if (is_reading_current) continue;
+    status.disks[index].state = report.state;
+    status.disks[index].watts = context.disk_profile.GetWatts(report.state);
+  }
+  return status;
+}
+
+}  // namespace spindown

@@ -1,0 +1,347 @@
+#include "controller/power/boot_sequencer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+#include "controller/membership/directive_publisher.h"
+#include "controller/volumes/volume_status.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint32_t kMaxBackoffExponent = 3;
+constexpr int kPowerOnAttemptCount = 3;
+constexpr Duration kCommandRetryDelay = 1s;
+// A stream that is still on a failed node after this time cannot be re-logged without that node.
+constexpr Duration kRelogTimeout = 90s;
+constexpr Duration kMaxEvidenceAge = 2s;
+
+// Keeps `node` in `nodes` until the returned object is destroyed.
+auto InsertScoped(std::set<NodeId>& nodes, NodeId node) {
+  nodes.insert(node);
+  return absl::Cleanup([&nodes, node] { nodes.erase(node); });
+}
+
+std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, volume] : cluster.volumes()) {
+    const std::vector<NodeId>& needed = volume.observation.report.needed_nodes;
+    nodes.insert(needed.begin(), needed.end());
+  }
+  return nodes;
+}
+
+// True if `node` is in a stream whose other member is down too, or has restarted while the stream
+// was open. Neither a recovery nor re-logging can do without `node` then.
+bool HoldsIrreplaceableLog(const ClusterState& cluster, NodeId node) {
+  const auto is_irreplaceable = [&](const StreamRecord& stream) {
+    const auto& [first, second] = stream.members;
+    if (first.disk.node != node && second.disk.node != node) return false;
+    const StreamMember& member = first.disk.node == node ? second : first;
+    const NodeEntry& partner = cluster.nodes().at(member.disk.node);
+    return !partner.is_running() ||
+           (!stream.end_index && partner.record().boot_id != member.boot_id);
+  };
+  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.observation.state.streams, is_irreplaceable);
+  });
+}
+
+}  // namespace
+
+void BootSequencer::ApplyPlan() {
+  for (auto& [id, node] : context_.cluster.nodes()) {
+    if (node.is_running() || node.record().is_removed) {
+      backoffs_.erase(id);
+    } else if (commanded_nodes_.contains(id)) {
+      continue;
+    } else if (node.pending_boot) {
+      SuperviseBoot(node);
+    } else {
+      SuperviseStoppedNode(node);
+    }
+  }
+  if (boot_loop_.empty()) boot_loop_.Spawn(StartBoots());
+}
+
+std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
+  if (!context_.cap) return std::nullopt;
+  PowerCap cap = *context_.cap;
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (!NeedsUnplannedPower(node)) continue;
+    if (cap.max_machine_count > 0) --*cap.max_machine_count;
+    if (cap.max_watts) *cap.max_watts -= meter_.GetReservedWatts(node);
+  }
+  return cap;
+}
+
+Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
+  const std::string name = FormatNodeName(node.id());
+  if (restarting_nodes_.contains(node.id())) {
+    co_return MakeError(ErrorCode::kConflict, "node {} is already restarting", name);
+  }
+  const auto restart = InsertScoped(restarting_nodes_, node.id());
+  const auto can_start = [&] {
+    const bool holds_slot =
+        node.power_state() != NodePowerState::kOff && context_.cluster.IsPowered(node);
+    return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
+  };
+  const Duration timeout = GetBootTimeout(context_.config);
+  if (!co_await context_.planner.WaitUntil(can_start, timeout)) {
+    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap", name);
+  }
+
+  const BootId boot_id = node.record().boot_id;
+  {
+    const auto command = InsertScoped(commanded_nodes_, node.id());
+    Result<> sent =
+        co_await SendBootCommand(node, ResetType::kForceRestart, "restarted by request");
+    if (!sent) co_return sent;
+  }
+  const auto has_rejoined = [&] { return node.heartbeat_boot_id > boot_id; };
+  co_await context_.planner.WaitUntil([&] { return has_rejoined() || !node.pending_boot; },
+                                      timeout);
+  if (has_rejoined()) co_return {};
+  co_return MakeError(ErrorCode::kTimeout, "node {} did not rejoin after its restart", name);
+}
+
+void BootSequencer::SuperviseBoot(NodeEntry& node) {
+  const PendingBoot& boot = *node.pending_boot;
+  if (node.reading_time > boot.start_time && node.GetBmcPowerState() == BmcPowerState::kOff) {
+    FailBoot(node, "the server did not stay powered on");
+  } else if (context_.GetTime() - boot.start_time >= GetBootTimeout(context_.config)) {
+    FailBoot(node, "the server did not boot in time");
+  } else if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) {
+    if (boot.is_commanded) commands_.Spawn(ForceOff(node, "power emergency"));
+  } else if (IsCapExcluding(node)) {
+    commands_.Spawn(ForceOff(node, "boot aborted for the power cap"));
+  }
+}
+
+void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
+  const std::optional<BmcPowerState> state = node.GetBmcPowerState();
+  // Many BMCs report kOn during a boot.
+  const bool is_on_after_shutdown =
+      state == BmcPowerState::kOn && node.power_state() == NodePowerState::kOff &&
+      node.reading_time - node.state_change_time > GetShutdownTimeout(context_.config);
+  if ((state == BmcPowerState::kPoweringOn && !backoffs_.contains(node.id())) ||
+      is_on_after_shutdown) {
+    node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
+    context_.cluster.SetNodeState(node, NodePowerState::kBooting, "the BMC reports a boot");
+  } else if (state == BmcPowerState::kOn && node.power_state() == NodePowerState::kFailed &&
+             IsCapExcluding(node) && !IsBackingOff(node)) {
+    commands_.Spawn(ForceOff(node, "a failed server counts against the power cap"));
+  }
+}
+
+void BootSequencer::FailBoot(NodeEntry& node, const std::string& reason) {
+  context_.runtime.probes.RecordHit("controller.boot_failed");
+  context_.events.RecordEvent("boot_failed", FormatNodeName(node.id()), reason);
+  node.pending_boot.reset();
+  PostponeReset(node);
+  if (!node.is_running()) context_.cluster.SetNodeState(node, NodePowerState::kFailed, reason);
+}
+
+void BootSequencer::PostponeReset(const NodeEntry& node) {
+  ResetBackoff& backoff = backoffs_[node.id()];
+  const uint32_t factor = 1U << std::min(backoff.attempt_count++, kMaxBackoffExponent);
+  backoff.next_attempt_time = context_.GetTime() + context_.config.controller.reset_delay * factor;
+}
+
+bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
+  const auto found = backoffs_.find(node.id());
+  return found != backoffs_.end() && context_.GetTime() < found->second.next_attempt_time;
+}
+
+// Its partners may need several slots, so a server that fails under a cap is first reset in its
+// own.
+bool BootSequencer::IsFirstResetUnderCap(const NodeEntry& node) const {
+  return context_.cap && node.power_state() == NodePowerState::kFailed &&
+         !node.record().is_removed && !node.record().bmc_url.empty() &&
+         !backoffs_.contains(node.id()) && !meter_.WouldExceedCap(node);
+}
+
+bool BootSequencer::HasPriority(const NodeEntry& node) const {
+  if (restarting_nodes_.contains(node.id()) || IsFirstResetUnderCap(node)) return true;
+  if (node.power_state() != NodePowerState::kFailed) return false;
+  // Slow re-logging does not justify a slot for a server that has already failed to boot.
+  const bool is_relog_overdue = !backoffs_.contains(node.id()) &&
+                                context_.GetTime() - node.state_change_time >= kRelogTimeout;
+  const bool has_needed_log =
+      node.SumOccupancy().stream_count > 0 &&
+      (is_relog_overdue || HoldsIrreplaceableLog(context_.cluster, node.id()));
+  return has_needed_log || HoldsOnlyCopy(context_.cluster, node.id());
+}
+
+bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
+  if (node.is_running()) return false;
+  if (node.power_state() == NodePowerState::kBooting) {
+    return !context_.planner.ShouldBePowered(node.id()) && !IsCapExcluding(node);
+  }
+  const bool may_be_running =
+      backoffs_.contains(node.id()) && !node.pending_boot && context_.cluster.IsPowered(node);
+  return may_be_running || HasPriority(node);
+}
+
+// Only an emergency leaves streams on a node that is off.
+bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
+  return node.power_state() == NodePowerState::kOff && !context_.cluster.IsPowered(node) &&
+         (context_.planner.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0);
+}
+
+bool BootSequencer::ShouldReset(const NodeEntry& node) const {
+  if (node.power_state() != NodePowerState::kFailed || IsBackingOff(node) || IsCapExcluding(node)) {
+    return false;
+  }
+  // A server that was already off at the election lost its power together with the controller.
+  if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
+  return IsFirstResetUnderCap(node) ||
+         context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+}
+
+bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
+  return !meter_.WouldExceedCap(node) || context_.cap->is_soft;
+}
+
+// A failed server is powered off only if the cap is exceeded or delays a planned boot.
+bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
+  if (!context_.cap || context_.planner.ShouldBePowered(node.id()) || HasPriority(node)) {
+    return false;
+  }
+  if (node.power_state() != NodePowerState::kFailed) return node.SumOccupancy().stream_count == 0;
+  return meter_.WouldExceedCap(node) ||
+         std::ranges::any_of(context_.cluster.nodes(), [&](const auto& entry) {
+           return ShouldBoot(entry.second) && meter_.WouldExceedCap(entry.second);
+         });
+}
+
+// Prefers servers that requests wait for, and then those that are off to those that have failed.
+NodeEntry* BootSequencer::SelectNextBoot() const {
+  std::vector<NodeEntry*> candidates;
+  for (auto& [id, node] : context_.cluster.nodes()) {
+    if (node.is_running() || node.pending_boot || node.record().is_removed ||
+        node.record().bmc_url.empty() || commanded_nodes_.contains(id) ||
+        restarting_nodes_.contains(id)) {
+      continue;
+    }
+    if (ShouldBoot(node) || ShouldReset(node)) candidates.push_back(&node);
+  }
+  if (candidates.empty()) return nullptr;
+  const std::set<NodeId> awaited = FindAwaitedNodes(context_.cluster);
+  std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* node) {
+    return std::tuple(!HasPriority(*node), node->power_state() == NodePowerState::kFailed,
+                      !awaited.contains(node->id()));
+  });
+  // If the cap refuses the first candidate, it admits only the reset of a powered server.
+  const auto admitted = std::ranges::find_if(candidates, [&](const NodeEntry* node) {
+    return (node == candidates.front() || context_.cluster.IsPowered(*node)) &&
+           IsBootAdmitted(*node);
+  });
+  return admitted == candidates.end() ? nullptr : *admitted;
+}
+
+Task<> BootSequencer::StartBoots() {
+  while (co_await context_.store.ConfirmTerm() && !context_.is_shutting_down()) {
+    NodeEntry* const node = SelectNextBoot();
+    if (node == nullptr) co_return;
+    if (meter_.WouldExceedCap(*node)) {
+      context_.events.RecordEvent("cap_exceeded", FormatNodeName(node->id()),
+                                  "the boot exceeds the soft power cap");
+    }
+    commands_.Spawn(node->power_state() == NodePowerState::kOff ? BootNode(*node)
+                                                                : ResetFailedNode(*node));
+    co_await context_.runtime.model_clock.SleepFor(context_.config.controller.boot_interval);
+  }
+}
+
+Task<> BootSequencer::BootNode(NodeEntry& node) {
+  const auto command = InsertScoped(commanded_nodes_, node.id());
+  const NodePlan* const plan = context_.planner.FindNodePlan(node.id());
+  const bool is_planned = plan != nullptr && plan->should_be_powered;
+  std::ignore = co_await SendBootCommand(
+      node, ResetType::kOn, is_planned ? plan->reason : "the server holds live log records");
+}
+
+// The node stays kFailed until it sends a heartbeat, so that no plan relies on the reset.
+Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
+  const auto command = InsertScoped(commanded_nodes_, node.id());
+  const bool is_powered = context_.cluster.IsPowered(node);
+  if (is_powered && !(co_await IsProcessLost(node) && IsBootAdmitted(node))) {
+    PostponeReset(node);
+    co_return;
+  }
+  context_.runtime.probes.RecordHit("controller.failed_node_reset");
+  context_.events.RecordEvent("node_reset", FormatNodeName(node.id()), node.state_reason);
+  std::ignore = co_await SendBootCommand(
+      node, is_powered ? ResetType::kForceRestart : ResetType::kOn, std::nullopt);
+}
+
+// A timeout is no evidence: a paused or partitioned node can still hold a needed copy.
+Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
+  const TimePoint start_time = context_.GetTime();
+  const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
+  co_await meter_.ReadNode(node);
+  if (response || !context_.store.IsTermConfirmed() || node.is_running()) co_return false;
+  // The node may have started during a pause of this process.
+  const TimePoint oldest_time = context_.GetTime() - kMaxEvidenceAge;
+  if (node.reading && node.reading_time >= std::max(start_time, oldest_time)) {
+    if (node.reading->power_state != BmcPowerState::kOn) co_return true;
+    // Only the BMC simulator reports disks and the process.
+    if (!node.reading->disks.empty()) co_return node.reading->process_id == 0;
+  }
+  co_return HasError(response, ErrorCode::kUnavailable) && start_time >= oldest_time;
+}
+
+Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
+                                              std::optional<std::string> booting_reason) {
+  const BootId boot_id = node.record().boot_id;
+  node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
+  Result<> sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+  // Only kOn is idempotent.
+  for (int attempt = 1; !sent && type == ResetType::kOn && attempt < kPowerOnAttemptCount;
+       ++attempt) {
+    co_await context_.runtime.clock.SleepFor(kCommandRetryDelay);
+    if (!IsBootAdmitted(node)) break;  // A cap was set meanwhile.
+    sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+  }
+  if (!node.pending_boot || node.heartbeat_boot_id > boot_id) {
+    node.pending_boot.reset();  // The node has already rejoined, or has been removed.
+  } else if (!sent) {
+    FailBoot(node, fmt::format("the BMC did not accept the command: {}", sent.error().message));
+  } else {
+    node.pending_boot = PendingBoot{.start_time = context_.GetTime(),
+                                    .is_commanded = true,
+                                    .ignored_boot_id = type == ResetType::kOn ? 0 : boot_id};
+    if (booting_reason) {
+      context_.cluster.SetNodeState(node, NodePowerState::kBooting, *std::move(booting_reason));
+    }
+  }
+  co_return sent;
+}
+
+Task<> BootSequencer::ForceOff(NodeEntry& node, std::string reason) {
+  const auto command = InsertScoped(commanded_nodes_, node.id());
+  if (!co_await IsProcessLost(node)) {
+    PostponeReset(node);
+    co_return;
+  }
+  // No manager may learn that a booting node is running before it is off.
+  if (node.pending_boot) node.pending_boot->ignored_boot_id = std::numeric_limits<BootId>::max();
+  if (!co_await context_.bmc.ResetSystem(node.record().bmc_url, ResetType::kForceOff)) {
+    if (node.pending_boot) node.pending_boot->ignored_boot_id = 0;
+    PostponeReset(node);
+    co_return;
+  }
+  context_.runtime.probes.RecordHit("controller.stopped_node_forced_off");
+  context_.events.RecordEvent("node_forced_off", FormatNodeName(node.id()), reason);
+  node.pending_boot.reset();
+  if (node.power_state() == NodePowerState::kBooting) {
+    context_.cluster.SetNodeState(node, NodePowerState::kOff, std::move(reason));
+  }
+  co_await meter_.ReadNode(node);
+}
+
+}  // namespace spindown

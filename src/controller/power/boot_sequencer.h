@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "controller/power/power_meter.h"
+#include "controller/state/leader_context.h"
+
+namespace spindown {
+
+// Boots the servers that the plan needs, staggered and within a hard cap. Resets failed servers,
+// with exponential backoff. Except in RestartNode, it forces off only a server without a node
+// process.
+class BootSequencer {
+ public:
+  BootSequencer(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
+
+  void ApplyPlan();
+  // Returns the cap less the share of servers that need power although the policy does not plan
+  // them: those of RestartNode, and failed ones that a volume needs or that may still be running.
+  std::optional<PowerCap> GetPolicyCap() const;
+  // Power-cycles `node` in any state, once a hard cap has room, and waits until it has rejoined.
+  Task<Result<>> RestartNode(NodeEntry& node);
+
+ private:
+  void SuperviseBoot(NodeEntry& node);
+  void SuperviseStoppedNode(NodeEntry& node);
+  void FailBoot(NodeEntry& node, const std::string& reason);
+  void PostponeReset(const NodeEntry& node);
+
+  bool IsBackingOff(const NodeEntry& node) const;
+  bool IsFirstResetUnderCap(const NodeEntry& node) const;
+  bool HasPriority(const NodeEntry& node) const;
+  bool NeedsUnplannedPower(const NodeEntry& node) const;
+  bool ShouldBoot(const NodeEntry& node) const;
+  bool ShouldReset(const NodeEntry& node) const;
+  bool IsBootAdmitted(const NodeEntry& node) const;
+  bool IsCapExcluding(const NodeEntry& node) const;
+  NodeEntry* SelectNextBoot() const;
+
+  Task<> StartBoots();
+  Task<> BootNode(NodeEntry& node);
+  Task<> ResetFailedNode(NodeEntry& node);
+  Task<bool> IsProcessLost(NodeEntry& node);
+  // Sets kBooting on success if there is a `booting_reason`.
+  Task<Result<>> SendBootCommand(NodeEntry& node, ResetType type,
+                                 std::optional<std::string> booting_reason);
+  Task<> ForceOff(NodeEntry& node, std::string reason);
+
+  struct ResetBackoff {
+    uint32_t attempt_count = 0;
+    TimePoint next_attempt_time;
+  };
+
+  LeaderContext& context_;
+  PowerMeter& meter_;
+  std::map<NodeId, ResetBackoff> backoffs_;
+  std::set<NodeId> commanded_nodes_;  // A BMC command for each is in progress.
+  std::set<NodeId> restarting_nodes_;
+  TaskScope commands_;
+  TaskScope boot_loop_;
+};
+
+}  // namespace spindown

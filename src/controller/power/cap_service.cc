@@ -1,0 +1,240 @@
+#include "controller/power/cap_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "controller/power/power_off_sequencer.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kCapTimeout = 110s;  // Model time.
+constexpr Duration kCapTimeoutSlack = 10s;
+constexpr Duration kReadingTimeout = 250ms;
+constexpr Duration kExpiryCheckInterval = 1s;
+
+Result<> ValidateRequest(const CapRequest& request) {
+  const PowerCap& cap = request.cap;
+  if (request.shed_percent.has_value() == (cap.max_machine_count || cap.max_watts)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a cap needs either a percentage to shed or a limit on machines or watts");
+  }
+  if (request.shed_percent && !(*request.shed_percent > 0 && *request.shed_percent <= 100)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the percentage to shed must be above 0 and at most 100, not {}",
+                     *request.shed_percent);
+  }
+  if (cap.max_watts && !(std::isfinite(*cap.max_watts) && *cap.max_watts >= 0)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the watt limit must be at least 0, not {}",
+                     *cap.max_watts);
+  }
+  return {};
+}
+
+std::string DescribeCap(const CapRecord& record) {
+  std::string text = record.cap.is_soft ? "soft cap" : "hard cap";
+  if (const auto count = record.cap.max_machine_count) text += fmt::format(", {} machines", *count);
+  if (const auto watts = record.cap.max_watts) text += fmt::format(", {} W", *watts);
+  if (record.shed_percent) {
+    text += fmt::format(", to shed {}% of {}", *record.shed_percent, record.shed_base_count);
+  }
+  return text;
+}
+
+std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan& after) {
+  std::vector<VolumeId> volumes;
+  for (const auto& [id, plan] : before.volumes) {
+    const auto found = after.volumes.find(id);
+    if (plan.power_state != VolumePowerState::kSleeping && found != after.volumes.end() &&
+        found->second.power_state == VolumePowerState::kSleeping) {
+      volumes.push_back(id);
+    }
+  }
+  return volumes;
+}
+
+// Includes the servers that are off only because of an emergency. Otherwise a shed during a power
+// outage would hold the cluster at 0 machines after it.
+uint32_t CountShedBase(const LeaderContext& context) {
+  const bool includes_planned_nodes =
+      context.is_shutting_down() || context.GetTime() < context.emergency_recovery_deadline;
+  return std::ranges::count_if(context.cluster.nodes(), [&](const auto& entry) {
+    const auto& [id, node] = entry;
+    return context.cluster.IsPowered(node) ||
+           (includes_planned_nodes && !node.record().is_removed &&
+            context.planner.ShouldBePowered(id));
+  });
+}
+
+// A watt cap reserves power for only one spin-up on each server.
+bool HasConcurrentSpinUps(const ClusterState& cluster) {
+  return std::ranges::any_of(cluster.observation().nodes, [](const auto& entry) {
+    return std::ranges::count(entry.second.disks, DiskState::kSpinningUp, &DiskReport::state) > 1;
+  });
+}
+
+}  // namespace
+
+Task<Result<>> CapService::Load() {
+  std::optional<CapRecord> record;
+  if (Result<> loaded = co_await context_.store.LoadSingleton(record); !loaded) co_return loaded;
+  ApplyRecord(record);
+  tasks_.Spawn(ExpireCaps());
+  co_return {};
+}
+
+Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
+  if (const Result<> valid = ValidateRequest(request); !valid) co_return ForwardError(valid);
+  const TimePoint start_time = context_.runtime.model_clock.GetTime();
+  Semaphore::Permit permit = co_await mutex_.Acquire();
+  co_await meter_.CollectReadings(context_.GetTime() + kReadingTimeout);
+  const CapRecord record = MakeRecord(request);
+  CapOutcome outcome{.cap = record.cap,
+                     .powered_before = context_.cluster.CountPoweredNodes(),
+                     .watts_before = meter_.GetClusterWatts()};
+  if (request.is_dry_run) {
+    PreviewCap(outcome);
+    co_return outcome;
+  }
+  if (const Result<> committed = co_await CommitRecord(record, DescribeCap(record)); !committed) {
+    co_return ForwardError(committed);
+  }
+  permit = {};
+  co_await WaitForCap(outcome);
+  outcome.elapsed = context_.runtime.model_clock.GetTime() - start_time;
+  co_return outcome;
+}
+
+Task<Result<>> CapService::ClearCap() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  co_return co_await CommitRecord(std::nullopt, "restored by request");
+}
+
+ShedReserve CapService::GetShedReserve() const {
+  constexpr Duration kDrainTime = 2s;
+  ShedReserve reserve{.estimated_time = kDrainTime + context_.config.node.shutdown_time};
+  for (const NodeId id : context_.planner.plan().shed_reserve) {
+    ++reserve.machine_count;
+    reserve.watts +=
+        meter_.GetNodeWatts(context_.cluster.nodes().at(id)) - context_.config.node.off_watts;
+  }
+  return reserve;
+}
+
+CapRecord CapService::MakeRecord(const CapRequest& request) const {
+  CapRecord record{.cap = request.cap, .shed_percent = request.shed_percent};
+  if (request.expires_after) {
+    record.expiry_time = context_.runtime.clock.GetWallTime() + *request.expires_after;
+  }
+  if (!request.shed_percent) return record;
+  record.shed_base_count =
+      record_ && record_->shed_percent ? record_->shed_base_count : CountShedBase(context_);
+  const double shed_count = std::ceil(record.shed_base_count * *request.shed_percent / 100);
+  record.cap.max_machine_count = record.shed_base_count - static_cast<uint32_t>(shed_count);
+  return record;
+}
+
+Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::string reason) {
+  if (record == record_) co_return {};
+  if (const auto saved = co_await context_.store.SaveSingleton(record); !saved) {
+    co_return ForwardError(saved);
+  }
+  context_.events.RecordEvent(record ? "cap_set" : "cap_cleared", kClusterSubject,
+                              std::move(reason));
+  ApplyRecord(record);
+  co_return {};
+}
+
+void CapService::ApplyRecord(std::optional<CapRecord> record) {
+  record_ = record;
+  context_.cap = record ? std::optional(record->cap) : std::nullopt;
+  context_.cluster.changed().Set();
+  record_changed_.Set();
+}
+
+void CapService::PreviewCap(CapOutcome& outcome) const {
+  const PowerPlan plan =
+      context_.planner.policy().PreviewCap(context_.cluster.observation(), outcome.cap);
+  outcome.watts_after = outcome.watts_before;
+  for (const auto& [id, node_plan] : plan.nodes) {
+    const NodeEntry& node = context_.cluster.nodes().at(id);
+    if (node.record().is_removed) continue;
+    if (node_plan.should_be_powered) ++outcome.powered_after;
+    if (node_plan.should_be_powered == context_.cluster.IsPowered(node)) continue;
+    if (!node_plan.should_be_powered) outcome.powered_off_nodes.push_back(id);
+    outcome.watts_after -= meter_.GetNodeWatts(node);
+    outcome.watts_after +=
+        node_plan.should_be_powered ? meter_.GetBootWatts(node) : context_.config.node.off_watts;
+  }
+  outcome.slept_volumes = FindSleptVolumes(context_.planner.plan(), plan);
+  outcome.obstacle = plan.cap_obstacle;
+}
+
+Task<> CapService::WaitForCap(CapOutcome& outcome) {
+  const ClusterState& cluster = context_.cluster;
+  const PowerPlan plan_before = context_.planner.plan();
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (cluster.IsPowered(node)) outcome.powered_off_nodes.push_back(id);
+  }
+  const auto is_met = [&] {
+    return outcome.cap.Allows(cluster.CountPoweredNodes(), meter_.GetClusterWatts());
+  };
+  const auto is_replaced = [&] { return context_.cap != outcome.cap; };
+  co_await context_.planner.WaitUntil(
+      [&] {
+        // A watt cap is met durably only once the plan has been executed.
+        if (is_replaced() || (!outcome.cap.max_watts && is_met())) return true;
+        if (outcome.cap.max_watts && HasConcurrentSpinUps(cluster)) return false;
+        return FindExcessNode() == nullptr &&
+               (is_met() || !context_.planner.plan().cap_obstacle.empty());
+      },
+      context_.ToClockDuration(kCapTimeout) + kCapTimeoutSlack);
+
+  std::erase_if(outcome.powered_off_nodes,
+                [&](NodeId id) { return cluster.IsPowered(cluster.nodes().at(id)); });
+  outcome.slept_volumes = FindSleptVolumes(plan_before, context_.planner.plan());
+  outcome.powered_after = cluster.CountPoweredNodes();
+  outcome.watts_after = meter_.GetClusterWatts();
+  if (!is_met()) outcome.obstacle = is_replaced() ? "the cap was replaced" : FindObstacle();
+}
+
+// Returns a powered node that the plan powers off, or null.
+const NodeEntry* CapService::FindExcessNode() const {
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (node.power_state() == NodePowerState::kFailed) continue;
+    if (context_.cluster.IsPowered(node) && !context_.planner.ShouldBePowered(id)) return &node;
+  }
+  return nullptr;
+}
+
+std::string CapService::FindObstacle() const {
+  if (const NodeEntry* const node = FindExcessNode()) {
+    const std::string obstacle = FindPowerOffObstacle(context_, *node);
+    return obstacle.empty() ? FormatNodeName(node->id()) + " has not powered off" : obstacle;
+  }
+  const std::string& obstacle = context_.planner.plan().cap_obstacle;
+  if (!obstacle.empty()) return obstacle;
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (node.power_state() == NodePowerState::kFailed && context_.cluster.IsPowered(node)) {
+      return FormatNodeName(id) + " has failed, but may still run or hold needed data";
+    }
+  }
+  return "the servers that the policy keeps powered exceed the cap";
+}
+
+Task<> CapService::ExpireCaps() {
+  Clock& clock = context_.runtime.clock;
+  for (;;) {
+    while (!record_ || !record_->expiry_time) co_await record_changed_.WaitUntil(clock);
+    co_await clock.SleepFor(kExpiryCheckInterval);
+    const Semaphore::Permit permit = co_await mutex_.Acquire();
+    if (!record_ || record_->expiry_time.value_or(WallTime::max()) > clock.GetWallTime()) continue;
+    const Result<> cleared = co_await CommitRecord(std::nullopt, "the cap expired");
+    if (!cleared) spdlog::error("cannot clear the expired cap: {}", cleared.error().message);
+  }
+}
+
+}  // namespace spindown

@@ -1,0 +1,132 @@
+#include "controller/power/power_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "policy/caps/peak_power.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kSteadyPollInterval = 10s;
+constexpr Duration kWattCapPollInterval = 2s;
+constexpr Duration kShutdownPollInterval = 250ms;
+constexpr Duration kMaxPollDelay = 1s;
+
+}  // namespace
+
+Task<> PowerMeter::CollectReadings(TimePoint deadline) {
+  for (auto& [id, node] : context_.cluster.nodes()) tasks_.Spawn(PollNode(node));
+  while (!pending_nodes_.empty()) {
+    if (!co_await context_.runtime.clock.WaitUntil(completed_, deadline)) co_return;
+  }
+}
+
+Task<> PowerMeter::ReadNode(NodeEntry& node) {
+  while (pending_nodes_.contains(node.id())) co_await completed_.Wait();
+  co_await PollNode(node);
+}
+
+// Does nothing if a reading of `node` is in progress.
+Task<> PowerMeter::PollNode(NodeEntry& node) {
+  const NodeRecord& record = node.record();
+  const TimePoint start_time = poll_times_[record.id] = context_.GetTime();
+  if (record.bmc_url.empty() || record.is_removed || !pending_nodes_.insert(record.id).second) {
+    co_return;
+  }
+  Result<BmcReading> reading = co_await context_.bmc.GetReading(record.bmc_url);
+  pending_nodes_.erase(record.id);
+  completed_.NotifyAll();
+  if (!std::exchange(node.is_bmc_silent, !reading) && !reading) {
+    context_.runtime.probes.RecordHit("controller.bmc_silent");
+    context_.events.RecordEvent("bmc_silent", FormatNodeName(record.id), reading.error().message);
+  }
+  if (!reading) co_return;
+  if (!node.is_running() && node.GetBmcPowerState() != reading->power_state) {
+    context_.cluster.changed().Set();
+  }
+  ledger_.AddReading(node, *reading, start_time);
+  node.reading = *std::move(reading);
+  node.reading_time = start_time;
+}
+
+double PowerMeter::GetNodeWatts(const NodeEntry& node) const {
+  if (node.record().is_removed) return 0;
+  if (node.pending_boot) return GetBootWatts(node);
+  if (node.GetBmcPowerState() && !node.is_bmc_silent) return node.reading->watts;
+  if (!context_.cluster.IsPowered(node)) return context_.config.node.off_watts;
+  if (!node.is_running() && node.reading) return node.reading->watts;
+  double watts = context_.config.node.idle_watts;
+  for (const DiskReport& disk : node.observation.disks) {
+    watts += context_.disk_profile.GetWatts(disk.state);
+  }
+  return watts;
+}
+
+double PowerMeter::GetClusterWatts() const {
+  double watts = 0;
+  for (const auto& [id, node] : context_.cluster.nodes()) watts += GetNodeWatts(node);
+  return watts;
+}
+
+double PowerMeter::GetBootWatts(const NodeEntry& node) const {
+  return context_.config.node.boot_watts +
+         node.record().disk_count * context_.disk_profile.standby_watts;
+}
+
+double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
+  const size_t disk_count = node.record().disk_count;
+  size_t used_disk_count = 0;
+  for (size_t index = 0; index < disk_count; ++index) {
+    if (node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state)) {
+      ++used_disk_count;
+    }
+  }
+  const NodeConfig& server = context_.config.node;
+  return GetPeakWatts(server, context_.disk_profile, disk_count, used_disk_count) -
+         server.off_watts;
+}
+
+bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
+  const std::optional<PowerCap>& cap = context_.cap;
+  if (!cap) return false;
+  size_t machine_count = 0;
+  double watts = 0;
+  for (const auto& [id, other] : context_.cluster.nodes()) {
+    if (!other.record().is_removed) watts += context_.config.node.off_watts;
+    if (id != node.id() && !context_.cluster.IsPowered(other)) continue;
+    ++machine_count;
+    if (cap->max_watts) watts += GetReservedWatts(other);
+  }
+  if (!cap->max_watts) return !cap->Allows(machine_count, watts);
+  // A real server can draw more than the configured watts.
+  const double metered_watts = GetClusterWatts() + GetBootWatts(node) - GetNodeWatts(node);
+  return !cap->Allows(machine_count, std::max(watts, metered_watts));
+}
+
+Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {
+  const bool is_stopping =
+      node.power_state() == NodePowerState::kOff || node.power_off_revision != 0;
+  if (is_stopping && context_.cluster.IsPowered(node)) {
+    return kShutdownPollInterval;
+  }
+  const std::optional<PowerCap>& cap = context_.cap;
+  return cap && cap->max_watts ? kWattCapPollInterval : kSteadyPollInterval;
+}
+
+Task<> PowerMeter::PollPeriodically() {
+  for (;;) {
+    Duration delay = kMaxPollDelay;
+    for (auto& [id, node] : context_.cluster.nodes()) {
+      const Duration interval = GetPollInterval(node);
+      delay = std::min(delay, interval);
+      const TimePoint poll_time = poll_times_[id];
+      if (poll_time < node.state_change_time || context_.GetTime() - poll_time >= interval) {
+        tasks_.Spawn(PollNode(node));
+      }
+    }
+    co_await context_.runtime.clock.SleepFor(delay);
+  }
+}
+
+}  // namespace spindown

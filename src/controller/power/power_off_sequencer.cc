@@ -1,0 +1,127 @@
+#include "controller/power/power_off_sequencer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+// Time for managers to verify the homes of a node that has rejoined, and to report if they need it.
+constexpr Duration kRejoinHoldTime = 10s;
+
+// A draining partner does not count: an earlier leader may have permitted its power-off.
+bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, NodeId node) {
+  bool has_home = false;
+  for (const HomeRecord& home : run.homes) {
+    if (!home.is_readable || cluster.GetDiskState(home.disk) == DiskState::kFailed) continue;
+    if (home.disk.node == node) {
+      has_home = true;
+    } else if (!home.is_leaving &&
+               cluster.nodes().at(home.disk.node).power_state() == NodePowerState::kOn) {
+      return false;
+    }
+  }
+  return has_home;
+}
+
+bool HasHomeOn(const RunState& run, NodeId node) {
+  return std::ranges::any_of(run.homes, [&](const auto& home) { return home.disk.node == node; });
+}
+
+}  // namespace
+
+std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& node) {
+  const std::string name = FormatNodeName(node.id());
+  if (node.record().bmc_url.empty()) return fmt::format("{} has no BMC", name);
+  if (node.manager_count > 0) return fmt::format("{} manages {} volumes", name, node.manager_count);
+  if (const uint32_t count = node.SumOccupancy().stream_count; count > 0) {
+    return fmt::format("{} holds {} log streams", name, count);
+  }
+  if (const NodePlan* const plan = context.planner.FindNodePlan(node.id());
+      plan != nullptr && plan->is_power_off_deferred) {
+    return fmt::format("{} reclaims the log records of another draining node", name);
+  }
+  for (const VolumeId id : node.home_volumes) {
+    const VolumeEntry& volume = context.cluster.volumes().at(id);
+    for (const RunState& run : volume.observation.state.runs) {
+      if (!HasHomeOn(run, node.id())) continue;
+      const VolumePlan* const plan = context.planner.FindVolumePlan(id);
+      const bool is_awake = plan == nullptr || plan->power_state != VolumePowerState::kSleeping;
+      if (is_awake && HoldsLastPoweredHome(context.cluster, run, node.id())) {
+        return fmt::format("{} holds the last powered home of awake volume {}", name,
+                           volume.record().name);
+      }
+    }
+  }
+  return {};
+}
+
+void PowerOffSequencer::ApplyPlan() {
+  std::vector<Candidate> candidates;
+  for (auto& [id, node] : context_.cluster.nodes()) {
+    if (!node.is_running() || committing_nodes_.contains(id)) continue;
+    const bool is_draining = node.power_state() == NodePowerState::kDraining;
+    const bool is_permitted = node.power_off_revision == node.record_revision;
+    if (ShouldPowerOff(node) != is_draining) {
+      commits_.Spawn(
+          CommitPowerState(node, is_draining ? NodePowerState::kOn : NodePowerState::kDraining));
+    } else if (!is_draining) {
+      continue;
+    } else if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) {
+      node.power_off_revision = node.record_revision;
+    } else if (!FindPowerOffObstacle(context_, node).empty()) {
+      // A new revision of the record revokes the permission.
+      if (is_permitted) commits_.Spawn(CommitPowerState(node, NodePowerState::kDraining));
+    } else if (!is_permitted && verification_.empty()) {
+      candidates.push_back({&node, node.record_revision});
+    }
+  }
+  if (!candidates.empty()) verification_.Spawn(VerifyCandidates(std::move(candidates)));
+}
+
+bool PowerOffSequencer::ShouldPowerOff(const NodeEntry& node) const {
+  if (node.record().bmc_url.empty()) return false;
+  if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) return true;
+  if (!context_.cap && node.rejoin_time > context_.GetTime() - kRejoinHoldTime) return false;
+  return !context_.planner.ShouldBePowered(node.id());
+}
+
+Task<> PowerOffSequencer::CommitPowerState(NodeEntry& node, NodePowerState state) {
+  if (state == NodePowerState::kOn) context_.runtime.probes.RecordHit("controller.drain_cancelled");
+  committing_nodes_.insert(node.id());
+  node.power_off_revision = 0;
+  if (state == NodePowerState::kDraining) {
+    node.state_reason = context_.shutdown_phase == ShutdownPhase::kPoweringOff
+                            ? "power emergency"
+                            : context_.planner.plan().nodes.at(node.id()).reason;
+  }
+  NodeRecord record = node.record();
+  record.power_state = state;
+  const Result<> swapped = co_await context_.cluster.SwapNodeRecord(std::move(record));
+  committing_nodes_.erase(node.id());
+  if (!swapped && swapped.error().code != ErrorCode::kConflict) {
+    spdlog::error("cannot set node {} to {}: {}", FormatNodeName(node.id()), FormatEnum(state),
+                  swapped.error().message);
+  }
+}
+
+Task<> PowerOffSequencer::VerifyCandidates(std::vector<Candidate> candidates) {
+  if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeStates(); !refreshed) {
+    spdlog::error("cannot verify a power-off: {}", refreshed.error().message);
+    co_return;
+  }
+  for (const auto& [node, revision] : candidates) {
+    if (node->record_revision == revision && node->is_running() && ShouldPowerOff(*node) &&
+        FindPowerOffObstacle(context_, *node).empty()) {
+      node->power_off_revision = revision;
+    } else {
+      context_.runtime.probes.RecordHit("controller.power_off_verification_failed");
+    }
+  }
+  context_.cluster.changed().Set();
+}
+
+}  // namespace spindown

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "controller/state/leader_context.h"
+
+namespace spindown {
+
+// Returns what keeps `node` from powering off, according to the cache. Empty if nothing does.
+std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& node);
+
+// Powers off the nodes that the plan does not need, in steps that any later leader can repeat:
+//
+//  1. Commit kDraining. From then on no manager can add a stream on the node.
+//  2. Read every VolumeState again, and verify that the node holds no needed copy.
+//  3. Send the verified revision of its record. The node swaps it to kOff and shuts down.
+//
+// Cancelling a drain changes that revision, so either the cancellation or the power-off fails.
+class PowerOffSequencer {
+ public:
+  explicit PowerOffSequencer(LeaderContext& context) : context_(context) {}
+
+  void ApplyPlan();
+
+ private:
+  struct Candidate {
+    NodeEntry* node = nullptr;
+    Revision draining_revision = 0;
+  };
+
+  bool ShouldPowerOff(const NodeEntry& node) const;
+  Task<> CommitPowerState(NodeEntry& node, NodePowerState state);
+  Task<> VerifyCandidates(std::vector<Candidate> candidates);
+
+  LeaderContext& context_;
+  std::set<NodeId> committing_nodes_;
+  TaskScope commits_;
+  TaskScope verification_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,200 @@
+#include "controller/power/shutdown_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kQuiesceTimeout = 15s;
+constexpr Duration kQuiesceDuration = 1min;
+// What each step of an emergency leaves before the latest start of the servers' shutdown.
+constexpr Duration kReclaimMargin = 10s;
+constexpr Duration kSealMargin = 5s;
+constexpr Duration kPowerOffTimeout = 2s;
+constexpr Duration kMinSealTime = 1s;
+
+Task<> RequestGracefulShutdown(BmcClient& bmc, std::string bmc_url) {
+  const Result<> sent = co_await bmc.ResetSystem(bmc_url, ResetType::kGracefulShutdown);
+  if (!sent) spdlog::error("cannot shut down {}: {}", bmc_url, sent.error().message);
+}
+
+}  // namespace
+
+void ShutdownService::ResumeEmergency(WallTime process_start_time) {
+  if (!emergency_) return;
+  const bool has_surviving_node = std::ranges::any_of(emergency_->boots, [&](const NodeBoot& boot) {
+    return context_.cluster.nodes().at(boot.node).heartbeat_boot_id == boot.boot_id;
+  });
+  if (has_surviving_node || process_start_time <= emergency_->start_time) {
+    procedure_.Spawn(RunEmergency());
+  } else {
+    tasks_.Spawn(HandlePowerReturn("the controller and the nodes have restarted"));
+  }
+}
+
+void ShutdownService::ApplyPlan() {
+  if (context_.shutdown_phase != ShutdownPhase::kPoweringOff) return;
+  if (context_.runtime.clock.GetWallTime() >=
+      emergency_->deadline + context_.config.controller.emergency_hold_time) {
+    tasks_.Spawn(HandlePowerReturn("the controller still has power long after the deadline"));
+    return;
+  }
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (!context_.cluster.IsPowered(node)) {
+      unpowered_nodes_.insert(id);
+    } else if (unpowered_nodes_.contains(id)) {
+      tasks_.Spawn(HandlePowerReturn("a server has powered on without a command"));
+      return;
+    }
+  }
+}
+
+Task<Result<ShutdownOutcome>> ShutdownService::Quiesce() {
+  const TimePoint start_time = context_.GetTime();
+  if (!emergency_) {
+    context_.events.RecordEvent("quiesce", kClusterSubject, "planned shutdown");
+    procedure_.CancelAll();
+    procedure_.Spawn(ResumeAfterQuiesce());
+    SetPhase(ShutdownPhase::kQuiescing);
+    co_await context_.planner.WaitUntil([&] { return FindUnsealedVolume().empty(); },
+                                        kQuiesceTimeout);
+  }
+  co_await SaveState();
+  co_return MakeOutcome(start_time, FindUnsealedVolume());
+}
+
+Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline) {
+  const TimePoint start_time = context_.GetTime();
+  const WallTime now = context_.runtime.clock.GetWallTime();
+  if (!emergency_ || now + deadline < emergency_->deadline) {
+    context_.events.RecordEvent("emergency_started", kClusterSubject,
+                                fmt::format("the deadline is in {} s", ToSeconds(deadline)));
+    emergency_ = {.start_time = now, .deadline = now + deadline};
+    for (const auto& [id, node] : context_.cluster.nodes()) {
+      emergency_->boots.push_back({id, node.record().boot_id});
+    }
+    tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
+    procedure_.CancelAll();
+    procedure_.Spawn(RunEmergency());
+  }
+  co_await context_.planner.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
+                                      deadline);
+  if (!emergency_) co_return MakeOutcome(start_time, "the emergency has ended");
+  const std::string obstacle = FindPoweredNode();
+  co_return MakeOutcome(start_time, obstacle.empty() ? FindUnsealedVolume() : obstacle);
+}
+
+Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
+  procedure_.CancelAll();
+  SetPhase(ShutdownPhase::kNone);
+  if (!std::exchange(emergency_, std::nullopt)) co_return {};
+  context_.cluster.observation().should_reclaim_all = false;
+  context_.emergency_recovery_deadline =
+      context_.GetTime() + GetShutdownTimeout(context_.config) +
+      context_.ToClockDuration(context_.config.controller.boot_interval *
+                               std::ssize(context_.cluster.nodes()));
+  context_.events.RecordEvent("emergency_ended", kClusterSubject, std::move(reason));
+  co_return co_await SaveEmergency();
+}
+
+void ShutdownService::SetPhase(ShutdownPhase phase) {
+  context_.shutdown_phase = phase;
+  unpowered_nodes_.clear();
+  context_.cluster.changed().Set();
+}
+
+Task<> ShutdownService::RunEmergency() {
+  Planner& planner = context_.planner;
+  const TimePoint shutdown_time = context_.GetTime() +
+                                  (emergency_->deadline - context_.runtime.clock.GetWallTime()) -
+                                  context_.ToClockDuration(context_.config.node.shutdown_time);
+  const auto get_time_left = [&] { return shutdown_time - context_.GetTime(); };
+
+  if (context_.shutdown_phase != ShutdownPhase::kPoweringOff) {
+    SetPhase(ShutdownPhase::kQuiescing);
+    context_.cluster.observation().should_reclaim_all = get_time_left() > kReclaimMargin;
+    co_await planner.WaitUntil(
+        [&] { return FindUnsealedVolume().empty() && !HasReclaimableData(); },
+        get_time_left() - kReclaimMargin);
+    context_.cluster.observation().should_reclaim_all = false;
+    co_await planner.WaitUntil([&] { return FindUnsealedVolume().empty(); },
+                               std::max(get_time_left() - kSealMargin, kMinSealTime));
+    SetPhase(ShutdownPhase::kPoweringOff);
+  }
+
+  // A node cannot commit kOff while the metadata store is unreachable.
+  co_await context_.runtime.clock.SleepFor(kPowerOffTimeout);
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (context_.cluster.IsPowered(node) && node.power_state() != NodePowerState::kOff &&
+        !node.record().bmc_url.empty()) {
+      tasks_.Spawn(RequestGracefulShutdown(context_.bmc, node.record().bmc_url));
+    }
+  }
+}
+
+Task<> ShutdownService::ResumeAfterQuiesce() {
+  co_await context_.runtime.clock.SleepFor(kQuiesceDuration);
+  SetPhase(ShutdownPhase::kNone);
+}
+
+Task<> ShutdownService::HandlePowerReturn(const char* evidence) {
+  context_.runtime.probes.RecordHit("controller.power_returned");
+  const Result<> ended = co_await EndEmergency(evidence);
+  if (!ended) spdlog::error("cannot end the emergency: {}", ended.error().message);
+}
+
+Task<Result<>> ShutdownService::SaveEmergency() {
+  const Semaphore::Permit permit = co_await save_mutex_.Acquire();
+  const Result<Revision> saved = co_await context_.store.SaveSingleton(emergency_);
+  if (!saved) co_return ForwardError(saved);
+  co_return {};
+}
+
+Task<> ShutdownService::SaveState() {
+  const Result<> saved = co_await SaveEmergency();
+  if (!saved) spdlog::error("cannot save the emergency: {}", saved.error().message);
+  co_await ledger_.Save();
+  co_await context_.planner.SaveHistory();
+}
+
+bool ShutdownService::HasReclaimableData() const {
+  return std::ranges::any_of(context_.cluster.volumes(), [&](const auto& entry) {
+    return std::ranges::any_of(
+        entry.second.observation.report.home_disks, [&](const HomeDiskReport& home) {
+          return home.pending_bytes > 0 && context_.cluster.IsDiskReachable(home.disk);
+        });
+  });
+}
+
+std::string ShutdownService::FindUnsealedVolume() const {
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    if (std::ranges::any_of(volume.observation.state.streams,
+                            [](const StreamRecord& stream) { return !stream.end_index; })) {
+      return fmt::format("volume {} has an open log stream", volume.record().name);
+    }
+  }
+  return {};
+}
+
+std::string ShutdownService::FindPoweredNode() const {
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (context_.cluster.IsPowered(node) && !node.record().bmc_url.empty()) {
+      return fmt::format("{} is still powered", FormatNodeName(id));
+    }
+  }
+  return {};
+}
+
+ShutdownOutcome ShutdownService::MakeOutcome(TimePoint start_time, std::string obstacle) const {
+  ShutdownOutcome outcome{.elapsed = context_.GetTime() - start_time,
+                          .obstacle = std::move(obstacle)};
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    outcome.offloaded_bytes += volume.observation.report.offloaded_bytes;
+  }
+  return outcome;
+}
+
+}  // namespace spindown

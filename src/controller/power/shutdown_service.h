@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "controller/operations.h"
+#include "controller/state/leader_context.h"
+#include "controller/telemetry/energy_ledger.h"
+
+namespace spindown {
+
+// Stops the whole cluster: for a power emergency, or before a planned shutdown.
+//
+// An emergency survives a failover. It ends with EndEmergency, or with evidence that power has
+// returned: a server boots without a command, a new controller process finds no node from before
+// the emergency, or the leader outlives the deadline by controller.emergency_hold_seconds.
+class ShutdownService {
+ public:
+  ShutdownService(LeaderContext& context, EnergyLedger& ledger)
+      : context_(context), ledger_(ledger) {}
+
+  Task<Result<>> Load() { return context_.store.LoadSingleton(emergency_); }
+  // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
+  void ResumeEmergency(WallTime process_start_time);
+  void ApplyPlan();
+
+  Task<Result<ShutdownOutcome>> Quiesce();
+  // `deadline` is unscaled time from now. A repeated call can only bring the deadline forward.
+  Task<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
+  Task<Result<>> EndEmergency(std::string reason);
+  bool is_emergency() const { return emergency_.has_value(); }
+
+ private:
+  struct NodeBoot {
+    NodeId node = 0;
+    BootId boot_id = 0;
+  };
+  // Exists during an emergency.
+  struct EmergencyRecord {
+    static constexpr std::string_view kKeyPrefix = "emergency";
+
+    WallTime start_time;
+    WallTime deadline;
+    std::vector<NodeBoot> boots;  // At `start_time`.
+  };
+
+  void SetPhase(ShutdownPhase phase);
+  Task<> RunEmergency();
+  Task<> ResumeAfterQuiesce();
+  Task<> HandlePowerReturn(const char* evidence);
+  Task<Result<>> SaveEmergency();
+  Task<> SaveState();
+  bool HasReclaimableData() const;
+  // Both return an empty string if there is none.
+  std::string FindUnsealedVolume() const;
+  std::string FindPoweredNode() const;
+  ShutdownOutcome MakeOutcome(TimePoint start_time, std::string obstacle) const;
+
+  LeaderContext& context_;
+  EnergyLedger& ledger_;
+  std::optional<EmergencyRecord> emergency_;
+  std::set<NodeId> unpowered_nodes_;  // Seen off during this emergency.
+  Semaphore save_mutex_{1};
+  TaskScope tasks_;
+  TaskScope procedure_;  // RunEmergency or ResumeAfterQuiesce.
+};
+
+}  // namespace spindown

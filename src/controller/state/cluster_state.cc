@@ -1,0 +1,323 @@
+#include "controller/state/cluster_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+bool HaveEqualHomes(const RunState& left, const RunState& right) {
+  const auto get_identity = [](const HomeRecord& home) {
+    return std::tuple(home.id, home.is_readable, home.is_damaged);
+  };
+  return std::ranges::equal(left.homes, right.homes, {}, get_identity, get_identity);
+}
+
+void SetMembership(std::set<VolumeId>& volumes, VolumeId id, bool is_member) {
+  if (is_member) {
+    volumes.insert(id);
+  } else {
+    volumes.erase(id);
+  }
+}
+
+}  // namespace
+
+void AddCounters(const VolumeReport& source, VolumeReport& target) {
+  [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+    using boost::pfr::get;
+    ((get<kIndexes>(target.counters) += get<kIndexes>(source.counters)), ...);
+  }(std::make_index_sequence<boost::pfr::tuple_size_v<VolumeCounters>>());
+  for (size_t index = 0; index < target.read_latency_counts.size(); ++index) {
+    target.read_latency_counts[index] += source.read_latency_counts[index];
+  }
+}
+
+std::optional<BmcPowerState> NodeEntry::GetBmcPowerState() const {
+  if (!reading || reading_time < min_reading_time) return std::nullopt;
+  return reading->power_state;
+}
+
+DiskOccupancy NodeEntry::SumOccupancy() const {
+  DiskOccupancy total;
+  for (const DiskOccupancy& disk : occupancy) {
+    total.home_count += disk.home_count;
+    total.placed_bytes += disk.placed_bytes;
+    total.stream_count += disk.stream_count;
+  }
+  return total;
+}
+
+bool NodeEntry::IsDiskRetired(uint32_t index) const {
+  return std::ranges::count(record().retired_disks, index) != 0;
+}
+
+Task<Result<>> ClusterState::Load() {
+  auto nodes = co_await store_.List<NodeRecord>();
+  if (!nodes) co_return ForwardError(nodes);
+  for (Stored<NodeRecord>& node : *nodes) ApplyNodeRecord(std::move(node));
+
+  auto volumes = co_await store_.List<VolumeRecord>();
+  if (!volumes) co_return ForwardError(volumes);
+  for (Stored<VolumeRecord>& volume : *volumes) ApplyVolumeRecord(std::move(volume));
+
+  const auto epochs = co_await store_.List<EpochRecord>();
+  if (!epochs) co_return ForwardError(epochs);
+  for (const Stored<EpochRecord>& epoch : *epochs) ApplyEpoch(epoch.record);
+  co_return co_await RefreshVolumeStates();
+}
+
+NodeEntry* ClusterState::FindNode(NodeId id) {
+  const auto found = nodes_.find(id);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+VolumeEntry* ClusterState::FindVolume(VolumeId id) {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? nullptr : &found->second;
+}
+
+DiskOccupancy* ClusterState::FindOccupancy(DiskId disk) {
+  NodeEntry* const node = FindNode(disk.node);
+  if (node == nullptr || disk.index >= node->occupancy.size()) return nullptr;
+  return &node->occupancy[disk.index];
+}
+
+DiskState ClusterState::GetDiskState(DiskId disk) const {
+  const auto node = observation_.nodes.find(disk.node);
+  if (node == observation_.nodes.end() || disk.index >= node->second.disks.size()) {
+    return DiskState::kOff;
+  }
+  return node->second.disks[disk.index].state;
+}
+
+bool ClusterState::IsDiskReachable(DiskId disk) const {
+  const DiskState state = GetDiskState(disk);
+  return state != DiskState::kOff && state != DiskState::kFailed;
+}
+
+bool ClusterState::IsPowered(const NodeEntry& node) const {
+  if (node.record().is_removed) return false;
+  if (node.power_state() == NodePowerState::kOn || node.pending_boot) return true;
+  if (const auto state = node.GetBmcPowerState()) return *state != BmcPowerState::kOff;
+  // A node that has committed kOff shuts down even if its BMC is silent.
+  return node.power_state() != NodePowerState::kOff ||
+         runtime_.clock.GetTime() - node.state_change_time < GetShutdownTimeout(config_);
+}
+
+uint32_t ClusterState::CountPoweredNodes() const {
+  return std::ranges::count_if(nodes_, [&](const auto& entry) { return IsPowered(entry.second); });
+}
+
+bool ClusterState::HasRunningManager(const VolumeEntry& volume) const {
+  const auto node = nodes_.find(volume.epoch.manager);
+  return node != nodes_.end() && node->second.is_running() &&
+         node->second.record().boot_id == volume.epoch.manager_boot_id;
+}
+
+bool ClusterState::IsServing(const VolumeEntry& volume) const {
+  return volume.observation.report.phase == ManagerPhase::kServing && HasRunningManager(volume);
+}
+
+VolumeReport ClusterState::SumVolumeCounters() const {
+  VolumeReport total = deleted_volume_counters_;
+  for (const auto& [id, volume] : observation_.volumes) AddCounters(volume.report, total);
+  return total;
+}
+
+void ClusterState::SetNodeState(NodeEntry& node, NodePowerState state, std::string reason) {
+  const NodePowerState previous = std::exchange(node.observation.power_state, state);
+  if (previous == state) return;
+  node.state_change_time = runtime_.clock.GetTime();
+  // The BMC can report a shutdown before the controller learns of it.
+  const bool stays_off = previous == NodePowerState::kDraining &&
+                         (state == NodePowerState::kOff || state == NodePowerState::kFailed) &&
+                         node.GetBmcPowerState() == BmcPowerState::kOff;
+  if (!stays_off) node.min_reading_time = node.state_change_time;
+  node.state_reason = reason;
+  node.power_off_revision = 0;
+  if (!node.is_running()) node.report_time.reset();
+  for (DiskReport& disk : node.observation.disks) {
+    if (node.is_running() && disk.state == DiskState::kOff) disk.state = DiskState::kStandby;
+    if (!node.is_running() && disk.state != DiskState::kFailed) disk.state = DiskState::kOff;
+  }
+  events_.RecordEvent(fmt::format("node_{}", FormatEnum(state)), FormatNodeName(node.id()),
+                      std::move(reason));
+  changed_.Set();
+}
+
+Task<Result<>> ClusterState::RefreshNode(NodeId id) {
+  Result<Stored<NodeRecord>> stored = co_await store_.Get<NodeRecord>(id);
+  if (!stored) co_return ForwardError(stored);
+  ApplyNodeRecord(*std::move(stored));
+  co_return {};
+}
+
+Task<Result<>> ClusterState::SwapNodeRecord(NodeRecord record) {
+  const NodeId id = record.id;
+  const Result<Revision> revision = co_await store_.Commit(
+      {.comparisons = {{MakeKey<NodeRecord>(id), nodes_.at(id).record_revision}},
+       .puts = {MakePut(id, record)}});
+  if (revision) {
+    ApplyNodeRecord({std::move(record), *revision});
+    co_return {};
+  }
+  runtime_.probes.RecordHit("controller.node_record_conflict");
+  if (Result<> refreshed = co_await RefreshNode(id); !refreshed) co_return refreshed;
+  co_return ForwardError(revision);
+}
+
+Task<Result<>> ClusterState::UpdateNodeRecord(const NodeEntry& node,
+                                              std::function<void(NodeRecord&)> update) {
+  for (;;) {
+    NodeRecord record = node.record();
+    update(record);
+    Result<> swapped = co_await SwapNodeRecord(std::move(record));
+    if (!HasError(swapped, ErrorCode::kConflict)) co_return swapped;
+  }
+}
+
+void ClusterState::AddNode(const NodeRecord& record) {
+  NodeObservation& observation = observation_.nodes[record.id];
+  observation.record = record;
+  observation.power_state = record.is_removed ? NodePowerState::kOff : record.power_state;
+  const TimePoint now = runtime_.clock.GetTime();
+  nodes_.emplace(
+      record.id,
+      NodeEntry{.observation = observation, .state_change_time = now, .heartbeat_time = now});
+}
+
+// A node that is not running becomes so only through a heartbeat.
+void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
+  if (!nodes_.contains(stored.record.id)) AddNode(stored.record);
+  NodeEntry& node = nodes_.at(stored.record.id);
+  if (stored.revision <= node.record_revision) return;
+  const NodeRecord previous = std::exchange(node.observation.record, std::move(stored.record));
+  const NodeRecord& record = node.record();
+  node.record_revision = stored.revision;
+  node.peer = runtime_.network.ResolvePeer(record.address);
+  node.observation.disks.resize(
+      record.disk_count, {.state = node.is_running() ? DiskState::kStandby : DiskState::kOff});
+  node.occupancy.resize(std::max<size_t>(record.disk_count, node.occupancy.size()));
+  changed_.Set();
+
+  const bool is_new_boot = record.boot_id != previous.boot_id;
+  if (is_new_boot) node.report_time.reset();
+  if (record.is_removed) {
+    node.pending_boot.reset();
+    SetNodeState(node, NodePowerState::kOff, "removed by the operator");
+  } else if (record.power_state == NodePowerState::kOff) {
+    if (!is_new_boot && previous.power_state == NodePowerState::kOff) return;
+    const bool was_draining = node.power_state() == NodePowerState::kDraining;
+    SetNodeState(node, NodePowerState::kOff, was_draining ? node.state_reason : "drained");
+  } else if (node.is_running()) {
+    const bool is_draining = record.power_state == NodePowerState::kDraining;
+    SetNodeState(node, record.power_state,
+                 is_draining ? node.state_reason : "the power-off was cancelled");
+  }
+}
+
+void ClusterState::ApplyVolumeRecord(Stored<VolumeRecord> stored) {
+  const VolumeId id = stored.record.id;
+  VolumeEntry& volume =
+      volumes_.emplace(id, VolumeEntry{.observation = observation_.volumes[id]}).first->second;
+  CountOccupancy(volume, -1);
+  volume.observation.record = std::move(stored.record);
+  volume.record_revision = stored.revision;
+  CountOccupancy(volume, 1);
+  ++volume.observation.change_count;
+  changed_.Set();
+}
+
+void ClusterState::ApplyEpoch(const EpochRecord& epoch) {
+  VolumeEntry* const volume = FindVolume(epoch.id);
+  if (volume == nullptr) return;
+  CountOccupancy(*volume, -1);
+  volume->epoch = epoch;
+  CountOccupancy(*volume, 1);
+  volume->observation.manager = epoch.manager;
+  VolumeReport& report = volume->observation.report;
+  volume->previous_report = {.counters = report.counters,
+                             .read_latency_counts = report.read_latency_counts};
+  report.volume = epoch.id;
+  report.epoch = epoch.epoch;
+  report.phase = ManagerPhase::kRecovering;
+  changed_.Set();
+}
+
+void ClusterState::ApplyVolumeState(Stored<VolumeState> stored) {
+  VolumeEntry* const volume = FindVolume(stored.record.id);
+  if (volume == nullptr || stored.revision <= volume->state_revision) return;
+  if (!std::ranges::equal(volume->observation.state.runs, stored.record.runs, HaveEqualHomes)) {
+    ++home_change_count_;
+  }
+  CountOccupancy(*volume, -1);
+  volume->observation.state = std::move(stored.record);
+  volume->state_revision = stored.revision;
+  CountOccupancy(*volume, 1);
+  ++volume->observation.change_count;
+  changed_.Set();
+}
+
+void ClusterState::EraseVolume(VolumeId id) {
+  CountOccupancy(volumes_.at(id), -1);
+  AddCounters(observation_.volumes.at(id).report, deleted_volume_counters_);
+  volumes_.erase(id);
+  observation_.volumes.erase(id);
+  changed_.Set();
+}
+
+Task<Result<>> ClusterState::RefreshVolumeState(VolumeId id) {
+  Result<Stored<VolumeState>> stored = co_await store_.Get<VolumeState>(id);
+  if (!stored) co_return ForwardError(stored);
+  co_return co_await AdoptVolumeState(*std::move(stored));
+}
+
+Task<Result<>> ClusterState::RefreshVolumeStates() {
+  auto states = co_await store_.List<VolumeState>();
+  if (!states) co_return ForwardError(states);
+  for (Stored<VolumeState>& state : *states) {
+    if (Result<> adopted = co_await AdoptVolumeState(std::move(state)); !adopted) co_return adopted;
+  }
+  co_return {};
+}
+
+// A deposed leader can tell managers of a new node before this one has received its heartbeat.
+Task<Result<>> ClusterState::AdoptVolumeState(Stored<VolumeState> stored) {
+  for (const StreamRecord& stream : stored.record.streams) {
+    for (const StreamMember& member : stream.members) {
+      if (nodes_.contains(member.disk.node)) continue;
+      if (Result<> loaded = co_await RefreshNode(member.disk.node); !loaded) co_return loaded;
+    }
+  }
+  ApplyVolumeState(std::move(stored));
+  co_return {};
+}
+
+void ClusterState::CountOccupancy(const VolumeEntry& volume, int sign) {
+  if (NodeEntry* manager = FindNode(volume.epoch.manager)) manager->manager_count += sign;
+  for (const RunPlacement& run : volume.record().runs) {
+    for (const DiskId disk : run.disks) {
+      if (DiskOccupancy* occupancy = FindOccupancy(disk)) {
+        occupancy->placed_bytes += sign * run.range.length;
+      }
+    }
+  }
+  for (const RunState& run : volume.observation.state.runs) {
+    for (const HomeRecord& home : run.homes) {
+      if (DiskOccupancy* occupancy = FindOccupancy(home.disk)) occupancy->home_count += sign;
+      if (NodeEntry* node = FindNode(home.disk.node)) {
+        SetMembership(node->home_volumes, volume.id(), sign > 0);
+      }
+    }
+  }
+  for (const StreamRecord& stream : volume.observation.state.streams) {
+    for (const StreamMember& member : stream.members) {
+      if (DiskOccupancy* occupancy = FindOccupancy(member.disk)) occupancy->stream_count += sign;
+    }
+  }
+}
+
+}  // namespace spindown

@@ -1,0 +1,175 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/config/config.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/trigger.h"
+#include "controller/telemetry/event_log.h"
+#include "policy/observation.h"
+#include "power/bmc_client.h"
+
+namespace spindown {
+
+// Converts model time to the unscaled time of Runtime::clock, on which the controller's timers run.
+inline Duration ToClockDuration(const Config& config, Duration model_duration) {
+  return std::chrono::duration_cast<Duration>(model_duration / config.time_scale);
+}
+
+// Clock time after which a boot or a shutdown is considered to have failed.
+inline Duration GetBootTimeout(const Config& config) {
+  return ToClockDuration(config, config.node.boot_time * 3 / 2) + 20s;
+}
+inline Duration GetShutdownTimeout(const Config& config) {
+  return ToClockDuration(config, config.node.shutdown_time * 2) + 5s;
+}
+
+// Adds the cumulative counters of `source` to those of `target`.
+void AddCounters(const VolumeReport& source, VolumeReport& target);
+
+struct DiskOccupancy {
+  uint32_t home_count = 0;    // Actual homes.
+  uint64_t placed_bytes = 0;  // Of desired homes.
+  uint32_t stream_count = 0;
+};
+
+struct PendingBoot {
+  TimePoint start_time;
+  bool is_commanded = false;  // By this leader. False for a boot that the BMC reported.
+  // Heartbeats up to this boot ID come from a process that the BMC is ending.
+  BootId ignored_boot_id = 0;
+};
+
+// What the leader knows about a node. Times are of Runtime::clock.
+struct NodeEntry {
+  NodeObservation& observation;
+  Revision record_revision = 0;
+  PeerId peer{};
+  TimePoint state_change_time;
+  TimePoint min_reading_time;  // An earlier BMC reading may predate a change of power.
+  std::string state_reason;
+
+  BootId heartbeat_boot_id = 0;  // 0 before the first heartbeat of this term.
+  uint32_t process_id = 0;
+  TimePoint heartbeat_time;
+  std::optional<TimePoint> report_time;  // Of the last report of the current boot.
+  // The version of the node's latest directive, until a heartbeat acknowledges it.
+  std::optional<ControlVersion> unacknowledged_version;
+
+  std::optional<BmcReading> reading;
+  TimePoint reading_time;  // When `reading` was requested.
+  bool is_bmc_silent = false;
+  std::optional<PendingBoot> pending_boot;
+  std::optional<TimePoint> rejoin_time;  // After the last failure or restart.
+  Revision power_off_revision = 0;       // The revision of the record for which P3 was verified.
+
+  std::vector<DiskOccupancy> occupancy;
+  std::set<VolumeId> home_volumes;  // Those whose state lists a home on this node.
+  uint32_t manager_count = 0;
+
+  NodeId id() const { return observation.record.id; }
+  const NodeRecord& record() const { return observation.record; }
+  NodePowerState power_state() const { return observation.power_state; }
+  bool is_running() const {
+    return power_state() == NodePowerState::kOn || power_state() == NodePowerState::kDraining;
+  }
+  // Unset if the BMC has not answered since the last change of `power_state`.
+  std::optional<BmcPowerState> GetBmcPowerState() const;
+  DiskOccupancy SumOccupancy() const;
+  bool IsDiskRetired(uint32_t index) const;
+};
+
+// What the leader knows about a volume.
+struct VolumeEntry {
+  VolumeObservation& observation;
+  Revision record_revision = 0;
+  Revision state_revision = 0;
+  EpochRecord epoch;  // Epoch 0 before the first assignment.
+  // The report at the end of the previous epoch, to which the current counters are added.
+  VolumeReport previous_report;
+
+  VolumeId id() const { return observation.record.id; }
+  const VolumeRecord& record() const { return observation.record; }
+};
+
+// The leader's cache of the metadata and of the nodes' reports. A NodeEntry is never erased. A
+// VolumeEntry can be erased at any suspension.
+class ClusterState {
+ public:
+  ClusterState(Runtime& runtime, const Config& config, LeaderStore& store, EventLog& events)
+      : runtime_(runtime), config_(config), store_(store), events_(events) {}
+
+  Task<Result<>> Load();
+
+  ClusterObservation& observation() { return observation_; }
+  const ClusterObservation& observation() const { return observation_; }
+  std::map<NodeId, NodeEntry>& nodes() { return nodes_; }
+  const std::map<NodeId, NodeEntry>& nodes() const { return nodes_; }
+  const std::map<VolumeId, VolumeEntry>& volumes() const { return volumes_; }
+  // Both return null for an unknown ID.
+  NodeEntry* FindNode(NodeId id);
+  VolumeEntry* FindVolume(VolumeId id);
+  // Returns kOff for an unknown disk.
+  DiskState GetDiskState(DiskId disk) const;
+  // False if the disk has failed or its node is not running.
+  bool IsDiskReachable(DiskId disk) const;
+  // True unless the server is known to be off: what a cap counts.
+  bool IsPowered(const NodeEntry& node) const;
+  uint32_t CountPoweredNodes() const;
+  // True if the process that the volume's epoch names is running.
+  bool HasRunningManager(const VolumeEntry& volume) const;
+  bool IsServing(const VolumeEntry& volume) const;
+
+  // Returns the counters of all volumes, including those deleted in this term.
+  VolumeReport SumVolumeCounters() const;
+
+  // Set by every change that calls for a new plan.
+  Trigger& changed() { return changed_; }
+  // Incremented when a home is added, completed or dropped.
+  uint64_t home_change_count() const { return home_change_count_; }
+  // Held from deriving a new VolumeRecord until it is committed and applied.
+  Semaphore& placement_mutex() { return placement_mutex_; }
+
+  void SetNodeState(NodeEntry& node, NodePowerState state, std::string reason);
+  Task<Result<>> RefreshNode(NodeId id);
+  // Replaces the cached record by compare-and-swap. Refreshes the cache after kConflict.
+  Task<Result<>> SwapNodeRecord(NodeRecord record);
+  // Repeats SwapNodeRecord with an idempotent `update` until there is no conflict.
+  Task<Result<>> UpdateNodeRecord(const NodeEntry& node, std::function<void(NodeRecord&)> update);
+
+  // Each applies a committed change to the cache.
+  void ApplyVolumeRecord(Stored<VolumeRecord> stored);
+  void ApplyEpoch(const EpochRecord& epoch);
+  void EraseVolume(VolumeId id);
+  Task<Result<>> RefreshVolumeState(VolumeId id);
+  Task<Result<>> RefreshVolumeStates();
+
+ private:
+  void AddNode(const NodeRecord& record);
+  void ApplyNodeRecord(Stored<NodeRecord> stored);
+  // Loads the unknown nodes that `stored` names, and then applies it.
+  Task<Result<>> AdoptVolumeState(Stored<VolumeState> stored);
+  void ApplyVolumeState(Stored<VolumeState> stored);
+  // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskOccupancy and of manager counts.
+  void CountOccupancy(const VolumeEntry& volume, int sign);
+  DiskOccupancy* FindOccupancy(DiskId disk);
+
+  Runtime& runtime_;
+  const Config& config_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterObservation observation_;
+  std::map<NodeId, NodeEntry> nodes_;
+  std::map<VolumeId, VolumeEntry> volumes_;
+  VolumeReport deleted_volume_counters_;
+  Trigger changed_;
+  uint64_t home_change_count_ = 0;
+  Semaphore placement_mutex_{1};
+};
+
+}  // namespace spindown

@@ -1,0 +1,175 @@
+#include "controller/telemetry/energy_ledger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kSaveInterval = 2min;
+constexpr Duration kMaxReadingGap = 1min;
+
+struct ServerAccount {
+  NodeId node = 0;
+  Energy energy;
+};
+
+struct VolumeAccount {
+  std::string name;
+  Energy energy;
+};
+
+// Keyed by `day` modulo EnergyLedger::kRetention.
+struct EnergyDayRecord {
+  static constexpr std::string_view kKeyPrefix = "energy/";
+
+  int64_t day = 0;  // Since 1970-01-01.
+  Energy disks;
+  std::vector<ServerAccount> servers;
+  std::vector<VolumeAccount> volumes;
+};
+
+uint32_t GetDayKey(EnergyLedger::Day day) {
+  return static_cast<uint32_t>((day.time_since_epoch() % EnergyLedger::kRetention).count());
+}
+
+// A counter that has decreased was reset to zero.
+double GetIncrease(double previous, double current) {
+  return current >= previous - 1 ? std::max(current - previous, 0.0) : current;
+}
+
+}  // namespace
+
+std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const VolumeRecord& volume) {
+  std::map<DiskId, double> shares;
+  for (const RunPlacement& run : volume.runs) {
+    for (const DiskId disk : run.disks) {
+      const std::vector<DiskOccupancy>& occupancy = cluster.nodes().at(disk.node).occupancy;
+      if (disk.index >= occupancy.size()) continue;
+      shares[disk] += static_cast<double>(run.range.length) / occupancy[disk.index].placed_bytes;
+    }
+  }
+  return shares;
+}
+
+Task<Result<>> EnergyLedger::Load() {
+  std::optional<MeterRecord> meters;
+  if (Result<> loaded = co_await context_.store.LoadSingleton(meters); !loaded) co_return loaded;
+  if (meters) {
+    for (const MeterCounters& counters : meters->counters) counters_[counters.node] = counters;
+  }
+  day_ = GetToday();
+  Result<> loaded = co_await AddStoredDay(day_, day_report_);
+  if (loaded) tasks_.Spawn(SavePeriodically());
+  co_return loaded;
+}
+
+void EnergyLedger::AddReading(const NodeEntry& node, const BmcReading& reading,
+                              TimePoint reading_time) {
+  MeterCounters current{.node = node.id(), .joules = reading.joules};
+  for (const DiskMeterReading& disk : reading.disks) current.disk_joules += disk.joules;
+  const MeterCounters previous =
+      std::exchange(counters_.try_emplace(node.id(), current).first->second, current);
+  const double joules = GetIncrease(previous.joules, current.joules);
+  const double disk_joules = GetIncrease(previous.disk_joules, current.disk_joules);
+
+  double chassis_baseline = joules - disk_joules;
+  double disk_baseline = disk_joules;
+  if (node.reading && reading_time - node.reading_time <= kMaxReadingGap &&
+      node.reading->disks.size() == reading.disks.size()) {
+    const double seconds = ToSeconds(reading_time - node.reading_time) * context_.config.time_scale;
+    disk_baseline = EstimateBaseline(node, reading, seconds);
+    if (!node.is_running() || node.state_change_time > node.reading_time) {
+      chassis_baseline = context_.config.node.idle_watts * seconds;
+    }
+  }
+  day_report_.disks.Add({disk_joules, disk_baseline});
+  day_report_.servers[node.id()].Add({joules, chassis_baseline + disk_baseline});
+}
+
+Task<> EnergyLedger::Save() {
+  const Semaphore::Permit permit = co_await save_mutex_.Acquire();
+  AttributeToVolumes();
+  EnergyDayRecord record{.day = day_.time_since_epoch().count(), .disks = day_report_.disks};
+  for (const auto& [node, energy] : day_report_.servers) record.servers.push_back({node, energy});
+  for (const auto& [name, energy] : day_report_.volumes) record.volumes.push_back({name, energy});
+  MeterRecord meters;
+  for (const auto& [node, counters] : counters_) meters.counters.push_back(counters);
+  Transaction transaction{.puts = {MakePut("", meters), MakePut(GetDayKey(day_), record)}};
+  if (GetToday() > day_) {
+    day_ = GetToday();
+    day_report_ = {};
+  }
+  const Result<Revision> saved = co_await context_.store.Write(std::move(transaction));
+  if (!saved) spdlog::warn("cannot save the energy ledger: {}", saved.error().message);
+}
+
+Task<Result<EnergyReport>> EnergyLedger::BuildReport(Day first_day, Day last_day) {
+  co_await Save();
+  EnergyReport report;
+  for (Day day = std::max(first_day, day_ - kRetention); day <= std::min(last_day, day_); ++day) {
+    if (const Result<> added = co_await AddStoredDay(day, report); !added) {
+      co_return ForwardError(added);
+    }
+  }
+  co_return report;
+}
+
+EnergyLedger::Day EnergyLedger::GetToday() const {
+  return std::chrono::floor<std::chrono::days>(context_.runtime.clock.GetWallTime());
+}
+
+// Returns the baseline of the node's disks. A disk that spun throughout is its own baseline.
+double EnergyLedger::EstimateBaseline(const NodeEntry& node, const BmcReading& reading,
+                                      double seconds) {
+  std::vector<Energy>& unattributed = unattributed_[node.id()];
+  unattributed.resize(reading.disks.size());
+  double total = 0;
+  for (size_t index = 0; index < reading.disks.size(); ++index) {
+    const DiskMeterReading& previous = node.reading->disks[index];
+    const DiskMeterReading& current = reading.disks[index];
+    const double joules = GetIncrease(previous.joules, current.joules);
+    const bool has_spun = IsSpinning(previous.state) && IsSpinning(current.state) &&
+                          previous.spin_up_count == current.spin_up_count;
+    const double baseline = has_spun ? joules : context_.disk_profile.idle_watts * seconds;
+    unattributed[index].Add({joules, baseline});
+    total += baseline;
+  }
+  return total;
+}
+
+void EnergyLedger::AttributeToVolumes() {
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    Energy& energy = day_report_.volumes[volume.record().name];
+    for (const auto& [disk, share] : GetDiskShares(context_.cluster, volume.record())) {
+      const std::vector<Energy>& disks = unattributed_[disk.node];
+      if (disk.index < disks.size()) energy.Add(disks[disk.index], share);
+    }
+  }
+  unattributed_.clear();
+}
+
+Task<Result<>> EnergyLedger::AddStoredDay(Day day, EnergyReport& report) {
+  const auto stored = co_await context_.store.Get<EnergyDayRecord>(GetDayKey(day));
+  if (HasError(stored, ErrorCode::kNotFound)) co_return {};
+  if (!stored) co_return ForwardError(stored);
+  const EnergyDayRecord& record = stored->record;
+  if (record.day != day.time_since_epoch().count()) co_return {};
+  report.disks.Add(record.disks);
+  for (const auto& [node, energy] : record.servers) report.servers[node].Add(energy);
+  for (const auto& [name, energy] : record.volumes) report.volumes[name].Add(energy);
+  co_return {};
+}
+
+Task<> EnergyLedger::SavePeriodically() {
+  for (;;) {
+    const Duration until_midnight =
+        GetToday() + std::chrono::days(1) - context_.runtime.clock.GetWallTime();
+    co_await context_.runtime.clock.SleepFor(std::min(kSaveInterval, until_midnight));
+    co_await Save();
+  }
+}
+
+}  // namespace spindown

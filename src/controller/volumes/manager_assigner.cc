@@ -1,0 +1,176 @@
+#include "controller/volumes/manager_assigner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+// A recovery that takes longer waits for a server, and no longer counts against the limit.
+constexpr Duration kRecoverySlotTimeout = 2s;
+constexpr Duration kRetryDelay = 250ms;
+constexpr uint32_t kMaxStopCount = 6;
+constexpr Duration kHistoryRetention = 1min;
+// Model time. A node that failed from overload would fail again if its managers returned at once.
+constexpr Duration kRejoinHandoverDelay = 2min;
+// Each assignment writes an EpochRecord and at most one EpochPageRecord.
+constexpr size_t kMaxBatchSize = Transaction::kMaxOperationCount / 2;
+
+EpochPageRecord BuildEpochPage(ClusterState& cluster, uint32_t page_id) {
+  EpochPageRecord page{.id = page_id};
+  for (uint32_t index = 0; index < EpochPageRecord::kVolumeCount; ++index) {
+    const VolumeEntry* const volume =
+        cluster.FindVolume((page_id * EpochPageRecord::kVolumeCount) + index);
+    page.epochs.push_back(volume == nullptr ? 0 : volume->epoch.epoch);
+  }
+  return page;
+}
+
+// A new leader has no report, and neither does a manager that has not loaded the volume yet.
+std::vector<StreamProgress> GetOpenStreams(const VolumeEntry& volume) {
+  const std::vector<StreamProgress>& reported = volume.observation.report.open_streams;
+  return reported.empty() ? volume.epoch.open_streams : reported;
+}
+
+}  // namespace
+
+void ManagerAssigner::ApplyPlan() {
+  if (!commits_.empty()) return;
+  std::erase_if(recent_assignments_, [&](const auto& entry) {
+    return context_.GetTime() - entry.second.time > kHistoryRetention;
+  });
+  std::vector<Assignment> assignments = SelectAssignments();
+  if (!assignments.empty()) {
+    commits_.Spawn(CommitAssignments(std::move(assignments)));
+  } else if (has_deferred_assignments_ && retry_timer_.empty()) {
+    retry_timer_.Spawn(RequestPlanLater());
+  }
+}
+
+std::string_view ManagerAssigner::FindFailoverCause(const VolumeEntry& volume) const {
+  const NodeEntry* const node = context_.cluster.FindNode(volume.epoch.manager);
+  if (node == nullptr) return "the volume is new";
+  if (!node->is_running()) return "the previous node is not running";
+  if (node->record().boot_id != volume.epoch.manager_boot_id) return "the previous node restarted";
+  if (volume.observation.report.phase != ManagerPhase::kStopped) return {};
+  if (const auto found = recent_assignments_.find(volume.id());
+      found != recent_assignments_.end()) {
+    const Duration backoff = kRetryDelay * ((1U << found->second.stop_count) - 1);
+    if (context_.GetTime() < found->second.time + backoff) return {};
+  }
+  return "the previous manager stopped";
+}
+
+std::string_view ManagerAssigner::AdmitHandover(const VolumeEntry& volume, NodeId target) {
+  if (target == volume.epoch.manager || context_.is_shutting_down()) return {};
+  if (!context_.planner.ShouldBePowered(volume.epoch.manager)) {
+    return "the previous node is powering off";
+  }
+  if (context_.GetTime() >= handover_window_end_) {
+    handover_window_end_ = context_.GetTime() + 1s;
+    window_handover_count_ = 0;
+  }
+  if (window_handover_count_ >= context_.config.controller.handovers_per_second) return {};
+  ++window_handover_count_;
+  return "the policy prefers this node";
+}
+
+bool ManagerAssigner::IsHandoverPremature(const VolumeEntry& volume,
+                                          const NodeEntry& target) const {
+  return context_.planner.ShouldBePowered(volume.epoch.manager) &&
+         target.rejoin_time > context_.GetTime() - context_.ToClockDuration(kRejoinHandoverDelay);
+}
+
+size_t ManagerAssigner::CountRecoveries() const {
+  return std::ranges::count_if(recent_assignments_, [&](const auto& entry) {
+    if (context_.GetTime() - entry.second.time >= kRecoverySlotTimeout) return false;
+    const VolumeEntry* const volume = context_.cluster.FindVolume(entry.first);
+    return volume != nullptr && volume->observation.report.phase == ManagerPhase::kRecovering;
+  });
+}
+
+std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
+  std::vector<Assignment> assignments;
+  has_deferred_assignments_ = false;
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    const NodeId target_id = context_.planner.plan().volumes.at(id).manager;
+    const bool is_manager_healthy = context_.cluster.HasRunningManager(volume) &&
+                                    volume.observation.report.phase != ManagerPhase::kStopped;
+    if (is_manager_healthy && target_id == volume.epoch.manager) continue;
+    const NodeEntry* const target = context_.cluster.FindNode(target_id);
+    if (target == nullptr || target->power_state() != NodePowerState::kOn) continue;
+    if (is_manager_healthy && IsHandoverPremature(volume, *target)) continue;
+    has_deferred_assignments_ = true;
+    const std::string_view failover_cause = FindFailoverCause(volume);
+    const bool is_failover = !failover_cause.empty();
+    const std::string_view cause = is_failover ? failover_cause : AdmitHandover(volume, target_id);
+    if (cause.empty()) continue;
+    assignments.push_back(
+        {.epoch = {id, volume.epoch.epoch + 1, target_id, target->record().boot_id,
+                   target->record().address, GetOpenStreams(volume)},
+         .is_failover = is_failover,
+         .cause = cause});
+  }
+  if (assignments.empty()) return assignments;
+  std::ranges::stable_partition(assignments, &Assignment::is_failover);
+  const size_t limit = context_.config.controller.max_concurrent_recoveries;
+  assignments.resize(std::min(assignments.size(), limit - std::min(limit, CountRecoveries())));
+  return assignments;
+}
+
+Task<> ManagerAssigner::CommitAssignments(std::vector<Assignment> assignments) {
+  const Semaphore::Permit permit = co_await epoch_mutex_.Acquire();
+  std::erase_if(assignments, [&](const Assignment& assignment) {
+    return context_.cluster.FindVolume(assignment.epoch.id) == nullptr;
+  });
+  for (std::span<const Assignment> remaining = assignments; !remaining.empty();) {
+    const auto batch = remaining.first(std::min(remaining.size(), kMaxBatchSize));
+    if (const auto written = co_await context_.store.Write(BuildTransaction(batch)); !written) {
+      spdlog::error("cannot assign {} managers: {}", remaining.size(), written.error().message);
+      co_return;
+    }
+    for (const Assignment& assignment : batch) RecordAssignment(assignment);
+    remaining = remaining.subspan(batch.size());
+  }
+}
+
+Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment> assignments) const {
+  Transaction transaction;
+  std::map<uint32_t, EpochPageRecord> pages;
+  for (const Assignment& assignment : assignments) {
+    const EpochRecord& record = assignment.epoch;
+    SPINDOWN_CHECK(record.epoch <= Version::kMaxEpoch);
+    transaction.puts.push_back(MakePut(record.id, record));
+    const uint32_t page_id = record.id / EpochPageRecord::kVolumeCount;
+    if (!pages.contains(page_id)) pages[page_id] = BuildEpochPage(context_.cluster, page_id);
+    pages[page_id].epochs[record.id % EpochPageRecord::kVolumeCount] = record.epoch;
+  }
+  for (const auto& [id, page] : pages) transaction.puts.push_back(MakePut(id, page));
+  return transaction;
+}
+
+void ManagerAssigner::RecordAssignment(const Assignment& assignment) {
+  const VolumeEntry& volume = context_.cluster.volumes().at(assignment.epoch.id);
+  AssignmentHistory& history = recent_assignments_[volume.id()];
+  history.time = context_.GetTime();
+  if (volume.observation.report.phase == ManagerPhase::kStopped) {
+    context_.runtime.probes.RecordHit("controller.stopped_manager_replaced");
+    history.stop_count = std::min(history.stop_count + 1, kMaxStopCount);
+  }
+  if (volume.epoch.epoch != 0) {
+    context_.events.RecordEvent(
+        assignment.is_failover ? "manager_failover" : "manager_handover", volume.record().name,
+        fmt::format("from {} to {} in epoch {}: {}", FormatNodeName(volume.epoch.manager),
+                    FormatNodeName(assignment.epoch.manager), assignment.epoch.epoch,
+                    assignment.cause));
+  }
+  context_.cluster.ApplyEpoch(assignment.epoch);
+}
+
+Task<> ManagerAssigner::RequestPlanLater() {
+  co_await context_.runtime.clock.SleepFor(kRetryDelay);
+  context_.cluster.changed().Set();
+}
+
+}  // namespace spindown

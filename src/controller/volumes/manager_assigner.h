@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "controller/state/leader_context.h"
+
+namespace spindown {
+
+// Moves each volume's manager to the planned node by writing a new EpochRecord, in batches. It
+// bounds the number of concurrent recoveries and the rate of handovers.
+class ManagerAssigner {
+ public:
+  explicit ManagerAssigner(LeaderContext& context) : context_(context) {}
+
+  void ApplyPlan();
+  // Held while epochs are written. Deleting a volume takes it, so that no epoch outlives a volume.
+  Semaphore& epoch_mutex() { return epoch_mutex_; }
+
+ private:
+  struct Assignment {
+    EpochRecord epoch;
+    bool is_failover = false;
+    std::string_view cause;
+  };
+  struct AssignmentHistory {
+    TimePoint time;
+    uint32_t stop_count = 0;  // Consecutive epochs whose manager stopped soon after its start.
+  };
+
+  // Both return an empty cause if the volume keeps its epoch.
+  std::string_view FindFailoverCause(const VolumeEntry& volume) const;
+  std::string_view AdmitHandover(const VolumeEntry& volume, NodeId target);
+  bool IsHandoverPremature(const VolumeEntry& volume, const NodeEntry& target) const;
+  size_t CountRecoveries() const;
+  std::vector<Assignment> SelectAssignments();
+  Task<> CommitAssignments(std::vector<Assignment> assignments);
+  Transaction BuildTransaction(std::span<const Assignment> assignments) const;
+  void RecordAssignment(const Assignment& assignment);
+  Task<> RequestPlanLater();
+
+  LeaderContext& context_;
+  std::map<VolumeId, AssignmentHistory> recent_assignments_;
+  TimePoint handover_window_end_;
+  uint32_t window_handover_count_ = 0;
+  bool has_deferred_assignments_ = false;
+  Semaphore epoch_mutex_{1};
+  TaskScope retry_timer_;
+  TaskScope commits_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,131 @@
+#include "controller/volumes/repair_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+// Model time between two calls of PowerPolicy::PlanMoves.
+constexpr Duration kMinInterval = 1s;
+constexpr Duration kMaxInterval = 1min;
+
+// A home on a failed node pins the logs. Above these fractions, its repair must start before
+// controller.repair_delay_seconds, or writes would be refused.
+constexpr double kUrgentLogFill = 0.5;
+constexpr double kUrgentBacklogFraction = 0.7;
+constexpr Duration kUrgentRepairDelay = 10s;
+
+double GetMeanLogFill(const ClusterState& cluster) {
+  double total_fill = 0;
+  double disk_count = 0;
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (!node.is_running() || node.SumOccupancy().stream_count == 0) continue;
+    for (const DiskReport& disk : node.observation.disks) total_fill += disk.log_fill_fraction;
+    disk_count += node.record().disk_count;
+  }
+  return disk_count > 0 ? total_fill / disk_count : 0;
+}
+
+bool IsPinningLogs(const ClusterState& cluster, NodeId node) {
+  const bool are_logs_filling = GetMeanLogFill(cluster) >= kUrgentLogFill;
+  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
+    const VolumeReport& report = entry.second.observation.report;
+    return (are_logs_filling || report.backlog_fraction >= kUrgentBacklogFraction) &&
+           std::ranges::any_of(report.home_disks, [&](const HomeDiskReport& home) {
+             return home.disk.node == node && home.pending_bytes > 0;
+           });
+  });
+}
+
+// Refuses a move that would put two homes of a run on one node.
+bool ApplyMove(VolumeRecord& record, const HomeMove& move) {
+  if (move.run_index >= record.runs.size()) return false;
+  std::vector<DiskId>& disks = record.runs[move.run_index].disks;
+  const auto source = std::ranges::find(disks, move.source);
+  if (source == disks.end() || std::ranges::any_of(disks, [&](DiskId disk) {
+        return disk != move.source && disk.node == move.target.node;
+      })) {
+    return false;
+  }
+  *source = move.target;
+  return true;
+}
+
+}  // namespace
+
+void RepairScheduler::ApplyPlan() {
+  const TimePoint now = context_.runtime.model_clock.GetTime();
+  if (!tasks_.empty() || now < earliest_time_ || context_.is_shutting_down()) return;
+  std::vector<DiskId> lost_disks = FindLostDisks();
+  const size_t evacuating_count =
+      std::ranges::count_if(context_.cluster.nodes(),
+                            [](const auto& node) { return node.second.record().is_evacuating; });
+  if (now < latest_time_ && lost_disks == lost_disks_ && evacuating_count == evacuating_count_ &&
+      context_.cluster.home_change_count() == home_change_count_) {
+    return;
+  }
+  lost_disks_ = std::move(lost_disks);
+  evacuating_count_ = evacuating_count;
+  home_change_count_ = context_.cluster.home_change_count();
+  earliest_time_ = now + kMinInterval;
+  latest_time_ = now + kMaxInterval;
+  tasks_.Spawn(PlanMoves());
+}
+
+bool RepairScheduler::IsNodeLost(const NodeEntry& node) const {
+  if (node.power_state() != NodePowerState::kFailed) return node.record().is_removed;
+  const Duration failed_time = context_.GetTime() - node.state_change_time;
+  return failed_time >= context_.ToClockDuration(context_.config.controller.repair_delay) ||
+         (failed_time >= context_.ToClockDuration(kUrgentRepairDelay) &&
+          IsPinningLogs(context_.cluster, node.id()));
+}
+
+std::vector<DiskId> RepairScheduler::FindLostDisks() const {
+  std::vector<DiskId> disks;
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    const bool is_node_lost = IsNodeLost(node);
+    for (uint32_t index = 0; index < node.record().disk_count; ++index) {
+      if (is_node_lost || node.observation.disks[index].state == DiskState::kFailed ||
+          node.IsDiskRetired(index)) {
+        disks.push_back({id, index});
+      }
+    }
+  }
+  return disks;
+}
+
+Task<> RepairScheduler::PlanMoves() {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  std::map<VolumeId, std::vector<HomeMove>> moves_by_volume;
+  for (HomeMove& move :
+       context_.planner.policy().PlanMoves(context_.cluster.observation(), lost_disks_)) {
+    moves_by_volume[move.volume].push_back(std::move(move));
+  }
+  for (const auto& [id, moves] : moves_by_volume) co_await CommitMoves(moves);
+}
+
+Task<> RepairScheduler::CommitMoves(std::span<const HomeMove> moves) {
+  const HomeMove& first = moves.front();
+  VolumeRecord record = context_.cluster.volumes().at(first.volume).record();
+  if (!std::ranges::all_of(moves, [&](const HomeMove& move) { return ApplyMove(record, move); })) {
+    spdlog::error("the policy planned an invalid move of volume {}", record.name);
+    co_return;
+  }
+  const auto revision = co_await context_.store.Write({.puts = {MakePut(record.id, record)}});
+  if (!revision) {
+    spdlog::error("cannot move homes of volume {}: {}", record.name, revision.error().message);
+    co_return;
+  }
+  context_.runtime.probes.RecordHit("controller.homes_moved");
+  context_.events.RecordEvent("homes_moving", record.name,
+                              fmt::format("{} homes, the first from {} to {}: {}", moves.size(),
+                                          FormatNodeName(first.source.node),
+                                          FormatNodeName(first.target.node), first.reason));
+  context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+}
+
+}  // namespace spindown

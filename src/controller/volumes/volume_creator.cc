@@ -1,0 +1,116 @@
+#include "controller/volumes/volume_creator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "controller/volumes/volume_status.h"
+#include "controller/volumes/volume_wait.h"
+
+namespace spindown {
+namespace {
+
+// A transaction writes the counter, and two records for each volume.
+constexpr size_t kMaxBatchVolumeCount = (Transaction::kMaxOperationCount - 1) / 2;
+// Keeps a transaction far below etcd's request limit of 1.5 MiB.
+constexpr size_t kMaxBatchRunCount = 8192;
+
+}  // namespace
+
+Result<> ValidateVolumeSize(uint64_t size) {
+  if (size != 0 && size % kSectorSize == 0 && size <= kMaxVolumeSize) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "invalid volume size {}: expected a positive multiple of {} bytes, at most {}",
+                   size, kSectorSize, FormatSize(kMaxVolumeSize));
+}
+
+Task<Result<>> VolumeCreator::Load() {
+  std::optional<VolumeCounterRecord> counter;
+  if (Result<> loaded = co_await context_.store.LoadSingleton(counter); !loaded) co_return loaded;
+  if (counter) last_id_ = counter->last_id;
+  const auto& volumes = context_.cluster.volumes();
+  if (!volumes.empty()) last_id_ = std::max(last_id_, volumes.rbegin()->first);
+  co_return {};
+}
+
+Task<Result<VolumeId>> VolumeCreator::CreateRecord(VolumeSpecification specification) {
+  const Future<Result<VolumeId>> result =
+      pending_creations_.emplace_back(std::move(specification)).result.GetFuture();
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  while (!result.is_ready()) co_await CommitBatch();
+  co_return co_await result;
+}
+
+// Completes at least one pending creation.
+Task<> VolumeCreator::CommitBatch() {
+  Result<Batch> batch = BuildBatch();
+  if (!batch) co_return CompleteFirstCreation(ForwardError(batch));
+  last_id_ = batch->records.back().id;
+  const Result<Revision> revision = co_await context_.store.Write(std::move(batch->transaction));
+  for (VolumeRecord& record : batch->records) {
+    CompleteFirstCreation(revision ? Result<VolumeId>(record.id) : ForwardError(revision));
+    if (!revision) continue;
+    context_.events.RecordEvent("volume_created", record.name, FormatVolumeAttributes(record));
+    context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+  }
+}
+
+// Fails if the first pending creation is rejected. The rejection of a later one only ends the
+// batch, because its cause can be a record that is not committed yet.
+Result<VolumeCreator::Batch> VolumeCreator::BuildBatch() const {
+  const RunPlacer place_runs =
+      context_.planner.policy().MakeRunPlacer(context_.cluster.observation());
+  Batch batch;
+  size_t run_count = 0;
+  for (const PendingCreation& creation : pending_creations_) {
+    Result<VolumeRecord> record = BuildRecord(creation.specification, batch.records, place_runs);
+    if (!record && batch.records.empty()) return ForwardError(record);
+    if (!record) break;
+    run_count += record->runs.size();
+    if (run_count > kMaxBatchRunCount && !batch.records.empty()) break;
+    batch.records.push_back(*std::move(record));
+    if (batch.records.size() == kMaxBatchVolumeCount) break;
+  }
+  batch.transaction.puts = {MakePut("", VolumeCounterRecord{batch.records.back().id})};
+  for (const VolumeRecord& record : batch.records) {
+    batch.transaction.puts.push_back(MakePut(record.id, record));
+    batch.transaction.puts.push_back(
+        MakePut(record.name, VolumeNameRecord{record.name, record.id}));
+  }
+  return batch;
+}
+
+Result<VolumeRecord> VolumeCreator::BuildRecord(const VolumeSpecification& specification,
+                                                std::span<const VolumeRecord> uncommitted_records,
+                                                const RunPlacer& place_runs) const {
+  SPINDOWN_RETURN_IF_ERROR(CheckName("volume", specification.name));
+  SPINDOWN_RETURN_IF_ERROR(ValidateVolumeSize(specification.size));
+  if (specification.replica_count != 2 && specification.replica_count != 3) {
+    return MakeError(ErrorCode::kInvalidArgument, "invalid replica count {}: expected 2 or 3",
+                     specification.replica_count);
+  }
+  if (FindVolumeByName(context_.cluster, specification.name) ||
+      std::ranges::count(uncommitted_records, specification.name, &VolumeRecord::name) > 0) {
+    return MakeError(ErrorCode::kAlreadyExists, "volume {} already exists", specification.name);
+  }
+  if (context_.cluster.volumes().size() + uncommitted_records.size() >= kMaxVolumeCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} volumes",
+                     kMaxVolumeCount);
+  }
+  VolumeRecord record{.id = static_cast<VolumeId>(last_id_ + uncommitted_records.size() + 1),
+                      .name = specification.name,
+                      .size = specification.size,
+                      .volume_class = specification.volume_class,
+                      .replica_count = specification.replica_count,
+                      .is_preallocated = specification.is_preallocated};
+  SPINDOWN_ASSIGN_OR_RETURN(record.runs, place_runs(record));
+  return record;
+}
+
+void VolumeCreator::CompleteFirstCreation(Result<VolumeId> result) {
+  pending_creations_.front().result.SetValue(std::move(result));
+  pending_creations_.pop_front();
+}
+
+}  // namespace spindown

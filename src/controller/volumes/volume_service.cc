@@ -1,0 +1,167 @@
+#include "controller/volumes/volume_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "controller/volumes/sleep_service.h"
+#include "controller/volumes/volume_status.h"
+#include "controller/volumes/volume_wait.h"
+#include "rpc/rpc.h"
+#include "rpc/storage_messages.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kGarbageHintTimeout = 5s;
+// Only the first creations of a burst wait for spin-ups; see journal/controller.md.
+constexpr uint32_t kMaxAwaitedCreationCount = 8;
+constexpr Duration kCreationBurstGap = 1min;
+
+Result<> UpdateClients(VolumeRecord& record, const VolumeUpdate& update) {
+  std::set clients(record.allowed_clients.begin(), record.allowed_clients.end());
+  if (update.revoked_client) clients.erase(*update.revoked_client);
+  if (update.granted_client) {
+    SPINDOWN_RETURN_IF_ERROR(CheckName("client", *update.granted_client));
+    clients.insert(*update.granted_client);
+  }
+  if (clients.size() > kMaxAllowedClientCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "volume {} already has {} allowed clients",
+                     record.name, kMaxAllowedClientCount);
+  }
+  record.allowed_clients.assign(clients.begin(), clients.end());
+  return {};
+}
+
+}  // namespace
+
+Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specification) {
+  const Result<VolumeId> created = co_await creator_.CreateRecord(specification);
+  if (!created) co_return ForwardError(created);
+  const VolumeId id = *created;
+  const bool is_bulk = CountCreation() > kMaxAwaitedCreationCount;
+  const Result<> serving = co_await WaitForVolume(
+      context_, id, "start serving", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
+        return context_.cluster.IsServing(volume) &&
+               volume.state_revision >= volume.observation.report.layout_revision;
+      });
+  if (!serving) co_return ForwardError(serving);
+  if (specification.should_wait_until_awake && !is_bulk) {
+    // The volume serves even if a cap keeps it from waking.
+    std::ignore = co_await WaitForVolume(
+        context_, id, "wake", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
+          return IsVolumeAwake(context_, volume) || IsVolumeSleeping(context_, volume);
+        });
+  }
+  co_return id;
+}
+
+Task<Result<>> VolumeService::UpdateVolume(VolumeId id, VolumeUpdate update) {
+  Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  Result<VolumeRecord> record = MakeUpdatedRecord(id, update);
+  if (!record) co_return ForwardError(record);
+  const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, *record)}});
+  if (!revision) co_return ForwardError(revision);
+  context_.events.RecordEvent("volume_updated", record->name, FormatVolumeAttributes(*record));
+  context_.cluster.ApplyVolumeRecord({*std::move(record), *revision});
+  permit = {};
+
+  if (!update.size) co_return {};
+  co_return co_await WaitForVolume(context_, id, "apply its new size", GetWakeTimeout(context_),
+                                   [&](const VolumeEntry& volume) {
+                                     return volume.observation.report.record_revision >= *revision;
+                                   });
+}
+
+Task<Result<>> VolumeService::DeleteVolume(VolumeId id) {
+  const Semaphore::Permit placement_permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit epoch_permit = co_await assigner_.epoch_mutex().Acquire();
+  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  if (!volume) co_return ForwardError(volume);
+  const std::string name = (*volume)->record().name;
+  const Result<Revision> deleted = co_await context_.store.Write(
+      {.deletes = {MakeKey<VolumeRecord>(id), MakeKey<VolumeNameRecord>(name),
+                   MakeKey<EpochRecord>(id), MakeKey<VolumeState>(id), MakeKey<HistoryRecord>(id),
+                   MakeKey<CommandRecord>(id)}});
+  if (!deleted) co_return ForwardError(deleted);
+
+  const VolumeStatus status = GetVolumeStatus(context_, **volume);
+  std::set<NodeId> holders = status.logger_nodes;
+  for (const DiskId disk : status.home_disks) holders.insert(disk.node);
+  for (const NodeId holder : holders) {
+    const NodeEntry& node = context_.cluster.nodes().at(holder);
+    if (!node.is_running()) continue;
+    CallPeer(context_.runtime.network, node.peer, CollectGarbageRequest{id}, kGarbageHintTimeout);
+  }
+  context_.cluster.EraseVolume(id);
+  context_.events.RecordEvent("volume_deleted", name, "deleted by request");
+  co_return {};
+}
+
+Task<Result<>> VolumeService::AcceptLoss(VolumeId id) {
+  // The recovery reports each stream once the disks of both members have spun up.
+  while (true) {
+    bool is_serving = false;
+    Result<> status = co_await WaitForVolume(
+        context_, id, "start serving", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
+          is_serving = context_.cluster.IsServing(volume);
+          return is_serving || !std::ranges::includes(volume.record().abandoned_streams,
+                                                      volume.observation.report.lost_streams);
+        });
+    if (status && !is_serving) status = co_await AbandonLostStreams(id);
+    if (!status || is_serving) co_return status;
+  }
+}
+
+// The record names the streams, so that the operator's consent does not extend to a later loss.
+Task<Result<>> VolumeService::AbandonLostStreams(VolumeId id) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  if (!volume) co_return ForwardError(volume);
+  VolumeRecord record = (*volume)->record();
+  std::ranges::set_union(std::exchange(record.abandoned_streams, {}),
+                         (*volume)->observation.report.lost_streams,
+                         std::back_inserter(record.abandoned_streams));
+  const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+  if (!revision) co_return ForwardError(revision);
+  context_.events.RecordEvent("volume_loss_accepted", record.name,
+                              fmt::format("the missing records of streams {} are abandoned",
+                                          fmt::join(record.abandoned_streams, ", ")));
+  context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+  co_return {};
+}
+
+// Returns the number of creations in the current burst, including this one.
+uint32_t VolumeService::CountCreation() {
+  if (context_.GetTime() > burst_end_time_) burst_creation_count_ = 0;
+  burst_end_time_ = context_.GetTime() + kCreationBurstGap;
+  return ++burst_creation_count_;
+}
+
+Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
+                                                      const VolumeUpdate& update) const {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, FindVolumeById(context_, id));
+  VolumeRecord record = volume->record();
+  record.volume_class = update.volume_class.value_or(record.volume_class);
+  SPINDOWN_RETURN_IF_ERROR(UpdateClients(record, update));
+  if (!update.size) return record;
+  SPINDOWN_RETURN_IF_ERROR(ValidateVolumeSize(*update.size));
+  if (*update.size < record.size) {
+    return MakeError(ErrorCode::kConflict, "volume {} cannot shrink from {} to {} bytes",
+                     record.name, record.size, *update.size);
+  }
+  record.size = *update.size;
+  if (record.runs.back().range.end() >= record.size) return record;
+  const RunPlacer place_runs =
+      context_.planner.policy().MakeRunPlacer(context_.cluster.observation());
+  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<RunPlacement> runs, place_runs(record));
+  record.runs.insert(record.runs.end(), runs.begin(), runs.end());
+  return record;
+}
+
+}  // namespace spindown

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "controller/operations.h"
+#include "controller/state/leader_context.h"
+#include "controller/volumes/manager_assigner.h"
+#include "controller/volumes/volume_creator.h"
+
+namespace spindown {
+
+inline constexpr size_t kMaxAllowedClientCount = 256;
+
+// The operations on volumes; see Leader.
+class VolumeService {
+ public:
+  VolumeService(LeaderContext& context, ManagerAssigner& assigner)
+      : context_(context), assigner_(assigner) {}
+
+  Task<Result<>> Load() { return creator_.Load(); }
+
+  Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
+  Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
+  Task<Result<>> DeleteVolume(VolumeId id);
+  Task<Result<>> AcceptLoss(VolumeId id);
+
+ private:
+  Task<Result<>> AbandonLostStreams(VolumeId id);
+  uint32_t CountCreation();
+  Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
+
+  LeaderContext& context_;
+  ManagerAssigner& assigner_;
+  VolumeCreator creator_{context_};
+  uint32_t burst_creation_count_ = 0;
+  TimePoint burst_end_time_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,145 @@
+#include "controller/volumes/volume_status.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+// The plan decides whether a volume sleeps, because its disks can spin for other volumes.
+VolumeCondition GetCondition(const LeaderContext& context, const VolumeEntry& volume) {
+  const VolumePlan* const plan = context.planner.FindVolumePlan(volume.id());
+  if (plan == nullptr || !context.cluster.IsServing(volume)) return VolumeCondition::kRecovering;
+  if (std::ranges::any_of(volume.observation.report.home_disks,
+                          &HomeDiskReport::waiting_request_count)) {
+    return VolumeCondition::kWaking;
+  }
+  if (plan->power_state == VolumePowerState::kSleeping) return VolumeCondition::kSleeping;
+
+  const auto is_spinning = [&](const HomeRecord& home) {
+    return IsSpinning(context.cluster.GetDiskState(home.disk));
+  };
+  const auto is_starting = [&](const HomeRecord& home) {
+    return context.planner.ShouldSpin(home.disk) ||
+           context.cluster.GetDiskState(home.disk) == DiskState::kSpinningUp;
+  };
+  VolumeCondition condition = VolumeCondition::kActive;
+  for (const RunState& run : volume.observation.state.runs) {
+    if (std::ranges::all_of(run.homes, is_spinning)) continue;
+    if (std::ranges::none_of(run.homes, is_spinning) &&
+        std::ranges::any_of(run.homes, is_starting)) {
+      return VolumeCondition::kWaking;
+    }
+    condition = VolumeCondition::kReduced;
+  }
+  return condition;
+}
+
+std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState& state) {
+  std::set<NodeId> members;
+  std::set<NodeId> holders;
+  for (const StreamRecord& stream : state.streams) {
+    for (const StreamMember& member : stream.members) {
+      const auto [node, index] = member.disk;
+      members.insert(node);
+      const std::vector<DiskReport>& disks = cluster.nodes().at(node).observation.disks;
+      if (index < disks.size() && disks[index].live_log_bytes > 0) holders.insert(node);
+    }
+  }
+  return holders.size() >= 2 ? holders : members;
+}
+
+bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report, DiskId disk) {
+  const auto home_disk = std::ranges::find(report.home_disks, disk, &HomeDiskReport::disk);
+  return home_disk != report.home_disks.end() &&
+         home_disk->verified_boot_id < cluster.nodes().at(disk.node).record().unplanned_boot_id;
+}
+
+bool IsLost(const ClusterState& cluster, DiskId disk) {
+  const NodeEntry& node = cluster.nodes().at(disk.node);
+  return node.record().is_removed || node.power_state() == NodePowerState::kFailed ||
+         cluster.GetDiskState(disk) == DiskState::kFailed;
+}
+
+uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& stream) {
+  uint32_t count = 0;
+  for (size_t member = 0; member < stream.disks.size(); ++member) {
+    const auto node = cluster.nodes().find(stream.disks[member].node);
+    if (node != cluster.nodes().end() && !IsLost(cluster, stream.disks[member]) &&
+        stream.verified_boot_ids[member] >= node->second.record().boot_id) {
+      ++count;
+    }
+  }
+  return stream.is_damaged ? std::min(count, 1U) : count;
+}
+
+bool HasConverged(const RunState& actual, const RunPlacement& desired) {
+  return actual.homes.size() == desired.disks.size() &&
+         std::ranges::all_of(actual.homes, [&](const HomeRecord& home) {
+           return home.is_readable && std::ranges::count(desired.disks, home.disk) != 0;
+         });
+}
+
+}  // namespace
+
+bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
+  return home.is_readable && !IsLost(cluster, home.disk);
+}
+
+bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
+  const auto is_local = [&](const HomeRecord& home) { return home.disk.node == node; };
+  const auto is_remote_copy = [&](const HomeRecord& home) {
+    return !is_local(home) && IsIntact(cluster, home);
+  };
+  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.observation.state.runs, [&](const RunState& run) {
+      return std::ranges::any_of(run.homes, is_local) &&
+             std::ranges::none_of(run.homes, is_remote_copy);
+    });
+  });
+}
+
+VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& volume) {
+  const VolumeRecord& record = volume.record();
+  const VolumeState& state = volume.observation.state;
+  const VolumeReport& report = volume.observation.report;
+  VolumeStatus status{.condition = GetCondition(context, volume),
+                      .redundancy = std::min(record.replica_count, report.intact_home_count),
+                      .blocked_reason = context.cluster.HasRunningManager(volume)
+                                            ? report.blocked_reason
+                                            : "waiting for a running node to manage the volume"};
+  for (size_t index = 0; index < record.runs.size(); ++index) {
+    const RunPlacement& desired = record.runs[index];
+    status.home_disks.insert(desired.disks.begin(), desired.disks.end());
+    if (index >= state.runs.size()) continue;
+    const std::vector<HomeRecord>& homes = state.runs[index].homes;
+    for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
+    const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
+      return IsIntact(context.cluster, home) && !home.is_damaged &&
+             !AwaitsVerification(context.cluster, report, home.disk);
+    });
+    status.redundancy = std::min(status.redundancy, intact_count);
+    if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
+  }
+  for (const StreamCopies& stream : report.stream_copies) {
+    // Two members are all the copies of a logged write, also with three replicas.
+    const uint32_t intact_count = CountIntactMembers(context.cluster, stream);
+    if (intact_count < stream.disks.size()) {
+      status.redundancy = std::min(status.redundancy, intact_count);
+    }
+  }
+  status.has_lost_records = !report.lost_streams.empty();
+  if (status.has_lost_records) status.redundancy = 0;
+  status.logger_nodes = FindLoggerNodes(context.cluster, state);
+  for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
+  return status;
+}
+
+std::string FormatVolumeAttributes(const VolumeRecord& record) {
+  return fmt::format("size {}, class {}, {} replicas, {} allowed clients", FormatSize(record.size),
+                     FormatEnum(record.volume_class), record.replica_count,
+                     record.allowed_clients.size());
+}
+
+}  // namespace spindown

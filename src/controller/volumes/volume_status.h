@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "controller/state/leader_context.h"
+
+namespace spindown {
+
+enum class VolumeCondition : uint8_t { kActive, kReduced, kSleeping, kWaking, kRecovering };
+
+constexpr auto GetEnumNames(VolumeCondition /*tag*/) {
+  return std::to_array<std::string_view>({"active", "reduced", "sleeping", "waking", "recovering"});
+}
+
+struct VolumeStatus {
+  VolumeCondition condition = VolumeCondition::kRecovering;
+  std::set<DiskId> home_disks;    // Actual and desired.
+  std::set<NodeId> logger_nodes;  // Omits empty logs once a pair holds records.
+  // The fewest readable homes of any run, not counting those on failed disks or nodes.
+  uint32_t redundancy = 0;
+  bool is_migrating = false;      // The actual homes differ from the desired ones.
+  bool has_lost_records = false;  // The recovery waits for `volume accept-loss`.
+  uint64_t repair_bytes = 0;
+  std::string blocked_reason;
+};
+
+VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& volume);
+
+// True if `home` is readable and neither its disk nor its node has failed or been removed.
+bool IsIntact(const ClusterState& cluster, const HomeRecord& home);
+// True if `node` has a home of a run that has no intact home elsewhere.
+bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node);
+
+// Returns the attributes that an operator sets, for the reason of an event.
+std::string FormatVolumeAttributes(const VolumeRecord& record);
+
+}  // namespace spindown

@@ -1,0 +1,27 @@
+#pragma once
+
+// The conditions that operations on a volume wait for.
+
+#include <functional>
+#include <string_view>
+
+#include "controller/state/leader_context.h"
+
+namespace spindown {
+
+inline constexpr Duration kVolumeWaitSlack = 30s;
+
+using VolumePredicate = std::function<bool(const VolumeEntry&)>;
+
+// Fails with kNotFound.
+Result<VolumeEntry*> FindVolumeById(LeaderContext& context, VolumeId id);
+Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name);
+bool IsVolumeSleeping(const LeaderContext& context, const VolumeEntry& volume);
+bool IsVolumeAwake(const LeaderContext& context, const VolumeEntry& volume);
+
+// Fails with kTimeout and a message that contains `goal`, or with kNotFound after a deletion.
+Task<Result<>> WaitForVolume(LeaderContext& context, VolumeId id, std::string_view goal,
+                             Duration timeout, VolumePredicate predicate);
+Duration GetWakeTimeout(const LeaderContext& context);
+
+}  // namespace spindown

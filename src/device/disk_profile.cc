@@ -1,0 +1,127 @@
+#include "device/disk_profile.h"
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+#include <utility>
+
+#include "base/check.h"
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kGigabyte = 1'000'000'000;
+constexpr uint64_t kRegionAlignment = 4 * kKiB;
+constexpr uint64_t kMinLogCapacity = 64 * kKiB;
+constexpr uint64_t kDefaultLogPercent = 5;
+constexpr double kMinRotationRpm = 1000;
+constexpr double kMinTransferMibPerSecond = 1;
+
+struct NamedProfile {
+  std::string_view name;
+  uint64_t capacity_gb;
+  double rotation_rpm;
+  double track_seek_ms;
+  double full_seek_ms;
+  double transfer_mib_per_second;
+  double active_watts;
+  double idle_watts;
+  double standby_watts;
+  double spin_up_watts;
+  double spin_up_seconds;
+  double spin_down_seconds;
+};
+
+constexpr std::array<NamedProfile, 4> kNamedProfiles = {{
+    {"sas-10k", 900, 10000, 0.5, 8.0, 160, 8.7, 4.6, 2.0, 13, 10, 3},
+    {"sas-15k", 900, 15000, 0.3, 7.0, 160, 16, 12, 2.6, 14, 10, 3},
+    {"nearline-7200", 2000, 7200, 0.6, 17.0, 140, 9.6, 5.7, 1.15, 29, 10, 3},
+    {"passthrough", 900, 0, 0, 0, 0, 8.7, 4.6, 2.0, 13, 0, 0},
+}};
+
+double SelectValue(double configured, double profile_value) {
+  return configured < 0 ? profile_value : configured;
+}
+
+}  // namespace
+
+double DiskProfile::GetWatts(DiskState state) const {
+  switch (state) {
+    case DiskState::kActive:
+      return active_watts;
+    case DiskState::kIdle:
+    case DiskState::kSpinningDown:
+      return idle_watts;
+    case DiskState::kSpinningUp:
+      return spin_up_watts;
+    case DiskState::kStandby:
+    case DiskState::kFailed:
+      return standby_watts;
+    case DiskState::kOff:
+      return 0;
+  }
+  std::unreachable();
+}
+
+Result<> ValidateDiskConfig(const DiskConfig& config) {
+  constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
+  if (SelectValue(config.rotation_rpm, kMinRotationRpm) < kMinRotationRpm) {
+    return MakeError(kCode, "disk.rotation_rpm={} is below {}", config.rotation_rpm,
+                     kMinRotationRpm);
+  }
+  if (SelectValue(config.transfer_mib_per_second, kMinTransferMibPerSecond) <
+      kMinTransferMibPerSecond) {
+    return MakeError(kCode, "disk.transfer_mib_per_second={} is below {}",
+                     config.transfer_mib_per_second, kMinTransferMibPerSecond);
+  }
+  if (config.extent_size % kRegionAlignment != 0) {
+    return MakeError(kCode, "disk.extent_size={} is not a multiple of {}", config.extent_size,
+                     kRegionAlignment);
+  }
+  const DiskProfile profile = ResolveDiskProfile(config);
+  if (profile.full_seek_time < profile.track_seek_time) {
+    return MakeError(kCode, "disk.full_seek_ms={} is below disk.track_seek_ms={}",
+                     profile.full_seek_time / 1.0ms, profile.track_seek_time / 1.0ms);
+  }
+  if (profile.log_capacity < kMinLogCapacity) {
+    return MakeError(kCode, "disk.log_capacity={} is below {}", profile.log_capacity,
+                     kMinLogCapacity);
+  }
+  if (profile.log_capacity + (2 * config.extent_size) > profile.capacity) {
+    return MakeError(
+        kCode, "disk.capacity={} must hold disk.log_capacity={} and twice disk.extent_size={}",
+        profile.capacity, profile.log_capacity, config.extent_size);
+  }
+  return {};
+}
+
+DiskProfile ResolveDiskProfile(const DiskConfig& config) {
+  const auto* named = std::ranges::find(kNamedProfiles, config.profile, &NamedProfile::name);
+  SPINDOWN_CHECK(named != kNamedProfiles.end());
+  const uint64_t capacity = config.capacity != 0 ? config.capacity : named->capacity_gb * kGigabyte;
+  const uint64_t log_capacity =
+      config.log_capacity != 0 ? config.log_capacity : capacity * kDefaultLogPercent / 100;
+  DiskProfile profile{
+      .capacity = AlignDown(capacity, kRegionAlignment),
+      .log_capacity = AlignDown(log_capacity, kRegionAlignment),
+      .has_mechanics = named->rotation_rpm > 0,
+      .active_watts = SelectValue(config.active_watts, named->active_watts),
+      .idle_watts = SelectValue(config.idle_watts, named->idle_watts),
+      .standby_watts = SelectValue(config.standby_watts, named->standby_watts),
+      .spin_up_watts = SelectValue(config.spin_up_watts, named->spin_up_watts),
+      .spin_up_time = FromSeconds(SelectValue(config.spin_up_seconds, named->spin_up_seconds)),
+      .spin_down_time =
+          FromSeconds(SelectValue(config.spin_down_seconds, named->spin_down_seconds)),
+  };
+  if (!profile.has_mechanics) return profile;
+  profile.rotation_time = FromSeconds(60 / SelectValue(config.rotation_rpm, named->rotation_rpm));
+  profile.track_seek_time =
+      FromSeconds(SelectValue(config.track_seek_ms, named->track_seek_ms) / 1000);
+  profile.full_seek_time =
+      FromSeconds(SelectValue(config.full_seek_ms, named->full_seek_ms) / 1000);
+  profile.transfer_bytes_per_second =
+      SelectValue(config.transfer_mib_per_second, named->transfer_mib_per_second) * kMiB;
+  return profile;
+}
+
+}  // namespace spindown

@@ -1,0 +1,284 @@
+#include "manager/read/range_reader.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/payload_cursor.h"
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kOverdueInterval = 500ms;
+constexpr Duration kUnreachableAge = 3s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kNodePollInterval = 1s;
+constexpr Duration kBaseTimeout = 5s;
+constexpr Duration kTimeoutPerPiece = 30ms;  // Model time.
+// After this many failed or abandoned requests a background read fails, and a client read retries
+// only after a delay and no longer abandons a slow source.
+constexpr uint32_t kMaxFastFailureCount = 4;
+
+}  // namespace
+
+void RangeReader::AddEntries(Run& run, std::span<const Redirect> entries) {
+  for (const Redirect& entry : entries) volume_.write_buffer.Prefetch(entry.version);
+  plan_.reserve(plan_.size() + entries.size());
+  for (const Redirect& entry : entries) {
+    if (entry.is_zero) continue;
+    if (volume_.lost_ranges.ranges().empty()) {
+      planner_.PlanLoggedRange(run, entry, plan_);
+    } else {
+      AddRange(entry.range());
+    }
+  }
+}
+
+bool RangeReader::NeedsOnlySourceOf(ByteRange range) const {
+  const bool allows_log = volume_.host.tuning.read_ahead_size == 0;
+  const auto* const needed = std::ranges::find_if(plan_, [&](const ReadPiece& piece) {
+    return (allows_log ? piece.source.disk != nullptr : piece.source.home != 0) &&
+           piece.range.Overlaps(range);
+  });
+  return needed != plan_.end() && std::ranges::all_of(plan_, [&](const ReadPiece& piece) {
+           return !piece.data.empty() || piece.source == needed->source;
+         });
+}
+
+Payload RangeReader::TakeData() {
+  if (plan_.size() == 1) return std::move(plan_.front().data);
+  Payload data;
+  for (const ReadPiece& piece : plan_) data.Append(piece.data);
+  return data;
+}
+
+std::vector<WritePiece> RangeReader::TakePieces() {
+  std::vector<WritePiece> pieces;
+  pieces.reserve(plan_.size());
+  for (ReadPiece& piece : plan_) {
+    if (!pieces.empty() && pieces.back().offset + pieces.back().data.size() == piece.range.offset) {
+      pieces.back().data.Append(piece.data);
+    } else {
+      pieces.push_back({piece.range.offset, std::move(piece.data)});
+    }
+  }
+  return pieces;
+}
+
+Task<Result<>> RangeReader::Read(TimePoint deadline) {
+  while (const std::optional<SourceRank> worst_rank = FindWorstRank()) {
+    if (*worst_rank > SourceRank::kUnreachable || failure_count_ >= kMaxFastFailureCount) {
+      const Result<> prepared = co_await PrepareRetry(*worst_rank, deadline);
+      if (!prepared) co_return ForwardError(prepared);
+      PlanMissingPieces();
+    }
+    for (SourceRead& read : SendReads()) {
+      while (!read.call->is_ready() &&
+             (co_await volume_.clock.WaitFor(read.call->completed(), kOverdueInterval) ||
+              !ShouldAbandon(read))) {
+      }
+      if (read.call->is_ready()) HandleResponse(read, co_await *read.call);
+    }
+    PlanMissingPieces();
+  }
+  co_return {};
+}
+
+std::optional<SourceRank> RangeReader::FindWorstRank() const {
+  std::optional<SourceRank> worst_rank;
+  for (const ReadPiece& piece : plan_) {
+    if (!piece.data.empty()) continue;
+    worst_rank = std::max(worst_rank, std::optional(planner_.RankSource(piece.source)));
+  }
+  return worst_rank;
+}
+
+void RangeReader::PlanMissingPieces() {
+  if (std::ranges::none_of(plan_, &Payload::empty, &ReadPiece::data)) return;
+  for (ReadPiece& piece : std::exchange(plan_, {})) {
+    if (piece.data.empty()) {
+      planner_.PlanRange(piece.range, plan_);
+    } else {
+      plan_.push_back(std::move(piece));
+    }
+  }
+}
+
+RangeReader::SourceReads RangeReader::SendReads() {
+  SourceReads reads;
+  for (const ReadPiece& piece : plan_) {
+    if (piece.data.empty() && std::ranges::count(reads, piece.source, &SourceRead::source) == 0 &&
+        planner_.RankSource(piece.source) <= SourceRank::kUnreachable) {
+      reads.push_back(SendRead(piece.source));
+    }
+  }
+  return reads;
+}
+
+RangeReader::SourceRead RangeReader::SendRead(const Source& source) {
+  DiskStatus& disk = *source.disk;
+  SourceRead read{.source = source,
+                  .boot_id = disk.boot_id,
+                  .send_time = volume_.clock.GetTime(),
+                  .outstanding_count = IncrementScoped(disk.outstanding_read_count)};
+  ReadLogRequest log_request{
+      .disk_index = disk.id.index, .stream = source.stream, .priority = priority_};
+  for (const ReadPiece& piece : plan_) {
+    if (!piece.data.empty() || piece.source != source) continue;
+    read.ranges.push_back(piece.range);
+    read.size += piece.range.length;
+    read.min_log_index = std::min(read.min_log_index, piece.log_index);
+    if (source.home == 0) log_request.pieces.push_back({piece.log_index, piece.range});
+  }
+
+  Duration disk_time = kTimeoutPerPiece * read.ranges.size();
+  if (!disk.IsSpinning() || !IsClientRead()) disk_time += kMaxSpinUpWait;
+  const Duration timeout = (kBaseTimeout * (1 + std::min(failure_count_, kMaxFastFailureCount))) +
+                           volume_.host.ToRealDuration(disk_time);
+  RecordSpinUp(read);
+  if (IsClientRead() && disk.view.is_kept_spinning) disk.last_client_read_time = read.send_time;
+  if (source.home == 0) {
+    read.call = volume_.CallNode(disk, disk.boot_id, std::move(log_request), timeout);
+    return read;
+  }
+  has_read_home_ = true;
+  ReadHomeRequest request{.home = source.run->MakeReference(*source.run->FindHome(source.home)),
+                          .priority = priority_,
+                          .ranges = read.ranges};
+  read.call = volume_.CallNode(disk, disk.boot_id, std::move(request), timeout);
+  return read;
+}
+
+void RangeReader::RecordSpinUp(SourceRead& read) {
+  const DiskStatus& disk = *read.source.disk;
+  if (disk.IsSpinning() || !IsClientRead() || read.spin_up_wait) return;
+  has_stalled_ = true;
+  read.spin_up_wait = volume_.waits.BeginWait(WaitReason::kSpinUp, disk.id);
+  if (*read.spin_up_wait == 1) RecordWakeReason(read.ranges.front(), disk.id);
+}
+
+void RangeReader::RecordWakeReason(ByteRange range, DiskId disk) {
+  volume_.last_wake_reason = fmt::format("a read at offset {} needed disk {} of {}", range.offset,
+                                         disk.index, FormatNodeName(disk.node));
+}
+
+// Called each time that `read` has been outstanding for another kOverdueInterval.
+bool RangeReader::ShouldAbandon(SourceRead& read) {
+  DiskStatus& disk = *read.source.disk;
+  if (!disk.IsAvailable() || disk.boot_id != read.boot_id) return true;
+  if (!IsClientRead()) return false;
+  RecordSpinUp(read);
+
+  const TimePoint now = volume_.clock.GetTime();
+  const Duration service_time =
+      disk.IsSpinning() ? now - std::max(read.send_time, disk.spinning_since) : 0s;
+  if (service_time >= kOverdueInterval) disk.slow_until = now + DiskStatus::kPenaltyDuration;
+  if (service_time >= kUnreachableAge) disk.unreachable_until = now + DiskStatus::kPenaltyDuration;
+  if (failure_count_ >= kMaxFastFailureCount) return false;
+
+  ReadPlan alternative;
+  planner_.PlanRange(read.ranges.front(), alternative);
+  if (planner_.RankSource(alternative.front().source) >= planner_.RankSource(read.source)) {
+    return false;
+  }
+  volume_.RecordProbe("manager.slow_read_abandoned");
+  ++failure_count_;
+  return true;
+}
+
+void RangeReader::HandleResponse(const SourceRead& read, const Result<DataResponse>& response) {
+  if (!response) {
+    HandleError(read, response.error());
+  } else if (response->data.size() != read.size) {
+    HandleError(read, {ErrorCode::kUnavailable, "the response has the wrong size"});
+  } else {
+    PayloadCursor cursor(response->data);
+    for (ReadPiece& piece : plan_) {
+      if (piece.data.empty() && piece.source == read.source) {
+        piece.data = cursor.Take(piece.range.length);
+      }
+    }
+    read.source.disk->unreachable_until = {};
+  }
+}
+
+void RangeReader::HandleError(const SourceRead& read, const Error& error) {
+  volume_.RecordProbe("manager.read_failed_over");
+  const Source& source = read.source;
+  bool is_damaged = error.code == ErrorCode::kCorrupt;
+  const auto may_have_changed = [&](ByteRange range) {
+    return source.run->MayHaveChanged(range, start_version_);
+  };
+  if (is_damaged && source.home != 0 && failure_count_ == 0 &&
+      std::ranges::any_of(read.ranges, may_have_changed)) {
+    is_damaged = false;  // The read may only have overlapped a reclaim write.
+  } else if (source.home != 0) {
+    volume_.HandleHomeError(*source.run, source.home, error,
+                            {read.ranges.data(), read.ranges.size()});
+  } else {
+    volume_.HandleDiskError(*source.disk, error);
+    Stream* const stream = volume_.FindStream(source.stream);
+    const bool was_truncated = stream == nullptr || read.min_log_index < stream->start_index;
+    is_damaged = !was_truncated && (is_damaged || error.code == ErrorCode::kNotFound);
+    if (is_damaged) volume_.MarkStreamDamaged(*stream);
+  }
+  if (is_damaged) {
+    planner_.ExcludeSource(source);
+  } else {
+    ++failure_count_;
+  }
+}
+
+Task<Result<>> RangeReader::PrepareRetry(SourceRank worst_rank, TimePoint deadline) {
+  if (worst_rank == SourceRank::kDestroyed) co_return co_await ReadDamagedPieces(deadline);
+  if (!IsClientRead()) co_return MakeError(ErrorCode::kUnavailable, "no copy is reachable");
+  if (volume_.model_clock.GetTime() >= deadline) {
+    volume_.RecordProbe("manager.read_timed_out");
+    co_return MakeError(ErrorCode::kIoError,
+                        "no copy became reachable within manager.request_timeout_seconds");
+  }
+  std::vector<ScopedCount> node_waits;
+  for (const ReadPiece& piece : plan_) {
+    if (!piece.data.empty() || piece.source.disk->IsAvailable()) continue;
+    has_stalled_ = true;
+    node_waits.push_back(volume_.waits.BeginWait(WaitReason::kReadSource, piece.source.disk->id));
+    if (*node_waits.back() == 1) RecordWakeReason(piece.range, piece.source.disk->id);
+  }
+  node_waits_ = std::move(node_waits);
+  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  co_await changes.WaitFor(node_waits_.empty() ? kRetryDelay : kNodePollInterval);
+  co_return {};
+}
+
+// Every source of some pieces has failed a checksum, but possibly in different sectors, or only
+// because reclaim was overwriting them. Narrows the failure down by reading each half separately.
+Task<Result<>> RangeReader::ReadDamagedPieces(TimePoint deadline) {
+  for (ReadPiece& piece : plan_) {
+    if (!piece.data.empty() || piece.source.disk != nullptr) continue;
+    const ByteRange range = piece.range;
+    if (!planner_.HasExcludedSource() ||
+        (range.length == kSectorSize && is_bisection_ && plan_.size() == 1 &&
+         !volume_.FindRun(range.offset).MayHaveChanged(range, start_version_))) {
+      volume_.RecordProbe("manager.read_without_copy");
+      if (volume_.lost_ranges.FindPresent(range).empty()) newly_lost_range_ = range;
+      co_return MakeError(ErrorCode::kIoError, "every copy of offset {} of volume {} is destroyed",
+                          range.offset, volume_.id());
+    }
+    volume_.RecordProbe("manager.read_bisected");
+    for (const ByteRange half : SplitInHalves(range)) {
+      if (half.length == 0) continue;
+      RangeReader reader(volume_, priority_);
+      reader.is_bisection_ = true;
+      reader.AddRange(half);
+      if (const Result<> read = co_await reader.Read(deadline); !read) {
+        newly_lost_range_ = reader.newly_lost_range_;
+        co_return read;
+      }
+      piece.data.Append(reader.TakeData());
+    }
+  }
+  co_return {};
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+
+#include "manager/read/read_planner.h"
+
+namespace spindown::manager {
+
+// One read of a volume's contents, for a client or for a background copy. Each sector of the result
+// is committed, and at least as new as every version that was committed when the read began.
+//
+// It reads all needed sources in parallel, and resolves a range again if its source fails or is
+// overdue. It reports damaged copies to the Volume, which has them repaired.
+class RangeReader {
+ public:
+  RangeReader(Volume& volume, IoPriority priority)
+      : volume_(volume),
+        priority_(priority),
+        planner_(volume, priority),
+        start_version_(volume.committed_version) {}
+
+  // The caller must not suspend between the constructor, these calls and Read.
+  // `source` is read only where no other copy is intact.
+  void AvoidSource(const Source& source) { planner_.ExcludeSource(source); }
+  void AddRange(ByteRange range) { planner_.PlanRange(range, plan_); }
+  // Equivalent to AddRange for each of these current entries of `run` that has data, but faster.
+  void AddEntries(Run& run, std::span<const Redirect> entries);
+  // True if the read needs exactly one source, which a part of `range` needs too. With read-ahead
+  // it must be a home, because each further record of a log costs a seek.
+  bool NeedsOnlySourceOf(ByteRange range) const;
+  bool AreSourcesSpinning() const { return FindWorstRank() <= SourceRank::kSpinningLog; }
+
+  // Fails with kIoError if a sector has no intact copy. If no copy is reachable, a client read
+  // waits until `deadline`, in model time, and then fails with kIoError; any other read fails with
+  // kUnavailable. Call it once.
+  Task<Result<>> Read(TimePoint deadline = {});
+
+  // After a successful Read: the contents of the added ranges, concatenated or with their offsets.
+  Payload TakeData();
+  std::vector<WritePiece> TakePieces();
+
+  // After kIoError: a range without an intact copy that is not yet in Volume::lost_ranges.
+  std::optional<ByteRange> newly_lost_range() const { return newly_lost_range_; }
+  bool has_read_home() const { return has_read_home_; }
+  // True if the read waited for a spin-up or a boot.
+  bool has_stalled() const { return has_stalled_; }
+
+ private:
+  struct SourceRead {
+    Source source;
+    BootId boot_id = 0;
+    TimePoint send_time;
+    absl::InlinedVector<ByteRange, 1> ranges;
+    uint64_t size = 0;
+    uint64_t min_log_index = UINT64_MAX;
+    std::optional<PendingCall<DataResponse>> call;
+    ScopedCount outstanding_count;
+    ScopedCount spin_up_wait;
+  };
+  using SourceReads = absl::InlinedVector<SourceRead, 1>;
+
+  bool IsClientRead() const { return priority_ == IoPriority::kClientRead; }
+  // Returns the worst rank of the sources of the pieces without data, if there is such a piece.
+  std::optional<SourceRank> FindWorstRank() const;
+  void PlanMissingPieces();
+
+  SourceReads SendReads();
+  SourceRead SendRead(const Source& source);
+  void RecordSpinUp(SourceRead& read);
+  void RecordWakeReason(ByteRange range, DiskId disk);
+  bool ShouldAbandon(SourceRead& read);
+  void HandleResponse(const SourceRead& read, const Result<DataResponse>& response);
+  void HandleError(const SourceRead& read, const Error& error);
+
+  Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);
+  Task<Result<>> ReadDamagedPieces(TimePoint deadline);
+
+  Volume& volume_;
+  IoPriority priority_;
+  ReadPlanner planner_;
+  ReadPlan plan_;
+  Version start_version_;
+  std::vector<ScopedCount> node_waits_;
+  std::optional<ByteRange> newly_lost_range_;
+  uint32_t failure_count_ = 0;
+  bool is_bisection_ = false;
+  bool has_read_home_ = false;
+  bool has_stalled_ = false;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,99 @@
+#include "manager/read/read_barrier.h"
+
+#include <algorithm>
+
+namespace spindown::manager {
+namespace {
+
+constexpr int kMaxConcurrentRoundCount = 4;
+// A request waits for the end of a round that is younger than this, which batches requests.
+constexpr Duration kMinOverlapAge = 2ms;
+// After a longer round, the next one tries another pair.
+constexpr Duration kSlowRoundDuration = 6ms;
+// A read that meets a stalled logger still has time for a round on the next pair.
+constexpr Duration kMinRoundTimeout = 12ms;
+// The metadata store is not asked while the timeout is shorter, and another pair may answer.
+constexpr Duration kMinFallbackTimeout = 100ms;
+constexpr Duration kMaxRoundTimeout = 2s;
+
+}  // namespace
+
+ReadBarrier::ReadBarrier(Volume& volume, StateCommitter& committer, const LogWriter& writer)
+    : volume_(volume), committer_(committer), writer_(writer), timeout_(kMinRoundTimeout) {
+  for (int count = 0; count < kMaxConcurrentRoundCount; ++count) tasks_.Spawn(RunRounds());
+}
+
+ReadBarrier::Ticket ReadBarrier::TakeTicket() {
+  if (HasPassed(started_round_) || volume_.clock.GetTime() - last_start_time_ >= kMinOverlapAge) {
+    round_requested_.NotifyOne();
+  }
+  return requested_round_ = started_round_ + 1;
+}
+
+Task<> ReadBarrier::Pass() {
+  const Ticket ticket = TakeTicket();
+  while (!HasPassed(ticket)) co_await round_passed_.Wait();
+}
+
+Task<> ReadBarrier::RunRounds() {
+  for (uint64_t round = 0;;) {
+    while (HasPassed(round) && requested_round_ <= started_round_) co_await round_requested_.Wait();
+    round = ++started_round_;
+    last_start_time_ = volume_.clock.GetTime();
+    if (const Stream* const stream = SelectStream()) {
+      const PairRound pair_round{round, stream_index_, last_start_time_, timeout_};
+      const auto first_call = SendConfirmation(*stream, 0);
+      const auto second_call = SendConfirmation(*stream, 1);
+      Result<EmptyResponse> confirmed = co_await first_call;
+      if (confirmed) confirmed = co_await second_call;
+      EndPairRound(pair_round, confirmed);
+      if (HasPassed(round) || timeout_ < kMinFallbackTimeout) continue;
+    }
+    if (metadata_round_.empty()) {
+      round = ++started_round_;
+      metadata_round_.Spawn(RunMetadataRound(round));
+    }
+    if (!HasPassed(round)) {
+      co_await volume_.clock.WaitFor(round_passed_, std::max(timeout_ / 8, kMinRoundTimeout));
+    }
+  }
+}
+
+void ReadBarrier::EndPairRound(const PairRound& round, const Result<EmptyResponse>& confirmed) {
+  const Duration duration = volume_.clock.GetTime() - round.start_time;
+  if (!confirmed || duration > kSlowRoundDuration) stream_index_ = round.stream_index + 1;
+  timeout_ =
+      std::clamp(2 * (confirmed ? duration : round.timeout), kMinRoundTimeout, kMaxRoundTimeout);
+  if (confirmed) CompleteRound(round.number);
+  if (HasError(confirmed, ErrorCode::kFenced)) volume_.Stop(confirmed.error().message);
+}
+
+Task<> ReadBarrier::RunMetadataRound(uint64_t round) {
+  volume_.RecordProbe("manager.barrier_in_metadata_store");
+  if (co_await committer_.ConfirmEpoch()) CompleteRound(round);
+}
+
+void ReadBarrier::CompleteRound(uint64_t round) {
+  passed_round_ = std::max(passed_round_, round);
+  round_passed_.NotifyAll();
+}
+
+// Returns the first open stream from `stream_index_`, cyclically. The removal of a sealed stream
+// may have committed, in which case a recovery does not fence its members.
+const Stream* ReadBarrier::SelectStream() {
+  const auto& appenders = writer_.appenders();
+  for (size_t count = 0; count < appenders.size(); ++count, ++stream_index_) {
+    if (stream_index_ >= appenders.size()) stream_index_ = 0;
+    const Stream& stream = appenders[stream_index_]->stream();
+    if (std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning)) return &stream;
+  }
+  return nullptr;
+}
+
+PendingCall<EmptyResponse> ReadBarrier::SendConfirmation(const Stream& stream,
+                                                         size_t member) const {
+  return volume_.CallNode(*stream.disks[member], stream.members[member].boot_id,
+                          ConfirmEpochRequest{}, timeout_);
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,223 @@
+#include "manager/read/read_path.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/prefetch.h"
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr uint64_t kMaxReadAheadFactor = 8;
+// A sequence of this many maximal read-aheads starts to be prefetched, by 1/kMinPrefetchFactor of
+// its length. With several prefetches queued, a disk loses no rotation between them.
+constexpr uint64_t kMinPrefetchFactor = 4;
+constexpr uint32_t kMaxPrefetchCount = 16;
+// Prefetched blocks must not leave the cache's probationary queue before they are read.
+constexpr uint64_t kMinPrefetchDistancesPerCache = 32;
+// More would delay the client reads that share the home and the event loop with them.
+constexpr uint32_t kMaxWarmUpCount = 2;
+// A slower warm-up read competes with client reads for a core or the device. It suspends the
+// warm-up for kWarmUpPause.
+constexpr Duration kMaxWarmUpReadTime = 3ms;
+constexpr Duration kWarmUpPause = 200ms;
+// A miss that has waited longer for its disk is refused. Otherwise an overloaded disk serves only
+// reads that the gateway has already resent, and the overload outlasts its cause.
+constexpr Duration kMaxMissQueueTime = kFirstReadTimeout - 3s;
+
+}  // namespace
+
+void ReadPath::Read(ByteRange range, Reply<ReadVolumeResponse> reply) {
+  if (const Result<> valid = volume_.ValidateRange(range, kMaxVolumeRequestSize); !valid) {
+    reply.Send(ForwardError(valid));
+  } else if (read_count_ >= kMaxQueuedRequestCount) {
+    reply.Send(
+        MakeError(ErrorCode::kUnavailable, "the read queue of volume {} is full", volume_.id()));
+  } else {
+    tasks_.Spawn(ServeRead(range, std::move(reply)));
+  }
+}
+
+Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
+  volume_.host.cache.Prefetch(volume_.cache_owner, range.offset);
+  PrefetchObject(volume_.FindRun(range.offset));
+  const ScopedCount count = IncrementScoped(read_count_);
+  const TimePoint arrival_time = volume_.model_clock.GetTime();
+  const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
+  const uint64_t sequential_length = TrackSequence(range);
+  // Under load, forwarding a long range from a home is cheaper than assembling it from blocks.
+  const bool should_skip_cache =
+      range.length > volume_.host.tuning.max_cached_request_size && read_count_ > 1;
+  std::optional<Payload> cached =
+      should_skip_cache
+          ? std::nullopt
+          : volume_.host.cache.Read(volume_.cache_owner, range, sequential_length > 0);
+  ExtendPrefetch(recent_sequences_.front());
+  ReadResult result;
+  if (cached) {
+    result.data = *std::move(cached);
+  } else {
+    result = co_await ServeMiss(range, sequential_length,
+                                arrival_time + volume_.config().request_timeout);
+  }
+  while (!barrier_.HasPassed(ticket)) co_await barrier_.round_passed().Wait();
+
+  CountRead(result, volume_.model_clock.GetTime() - arrival_time);
+  if (result.data) {
+    reply.Send(ReadVolumeResponse{*std::move(result.data)});
+  } else {
+    reply.Send(ForwardError(result.data));
+  }
+}
+
+Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequential_length,
+                                               TimePoint deadline) {
+  BlockCache& cache = volume_.host.cache;
+  Semaphore& slots = volume_.FindRun(range.offset).homes().front().status->miss_slots;
+  const bool must_wait = slots.available() == 0;
+  const TimePoint queue_deadline =
+      must_wait ? volume_.clock.GetTime() + kMaxMissQueueTime : TimePoint::max();
+  const Semaphore::Permit permit = co_await slots.Acquire();
+  if (std::optional<Payload> cached =
+          must_wait ? cache.Read(volume_.cache_owner, range) : std::nullopt) {
+    co_return {.data = *std::move(cached)};
+  }
+  if (volume_.clock.GetTime() > queue_deadline) {
+    volume_.RecordProbe("manager.queued_read_refused");
+    co_return {.data = MakeError(ErrorCode::kTimeout, "a home disk of volume {} is overloaded",
+                                 volume_.id())};
+  }
+
+  // The fills of a sequence usually complete in offset order.
+  const auto last_fill = std::ranges::find_if(
+      fills_, [&](const CacheFill& fill) { return fill.range.Contains({range.end() - 1, 1}); });
+  if (last_fill != fills_.end()) {
+    const bool has_stalled = last_fill->reader->has_stalled();
+    co_await last_fill->completed.Wait();
+    if (std::optional<Payload> cached = cache.Read(volume_.cache_owner, range)) {
+      co_return {.data = *std::move(cached), .has_stalled = has_stalled};
+    }
+  }
+
+  RangeReader fill_reader(volume_, IoPriority::kClientRead);
+  const ByteRange fill_range = SelectFillRange(range, sequential_length);
+  fill_reader.AddRange(fill_range);
+  if (fill_reader.NeedsOnlySourceOf(range)) {
+    if (const Result<Payload> data = co_await ReadIntoCache(fill_range, fill_reader, deadline)) {
+      if (fill_reader.has_read_home() && ShouldWarmUpCache()) tasks_.Spawn(WarmUpCache(range));
+      co_return {data->Slice(range.offset - fill_range.offset, range.length),
+                 fill_reader.has_read_home(), fill_reader.has_stalled()};
+    }
+  }
+  // This also follows a failed fill, whose destroyed sector may be outside of `range`.
+  co_return co_await ReadWithoutCache(range, deadline);
+}
+
+Task<ReadPath::ReadResult> ReadPath::ReadWithoutCache(ByteRange range, TimePoint deadline) {
+  RangeReader reader(volume_, IoPriority::kClientRead);
+  reader.AddRange(range);
+  const Result<> read = co_await reader.Read(deadline);
+  co_return {read ? Result<Payload>(reader.TakeData()) : ForwardError(read), reader.has_read_home(),
+             reader.has_stalled()};
+}
+
+Task<Result<Payload>> ReadPath::ReadIntoCache(ByteRange range, RangeReader& reader,
+                                              TimePoint deadline) {
+  CacheFill fill{.range = range, .reader = &reader};
+  fills_.push_front(fill);
+  const Version start_version = volume_.committed_version;
+  const Result<> read = co_await reader.Read(deadline);
+  fill.unlink();
+  fill.completed.NotifyAll();
+  if (!read) co_return ForwardError(read);
+  Payload data = reader.TakeData();
+  if (!volume_.FindRun(range.offset).MayHaveChanged(range, start_version)) {
+    volume_.host.cache_filler.InsertBlocks(volume_.cache_owner, range.offset, data);
+  }
+  co_return data;
+}
+
+void ReadPath::ExtendPrefetch(Sequence& sequence) {
+  const IoTuning& tuning = volume_.host.tuning;
+  const uint64_t size =
+      AlignUp(tuning.read_ahead_size * kMaxReadAheadFactor, tuning.cache_block_size);
+  const uint64_t distance =
+      std::min({sequence.range.length / kMinPrefetchFactor, kMaxPrefetchCount * size,
+                volume_.host.config.node.cache_size / kMinPrefetchDistancesPerCache});
+  if (size == 0 || distance < size) return;
+  const uint64_t run_end = volume_.FindRun(sequence.range.end() - 1).range().end();
+  uint64_t& offset = sequence.prefetch_end;
+  offset = std::max(offset, AlignUp(sequence.range.end(), tuning.cache_block_size));
+  for (; offset + size <= std::min(sequence.range.end() + distance, run_end) &&
+         prefetch_count_ < kMaxPrefetchCount;
+       offset += size) {
+    tasks_.Spawn(Prefetch({offset, size}));
+  }
+}
+
+bool ReadPath::ShouldWarmUpCache() const {
+  return volume_.host.tuning.warm_up_size > 0 && !volume_.host.cache.has_been_full() &&
+         prefetch_count_ < kMaxWarmUpCount && volume_.clock.GetTime() >= warm_up_resume_time_;
+}
+
+Task<> ReadPath::WarmUpCache(ByteRange missed_range) {
+  const TimePoint start_time = volume_.clock.GetTime();
+  co_await Prefetch(IntersectRanges(AlignOutward(missed_range, volume_.host.tuning.warm_up_size),
+                                    volume_.FindRun(missed_range.offset).range()));
+  const TimePoint end_time = volume_.clock.GetTime();
+  if (end_time - start_time > kMaxWarmUpReadTime) warm_up_resume_time_ = end_time + kWarmUpPause;
+}
+
+Task<> ReadPath::Prefetch(ByteRange range) {
+  if (volume_.host.cache.Contains(volume_.cache_owner, range)) co_return;
+  RangeReader reader(volume_, IoPriority::kClientRead);
+  reader.AddRange(range);
+  if (!reader.NeedsOnlySourceOf(range) || !reader.AreSourcesSpinning()) co_return;
+  const ScopedCount count = IncrementScoped(prefetch_count_);
+  volume_.RecordProbe("manager.range_prefetched");
+  ++volume_.counters.home_read_count;
+  // After a failure, the client's own read retries the range or reports the error.
+  std::ignore = co_await ReadIntoCache(range, reader, volume_.model_clock.GetTime());
+}
+
+uint64_t ReadPath::TrackSequence(ByteRange range) {
+  const auto is_continued = [&](const Sequence& other) {
+    return other.range.end() == range.offset;
+  };
+  auto* const replaced =
+      std::find_if(recent_sequences_.begin(), recent_sequences_.end() - 1, is_continued);
+  const Sequence previous = is_continued(*replaced) ? *replaced : Sequence{{range.offset, 0}};
+  std::shift_right(recent_sequences_.begin(), replaced + 1, 1);
+  recent_sequences_.front() = {MakeRange(previous.range.offset, range.end()),
+                               previous.prefetch_end};
+  return previous.range.length;
+}
+
+ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
+  const HostContext& host = volume_.host;
+  const IoTuning& tuning = host.tuning;
+  if (range.length > tuning.max_cached_request_size || host.cache_filler.IsPaused()) {
+    return {};
+  }
+  const ByteRange run = volume_.FindRun(range.offset).range();
+  const uint64_t read_ahead = std::clamp(sequential_length, tuning.read_ahead_size,
+                                         tuning.read_ahead_size * kMaxReadAheadFactor);
+  const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
+  const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), tuning.cache_block_size);
+  return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};
+}
+
+void ReadPath::CountRead(const ReadResult& result, Duration latency) {
+  VolumeCounters& counters = volume_.counters;
+  ++counters.read_count;
+  if (result.has_read_home) ++counters.home_read_count;
+  if (latency > volume_.host.config.policy.target_latency) {
+    ++counters.slow_read_count;
+    if (result.has_stalled) ++counters.stalled_read_count;
+  }
+  const auto* const bound = std::ranges::lower_bound(kReadLatencyBounds, latency);
+  ++volume_.read_latency_counts[bound - kReadLatencyBounds.begin()];
+}
+
+}  // namespace spindown::manager

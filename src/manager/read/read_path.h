@@ -1,0 +1,71 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "manager/read/range_reader.h"
+#include "manager/read/read_barrier.h"
+#include "rpc/volume_messages.h"
+
+namespace spindown::manager {
+
+// Serves the reads of one volume from the cache, or else from the best copy. A miss that needs a
+// home also reads the rest of its cache blocks and some read-ahead, if that needs no other disk.
+// A long sequence is prefetched, so that its reads hit the cache. The read barrier overlaps the
+// disk read. Requires a recovered volume.
+class ReadPath {
+ public:
+  ReadPath(Volume& volume, ReadBarrier& barrier) : volume_(volume), barrier_(barrier) {}
+
+  void Read(ByteRange range, Reply<ReadVolumeResponse> reply);
+
+ private:
+  struct ReadResult {
+    Result<Payload> data;
+    bool has_read_home = false;
+    bool has_stalled = false;
+  };
+
+  // A read in progress whose result will be cached.
+  struct CacheFill : boost::intrusive::list_base_hook<
+                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    ByteRange range;
+    const RangeReader* reader = nullptr;
+    WaitQueue completed;
+  };
+
+  // Recent reads that each began at the end of the previous one.
+  struct Sequence {
+    ByteRange range;
+    uint64_t prefetch_end = 0;
+  };
+
+  Task<> ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply);
+  Task<ReadResult> ServeMiss(ByteRange range, uint64_t sequential_length, TimePoint deadline);
+  Task<ReadResult> ReadWithoutCache(ByteRange range, TimePoint deadline);
+  // Reads `range` with `reader` and caches it. Misses within `range` wait for the result.
+  Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader, TimePoint deadline);
+  void ExtendPrefetch(Sequence& sequence);
+  bool ShouldWarmUpCache() const;
+  Task<> WarmUpCache(ByteRange missed_range);
+  Task<> Prefetch(ByteRange range);
+  // Returns the length of the sequence of recent reads that `range` continues.
+  uint64_t TrackSequence(ByteRange range);
+  // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
+  ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);
+  void CountRead(const ReadResult& result, Duration latency);
+
+  Volume& volume_;
+  ReadBarrier& barrier_;
+  uint32_t read_count_ = 0;
+  uint32_t prefetch_count_ = 0;
+  TimePoint warm_up_resume_time_;
+  std::array<Sequence, 8> recent_sequences_{};  // Most recently extended first.
+  boost::intrusive::list<CacheFill, boost::intrusive::constant_time_size<false>> fills_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,138 @@
+#include "manager/read/read_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index) {
+  if (source.home != 0 && !plan.empty() && plan.back().source == source &&
+      plan.back().data.empty() && plan.back().range.end() == range.offset) {
+    plan.back().range.length += range.length;
+  } else {
+    plan.push_back({.range = range, .source = source, .log_index = log_index});
+  }
+}
+
+SourceRank RankUnavailableDisk(NodePowerState power_state) {
+  if (power_state == NodePowerState::kBooting) return SourceRank::kNodeBooting;
+  return power_state == NodePowerState::kOff ? SourceRank::kNodeOff : SourceRank::kFailed;
+}
+
+struct SourceCost {
+  SourceRank balancing_rank = SourceRank::kDestroyed;
+  uint32_t outstanding_read_count = 0;
+  SourceRank rank = SourceRank::kDestroyed;
+  TimePoint last_read_time;  // Relieves a narrow home, which competes with each disk of a stripe.
+  auto operator<=>(const SourceCost&) const = default;
+};
+
+// A home that the policy keeps spinning takes the reads that would queue on a preferred one.
+SourceCost GetSourceCost(SourceRank rank, const DiskStatus& disk, uint32_t balancing_step) {
+  const bool takes_overflow = rank == SourceRank::kSpinningHome && disk.view.is_kept_spinning;
+  return {takes_overflow ? SourceRank::kPreferredHome : rank,
+          disk.outstanding_read_count / balancing_step, rank,
+          balancing_step == 1 ? disk.last_client_read_time : TimePoint()};
+}
+
+}  // namespace
+
+void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan) const {
+  if (!volume_.lost_ranges.FindPresent(range).empty()) {
+    plan.push_back({.range = range});
+    return;
+  }
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    Run& run = volume_.FindRun(offset);
+    const ByteRange part = IntersectRanges(range, run.range());
+    run.redirects().VisitRange(part, [&](const Redirect& entry) {
+      PlanUnloggedRange(run, MakeRange(offset, entry.offset), plan);
+      PlanLoggedRange(run, entry, plan);
+      offset = entry.end();
+      return true;
+    });
+    PlanUnloggedRange(run, MakeRange(offset, part.end()), plan);
+    offset = part.end();
+  }
+}
+
+void ReadPlanner::PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) const {
+  if (range.length == 0) return;
+  uint64_t offset = range.offset;
+  const auto append_zeros_until = [&](uint64_t end_offset) {
+    if (offset == end_offset) return;
+    const ByteRange zeros = MakeRange(offset, end_offset);
+    plan.push_back({.range = zeros, .data = Payload::FromZeros(zeros.length)});
+  };
+  for (const ByteRange allocated : volume_.allocation.FindAllocated(range)) {
+    append_zeros_until(allocated.offset);
+    AppendDiskPiece(plan, allocated, SelectSource(run, Version{}, 0, allocated.length), 0);
+    offset = allocated.end();
+  }
+  append_zeros_until(range.end());
+}
+
+void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const {
+  if (entry.is_zero) {
+    plan.push_back({.range = entry.range(), .data = Payload::FromZeros(entry.length)});
+  } else if (auto data = volume_.write_buffer.Read(entry.version, entry.range())) {
+    plan.push_back({.range = entry.range(), .data = *std::move(data)});
+  } else {
+    AppendDiskPiece(plan, entry.range(),
+                    SelectSource(run, entry.version, entry.stream, entry.length), entry.index);
+  }
+}
+
+Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
+                                 uint64_t length) const {
+  const IoTuning& tuning = volume_.host.tuning;
+  const uint32_t step = length > tuning.max_cached_request_size ? 1 : tuning.read_balancing_step;
+  Source best;
+  SourceCost best_cost;
+  const auto consider_source = [&](const Source& source) {
+    // A logger reads and verifies whole blocks, which makes even short reads worth spreading.
+    const SourceCost cost =
+        GetSourceCost(RankSource(source), *source.disk, source.home != 0 ? step : 1);
+    if (cost < best_cost && std::ranges::count(excluded_sources_, source) == 0) {
+      best = source;
+      best_cost = cost;
+    }
+  };
+  for (const Home& home : run.homes()) {
+    if (home.is_readable && home.watermark >= version) {
+      consider_source({.disk = home.status, .run = &run, .home = home.id});
+    }
+  }
+  if (stream != 0 && best_cost.rank > SourceRank::kSpinningLog) {
+    for (DiskStatus* const disk : volume_.streams.at(stream).disks) {
+      consider_source({.disk = disk, .stream = stream});
+    }
+  }
+  return best;
+}
+
+SourceRank ReadPlanner::RankSource(const Source& source) const {
+  if (source.disk == nullptr || source.disk->is_removed) return SourceRank::kDestroyed;
+  const DiskStatus& disk = *source.disk;
+  if (!disk.IsAvailable()) return RankUnavailableDisk(disk.power_state);
+  const TimePoint now = volume_.clock.GetTime();
+  const bool is_log = source.home == 0;
+  if (now < disk.unreachable_until) return SourceRank::kUnreachable;
+  if (disk.view.state == DiskState::kSpinningUp) return SourceRank::kSpinningUp;
+  if (!disk.IsSpinning()) {
+    // An outstanding read has started a spin-up that the view does not show yet.
+    if (disk.outstanding_read_count > 0) return SourceRank::kSpinningUp;
+    return is_log ? SourceRank::kStandbyLog : SourceRank::kStandbyHome;
+  }
+  if (now < disk.slow_until) return SourceRank::kSlow;
+  if (is_log) return SourceRank::kSpinningLog;
+  if (priority_ != IoPriority::kClientRead) {
+    return disk.AllowsBackgroundIo() ? SourceRank::kSpinningHome : SourceRank::kIdleHome;
+  }
+  return disk.view.is_read_preferred ? SourceRank::kPreferredHome : SourceRank::kSpinningHome;
+}
+
+}  // namespace spindown::manager

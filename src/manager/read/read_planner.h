@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+
+#include "manager/state/volume.h"
+
+namespace spindown::manager {
+
+// A copy of some data: a home, or one member of a stream.
+struct Source {
+  DiskStatus* disk = nullptr;  // Null: no source.
+  Run* run = nullptr;          // Of a home.
+  HomeId home = 0;
+  StreamId stream = 0;
+  bool operator==(const Source&) const = default;
+};
+
+// From best to worst.
+enum class SourceRank : uint8_t {
+  kPreferredHome,
+  kSpinningHome,
+  kSpinningLog,
+  kIdleHome,  // It spins, but a background read would keep it from spinning down.
+  kSlow,
+  kSpinningUp,
+  kStandbyLog,
+  kStandbyHome,
+  kUnreachable,
+  // The ranks below cannot be read now.
+  kNodeBooting,
+  kNodeOff,
+  kFailed,  // The node or the disk. A restart may cure it.
+  kDestroyed,
+};
+
+// A part of a read. It has `data`, or else it is to be read from `source`.
+struct ReadPiece {
+  ByteRange range;
+  Source source;
+  uint64_t log_index = 0;
+  Payload data;
+};
+
+using ReadPlan = absl::InlinedVector<ReadPiece, 1>;
+
+// Resolves ranges to the best source of their latest committed contents. Performs no I/O.
+class ReadPlanner {
+ public:
+  ReadPlanner(Volume& volume, IoPriority priority) : volume_(volume), priority_(priority) {}
+
+  // Appends pieces that cover `range` in offset order. Unallocated, zeroed and buffered parts get
+  // their data at once. A piece has no source if every copy is destroyed or excluded.
+  void PlanRange(ByteRange range, ReadPlan& plan) const;
+  // Likewise for a current entry of `run` that overlaps no lost range.
+  void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;
+  SourceRank RankSource(const Source& source) const;
+
+  void ExcludeSource(const Source& source) { excluded_sources_.push_back(source); }
+  bool HasExcludedSource() const { return !excluded_sources_.empty(); }
+
+ private:
+  void PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) const;
+  // Considers the readable homes whose watermark has reached `version`, and the members of
+  // `stream` unless it is 0.
+  Source SelectSource(Run& run, Version version, StreamId stream, uint64_t length) const;
+
+  Volume& volume_;
+  IoPriority priority_;
+  std::vector<Source> excluded_sources_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,143 @@
+#include "manager/reclaim/home_writer.h"
+
+#include <utility>
+
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kBaseTimeout = 5s;
+constexpr Duration kTimeoutPerPiece = 30ms;  // Model time.
+constexpr Duration kTargetPollInterval = 1s;
+constexpr Duration kLossConfirmationDelay = 20ms;
+constexpr int kMaxAttemptCount = 3;
+
+}  // namespace
+
+void HomeBatch::AddRange(ByteRange range) {
+  AppendMerged(data_ranges_, range);
+  data_size_ += range.length;
+}
+
+void HomeBatch::AddEntry(const Redirect& entry) {
+  AppendMerged(entry.is_zero ? zero_ranges_ : data_ranges_, entry.range());
+  data_size_ += entry.data_size();
+  entries_.push_back(entry);
+}
+
+HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority)
+    : volume_(volume),
+      run_(run),
+      home_id_(home.id),
+      disk_(*home.status),
+      boot_id_(disk_.boot_id),
+      reference_(run.MakeReference(home)),
+      priority_(priority) {
+  SPINDOWN_CHECK(!home.has_writer);
+  home.has_writer = true;
+}
+
+Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) {
+  const FindHomeDamageRequest request{.home = reference_, .priority = priority_, .range = range};
+  const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
+  if (!response) {
+    volume_.HandleHomeError(run_, home_id_, response.error());
+    co_return ForwardError(response);
+  }
+  for (const ByteRange damaged : response->damaged_ranges) batch.AddRange(damaged);
+  co_return {};
+}
+
+Duration HomeWriter::GetTimeout(size_t piece_count) const {
+  return kBaseTimeout +
+         volume_.host.ToRealDuration(kMaxSpinUpWait + (kTimeoutPerPiece * piece_count));
+}
+
+Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark) {
+  const Result<> sent = co_await SendBatch(std::move(batch), new_watermark);
+  if (!sent) co_return sent;
+  co_return co_await AwaitResponse();
+}
+
+Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new_watermark) {
+  Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
+  if (!pieces) co_return ForwardError(pieces);
+  if (call_) {
+    if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
+  }
+  sent_batch_ = std::move(batch);
+  sent_watermark_ = new_watermark;
+  SendRequest(*std::move(pieces));
+  co_return {};
+}
+
+Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
+  std::optional<ByteRange> suspected_range;
+  while (true) {
+    RangeReader reader(volume_, priority_);
+    PlanBatch(batch, reader);
+    const Result<> read = co_await reader.Read();
+    if (read) co_return reader.TakePieces();
+    const std::optional<ByteRange> lost_range = reader.newly_lost_range();
+    if (!lost_range) co_return ForwardError(read);
+    // A loss is final, and one checksum failure can also be due to a concurrent repair.
+    if (std::exchange(suspected_range, lost_range) != lost_range) {
+      co_await volume_.clock.SleepFor(kLossConfirmationDelay);
+    } else if (!volume_.MarkLost(*lost_range)) {
+      co_return ForwardError(read);
+    }
+  }
+}
+
+void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {
+  if (GetHome().is_readable) reader.AvoidSource({.disk = &disk_, .run = &run_, .home = home_id_});
+  const std::vector<Redirect> entries = std::exchange(batch.entries_, {});
+  if (!entries.empty() && volume_.lost_ranges.ranges().empty()) {
+    reader.AddEntries(run_, entries);
+    return;
+  }
+  for (const ByteRange range : batch.data_ranges_) {
+    for (const ByteRange part : volume_.lost_ranges.FindAbsent(range)) reader.AddRange(part);
+  }
+}
+
+void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
+  const Duration timeout = GetTimeout(pieces.size());
+  call_ = volume_.CallNode(disk_, boot_id_,
+                           WriteHomeRequest{.home = reference_,
+                                            .priority = priority_,
+                                            .sequence = ++GetHome().write_sequence,
+                                            .pieces = std::move(pieces),
+                                            .zero_ranges = sent_batch_.zero_ranges_,
+                                            .new_watermark = sent_watermark_},
+                           timeout);
+}
+
+Task<Result<>> HomeWriter::AwaitResponse() {
+  for (int attempt = 1;; ++attempt) {
+    while (!call_->is_ready()) {
+      if (IsTargetLost()) co_return MakeError(ErrorCode::kUnavailable, "the home is unavailable");
+      co_await volume_.clock.WaitFor(call_->completed(), kTargetPollInterval);
+    }
+    const Result<EmptyResponse> response = co_await *call_;
+    if (response) {
+      call_.reset();
+      GetHome().verified_boot_id = boot_id_;
+      co_return {};
+    }
+    volume_.HandleHomeError(run_, home_id_, response.error());
+    // kOutOfOrder answers the second delivery of a duplicated request.
+    if (attempt == kMaxAttemptCount ||
+        (!HasError(response, ErrorCode::kTimeout) && !HasError(response, ErrorCode::kUnavailable) &&
+         !HasError(response, ErrorCode::kOutOfOrder))) {
+      co_return ForwardError(response);
+    }
+    volume_.RecordProbe("manager.home_write_retried");
+    Result<std::vector<WritePiece>> pieces = co_await ReadBatch(sent_batch_);
+    if (!pieces) co_return ForwardError(pieces);
+    SendRequest(*std::move(pieces));
+  }
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "manager/read/range_reader.h"
+
+namespace spindown::manager {
+
+// The contents of one WriteHomeRequest: either ranges, or entries of the redirect map.
+class HomeBatch {
+ public:
+  explicit HomeBatch(BatchLimits limits = {}) : limits_(limits) {}
+
+  // Both require ascending offsets. Ranges may overlap.
+  void AddRange(ByteRange range);
+  // The caller must not suspend before it passes the batch to a HomeWriter.
+  void AddEntry(const Redirect& entry);
+  uint64_t data_size() const { return data_size_; }
+  bool IsEmpty() const { return data_ranges_.empty() && zero_ranges_.empty(); }
+  bool IsFull() const {
+    return data_size_ >= limits_.data_size ||
+           data_ranges_.size() + zero_ranges_.size() >= limits_.range_count;
+  }
+
+ private:
+  friend class HomeWriter;
+
+  BatchLimits limits_;
+  std::vector<ByteRange> data_ranges_;
+  std::vector<ByteRange> zero_ranges_;
+  std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
+  uint64_t data_size_ = 0;
+};
+
+// Copies the current contents of ranges to one home, reading each batch while the previous one is
+// written. It is the home's only writer while it exists. All of its requests name one boot of the
+// home's node, so a watermark is never raised over batches that a restart could have lost.
+// It marks a range without an intact copy as lost, and skips it.
+class HomeWriter {
+ public:
+  // Requires a `home` without a writer.
+  HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority);
+  HomeWriter(const HomeWriter&) = delete;
+  HomeWriter& operator=(const HomeWriter&) = delete;
+  ~HomeWriter() { GetHome().has_writer = false; }
+
+  // A home with a writer is never dropped.
+  Home& GetHome() const { return *run_.FindHome(home_id_); }
+
+  // Adds the sectors of `range` that fail their checksum in the home to `batch`.
+  Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
+
+  // Completes when `batch` is sent. After a failure, no other call is allowed.
+  Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
+  // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
+  Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
+
+ private:
+  Task<Result<>> SendBatch(HomeBatch batch, std::optional<Version> new_watermark);
+  Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
+  void PlanBatch(HomeBatch& batch, RangeReader& reader);
+  void SendRequest(std::vector<WritePiece> pieces);
+  Task<Result<>> AwaitResponse();
+  Duration GetTimeout(size_t piece_count) const;
+  bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
+
+  Volume& volume_;
+  Run& run_;
+  HomeId home_id_;
+  DiskStatus& disk_;
+  BootId boot_id_;
+  HomeReference reference_;
+  IoPriority priority_;
+  // The request in flight.
+  HomeBatch sent_batch_;
+  std::optional<Version> sent_watermark_;
+  std::optional<PendingCall<EmptyResponse>> call_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,218 @@
+#include "manager/reclaim/reclaimer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <utility>
+
+#include "manager/repair/home_repair.h"
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+// With two, a disk writes one home while the data for the next one is read.
+constexpr uint32_t kMaxWorkersPerDisk = 2;
+constexpr Duration kRetryDelay = 2s;
+constexpr Duration kMinCheckInterval = 20ms;
+// In model time.
+constexpr Duration kEagerBatchAge = 1s;
+constexpr Duration kMaxEagerBatchAge = 10s;
+constexpr int kMinEagerPassCount = 8;
+constexpr Duration kLargeBacklogBatchAge = 30s;
+
+// Volumes that start together would otherwise run all their lazy passes together. Multiples of the
+// golden ratio spread consecutive volume IDs evenly.
+Duration GetFirstLazyAge(const Volume& volume) {
+  const double phase = std::fmod((volume.id() - 1) * std::numbers::phi, 1);
+  return FromSeconds(ToSeconds(volume.config().lazy_reclaim_age) * (1 - phase));
+}
+
+}  // namespace
+
+Reclaimer::Reclaimer(Volume& volume, StateCommitter& committer, const LogWriter& log_writer)
+    : volume_(volume),
+      committer_(committer),
+      log_writer_(log_writer),
+      lazy_age_(GetFirstLazyAge(volume)) {}
+
+Task<> Reclaimer::RunLoop() {
+  ChangeSignal::Subscription requests(volume_.reclaim_requested, volume_.model_clock);
+  while (true) {
+    DropReclaimedBuffers();
+    AdvanceLazyVersion();
+    const bool needs_polling = StartDueWorkers();
+    const bool has_backlog = volume_.backlog.entry_count > 0;
+    co_await volume_.clock.SleepFor(kMinCheckInterval);
+    co_await (needs_polling ? requests.WaitFor(kEagerBatchAge)
+                            : requests.WaitUntil(next_lazy_time_));
+    if (!has_backlog) backlog_since_ = volume_.model_clock.GetTime();
+  }
+}
+
+void Reclaimer::AdvanceLazyVersion() {
+  const TimePoint now = volume_.model_clock.GetTime();
+  if (now >= next_lazy_time_) {
+    lazy_version_ = volume_.committed_version;
+    next_lazy_time_ = TimePoint::max();
+    lazy_age_ = volume_.config().lazy_reclaim_age;
+  }
+  const Duration interval = volume_.GetBacklogFraction() >= kLazyBacklogThreshold
+                                ? std::min(kLargeBacklogBatchAge, lazy_age_)
+                                : lazy_age_;
+  if (volume_.backlog.entry_count > 0) next_lazy_time_ = std::min(next_lazy_time_, now + interval);
+}
+
+bool Reclaimer::StartDueWorkers() {
+  bool needs_polling = false;
+  const TimePoint now = volume_.clock.GetTime();
+  for (const Run& run : volume_.runs) {
+    for (const Home& home : run.homes()) {
+      needs_polling |=
+          now < home.retry_time || (volume_.backlog.entry_count > 0 &&
+                                    home.status->view.reclaim_mode == ReclaimMode::kEager);
+      if (!HasDueWork(run, home)) continue;
+      uint32_t& worker_count = worker_counts_[home.disk];
+      if (worker_count < kMaxWorkersPerDisk) {
+        workers_.Spawn(SweepDisk(home.status, IncrementScoped(worker_count)));
+      }
+    }
+  }
+  return needs_polling || volume_.IsUnderWritePressure() ||
+         volume_.reclaim_deferral.GetLimit(volume_.model_clock.GetTime());
+}
+
+uint32_t Reclaimer::CountWorkers() const {
+  uint32_t total_count = 0;
+  for (const auto& [disk, worker_count] : worker_counts_) total_count += worker_count;
+  return total_count;
+}
+
+// Drops the records that every home has, and the flushed ones that only sleeping homes lack.
+void Reclaimer::DropReclaimedBuffers() {
+  Version reclaimed = volume_.committed_version;
+  Version flushed = volume_.write_buffer.flush_version();
+  for (const Run& run : volume_.runs) {
+    for (const Home& home : run.homes()) {
+      if (!run.HasPendingData(home)) continue;
+      reclaimed = std::min(reclaimed, home.pending_after);
+      if (volume_.CanReclaim(home)) flushed = std::min(flushed, home.pending_after);
+    }
+  }
+  volume_.write_buffer.DropThrough(std::max(reclaimed, flushed));
+}
+
+// Batches grow while eager reclaim fails to empty the backlog, because writes keep arriving.
+Duration Reclaimer::GetEagerBatchAge(const DiskStatus& disk) const {
+  const Duration busy_time =
+      volume_.model_clock.GetTime() - std::max(backlog_since_, disk.reclaim_mode_since);
+  return std::clamp(busy_time / kMinEagerPassCount, kEagerBatchAge, kMaxEagerBatchAge);
+}
+
+bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
+  return home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
+}
+
+ReclaimLimit Reclaimer::SelectPassLimit(const Run& run, const Home& home) const {
+  const ReclaimLimit latest{volume_.committed_version, volume_.model_clock.GetTime()};
+  if (IsUrgent(run, home)) return latest;
+  return volume_.reclaim_deferral.GetLimit(latest.time).value_or(latest);
+}
+
+bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
+  if (!run.HasPendingData(home)) return false;
+  if (volume_.IsReclaimForced(run, home)) return true;
+  const ReclaimMode mode = home.status->view.reclaim_mode;
+  if (mode == ReclaimMode::kNone) return false;
+  if (SelectPassLimit(run, home).version <= home.pending_after) return false;
+  return home.watermark < run.urgent_version ||
+         home.pending_after < std::max(lazy_version_, volume_.write_buffer.flush_version()) ||
+         (mode == ReclaimMode::kEager &&
+          volume_.model_clock.GetTime() - home.pending_since >= GetEagerBatchAge(*home.status));
+}
+
+bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
+  return home.is_readable && !home.has_writer && !home.is_drop_pending &&
+         home.status->IsAvailable() &&
+         (IsPassDue(run, home) || IsRepairDue(home) || IsScanDue(run, home)) &&
+         volume_.clock.GetTime() >= home.retry_time;
+}
+
+Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount worker_count) {
+  for (size_t index = 0; index < volume_.runs.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    Run& run = volume_.runs[index];
+    const auto is_due = [&](const Home& home) {
+      return home.status == disk && HasDueWork(run, home);
+    };
+    if (std::ranges::none_of(run.homes(), is_due)) continue;
+    const Semaphore::Permit permit = co_await volume_.host.reclaim_slots.Acquire();
+    co_await volume_.host.reclaim_rate.WaitUntilReady();
+    const auto home = std::ranges::find_if(run.homes(), is_due);
+    if (home != run.homes().end()) co_await UpdateHome(run, *home);
+  }
+  volume_.reclaim_requested.Notify();
+}
+
+Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
+  HomeWriter writer(volume_, run, home,
+                    IsUrgent(run, home) ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
+  Result<> result;
+  if (IsRepairDue(home)) {
+    result = co_await RepairReportedRange(volume_, writer);
+  } else if (IsPassDue(run, home)) {
+    result = co_await RunPass(run, writer);
+  }
+  if (result && IsScanDue(run, writer.GetHome())) {
+    result = co_await ScanNextRange(volume_, run, writer);
+  }
+  if (result) {
+    CommitProgress(*writer.GetHome().status);
+  } else {
+    volume_.RecordProbe("manager.reclaim_failed");
+    writer.GetHome().retry_time = volume_.clock.GetTime() + kRetryDelay;
+  }
+}
+
+// When a wake-up or a turn has emptied the backlog, the logs are emptied at once too. That happens
+// once for each change of the reclaim mode, so the commit rate stays independent of the write rate.
+void Reclaimer::CommitProgress(const DiskStatus& disk) {
+  if (volume_.backlog.entry_count == 0 && disk.reclaim_mode_since > prompt_commit_time_) {
+    prompt_commit_time_ = volume_.model_clock.GetTime();
+    committer_.RequestCommit();
+  } else {
+    committer_.ScheduleCommit();
+  }
+}
+
+Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
+  const Version watermark = writer.GetHome().watermark;
+  const auto [new_watermark, limit_time] = SelectPassLimit(run, writer.GetHome());
+  if (new_watermark < volume_.committed_version) volume_.RecordProbe("manager.reclaim_deferred");
+  run.BeginPass(writer.GetHome(), new_watermark, limit_time);
+
+  ByteRange remaining = run.range();
+  const auto collect_batch = [&] {
+    HomeBatch batch(
+        SelectReclaimBatch(volume_.host.tuning, log_writer_.queued_size(), CountWorkers()));
+    run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
+      if (entry.version <= watermark || entry.version > new_watermark) return true;
+      batch.AddEntry(entry);
+      remaining = MakeRange(entry.end(), remaining.end());
+      return !batch.IsFull();
+    });
+    volume_.host.reclaim_rate.ChargeBytes(batch.data_size());
+    return batch;
+  };
+  HomeBatch batch = collect_batch();
+  for (; batch.IsFull(); batch = collect_batch()) {
+    if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
+    co_await volume_.host.reclaim_rate.WaitUntilReady();
+  }
+  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
+  if (!written || !writer.GetHome().is_readable) co_return written;
+  run.CompletePass(writer.GetHome());
+  volume_.relog_requested.Notify();
+  co_return {};
+}
+
+}  // namespace spindown::manager

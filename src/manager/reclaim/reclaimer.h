@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "manager/reclaim/home_writer.h"
+#include "manager/state/state_committer.h"
+#include "manager/write/log_writer.h"
+
+namespace spindown::manager {
+
+// Writes pending data to the readable homes of a volume, and rewrites their damaged ranges. A pass
+// covers the pending data of one home in offset order, except what ReclaimDeferral holds back.
+// Different disks work in parallel.
+//
+// DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
+// is old, or when its memory, its log space or its share of the backlog bound is needed. kNone:
+// only if Volume::IsReclaimForced.
+class Reclaimer {
+ public:
+  Reclaimer(Volume& volume, StateCommitter& committer, const LogWriter& log_writer);
+
+  // Never completes. Recovery decides when it may start.
+  Task<> RunLoop();
+
+ private:
+  void AdvanceLazyVersion();
+  // Returns true if more work can become due without a notification.
+  bool StartDueWorkers();
+  uint32_t CountWorkers() const;
+  void DropReclaimedBuffers();
+  Duration GetEagerBatchAge(const DiskStatus& disk) const;
+  bool IsUrgent(const Run& run, const Home& home) const;
+  ReclaimLimit SelectPassLimit(const Run& run, const Home& home) const;
+  bool IsPassDue(const Run& run, const Home& home) const;
+  bool HasDueWork(const Run& run, const Home& home) const;
+
+  Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
+  Task<> UpdateHome(Run& run, Home& home);
+  void CommitProgress(const DiskStatus& disk);
+  Task<Result<>> RunPass(Run& run, HomeWriter& writer);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  const LogWriter& log_writer_;
+  Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.
+  // The kLazy homes are due if they lack a version up to this one.
+  Version lazy_version_;
+  TimePoint next_lazy_time_ = TimePoint::max();  // Model time.
+  TimePoint backlog_since_;                      // Model time.
+  TimePoint prompt_commit_time_;                 // Model time.
+  std::map<DiskId, uint32_t> worker_counts_;
+  TaskScope workers_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,275 @@
+#include "manager/reclaim/relogger.h"
+
+#include <algorithm>
+
+#include "base/payload_cursor.h"
+#include "manager/read/range_reader.h"
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kMinCheckInterval = 100ms;
+constexpr Duration kMaxCheckInterval = 1s;
+constexpr Duration kReleaseValidity = 5s;  // A logger repeats its request every second.
+constexpr Duration kForcedReclaimDelay = 5s;
+constexpr size_t kMaxStreamCount = 256;  // Bounds the fan-out of a recovery.
+// Each release scans the redirect maps, so a stream is released in few steps.
+constexpr uint64_t kMaxReleaseStepCount = 32;
+constexpr size_t kMaxSweepEntryCount = 1U << 18U;
+constexpr size_t kMaxBatchEntryCount = 1024;
+constexpr uint64_t kMaxBatchSize = kMiB;
+constexpr uint64_t kMaxBatchSizeInRecords = 4;
+// Client writes queue behind this much re-logged data at most, plus one record.
+constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
+
+// True if the stream is only being moved off a node that stays powered.
+bool IsPlannedDrain(const Stream& stream) {
+  return stream.NeedsEvacuation() && !stream.is_damaged &&
+         std::ranges::all_of(stream.disks, [](const DiskStatus* disk) {
+           return disk->IsAvailable() && disk->power_state == NodePowerState::kOn &&
+                  !disk->view.is_drain_urgent;
+         });
+}
+
+bool DelaysPowerOff(const Stream& stream) {
+  return std::ranges::count(stream.disks, NodePowerState::kDraining, &DiskStatus::power_state) > 0;
+}
+
+}  // namespace
+
+void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
+  Stream* const stream = volume_.FindStream(request.stream);
+  if (stream == nullptr) return;
+  volume_.RecordProbe("manager.log_release_requested");
+  committer_.ResendTruncation(request.stream);
+  const TimePoint now = volume_.clock.GetTime();
+  if (request.end_index > std::max(stream->release_end_index, stream->start_index)) {
+    const uint64_t min_count =
+        (stream->committed_end_index - stream->start_index) / kMaxReleaseStepCount;
+    stream->release_end_index = std::max(request.end_index, stream->start_index + min_count);
+  }
+  if (request.fill_fraction >= stream->release_fill_fraction || now >= stream->release_expiry) {
+    stream->release_fill_fraction = request.fill_fraction;
+    stream->release_expiry = now + kReleaseValidity;
+  }
+  volume_.relog_requested.Notify();
+}
+
+Task<> Relogger::RunLoop() {
+  ChangeSignal::Subscription changes(volume_.relog_requested, volume_.clock);
+  while (true) {
+    const Releases releases = PlanReleases();
+    if (releases.empty()) {
+      co_await changes.Wait();
+      continue;
+    }
+    co_await RelogRuns(RequestReclaim(releases));
+    RequestTruncation(releases);
+    co_await volume_.clock.SleepFor(kMinCheckInterval);
+    co_await changes.WaitFor(kMaxCheckInterval);
+  }
+}
+
+Relogger::Releases Relogger::PlanReleases() {
+  const TimePoint now = volume_.clock.GetTime();
+  Releases releases;
+  bool is_blocked = false;
+  size_t newer_stream_count = volume_.streams.size();
+  for (const auto& [stream_id, stream] : volume_.streams) {
+    const bool is_excess = --newer_stream_count >= kMaxStreamCount && stream.end_index;
+    if (stream.start_index == stream.committed_end_index) continue;
+    if ((stream.NeedsEvacuation() || is_excess) && !volume_.directive.should_quiesce) {
+      const bool can_relog = CanRelog(stream, true);
+      is_blocked |= !can_relog;
+      // Client writes need the last log space more than a drain that nothing waits for.
+      const bool is_deferred = can_relog && IsPlannedDrain(stream) &&
+                               writer_.SelectStream(now)->fill_fraction() >= kRelocationLimit;
+      releases[stream_id] = {UINT64_MAX, can_relog && !is_deferred,
+                             !can_relog && now >= forced_reclaim_time_};
+    } else if (now < stream.release_expiry && stream.start_index < stream.release_end_index) {
+      releases[stream_id] = {stream.release_end_index, CanRelog(stream, false),
+                             stream.release_fill_fraction >= kThrottleThreshold};
+    }
+  }
+  forced_reclaim_time_ =
+      is_blocked ? std::min(forced_reclaim_time_, now + kForcedReclaimDelay) : TimePoint::max();
+  return releases;
+}
+
+bool Relogger::CanRelog(const Stream& stream, bool is_evacuation) const {
+  const StreamAppender* const target = writer_.SelectStream(volume_.clock.GetTime());
+  if (target == nullptr || target->stream().NeedsEvacuation() || volume_.directive.should_quiesce) {
+    return false;
+  }
+  if (is_evacuation) return target->fill_fraction() < 1;
+  return (&target->stream() != &stream && target->fill_fraction() < kRelocationLimit) ||
+         IsCompactionUseful();
+}
+
+// True if most of the volume's records are dead, so that re-logging shrinks its use of the logs.
+bool Relogger::IsCompactionUseful() const {
+  uint64_t record_count = 0;
+  for (const auto& [stream_id, stream] : volume_.streams) {
+    record_count += stream.committed_end_index - stream.start_index;
+  }
+  // A few records can pin a tail behind which the records of other volumes are dead.
+  return volume_.backlog.entry_count * 2 < record_count ||
+         volume_.backlog.data_size <= writer_.GetMaxRecordSize();
+}
+
+std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
+  std::vector<Run*> runs_to_relog;
+  for (Run& run : volume_.runs) {
+    const auto request_reclaim = [&](Version& requested_version) {
+      if (requested_version > run.min_watermark()) return;
+      requested_version = run.last_version();
+      volume_.reclaim_requested.Notify();
+    };
+    bool should_relog = false;
+    for (const LogLocation& pin : run.pins()) {
+      const auto release = releases.find(pin.stream);
+      if (release == releases.end() || pin.index >= release->second.end_index) continue;
+      if (volume_.CanReclaim(run)) {
+        request_reclaim(run.urgent_version);
+        if (!DelaysPowerOff(volume_.streams.at(pin.stream))) continue;
+      } else if (release->second.is_forced) {
+        request_reclaim(run.forced_version);
+      }
+      should_relog |= release->second.can_relog;
+    }
+    if (should_relog) runs_to_relog.push_back(&run);
+  }
+  return runs_to_relog;
+}
+
+void Relogger::RequestTruncation(const Releases& releases) {
+  for (const auto [stream_id, start_index] : volume_.ComputeStartIndexes()) {
+    const auto release = releases.find(stream_id);
+    const Stream& stream = volume_.streams.at(stream_id);
+    if (release == releases.end() || start_index == stream.start_index) continue;
+    if (release->second.is_forced ||
+        start_index >= std::min(release->second.end_index, stream.committed_end_index)) {
+      committer_.RequestCommit();
+    } else {
+      committer_.ScheduleCommit();
+    }
+  }
+}
+
+bool Relogger::MustRelog(const Redirect& entry, const Releases& releases) {
+  const auto release = releases.find(entry.stream);
+  return release != releases.end() && release->second.can_relog &&
+         entry.index < release->second.end_index;
+}
+
+std::vector<Redirect> Relogger::ListEntries(std::span<Run* const> runs, const Releases& releases) {
+  std::vector<Redirect> entries;
+  for (const Run* const run : runs) {
+    run->redirects().VisitRange(run->range(), [&](const Redirect& entry) {
+      if (entries.size() == kMaxSweepEntryCount) return false;
+      if (MustRelog(entry, releases)) entries.push_back(entry);
+      return true;
+    });
+  }
+  std::ranges::sort(entries, {}, [](const Redirect& entry) {
+    return std::tuple(entry.stream, entry.index, entry.offset);
+  });
+  return entries;
+}
+
+Task<> Relogger::RelogRuns(std::vector<Run*> runs) {
+  const std::vector<Redirect> entries = ListEntries(runs, PlanReleases());
+  for (std::span remaining(entries); !remaining.empty();) {
+    const StreamId stream = remaining.front().stream;
+    const Batch batch = TakeBatch(remaining);
+    if (batch.entries.empty() || co_await RelogBatch(batch)) continue;
+    remaining = {std::ranges::upper_bound(remaining, stream, {}, &Redirect::stream),
+                 remaining.end()};
+  }
+  for (Run* const run : runs) run->RecomputePins();
+}
+
+Relogger::Batch Relogger::TakeBatch(std::span<const Redirect>& entries) {
+  const Releases releases = PlanReleases();
+  const auto is_planned = [&](const auto& release) {
+    return IsPlannedDrain(volume_.streams.at(release.first));
+  };
+  Batch batch{.is_paced =
+                  !volume_.is_short_of_log_space && std::ranges::all_of(releases, is_planned)};
+  const uint64_t max_size = std::min(batch.is_paced ? kMaxUncommittedSize : kMaxBatchSize,
+                                     kMaxBatchSizeInRecords * writer_.GetMaxRecordSize());
+  const StreamId stream = entries.front().stream;
+  for (; !entries.empty() && entries.front().stream == stream &&
+         batch.entries.size() < kMaxBatchEntryCount && batch.data_size < max_size;
+       entries = entries.subspan(1)) {
+    const Redirect& listed = entries.front();
+    volume_.FindRun(listed.offset)
+        .redirects()
+        .VisitRange(listed.range(), [&](const Redirect& live) {
+          if (live.version == listed.version && MustRelog(live, releases)) {
+            batch.entries.push_back(live);
+            batch.data_size += live.data_size();
+          }
+          return true;
+        });
+  }
+  return batch;
+}
+
+Task<bool> Relogger::RelogBatch(const Batch& batch) {
+  RangeReader reader(volume_, IoPriority::kUrgentReclaim);
+  for (const Redirect& entry : batch.entries) {
+    if (!entry.is_zero) reader.AddRange(entry.range());
+  }
+  const Result<> read = co_await reader.Read();
+  if (read) {
+    co_await AppendCopies(batch.entries, reader.TakeData());
+    if (batch.is_paced) {
+      co_await volume_.model_clock.SleepUntil(volume_.host.relog_rate.ChargeBytes(batch.data_size));
+    }
+    co_return true;
+  }
+  volume_.RecordProbe("manager.relog_read_failed");
+  co_await volume_.clock.SleepFor(kMinCheckInterval);
+  if (HasError(read, ErrorCode::kUnavailable)) co_return false;
+  // Only reclaim can mark a record without an intact copy as lost.
+  for (const Redirect& entry : batch.entries) {
+    Run& run = volume_.FindRun(entry.offset);
+    run.forced_version = run.last_version();
+  }
+  volume_.reclaim_requested.Notify();
+  co_return true;
+}
+
+Task<> Relogger::AppendCopies(const std::vector<Redirect>& entries, Payload data) {
+  volume_.RecordProbe("manager.relogged");
+  PayloadCursor cursor(data);
+  uint64_t uncommitted_size = 0;
+  for (const Redirect& entry : entries) {
+    if (uncommitted_size >= kMaxUncommittedSize || writer_.IsWindowFull()) {
+      co_await writer_.AwaitCommits();
+      uncommitted_size = 0;
+    }
+    // Where the entry has been superseded, the reader may have returned the newer data.
+    const Payload entry_data = cursor.Take(entry.data_size());
+    const Run& run = volume_.FindRun(entry.offset);
+    run.redirects().VisitRange(entry.range(), [&](const Redirect& live) {
+      if (live.version != entry.version) return true;
+      LogRecord copy{.version = live.version, .range = live.range()};
+      if (!live.is_zero) copy.data = entry_data.Slice(live.offset - entry.offset, live.length);
+      writer_.AppendCopy(copy, AppendClass::kRelocation, *this);
+      return true;
+    });
+    uncommitted_size += entry.data_size();
+  }
+  co_await writer_.AwaitCommits();
+}
+
+void Relogger::HandleCommit(const LogRecord& record, LogLocation location) {
+  committer_.ScheduleCommit();  // The record may have been reclaimed meanwhile.
+  volume_.FindRun(record.range.offset)
+      .RelocateRecord(Redirect::Make(record.range, record.data.empty(), record.version, location));
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "manager/state/state_committer.h"
+#include "manager/write/log_writer.h"
+
+namespace spindown::manager {
+
+// Frees the log space that is needed elsewhere: all of a stream that is damaged or has a failed or
+// draining member, and the part of a stream that a logger asks to release. A run whose homes accept
+// background I/O is reclaimed. Otherwise its live records are re-logged under the same versions,
+// and if that is impossible its reclaim is forced. A node that powers off gets both.
+class Relogger final : private CommitListener {
+ public:
+  Relogger(Volume& volume, StateCommitter& committer, LogWriter& writer)
+      : volume_(volume), committer_(committer), writer_(writer) {}
+
+  // Never completes. Requires a recovered volume.
+  Task<> RunLoop();
+  void ReleaseLog(const ReleaseLogRequest& request);
+
+ private:
+  // The records of a stream below `end_index` are to be freed.
+  struct Release {
+    uint64_t end_index = 0;
+    bool can_relog = false;
+    bool is_forced = false;
+  };
+  using Releases = std::map<StreamId, Release>;
+
+  struct Batch {
+    std::vector<Redirect> entries;
+    uint64_t data_size = 0;
+    bool is_paced = false;
+  };
+
+  Releases PlanReleases();
+  bool CanRelog(const Stream& stream, bool is_evacuation) const;
+  bool IsCompactionUseful() const;
+  // Requests urgent or forced reclaim, and returns the runs whose records must be re-logged.
+  std::vector<Run*> RequestReclaim(const Releases& releases);
+  void RequestTruncation(const Releases& releases);
+
+  static bool MustRelog(const Redirect& entry, const Releases& releases);
+  // Returns a bounded number of the entries to re-log, in the order of their logs.
+  static std::vector<Redirect> ListEntries(std::span<Run* const> runs, const Releases& releases);
+  Task<> RelogRuns(std::vector<Run*> runs);
+  // Removes a prefix from `entries`, and returns its parts that must still be re-logged.
+  Batch TakeBatch(std::span<const Redirect>& entries);
+  // Returns false if no copy of an entry is reachable.
+  Task<bool> RelogBatch(const Batch& batch);
+  Task<> AppendCopies(const std::vector<Redirect>& entries, Payload data);
+  void HandleCommit(const LogRecord& record, LogLocation location) override;
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  LogWriter& writer_;
+  // When an evacuation that has no stream to re-log to starts to force reclaim.
+  TimePoint forced_reclaim_time_ = TimePoint::max();
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "manager/state/volume.h"
+
+namespace spindown::manager {
+
+// Leaves `run` with one readable home, from which the others are then rebuilt. This follows the
+// loss of log records: they may have reached only some homes, and their ranges are unknown.
+//
+// It keeps the home with the highest watermark, once its disk has confirmed that watermark. It
+// waits for a node that is off, and keeps a home that has damaged sectors, or is on a failed node
+// or disk, only as a last resort.
+Task<> KeepNewestHome(Volume& volume, Run& run);
+
+}  // namespace spindown::manager

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "manager/state/state_committer.h"
+#include "manager/write/log_writer.h"
+
+namespace spindown::manager {
+
+// Takes a loaded volume over from the managers of earlier epochs: recovers their streams in
+// parallel, re-logs the records that are not known to be committed, rebuilds the redirect maps by
+// highest version, and stores the seals. An interrupted recovery changes nothing that a client has
+// observed.
+//
+// It wakes no home, unless an operator has abandoned a stream or the logs are full. Then it has
+// every version below the first unfinished copy reclaimed, which includes its own earlier copies.
+// The recovery reserves therefore always become free again, however many volumes share them.
+class Recovery final : private CommitListener {
+ public:
+  // `start_reclaim` starts the loops that write homes. RecoverVolume calls it once.
+  Recovery(Volume& volume, StateCommitter& committer, LogWriter& writer,
+           std::function<void()> start_reclaim)
+      : volume_(volume),
+        committer_(committer),
+        writer_(writer),
+        start_reclaim_(std::move(start_reclaim)) {}
+
+  // Completes when the volume may serve. Requires a running StreamReconciler. Call it once.
+  Task<> RecoverVolume();
+
+ private:
+  void SealStreamsOfInterruptedRecoveries();
+  Task<> RecoverStreams();
+  Task<> RecoverStream(Stream& stream);
+  bool IsReclaimed(ByteRange range, Version version) const;
+
+  Task<> RelogTails();
+  Task<> AwaitCopies();
+  void HandleCommit(const LogRecord& record, LogLocation location) override;
+  Task<> ReclaimThrough(Version version);
+  void StartReclaim();
+
+  // Moves the records up to `version` from `records_` to the redirect maps.
+  Task<> ApplyRecords(Version version);
+  // Returns them by run index.
+  std::vector<std::vector<Redirect>> TakeRecords(Version version);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  LogWriter& writer_;
+  std::function<void()> start_reclaim_;
+  bool has_started_reclaim_ = false;
+  std::map<StreamId, std::vector<Redirect>> records_;  // Committed and unapplied.
+  // The records whose copies have not committed yet. Hedging and interrupted recoveries leave
+  // several copies of a record. One committed copy suffices.
+  std::map<std::pair<Version, ByteRange>, LogRecord> tail_records_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,234 @@
+#include "manager/recovery/stream_recovery.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "metadata/records.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kRetryDelay = 250ms;
+// The second index is worth a short wait: it proves the tail committed, which saves re-logging it.
+constexpr Duration kSecondIndexTimeout = 100ms;
+constexpr Duration kReadTimeout = 3s;
+
+}  // namespace
+
+Task<RecoveredStream> StreamRecovery::Recover() {
+  ChangeSignal::Subscription fetched(index_fetched_, volume_.clock);
+  fetches_.Spawn(KeepIndexCurrent(0));
+  fetches_.Spawn(KeepIndexCurrent(1));
+  while (true) {
+    co_await fetched.WaitFor(kRetryDelay);
+    const auto is_expected = [&](size_t member) {
+      return !IsSettled(member) && stream_.disks[member]->IsAvailable();
+    };
+    if (is_expected(0) || is_expected(1)) co_await fetched.WaitFor(kSecondIndexTimeout);
+    if (std::optional<RecoveredStream> recovered = co_await TryRecover()) {
+      VerifyMembers();
+      co_return *std::move(recovered);
+    }
+    ReportWaits();
+  }
+}
+
+Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
+  while (true) {
+    const DiskStatus& disk = *stream_.disks[member];
+    // Its records can no longer be read, so the member counts as if it had never answered.
+    if (disk.is_removed || disk.HasFailed()) indexes_[member].reset();
+    if (!IsSettled(member) && disk.HasFailed()) {
+      const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.id.node);
+      is_retired_[member] =
+          node && std::ranges::count(node->record.retired_disks, disk.id.index) > 0;
+    } else if (!IsSettled(member) && disk.IsAvailable()) {
+      co_await FetchIndex(member);
+    }
+    co_await volume_.clock.SleepFor(kRetryDelay);
+  }
+}
+
+Task<> StreamRecovery::FetchIndex(size_t member) {
+  Result<LogIndex> index = co_await FetchLogIndex(volume_, stream_, member);
+  if (!index) co_return;
+  const auto [disk, opening_boot_id] = stream_.members[member];
+  if (!stream_.end_index && index->boot_id != opening_boot_id) {
+    const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
+    if (!node) co_return;
+    was_reset_[member] = node->record.log_reset_boot_ids.at(disk.index) > opening_boot_id;
+  }
+  indexes_[member] = *std::move(index);
+  index_fetched_.Notify();
+}
+
+bool StreamRecovery::IsDestroyed(size_t member) const {
+  const DiskStatus& disk = *stream_.disks[member];
+  return disk.is_removed || (disk.HasFailed() && is_retired_[member]);
+}
+
+bool StreamRecovery::IsSettled(size_t member) const {
+  return IsDestroyed(member) ||
+         (indexes_[member] && indexes_[member]->boot_id == stream_.disks[member]->boot_id);
+}
+
+bool StreamRecovery::IsTailKnown() const {
+  const auto is_sufficient = [&](size_t member) {
+    return indexes_[member] && !was_reset_[member] &&
+           (indexes_[member]->boot_id == stream_.members[member].boot_id || IsSettled(1 - member));
+  };
+  return stream_.end_index || is_sufficient(0) || is_sufficient(1);
+}
+
+// A member that has not restarted lists every record that it has acknowledged.
+bool StreamRecovery::IsKnownUncommitted(uint64_t record_index) const {
+  const auto is_missing_from = [&](size_t member) {
+    const std::optional<LogIndex>& index = indexes_[member];
+    return index && index->boot_id == stream_.members[member].boot_id &&
+           (index->entries.empty() || index->entries.back().index < record_index);
+  };
+  return is_missing_from(0) || is_missing_from(1);
+}
+
+uint64_t StreamRecovery::ComputeCommittedEndIndex() const {
+  if (stream_.end_index) return *stream_.end_index;
+  uint64_t end_index = stream_.committed_end_index;
+  for (const std::optional<LogIndex>& index : indexes_) {
+    if (index) end_index = std::max(end_index, index->committed_end_index);
+  }
+  if (!indexes_[0] || !indexes_[1]) return end_index;
+  return std::min(FindFirstMissingIndex(indexes_[0]->entries, end_index),
+                  FindFirstMissingIndex(indexes_[1]->entries, end_index));
+}
+
+std::vector<LogIndexEntry> StreamRecovery::MergeIndexes() const {
+  const auto get_entries = [&](size_t member) {
+    return indexes_[member] ? std::span(indexes_[member]->entries)
+                            : std::span<const LogIndexEntry>();
+  };
+  std::vector<LogIndexEntry> entries;
+  std::ranges::set_union(get_entries(0), get_entries(1), std::back_inserter(entries), {},
+                         &LogIndexEntry::index, &LogIndexEntry::index);
+  return entries;
+}
+
+// Every remaining record counts as committed. The Relogger then copies them to another stream.
+RecoveredStream StreamRecovery::SalvageRecords() {
+  volume_.RecordProbe("manager.stream_abandoned");
+  std::vector<LogIndexEntry> entries = MergeIndexes();
+  if (!entries.empty()) {
+    stream_.committed_end_index = std::max(stream_.committed_end_index, entries.back().index + 1);
+  }
+  stream_.has_lost_records = false;
+  volume_.MarkStreamDamaged(stream_);
+  return {.committed_entries = std::move(entries)};
+}
+
+Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
+  if (IsSettled(0) && IsSettled(1) &&
+      std::ranges::count(volume_.record.abandoned_streams, stream_.id) > 0) {
+    co_return SalvageRecords();
+  }
+  std::vector<LogIndexEntry> entries;
+  if (IsTailKnown()) entries = MergeIndexes();
+  const uint64_t end_index = ComputeCommittedEndIndex();
+  const bool is_complete =
+      IsTailKnown() && FindFirstMissingIndex(entries, stream_.start_index) >= end_index;
+  stream_.has_lost_records = !is_complete && IsSettled(0) && IsSettled(1);
+  if (!is_complete) co_return std::nullopt;
+
+  const size_t committed_count = end_index - stream_.start_index;
+  while (entries.size() > committed_count && IsKnownUncommitted(entries.back().index)) {
+    entries.pop_back();
+  }
+  Result<std::vector<LogRecord>> tail =
+      co_await ReadTail(std::span(entries).subspan(committed_count));
+  if (!tail || stream_.has_lost_records) co_return std::nullopt;
+  entries.resize(committed_count);
+  stream_.committed_end_index = end_index;
+  co_return RecoveredStream{std::move(entries), *std::move(tail)};
+}
+
+Task<Result<std::vector<LogRecord>>> StreamRecovery::ReadTail(
+    std::span<const LogIndexEntry> entries) {
+  std::vector<LogRecord> records;
+  std::vector<Result<Payload>> results(entries.size());
+  TaskScope reads;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!entries[index].is_zero) reads.Spawn(ReadTailRecord(entries[index], results[index]));
+  }
+  co_await reads.Join();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (HasError(results[index], ErrorCode::kUnavailable)) co_return ForwardError(results[index]);
+    if (results[index]) {
+      records.push_back({entries[index].version, entries[index].range, *results[index]});
+    } else {
+      // A committed record would have an intact copy on one of the members.
+      volume_.RecordProbe("manager.recovery_dropped_record");
+    }
+  }
+  co_return records;
+}
+
+Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& result) {
+  result = std::unexpected(Error{ErrorCode::kNotFound});
+  bool may_be_lost = false;
+  const size_t first_member = indexes_[0] ? 0 : 1;
+  for (const size_t member : {first_member, 1 - first_member}) {
+    const DiskStatus& disk = *stream_.disks[member];
+    if (disk.IsAvailable()) {
+      const ReadLogRequest request{.disk_index = disk.id.index,
+                                   .stream = stream_.id,
+                                   .pieces = {{entry.index, entry.range}}};
+      auto response = co_await volume_.CallNode(disk, disk.boot_id, request, kReadTimeout);
+      if (response && response->data.size() == entry.range.length) {
+        result = std::move(response->data);
+        co_return;
+      }
+      if (HasError(response, ErrorCode::kNotFound) || HasError(response, ErrorCode::kCorrupt)) {
+        // Without the partner, the record may have been acknowledged and is now lost.
+        may_be_lost |= HasError(response, ErrorCode::kCorrupt) &&
+                       (IsDestroyed(1 - member) || was_reset_[1 - member]);
+        continue;
+      }
+    }
+    result = std::unexpected(Error{ErrorCode::kUnavailable});
+  }
+  stream_.has_lost_records |= may_be_lost;
+}
+
+void StreamRecovery::VerifyMembers() {
+  for (size_t member = 0; member < indexes_.size(); ++member) {
+    const std::optional<LogIndex>& index = indexes_[member];
+    if (!index) {
+      volume_.RecordProbe("manager.recovered_from_one_member");
+    } else if (FindFirstMissingIndex(index->entries, stream_.start_index) <
+               stream_.committed_end_index) {
+      volume_.MarkStreamDamaged(stream_);
+    } else {
+      stream_.verified_boot_ids[member] = index->boot_id;
+    }
+  }
+}
+
+void StreamRecovery::ReportWaits() {
+  volume_.RecordProbe("manager.recovery_blocked");
+  if (stream_.has_lost_records) volume_.recovery_ended.NotifyAll();
+  for (size_t member = 0; member < waits_.size(); ++member) {
+    const DiskStatus& disk = *stream_.disks[member];
+    if (stream_.has_lost_records) {
+      waits_[member] = volume_.waits.BeginWait(WaitReason::kLostRecords, disk.id);
+    } else if (!disk.IsNodeRunning() && !disk.is_removed) {
+      waits_[member] = volume_.waits.BeginWait(WaitReason::kLogNode, disk.id);
+    } else if (!IsSettled(member) && disk.HasFailed()) {
+      waits_[member] = volume_.waits.BeginWait(WaitReason::kLogDisk, disk.id);
+    } else if (!IsSettled(member)) {
+      waits_[member] = volume_.waits.BeginWait(WaitReason::kLogIndex, disk.id);
+    } else {
+      waits_[member].reset();
+    }
+  }
+}
+
+}  // namespace spindown::manager

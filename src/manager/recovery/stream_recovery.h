@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "manager/recovery/log_index.h"
+
+namespace spindown::manager {
+
+struct RecoveredStream {
+  // Every index from the stream's start index to its committed end index, unless it is abandoned.
+  std::vector<LogIndexEntry> committed_entries;
+  // The records above those. Some may have been acknowledged, so all of them must be re-logged.
+  std::vector<LogRecord> tail;
+};
+
+// Fences and reads one stream of an earlier epoch, and sets its committed end index.
+//
+// One member suffices for a sealed stream if it holds every index. It suffices for an open stream
+// if its node has not restarted since the stream opened, or if an operator has declared the other
+// member destroyed (`node remove`, or `disk replace` of a failed disk). Otherwise both are needed,
+// because a restarted member may have been rolled back. Neither a timeout nor a disk failure, which
+// a restart may cure, ends that wait. If both members have lost records, the stream waits until an
+// operator abandons it.
+class StreamRecovery {
+ public:
+  StreamRecovery(Volume& volume, Stream& stream) : volume_(volume), stream_(stream) {}
+
+  // Retries until it succeeds, and reports what it waits for. Call it once.
+  Task<RecoveredStream> Recover();
+
+ private:
+  Task<> KeepIndexCurrent(size_t member);
+  Task<> FetchIndex(size_t member);
+  bool IsDestroyed(size_t member) const;
+  // True if the member has answered in its current boot, or never will.
+  bool IsSettled(size_t member) const;
+  bool IsTailKnown() const;
+  bool IsKnownUncommitted(uint64_t record_index) const;
+  uint64_t ComputeCommittedEndIndex() const;
+  std::vector<LogIndexEntry> MergeIndexes() const;
+  RecoveredStream SalvageRecords();
+  Task<std::optional<RecoveredStream>> TryRecover();
+  Task<Result<std::vector<LogRecord>>> ReadTail(std::span<const LogIndexEntry> entries);
+  // `result` is kNotFound if neither member has an intact copy, and kUnavailable if one may have.
+  Task<> ReadTailRecord(LogIndexEntry entry, Result<Payload>& result);
+  void VerifyMembers();
+  void ReportWaits();
+
+  Volume& volume_;
+  Stream& stream_;
+  std::array<std::optional<LogIndex>, 2> indexes_;
+  std::array<bool, 2> is_retired_{};
+  // The member's log was emptied or rolled back after the stream opened, so its index does not
+  // show where the stream ends.
+  std::array<bool, 2> was_reset_{};
+  std::array<ScopedCount, 2> waits_;
+  ChangeSignal index_fetched_;
+  TaskScope fetches_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,150 @@
+#include "manager/repair/copy_verifier.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "manager/recovery/log_index.h"
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kRetryInterval = 2s;
+constexpr Duration kReadTimeout = 5s;
+constexpr uint64_t kScrubReadSize = kMiB;
+
+// Returns the parts of `range` that `home` must hold intact. A power cut during reclaim may have
+// torn the sectors that it is about to get from a log, which is no damage.
+RangeSet::Ranges FindIntactRanges(const Volume& volume, const Run& run, const Home& home,
+                                  ByteRange range) {
+  RangeSet skipped_ranges = volume.lost_ranges;
+  run.redirects().VisitRange(range, [&](const Redirect& entry) {
+    if (entry.version > home.watermark) skipped_ranges.Insert(entry.range());
+    return true;
+  });
+  return skipped_ranges.FindAbsent(range);
+}
+
+bool MayWakeForCheck(const Home& home) {
+  return home.status->IsAvailable() && home.verified_boot_id < home.status->unplanned_boot_id;
+}
+
+bool NeedsWatermarkCheck(const Home& home) {
+  const DiskStatus& disk = *home.status;
+  return home.verified_boot_id != disk.boot_id && home.is_readable && home.watermark > Version{} &&
+         (MayWakeForCheck(home) ||
+          (disk.IsSpinning() && (disk.view.is_kept_spinning || disk.AllowsBackgroundIo())));
+}
+
+bool CanScrub(const Home& home) {
+  return home.is_readable && home.status->IsSpinning() && home.status->view.is_kept_spinning &&
+         home.status->AllowsBackgroundIo();
+}
+
+}  // namespace
+
+Task<> CopyVerifier::VerifyStreams() {
+  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  while (true) {
+    std::vector<std::pair<StreamId, size_t>> restarted_members;
+    for (const auto& [stream_id, stream] : volume_.streams) {
+      for (size_t member = 0; member < stream.members.size() && !stream.is_damaged; ++member) {
+        if (stream.HasRestarted(member)) restarted_members.emplace_back(stream_id, member);
+      }
+    }
+    bool is_verified = true;
+    for (const auto& [stream_id, member] : restarted_members) {
+      is_verified &= co_await VerifyMember(stream_id, member);
+    }
+    co_await (is_verified ? changes.Wait() : changes.WaitFor(kRetryInterval));
+  }
+}
+
+Task<bool> CopyVerifier::VerifyMember(StreamId stream_id, size_t member) {
+  Stream* stream = volume_.FindStream(stream_id);
+  if (stream == nullptr || !stream->disks[member]->IsAvailable()) co_return true;
+  if (!stream->end_index) co_return false;
+  const Result<LogIndex> index = co_await FetchLogIndex(volume_, *stream, member);
+  stream = volume_.FindStream(stream_id);
+  if (!index || stream == nullptr) co_return false;
+  volume_.RecordProbe("manager.stream_member_verified");
+  stream->verified_boot_ids[member] = index->boot_id;
+  if (FindFirstMissingIndex(index->entries, stream->start_index) < stream->committed_end_index) {
+    volume_.MarkStreamDamaged(*stream);
+  }
+  co_return true;
+}
+
+Task<> CopyVerifier::VerifyHomes() {
+  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  while (true) {
+    std::vector<std::pair<Run*, HomeId>> unverified_homes;
+    std::set<DiskId> woken_disks;
+    for (Run& run : volume_.runs) {
+      for (const Home& home : run.homes()) {
+        if (!NeedsWatermarkCheck(home)) continue;
+        unverified_homes.emplace_back(&run, home.id);
+        // The checks run one at a time, but their spin-ups overlap.
+        if (!home.status->IsSpinning() && woken_disks.insert(home.disk).second) {
+          volume_.CallNode(*home.status, home.status->boot_id,
+                           WakeDisksRequest{.disk_indexes = {home.disk.index}}, kReadTimeout);
+        }
+      }
+    }
+    bool is_verified = true;
+    for (const auto& [run, home_id] : unverified_homes) {
+      is_verified &= co_await ReadHome(*run, home_id, {run->range().offset, 0});
+    }
+    if (!unverified_homes.empty()) committer_.ScheduleCommit();
+    co_await (is_verified ? changes.Wait() : changes.WaitFor(kRetryInterval));
+  }
+}
+
+Task<bool> CopyVerifier::ReadHome(Run& run, HomeId home_id, ByteRange range) {
+  Home* home = run.FindHome(home_id);
+  if (home == nullptr || !home->is_readable ||
+      !(home->status->IsSpinning() || MayWakeForCheck(*home)) ||
+      volume_.clock.GetTime() < home->status->unreachable_until) {
+    co_return false;
+  }
+  const BootId boot_id = home->status->boot_id;
+  const ReadHomeRequest request{.home = run.MakeReference(*home),
+                                .priority = IoPriority::kBackground,
+                                .ranges = FindIntactRanges(volume_, run, *home, range)};
+  const auto response = co_await volume_.CallNode(*home->status, boot_id, request, kReadTimeout);
+  home = run.FindHome(home_id);
+  if (response && home != nullptr) home->verified_boot_id = boot_id;
+  // A timeout only shows that the disk has more urgent work.
+  if (!response && !HasError(response, ErrorCode::kTimeout)) {
+    volume_.HandleHomeError(run, home_id, response.error(),
+                            {request.ranges.data(), request.ranges.size()});
+  }
+  co_return response.has_value();
+}
+
+Task<> CopyVerifier::ScrubHomes() {
+  // A random start covers the whole volume even if its managers are short-lived.
+  uint64_t offset = AlignDown(volume_.host.runtime.random.DrawBelow(volume_.size), kScrubReadSize);
+  while (true) {
+    co_await volume_.model_clock.SleepFor(volume_.config().scrub_interval);
+    if (offset >= volume_.size) offset = 0;
+    const auto allocated = volume_.allocation.FindAllocated(MakeRange(offset, volume_.size));
+    if (allocated.empty()) {
+      offset = 0;
+      continue;
+    }
+    Run& run = volume_.FindRun(allocated.front().offset);
+    ByteRange range = IntersectRanges(allocated.front(), run.range());
+    range.length = std::min(range.length, kScrubReadSize);
+    std::vector<HomeId> home_ids;
+    for (const Home& home : run.homes()) {
+      if (CanScrub(home)) home_ids.push_back(home.id);
+    }
+    offset = home_ids.empty() ? run.range().end() : range.end();
+    for (const HomeId home_id : home_ids) co_await ReadHome(run, home_id, range);
+  }
+}
+
+}  // namespace spindown::manager

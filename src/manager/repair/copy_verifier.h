@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "manager/state/state_committer.h"
+
+namespace spindown::manager {
+
+// Finds lost and damaged copies before a client needs them, and reports them to the Volume. Its
+// loops never complete, and require a recovered volume.
+class CopyVerifier {
+ public:
+  CopyVerifier(Volume& volume, StateCommitter& committer)
+      : volume_(volume), committer_(committer) {}
+
+  // Fetches the index of each member of a sealed stream whose node has restarted.
+  Task<> VerifyStreams();
+  // Checks the watermark of each home whose node has restarted, once its disk spins anyway. After
+  // an unplanned boot it wakes the disk.
+  Task<> VerifyHomes();
+  // Reads the allocated ranges cyclically from the homes on disks that are kept spinning.
+  Task<> ScrubHomes();
+
+ private:
+  // These return true if the check needs no retry.
+  Task<bool> VerifyMember(StreamId stream_id, size_t member);
+  // An empty `range` checks only the watermark.
+  Task<bool> ReadHome(Run& run, HomeId home_id, ByteRange range);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+};
+
+}  // namespace spindown::manager

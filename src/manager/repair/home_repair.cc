@@ -1,0 +1,78 @@
+#include "manager/repair/home_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "manager/state/byte_ranges.h"
+
+namespace spindown::manager {
+namespace {
+
+// A power cut can tear what is rewritten, and no log covers it, so `batch` has no intact sector.
+Task<Result<>> RewriteSectors(Volume& volume, HomeWriter& writer, HomeBatch batch) {
+  if (batch.IsEmpty()) co_return {};
+  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), {});
+  if (written) volume.RecordProbe("manager.home_repaired");
+  co_return written;
+}
+
+void MarkDamaged(Volume& volume, Home& home) {
+  if (!home.is_readable || std::exchange(home.is_damaged, true)) return;
+  spdlog::warn("volume {}: home {} on disk {} of {} has damaged sectors and must be scanned",
+               volume.id(), home.id, home.disk.index, FormatNodeName(home.disk.node));
+  home.scanned_size = 0;
+  volume.conditions_changed.Notify();
+}
+
+}  // namespace
+
+bool IsRepairDue(const Home& home) {
+  return !home.damaged_ranges.empty() &&
+         (home.status->IsSpinning() || home.status->AllowsBackgroundIo());
+}
+
+Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer) {
+  const ByteRange range = writer.GetHome().damaged_ranges.back();
+  HomeBatch batch(volume.host.tuning.background_batch);
+  const Result<> searched = co_await writer.AddDamagedSectors(range, batch);
+  if (!searched) co_return searched;
+  std::erase_if(writer.GetHome().damaged_ranges,
+                [&](ByteRange other) { return range.Contains(other); });
+  if (!batch.IsEmpty()) MarkDamaged(volume, writer.GetHome());
+  const Result<> written = co_await RewriteSectors(volume, writer, std::move(batch));
+  if (!written) writer.GetHome().scanned_size = 0;  // The scan may have passed `range`.
+  co_return written;
+}
+
+bool IsScanDue(const Run& run, const Home& home) {
+  if (!home.is_damaged || !home.status->AllowsBackgroundIo()) return false;
+  const auto is_source = [&](const Home& other) {
+    return other.id != home.id && other.is_readable;
+  };
+  return std::ranges::none_of(run.homes(), is_source) ||
+         std::ranges::any_of(run.homes(), [&](const Home& other) {
+           return is_source(other) && other.status->IsAvailable();
+         });
+}
+
+Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer) {
+  const uint64_t batch_size = volume.host.tuning.background_batch.data_size;
+  const ByteRange range = IntersectRanges(
+      run.range(), {run.range().offset + writer.GetHome().scanned_size, batch_size});
+  HomeBatch batch(volume.host.tuning.background_batch);
+  Result<> status = co_await writer.AddDamagedSectors(range, batch);
+  if (status) status = co_await RewriteSectors(volume, writer, std::move(batch));
+  if (!status) co_return status;
+
+  Home& home = writer.GetHome();
+  home.scanned_size += range.length;
+  if (home.scanned_size < run.range().length) co_return {};
+  volume.RecordProbe("manager.home_scanned");
+  home.is_damaged = false;
+  volume.conditions_changed.Notify();
+  co_return {};
+}
+
+}  // namespace spindown::manager

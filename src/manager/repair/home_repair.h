@@ -1,0 +1,20 @@
+#pragma once
+
+// Rewrites the damaged sectors of a readable home from other copies. Damage is rarely alone, as
+// after a partial rollback, so the first damaged sector starts a scan of the whole home.
+
+#include "manager/reclaim/home_writer.h"
+
+namespace spindown::manager {
+
+bool IsRepairDue(const Home& home);
+// Repairs one range that a read has reported, and marks the home as damaged if the report was
+// right. Requires IsRepairDue.
+Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer);
+
+bool IsScanDue(const Run& run, const Home& home);
+// Repairs the next part of a damaged home, and clears the mark after the last one. Requires
+// IsScanDue.
+Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer);
+
+}  // namespace spindown::manager

@@ -1,0 +1,55 @@
+#include "manager/state/cluster_view.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace spindown::manager {
+
+std::vector<DiskId> ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
+  std::vector<DiskId> changed_disks;
+  for (const NodeView& node : nodes) {
+    if (node.log_capacity > 0) min_log_capacity_ = std::min(min_log_capacity_, node.log_capacity);
+    if (node.id >= nodes_.size()) nodes_.resize(node.id + 1);
+    nodes_[node.id] = node;
+    for (auto entry = disks_.lower_bound({node.id, 0});
+         entry != disks_.end() && entry->first.node == node.id; ++entry) {
+      if (ApplyView(node, entry->second)) changed_disks.push_back(entry->first);
+    }
+  }
+  return changed_disks;
+}
+
+DiskStatus& ClusterView::GetDisk(DiskId id) {
+  const auto [entry, is_new] = disks_.try_emplace(id, DiskStatus{.id = id});
+  if (is_new && id.node < nodes_.size()) ApplyView(nodes_[id.node], entry->second);
+  return entry->second;
+}
+
+std::vector<DiskId> ClusterView::ListDisks() const {
+  std::vector<DiskId> disks;
+  for (const NodeView& node : nodes_) {
+    for (uint32_t index = 0; index < node.disks.size(); ++index) disks.push_back({node.id, index});
+  }
+  return disks;
+}
+
+bool ClusterView::ApplyView(const NodeView& node, DiskStatus& disk) {
+  if (disk.id.index >= node.disks.size()) return false;
+  const DiskView& view = node.disks[disk.id.index];
+  const PeerId peer = runtime_.network.ResolvePeer(node.address);
+  auto fields = std::tie(disk.view, disk.power_state, disk.is_removed, disk.boot_id,
+                         disk.unplanned_boot_id, disk.peer);
+  const auto new_fields =
+      std::tie(view, node.power_state, node.is_removed, node.boot_id, node.unplanned_boot_id, peer);
+  if (fields == new_fields) return false;
+
+  if (disk.boot_id != node.boot_id) disk.slow_until = disk.unreachable_until = {};
+  if (!disk.IsSpinning()) disk.spinning_since = runtime_.clock.GetTime();
+  if (disk.view.reclaim_mode != view.reclaim_mode) {
+    disk.reclaim_mode_since = runtime_.model_clock.GetTime();
+  }
+  fields = new_fields;
+  return true;
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "manager/cache/block_cache.h"
+#include "manager/cache/cache_filler.h"
+#include "manager/cache/write_buffer.h"
+#include "manager/manager_host.h"
+#include "manager/state/cluster_view.h"
+#include "manager/state/io_tuning.h"
+#include "manager/state/rate_limiter.h"
+#include "runtime/semaphore.h"
+
+namespace spindown::manager {
+
+// What the managers of one node share.
+struct HostContext : ManagerHostOptions {
+  explicit HostContext(ManagerHostOptions options);
+
+  // Converts a hardware delay to the time of Runtime::clock.
+  Duration ToRealDuration(Duration model_duration) const {
+    return FromSeconds(ToSeconds(model_duration) / config.time_scale);
+  }
+
+  ClusterView cluster;
+  IoTuning tuning;
+  BlockCache cache;
+  CacheFiller cache_filler;
+  MemoryBudget memory;
+
+  RateLimiter relog_rate;  // Of re-logging that nothing waits for.
+  RateLimiter reclaim_rate;
+
+  // These bound the node's concurrent background operations, and thereby their memory.
+  Semaphore reclaim_slots{48};
+  Semaphore copy_slots{8};
+  Semaphore index_fetch_slots{128};
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,167 @@
+#include "manager/state/run.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace spindown::manager {
+
+template <typename Update>
+void Run::UpdateRedirects(Update update) {
+  backlog_.entry_count -= redirects_.entry_count();
+  backlog_.data_size -= redirects_.data_size();
+  update();
+  backlog_.entry_count += redirects_.entry_count();
+  backlog_.data_size += redirects_.data_size();
+}
+
+Home* Run::FindHome(HomeId id) {
+  const auto home = std::ranges::find(homes_, id, &Home::id);
+  return home == homes_.end() ? nullptr : &*home;
+}
+
+const Home* Run::FindReadableHome(DiskId disk) const {
+  const auto found = std::ranges::find_if(
+      homes_, [&](const Home& home) { return home.disk == disk && home.is_readable; });
+  return found == homes_.end() ? nullptr : &*found;
+}
+
+HomeReference Run::MakeReference(const Home& home) const {
+  return {.disk_index = home.disk.index,
+          .id = home.id,
+          .run = range_,
+          .minimum_watermark = home.is_readable ? home.watermark : Version{}};
+}
+
+void Run::LoadHomes(std::span<const HomeRecord> records, ClusterView& cluster) {
+  SPINDOWN_CHECK(homes_.empty());
+  for (const HomeRecord& record : records) {
+    homes_.push_back({record, &cluster.GetDisk(record.disk)});
+  }
+  EraseReclaimedEntries();
+}
+
+Home& Run::AddUnreadableHome(HomeId id, DiskStatus& disk, TimePoint model_time) {
+  homes_.push_back({{.id = id, .disk = disk.id, .verified_boot_id = disk.boot_id}, &disk});
+  MakeUnreadable(homes_.back(), model_time);
+  return homes_.back();
+}
+
+void Run::MakeUnreadable(Home& home, TimePoint model_time) {
+  home.is_readable = false;
+  home.watermark = home.pending_after = min_watermark_;
+  home.pending_size = redirects_.data_size();
+  home.pending_since = model_time;
+  home.copied_size = 0;
+  home.damaged_ranges.clear();
+  home.is_damaged = false;
+}
+
+void Run::RemoveHome(HomeId id) {
+  homes_.erase(FindHome(id));
+  EraseReclaimedEntries();
+}
+
+void Run::SortHomes(std::span<const DiskId> disks) {
+  const auto find_disk = [&](const Home& home) { return std::ranges::find(disks, home.disk); };
+  if (!std::ranges::is_sorted(homes_, {}, find_disk)) {
+    std::ranges::stable_sort(homes_, {}, find_disk);
+  }
+}
+
+void Run::ApplyRecord(const Redirect& record, TimePoint model_time) {
+  SPINDOWN_CHECK(record.version >= last_version_ && range_.Contains(record.range()));
+  for (Home& home : homes_) {
+    if (record.version <= home.watermark) continue;
+    if (!HasPendingData(home)) {
+      home.pending_after = {record.version.value - 1};
+      home.pending_since = model_time;
+    }
+    home.pending_size += record.data_size();
+  }
+  UpdateRedirects([&] {
+    redirects_.Assign(record, [&](const Redirect& superseded) {
+      for (Home& home : homes_) {
+        if (superseded.version <= home.watermark) continue;
+        home.pending_size -= superseded.data_size();
+        if (superseded.version <= home.pass_version) home.pass_size -= superseded.data_size();
+      }
+    });
+  });
+  last_version_ = record.version;
+  AddPin(record);
+}
+
+void Run::RelocateRecord(const Redirect& copy) {
+  absl::InlinedVector<Redirect, 1> live_parts;
+  redirects_.VisitRange(copy.range(), [&](const Redirect& entry) {
+    if (entry.version == copy.version) live_parts.push_back(copy.Clip(entry.offset, entry.end()));
+    return true;
+  });
+  for (const Redirect& part : live_parts) {
+    UpdateRedirects([&] { redirects_.Assign(part, [](const Redirect&) {}); });
+    AddPin(part);
+  }
+}
+
+void Run::RecomputePins() {
+  pins_.clear();
+  redirects_.VisitRange(range_, [&](const Redirect& entry) {
+    AddPin(entry);
+    return true;
+  });
+}
+
+bool Run::MayHaveChanged(ByteRange range, Version version) const {
+  if (last_version_ <= version) return false;
+  bool has_changed = min_watermark_ > version;
+  redirects_.VisitRange(range, [&](const Redirect& entry) {
+    has_changed |= entry.version > version;
+    return !has_changed;
+  });
+  return has_changed;
+}
+
+void Run::BeginPass(Home& home, Version version, TimePoint model_time) const {
+  home.pass_version = version;
+  home.pass_size = home.pending_size;
+  home.pass_start_time = model_time;
+  if (version >= last_version_) return;
+  redirects_.VisitRange(range_, [&](const Redirect& entry) {
+    if (entry.version > version) home.pass_size -= entry.data_size();
+    return true;
+  });
+}
+
+void Run::CompletePass(Home& home) {
+  home.watermark = home.pending_after = home.pass_version;
+  home.pending_size -= home.pass_size;
+  home.pending_since = home.pass_start_time;
+  EraseReclaimedEntries();
+}
+
+void Run::AddPin(const Redirect& entry) {
+  // The streams that take appends are usually last.
+  const auto pin =
+      std::ranges::find(pins_.rbegin(), pins_.rend(), entry.stream, &LogLocation::stream);
+  if (pin == pins_.rend()) {
+    pins_.push_back({entry.stream, entry.index});
+  } else {
+    pin->index = std::min(pin->index, entry.index);
+  }
+}
+
+void Run::EraseReclaimedEntries() {
+  SPINDOWN_CHECK(!homes_.empty());
+  const Version lowest = std::ranges::min_element(homes_, {}, &Home::watermark)->watermark;
+  SPINDOWN_CHECK(lowest >= min_watermark_);
+  if (lowest == min_watermark_) return;
+  min_watermark_ = lowest;
+  UpdateRedirects([&] {
+    if (lowest >= last_version_) redirects_ = {};
+    redirects_.EraseThrough(lowest);
+  });
+  RecomputePins();
+}
+
+}  // namespace spindown::manager

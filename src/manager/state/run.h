@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "manager/state/cluster_view.h"
+#include "manager/state/redirect_map.h"
+#include "metadata/schema.h"
+#include "rpc/home_messages.h"
+
+namespace spindown::manager {
+
+// One copy of a run. Its `watermark` is the highest that the disk has acknowledged, which can be
+// ahead of the metadata store. "Pending" data is in the redirect map above that watermark.
+struct Home : HomeRecord {
+  DiskStatus* status = nullptr;
+
+  uint64_t pending_size = 0;
+  // While data is pending: a version below all of it, and the model time of the oldest write.
+  Version pending_after;
+  TimePoint pending_since;
+  // Of the last reclaim pass or copy: its target watermark, the pending data that it covers, and
+  // a model time before which no higher version was applied.
+  Version pass_version;
+  uint64_t pass_size = 0;
+  TimePoint pass_start_time;
+
+  // One task at a time writes a home; otherwise older data could overwrite newer data.
+  bool has_writer = false;
+  // No further writer may start, because a home with a writer cannot be dropped.
+  bool is_drop_pending = false;
+  uint64_t write_sequence = 0;
+  TimePoint retry_time;  // Of reclaim or repair after a failure.
+  uint64_t copied_size = 0;
+  std::vector<ByteRange> damaged_ranges;  // Failed their checksum and await repair.
+  uint64_t scanned_size = 0;  // While is_damaged: the prefix of the run that has been repaired.
+};
+
+// The sum of the redirect maps of a volume.
+struct Backlog {
+  uint64_t entry_count = 0;
+  uint64_t data_size = 0;
+};
+
+// A placement run: its homes, and the committed log records that at least one of them lacks.
+class Run {
+ public:
+  Run(ByteRange range, Backlog& backlog) : range_(range), backlog_(backlog) {}
+
+  ByteRange range() const { return range_; }
+  const RedirectMap& redirects() const { return redirects_; }
+  // For each stream that the map may refer to, a lower bound of the indexes that it refers to.
+  std::span<const LogLocation> pins() const { return {pins_.data(), pins_.size()}; }
+  Version last_version() const { return last_version_; }
+  // The lowest watermark of any home. It never decreases, and the map has no version up to it.
+  Version min_watermark() const { return min_watermark_; }
+
+  // Adding, removing and sorting invalidate references to homes. Coroutines keep a HomeId.
+  std::span<Home> homes() { return homes_; }
+  std::span<const Home> homes() const { return homes_; }
+  Home* FindHome(HomeId id);
+  const Home* FindReadableHome(DiskId disk) const;
+  bool HasPendingData(const Home& home) const { return home.watermark < last_version_; }
+  HomeReference MakeReference(const Home& home) const;
+
+  // Requires a run without homes and records.
+  void LoadHomes(std::span<const HomeRecord> records, ClusterView& cluster);
+  // The home is at min_watermark(), which holds back truncation until it is filled.
+  Home& AddUnreadableHome(HomeId id, DiskStatus& disk, TimePoint model_time);
+  void MakeUnreadable(Home& home, TimePoint model_time);
+  // Requires that another home remains.
+  void RemoveHome(HomeId id);
+  // Orders the homes like `disks`. Of equally good homes, a read uses the first.
+  void SortHomes(std::span<const DiskId> disks);
+
+  // Adds a committed record. Requires a version of at least last_version().
+  void ApplyRecord(const Redirect& record, TimePoint model_time);
+  // Points the entries in copy.range() that still have copy.version to the location of `copy`.
+  void RelocateRecord(const Redirect& copy);
+  // Makes pins() exact.
+  void RecomputePins();
+  // False only if no version above `version` was applied to `range`.
+  bool MayHaveChanged(ByteRange range, Version version) const;
+
+  // A pass writes all pending data up to `version` to a home, and then raises its watermark.
+  void BeginPass(Home& home, Version version, TimePoint model_time) const;
+  void CompletePass(Home& home);
+
+  // The records up to this version pin log space that is needed, and should be reclaimed now.
+  Version urgent_version;
+  // Likewise, even if that wakes a disk or boots a server against the power policy.
+  Version forced_version;
+
+ private:
+  template <typename Update>
+  void UpdateRedirects(Update update);
+  void AddPin(const Redirect& entry);
+  void EraseReclaimedEntries();
+
+  ByteRange range_;
+  Backlog& backlog_;
+  RedirectMap redirects_;
+  absl::InlinedVector<LogLocation, 2> pins_;
+  absl::InlinedVector<Home, 2> homes_;
+  Version last_version_;
+  Version min_watermark_;
+};
+
+}  // namespace spindown::manager

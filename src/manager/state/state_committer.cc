@@ -1,0 +1,312 @@
+#include "manager/state/state_committer.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kHintTimeout = 2s;
+// A busy volume truncates early, so that its logs reuse a few segments instead of growing.
+constexpr uint64_t kEarlyCommitSize = 128 * kMiB;
+constexpr Duration kEarlyCommitDelay = 500ms;
+constexpr Duration kProgressCommitDelay = 1min;
+constexpr int kTruncateAttemptCount = 3;
+constexpr ByteRange kAllOffsets{0, uint64_t{1} << 62U};
+
+bool IsSameHome(const HomeRecord& left, const HomeRecord& right) {
+  return left.id == right.id && left.is_readable == right.is_readable &&
+         left.is_leaving == right.is_leaving && left.is_damaged == right.is_damaged;
+}
+
+bool HasSameLayout(const VolumeState& first, const VolumeState& second) {
+  const auto is_same_stream = [](const StreamRecord& left, const StreamRecord& right) {
+    return left.id == right.id && left.end_index == right.end_index;
+  };
+  const auto is_same_run = [](const RunState& left, const RunState& right) {
+    return std::ranges::equal(left.homes, right.homes, IsSameHome);
+  };
+  return std::ranges::equal(first.streams, second.streams, is_same_stream) &&
+         std::ranges::equal(first.runs, second.runs, is_same_run);
+}
+
+}  // namespace
+
+// A missing record yields revision 0.
+template <typename Record>
+Task<Stored<Record>> StateCommitter::ReadRecord() {
+  ScopedCount wait;
+  while (true) {
+    auto stored = co_await GetRecord<Record>(volume_.host.metadata, volume_.id());
+    if (stored) co_return *std::move(stored);
+    if (HasError(stored, ErrorCode::kNotFound)) co_return Stored<Record>{};
+    if (HasError(stored, ErrorCode::kCorrupt) || HasError(stored, ErrorCode::kUnsupportedVersion)) {
+      co_await StopManager(stored.error().message);
+    }
+    wait = volume_.waits.BeginWait(WaitReason::kMetadata);
+    co_await volume_.clock.SleepFor(kRetryDelay);
+  }
+}
+
+Task<> StateCommitter::StopManager(std::string reason) {
+  volume_.Stop(reason);
+  co_await std::suspend_always();
+}
+
+Task<> StateCommitter::LoadVolume() {
+  // Once the epoch is confirmed, no transaction of an earlier manager can land.
+  const Stored<EpochRecord> epoch = co_await ReadRecord<EpochRecord>();
+  if (epoch.record.epoch != volume_.epoch() || epoch.record.manager != volume_.host.node ||
+      epoch.record.manager_boot_id != volume_.host.boot_id) {
+    co_await StopManager("the epoch record names another manager");
+  }
+  epoch_revision_ = epoch.revision;
+  Stored<VolumeState> state = co_await ReadRecord<VolumeState>();
+  Stored<VolumeRecord> record = co_await ReadRecord<VolumeRecord>();
+  if (record.revision == 0) co_await StopManager("the volume was deleted");
+
+  stored_state_ = std::move(state.record);
+  state_revision_ = layout_revision_ = state.revision;
+  volume_.record = std::move(record.record);
+  volume_.record_revision = record.revision;
+  volume_.size = volume_.record.size;
+  volume_.next_stream_id = stored_state_.next_stream_id;
+  volume_.next_home_id = stored_state_.next_home_id;
+  volume_.attachment_generation = stored_state_.attachment_generation;
+  volume_.attachment_token = stored_state_.attachment_token;
+  volume_.allocation = AllocationMap(volume_.host.config.disk.extent_size, stored_state_.allocated);
+  if (volume_.record.is_preallocated) volume_.allocation.MarkWritten(kAllOffsets);
+  volume_.lost_ranges = RangeSet(stored_state_.lost_ranges);
+  volume_.loss_version = stored_state_.loss_version;
+  volume_.AppendRuns(stored_state_.runs);
+  volume_.decided_version = stored_state_.decided_version;
+  LoadStreams(epoch.record);
+  tasks_.Spawn(RunCommitLoop());
+}
+
+void StateCommitter::LoadStreams(const EpochRecord& epoch) {
+  for (const StreamRecord& record : stored_state_.streams) {
+    Stream& stream = volume_.AddStream(record);
+    stream.first_unapplied_index = stream.start_index;
+    const auto reported = std::ranges::find(epoch.open_streams, stream.id, &StreamProgress::stream);
+    if (reported != epoch.open_streams.end() && !stream.end_index) {
+      stream.committed_end_index =
+          std::max(stream.committed_end_index, reported->committed_end_index);
+    }
+  }
+}
+
+Task<> StateCommitter::ReloadRecord() {
+  Stored<VolumeRecord> record = co_await ReadRecord<VolumeRecord>();
+  if (record.revision == 0) co_await StopManager("the volume was deleted");
+  if (record.revision == volume_.record_revision) co_return;
+  volume_.record = std::move(record.record);
+  if (volume_.runs.size() < volume_.record.runs.size()) {
+    // A home ID must be stored before its first use, or a later manager could reuse it.
+    volume_.AppendRuns({});
+    co_await Commit();
+  }
+  volume_.size = volume_.record.size;
+  volume_.record_revision = record.revision;
+  volume_.conditions_changed.Notify();
+  volume_.host.request_report();
+}
+
+Task<> StateCommitter::Commit() {
+  RequestCommit();
+  const uint64_t request_number = requested_count_;
+  while (completed_count_ < request_number) co_await completed_.Wait();
+}
+
+void StateCommitter::RequestCommit() {
+  ++requested_count_;
+  requested_.NotifyAll();
+}
+
+void StateCommitter::ScheduleCommit() {
+  Duration delay = volume_.config().commit_interval;
+  if (volume_.counters.written_bytes - written_bytes_at_commit_ >= kEarlyCommitSize) {
+    delay = std::min(delay, kEarlyCommitDelay);
+  }
+  const TimePoint commit_time = volume_.model_clock.GetTime() + delay;
+  if (commit_time >= scheduled_time_) return;
+  scheduled_time_ = commit_time;
+  requested_.NotifyAll();
+}
+
+void StateCommitter::ScheduleProgressCommit() {
+  if (scheduled_time_ != TimePoint::max()) return;
+  scheduled_time_ = volume_.model_clock.GetTime() + kProgressCommitDelay;
+  requested_.NotifyAll();
+}
+
+void StateCommitter::CommitChangedHomes() {
+  const auto is_same_run = [](const Run& run, const RunState& stored) {
+    return std::ranges::equal(run.homes(), stored.homes, IsSameHome);
+  };
+  if (!std::ranges::equal(volume_.runs, stored_state_.runs, is_same_run)) RequestCommit();
+}
+
+void StateCommitter::ResendTruncation(StreamId stream_id) {
+  const auto stream = std::ranges::find(stored_state_.streams, stream_id, &StreamRecord::id);
+  if (stream == stored_state_.streams.end() || stream->start_index == 0) return;
+  for (const StreamMember& member : stream->members) {
+    tasks_.Spawn(TruncateLog(member.disk, stream_id, stream->start_index));
+  }
+}
+
+Task<bool> StateCommitter::ConfirmEpoch() {
+  const Result<KeyValue> entry =
+      co_await volume_.host.metadata.GetConfirmed(MakeKey<EpochRecord>(volume_.id()));
+  if (entry && entry->revision != epoch_revision_) co_await StopManager("the epoch has ended");
+  co_return entry.has_value();
+}
+
+Task<> StateCommitter::RunCommitLoop() {
+  ScopedCount wait;
+  while (true) {
+    while (completed_count_ == requested_count_) {
+      if (!co_await volume_.model_clock.WaitUntil(requested_, scheduled_time_)) ++requested_count_;
+    }
+    scheduled_time_ = TimePoint::max();
+    written_bytes_at_commit_ = volume_.counters.written_bytes;
+    const uint64_t request_number = requested_count_;
+    const Result<> stored = co_await StoreSnapshot();
+    if (stored) {
+      wait.reset();
+      completed_count_ = request_number;
+      completed_.NotifyAll();
+    } else if (HasError(stored, ErrorCode::kConflict)) {
+      co_await ResolveConflict();
+    } else {
+      volume_.RecordProbe("manager.commit_outcome_unknown");
+      wait = volume_.waits.BeginWait(WaitReason::kMetadata);
+      co_await volume_.clock.SleepFor(kRetryDelay);
+    }
+  }
+}
+
+Task<Result<>> StateCommitter::StoreSnapshot() {
+  TruncateStreams();
+  VolumeState snapshot = BuildSnapshot();
+  const Result<Revision> revision =
+      co_await volume_.host.metadata.Commit(BuildTransaction(snapshot));
+  if (!revision) co_return ForwardError(revision);
+
+  state_revision_ = *revision;
+  const VolumeState previous = std::exchange(stored_state_, std::move(snapshot));
+  for (const StreamRecord& stream : stored_state_.streams) {
+    volume_.streams.at(stream.id).opening_node_revisions.reset();
+  }
+  ReleaseLogSpace(previous);
+  if (std::exchange(is_stored_layout_unknown_, false) || !HasSameLayout(previous, stored_state_)) {
+    layout_revision_ = state_revision_;
+    ReleaseHomes(previous);
+    volume_.host.request_report();
+  }
+  co_return {};
+}
+
+// Either the epoch has ended, or an earlier transaction of this manager has landed, or the
+// NodeRecord of a member of an opening stream has changed.
+Task<> StateCommitter::ResolveConflict() {
+  const Stored<VolumeState> state = co_await ReadRecord<VolumeState>();
+  while (!co_await ConfirmEpoch()) co_await volume_.clock.SleepFor(kRetryDelay);
+  if (state.revision != state_revision_) {
+    volume_.RecordProbe("manager.unknown_commit_landed");
+    state_revision_ = state.revision;
+    is_stored_layout_unknown_ = true;
+  } else {
+    volume_.RecordProbe("manager.stream_open_conflict");
+    std::erase_if(volume_.streams, [](const auto& entry) {
+      return entry.second.opening_node_revisions.has_value();
+    });
+  }
+}
+
+void StateCommitter::TruncateStreams() {
+  for (const auto [stream_id, start_index] : volume_.ComputeStartIndexes()) {
+    Stream& stream = volume_.streams.at(stream_id);
+    SPINDOWN_CHECK(start_index >= stream.start_index);
+    stream.start_index = start_index;
+    if (stream.end_index == start_index) volume_.streams.erase(stream_id);
+  }
+}
+
+VolumeState StateCommitter::BuildSnapshot() const {
+  VolumeState snapshot{
+      .id = volume_.id(),
+      .next_stream_id = volume_.next_stream_id,
+      .next_home_id = volume_.next_home_id,
+      .attachment_generation = volume_.attachment_generation,
+      .attachment_token = volume_.attachment_token,
+      .lost_ranges = volume_.lost_ranges.ranges(),
+      .loss_version = volume_.loss_version,
+      .decided_version = std::max(volume_.decided_version, volume_.committed_version)};
+  for (const auto& [stream_id, stream] : volume_.streams) snapshot.streams.push_back(stream);
+  for (const Run& run : volume_.runs) {
+    snapshot.runs.push_back({.homes = {run.homes().begin(), run.homes().end()}});
+  }
+  const auto allocated = volume_.allocation.FindAllocated({0, volume_.record.size});
+  snapshot.allocated.assign(allocated.begin(), allocated.end());
+  return snapshot;
+}
+
+Transaction StateCommitter::BuildTransaction(const VolumeState& snapshot) const {
+  const std::string state_key = MakeKey<VolumeState>(volume_.id());
+  Transaction transaction{.comparisons = {{MakeKey<EpochRecord>(volume_.id()), epoch_revision_},
+                                          {state_key, state_revision_}},
+                          .puts = {{state_key, EncodeRecord(snapshot)}}};
+  // A node that has started to drain or has restarted must not gain a stream.
+  for (const auto& [stream_id, stream] : volume_.streams) {
+    if (!stream.opening_node_revisions) continue;
+    for (size_t member = 0; member < stream.members.size(); ++member) {
+      transaction.comparisons.push_back({MakeKey<NodeRecord>(stream.members[member].disk.node),
+                                         (*stream.opening_node_revisions)[member]});
+    }
+  }
+  return transaction;
+}
+
+void StateCommitter::ReleaseLogSpace(const VolumeState& previous) {
+  for (const StreamRecord& old_stream : previous.streams) {
+    const Stream* const stream = volume_.FindStream(old_stream.id);
+    const uint64_t start_index =
+        stream == nullptr ? TruncateLogRequest::kRemoveStream : stream->start_index;
+    if (start_index == old_stream.start_index) continue;
+    for (const StreamMember& member : old_stream.members) {
+      tasks_.Spawn(TruncateLog(member.disk, old_stream.id, start_index));
+    }
+  }
+}
+
+void StateCommitter::ReleaseHomes(const VolumeState& previous) {
+  std::set<NodeId> notified_nodes;
+  for (size_t index = 0; index < previous.runs.size(); ++index) {
+    for (const HomeRecord& home : previous.runs[index].homes) {
+      if (std::ranges::count(stored_state_.runs[index].homes, home.id, &HomeRecord::id) > 0) {
+        continue;
+      }
+      const DiskStatus& disk = volume_.host.cluster.GetDisk(home.disk);
+      if (disk.IsNodeRunning() && notified_nodes.insert(home.disk.node).second) {
+        CallPeer(volume_.host.runtime.network, disk.peer, CollectGarbageRequest{volume_.id()},
+                 kHintTimeout);
+      }
+    }
+  }
+}
+
+// Best effort: a node's periodic garbage collection has the same effect.
+Task<> StateCommitter::TruncateLog(DiskId disk_id, StreamId stream, uint64_t start_index) {
+  const DiskStatus& disk = volume_.host.cluster.GetDisk(disk_id);
+  const TruncateLogRequest request{
+      .disk_index = disk_id.index, .stream = stream, .start_index = start_index};
+  for (int attempt = 0; attempt < kTruncateAttemptCount && disk.IsNodeRunning(); ++attempt) {
+    if (co_await volume_.CallNode(disk, disk.boot_id, request, kHintTimeout)) co_return;
+    co_await volume_.clock.SleepFor(kRetryDelay);
+  }
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+
+#include "manager/state/volume.h"
+#include "metadata/records.h"
+
+namespace spindown::manager {
+
+// Loads a Volume from the metadata store, and stores snapshots of it, one at a time.
+//
+// Every snapshot is a valid state, and each transaction compares the revisions of the VolumeState
+// and of the EpochRecord. A transaction with an unknown outcome is therefore harmless whenever it
+// lands: the next one conflicts, reads the new revision and overwrites it.
+//
+// Its operations retry until they succeed. If the epoch has ended, they stop the manager and never
+// complete.
+class StateCommitter {
+ public:
+  explicit StateCommitter(Volume& volume) : volume_(volume) {}
+
+  const VolumeState& stored_state() const { return stored_state_; }
+  Revision layout_revision() const { return layout_revision_; }
+
+  // Must complete before any commit.
+  Task<> LoadVolume();
+  // Reads the VolumeRecord again and applies it.
+  Task<> ReloadRecord();
+
+  // Completes when a snapshot taken after this call is stored. Each stream that was opening is then
+  // open, or was erased because the transaction conflicted.
+  Task<> Commit();
+  // Starts such a commit.
+  void RequestCommit();
+  // Starts one within manager.commit_interval_seconds.
+  void ScheduleCommit();
+  // Starts one within a minute, unless one is scheduled. This bounds the age of the stored
+  // committed end indexes.
+  void ScheduleProgressCommit();
+  // Starts one if a home was added, dropped, or became readable or unreadable.
+  void CommitChangedHomes();
+  // Sends the stored start index of a stream to its members again.
+  void ResendTruncation(StreamId stream_id);
+
+  // Returns true if a linearizable read shows that the epoch is current. Does not retry.
+  Task<bool> ConfirmEpoch();
+
+ private:
+  template <typename Record>
+  Task<Stored<Record>> ReadRecord();
+  Task<> StopManager(std::string reason);
+  void LoadStreams(const EpochRecord& epoch);
+  Task<> RunCommitLoop();
+  Task<Result<>> StoreSnapshot();
+  Task<> ResolveConflict();
+  void TruncateStreams();
+  VolumeState BuildSnapshot() const;
+  Transaction BuildTransaction(const VolumeState& snapshot) const;
+  void ReleaseLogSpace(const VolumeState& previous);
+  void ReleaseHomes(const VolumeState& previous);
+  Task<> TruncateLog(DiskId disk_id, StreamId stream, uint64_t start_index);
+
+  Volume& volume_;
+  VolumeState stored_state_;
+  Revision state_revision_ = 0;
+  Revision epoch_revision_ = 0;
+  Revision layout_revision_ = 0;
+  bool is_stored_layout_unknown_ = false;
+
+  uint64_t requested_count_ = 0;
+  uint64_t completed_count_ = 0;
+  TimePoint scheduled_time_ = TimePoint::max();  // Model time.
+  uint64_t written_bytes_at_commit_ = 0;
+  WaitQueue requested_;
+  WaitQueue completed_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,107 @@
+#include "manager/state/volume_report.h"
+
+#include <algorithm>
+
+namespace spindown::manager {
+namespace {
+
+HomeDiskReport& GetHomeDisk(VolumeReport& report, DiskId disk) {
+  const auto position =
+      std::ranges::lower_bound(report.home_disks, disk, {}, &HomeDiskReport::disk);
+  if (position != report.home_disks.end() && position->disk == disk) return *position;
+  return *report.home_disks.insert(position, {.disk = disk});
+}
+
+// Work without data, such as a pending trim, counts as one sector, so that it is not overlooked.
+uint64_t GetWorkSize(uint64_t data_size) { return std::max(data_size, kSectorSize); }
+
+void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeReport& report) {
+  for (const Home& home : run.homes()) {
+    HomeDiskReport& disk = GetHomeDisk(report, home.disk);
+    // An empty home has nothing to lose, but this report must not vouch for a later boot.
+    disk.verified_boot_id =
+        std::min(disk.verified_boot_id,
+                 home.watermark > Version{} ? home.verified_boot_id : home.status->boot_id);
+    if (!home.is_readable || !run.HasPendingData(home)) continue;
+    disk.pending_bytes += GetWorkSize(home.pending_size);
+    disk.pending_age = std::max(disk.pending_age, now - home.pending_since);
+    if (!home.status->IsNodeRunning() && volume.IsReclaimForced(run, home)) {
+      report.needed_nodes.push_back(home.disk.node);
+    }
+  }
+}
+
+uint32_t CountIntactHomes(const Run& run) {
+  return CountCopies(run.homes(),
+                     [](const Home& home) { return home.is_readable && !home.is_damaged; });
+}
+
+void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeReport& report) {
+  uint64_t remaining_size = 0;
+  for (const ByteRange range : volume.allocation.FindAllocated(run.range())) {
+    remaining_size += range.length;
+  }
+  for (const Home& home : run.homes()) {
+    if (home.disk == disk) remaining_size -= std::min(remaining_size, home.copied_size);
+  }
+  GetHomeDisk(report, disk).copy_bytes += GetWorkSize(remaining_size);
+}
+
+void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeReport& report) {
+  for (const auto& [stream_id, stream] : volume.streams) {
+    const auto [first, second] = stream.members;
+    report.stream_copies.push_back(
+        {{first.disk, second.disk}, stream.verified_boot_ids, stream.is_damaged});
+    if (stream.has_lost_records) report.lost_streams.push_back(stream_id);
+    if (!stream.end_index && stream.start_index < stream.committed_end_index) {
+      report.open_streams.push_back({stream_id, stream.committed_end_index});
+    }
+  }
+  // A removed stream is needed until its removal is stored.
+  for (const StreamRecord& stream : stored_state.streams) {
+    if (volume.streams.contains(stream.id)) continue;
+    const auto [first, second] = stream.members;
+    report.stream_copies.push_back({{first.disk, second.disk}, {first.boot_id, second.boot_id}});
+  }
+}
+
+}  // namespace
+
+VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_state) {
+  VolumeReport report{
+      .volume = volume.id(),
+      .epoch = volume.epoch(),
+      .phase = volume.phase,
+      .record_revision = volume.record_revision,
+      .counters = volume.counters,
+      .offloaded_bytes = volume.backlog.entry_count > 0 ? GetWorkSize(volume.backlog.data_size) : 0,
+      .backlog_fraction = volume.GetBacklogFraction(),
+      .are_writes_delayed = volume.IsUnderWritePressure(),
+      .last_wake_reason = volume.last_wake_reason,
+      .read_latency_counts = volume.read_latency_counts};
+  const TimePoint now = volume.model_clock.GetTime();
+  auto placement = volume.record.runs.begin();
+  for (const Run& run : volume.runs) {
+    AddPendingData(volume, run, now, report);
+    report.intact_home_count = std::min(report.intact_home_count, CountIntactHomes(run));
+    for (const DiskId disk : (placement++)->disks) {
+      if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
+    }
+  }
+  AddStreams(volume, stored_state, report);
+  if (const std::vector<ByteRange>& lost = volume.lost_ranges.ranges(); !lost.empty()) {
+    report.blocked_reason = fmt::format(
+        "reads of {} lost ranges fail until they are overwritten, the first at offset={} length={}",
+        lost.size(), lost.front().offset, lost.front().length);
+  }
+  volume.waits.AddToReport(report);
+  std::erase_if(report.needed_nodes, [&](NodeId node) {
+    return volume.host.cluster.GetDisk({node, 0}).IsNodeRunning();
+  });
+  std::ranges::sort(report.needed_nodes);
+  report.needed_nodes.erase(std::unique(report.needed_nodes.begin(), report.needed_nodes.end()),
+                            report.needed_nodes.end());
+  return report;
+}
+
+}  // namespace spindown::manager

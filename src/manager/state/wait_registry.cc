@@ -1,0 +1,77 @@
+#include "manager/state/wait_registry.h"
+
+#include <algorithm>
+#include <string>
+
+namespace spindown::manager {
+namespace {
+
+constexpr size_t kMaxReasonLength = 400;
+
+std::string DescribeWait(WaitReason reason, DiskId disk) {
+  const std::string node = FormatNodeName(disk.node);
+  switch (reason) {
+    case WaitReason::kSpinUp:
+      return fmt::format("reads wait for disk {} of {} to spin up", disk.index, node);
+    case WaitReason::kReadSource:
+      return fmt::format("reads wait for disk {} of {}, which is off or has failed", disk.index,
+                         node);
+    case WaitReason::kLogIndex:
+      return fmt::format("recovery waits for the log on disk {} of {}", disk.index, node);
+    case WaitReason::kLogNode:
+      return fmt::format("recovery waits for {0} to return, or for `node remove {0}`", node);
+    case WaitReason::kLogDisk:
+      return fmt::format("recovery waits for failed disk {} of {} to return, or for `disk replace`",
+                         disk.index, node);
+    case WaitReason::kLostRecords:
+      return fmt::format(
+          "the log on disk {} of {} and its partner have both lost records; see `volume "
+          "accept-loss`",
+          disk.index, node);
+    case WaitReason::kLogPair:
+      return "no log pair is reachable";
+    case WaitReason::kLogSpace:
+      return "writes wait for log space";
+    case WaitReason::kReclaim:
+      return "writes wait for reclaim, because the off-loaded data has reached its limit";
+    case WaitReason::kQuiesce:
+      return "writes are suspended for a shutdown";
+    case WaitReason::kMetadata:
+      return "the metadata store is unavailable";
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+ScopedCount WaitRegistry::BeginWait(WaitReason reason, DiskId disk) {
+  uint32_t& count = wait_counts_[{reason, disk}];
+  if (count == 0) request_report_();
+  return IncrementScoped(count);
+}
+
+bool WaitRegistry::HasWait(WaitReason reason) const {
+  return std::ranges::any_of(wait_counts_, [&](const auto& entry) {
+    return entry.first.first == reason && entry.second > 0;
+  });
+}
+
+void WaitRegistry::AddToReport(VolumeReport& report) const {
+  for (const auto& [key, count] : wait_counts_) {
+    if (count == 0) continue;
+    const auto [reason, disk] = key;
+    if (report.blocked_reason.size() < kMaxReasonLength) {
+      if (!report.blocked_reason.empty()) report.blocked_reason += "; ";
+      report.blocked_reason += DescribeWait(reason, disk);
+    }
+    if (reason == WaitReason::kReadSource || reason == WaitReason::kLogNode) {
+      report.needed_nodes.push_back(disk.node);
+    }
+    if (reason == WaitReason::kReadSource || reason == WaitReason::kSpinUp) {
+      const auto home_disk = std::ranges::find(report.home_disks, disk, &HomeDiskReport::disk);
+      if (home_disk != report.home_disks.end()) home_disk->waiting_request_count += count;
+    }
+  }
+}
+
+}  // namespace spindown::manager

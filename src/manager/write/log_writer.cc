@@ -1,0 +1,316 @@
+#include "manager/write/log_writer.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace spindown::manager {
+namespace {
+
+constexpr uint64_t kMaxWindowSize = 16 * kMiB;
+constexpr uint64_t kWindowsPerLog = 64;
+constexpr size_t kMaxWindowRecordCount = 2048;
+constexpr size_t kMaxBatchRecordCount = 256;
+// A pair of rotating disks has this much in flight at about a third of its transfer rate. Beyond
+// it, commits slow down, and so does every write that overlaps an unresolved one.
+constexpr uint64_t kMaxSaturationSize = 512 * kKiB;
+// The mean queue size covers this many saturation sizes of records, so that it ignores a burst.
+constexpr double kAveragingFactor = 32;
+constexpr size_t kMaxStripeWidth = 8;
+
+// Lower is better.
+using StreamRank = std::tuple<bool, StreamHealth, bool, bool, bool>;
+
+StreamRank RankStream(const StreamAppender& appender, TimePoint now) {
+  const double fill = appender.fill_fraction();
+  return {fill >= kFullThreshold, appender.GetHealth(now), fill >= kThrottleThreshold,
+          appender.WasRecentlySlow(now), fill >= kRelocationLimit};
+}
+
+// Applying a zero record takes time in proportion to its length, which this bounds as well.
+uint64_t GetWindowCost(const LogRecord& record) {
+  return kSectorSize + (record.data.empty() ? record.range.length / kKiB : record.data.size());
+}
+
+}  // namespace
+
+LogWriter::LogWriter(Volume& volume, StateCommitter& committer)
+    : volume_(volume), committer_(committer) {
+  tasks_.Spawn(RunSendLoop());
+  tasks_.Spawn(RunHedgeLoop());
+}
+
+void LogWriter::AddStream(Stream& stream) {
+  SPINDOWN_CHECK(stream.IsOpen() && stream.epoch == volume_.epoch());
+  Observer& observer = *this;
+  appenders_.push_back(std::make_unique<StreamAppender>(volume_, stream, observer));
+  SortStreams();
+}
+
+void LogWriter::SealStream(Stream& stream) {
+  const auto is_sealed = [&](const auto& appender) { return &appender->stream() == &stream; };
+  active_appenders_.erase(std::ranges::remove_if(active_appenders_, is_sealed).begin(),
+                          active_appenders_.end());
+  std::erase_if(appenders_, is_sealed);
+  DiscardCopies(stream);
+  stream.end_index = stream.committed_end_index;
+  RebuildWorkingSet();
+  HandleStreamChange();
+}
+
+// A member may be lost, so even a durable record needs two other copies before it commits.
+void LogWriter::DiscardCopies(Stream& stream) {
+  for (QueuedRecord& queued : queue_) {
+    auto& sent_streams = queued.sent_streams;
+    sent_streams.erase(std::ranges::remove(sent_streams, stream.id).begin(), sent_streams.end());
+    if (!queued.early_location || queued.early_location->stream != stream.id) continue;
+    volume_.RecordProbe("manager.early_record_discarded");
+    queued.early_location.reset();
+    sent_streams.clear();  // Their copies may have been ignored as redundant.
+  }
+  stream.early_indexes.clear();
+  must_resend_ = true;
+}
+
+void LogWriter::SortStreams() {
+  std::ranges::stable_sort(appenders_, {}, [&](const auto& appender) {
+    return std::ranges::find_if(volume_.directive.log_pairs, [&](const LogPair& pair) {
+      return appender->stream().IsOnPair(pair);
+    });
+  });
+  RebuildWorkingSet();
+  HandleStreamChange();
+}
+
+void LogWriter::RebuildWorkingSet() {
+  working_set_.Clear();
+  if (appenders_.empty()) return;
+  working_set_.AddObject(appenders_.front());
+  appenders_.front()->AddStateTo(working_set_);
+  tasks_.AddFramesTo(working_set_);
+}
+
+StreamAppender* LogWriter::SelectStream(TimePoint now) const {
+  StreamAppender* best = nullptr;
+  StreamRank best_rank;
+  for (const auto& appender : appenders_) {
+    appender->WatchFillFraction();
+    const StreamRank rank = RankStream(*appender, now);
+    if (rank == StreamRank()) return appender.get();
+    if (std::get<StreamHealth>(rank) == StreamHealth::kFailing) continue;
+    if (best == nullptr || rank < best_rank) {
+      best = appender.get();
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+uint64_t LogWriter::GetStreamWindowSize() const {
+  return volume_.host.cluster.min_log_capacity() / kWindowsPerLog;
+}
+
+uint64_t LogWriter::GetSaturationSize() const {
+  return std::clamp(GetStreamWindowSize() / 2, kSectorSize, kMaxSaturationSize);
+}
+
+bool LogWriter::IsWindowFull() const {
+  return queue_.size() >= kMaxWindowRecordCount ||
+         queued_size_ > std::min(kMaxWindowSize, stripe_width_ * GetStreamWindowSize());
+}
+
+void LogWriter::Append(LogRecord record, AppendClass append_class, CommitListener& listener) {
+  const uint64_t cost = GetWindowCost(record);
+  const double weight = std::min(1.0, cost / (kAveragingFactor * GetSaturationSize()));
+  mean_queued_size_ += weight * (queued_size_ - mean_queued_size_);
+  queued_size_ += cost;
+  queue_.emplace_back(std::move(record), append_class, &listener);
+  send_requested_.NotifyOne();
+  record_queued_.NotifyOne();
+}
+
+void LogWriter::AppendCopy(const LogRecord& record, AppendClass append_class,
+                           CommitListener& listener) {
+  if (record.data.empty()) Append(record, append_class, listener);
+  for (uint64_t position = 0; position < record.data.size(); position += GetMaxRecordSize()) {
+    const uint64_t length = std::min(GetMaxRecordSize(), record.data.size() - position);
+    Append({.version = record.version,
+            .range = {record.range.offset + position, length},
+            .data = record.data.Slice(position, length)},
+           append_class, listener);
+  }
+}
+
+Task<> LogWriter::AwaitCommits() {
+  const uint64_t awaited_position = end_position();
+  while (first_position_ < awaited_position) co_await committed_.Wait();
+}
+
+void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) {
+  for (uint64_t position = first_position; position < first_position + count; ++position) {
+    const LogLocation location{first.stream, first.index + (position - first_position)};
+    if (position < first_position_ || queue_[position - first_position_].early_location) {
+      // No reclaim follows a redundant copy, so nothing else would truncate it.
+      committer_.ScheduleCommit();
+    } else if (position == first_position_) {
+      CommitOldestRecord(location);
+    } else {
+      volume_.RecordProbe("manager.record_durable_early");
+      queue_[position - first_position_].early_location = location;
+      volume_.streams.at(location.stream).early_indexes.insert(location.index);
+    }
+  }
+  while (!queue_.empty() && queue_.front().early_location) {
+    const LogLocation location = *queue_.front().early_location;
+    volume_.streams.at(location.stream).early_indexes.erase(location.index);
+    CommitOldestRecord(location);
+  }
+  committer_.ScheduleProgressCommit();
+  stream_wait_.reset();
+  committed_.NotifyAll();
+  if (sent_end_position_ < end_position()) send_requested_.NotifyOne();
+}
+
+void LogWriter::CommitOldestRecord(LogLocation location) {
+  const LogRecord record = std::move(queue_.front().record);
+  CommitListener& listener = *queue_.front().listener;
+  queue_.pop_front();
+  ++first_position_;
+  queued_size_ -= GetWindowCost(record);
+  listener.HandleCommit(record, location);
+}
+
+void LogWriter::HandleStreamChange() {
+  UpdateSpacePressure();
+  send_requested_.NotifyOne();
+}
+
+void LogWriter::UpdateSpacePressure() {
+  const auto is_filling = [](const auto& appender) {
+    return appender->fill_fraction() >= kThrottleThreshold;
+  };
+  bool is_short = std::ranges::any_of(appenders_, is_filling);
+  if (is_short) {
+    const StreamAppender* const selected = SelectStream(volume_.clock.GetTime());
+    is_short = selected == nullptr || is_filling(selected);
+  }
+  if (is_short && !volume_.is_short_of_log_space) {
+    volume_.reclaim_requested.Notify();
+    volume_.host.request_report();
+  }
+  volume_.is_short_of_log_space = is_short;
+}
+
+Task<> LogWriter::RunSendLoop() {
+  while (true) {
+    const uint64_t previous_end_position = sent_end_position_;
+    SendQueuedRecords();
+    if (volume_.config().append_interval > 0s && sent_end_position_ > previous_end_position) {
+      co_await volume_.clock.SleepFor(volume_.config().append_interval);
+    } else {
+      co_await send_requested_.Wait();
+    }
+  }
+}
+
+// One timer for all records: it selects a stream again whenever an append becomes overdue.
+Task<> LogWriter::RunHedgeLoop() {
+  while (true) {
+    while (queue_.empty()) co_await record_queued_.Wait();
+    const TimePoint now = volume_.clock.GetTime();
+    TimePoint deadline = now + volume_.config().hedge_delay;
+    for (const auto& appender : appenders_) {
+      if (appender->GetHedgeTime() > now) deadline = std::min(deadline, appender->GetHedgeTime());
+    }
+    co_await volume_.clock.SleepUntil(deadline);
+    SendQueuedRecords();
+  }
+}
+
+void LogWriter::SendQueuedRecords() {
+  if (queue_.empty()) return;
+  const TimePoint now = volume_.clock.GetTime();
+  StreamAppender* const best = SelectStream(now);
+  if (best == nullptr) {
+    if (!stream_wait_) volume_.conditions_changed.Notify();
+    stream_wait_ = volume_.waits.BeginWait(WaitReason::kLogPair);
+    return;
+  }
+  stream_wait_.reset();
+  DeactivateStreams(*best, now);
+  uint64_t position = first_position_;
+  if (!std::exchange(must_resend_, false)) position = std::max(position, sent_end_position_);
+  while (position < end_position()) {
+    StreamAppender& appender = SelectStripeMember(*best, now);
+    if (std::ranges::count(active_appenders_, &appender) == 0) {
+      active_appenders_.push_back(&appender);
+    }
+    while (position < end_position() && !MustSend(queue_[position - first_position_])) ++position;
+    if (position < end_position()) position = SendBatch(appender, position, now);
+  }
+  sent_end_position_ = end_position();
+}
+
+void LogWriter::DeactivateStreams(const StreamAppender& best, TimePoint now) {
+  for (size_t index = active_appenders_.size(); index-- > 0;) {
+    const StreamAppender& appender = *active_appenders_[index];
+    if (&appender == &best) continue;
+    if (appender.uncommitted_count() > 0) {
+      if (!appender.NeedsHedge(now)) continue;
+      must_resend_ = true;
+    }
+    active_appenders_.erase(active_appenders_.begin() + index);
+  }
+}
+
+StreamAppender& LogWriter::SelectStripeMember(StreamAppender& best, TimePoint now) {
+  stripe_width_ = 1;
+  const size_t max_width =
+      std::min(kMaxStripeWidth, 1 + static_cast<size_t>(mean_queued_size_ / GetSaturationSize()));
+  if (max_width == 1 || !volume_.host.tuning.stripes_appends ||
+      best.GetHealth(now) != StreamHealth::kReady || best.fill_fraction() >= kThrottleThreshold) {
+    return best;
+  }
+  const StreamRank best_rank = RankStream(best, now);
+  StreamAppender* selected = &best;
+  for (const auto& appender : appenders_) {
+    appender->WatchFillFraction();
+    if (appender.get() == &best || RankStream(*appender, now) != best_rank) continue;
+    if (appender->uncommitted_count() < selected->uncommitted_count()) selected = appender.get();
+    if (++stripe_width_ == max_width) break;
+  }
+  if (selected != &best) volume_.RecordProbe("manager.append_striped");
+  return *selected;
+}
+
+bool LogWriter::MustSend(const QueuedRecord& queued) const {
+  const auto is_active = [&](StreamId stream_id) {
+    return std::ranges::any_of(active_appenders_, [&](const StreamAppender* appender) {
+      return appender->stream().id == stream_id;
+    });
+  };
+  return !queued.early_location && std::ranges::none_of(queued.sent_streams, is_active);
+}
+
+uint64_t LogWriter::SendBatch(StreamAppender& appender, uint64_t position, TimePoint now) {
+  if (position < sent_end_position_) volume_.RecordProbe("manager.append_hedged");
+  const AppendClass append_class = queue_[position - first_position_].append_class;
+  StreamAppender::Records records;
+  uint64_t batch_size = 0;
+  for (size_t index = position - first_position_; index < queue_.size(); ++index) {
+    QueuedRecord& queued = queue_[index];
+    batch_size += std::max(queued.record.data.size(), kSectorSize);
+    if (!records.empty() &&
+        (queued.append_class != append_class || batch_size > GetMaxRecordSize() ||
+         records.size() == kMaxBatchRecordCount || !MustSend(queued))) {
+      break;
+    }
+    records.push_back(queued.record);
+    queued.sent_streams.push_back(appender.stream().id);
+  }
+  const uint64_t batch_end_position = position + records.size();
+  appender.Append(position, std::move(records), append_class, now);
+  return batch_end_position;
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,167 @@
+#include "manager/write/stream_reconciler.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kRetryInterval = 1s;
+constexpr size_t kMaxUndirectedStreamCount = 3;
+
+bool IsAwaitingSpinUp(const Stream& stream) {
+  return std::ranges::any_of(stream.disks, [](const DiskStatus* disk) {
+    return disk->view.is_kept_spinning && !disk->IsSpinning();
+  });
+}
+
+}  // namespace
+
+Task<> StreamReconciler::RunLoop() {
+  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  while (true) {
+    writer_.SortStreams();
+    SealObsoleteStreams();
+    if (std::vector<LogPair> pairs = SelectPairsToOpen(); !pairs.empty()) {
+      co_await OpenStreams(std::move(pairs));
+      SealObsoleteStreams();
+    }
+    co_await (IsConverged() ? changes.Wait() : changes.WaitFor(kRetryInterval));
+  }
+}
+
+bool StreamReconciler::ShouldSealAll() const {
+  return volume_.directive.should_quiesce && writer_.IsIdle();
+}
+
+bool StreamReconciler::IsOpen(const LogPair& pair) const {
+  return std::ranges::any_of(
+      writer_.appenders(), [&](const auto& appender) { return appender->stream().IsOnPair(pair); });
+}
+
+bool StreamReconciler::IsDirected(const Stream& stream) const {
+  return std::ranges::any_of(volume_.directive.log_pairs,
+                             [&](const LogPair& pair) { return stream.IsOnPair(pair); });
+}
+
+bool StreamReconciler::IsHealthy(const StreamAppender& appender) const {
+  return !appender.stream().NeedsEvacuation() &&
+         appender.GetHealth(volume_.clock.GetTime()) != StreamHealth::kFailing;
+}
+
+bool StreamReconciler::IsUsable(const DiskStatus& disk) const {
+  return disk.AllowsLogRecords() && volume_.clock.GetTime() >= disk.unreachable_until;
+}
+
+bool StreamReconciler::IsConverged() const {
+  const auto& appenders = writer_.appenders();
+  if (volume_.directive.should_quiesce) return appenders.empty() && writer_.IsIdle();
+  return !appenders.empty() && appenders.size() == volume_.directive.log_pairs.size() &&
+         std::ranges::all_of(appenders, [&](const auto& appender) {
+           return IsDirected(appender->stream()) && IsHealthy(*appender);
+         });
+}
+
+void StreamReconciler::SealObsoleteStreams() {
+  bool has_healthy = false;
+  bool has_healthy_directed = false;
+  size_t undirected_count = 0;
+  for (const auto& appender : writer_.appenders()) {
+    has_healthy |= IsHealthy(*appender);
+    has_healthy_directed |= IsHealthy(*appender) && IsDirected(appender->stream()) &&
+                            !IsAwaitingSpinUp(appender->stream());
+    undirected_count += IsDirected(appender->stream()) ? 0 : 1;
+  }
+  std::vector<Stream*> obsolete_streams;
+  for (const auto& appender : writer_.appenders()) {
+    Stream& stream = appender->stream();
+    bool is_obsolete = ShouldSealAll() || appender->IsBroken() || stream.is_damaged ||
+                       (has_healthy && stream.NeedsEvacuation());
+    if (!IsDirected(stream)) {
+      is_obsolete |= undirected_count-- > kMaxUndirectedStreamCount || has_healthy_directed ||
+                     (has_healthy && !IsHealthy(*appender));
+    }
+    if (is_obsolete) obsolete_streams.push_back(&stream);
+  }
+  for (Stream* const stream : obsolete_streams) writer_.SealStream(*stream);
+  if (!obsolete_streams.empty()) committer_.RequestCommit();
+}
+
+std::vector<LogPair> StreamReconciler::SelectPairsToOpen() {
+  std::vector<LogPair> pairs;
+  if (ShouldSealAll()) return pairs;
+  const auto is_usable = [&](DiskId disk) { return IsUsable(volume_.host.cluster.GetDisk(disk)); };
+  for (const LogPair& pair : volume_.directive.log_pairs) {
+    if (!IsOpen(pair) && pair[0].node != pair[1].node && std::ranges::all_of(pair, is_usable)) {
+      pairs.push_back(pair);
+    }
+  }
+  const bool has_healthy = std::ranges::any_of(
+      writer_.appenders(), [&](const auto& appender) { return IsHealthy(*appender); });
+  if (has_healthy || !pairs.empty() || volume_.clock.GetTime() < next_fallback_time_) return pairs;
+  if (const std::optional<LogPair> pair = SelectFallbackPair()) {
+    volume_.RecordProbe("manager.fallback_pair");
+    next_fallback_time_ = volume_.clock.GetTime() + kRetryInterval;
+    pairs.push_back(*pair);
+  }
+  return pairs;
+}
+
+// Prefers logs with space, nodes outside the failing streams, and then spinning disks. Ties are
+// broken at random, so that repeated attempts find a pair that works.
+std::optional<LogPair> StreamReconciler::SelectFallbackPair() {
+  std::map<NodeId, int> failing_stream_counts;
+  for (const auto& appender : writer_.appenders()) {
+    const Stream& stream = appender->stream();
+    // An unusable member explains the failure, so its partner is not suspected.
+    if (!IsUsable(*stream.disks[0]) || !IsUsable(*stream.disks[1])) continue;
+    for (const StreamMember& member : stream.members) ++failing_stream_counts[member.disk.node];
+  }
+  std::vector<std::tuple<bool, int, bool, uint64_t, DiskId>> candidates;
+  for (const DiskId id : volume_.host.cluster.ListDisks()) {
+    const DiskStatus& disk = volume_.host.cluster.GetDisk(id);
+    if (!IsUsable(disk)) continue;
+    candidates.emplace_back(disk.log_fill_fraction >= kFullThreshold,
+                            failing_stream_counts[id.node], !disk.IsSpinning(),
+                            volume_.host.runtime.random(), id);
+  }
+  std::ranges::sort(candidates);
+  for (const auto& candidate : candidates) {
+    const LogPair pair{std::get<DiskId>(candidates.front()), std::get<DiskId>(candidate)};
+    if (pair[0].node != pair[1].node && !IsOpen(pair)) return pair;
+  }
+  return std::nullopt;
+}
+
+Task<> StreamReconciler::OpenStreams(std::vector<LogPair> pairs) {
+  std::vector<StreamId> stream_ids;
+  for (const LogPair& pair : pairs) {
+    if (const auto stream_id = co_await AddOpeningStream(pair)) stream_ids.push_back(*stream_id);
+  }
+  if (stream_ids.empty()) co_return;
+  co_await committer_.Commit();
+  for (const StreamId stream_id : stream_ids) {
+    if (Stream* const stream = volume_.FindStream(stream_id)) writer_.AddStream(*stream);
+  }
+  volume_.relog_requested.Notify();
+}
+
+// Adds no stream if the metadata store is unavailable or a member is not in the state kOn.
+Task<std::optional<StreamId>> StreamReconciler::AddOpeningStream(LogPair pair) {
+  StreamRecord record{.epoch = volume_.epoch()};
+  std::array<Revision, 2> node_revisions{};
+  for (size_t member = 0; member < pair.size(); ++member) {
+    const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, pair[member].node);
+    if (!node || node->record.power_state != NodePowerState::kOn || node->record.is_removed) {
+      co_return std::nullopt;
+    }
+    record.members[member] = {pair[member], node->record.boot_id};
+    node_revisions[member] = node->revision;
+  }
+  record.id = volume_.next_stream_id++;
+  volume_.AddStream(record).opening_node_revisions = node_revisions;
+  co_return record.id;
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "manager/state/state_committer.h"
+#include "manager/write/log_writer.h"
+
+namespace spindown::manager {
+
+// Opens and seals the streams of this epoch, so that they match the directive's log pairs. A stream
+// that still works is sealed only once a replacement is open, so that writes continue without the
+// metadata store. If no directed pair works, it opens a stream on a pair of its own choice.
+class StreamReconciler {
+ public:
+  StreamReconciler(Volume& volume, StateCommitter& committer, LogWriter& writer)
+      : volume_(volume), committer_(committer), writer_(writer) {}
+
+  // Never completes. Requires a loaded volume.
+  Task<> RunLoop();
+
+ private:
+  bool ShouldSealAll() const;
+  bool IsOpen(const LogPair& pair) const;
+  bool IsDirected(const Stream& stream) const;
+  bool IsHealthy(const StreamAppender& appender) const;
+  bool IsUsable(const DiskStatus& disk) const;
+  bool IsConverged() const;
+
+  void SealObsoleteStreams();
+  std::vector<LogPair> SelectPairsToOpen();
+  std::optional<LogPair> SelectFallbackPair();
+  Task<> OpenStreams(std::vector<LogPair> pairs);
+  Task<std::optional<StreamId>> AddOpeningStream(LogPair pair);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  LogWriter& writer_;
+  TimePoint next_fallback_time_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,322 @@
+#include "manager/write/write_path.h"
+
+#include <algorithm>
+#include <utility>
+#include "base/prefetch.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr uint64_t kMaxUnresolvedWriteCount = 1U << 20U;
+constexpr Duration kAdmissionRetryInterval = 50ms;
+// Each refusal scans the queue, so the writes that expire within this time are refused together.
+constexpr Duration kRefusalBatchInterval = 1s;
+// A shorter lack of space is resolved by a switch to other logs, and refuses no write.
+constexpr Duration kMinPressureTime = 1min;
+// Just below kFullThreshold, a write takes this long, and again for each kThrottleSizeUnit bytes.
+constexpr Duration kMaxThrottleDelay = 10ms;
+constexpr double kThrottleSizeUnit = 128 * kKiB;
+
+Duration ComputeThrottleDelay(double fill_fraction, uint64_t data_size) {
+  const double pressure =
+      (fill_fraction - kThrottleThreshold) / (kFullThreshold - kThrottleThreshold);
+  return FromSeconds(ToSeconds(kMaxThrottleDelay) * pressure * pressure *
+                     (1 + (data_size / kThrottleSizeUnit)));
+}
+
+Error MakeNoSpaceError() {
+  return {ErrorCode::kNoSpace, "no log space within manager.request_timeout_seconds"};
+}
+
+std::unexpected<Error> MakeQueueFullError(const Volume& volume) {
+  return MakeError(ErrorCode::kUnavailable, "the write queue of volume {} is full", volume.id());
+}
+
+std::unexpected<Error> MakeDetachedError(uint64_t generation, const Volume& volume) {
+  return MakeError(ErrorCode::kDetached, "attachment generation {} of volume {} is not {}",
+                   generation, volume.id(), volume.attachment_generation);
+}
+
+}  // namespace
+
+WritePath::WritePath(Volume& volume, StateCommitter& committer, LogWriter& writer)
+    : volume_(volume), committer_(committer), writer_(writer) {
+  tasks_.Spawn(RunBackpressureLoop());
+}
+
+Task<Result<AttachVolumeResponse>> WritePath::Attach(AttachVolumeRequest request) {
+  if (request.token == 0) co_return MakeError(ErrorCode::kInvalidArgument, "token must not be 0");
+  if (request.token != volume_.attachment_token) {
+    if (request.expected_generation != volume_.attachment_generation) {
+      co_return MakeDetachedError(request.expected_generation, volume_);
+    }
+    ++volume_.attachment_generation;
+    volume_.attachment_token = request.token;
+  }
+  const uint64_t generation = volume_.attachment_generation;
+  if (committer_.stored_state().attachment_generation < generation) co_await committer_.Commit();
+  EnforceStoredGeneration();
+  while (!writes_.empty() && writes_.front().generation < generation) {
+    volume_.RecordProbe("manager.attach_awaited_write");
+    co_await writer_.committed().Wait();
+  }
+  co_return AttachVolumeResponse{generation};
+}
+
+void WritePath::EnforceStoredGeneration() {
+  const uint64_t stored_generation = committer_.stored_state().attachment_generation;
+  if (generation_ == stored_generation) return;
+  RefuseUnsentWrites(TimePoint::max(), MakeDetachedError(generation_, volume_).error());
+  generation_ = stored_generation;
+  statuses_.clear();
+  first_write_id_ = 0;
+}
+
+void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
+  EnforceStoredGeneration();
+  if (request.attachment_generation == generation_) {
+    ForgetResolvedWrites(request.resolved_below);
+  }
+  if (const Result<> valid = ValidateWrite(request); !valid) {
+    reply.Send(ForwardError(valid));
+    return;
+  }
+  PrefetchObject(volume_.FindRun(request.range.offset));
+  const uint64_t status_index = request.write_id - first_write_id_;
+  while (statuses_.size() <= status_index) statuses_.push_back(WriteStatus::kUnknown);
+  WriteStatus& status = statuses_[status_index];
+  if (status != WriteStatus::kUnknown) {
+    AnswerDuplicate(request.write_id, status, std::move(reply));
+    return;
+  }
+  const Duration timeout = volume_.config().request_timeout;
+  if (request.age >= timeout && sent_write_count_ < writes_.size() && IsObstructed()) {
+    volume_.RecordProbe("manager.write_refused");
+    status = WriteStatus::kRefused;
+    reply.Send(std::unexpected(MakeNoSpaceError()));
+    return;
+  }
+  if (writes_.size() >= kMaxQueuedRequestCount) {
+    reply.Send(MakeQueueFullError(volume_));
+    return;
+  }
+  status = WriteStatus::kInProgress;
+  const TimePoint deadline =
+      volume_.model_clock.GetTime() + timeout - std::clamp(request.age, Duration::zero(), timeout);
+  next_refusal_time_ = std::min(next_refusal_time_, deadline);
+  writes_.emplace_back(request.attachment_generation, request.write_id, request.range,
+                       std::move(request.data), deadline, std::move(reply));
+  SendWaitingWrites();
+}
+
+Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
+  if (request.attachment_generation != generation_) {
+    return MakeDetachedError(request.attachment_generation, volume_);
+  }
+  if (request.write_id < first_write_id_) {
+    return MakeError(ErrorCode::kOutOfOrder, "write_id={} is below resolved_below={}",
+                     request.write_id, first_write_id_);
+  }
+  if (request.write_id - first_write_id_ >= kMaxUnresolvedWriteCount) {
+    return MakeQueueFullError(volume_);
+  }
+  if (volume_.lost_ranges.ranges().size() >= kMaxLostRangeCount &&
+      volume_.lost_ranges.Contains({request.range.offset - 1, request.range.length + 2})) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "a write at offset={} would split one of too many lost ranges of volume {}",
+                     request.range.offset, volume_.id());
+  }
+  if (request.data.empty()) return volume_.ValidateRange(request.range, volume_.size);
+  if (request.data.size() != request.range.length) {
+    return MakeError(ErrorCode::kInvalidArgument, "a write of length={} has {} bytes of data",
+                     request.range.length, request.data.size());
+  }
+  return volume_.ValidateRange(request.range, kMaxVolumeRequestSize);
+}
+
+void WritePath::ForgetResolvedWrites(uint64_t resolved_below) {
+  for (; first_write_id_ < resolved_below && !statuses_.empty(); ++first_write_id_) {
+    statuses_.pop_front();
+  }
+  first_write_id_ = std::max(first_write_id_, resolved_below);
+}
+
+void WritePath::AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<EmptyResponse> reply) {
+  volume_.RecordProbe("manager.duplicate_write");
+  if (status == WriteStatus::kCommitted) {
+    reply.Send(EmptyResponse{});
+  } else if (status == WriteStatus::kRefused) {
+    reply.Send(std::unexpected(MakeNoSpaceError()));
+  } else {
+    duplicate_replies_.insert_or_assign({generation_, write_id}, std::move(reply));
+  }
+}
+
+void WritePath::CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>& result) {
+  if (write.generation == generation_ && write.id >= first_write_id_) {
+    statuses_[write.id - first_write_id_] =
+        result ? WriteStatus::kCommitted : WriteStatus::kRefused;
+  }
+  write.reply.Send(result);
+  if (auto duplicate = duplicate_replies_.extract({write.generation, write.id})) {
+    duplicate.mapped().Send(result);
+  }
+}
+
+void WritePath::RefuseUnsentWrites(TimePoint max_deadline, const Error& error) {
+  const auto is_refused = [&](const AcceptedWrite& write) {
+    return write.sent_length == 0 && write.deadline <= max_deadline;
+  };
+  next_refusal_time_ = TimePoint::max();
+  for (AcceptedWrite& write : writes_) {
+    if (is_refused(write)) {
+      volume_.RecordProbe("manager.write_refused");
+      CompleteWrite(write, std::unexpected(error));
+    } else if (write.sent_length == 0) {
+      next_refusal_time_ = std::min(next_refusal_time_, write.deadline + kRefusalBatchInterval);
+    }
+  }
+  std::erase_if(writes_, is_refused);
+}
+
+bool WritePath::IsObstructed() const {
+  const auto has_lasted = [&](std::optional<TimePoint> start_time, Duration duration) {
+    return start_time && volume_.model_clock.GetTime() - *start_time >= duration;
+  };
+  const Duration timeout = volume_.config().request_timeout;
+  return has_lasted(pressure_start_time_, std::min(timeout, kMinPressureTime)) ||
+         has_lasted(stall_start_time_, timeout);
+}
+
+void WritePath::TrackObstruction() {
+  const TimePoint now = volume_.model_clock.GetTime();
+  if (!stall_start_time_) stall_start_time_ = now;
+  if (!volume_.IsUnderWritePressure()) {
+    pressure_start_time_.reset();
+  } else if (!pressure_start_time_) {
+    pressure_start_time_ = now;
+  }
+}
+
+void WritePath::SendWaitingWrites() {
+  while (sent_write_count_ < writes_.size()) {
+    AcceptedWrite& write = writes_[sent_write_count_];
+    // After its first record a write can no longer be refused, so it is completed.
+    if (writer_.IsWindowFull() || (write.sent_length == 0 && !AdmitWrite(write))) {
+      backpressure_started_.NotifyOne();
+      return;
+    }
+    if (last_sequence_ == Version::kMaxSequence) {
+      volume_.Stop("the epoch has no version left");
+      return;
+    }
+    SendNextRecord(write);
+    if (write.sent_length == write.range.length) ++sent_write_count_;
+  }
+}
+
+bool WritePath::AdmitWrite(const AcceptedWrite& write) {
+  const auto wait_for = [&](WaitReason reason) {
+    admission_wait_ = volume_.waits.BeginWait(reason);
+    return false;
+  };
+  if (volume_.directive.should_quiesce) return wait_for(WaitReason::kQuiesce);
+  const TimePoint now = volume_.clock.GetTime();
+  const StreamAppender* const appender = writer_.SelectStream(now);
+  if (appender == nullptr) {
+    if (!admission_wait_) volume_.conditions_changed.Notify();
+    return wait_for(WaitReason::kLogPair);
+  }
+  if (appender->fill_fraction() >= kFullThreshold) return wait_for(WaitReason::kLogSpace);
+  const double fill_fraction = std::max(appender->fill_fraction(), volume_.GetBacklogFraction());
+  if (fill_fraction >= kFullThreshold) return wait_for(WaitReason::kReclaim);
+
+  admission_wait_.reset();
+  if (fill_fraction < kThrottleThreshold) {
+    pressure_start_time_.reset();
+    return true;
+  }
+  if (now < next_admission_time_) return false;
+  next_admission_time_ = now + ComputeThrottleDelay(fill_fraction, write.data.size());
+  return true;
+}
+
+void WritePath::SendNextRecord(AcceptedWrite& write) {
+  const uint64_t offset = write.range.offset + write.sent_length;
+  const Run& run = volume_.FindRun(offset);
+  const uint64_t end_offset = std::min(write.range.end(), run.range().end());
+  const uint64_t length = std::min(
+      end_offset - offset, write.data.empty() ? kMaxRecordLength : writer_.GetMaxRecordSize());
+  LogRecord record{Version::Make(volume_.epoch(), ++last_sequence_), {offset, length}};
+  if (length == write.range.length) {
+    record.data = std::move(write.data);
+  } else if (!write.data.empty()) {
+    record.data = write.data.Slice(write.sent_length, length);
+  }
+  write.sent_length += length;
+  volume_.host.cache.Prefetch(volume_.cache_owner, offset);
+  if (!run.pins().empty()) PrefetchObject(run.pins().back());
+  run.redirects().Prefetch(offset);
+  writer_.Append(std::move(record), AppendClass::kClient, *this);
+}
+
+Task<> WritePath::RunBackpressureLoop() {
+  while (true) {
+    while (sent_write_count_ == writes_.size()) {
+      admission_wait_.reset();
+      co_await backpressure_started_.Wait();
+    }
+    TrackObstruction();
+    const TimePoint now = volume_.clock.GetTime();
+    co_await volume_.clock.WaitUntil(writer_.committed(), next_admission_time_ > now
+                                                              ? next_admission_time_
+                                                              : now + kAdmissionRetryInterval);
+    SendWaitingWrites();
+    const TimePoint model_time = volume_.model_clock.GetTime();
+    if (model_time >= next_refusal_time_ && IsObstructed()) {
+      RefuseUnsentWrites(model_time, MakeNoSpaceError());
+    }
+  }
+}
+
+void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
+  ApplyRecord(record, location);
+  stall_start_time_.reset();
+  volume_.counters.written_bytes += record.data.size();
+  if (record.range.end() != writes_.front().range.end()) return;
+  ++volume_.counters.write_count;
+  CompleteWrite(writes_.front(), EmptyResponse{});
+  writes_.pop_front();
+  --sent_write_count_;
+}
+
+void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
+  const bool is_zero = record.data.empty();
+  const double previous_fraction = volume_.GetBacklogFraction();
+  volume_.ApplyRecord(Redirect::Make(record.range, is_zero, record.version, location),
+                      volume_.model_clock.GetTime());
+  volume_.committed_version = record.version;
+  volume_.write_buffer.Append(record);
+  BlockCache& cache = volume_.host.cache;
+  if (is_zero) {
+    if (!volume_.record.is_preallocated) volume_.allocation.MarkZeroed(record.range);
+    cache.Update(volume_.cache_owner, record.range.offset, Payload::FromZeros(record.range.length));
+  } else if (record.range.length > volume_.host.tuning.max_cached_request_size) {
+    cache.Invalidate(volume_.cache_owner, record.range);
+    volume_.host.memory.LimitUnflushedSize(volume_.host.tuning.max_unflushed_size);
+    volume_.reclaim_deferral.RecordWrite(record.range, record.version,
+                                         volume_.model_clock.GetTime());
+  } else {
+    cache.Update(volume_.cache_owner, record.range.offset, record.data);
+  }
+  const double fraction = volume_.GetBacklogFraction();
+  const auto has_reached = [&](double threshold) {
+    return previous_fraction < threshold && fraction >= threshold;
+  };
+  if (previous_fraction == 0 || has_reached(kLazyBacklogThreshold) ||
+      has_reached(kThrottleThreshold)) {
+    volume_.reclaim_requested.Notify();
+  }
+}
+
+}  // namespace spindown::manager

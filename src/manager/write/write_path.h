@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "manager/state/state_committer.h"
+#include "manager/write/log_writer.h"
+#include "rpc/volume_messages.h"
+
+namespace spindown::manager {
+
+// Serves the writes of one volume in arrival order: enforces the attachment, removes duplicates,
+// applies backpressure, splits writes into versioned records, and applies the committed ones. See
+// rpc/volume_messages.h for the results. Requires a recovered volume.
+class WritePath final : private CommitListener {
+ public:
+  WritePath(Volume& volume, StateCommitter& committer, LogWriter& writer);
+
+  Task<Result<AttachVolumeResponse>> Attach(AttachVolumeRequest request);
+  void Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply);
+
+ private:
+  enum class WriteStatus : uint8_t { kUnknown, kInProgress, kCommitted, kRefused };
+
+  struct AcceptedWrite {
+    uint64_t generation = 0;
+    uint64_t id = 0;
+    ByteRange range;
+    Payload data;
+    TimePoint deadline;  // Model time.
+    Reply<EmptyResponse> reply;
+    uint64_t sent_length = 0;
+  };
+
+  // The previous generation writes until its successor is stored, so that an attachment during an
+  // outage of the metadata store stalls no other connection.
+  void EnforceStoredGeneration();
+  Result<> ValidateWrite(const WriteVolumeRequest& request) const;
+  void ForgetResolvedWrites(uint64_t resolved_below);
+  void AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<EmptyResponse> reply);
+  void CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>& result);
+  // Fails the writes whose deadline is at most `max_deadline` and of which no record was sent.
+  void RefuseUnsentWrites(TimePoint max_deadline, const Error& error);
+  // True if writes keep lacking space, or none has committed for the request timeout. Otherwise
+  // even those past their deadline are served, such as the ones that accumulated during an outage.
+  bool IsObstructed() const;
+  void TrackObstruction();
+
+  void SendWaitingWrites();
+  bool AdmitWrite(const AcceptedWrite& write);
+  void SendNextRecord(AcceptedWrite& write);
+  Task<> RunBackpressureLoop();
+  void HandleCommit(const LogRecord& record, LogLocation location) override;
+  void ApplyRecord(const LogRecord& record, LogLocation location);
+
+  Volume& volume_;
+  StateCommitter& committer_;
+  LogWriter& writer_;
+
+  uint64_t generation_ = 0;
+  // The status of each write ID of that generation, from `first_write_id_`.
+  std::deque<WriteStatus> statuses_;
+  uint64_t first_write_id_ = 0;
+
+  // All records of the first `sent_write_count_` writes are in the LogWriter.
+  std::deque<AcceptedWrite> writes_;
+  size_t sent_write_count_ = 0;
+  uint64_t last_sequence_ = 0;
+  // The latest duplicate of a write in `writes_`, by generation and write ID.
+  std::map<std::pair<uint64_t, uint64_t>, Reply<EmptyResponse>> duplicate_replies_;
+
+  TimePoint next_refusal_time_ = TimePoint::max();  // Model time.
+  std::optional<TimePoint> stall_start_time_;  // Since then writes have waited and none committed.
+  std::optional<TimePoint> pressure_start_time_;  // Since then writes have lacked space.
+  TimePoint next_admission_time_;
+  ScopedCount admission_wait_;
+  WaitQueue backpressure_started_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,193 @@
+#include "policy/caps/cap_planner.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "policy/caps/cap_exchange.h"
+#include "policy/caps/cap_loss.h"
+#include "policy/caps/peak_power.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kMaxDeferralTime = 90s;
+constexpr double kMaxFillWithoutDeferral = 0.7;
+
+// The machines and the worst-case watts of a set of powered nodes.
+struct PowerUse {
+  size_t machine_count = 0;
+  double watts = 0;
+
+  bool IsWithin(const PowerCap& cap) const { return cap.Allows(machine_count, watts); }
+};
+
+double EstimatePoweredWatts(const ClusterModel& model, const NodeModel& node) {
+  const size_t used_disk_count = std::ranges::count_if(node.disks, [](const DiskModel& disk) {
+    return disk.has_homes || IsSpinning(disk.report.state);
+  });
+  return GetPeakWatts(model.config.node, model.profile, node.disks.size(), used_disk_count);
+}
+
+PowerUse SumPowerUse(const ClusterModel& model, bool (*is_powered)(const NodeModel&)) {
+  PowerUse use;
+  for (const NodeModel& node : model.nodes) {
+    if (is_powered(node)) {
+      ++use.machine_count;
+      use.watts += EstimatePoweredWatts(model, node);
+    } else if (node.is_usable || node.power_state == NodePowerState::kFailed) {
+      use.watts += model.config.node.off_watts;
+    }
+  }
+  return use;
+}
+
+bool IsPoweredNow(const NodeModel& node) {
+  return node.is_starting_or_running() || node.is_running_or_draining();
+}
+
+// A node that is not in demand stays powered until its logs are drained.
+bool NeedsPower(const NodeModel& node) {
+  return node.is_planned_on() ||
+         (!node.is_capped && node.has_streams && node.is_running_or_draining());
+}
+
+class CapPlanner {
+ public:
+  explicit CapPlanner(ClusterModel& model)
+      : model_(model), losses_(model), use_(SumPowerUse(model, NeedsPower)) {
+    for (const NodeModel& node : model.nodes) {
+      if (NeedsPower(node) && node.is_running_or_draining()) ++running_count_;
+      if (node.power_state == NodePowerState::kFailed && node.has_streams) ++failed_logger_count_;
+    }
+  }
+
+  std::string MeetCap() {
+    const PowerCap& cap = *model_.cap;
+    const CapLoss max_loss = cap.is_soft ? CapLoss::kIdleVolume : CapLoss::kSlowDrain;
+    const std::vector<NodeModel*> candidates = ListCandidates();
+    for (uint8_t level = 0; level <= std::to_underlying(max_loss); ++level) {
+      for (NodeModel* node : candidates) {
+        if (use_.IsWithin(cap)) return {};
+        if (node->is_capped || IsNeededForLogPair(*node)) continue;
+        if (losses_.GetLoss(*node) <= CapLoss{level}) PowerOff(*node);
+      }
+    }
+    return use_.IsWithin(cap) ? std::string() : DescribeObstacle();
+  }
+
+  // The planned machines, plus as many of their average power as the cap has room for.
+  size_t CountAllowedMachines() const {
+    const PowerCap& cap = *model_.cap;
+    const size_t max_count = cap.max_machine_count.value_or(model_.nodes.size());
+    if (!cap.max_watts) return max_count;
+    return std::min<double>(max_count,
+                            use_.machine_count * *cap.max_watts / std::max(use_.watts, 1.0));
+  }
+
+ private:
+  // A lower rank goes first: nodes with nothing to drain, and among equals those that would have to
+  // boot. A node that has caught up gives its slot to the one with the oldest backlog or request.
+  auto GetRank(const NodeModel& node) const {
+    const bool only_reclaims = node.demand == NodeDemand::kReclaim ||
+                               node.demand == NodeDemand::kUrgentReclaim ||
+                               node.demand == NodeDemand::kForcedReclaim;
+    const Duration age =
+        only_reclaims ? node.GetBacklogAge() : model_.time - node.wait_start.value_or(model_.time);
+    return std::tuple(node.has_streams, node.has_streams && node.is_running(), node.demand,
+                      only_reclaims && !node.has_caught_up(), node.is_starting_or_running(), age,
+                      node.SumReadRates(), losses_.GetSharedReadRate(node), node.is_core,
+                      node.SumLiveLogBytes());
+  }
+
+  std::vector<NodeModel*> ListCandidates() const {
+    std::vector<NodeModel*> candidates;
+    for (NodeModel& node : model_.nodes) {
+      if (NeedsPower(node) && node.can_power_off) candidates.push_back(&node);
+    }
+    std::ranges::stable_sort(candidates, {}, [&](const NodeModel* node) { return GetRank(*node); });
+    return candidates;
+  }
+
+  // A drain needs two other nodes that run. A failed logger counts as one of the two machines,
+  // since a replacement would take the slot that a recovery needs for its reset.
+  bool IsNeededForLogPair(const NodeModel& node) const {
+    return use_.machine_count + failed_logger_count_ <= kMinLoggerCount ||
+           (node.has_streams && node.is_running_or_draining() && running_count_ <= kMinLoggerCount);
+  }
+
+  void PowerOff(NodeModel& node) {
+    use_.watts += model_.config.node.off_watts - EstimatePoweredWatts(model_, node);
+    --use_.machine_count;
+    if (node.is_running_or_draining()) --running_count_;
+    node.is_capped = true;
+    losses_.MarkCappedVolumes(node);
+  }
+
+  std::string DescribeObstacle() const {
+    for (const NodeModel& node : model_.nodes) {
+      if (!NeedsPower(node) || IsNeededForLogPair(node)) continue;
+      const std::string name = FormatNodeName(node.id);
+      if (!node.can_power_off) return fmt::format("{} has no BMC", name);
+      const CapLoss loss = losses_.GetLoss(node);
+      if (loss == CapLoss::kUndrainableLog) {
+        return fmt::format("{} holds log records of a volume that cannot recover yet", name);
+      }
+      if (loss == CapLoss::kLatencyVolume) {
+        return fmt::format("{} holds the last powered home of a volume of class latency", name);
+      }
+    }
+    return model_.cap->is_soft && use_.machine_count > kMinLoggerCount
+               ? "the cap is soft, and the remaining machines serve volumes that are being read"
+               : "writes need logs on two powered machines";
+  }
+
+  ClusterModel& model_;
+  CapLossEstimator losses_;
+  PowerUse use_;
+  size_t running_count_ = 0;  // Of the nodes in `use_`.
+  size_t failed_logger_count_ = 0;
+};
+
+// If the remaining logs cannot take the records of the draining nodes, only reclaim can finish the
+// drains, and it needs the nodes that lack those records.
+void DeferPowerOffs(ClusterModel& model) {
+  const auto is_leaving = [](const NodeModel& node) {
+    return node.is_running_or_draining() && !node.is_planned_on();
+  };
+  const auto must_drain = [&](const NodeModel& node) {
+    return node.is_capped && node.is_running_or_draining() && node.has_streams;
+  };
+  if (!model.IsWithin(model.cap_state.excess_start, kMaxDeferralTime) ||
+      std::ranges::none_of(model.nodes, must_drain)) {
+    return;
+  }
+  const double total_fill = model.SumLogUse(&NodeModel::is_running_or_draining).total_fill +
+                            model.CountFilledLogs(kMaxDeferralTime);
+  if (total_fill <= kMaxFillWithoutDeferral * model.SumLogUse(&NodeModel::is_available).log_count) {
+    return;
+  }
+  for (NodeModel& node : model.nodes) {
+    node.is_power_off_deferred = is_leaving(node) && node.has_homes();
+  }
+}
+
+}  // namespace
+
+std::string ApplyPowerCap(ClusterModel& model) {
+  CapState& state = model.cap_state;
+  const bool is_exceeded =
+      model.cap && !model.cap->is_soft && !SumPowerUse(model, IsPoweredNow).IsWithin(*model.cap);
+  model.TrackStartTime(is_exceeded, state.excess_start);
+  UpdateCapExchange(model);
+  if (!model.cap) return {};
+  CapPlanner planner(model);
+  std::string obstacle = planner.MeetCap();
+  state.machine_count = is_exceeded ? std::nullopt : std::optional(planner.CountAllowedMachines());
+  // An exchange that found no slot is selected anew in the next plan.
+  if (state.exchange && model.nodes[state.exchange->node].is_capped) state.exchange.reset();
+  DeferPowerOffs(model);
+  return obstacle;
+}
+
+}  // namespace spindown

@@ -1,0 +1,112 @@
+#include "policy/caps/reserve_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kRecentReadTime = 10s;
+constexpr Duration kMinCapEndurance = 1h;
+// A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
+constexpr size_t kStandbyNodesPerUncountedNode = 8;
+
+bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
+  const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
+  const bool has_started = hour >= policy.shed_reserve_start_hour;
+  const bool has_ended = hour >= policy.shed_reserve_end_hour;
+  return policy.shed_reserve_start_hour <= policy.shed_reserve_end_hour ? has_started && !has_ended
+                                                                        : has_started || !has_ended;
+}
+
+bool CanShed(const NodeModel& node) {
+  return node.can_power_off && !node.is_core && node.demand < NodeDemand::kCore &&
+         !node.has_streams && node.manager_count == 0 && !node.has_recent_read;
+}
+
+// A read of a disk that spins for another reason does not wake its volume.
+void MarkRecentlyReadNodes(ClusterModel& model) {
+  for (NodeModel& node : model.nodes) node.has_recent_read = false;
+  for (const auto& [id, volume] : model.volumes) {
+    if (volume.is_awake() || volume.history.idle_time() >= kRecentReadTime) continue;
+    VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
+      model.nodes[disk.id.node].has_recent_read = true;
+    });
+  }
+}
+
+// Prefers a node that is already powered, and then the one whose reclaim turn comes first.
+std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
+  std::vector<NodeModel*> candidates;
+  for (NodeModel& node : model.nodes) {
+    if (node.is_usable && node.demand == NodeDemand::kNone && CanShed(node)) {
+      candidates.push_back(&node);
+    }
+  }
+  std::ranges::stable_sort(candidates, std::greater(), [](const NodeModel* node) {
+    return std::tuple(
+        node->is_starting_or_running(), node->is_running(),
+        std::ranges::max_element(node->disks, {}, &DiskModel::pending_age)->pending_age);
+  });
+  return candidates;
+}
+
+// If the logs would fill early in a cap, the cap must leave a slot for reclaim turns.
+bool NeedsRotationSlot(const ClusterModel& model) {
+  double disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_core || node.is_serving_volumes()) disk_count += node.disks.size();
+  }
+  return model.config.policy.shed_reserve_percent > 0 &&
+         model.CountFilledLogs(kMinCapEndurance) > disk_count;
+}
+
+void FillReserve(ClusterModel& model) {
+  size_t powered_count = 0;
+  size_t sheddable_count = 0;
+  size_t standby_count = 0;
+  size_t booting_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    // A node that is not in demand stays powered while it drains.
+    if (!node.is_planned_on() &&
+        (!node.is_usable || node.power_state == NodePowerState::kOff || CanShed(node))) {
+      continue;
+    }
+    ++powered_count;
+    if (!CanShed(node)) continue;
+    ++sheddable_count;
+    if (node.is_permanent) ++standby_count;
+    if (!node.is_running()) ++booting_count;
+  }
+  sheddable_count -= DivideRoundingUp(standby_count, kStandbyNodesPerUncountedNode);
+  const size_t slot_count = NeedsRotationSlot(model) ? 1 : 0;
+  for (NodeModel* node : ListReserveCandidates(model)) {
+    // A running node is released only once its replacement has booted.
+    const size_t margin = slot_count + (node->is_running() ? booting_count : 0);
+    if (sheddable_count >= model.GetShedCount(powered_count) + margin) break;
+    node->RaiseDemand(NodeDemand::kReserve);
+    ++powered_count;
+    ++sheddable_count;
+  }
+}
+
+}  // namespace
+
+std::vector<NodeId> PlanShedReserve(ClusterModel& model) {
+  MarkRecentlyReadNodes(model);
+  const PolicyConfig& policy = model.config.policy;
+  if (!model.cap &&
+      (IsReserveScheduled(policy, model.wall_time) ||
+       IsReserveScheduled(policy, model.wall_time + 2 * model.config.node.boot_time))) {
+    FillReserve(model);
+  }
+  std::vector<NodeId> reserve;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_usable && node.power_state != NodePowerState::kOff && CanShed(node)) {
+      reserve.push_back(node.id);
+    }
+  }
+  return reserve;
+}
+
+}  // namespace spindown

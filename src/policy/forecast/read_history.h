@@ -1,0 +1,109 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "policy/forecast/rate_estimator.h"
+#include "policy/forecast/weekly_schedule.h"
+
+namespace spindown {
+
+// Exponentially weighted totals of the events that ended a volume's idle periods.
+struct WakeStatistics {
+  double idle_seconds = 0;
+  double wake_count = 0;
+  double early_read_count = 0;  // Reads within a spin-up time, which stall if the volume sleeps.
+
+  void operator+=(const WakeStatistics& other) {
+    idle_seconds += other.idle_seconds;
+    wake_count += other.wake_count;
+    early_read_count += other.early_read_count;
+  }
+};
+
+// Events that would wake a sleeping volume.
+struct WakeRisk {
+  double wakes_per_second = 0;
+  double stalls_per_wake = 0;
+};
+
+// What one volume's own reads say about its next ones. An episode is a sequence of reads without a
+// gap of kEpisodeGap. A short one is a burst, modelled as a Poisson event. A longer one is steady,
+// and enters the schedule.
+class ReadHistory {
+ public:
+  static constexpr Duration kEpisodeGap = 10min;
+
+  struct Sample {
+    WallTime wall_time;
+    Duration elapsed{};
+    uint64_t read_count = 0;
+    uint64_t home_read_count = 0;
+  };
+
+  explicit ReadHistory(Duration spin_up_time) : spin_up_time_(spin_up_time) {}
+
+  void Observe(const Sample& sample);
+
+  // Since the last read, or since the first observation.
+  Duration idle_time() const { return idle_time_; }
+  bool has_been_read() const { return learned_.has_been_read; }
+  bool is_restored() const { return is_restored_; }
+  // True while an episode that is more than one burst continues.
+  bool is_in_use() const { return episode_ && episode_->active_minute_count > 1; }
+  const WeeklySchedule& schedule() const { return schedule_; }
+  const WakeStatistics& bursts() const { return learned_.bursts; }
+  // The highest five-minute rate of home reads in recent days, without isolated bursts.
+  double peak_home_read_rate() const { return learned_.peak_home_read_rate; }
+  double hourly_home_read_rate() const { return hourly_home_read_rate_.per_second(); }
+
+  // `prior` is the burst risk of a typical comparable volume.
+  WakeRisk EstimateBurstRisk(const WakeRisk& prior) const;
+  // The risk of a steady episode that the schedule does not forecast.
+  WakeRisk EstimateUnscheduledRisk() const;
+
+  std::string Save() const;
+  // Ignores a `saved` value that cannot be decoded; the history is then learned again.
+  void Restore(const std::string& saved);
+
+ private:
+  // Part of the metadata format.
+  struct Learned {
+    bool has_been_read = false;
+    WakeStatistics bursts;
+    WakeStatistics unscheduled_starts;
+    double peak_read_rate = 0;
+    double peak_home_read_rate = 0;
+  };
+  struct Saved {
+    Learned learned;
+    WeeklySchedule::Levels levels{};
+  };
+
+  struct Episode {
+    WallTime start_time;
+    bool was_unexpected = false;  // It ended an idle period that the schedule did not question.
+    bool was_time_known = false;
+    Duration age{};
+    Duration last_active_minute{};
+    uint32_t active_minute_count = 1;
+    uint64_t early_read_count = 0;
+  };
+
+  bool IsSteady() const;
+  void UpdateAverages(const Sample& sample);
+  void RecordReads(const Sample& sample);
+  void RecordWake(WakeStatistics& statistics) const;
+
+  Duration spin_up_time_;
+  Learned learned_;
+  WeeklySchedule schedule_;
+  bool is_restored_ = false;
+  Duration idle_time_{};
+  std::optional<Episode> episode_;
+  RateEstimator read_rate_{5min};
+  RateEstimator home_read_rate_{5min};
+  RateEstimator hourly_home_read_rate_{1h};
+};
+
+}  // namespace spindown

@@ -1,0 +1,102 @@
+#include "policy/forecast/weekly_schedule.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kSlotDuration = Duration(24h) / WeeklySchedule::kSlotsPerDay;
+constexpr Duration kLeadTime = 10min;
+constexpr Duration kSuspensionDelay = 45min;
+constexpr int64_t kContinuousPercent = 80;
+
+// Levels are part of the metadata format.
+constexpr uint8_t kUnobserved = 0;
+constexpr uint8_t kIdle = 1;
+constexpr uint8_t kSuspended = 2;
+constexpr uint8_t kBusy = 3;  // Higher levels encode the read rate logarithmically.
+constexpr double kLevelsPerDoubling = 8;
+
+int64_t GetSlot(WallTime time) { return time.time_since_epoch() / kSlotDuration; }
+
+uint8_t EncodeRate(double reads_per_second) {
+  return static_cast<uint8_t>(
+      std::min(255.0, kBusy + std::round(kLevelsPerDoubling * std::log2(1 + reads_per_second))));
+}
+
+}  // namespace
+
+void WeeklySchedule::Observe(WallTime now, bool is_busy, uint64_t home_read_count) {
+  if (!slot_) last_correct_time_ = now;
+  if (slot_ && *slot_ != GetSlot(now)) FinishSlot();
+  slot_ = GetSlot(now);
+  is_slot_busy_ = is_slot_busy_ || is_busy;
+  slot_home_read_count_ += home_read_count;
+
+  uint8_t daily_level = kUnobserved;
+  forecast_level_ = kUnobserved;
+  for (const int64_t slot : {*slot_, GetSlot(now + kLeadTime)}) {
+    const uint8_t level = GetDailyMaximum(slot);
+    daily_level = std::max(daily_level, level);
+    if (GetLevel(slot) != kSuspended) forecast_level_ = std::max(forecast_level_, level);
+  }
+  is_time_known_ = daily_level != kUnobserved;
+  if (is_busy || daily_level < kBusy) last_correct_time_ = now;
+  const bool was_suspended =
+      std::exchange(is_suspended_, now - last_correct_time_ > kSuspensionDelay);
+  if (!is_suspended_ || was_suspended) return;
+  for (int64_t slot = GetSlot(now - kSuspensionDelay); slot < *slot_; ++slot) {
+    if (GetLevel(slot) == kIdle) GetLevel(slot) = kSuspended;
+  }
+}
+
+void WeeklySchedule::MarkBusy(WallTime time) {
+  if (GetSlot(time) == slot_) return;
+  uint8_t& level = GetLevel(GetSlot(time));
+  level = std::max(level, kBusy);
+}
+
+std::optional<double> WeeklySchedule::GetForecast() const {
+  if (is_suspended_ || forecast_level_ < kBusy) return std::nullopt;
+  return std::exp2((forecast_level_ - kBusy) / kLevelsPerDoubling) - 1;
+}
+
+void WeeklySchedule::RestoreLevels(const Levels& levels) {
+  levels_ = levels;
+  SummarizeLevels();
+}
+
+uint8_t& WeeklySchedule::GetLevel(int64_t slot) {
+  return levels_[((slot % kSlotCount) + kSlotCount) % kSlotCount];
+}
+
+uint8_t WeeklySchedule::GetDailyMaximum(int64_t slot) {
+  uint8_t maximum = kUnobserved;
+  for (int64_t offset = 0; offset < kSlotCount; offset += kSlotsPerDay) {
+    maximum = std::max(maximum, GetLevel(slot + offset));
+  }
+  return maximum;
+}
+
+void WeeklySchedule::FinishSlot() {
+  uint8_t& level = GetLevel(*slot_);
+  level = is_suspended_ ? kSuspended : kIdle;
+  if (is_slot_busy_) {
+    level = EncodeRate(static_cast<double>(slot_home_read_count_) / ToSeconds(kSlotDuration));
+  }
+  is_slot_busy_ = false;
+  slot_home_read_count_ = 0;
+  SummarizeLevels();
+}
+
+void WeeklySchedule::SummarizeLevels() {
+  const int64_t observed_count = kSlotCount - std::ranges::count(levels_, kUnobserved);
+  const int64_t busy_count =
+      std::ranges::count_if(levels_, [](uint8_t level) { return level >= kBusy; });
+  is_day_known_ = observed_count * kSlotDuration >= 20h;
+  is_continuous_ = 100 * busy_count > kContinuousPercent * observed_count;
+}
+
+}  // namespace spindown

@@ -1,0 +1,358 @@
+#include "policy/logs/log_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <limits>
+#include <ranges>
+
+namespace spindown {
+namespace {
+
+constexpr size_t kGroupSize = 4;
+constexpr size_t kPairsPerGroup = kGroupSize / 2;
+// A change of a group makes managers resend their uncommitted records, and queued records count
+// toward a log's fill. Faster changes would cause each other, and no record would commit.
+constexpr Duration kMinChangeInterval = 1s;
+// What one group should take: a share of the disks' transfer rate, a rate of writes, and a
+// byte rate that leaves time to spin up the next disks before a log fills.
+constexpr Duration kMinFillTime = 2min;
+constexpr double kMinUsableLogShare = 0.2;
+constexpr double kGroupTransferShare = 0.15;
+constexpr double kGroupWritesPerSecond = 2500;
+// Balances idle volumes by count, and bounds the volumes that one change of a group affects.
+constexpr double kMinVolumeLoad = 1.0 / 400;
+constexpr double kToleratedBurstFactor = 2;
+constexpr double kShrinkLoad = 0.6;
+constexpr size_t kMaxGroupsPerVolume = 12;
+
+// Costs of logging on a disk. 1 is the cost of keeping an empty disk spinning.
+constexpr double kEmptyNodeCost = 0.9;
+constexpr double kEmptyDiskCost = 1;
+constexpr double kSharedDiskCost = 1.75;
+constexpr double kReplacementMargin = 0.5;
+constexpr double kSharedRackCost = 10;
+// For each member of any group in the disk's rack, whose uplink all their appends share.
+constexpr double kRackTrafficCost = 2;
+constexpr double kFullLogCost = 100;
+// Among full logs, whose space can run out before a spin-up completes.
+constexpr double kFullStandbyLogCost = 3;
+// A log is replaced at this share of the fill at which its logger asks managers to re-log.
+constexpr double kFullLogShare = 0.93;
+// A read rate of this share of a disk's limit costs 1, because appends delay those reads.
+constexpr double kUnitCostReadShare = 0.03;
+
+// Ignores ordinary variation, but follows a steep rise before it saturates a log.
+double GetPlannedRate(const RateEstimator& average, const RateEstimator& recent) {
+  return std::max(average.per_second(), recent.per_second() / kToleratedBurstFactor);
+}
+
+double GetPlannedByteRate(const VolumeModel& volume) {
+  return GetPlannedRate(volume.written_byte_rate, volume.recent_written_byte_rate);
+}
+
+double GetReplacementFill(const ClusterModel& model) {
+  return kFullLogShare * model.config.logger.release_fill_fraction;
+}
+
+// Once the typical log is full, a replacement has little space, and more groups must share the
+// writes.
+double EstimateUsableLogSize(const ClusterModel& model) {
+  double total_fill = 0;
+  double disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (!node.is_core || !node.is_available()) continue;
+    for (const DiskModel& disk : node.disks) total_fill += disk.report.log_fill_fraction;
+    disk_count += static_cast<double>(node.disks.size());
+  }
+  const bool are_logs_full = total_fill > GetReplacementFill(model) * disk_count;
+  return (are_logs_full ? kMinUsableLogShare : 1) * static_cast<double>(model.profile.log_capacity);
+}
+
+bool IsThrottling(const DiskModel& disk) {
+  return disk.report.log_fill_fraction >= kThrottleThreshold;
+}
+
+// Full logs cost about the same until they throttle, so that a group uses their remaining space.
+double GetFillCost(const ClusterModel& model, const DiskModel& disk) {
+  const double fill = disk.report.log_fill_fraction;
+  const double replacement_fill = GetReplacementFill(model);
+  if (fill <= replacement_fill) return fill * kReplacementMargin / 2;
+  return fill + (kFullLogCost * (IsThrottling(disk) ? fill : replacement_fill)) +
+         (IsSpinning(disk.report.state) ? 0 : kFullStandbyLogCost);
+}
+
+bool IsEligible(const ClusterModel& model, DiskId id) {
+  return model.GetDisk(id).is_usable && model.nodes[id.node].is_available();
+}
+
+double GetCost(const ClusterModel& model, const DiskModel& disk) {
+  double cost = disk.has_homes ? kSharedDiskCost : kEmptyDiskCost;
+  if (!disk.has_homes && !model.nodes[disk.id.node].has_homes()) cost = kEmptyNodeCost;
+  // Only the adaptive policy can predict that a disk keeps spinning for its homes.
+  if (model.kind == PolicyKind::kAdaptive && disk.has_steady_volume) cost = 0;
+  cost += disk.read_rate / (kUnitCostReadShare * model.max_disk_read_rate);
+  if (disk.has_sleep_command ||
+      (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby)) {
+    cost += kSharedDiskCost;
+  }
+  if (disk.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks)) {
+    cost += kFullLogCost / 2;
+  }
+  if (!model.CanHostLog(disk)) cost += 2 * kFullLogCost;
+  return cost + GetFillCost(model, disk);
+}
+
+void UpdateMinLogCosts(ClusterModel& model) {
+  for (NodeModel& node : model.nodes) {
+    node.min_log_cost = std::numeric_limits<double>::infinity();
+    for (const DiskModel& disk : node.disks) {
+      if (!disk.is_log_member) {
+        node.min_log_cost = std::min(node.min_log_cost, GetCost(model, disk));
+      }
+    }
+  }
+}
+
+double CountLogMembers(const NodeModel& node) {
+  return static_cast<double>(std::ranges::count_if(node.disks, &DiskModel::is_log_member));
+}
+
+double GetNodeCost(const ClusterModel& model, const NodeModel& node,
+                   const std::vector<DiskId>& members) {
+  const auto rack_member_count = static_cast<double>(std::ranges::count_if(
+      members, [&](DiskId member) { return model.ShareRack(member.node, node.id); }));
+  return (CountLogMembers(node) * kReplacementMargin / 4) + (rack_member_count * kSharedRackCost);
+}
+
+// Omits the nodes without a rack label.
+std::map<std::string_view, double> CountLogMembersByRack(const ClusterModel& model) {
+  std::map<std::string_view, double> counts;
+  for (const NodeModel& node : model.nodes) {
+    if (!node.rack.empty()) counts[node.rack] += CountLogMembers(node);
+  }
+  return counts;
+}
+
+// Returns the cheapest disk that is in no group, on a node that `members` do not use.
+std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members) {
+  std::optional<DiskId> best;
+  double best_cost = std::numeric_limits<double>::infinity();
+  std::map<std::string_view, double> rack_counts = CountLogMembersByRack(model);
+  // Placement fills nodes and their disks from the first.
+  for (const NodeModel& node : std::views::reverse(model.nodes)) {
+    if (node.min_log_cost >= best_cost) continue;
+    if (!node.is_available() || std::ranges::count(members, node.id, &DiskId::node) > 0) continue;
+    const double node_cost =
+        GetNodeCost(model, node, members) + (rack_counts[node.rack] * kRackTrafficCost);
+    for (const DiskModel& disk : std::views::reverse(node.disks)) {
+      // A disk outside the core only completes a first pair.
+      if (!disk.is_usable || disk.is_log_member ||
+          (members.size() >= 2 && !model.CanHostLog(disk))) {
+        continue;
+      }
+      const double cost = GetCost(model, disk) + node_cost;
+      if (cost >= best_cost) continue;
+      best = disk.id;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+// `volume sleep` waits for this, so it does not depend on the other members' spin-ups.
+void LeaveSleepingHomeNodes(const ClusterModel& model, std::vector<DiskId>& members) {
+  const auto sleeping_members = std::ranges::stable_partition(members, [&](DiskId id) {
+    return std::ranges::none_of(model.nodes[id.node].disks, &DiskModel::has_sleep_command);
+  });
+  const size_t min_size = std::max<size_t>(2, members.size() - sleeping_members.size());
+  while (members.size() > min_size && !model.CanHostLog(model.GetDisk(members.back()))) {
+    members.pop_back();
+  }
+}
+
+void FillGroup(ClusterModel& model, std::vector<DiskId>& members) {
+  while (members.size() < kGroupSize) {
+    const std::optional<DiskId> best = FindBestDisk(model, members);
+    if (!best) break;
+    members.push_back(*best);
+    model.GetDisk(*best).MarkLogMember(model.time);
+  }
+}
+
+// Drops the most expensive member if a clearly cheaper disk exists. New members join at the end,
+// so they spin up while they are spares.
+void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
+  const auto get_cost = [&](DiskId id) { return GetCost(model, model.GetDisk(id)); };
+  const auto is_spinning = [&](DiskId id) { return IsSpinning(model.GetDisk(id).report.state); };
+  const auto is_throttling = [&](DiskId id) { return IsThrottling(model.GetDisk(id)); };
+  if (!members.empty() &&
+      (std::ranges::all_of(members, is_spinning) || std::ranges::any_of(members, is_throttling))) {
+    const DiskId worst = std::ranges::max(members, {}, get_cost);
+    std::vector<DiskId> others = members;
+    std::erase(others, worst);
+    const std::optional<DiskId> best =
+        get_cost(worst) > kReplacementMargin ? FindBestDisk(model, others) : std::nullopt;
+    const bool is_surplus = others.size() >= 2 && !model.CanHostLog(model.GetDisk(worst));
+    if (is_surplus || (best && get_cost(*best) + kReplacementMargin < get_cost(worst))) {
+      members = std::move(others);
+    }
+  }
+  FillGroup(model, members);
+  // A pair is as full as its fuller member.
+  std::ranges::stable_partition(members, std::not_fn(is_throttling));
+}
+
+void SeparateRacks(const ClusterModel& model, std::vector<DiskId>& disks) {
+  const auto count_shared = [&](size_t first, size_t second) {
+    return model.ShareRack(disks[first].node, disks[second].node) ? 1 : 0;
+  };
+  if (disks.size() == kGroupSize &&
+      count_shared(0, 2) + count_shared(1, 3) < count_shared(0, 1) + count_shared(2, 3)) {
+    std::swap(disks[1], disks[2]);
+  }
+}
+
+// Any one failure leaves one of the pairs intact, given at least three disks.
+std::vector<LogPair> BuildPairs(const std::vector<DiskId>& disks) {
+  std::vector<LogPair> pairs;
+  const auto add_pair = [&](size_t first, size_t second) {
+    pairs.push_back({std::min(disks[first], disks[second]), std::max(disks[first], disks[second])});
+  };
+  if (disks.size() >= 2) add_pair(0, 1);
+  if (disks.size() == 3) {
+    add_pair(1, 2);
+    add_pair(0, 2);
+  }
+  if (disks.size() == kGroupSize) add_pair(2, 3);
+  return pairs;
+}
+
+// Under `idle-timeout` a volume logs on its own homes, unless their logs are full.
+std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel& volume) {
+  for (const HomeGroup& group : volume.layout.groups) {
+    std::vector<DiskId> disks(group.readable_disks.begin(), group.readable_disks.end());
+    std::erase_if(disks, [&](DiskId id) {
+      const DiskModel& disk = model.GetDisk(id);
+      return !IsEligible(model, id) || !model.CanHostLog(disk) ||
+             disk.report.log_fill_fraction > GetReplacementFill(model);
+    });
+    if (disks.size() >= 2) return BuildPairs(disks);
+  }
+  return {};
+}
+
+}  // namespace
+
+void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
+  usable_log_size_ = EstimateUsableLogSize(model);
+  ResizeGroups(model);
+  AssignVolumes(model);
+  const std::vector<std::vector<LogPair>> group_pairs = UpdateGroups(model);
+
+  const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
+  // The first group spins without volumes too, so that the first write to a new one need not wait.
+  std::vector<bool> is_group_used(groups_.size());
+  is_group_used[0] = !logs_on_homes;
+  for (const auto& [id, volume] : model.volumes) {
+    std::vector<LogPair>& pairs = plan.volumes[id].log_pairs;
+    pairs.clear();
+    if (logs_on_homes) pairs = BuildHomePairs(model, volume);
+    if (!pairs.empty()) continue;
+    const size_t first_index =
+        group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
+    // A volume overflows into further groups if it fills logs faster than its group replaces them,
+    // or if a burst would saturate both of the group's pairs.
+    const double load =
+        std::max(GetSpaceLoad(volume), GetVolumeLoad(model, volume) / kPairsPerGroup);
+    const size_t group_count =
+        std::min({1 + static_cast<size_t>(load), kMaxGroupsPerVolume, groups_.size()});
+    for (size_t offset = 0; offset < group_count; ++offset) {
+      const size_t index = (first_index + offset) % groups_.size();
+      pairs.insert(pairs.end(), group_pairs[index].begin(), group_pairs[index].end());
+      is_group_used[index] = true;
+    }
+  }
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    if (!is_group_used[index]) continue;
+    for (const DiskId id : groups_[index].disks) model.GetDisk(id).is_needed_for_log = true;
+  }
+}
+
+std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(ClusterModel& model) {
+  for (LogGroup& group : groups_) {
+    std::erase_if(group.disks, [&](DiskId id) { return !IsEligible(model, id); });
+    for (const DiskId id : group.disks) model.GetDisk(id).MarkLogMember(model.time);
+  }
+  UpdateMinLogCosts(model);
+  std::vector<std::vector<LogPair>> group_pairs;
+  for (LogGroup& group : groups_) {
+    LeaveSleepingHomeNodes(model, group.disks);
+    if (model.IsWithin(group.change_time, kMinChangeInterval)) {
+      FillGroup(model, group.disks);
+    } else {
+      const std::vector<DiskId> previous_disks = group.disks;
+      UpdateMembers(model, group.disks);
+      if (group.disks != previous_disks) group.change_time = model.time;
+    }
+    SeparateRacks(model, group.disks);
+    group_pairs.push_back(BuildPairs(group.disks));
+  }
+  return group_pairs;
+}
+
+double LogPlanner::GetSpaceLoad(const VolumeModel& volume) const {
+  return GetPlannedByteRate(volume) * ToSeconds(kMinFillTime) / usable_log_size_;
+}
+
+double LogPlanner::GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const {
+  const double transfer_load =
+      model.profile.has_mechanics
+          ? GetPlannedByteRate(volume) /
+                (kGroupTransferShare * model.profile.transfer_bytes_per_second)
+          : 0;
+  return std::max(
+      {kMinVolumeLoad, transfer_load, GetSpaceLoad(volume),
+       GetPlannedRate(volume.write_rate, volume.recent_write_rate) / kGroupWritesPerSecond});
+}
+
+void LogPlanner::ResizeGroups(const ClusterModel& model) {
+  double load = 0;
+  for (const auto& [id, volume] : model.volumes) load += GetVolumeLoad(model, volume);
+  size_t disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_log_host && node.is_available()) disk_count += node.disks.size();
+  }
+  const auto minimum = static_cast<size_t>(std::ceil(load));
+  const auto maximum = static_cast<size_t>(std::ceil(load / kShrinkLoad));
+  const size_t count =
+      std::min(std::clamp(groups_.size(), minimum, maximum), disk_count / (2 * kGroupSize));
+  groups_.resize(std::max<size_t>(1, count));
+}
+
+void LogPlanner::AssignVolumes(const ClusterModel& model) {
+  std::erase_if(group_indexes_, [&](const auto& entry) {
+    return !model.volumes.contains(entry.first) || entry.second >= groups_.size();
+  });
+  for (LogGroup& group : groups_) group.load = 0;
+  for (const auto& [id, index] : group_indexes_) {
+    groups_[index].load += GetVolumeLoad(model, model.volumes.at(id));
+  }
+
+  for (const auto& [id, volume] : model.volumes) {
+    const auto assigned = group_indexes_.find(id);
+    if (assigned != group_indexes_.end() && groups_[assigned->second].load <= 1) continue;
+    const double load = GetVolumeLoad(model, volume);
+    const auto lightest = std::ranges::min_element(groups_, {}, &LogGroup::load);
+    if (assigned != group_indexes_.end()) {
+      LogGroup& current = groups_[assigned->second];
+      // Compares the load of the other volumes, so that two busy ones are separated too.
+      if (lightest->load >= (current.load - load) * kShrinkLoad) continue;
+      current.load -= load;
+    }
+    lightest->load += load;
+    group_indexes_[id] = lightest - groups_.begin();
+  }
+}
+
+}  // namespace spindown

@@ -1,0 +1,105 @@
+#include "policy/placement/manager_planner.h"
+
+#include <algorithm>
+#include <span>
+
+namespace spindown {
+namespace {
+
+constexpr Duration kRebalanceInterval = 2min;
+// Reads per second attributed to every volume, which balances idle volumes by count.
+constexpr double kBaseLoad = 1;
+// A node hands over a volume if its load exceeds that of another by this factor and this rate.
+constexpr double kImbalanceFactor = 1.5;
+constexpr double kMinImbalance = 50;
+
+using NodeLoads = std::map<NodeId, double>;
+
+double GetLoad(const VolumeModel& volume) { return kBaseLoad + volume.read_rate.per_second(); }
+
+// Falls back to other running nodes while no core node runs.
+NodeLoads ListHosts(const ClusterModel& model) {
+  const auto get_rank = [](const NodeModel& node) {
+    return std::tuple(node.is_running(), node.is_planned_on(), node.is_core);
+  };
+  NodeLoads hosts;
+  const auto best = std::ranges::max_element(model.nodes, {}, get_rank);
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_running() && get_rank(node) == get_rank(*best)) hosts[node.id] = 0;
+  }
+  return hosts;
+}
+
+NodeLoads::iterator FindLightestHost(NodeLoads& hosts) {
+  return std::ranges::min_element(hosts, {}, &NodeLoads::value_type::second);
+}
+
+// Returns the node that serves the largest share of `volume`, unless a manager would take that node
+// out of the shed reserve.
+std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeModel& volume) {
+  std::map<NodeId, double> shares;
+  VisitServingDisks(model, volume,
+                    [&](const DiskModel& disk, double share) { shares[disk.id.node] += share; });
+  if (shares.empty()) return std::nullopt;
+  const NodeModel& node =
+      model.nodes[std::ranges::max_element(shares, {}, &decltype(shares)::value_type::second)
+                      ->first];
+  const bool is_busy = volume.is_awake() && node.has_last_homes && node.has_busy_volume();
+  if (!node.is_available() || (!node.is_core && !is_busy)) return std::nullopt;
+  return node.id;
+}
+
+void RebalanceVolumes(const ClusterModel& model, std::span<const VolumeId> volumes,
+                      NodeLoads& hosts, PowerPlan& plan) {
+  auto lightest = FindLightestHost(hosts);
+  for (const VolumeId id : volumes) {
+    NodeId& manager = plan.volumes[id].manager;
+    double& host_load = hosts[manager];
+    const double imbalance = host_load - lightest->second;
+    const double load = GetLoad(model.volumes.at(id));
+    if (imbalance < kMinImbalance || host_load < kImbalanceFactor * lightest->second ||
+        load > imbalance / 2 || load < imbalance / 20) {
+      continue;
+    }
+    host_load -= load;
+    lightest->second += load;
+    manager = lightest->first;
+    lightest = FindLightestHost(hosts);
+  }
+}
+
+}  // namespace
+
+void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
+  NodeLoads hosts = ListHosts(model);
+  std::vector<VolumeId> movable;
+  std::vector<VolumeId> unassigned;
+  for (const auto& [id, volume] : model.volumes) {
+    NodeId& manager = plan.volumes[id].manager;
+    if (const auto server = model.config.policy.colocates_managers ? FindServingHost(model, volume)
+                                                                   : std::nullopt) {
+      manager = *server;
+      if (hosts.contains(manager)) hosts[manager] += GetLoad(volume);
+      continue;
+    }
+    movable.push_back(id);
+    if (!hosts.contains(manager)) manager = volume.observation->manager;
+    if (const auto host = hosts.find(manager); host != hosts.end()) {
+      host->second += GetLoad(volume);
+    } else {
+      manager = 0;
+      unassigned.push_back(id);
+    }
+  }
+  if (hosts.empty()) return;
+  for (const VolumeId id : unassigned) {
+    const auto host = FindLightestHost(hosts);
+    host->second += GetLoad(model.volumes.at(id));
+    plan.volumes[id].manager = host->first;
+  }
+  if (model.IsWithin(last_rebalance_time_, kRebalanceInterval)) return;
+  last_rebalance_time_ = model.time;
+  RebalanceVolumes(model, movable, hosts, plan);
+}
+
+}  // namespace spindown

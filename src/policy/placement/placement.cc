@@ -1,0 +1,132 @@
+#include "policy/placement/placement.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+// A volume can later be spread over as many disks as it has runs.
+constexpr uint64_t kPreferredRunCount = 16;
+constexpr uint64_t kMinRunSize = 256 * kMiB;
+constexpr size_t kMaxReplacementCount = 1024;
+
+// Under `adaptive`, later homes spin only for an overload or for a reclaim turn of their whole
+// node. Striping them thus costs little energy, and gives an overloaded volume every disk of that
+// node.
+bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume) {
+  return model.kind == PolicyKind::kAdaptive && volume.volume_class != VolumeClass::kArchive;
+}
+
+// Places a run of at most `range.length` bytes. A shorter one fills its disks exactly.
+std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeRecord& volume,
+                                     ByteRange range, SpaceMap& space) {
+  const uint64_t extent_size = model.config.disk.extent_size;
+  RunPlacement run = {.range = range};
+  const auto build_request = [&](size_t gear) {
+    return HomeRequest{.volume = volume.id,
+                       .is_archive = volume.volume_class == VolumeClass::kArchive,
+                       .is_first_gear = gear == 0,
+                       .is_striped = gear > 0 && ShouldStripeLaterHomes(model, volume),
+                       .min_size = std::min(range.length, AlignUp(range.length / 8, extent_size)),
+                       .other_homes = std::span(run.disks).first(gear)};
+  };
+  for (size_t gear = 0; gear < volume.replica_count; ++gear) {
+    const HomeRequest request = build_request(gear);
+    const std::optional<DiskId> disk = space.FindDisk(request);
+    if (!disk) return std::nullopt;
+    uint64_t free_size = space.GetFreeSize(*disk);
+    if (free_size >= request.min_size + space.max_run_size()) free_size -= space.max_run_size();
+    run.range.length = std::min(run.range.length, AlignDown(free_size, extent_size));
+    run.disks.push_back(*disk);
+  }
+  for (size_t gear = 0; gear < volume.replica_count; ++gear) {
+    space.Reserve(build_request(gear), run.disks[gear], run.range.length);
+  }
+  return run;
+}
+
+class ReplacementPlanner {
+ public:
+  ReplacementPlanner(const ClusterModel& model, std::span<const DiskId> lost_disks, SpaceMap& space)
+      : model_(model), lost_disks_(lost_disks.begin(), lost_disks.end()), space_(space) {}
+
+  std::vector<HomeMove> PlanMoves() && {
+    for (const auto& [id, volume] : model_.volumes) {
+      if (std::ranges::none_of(volume.layout.footprints,
+                               [&](const auto& entry) { return MustLeave(entry.first); })) {
+        continue;
+      }
+      const VolumeRecord& record = volume.observation->record;
+      for (uint32_t index = 0; index < record.runs.size() && moves_.size() < kMaxReplacementCount;
+           ++index) {
+        ReplaceHomes(record, index);
+      }
+    }
+    return std::move(moves_);
+  }
+
+ private:
+  bool MustLeave(DiskId disk) const {
+    return lost_disks_.contains(disk) || model_.nodes[disk.node].is_evacuating;
+  }
+
+  void ReplaceHomes(const VolumeRecord& volume, uint32_t run_index) {
+    const RunPlacement& run = volume.runs[run_index];
+    std::vector<DiskId> disks = run.disks;
+    for (const DiskId source : run.disks) {
+      if (!MustLeave(source)) continue;
+      std::erase(disks, source);
+      const HomeRequest request = {.volume = volume.id,
+                                   .is_archive = volume.volume_class == VolumeClass::kArchive,
+                                   .is_first_gear = source == run.disks.front(),
+                                   .min_size = run.range.length,
+                                   .other_homes = disks};
+      const std::optional<DiskId> target = space_.FindDisk(request);
+      if (target) {
+        space_.Reserve(request, *target, run.range.length);
+        moves_.push_back(
+            {volume.id, run_index, source, *target,
+             lost_disks_.contains(source) ? "its disk is lost" : "its node is being drained"});
+      }
+      disks.push_back(target.value_or(source));
+    }
+  }
+
+  const ClusterModel& model_;
+  std::set<DiskId> lost_disks_;
+  SpaceMap& space_;
+  std::vector<HomeMove> moves_;
+};
+
+}  // namespace
+
+Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
+                                               const VolumeRecord& volume, SpaceMap& space) {
+  const uint64_t extent_size = model.config.disk.extent_size;
+  const uint64_t end = AlignUp(volume.size, extent_size);
+  const uint64_t run_size = std::min(
+      space.max_run_size(), AlignUp(std::max(kMinRunSize, end / kPreferredRunCount), extent_size));
+  std::vector<RunPlacement> runs;
+  for (uint64_t offset = volume.runs.empty() ? 0 : volume.runs.back().range.end(); offset < end;
+       offset = runs.back().range.end()) {
+    std::optional<RunPlacement> run =
+        PlaceRun(model, volume, {offset, std::min(run_size, end - offset)}, space);
+    if (!run) {
+      return MakeError(ErrorCode::kNoSpace,
+                       "size={} exceeds the {} that fit with {} replicas on separate nodes",
+                       FormatSize(volume.size), FormatSize(offset), volume.replica_count);
+    }
+    runs.push_back(*std::move(run));
+  }
+  return runs;
+}
+
+std::vector<HomeMove> PlanReplacements(const ClusterModel& model,
+                                       std::span<const DiskId> lost_disks, SpaceMap& space) {
+  return ReplacementPlanner(model, lost_disks, space).PlanMoves();
+}
+
+}  // namespace spindown

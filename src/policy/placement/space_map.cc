@@ -1,0 +1,174 @@
+#include "policy/placement/space_map.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace spindown {
+namespace {
+
+constexpr uint64_t kRunsPerDisk = 32;
+// The load of a new volume is unknown, so only this many share a disk while others are empty.
+constexpr size_t kMaxVolumesPerDisk = 6;
+
+}  // namespace
+
+SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
+                   std::span<const DiskId> lost_disks)
+    : model_(model),
+      max_run_size_(AlignUp((model.profile.capacity - model.profile.log_capacity) / kRunsPerDisk,
+                            model.config.disk.extent_size)),
+      nodes_(model.nodes.size()) {
+  for (const auto& [id, observed] : cluster.nodes) {
+    for (const DiskModel& disk : model.nodes[id].disks) {
+      const bool accepts_homes = disk.is_usable && !disk.is_retired &&
+                                 !observed.record.is_evacuating &&
+                                 !absl::c_linear_search(lost_disks, disk.id);
+      nodes_[id].disks.push_back(
+          {accepts_homes, accepts_homes ? observed.record.home_capacity : 0});
+    }
+  }
+  for (const auto& [id, volume] : model.volumes) {
+    const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
+    for (const auto& [disk, footprint] : volume.layout.footprints) {
+      AddUsage({id, is_archive, true}, disk, footprint.first_gear_bytes);
+      AddUsage({id, is_archive, false}, disk,
+               footprint.other_gear_bytes + footprint.departing_bytes);
+    }
+    for (const HomeGroup& group : volume.layout.groups) {
+      const auto size =
+          static_cast<uint64_t>(group.share * static_cast<double>(volume.observation->record.size));
+      for (const DiskId disk : group.readable_disks) {
+        for (const DiskId other : group.readable_disks) {
+          nodes_[disk.node].mirrored_sizes[other.node] += size;
+        }
+        for (const DiskId other : group.copy_targets) {
+          nodes_[disk.node].mirrored_sizes[other.node] += size;
+        }
+      }
+    }
+  }
+}
+
+bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
+  return std::ranges::none_of(
+      homes, [&](DiskId home) { return home.node == node || model_.ShareRack(home.node, node); });
+}
+
+std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request) const {
+  const NodeId partner = FindPartner(request);
+  std::optional<std::tuple<bool, Fit, bool, int, uint64_t, NodeId>> best;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const NodeSpace& node = nodes_[id];
+    if (std::ranges::count(request.other_homes, id, &DiskId::node) > 0) continue;
+    const bool shares_rack = !IsSeparate(id, request.other_homes);
+    // `always-on` gains nothing from packing, so it spreads the load over the nodes.
+    auto rank = std::tuple(shares_rack, Fit::kGood, id != partner,
+                           GetRoleMismatch(node, request, partner != 0),
+                           model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0, id);
+    if (best && rank > *best) continue;
+    Fit& fit = std::get<Fit>(rank) = Fit::kFull;
+    for (const DiskSpace& disk : node.disks) fit = std::min(fit, GetFit(disk, request));
+    // Disks fill in another order than those that they mirror, which must not end the partnership.
+    if (request.is_striped && id == partner && fit != Fit::kFull) fit = Fit::kGood;
+    if (fit != Fit::kFull && (!best || rank < *best)) best = rank;
+  }
+  if (!best) return std::nullopt;
+  const NodeId node = std::get<NodeId>(*best);
+  return DiskId{node, SelectDisk(nodes_[node], request, std::get<Fit>(*best))};
+}
+
+void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
+  AddUsage(request, disk, size);
+  for (const DiskId other : request.other_homes) {
+    nodes_[other.node].mirrored_sizes[disk.node] += size;
+    nodes_[disk.node].mirrored_sizes[other.node] += size;
+  }
+}
+
+void SpaceMap::AddUsage(const HomeRequest& request, DiskId disk, uint64_t size) {
+  NodeSpace& node = nodes_[disk.node];
+  DiskSpace& space = node.disks[disk.index];
+  space.free_size -= std::min(space.free_size, size);
+  space.volume_sizes[request.volume] += size;
+  if (request.is_first_gear && size > 0) space.has_first_gear = true;
+  node.used_size += size;
+  if (request.is_first_gear) node.first_gear_size += size;
+  if (request.is_archive) node.archive_size += size;
+}
+
+SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request) const {
+  if (disk.free_size < request.min_size) return Fit::kFull;
+  if (disk.free_size < request.min_size + max_run_size_) return Fit::kUsesHeadroom;
+  // A stripe of second homes must not attract the volume's first homes.
+  const auto continues_volume = [&] {
+    return disk.volume_sizes.contains(request.volume) &&
+           (disk.has_first_gear || !request.is_first_gear);
+  };
+  const bool is_crowded =
+      !request.is_striped &&
+      disk.volume_sizes.size() >= kMaxVolumesPerDisk * model_.config.policy.stripe_width &&
+      !continues_volume();
+  return is_crowded ? Fit::kCrowded : Fit::kGood;
+}
+
+int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
+                              bool has_partner) const {
+  if (node.used_size == 0) {
+    const bool needs_partner = !request.other_homes.empty() && !has_partner;
+    return needs_partner || model_.kind == PolicyKind::kAlwaysOn ? 0 : 2;
+  }
+  if ((2 * node.first_gear_size > node.used_size) != request.is_first_gear) return 4;
+  const bool is_archive_node = 2 * node.archive_size > node.used_size;
+  return model_.config.policy.separates_archives && is_archive_node != request.is_archive ? 3 : 1;
+}
+
+// Returns the node with free space that mirrors the most bytes of the first other home's node, or
+// 0.
+NodeId SpaceMap::FindPartner(const HomeRequest& request) const {
+  if (request.other_homes.empty()) return 0;
+  NodeId partner = 0;
+  uint64_t partner_size = 0;
+  for (const auto& [node, size] : nodes_[request.other_homes.front().node].mirrored_sizes) {
+    const bool has_space = std::ranges::any_of(
+        nodes_[node].disks, [](const DiskSpace& disk) { return disk.free_size > 0; });
+    if (size <= partner_size || !has_space ||
+        std::ranges::count(request.other_homes, node, &DiskId::node) > 0) {
+      continue;
+    }
+    partner = node;
+    partner_size = size;
+  }
+  return partner;
+}
+
+// Of the first policy.stripe_width disks that fit, returns the one with the least of the volume.
+uint32_t SpaceMap::SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const {
+  if (request.is_striped) return SelectStripeDisk(node, request);
+  std::pair<uint64_t, uint32_t> best = {UINT64_MAX, 0};
+  uint32_t remaining_count = model_.config.policy.stripe_width;
+  for (uint32_t index = 0; index < node.disks.size() && remaining_count > 0; ++index) {
+    const DiskSpace& disk = node.disks[index];
+    if (GetFit(disk, request) != fit) continue;
+    --remaining_count;
+    best = std::min(best, {disk.GetVolumeSize(request.volume), index});
+  }
+  return best.second;
+}
+
+// Prefers emptier disks, so that the last volumes of a node still find space on all of them.
+uint32_t SpaceMap::SelectStripeDisk(const NodeSpace& node, const HomeRequest& request) const {
+  const auto get_rank = [&](const DiskSpace& disk) {
+    return std::tuple(GetFit(disk, request), disk.GetVolumeSize(request.volume),
+                      UINT64_MAX - disk.free_size);
+  };
+  return std::ranges::min_element(node.disks, {}, get_rank) - node.disks.begin();
+}
+
+uint64_t SpaceMap::DiskSpace::GetVolumeSize(VolumeId volume) const {
+  const auto entry = volume_sizes.find(volume);
+  return entry == volume_sizes.end() ? 0 : entry->second;
+}
+
+}  // namespace spindown

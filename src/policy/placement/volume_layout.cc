@@ -1,0 +1,73 @@
+#include "policy/placement/volume_layout.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <span>
+
+namespace spindown {
+namespace {
+
+// While a home moves, the home that it replaces keeps its position in the gear order.
+HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> homes) {
+  if (homes.empty()) return {.readable_disks = {run.disks.begin(), run.disks.end()}};
+  std::vector<DiskId> departing_disks;
+  for (const HomeRecord& home : homes) {
+    if (home.is_readable && !absl::c_linear_search(run.disks, home.disk)) {
+      departing_disks.push_back(home.disk);
+    }
+  }
+  HomeGroup group;
+  auto departing = departing_disks.begin();
+  for (const DiskId disk : run.disks) {
+    if (std::ranges::any_of(
+            homes, [&](const HomeRecord& home) { return home.disk == disk && home.is_readable; })) {
+      group.readable_disks.push_back(disk);
+      continue;
+    }
+    group.copy_targets.push_back(disk);
+    if (departing != departing_disks.end()) group.readable_disks.push_back(*departing++);
+  }
+  group.readable_disks.insert(group.readable_disks.end(), departing, departing_disks.end());
+  // The repair of a damaged home needs the other homes as its sources.
+  if (std::ranges::any_of(homes, &HomeRecord::is_damaged)) group.copy_targets = run.disks;
+  return group;
+}
+
+void AddFootprints(const RunPlacement& run, std::span<const HomeRecord> homes,
+                   VolumeLayout& layout) {
+  for (const DiskId disk : run.disks) {
+    DiskFootprint& footprint = layout.footprints[disk];
+    (disk == run.disks.front() ? footprint.first_gear_bytes : footprint.other_gear_bytes) +=
+        run.range.length;
+  }
+  for (const HomeRecord& home : homes) {
+    if (!absl::c_linear_search(run.disks, home.disk)) {
+      layout.footprints[home.disk].departing_bytes += run.range.length;
+    }
+  }
+}
+
+}  // namespace
+
+VolumeLayout BuildVolumeLayout(const VolumeObservation& volume) {
+  const std::vector<RunPlacement>& runs = volume.record.runs;
+  VolumeLayout layout;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    std::span<const HomeRecord> homes;
+    if (index < volume.state.runs.size()) homes = volume.state.runs[index].homes;
+    AddFootprints(runs[index], homes, layout);
+
+    HomeGroup group = BuildHomeGroup(runs[index], homes);
+    auto merged = std::ranges::find_if(layout.groups, [&](const HomeGroup& other) {
+      return other.readable_disks == group.readable_disks &&
+             other.copy_targets == group.copy_targets;
+    });
+    if (merged == layout.groups.end()) merged = layout.groups.insert(merged, std::move(group));
+    merged->share += static_cast<double>(runs[index].range.length) /
+                     static_cast<double>(runs.back().range.end());
+  }
+  return layout;
+}
+
+}  // namespace spindown

@@ -1,0 +1,1 @@
+spindown_add_module(power DEPENDS spindown_runtime)

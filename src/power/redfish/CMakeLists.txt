@@ -1,0 +1,1 @@
+spindown_add_module(redfish DEPENDS nlohmann_json::nlohmann_json spindown_http spindown_power)

@@ -1,0 +1,129 @@
+#include "power/redfish/redfish_client.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/result_macros.h"
+#include "base/text.h"
+
+namespace spindown {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kRequestTimeout = 3s;
+
+// Fails with kCorrupt if `document` has no T at the JSON pointer `path`.
+template <typename T>
+Result<T> GetProperty(const Json& document, const std::string& path) {
+  try {
+    return document.at(Json::json_pointer(path)).get<T>();
+  } catch (const Json::exception& exception) {
+    return MakeError(ErrorCode::kCorrupt, "Redfish property {}: {}", path, exception.what());
+  }
+}
+
+template <typename Enum>
+Result<Enum> GetEnumProperty(const Json& document, const std::string& path) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string name, GetProperty<std::string>(document, path));
+  if (const Result<Enum> value = ParseEnum<Enum>(name)) return *value;
+  return MakeError(ErrorCode::kCorrupt, "Redfish property {} has the value \"{}\"", path, name);
+}
+
+Result<> ParseSimulatorMeters(const Json& meters, BmcReading& reading) {
+  SPINDOWN_ASSIGN_OR_RETURN(reading.process_id, GetProperty<uint32_t>(meters, "/ProcessId"));
+  SPINDOWN_ASSIGN_OR_RETURN(reading.watts, GetProperty<double>(meters, "/PowerWatts"));
+  SPINDOWN_ASSIGN_OR_RETURN(reading.joules, GetProperty<double>(meters, "/EnergyJoules"));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto entries, GetProperty<Json::array_t>(meters, "/Disks"));
+  for (const Json& entry : entries) {
+    DiskMeterReading& disk = reading.disks.emplace_back();
+    SPINDOWN_ASSIGN_OR_RETURN(disk.state, GetEnumProperty<DiskState>(entry, "/State"));
+    SPINDOWN_ASSIGN_OR_RETURN(disk.watts, GetProperty<double>(entry, "/PowerWatts"));
+    SPINDOWN_ASSIGN_OR_RETURN(disk.joules, GetProperty<double>(entry, "/EnergyJoules"));
+    SPINDOWN_ASSIGN_OR_RETURN(disk.spin_up_count, GetProperty<uint64_t>(entry, "/SpinUpCount"));
+  }
+  return {};
+}
+
+ErrorCode GetErrorCode(unsigned http_status) {
+  if (http_status == 401 || http_status == 403) return ErrorCode::kPermissionDenied;
+  return http_status == 404 ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
+}
+
+// Returns the part of `url` before its path.
+std::string GetOrigin(const std::string& url) {
+  return url.substr(0, url.find('/', std::string_view("https://").size()));
+}
+
+class RedfishClient final : public BmcClient {
+ public:
+  RedfishClient(HttpClient& http, const BmcCredentials& credentials)
+      : http_(http), authorization_(credentials.FormatAuthorization()) {}
+
+  Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
+    const Result<Json> system = co_await SendRequest(bmc_url, {});
+    if (!system) co_return ForwardError(system);
+    const auto power_state = GetEnumProperty<BmcPowerState>(*system, "/PowerState");
+    if (!power_state) co_return ForwardError(power_state);
+
+    BmcReading reading{.power_state = *power_state};
+    if (const auto meters = GetProperty<Json::object_t>(*system, "/Oem/Spindown")) {
+      const Result<> parsed = ParseSimulatorMeters(*meters, reading);
+      if (!parsed) co_return ForwardError(parsed);
+    } else {
+      // The power state is useful even if the BMC has no power sensor.
+      reading.watts = (co_await GetChassisWatts(GetOrigin(bmc_url), *system)).value_or(0);
+    }
+    co_return reading;
+  }
+
+  Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
+    const Result<Json> response =
+        co_await SendRequest(bmc_url.append(kRedfishResetSuffix),
+                             {.method = "POST",
+                              .headers = {{"content-type", "application/json"}},
+                              .body = Json{{"ResetType", FormatEnum(type)}}.dump()});
+    if (!response) co_return ForwardError(response);
+    co_return {};
+  }
+
+ private:
+  Task<Result<double>> GetChassisWatts(std::string origin, Json resource) {
+    for (const char* link : {"/Links/Chassis/0/@odata.id", "/Power/@odata.id"}) {
+      const Result<std::string> path = GetProperty<std::string>(resource, link);
+      if (!path) co_return ForwardError(path);
+      if (!path->starts_with('/')) {
+        co_return MakeError(ErrorCode::kCorrupt, "Redfish link \"{}\" is not a path", *path);
+      }
+      Result<Json> linked = co_await SendRequest(origin + *path, {});
+      if (!linked) co_return ForwardError(linked);
+      resource = *std::move(linked);
+    }
+    co_return GetProperty<double>(resource, "/PowerControl/0/PowerConsumedWatts");
+  }
+
+  // A response body that is not JSON yields a value without properties.
+  Task<Result<Json>> SendRequest(std::string url, HttpRequest request) {
+    const std::string origin = GetOrigin(url);
+    request.target = url.substr(origin.size());
+    request.headers["authorization"] = authorization_;
+    request.headers["odata-version"] = "4.0";
+    const auto response = co_await http_.Send(origin, std::move(request), kRequestTimeout);
+    if (!response) co_return ForwardError(response);
+    if (response->status / 100 != 2) {
+      co_return MakeError(GetErrorCode(response->status), "{} answered with HTTP status {}", url,
+                          response->status);
+    }
+    co_return Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  }
+
+  HttpClient& http_;
+  std::string authorization_;
+};
+
+}  // namespace
+
+std::unique_ptr<BmcClient> MakeRedfishClient(HttpClient& http, const BmcCredentials& credentials) {
+  return std::make_unique<RedfishClient>(http, credentials);
+}
+
+}  // namespace spindown

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "device/disk.h"
+#include "runtime/posix/event_loop.h"
+
+namespace spindown {
+
+// The part of the BMC simulator inside a node process. If a simulator started the process, it
+// publishes the disk meters. On SIGPWR it tears the writes in progress and kills the process.
+class BmcAgent {
+ public:
+  // `disks` must outlive the agent.
+  static std::unique_ptr<BmcAgent> Start(EventLoop& loop, DiskArray& disks);
+  virtual ~BmcAgent() = default;
+
+  // Call it before a deliberate exit, to power the server off. Any other exit counts as a crash.
+  virtual void ReportShutdown() = 0;
+};
+
+}  // namespace spindown

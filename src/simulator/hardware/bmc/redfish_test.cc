@@ -1,0 +1,91 @@
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "power/redfish/redfish_client.h"
+#include "runtime/virtual/virtual_world.h"
+#include "simulator/hardware/bmc/redfish_service.h"
+#include "simulator/hardware/testing/fake_server_process.h"
+
+namespace spindown {
+namespace {
+
+constexpr const char* kSystemUrl = "http://bmc.invalid/redfish/v1/Systems/n01";
+constexpr const char* kResetPath = "/redfish/v1/Systems/n01/Actions/ComputerSystem.Reset";
+
+// Connects the client to the service without a socket.
+class RedfishTest : public testing::Test, public HttpClient {
+ protected:
+  Task<Result<HttpResponse>> Send(std::string /*origin*/, HttpRequest request,
+                                  Duration /*timeout*/) override {
+    HttpResponse response = HandleRedfishRequest(request, credentials_, systems_);
+    if (!removed_property_.empty()) {
+      auto body = nlohmann::json::parse(response.body);
+      body.erase(removed_property_);
+      response.body = body.dump();
+    }
+    co_return response;
+  }
+
+  unsigned GetStatus(std::string method, std::string target, std::string body = "") {
+    const HttpRequest request{std::move(method),
+                              std::move(target),
+                              {{"authorization", credentials_.FormatAuthorization()}},
+                              std::move(body)};
+    return HandleRedfishRequest(request, credentials_, systems_).status;
+  }
+  Result<BmcReading> GetReading() {
+    return world_.RunToCompletion(client_->GetReading(kSystemUrl));
+  }
+
+  VirtualWorld world_;
+  Config config_{.node = {.disk_count = 1}};
+  FakeServerProcess process_;
+  ServerPowerModel model_{world_.clock(), config_, process_};
+  RedfishSystems systems_{{"n01", &model_}};
+  BmcCredentials credentials_{.password = "secret"};
+  std::string removed_property_;
+  std::unique_ptr<BmcClient> client_ = MakeRedfishClient(*this, credentials_);
+};
+
+TEST_F(RedfishTest, ClientPowersOnAndReadsTheMeters) {
+  ASSERT_TRUE(world_.RunToCompletion(client_->ResetSystem(kSystemUrl, ResetType::kOn)));
+  EXPECT_EQ(GetReading().value().power_state, BmcPowerState::kPoweringOn);
+  world_.RunFor(61s);
+  process_.readings = {{DiskState::kSpinningUp, 13, 5, 1}};
+  const BmcReading reading = GetReading().value();
+  EXPECT_EQ(reading.process_id, 1);
+  EXPECT_EQ(reading.watts, 108);
+  EXPECT_EQ(reading.disks.at(0).state, DiskState::kSpinningUp);
+  EXPECT_EQ(reading.disks.at(0).joules, 125);
+}
+
+TEST_F(RedfishTest, ClientReadsTheChassisOfABmcWithoutTheExtension) {
+  removed_property_ = "Oem";
+  EXPECT_EQ(GetReading().value().watts, 10);
+}
+
+TEST_F(RedfishTest, ClientRejectsASystemWithoutAPowerState) {
+  removed_property_ = "PowerState";
+  EXPECT_TRUE(HasError(GetReading(), ErrorCode::kCorrupt));
+}
+
+TEST_F(RedfishTest, OnlyTheServiceRootIsPublic) {
+  client_ = MakeRedfishClient(*this, {.password = "secreT"});
+  EXPECT_TRUE(HasError(GetReading(), ErrorCode::kPermissionDenied));
+  EXPECT_FALSE(world_.RunToCompletion(client_->ResetSystem(kSystemUrl, ResetType::kOn)));
+  EXPECT_EQ(model_.power_state(), BmcPowerState::kOff);
+  EXPECT_EQ(HandleRedfishRequest({.target = "/redfish/v1/"}, credentials_, systems_).status, 200);
+}
+
+TEST_F(RedfishTest, InvalidRequestsChangeNothing) {
+  EXPECT_EQ(GetStatus("POST", kResetPath, "{"), 400);
+  EXPECT_EQ(GetStatus("POST", kResetPath, R"({"ResetType": 1})"), 400);
+  EXPECT_EQ(GetStatus("POST", kResetPath, R"({"ResetType": "Nmi"})"), 400);
+  EXPECT_EQ(GetStatus("GET", kResetPath), 405);
+  EXPECT_EQ(GetStatus("DELETE", "/redfish/v1/Systems/n01"), 405);
+  EXPECT_EQ(GetStatus("GET", "/redfish/v1/Systems/%ff"), 404);
+  EXPECT_EQ(model_.power_state(), BmcPowerState::kOff);
+}
+
+}  // namespace
+}  // namespace spindown
