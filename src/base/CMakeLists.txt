@@ -1,2 +1,3 @@
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 spindown_add_module(base DEPENDS absl::btree absl::inlined_vector absl::strings Boost::headers
-                                 fmt::fmt spdlog::spdlog)
+                                 fmt::fmt PkgConfig::isal spdlog::spdlog)

@@ -78,4 +78,20 @@ void VisitBlockChecksums(const Payload& data, uint64_t block_size, Visitor visit
   if (checksum.size() > 0) visit(checksum.value());
 }
 
+// Every result of ComputeDataChecksum is below this prime.
+inline constexpr uint32_t kDataChecksumModulus = 0xFFFFFFFB;
+
+// Returns the weighted sum of the DataChecksum of each sector of `data`, which may have any size;
+// see docs/formats/disk.md. Zeros have the checksum 0. A segment of zeros or a tag takes constant
+// time. `data` is the part of a block that starts at the sector-aligned `offset`: the checksum of a
+// block is the sum of those of its parts.
+uint32_t ComputeDataChecksum(const Payload& data, uint64_t offset = 0);
+
+// Returns the term of ComputeDataChecksum for one sector with the DataChecksum `sector_checksum`.
+uint32_t WeighSectorChecksum(uint32_t sector_checksum, uint64_t sector_index);
+
+constexpr uint32_t AddDataChecksums(uint32_t left, uint32_t right) {
+  return (uint64_t{left} + right) % kDataChecksumModulus;
+}
+
 }  // namespace spindown

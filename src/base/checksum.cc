@@ -1,0 +1,55 @@
+#include "base/checksum.h"
+
+#include "base/units.h"
+
+namespace spindown {
+namespace {
+
+// Returns the sum of the weights of the sectors below `sector_index`, plus a constant.
+uint64_t GetCumulativeWeight(uint64_t sector_index) { return Random(sector_index)() >> 33U; }
+
+// Returns the sum of the terms of `sector_count` sectors that have the same checksum.
+uint32_t WeighSectors(uint32_t sector_checksum, uint64_t first_index, uint64_t sector_count) {
+  const uint64_t begin = GetCumulativeWeight(first_index);
+  const uint64_t end = GetCumulativeWeight(first_index + sector_count);
+  const uint64_t weight = end >= begin ? end - begin : end + kDataChecksumModulus - begin;
+  // Disk format 2 stored UINT32_MAX - 1 in place of UINT32_MAX.
+  return weight * std::min(sector_checksum, UINT32_MAX - 1) % kDataChecksumModulus;
+}
+
+}  // namespace
+
+uint32_t WeighSectorChecksum(uint32_t sector_checksum, uint64_t sector_index) {
+  return WeighSectors(sector_checksum, sector_index, 1);
+}
+
+uint32_t ComputeDataChecksum(const Payload& data, uint64_t offset) {
+  uint64_t sum = 0;
+  uint64_t sector_index = offset / kSectorSize;
+  DataChecksum sector;
+  for (const Segment& segment : data.segments()) {
+    for (uint64_t position = 0; position < segment.length;) {
+      const uint64_t sector_count = (segment.length - position) / kSectorSize;
+      if (!segment.buffer && sector.size() == 0 && sector_count > 0) {
+        if (segment.tag != 0) {
+          const uint64_t displacement = segment.position + position - (sector_index * kSectorSize);
+          const uint64_t hash = Random(Random(segment.tag)() + displacement)();
+          sum += WeighSectors(hash >> 32U, sector_index, sector_count);
+        }
+        sector_index += sector_count;
+        position += sector_count * kSectorSize;
+        continue;
+      }
+      const uint64_t length = std::min(segment.length - position, kSectorSize - sector.size());
+      sector.AddSegment(segment, position, length);
+      position += length;
+      if (sector.size() == kSectorSize) {
+        sum += WeighSectorChecksum(std::exchange(sector, {}).value(), sector_index++);
+      }
+    }
+  }
+  if (sector.size() > 0) sum += WeighSectorChecksum(sector.value(), sector_index);
+  return sum % kDataChecksumModulus;
+}
+
+}  // namespace spindown
