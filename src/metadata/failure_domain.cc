@@ -1,0 +1,21 @@
+#include "metadata/failure_domain.h"
+
+namespace spindown {
+
+bool FailureDomainMap::SetNode(NodeId id, std::string_view rack, bool is_removed) {
+  auto rack_entry = rack_indexes_.find(rack);
+  if (rack_entry == rack_indexes_.end()) {
+    rack_entry = rack_indexes_.emplace(rack, rack_indexes_.size()).first;
+  }
+  if (id >= nodes_.size()) nodes_.resize(id + 1);
+  const NodeEntry updated{rack_entry->second, !is_removed};
+  NodeEntry& node = nodes_[id];
+  if (node == updated) return false;
+  if (node.is_counted && --node_counts_[node.rack_index] == 0) node_counts_.erase(node.rack_index);
+  node = updated;
+  if (node.is_counted) ++node_counts_[node.rack_index];
+  has_racks_ = node_counts_.size() > 1;
+  return true;
+}
+
+}  // namespace spindown
