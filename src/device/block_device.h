@@ -2,10 +2,13 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "base/device_info.h"
 #include "base/identifiers.h"
+#include "device/io_context.h"
 #include "runtime/storage.h"
 
 namespace spindown {
@@ -24,22 +27,31 @@ class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
 
+  // Describes the whole disk.
+  virtual const DeviceInfo& GetInfo() const = 0;
   virtual uint64_t GetSize() const = 0;
   virtual DiskState GetState() const = 0;
 
   // Returns the concatenated contents of `ranges`.
-  virtual Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoPriority priority) = 0;
+  virtual Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext context) = 0;
   // After a power cut before completion, each sector of `pieces` is old, new or damaged. No other
   // sector is affected.
-  virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) = 0;
+  virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoContext context) = 0;
   // Durably zeroes `range` and frees its space on the host. Takes no mechanical time.
-  virtual Future<Result<>> Discard(ByteRange range, IoPriority priority) = 0;
+  virtual Future<Result<>> Discard(ByteRange range, IoContext context) = 0;
 };
 
 // A region with a generation number, which exposes an empty or rolled-back file. These methods do
 // not spin the disk up.
 class VersionedDevice : public BlockDevice {
  public:
+  // True if the disk spins and has served no client read or append for 10 s.
+  virtual bool IsIdle() const = 0;
+  // True if the log of the disk has taken an append in the last second.
+  virtual bool TakesAppends() const = 0;
+  // The size of the region in disk format 2, if its node was created in that format.
+  virtual std::optional<uint64_t> GetFormat2Size() const = 0;
+
   // A new region has the generation 0.
   virtual Future<Result<uint64_t>> ReadGeneration() = 0;
   // Durably sets a generation above the current one and above `lower_bound`, and returns it.

@@ -26,6 +26,7 @@ DiskMechanism::AccessAwaiter::AccessAwaiter(DiskMechanism& mechanism,
   priority = std::min(priority, IoPriority::kBackground);  // A peer can send any value.
   mechanism.usage_.access_counts[std::to_underlying(priority)] += ranges.size();
   request_.arrival_time = mechanism.clock_.GetTime();
+  if (priority == IoPriority::kLogAppend) mechanism.last_append_time_ = request_.arrival_time;
   if (priority == IoPriority::kClientRead) {
     request_.deadline = request_.arrival_time + mechanism.enclosure_.config.policy.target_latency -
                         kReadNetworkTime;

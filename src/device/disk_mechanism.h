@@ -59,6 +59,7 @@ class DiskMechanism final : private Timer {
                        IoPriority priority) {
     return {*this, ranges, base_offset, priority};
   }
+  bool TakesAppends() const { return clock_.GetTime() < last_append_time_ + 1s; }
   void CountClientRead(bool is_slow);
 
   void InjectFault(const DiskFault& fault);
@@ -95,6 +96,7 @@ class DiskMechanism final : private Timer {
   std::optional<Duration> idle_timeout_;
   std::optional<IoPriority> wake_priority_;  // Set while a spin-up is required.
   TimePoint last_use_time_;
+  TimePoint last_append_time_ = TimePoint::min();
   uint32_t operation_count_ = 0;
   bool is_waiting_for_operations_ = false;
   WaitQueue demand_changed_;

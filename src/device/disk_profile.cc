@@ -63,6 +63,18 @@ double DiskProfile::GetWatts(DiskState state) const {
   std::unreachable();
 }
 
+DeviceInfo DiskProfile::DescribeDevice() const {
+  return {.capacity = capacity,
+          .access = {rotation_time, track_seek_time, full_seek_time, transfer_bytes_per_second},
+          .power = {active_watts, idle_watts, standby_watts, spin_up_watts, spin_up_time,
+                    spin_down_time}};
+}
+
+uint64_t GetHomeRegionSize(const DiskConfig& config) {
+  const DiskProfile profile = ResolveDiskProfile(config);
+  return profile.capacity - profile.log_capacity;
+}
+
 Result<> ValidateDiskConfig(const DiskConfig& config) {
   constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
   if (SelectValue(config.rotation_rpm, kMinRotationRpm) < kMinRotationRpm) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/config/disk_config.h"
+#include "base/device_info.h"
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "base/units.h"
@@ -27,6 +28,8 @@ struct DiskProfile {
   Duration spin_down_time{};
 
   double GetWatts(DiskState state) const;
+  // The result has no identity.
+  DeviceInfo DescribeDevice() const;
 };
 
 // Fails with kInvalidArgument if settings that are each within their bounds contradict each other.
@@ -34,5 +37,8 @@ Result<> ValidateDiskConfig(const DiskConfig& config);
 
 // Requires a known `config.profile`.
 DiskProfile ResolveDiskProfile(const DiskConfig& config);
+
+// The size of the home region of a new disk.
+uint64_t GetHomeRegionSize(const DiskConfig& config);
 
 }  // namespace spindown

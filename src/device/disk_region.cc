@@ -60,21 +60,21 @@ Future<Result<T>> DiskRegion::StartOperation(Start start) {
   return promise.GetFuture();
 }
 
-Future<Result<Payload>> DiskRegion::Read(std::span<const ByteRange> ranges, IoPriority priority) {
+Future<Result<Payload>> DiskRegion::Read(std::span<const ByteRange> ranges, IoContext context) {
   for (const ByteRange range : ranges) CheckRange(range);
   return StartOperation<Payload>([&](const auto& promise) {
-    return RunRead(promise, ByteRanges(ranges.begin(), ranges.end()), priority);
+    return RunRead(promise, ByteRanges(ranges.begin(), ranges.end()), context.priority);
   });
 }
 
-Future<Result<>> DiskRegion::WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) {
+Future<Result<>> DiskRegion::WriteDurably(std::vector<WritePiece> pieces, IoContext context) {
   return StartOperation<void>(
-      [&](const auto& promise) { return RunWrite(promise, std::move(pieces), priority); });
+      [&](const auto& promise) { return RunWrite(promise, std::move(pieces), context.priority); });
 }
 
-Future<Result<>> DiskRegion::Discard(ByteRange range, IoPriority priority) {
+Future<Result<>> DiskRegion::Discard(ByteRange range, IoContext context) {
   return StartOperation<void>(
-      [&](const auto& promise) { return RunDiscard(promise, range, priority); });
+      [&](const auto& promise) { return RunDiscard(promise, range, context.priority); });
 }
 
 Future<Result<uint64_t>> DiskRegion::ReadGeneration() {

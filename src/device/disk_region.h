@@ -18,11 +18,15 @@ class DiskRegion final : public VersionedDevice {
   DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, RegionKind kind,
              ByteRange platter_range);
 
+  const DeviceInfo& GetInfo() const override { return info_; }
+  bool IsIdle() const override { return GetState() == DiskState::kIdle && !TakesAppends(); }
+  bool TakesAppends() const override { return mechanism_.TakesAppends(); }
+  std::optional<uint64_t> GetFormat2Size() const override { return platter_range_.length; }
   uint64_t GetSize() const override { return platter_range_.length; }
   DiskState GetState() const override { return mechanism_.GetState(); }
-  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoPriority priority) override;
-  Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) override;
-  Future<Result<>> Discard(ByteRange range, IoPriority priority) override;
+  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext context) override;
+  Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoContext context) override;
+  Future<Result<>> Discard(ByteRange range, IoContext context) override;
   Future<Result<uint64_t>> ReadGeneration() override;
   Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) override;
 
@@ -72,6 +76,7 @@ class DiskRegion final : public VersionedDevice {
   DiskEnclosure& enclosure_;
   DiskMechanism& mechanism_;
   ByteRange platter_range_;
+  DeviceInfo info_ = enclosure_.profile.DescribeDevice();
   RegionFile file_;
   bool has_started_mount_ = false;
   bool is_mounted_ = false;

@@ -29,12 +29,14 @@ class DiskTest : public testing::Test {
 
   Disk& GetDisk(uint32_t index = 0) { return disks_->GetDisk(index); }
   Future<Result<Payload>> StartRead(ByteRange range = {0, kSectorSize}, uint32_t disk_index = 0) {
-    return GetDisk(disk_index).GetHomeRegion().Read({&range, 1}, IoPriority::kClientRead);
+    return GetDisk(disk_index)
+        .GetHomeRegion()
+        .Read({&range, 1}, {.priority = IoPriority::kClientRead});
   }
   Future<Result<>> StartWrite(ByteRange range, char fill) {
     return GetDisk().GetHomeRegion().WriteDurably(
         {{range.offset, Payload::FromBytes(std::string(range.length, fill))}},
-        IoPriority::kLogAppend);
+        {.priority = IoPriority::kLogAppend});
   }
   Result<std::string> Read(ByteRange range = {0, kSectorSize}) {
     const Result<Payload> data = world_.RunToCompletion(StartRead(range));
@@ -129,7 +131,7 @@ TEST_F(DiskTest, PassthroughAddsNoDelay) {
 TEST_F(DiskTest, HolesAndDiscardedSectorsReadAsZeros) {
   ASSERT_TRUE(Write({512, 1536}, 'a'));
   ASSERT_TRUE(world_.RunToCompletion(
-      GetDisk().GetHomeRegion().Discard({1024, 512}, IoPriority::kBackground)));
+      GetDisk().GetHomeRegion().Discard({1024, 512}, {.priority = IoPriority::kBackground})));
   Restart();
   const std::string zeros(512, '\0');
   const std::string data(512, 'a');

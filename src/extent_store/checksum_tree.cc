@@ -107,7 +107,7 @@ Task<Result<std::vector<ByteRange>>> ChecksumTree::Load(Roots roots) {
       page_ranges.push_back({GetDirectoryOffset(index, roots_[index]), kPageSize});
     }
   }
-  const Result<Payload> pages = co_await device_.Read(page_ranges, kPriority);
+  const Result<Payload> pages = co_await device_.Read(page_ranges, {.priority = kPriority});
   if (!pages) co_return ForwardError(pages);
 
   std::vector<ByteRange> damaged_ranges;
@@ -186,7 +186,8 @@ Task<Result<ChecksumTree::Roots>> ChecksumTree::Flush() {
                    [&](uint32_t reference) { return GetDirectoryOffset(index, reference); });
   }
   if (std::vector<WritePiece> pieces = writes.TakePieces(); !pieces.empty()) {
-    const Result<> written = co_await device_.WriteDurably(std::move(pieces), kPriority);
+    const Result<> written =
+        co_await device_.WriteDurably(std::move(pieces), {.priority = kPriority});
     if (!written) co_return ForwardError(written);
   }
   co_return roots_;
@@ -247,7 +248,7 @@ Task<> ChecksumTree::ReadLeaves(Leaves leaves) {
   for (const LeafPtr& leaf : leaves) {
     page_ranges.push_back({GetLeafOffset(leaf->index, GetLeafReference(leaf->index)), kPageSize});
   }
-  const Result<Payload> pages = co_await device_.Read(page_ranges, kPriority);
+  const Result<Payload> pages = co_await device_.Read(page_ranges, {.priority = kPriority});
   leaves_read_.NotifyAll();
   if (!pages) {
     read_status_ = ForwardError(pages);

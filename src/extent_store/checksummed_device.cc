@@ -5,22 +5,22 @@
 namespace spindown {
 
 Future<Result<Payload>> ChecksummedDevice::Read(std::span<const ByteRange> ranges,
-                                                IoPriority priority) {
+                                                IoContext context) {
   const Promise<Result<Payload>> promise;
-  tasks_.Spawn(RunRead(ByteRanges(ranges.begin(), ranges.end()), priority, promise));
+  tasks_.Spawn(RunRead(ByteRanges(ranges.begin(), ranges.end()), context.priority, promise));
   return promise.GetFuture();
 }
 
 Future<Result<>> ChecksummedDevice::WriteDurably(std::vector<WritePiece> pieces,
-                                                 IoPriority priority) {
+                                                 IoContext context) {
   const Promise<Result<>> promise;
-  tasks_.Spawn(RunWrite(std::move(pieces), priority, promise));
+  tasks_.Spawn(RunWrite(std::move(pieces), context.priority, promise));
   return promise.GetFuture();
 }
 
-Future<Result<>> ChecksummedDevice::Discard(ByteRange range, IoPriority priority) {
+Future<Result<>> ChecksummedDevice::Discard(ByteRange range, IoContext context) {
   const Promise<Result<>> promise;
-  tasks_.Spawn(RunDiscard(range, priority, promise));
+  tasks_.Spawn(RunDiscard(range, context.priority, promise));
   return promise.GetFuture();
 }
 
@@ -63,20 +63,20 @@ Task<> ChecksummedDevice::RunWrite(std::vector<WritePiece> pieces, IoPriority pr
     ranges.push_back({piece.offset, piece.data.size()});
     AppendSectorChecksums(piece.data, checksums);
   }
-  promise.SetValue(co_await AwaitModification(ranges,
-                                              device_.WriteDurably(std::move(pieces), priority),
-                                              tree_.SetChecksums(ranges, std::move(checksums))));
+  promise.SetValue(co_await AwaitModification(
+      ranges, device_.WriteDurably(std::move(pieces), {.priority = priority}),
+      tree_.SetChecksums(ranges, std::move(checksums))));
 }
 
 Task<> ChecksummedDevice::RunDiscard(ByteRange range, IoPriority priority,
                                      Promise<Result<>> promise) {
-  promise.SetValue(co_await AwaitModification({&range, 1}, device_.Discard(range, priority),
-                                              tree_.ClearChecksums(range)));
+  promise.SetValue(co_await AwaitModification(
+      {&range, 1}, device_.Discard(range, {.priority = priority}), tree_.ClearChecksums(range)));
 }
 
 Task<Result<ChecksummedDevice::CheckedData>> ChecksummedDevice::ReadWithChecksums(
     std::span<const ByteRange> ranges, IoPriority priority) {
-  const Future<Result<Payload>> read = device_.Read(ranges, priority);
+  const Future<Result<Payload>> read = device_.Read(ranges, {.priority = priority});
   Result<SectorChecksums> expected = co_await tree_.GetChecksums(ranges);
   if (!expected) co_return ForwardError(expected);
   Result<Payload> data = co_await read;

@@ -16,11 +16,12 @@ class ChecksummedDevice final : public BlockDevice {
 
   ChecksumTree& tree() { return tree_; }
 
+  const DeviceInfo& GetInfo() const override { return device_.GetInfo(); }
   uint64_t GetSize() const override { return device_.GetSize(); }
   DiskState GetState() const override { return device_.GetState(); }
-  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoPriority priority) override;
-  Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoPriority priority) override;
-  Future<Result<>> Discard(ByteRange range, IoPriority priority) override;
+  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext context) override;
+  Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoContext context) override;
+  Future<Result<>> Discard(ByteRange range, IoContext context) override;
 
   // Returns the parts of `range` for which Read fails. They can include those of a concurrent
   // write.

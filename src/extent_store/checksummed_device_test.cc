@@ -51,16 +51,16 @@ class ChecksummedDeviceTest : public testing::Test {
   void Flush() { world_.RunToCompletion(StoreRoots()); }
 
   Future<Result<>> StartWrite(uint64_t offset, const std::string& data) {
-    return device().WriteDurably({{offset, Payload::FromBytes(data)}}, kPriority);
+    return device().WriteDurably({{offset, Payload::FromBytes(data)}}, {.priority = kPriority});
   }
   void Write(uint64_t offset, const std::string& data) {
     ASSERT_TRUE(world_.RunToCompletion(StartWrite(offset, data)));
   }
   void Discard(ByteRange range) {
-    ASSERT_TRUE(world_.RunToCompletion(device().Discard(range, kPriority)));
+    ASSERT_TRUE(world_.RunToCompletion(device().Discard(range, {.priority = kPriority})));
   }
   Future<Result<Payload>> StartRead(uint64_t offset) {
-    return device().Read(std::array{ByteRange{offset, kSectorSize}}, kPriority);
+    return device().Read(std::array{ByteRange{offset, kSectorSize}}, {.priority = kPriority});
   }
   // Returns the first byte of the sector, or '!' for kCorrupt.
   char ReadSector(uint64_t offset) {

@@ -168,7 +168,8 @@ class DiskExtentStore final : public ExtentStore {
     // A reserved home is read too, because a preallocated volume must pay the disk's delays.
     const bool is_reserved = home.stage == Home::Stage::kReserved;
     BlockDevice& device = is_reserved ? disk.raw_device() : disk.device();
-    Result<Payload> data = co_await device.Read(device_ranges, request.priority);
+    Result<Payload> data =
+        co_await device.Read(device_ranges, {request.header.volume, request.priority});
     if (home.is_dropped) co_return MakeDroppedError(home);
     if (!data) co_return ForwardError(data);
     co_return is_reserved ? MakeZeroResponse(request) : DataResponse{*std::move(data)};
@@ -248,8 +249,9 @@ class DiskExtentStore final : public ExtentStore {
                             GetRange(batch.back()).end() - batch.front().offset};
       Result<> status = co_await fence_.Admit(request.header);
       if (!status) co_return status;
-      status = co_await TrackWrite(home, request.header.epoch, range,
-                                   device.WriteDurably(MapPieces(home, batch), request.priority));
+      status = co_await TrackWrite(
+          home, request.header.epoch, range,
+          device.WriteDurably(MapPieces(home, batch), {request.header.volume, request.priority}));
       if (!status) co_return status;
     }
     co_return {};
@@ -275,8 +277,9 @@ class DiskExtentStore final : public ExtentStore {
       for (const ByteRange part : parts) {
         Result<> status = co_await fence_.Admit(request.header);
         if (!status) co_return status;
-        status = co_await TrackWrite(home, request.header.epoch, range,
-                                     device.Discard(part, request.priority));
+        status =
+            co_await TrackWrite(home, request.header.epoch, range,
+                                device.Discard(part, {request.header.volume, request.priority}));
         if (!status) co_return status;
       }
     }

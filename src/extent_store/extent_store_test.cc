@@ -184,7 +184,8 @@ TEST_F(ExtentStoreTest, ReusedFragmentsFillTheDiskAndShowNoOldData) {
 
 TEST_F(ExtentStoreTest, DataOfAHomeThatWasNeverStoredStaysHidden) {
   ASSERT_TRUE(world_.RunToCompletion(server_->disks->GetDisk(0).GetHomeRegion().WriteDurably(
-      {{kExtentSize, Payload::FromBytes(std::string(1024, 'a'))}}, IoPriority::kBackground)));
+      {{kExtentSize, Payload::FromBytes(std::string(1024, 'a'))}},
+      {.priority = IoPriority::kBackground})));
   EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('\0'));
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('b')));
   EXPECT_EQ(Read(MakeHome(1), {kGiB, 1024}).value(), MakeSector('b') + MakeSector('\0'));

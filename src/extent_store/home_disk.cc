@@ -62,7 +62,7 @@ Result<HomePtr> HomeDisk::OpenHome(VolumeId volume, const HomeReference& referen
 
 Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
   for (const ByteRange fragment : home.entry.fragments) {
-    const Result<> discarded = co_await device().Discard(fragment, priority);
+    const Result<> discarded = co_await device().Discard(fragment, {.priority = priority});
     if (!discarded) co_return discarded;
   }
   home.stage = Home::Stage::kZeroed;

@@ -48,17 +48,19 @@ Task<Result<>> HomeTable::Store(Contents contents) {
   Payload stored = WrapRecord(Copy{generation_, std::move(contents)});
   SPINDOWN_CHECK(stored.size() <= copy_size_);
   co_return co_await device_.WriteDurably(
-      {{generation_ % kCopyCount * copy_size_, std::move(stored)}}, IoPriority::kUrgentReclaim);
+      {{generation_ % kCopyCount * copy_size_, std::move(stored)}},
+      {.priority = IoPriority::kUrgentReclaim});
 }
 
 Task<Result<HomeTable::Copy>> HomeTable::LoadCopy(uint64_t offset) {
   // Client reads wait for the table, but its reads do not count as theirs.
   constexpr IoPriority kPriority = IoPriority::kLogAppend;
   ByteRange range{offset, kSectorSize};
-  Result<Payload> stored = co_await device_.Read({&range, 1}, kPriority);
+  Result<Payload> stored = co_await device_.Read({&range, 1}, {.priority = kPriority});
   if (!stored) co_return ForwardError(stored);
   range.length = std::min(Copy::kFormat.GetStoredSize(*stored), copy_size_);
-  if (range.length > kSectorSize) stored = co_await device_.Read({&range, 1}, kPriority);
+  if (range.length > kSectorSize)
+    stored = co_await device_.Read({&range, 1}, {.priority = kPriority});
   if (!stored) co_return ForwardError(stored);
   co_return UnwrapRecord<Copy>(*stored);
 }

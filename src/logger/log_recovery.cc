@@ -31,7 +31,7 @@ void AppendBytes(const Payload& payload, std::string& bytes) {
 }
 
 Task<Result<std::string>> ReadBytes(BlockDevice& device, std::vector<ByteRange> ranges) {
-  const Result<Payload> contents = co_await device.Read(ranges, kRecoveryPriority);
+  const Result<Payload> contents = co_await device.Read(ranges, {.priority = kRecoveryPriority});
   if (!contents) co_return ForwardError(contents);
   std::string bytes;
   AppendBytes(*contents, bytes);
@@ -231,7 +231,8 @@ class LogRecovery {
     SegmentScanner scanner(geometry_.GetSegmentRange(segment.index), segment.nonce);
     while (scanner.GetNextRange().length > 0) {
       const std::array ranges = {scanner.GetNextRange()};
-      const Result<Payload> contents = co_await device_.Read(ranges, kRecoveryPriority);
+      const Result<Payload> contents =
+          co_await device_.Read(ranges, {.priority = kRecoveryPriority});
       if (!contents) co_return ForwardError(contents);
       scanner.AddContents(*contents);
     }

@@ -16,7 +16,7 @@ class LogRecoveryTest : public LoggerFixture {
  protected:
   void OverwriteLog(uint64_t offset, Payload data = Payload::FromBytes("damage")) {
     ASSERT_TRUE(world_.RunToCompletion(disk().GetLogRegion().WriteDurably(
-        {{offset, PadToSector(std::move(data))}}, IoPriority::kLogAppend)));
+        {{offset, PadToSector(std::move(data))}}, {.priority = IoPriority::kLogAppend})));
   }
   void WriteTable(const SegmentTable& table) {
     OverwriteLog(0, FrameEncoder().EncodeFrame(kSegmentTableNonce, table));

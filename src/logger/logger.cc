@@ -78,7 +78,8 @@ Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
   }
 
   const uint64_t generation = stream->generation;
-  Result<Payload> data = co_await options_.device.Read(ranges, request.priority);
+  Result<Payload> data =
+      co_await options_.device.Read(ranges, {request.header.volume, request.priority});
   stream = index_.FindStream(key);
   if (stream == nullptr || stream->generation != generation ||
       stream->index.start_index() > lowest_index) {
@@ -285,8 +286,8 @@ Task<Result<>> Logger::WriteQueuedAppends() {
   for (size_t append_index = 0; append_index < writing_appends_.size();) {
     const size_t end_append_index = FillGroup(append_index, record_index);
     if (writer_.HasGroup()) {
-      const Result<> written =
-          co_await options_.device.WriteDurably(writer_.FinishGroup(), IoPriority::kLogAppend);
+      const Result<> written = co_await options_.device.WriteDurably(
+          writer_.FinishGroup(), {.priority = IoPriority::kLogAppend});
       if (!written) {
         writing_appends_.erase(writing_appends_.begin(), writing_appends_.begin() + append_index);
         co_return written;
@@ -333,11 +334,12 @@ Task<Result<>> Logger::ReleaseFreedSegments() {
     const std::optional<uint32_t> segment_index = index_.segments().TakeFreedSegment();
     if (!segment_index) break;
     const Result<> discarded = co_await options_.device.Discard(
-        writer_.geometry().GetSegmentRange(*segment_index), IoPriority::kLogAppend);
+        writer_.geometry().GetSegmentRange(*segment_index), {.priority = IoPriority::kLogAppend});
     if (!discarded) co_return discarded;
   }
   if (!writer_.IsTableStale()) co_return {};
-  co_return co_await options_.device.WriteDurably(writer_.EncodeTable(), IoPriority::kLogAppend);
+  co_return co_await options_.device.WriteDurably(writer_.EncodeTable(),
+                                                  {.priority = IoPriority::kLogAppend});
 }
 
 void Logger::FailLog(const Error& error) {

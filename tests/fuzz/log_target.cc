@@ -20,9 +20,10 @@ class ReadOnlyImage final : public BlockDevice {
     return {offset, frame.size()};
   }
 
+  const DeviceInfo& GetInfo() const override { return info_; }
   uint64_t GetSize() const override { return kCapacity; }
   DiskState GetState() const override { return DiskState::kIdle; }
-  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoPriority) override {
+  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext) override {
     Payload contents;
     for (const ByteRange range : ranges) {
       SPINDOWN_CHECK(ByteRange{0, kCapacity}.Contains(range));
@@ -31,14 +32,15 @@ class ReadOnlyImage final : public BlockDevice {
     }
     return MakeReadyFuture<Result<Payload>>(std::move(contents));
   }
-  Future<Result<>> WriteDurably(std::vector<WritePiece>, IoPriority) override {
+  Future<Result<>> WriteDurably(std::vector<WritePiece>, IoContext) override {
     FailCheck("recovery writes nothing");
   }
-  Future<Result<>> Discard(ByteRange, IoPriority) override {
+  Future<Result<>> Discard(ByteRange, IoContext) override {
     FailCheck("recovery discards nothing");
   }
 
  private:
+  DeviceInfo info_;
   std::string bytes_ = std::string(kCapacity, '\0');
 };
 

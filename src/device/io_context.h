@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/identifiers.h"
+#include "base/units.h"
+
+namespace spindown {
+
+// Tells the IoScheduler for whom an operation runs.
+struct IoContext {
+  // The volumes of one priority get equal shares of a disk. 0 for structures that volumes share.
+  VolumeId volume = 0;
+  IoPriority priority = IoPriority::kBackground;
+  // A read that is still queued at this time of Runtime::clock fails with kTimeout.
+  TimePoint deadline = TimePoint::max();
+  // False for work that must not postpone a spin-down. It still spins up a disk in standby.
+  bool extends_idle_timeout = true;
+};
+
+}  // namespace spindown
