@@ -1,6 +1,5 @@
 """Loss, rollback and corruption of one machine's disks under recorded load."""
 
-import os
 import random
 import re
 import shutil
@@ -16,10 +15,10 @@ from harness.faults import (
     flip_bits,
     get_data_directory,
     inject_fault,
-    list_data_extents,
     list_running_nodes,
     pause_processes,
     replace_directory,
+    replace_sectors,
     wait_for_redundancy,
 )
 from harness.load import run_checked_load
@@ -110,20 +109,6 @@ def test_bit_flips_on_one_machine_reach_no_client(cluster, uris, cold_volume, fa
                     flip_bits(path, generator)
             cold_volume.verify_contents()
             cold_volume.overwrite_contents()
-
-
-def replace_sectors(directory, contents, replacement):
-    """In the home files, replace each sector of contents with that of replacement."""
-    sectors = {
-        contents[offset : offset + 512]: replacement[offset : offset + 512]
-        for offset in range(0, len(contents), 512)
-    }
-    for path in directory.glob("disk*.homes"):
-        with path.open("r+b", buffering=0) as file:
-            for extent in list(list_data_extents(file.fileno())):
-                for offset in extent[::512]:
-                    if sector := sectors.get(os.pread(file.fileno(), 512, offset)):
-                        os.pwrite(file.fileno(), sector, offset)
 
 
 def test_lost_writes_of_each_home_in_turn_are_repaired(cluster, cold_volume):

@@ -99,6 +99,20 @@ def flip_bits(path: Path, generator: random.Random) -> None:
                 os.pwrite(file.fileno(), bytes([byte ^ (1 << generator.randrange(8))]), offset)
 
 
+def replace_sectors(directory: Path, contents: bytes, replacement: bytes) -> None:
+    """In the home files, replace each sector of contents with that of replacement."""
+    sectors = {
+        contents[offset : offset + 512]: replacement[offset : offset + 512]
+        for offset in range(0, len(contents), 512)
+    }
+    for path in directory.glob("disk*.homes"):
+        with path.open("r+b", buffering=0) as file:
+            for extent in list(list_data_extents(file.fileno())):
+                for offset in extent[::512]:
+                    if sector := sectors.get(os.pread(file.fileno(), 512, offset)):
+                        os.pwrite(file.fileno(), sector, offset)
+
+
 def wait_for_redundancy(cluster: Cluster) -> None:
     wait_until(
         lambda: all(

@@ -4,6 +4,8 @@ import socket
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from harness.waiting import wait_until
+
 # Below the ephemeral range, so that no outgoing connection takes a reserved port.
 FIRST_PORT = 27000
 LAST_PORT = 32000
@@ -25,3 +27,19 @@ def reserve_ports() -> Iterator[int]:
             yield base_port
             return
     raise RuntimeError(f"no free block of {BLOCK_SIZE} ports from {FIRST_PORT} to {LAST_PORT}")
+
+
+@contextmanager
+def lock_port(port: int) -> Iterator[None]:
+    """Wait until no other process has bound port, and keep it bound during the block."""
+    with socket.socket() as lock:
+
+        def try_bind() -> bool:
+            try:
+                lock.bind(("127.0.0.1", port))
+            except OSError:
+                return False
+            return True
+
+        wait_until(try_bind, f"port {port} is free")
+        yield
