@@ -68,6 +68,7 @@ Result<> LoadLogs(const std::vector<std::string>& arguments) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto environment, PosixEnvironment::Create(loop, {}));
   SPINDOWN_ASSIGN_OR_RETURN(const auto store, CreateEtcdStore(loop, {.endpoints = {arguments[0]}}));
   SPINDOWN_ASSIGN_OR_RETURN(const auto stored, loop.Run(GetRecord<EpochRecord>(*store, volume)));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto desired, loop.Run(GetRecord<VolumeRecord>(*store, volume)));
 
   Network& network = environment->runtime().network;
   const Epoch epoch = stored.record.epoch;
@@ -82,9 +83,10 @@ Result<> LoadLogs(const std::vector<std::string>& arguments) {
       SPINDOWN_ASSIGN_OR_RETURN(const NodeId id, ParseUnsigned(*node_argument++));
       SPINDOWN_ASSIGN_OR_RETURN(const auto node, loop.Run(GetRecord<NodeRecord>(*store, id)));
       member = {.disk = {.node = id}, .boot_id = node.record.boot_id};
-      appends.Spawn(AppendRecords(network, network.ResolvePeer(node.record.address),
-                                  {.header = {volume, epoch, member.boot_id}, .stream = stream.id},
-                                  records, appended));
+      appends.Spawn(AppendRecords(
+          network, network.ResolvePeer(node.record.address),
+          {.header = {volume, epoch, member.boot_id, desired.record.nonce}, .stream = stream.id},
+          records, appended));
     }
   }
   loop.Run(appends.Join());

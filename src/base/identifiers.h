@@ -13,6 +13,10 @@ using VolumeId = uint32_t;  // Starts at 1 and is never reused.
 using Epoch = uint32_t;     // Incremented each time a manager takes over a volume.
 using BootId = uint64_t;    // Incremented in the metadata store each time a node starts.
 
+// Drawn at random for each new volume, and stored with its homes and streams. It distinguishes two
+// volumes even if a restore of old metadata issues their VolumeId twice. 0 before release 0.2.
+using VolumeNonce = uint32_t;
+
 inline std::string FormatNodeName(NodeId node) { return fmt::format("n{:02}", node); }
 
 struct DiskId {
@@ -41,6 +45,14 @@ struct Version {
 // Both are unique within a volume, ascending, start at 1 and are never reused.
 using StreamId = uint32_t;
 using HomeId = uint32_t;
+
+// Identifies a home on its disk.
+struct HomeKey {
+  VolumeId volume = 0;
+  VolumeNonce volume_nonce = 0;
+  HomeId id = 0;
+  auto operator<=>(const HomeKey&) const = default;
+};
 
 struct StreamProgress {
   StreamId stream = 0;

@@ -68,31 +68,25 @@ class DiskExtentStore final : public ExtentStore {
         requests_, [this](WriteHomeRequest request) { return WriteHome(std::move(request)); });
   }
 
-  std::vector<VolumeId> ListVolumes() override {
-    absl::btree_set<VolumeId> volumes;
-    for (const auto& disk : disks_) disk->ListVolumes(volumes);
+  Task<Result<>> MountDisk(uint32_t disk_index) override { return disks_.at(disk_index)->Mount(); }
+
+  std::optional<std::vector<HomeSummary>> ListHomes(uint32_t disk_index) override {
     RequestMaintenance();
-    return {volumes.begin(), volumes.end()};
+    const HomeDisk& disk = *disks_.at(disk_index);
+    return disk.is_mounted() ? std::optional(disk.ListHomes()) : std::nullopt;
   }
 
-  void DropUnlistedHomes(const VolumeState& state) override {
-    absl::btree_set<HomeId> listed;
-    for (const RunState& run : state.runs) {
-      for (const HomeRecord& home : run.homes) listed.insert(home.id);
-    }
-    DropHomes(state.id, [&](HomeId id) { return id < state.next_home_id && !listed.contains(id); });
+  void DropHome(uint32_t disk_index, HomeKey key) override {
+    disks_.at(disk_index)->DropHome(key);
+    RequestMaintenance();
   }
 
-  void DropVolume(VolumeId volume) override {
-    DropHomes(volume, [](HomeId /*id*/) { return true; });
+  Task<Result<>> RelabelHome(uint32_t disk_index, HomeKey key, HomeKey new_key,
+                             Version new_watermark) override {
+    return disks_.at(disk_index)->RelabelHome(key, new_key, new_watermark);
   }
 
  private:
-  void DropHomes(VolumeId volume, const std::function<bool(HomeId)>& is_garbage) {
-    for (const auto& disk : disks_) disk->DropHomes(volume, is_garbage);
-    RequestMaintenance();
-  }
-
   void RequestMaintenance() {
     is_maintenance_requested_ = true;
     if (maintenance_.empty()) maintenance_.Spawn(MaintainSpinningDisks());
@@ -137,7 +131,7 @@ class DiskExtentStore final : public ExtentStore {
       status = co_await MountAndAdmit(disk, request.header);
       if (!status) co_return ForwardError(status);
     }
-    const Result<HomePtr> opened = disk.OpenHome(request.header.volume, request.home);
+    const Result<HomePtr> opened = disk.OpenHome(request.header, request.home);
     // A home without space has never been written.
     if (HasError(opened, ErrorCode::kNoSpace)) co_return MakeZeroResponse(request);
     if (!opened) co_return ForwardError(opened);
@@ -183,7 +177,7 @@ class DiskExtentStore final : public ExtentStore {
     HomeDisk& disk = *disks_[request.home.disk_index];
     status = co_await MountAndAdmit(disk, request.header);
     if (!status) co_return ForwardError(status);
-    const Result<HomePtr> home = disk.OpenHome(request.header.volume, request.home);
+    const Result<HomePtr> home = disk.OpenHome(request.header, request.home);
     if (!home) co_return ForwardError(home);
     Result<std::vector<ByteRange>> ranges =
         co_await disk.FindDamage(**home, request.range, request.priority);
@@ -207,7 +201,7 @@ class DiskExtentStore final : public ExtentStore {
     if (status) status = co_await MountAndAdmit(disk, request.header);
     if (!status) co_return ForwardError(status);
 
-    const Result<HomePtr> home = disk.OpenHome(request.header.volume, request.home);
+    const Result<HomePtr> home = disk.OpenHome(request.header, request.home);
     if (!home) co_return ForwardError(home);
     const std::pair position(request.header.epoch, request.sequence);
     if (position <= (*home)->last_accepted_write) {

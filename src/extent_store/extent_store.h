@@ -2,12 +2,13 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/config/config.h"
 #include "device/block_device.h"
-#include "metadata/schema.h"
 #include "rpc/epoch_fence.h"
+#include "rpc/home_messages.h"
 #include "rpc/rpc.h"
 #include "runtime/runtime.h"
 
@@ -15,19 +16,23 @@ namespace spindown {
 
 // Serves rpc/home_messages.h for all disks of one node; see docs/formats/homes.md.
 //
-// The methods below are for garbage collection, and none of them wakes a disk. A dropped home stops
-// serving at once. Its space on the host is freed when its disk is next used or found spinning.
+// The methods below are for garbage collection. Only MountDisk and RelabelHome wake a disk.
 class ExtentStore {
  public:
   virtual ~ExtentStore() = default;
 
-  // Returns the sorted IDs of the volumes with a home on a mounted disk. Also starts to mount the
-  // disks that are spinning, and to free the space of their dropped homes.
-  virtual std::vector<VolumeId> ListVolumes() = 0;
-  // Drops the homes of volume `state.id` that `state` marks as garbage. An outdated state is safe.
-  virtual void DropUnlistedHomes(const VolumeState& state) = 0;
-  // Drops every home of a deleted volume.
-  virtual void DropVolume(VolumeId volume) = 0;
+  // Loads the list of the disk's homes, unless that is done.
+  virtual Task<Result<>> MountDisk(uint32_t disk_index) = 0;
+  // Returns the homes of the disk in key order, or nothing until it is mounted. Also starts to
+  // mount the disks that are spinning, and to free the space of their dropped homes.
+  virtual std::optional<std::vector<HomeSummary>> ListHomes(uint32_t disk_index) = 0;
+  // The home stops serving at once. Its space is freed when its disk is next used or found
+  // spinning; a restart before that lists it again. Ignores an unknown `key`.
+  virtual void DropHome(uint32_t disk_index, HomeKey key) = 0;
+  // Durably gives the home `key` another key and watermark, and keeps its data. Succeeds if that is
+  // already done. Fails with kNotFound if the disk has neither key.
+  virtual Task<Result<>> RelabelHome(uint32_t disk_index, HomeKey key, HomeKey new_key,
+                                     Version new_watermark) = 0;
 };
 
 // The referenced objects must outlive the ExtentStore.
@@ -38,7 +43,7 @@ struct ExtentStoreOptions {
   const Config& config;
   std::vector<BlockDevice*> devices;  // Disk::GetHomeRegion of each disk.
   // Called when a mount finds homes, and when a disk has no space for a new home: collect the
-  // garbage of ListVolumes() soon. Must not call the ExtentStore inline.
+  // garbage of ListHomes soon. Must not call the ExtentStore inline.
   std::function<void()> request_garbage_collection;
 };
 

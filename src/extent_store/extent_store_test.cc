@@ -60,8 +60,9 @@ class ExtentStoreTest : public testing::Test {
     return response->data.ToString();
   }
   void KeepOnlyHome(HomeId id, HomeId next_home_id) {
-    server_->store->DropUnlistedHomes(
-        {.id = 1, .next_home_id = next_home_id, .runs = {{.homes = {{.id = id}}}}});
+    for (HomeId other_id = 1; other_id < next_home_id; ++other_id) {
+      if (other_id != id) server_->store->DropHome(0, {.volume = 1, .id = other_id});
+    }
   }
 
   VirtualWorld world_;
@@ -93,7 +94,31 @@ TEST_F(ExtentStoreTest, DataZerosAndWatermarkSurviveARestart) {
   EXPECT_EQ(Read(MakeHome(1, 1, 5), {kGiB, 1536}).value(),
             MakeSector('b') + MakeSector('\0') + MakeSector('a'));
   EXPECT_EQ(server_->collection_request_count, 1);
-  EXPECT_EQ(server_->store->ListVolumes(), std::vector<VolumeId>{1});
+  const HomeSummary expected{{.volume = 1, .id = 1}, MakeHome(1).run, {5}};
+  EXPECT_EQ(server_->store->ListHomes(0), std::vector{expected});
+}
+
+TEST_F(ExtentStoreTest, HomeOfAnotherNonceIsInvisibleAndKept) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 5));
+  header_.volume_nonce = 7;
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('\0'));
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('b'), 1));
+  server_.emplace(*this);
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('b'));
+  header_.volume_nonce = 0;
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('a'));
+}
+
+TEST_F(ExtentStoreTest, RelabelledHomeKeepsItsDataAcrossARestart) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 5));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_TRUE(world_.RunToCompletion(server_->store->RelabelHome(0, {1, 0, 1}, {2, 7, 3}, {1})));
+    server_.emplace(*this);
+  }
+  EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 5)), ErrorCode::kStaleHome));
+  header_ = {.volume = 2, .epoch = 1, .boot_id = 1, .volume_nonce = 7};
+  EXPECT_EQ(Read(MakeHome(3, 1, 1)).value(), MakeSector('a'));
+  EXPECT_TRUE(HasError(Read(MakeHome(3, 1, 2)), ErrorCode::kStaleHome));
 }
 
 TEST_F(ExtentStoreTest, RolledBackAndEmptyDisksAreStale) {
@@ -196,7 +221,7 @@ TEST_F(ExtentStoreTest, HomeDroppedDuringAReadIsNotFound) {
   const auto read = Call(
       ReadHomeRequest{.header = header_, .home = MakeHome(1), .ranges = {{kGiB, kExtentSize}}});
   world_.RunFor(300us);
-  server_->store->DropVolume(1);
+  server_->store->DropHome(0, {.volume = 1, .id = 1});
   EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kNotFound));
 }
 

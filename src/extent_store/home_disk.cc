@@ -35,8 +35,9 @@ Task<Result<>> HomeDisk::Mount() {
   co_return {};
 }
 
-Result<HomePtr> HomeDisk::OpenHome(VolumeId volume, const HomeReference& reference) {
-  const HomeKey key{volume, reference.id};
+Result<HomePtr> HomeDisk::OpenHome(const ManagerHeader& header, const HomeReference& reference) {
+  const VolumeId volume = header.volume;
+  const HomeKey key{volume, header.volume_nonce, reference.id};
   const auto entry = homes_.find(key);
   HomePtr home = entry == homes_.end() ? nullptr : entry->second;
   if (!home && dropped_keys_.contains(key)) {
@@ -103,25 +104,43 @@ Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
   co_return {};
 }
 
-void HomeDisk::ListVolumes(absl::btree_set<VolumeId>& volumes) const {
-  for (const auto& [key, home] : homes_) volumes.insert(home->entry.volume);
+std::vector<HomeSummary> HomeDisk::ListHomes() const {
+  std::vector<HomeSummary> summaries;
+  summaries.reserve(homes_.size());
+  for (const auto& [key, home] : homes_) {
+    summaries.push_back({key, home->entry.run, home->durable_watermark});
+  }
+  return summaries;
 }
 
-void HomeDisk::DropHomes(VolumeId volume, const std::function<bool(HomeId)>& is_garbage) {
-  auto entry = homes_.lower_bound({volume, 0});
-  while (entry != homes_.end() && entry->second->entry.volume == volume) {
-    const HomePtr home = entry->second;
-    if (!is_garbage(home->entry.id)) {
-      ++entry;
-      continue;
+void HomeDisk::DropHome(HomeKey key) {
+  const auto entry = homes_.extract(key);
+  if (!entry) return;
+  const HomePtr& home = entry.mapped();
+  probes_.RecordHit("extent_store.home_dropped");
+  home->is_dropped = true;
+  table_size_ -= home->entry.GetMaxEncodedSize();
+  dropped_homes_.push_back(home);
+  dropped_keys_.insert(key);
+}
+
+Task<Result<>> HomeDisk::RelabelHome(HomeKey key, HomeKey new_key, Version new_watermark) {
+  if (const Result<> mounted = co_await Mount(); !mounted) co_return mounted;
+  const Semaphore::Permit permit = co_await table_lock_.Acquire();
+  if (!homes_.contains(new_key)) {
+    const auto entry = homes_.extract(key);
+    if (!entry) {
+      co_return MakeError(ErrorCode::kNotFound, "the disk has no home {} of volume {}", key.id,
+                          key.volume);
     }
-    probes_.RecordHit("extent_store.home_dropped");
-    home->is_dropped = true;
-    table_size_ -= home->entry.GetMaxEncodedSize();
-    dropped_homes_.push_back(home);
-    dropped_keys_.insert(entry->first);
-    entry = homes_.erase(entry);
+    Home& home = *(homes_[new_key] = entry.mapped());
+    home.entry.volume = new_key.volume;
+    home.entry.volume_nonce = new_key.volume_nonce;
+    home.entry.id = new_key.id;
+    home.entry.watermark = home.durable_watermark = new_watermark;
+    dropped_keys_.insert(key);
   }
+  co_return co_await StoreTable();
 }
 
 Task<Result<>> HomeDisk::FreeDroppedHomes() {
@@ -155,10 +174,11 @@ Task<Result<std::vector<HomeEntry>>> HomeDisk::LoadEntries() {
 }
 
 Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, ByteRange run) {
-  HomeEntry entry{.volume = key.first,
-                  .id = key.second,
+  HomeEntry entry{.volume = key.volume,
+                  .id = key.id,
                   .run = run,
-                  .fragments = allocator_.Allocate(run.length)};
+                  .fragments = allocator_.Allocate(run.length),
+                  .volume_nonce = key.volume_nonce};
   if (!entry.fragments.empty() && table_size_ + entry.GetMaxEncodedSize() <= table_.GetCapacity()) {
     return AddHome(std::move(entry), Home::Stage::kReserved);
   }
@@ -172,7 +192,7 @@ Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, ByteRange run) {
 HomePtr HomeDisk::AddHome(HomeEntry entry, Home::Stage stage) {
   HomePtr home(new Home);
   table_size_ += entry.GetMaxEncodedSize();
-  homes_[{entry.volume, entry.id}] = home;
+  homes_[entry.GetKey()] = home;
   home->durable_watermark = entry.watermark;
   home->entry = std::move(entry);
   home->stage = stage;

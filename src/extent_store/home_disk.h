@@ -72,7 +72,7 @@ class HomeDisk {
 
   // Requires a mounted disk. Reserves space for a new home, without I/O. Fails with kStaleHome,
   // kNoSpace, kInvalidArgument, or kNotFound for a dropped home.
-  Result<HomePtr> OpenHome(VolumeId volume, const HomeReference& reference);
+  Result<HomePtr> OpenHome(const ManagerHeader& header, const HomeReference& reference);
   // Erases the previous contents of a reserved home's fragments.
   Task<Result<>> ZeroHome(Home& home, IoPriority priority);
   // Returns the parts of the volume range `range` that fail their checksum.
@@ -86,15 +86,16 @@ class HomeDisk {
     return checksummed_device_ && checksummed_device_->tree().NeedsFlush();
   }
 
-  void ListVolumes(absl::btree_set<VolumeId>& volumes) const;
-  void DropHomes(VolumeId volume, const std::function<bool(HomeId)>& is_garbage);
+  // See ExtentStore.
+  std::vector<HomeSummary> ListHomes() const;
+  void DropHome(HomeKey key);
+  Task<Result<>> RelabelHome(HomeKey key, HomeKey new_key, Version new_watermark);
+
   bool has_dropped_homes() const { return !dropped_homes_.empty(); }
   // Removes the dropped homes from the stored table, and frees those that no request uses.
   Task<Result<>> FreeDroppedHomes();
 
  private:
-  using HomeKey = std::pair<VolumeId, HomeId>;
-
   Task<Result<std::vector<HomeEntry>>> LoadEntries();
   Result<HomePtr> ReserveHome(HomeKey key, ByteRange run);
   HomePtr AddHome(HomeEntry entry, Home::Stage stage);

@@ -16,7 +16,9 @@ struct HomeEntry {
   ByteRange run;
   Version watermark;
   std::vector<ByteRange> fragments;  // Device ranges whose concatenation holds `run`.
+  VolumeNonce volume_nonce = 0;
 
+  HomeKey GetKey() const { return {volume, volume_nonce, id}; }
   // An upper bound for any watermark.
   uint64_t GetMaxEncodedSize() const { return 48 + (21 * fragments.size()); }
 };

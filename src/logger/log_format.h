@@ -78,7 +78,13 @@ struct SegmentTable {
 struct StreamKey {
   VolumeId volume = 0;
   StreamId stream = 0;
+  VolumeNonce volume_nonce = 0;
+
   auto operator<=>(const StreamKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const StreamKey& key) {
+    return Hash::combine(std::move(hash), (uint64_t{key.volume} << 32U) | key.stream);
+  }
 };
 
 struct RecordDescriptor {

@@ -96,7 +96,7 @@ std::optional<uint64_t> StreamIndex::FindEndIndex(SegmentSequence sequence) cons
 }
 
 LogStream& LogIndex::FindOrAddStream(StreamKey key) {
-  LogStream*& stream = stream_lookup_[PackKey(key)];
+  LogStream*& stream = stream_lookup_[key];
   if (stream == nullptr) {
     stream = &streams_[key];
     stream->generation = ++last_generation_;
@@ -109,7 +109,7 @@ void LogIndex::TruncateStream(StreamKey key, uint64_t start_index) {
   if (stream == nullptr) return;
   stream->index.TruncateRecords(start_index, segments_);
   if (start_index != TruncateLogRequest::kRemoveStream) return;
-  stream_lookup_.erase(PackKey(key));
+  stream_lookup_.erase(key);
   streams_.erase(key);
 }
 

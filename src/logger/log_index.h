@@ -90,7 +90,7 @@ class LogIndex {
   const std::map<StreamKey, LogStream>& streams() const { return streams_; }
 
   LogStream* FindStream(StreamKey key) {
-    const auto entry = stream_lookup_.find(PackKey(key));
+    const auto entry = stream_lookup_.find(key);
     return entry == stream_lookup_.end() ? nullptr : entry->second;
   }
   LogStream& FindOrAddStream(StreamKey key);
@@ -98,11 +98,9 @@ class LogIndex {
   void TruncateStream(StreamKey key, uint64_t start_index);
 
  private:
-  static uint64_t PackKey(StreamKey key) { return (uint64_t{key.volume} << 32U) | key.stream; }
-
   SegmentAllocator segments_;
   std::map<StreamKey, LogStream> streams_;  // Ordered, for deterministic iteration.
-  absl::flat_hash_map<uint64_t, LogStream*> stream_lookup_;
+  absl::flat_hash_map<StreamKey, LogStream*> stream_lookup_;
   uint64_t last_generation_ = 0;
 };
 

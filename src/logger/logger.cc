@@ -26,6 +26,11 @@ Result<> ValidateRecord(const LogRecord& record, uint64_t max_data_size) {
                    record.range.offset, record.range.length, record.data.size(), max_data_size);
 }
 
+template <typename Request>
+StreamKey GetStreamKey(const Request& request) {
+  return {request.header.volume, request.stream, request.header.volume_nonce};
+}
+
 std::unexpected<Error> MakeMissingRecordError(StreamKey key, uint64_t index) {
   return MakeError(ErrorCode::kNotFound, "the log has no data for volume={} stream={} index={}",
                    key.volume, key.stream, index);
@@ -52,7 +57,7 @@ void Logger::AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> 
 Task<Result<FetchLogIndexResponse>> Logger::FetchIndex(FetchLogIndexRequest request) {
   const Result<> servable = co_await WaitUntilServable(request.header);
   if (!servable) co_return ForwardError(servable);
-  const LogStream* stream = index_.FindStream({request.header.volume, request.stream});
+  const LogStream* stream = index_.FindStream(GetStreamKey(request));
   if (stream == nullptr) co_return FetchLogIndexResponse{};
   co_return stream->index.ListEntries(request.first_index);
 }
@@ -62,7 +67,7 @@ Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
   if (!servable) co_return ForwardError(servable);
   if (request.pieces.empty()) co_return DataResponse{};
 
-  const StreamKey key{request.header.volume, request.stream};
+  const StreamKey key = GetStreamKey(request);
   const uint64_t lowest_index = std::ranges::min(request.pieces, {}, &LogPiece::index).index;
   const LogStream* stream = index_.FindStream(key);
   if (stream == nullptr) co_return MakeMissingRecordError(key, lowest_index);
@@ -93,7 +98,7 @@ Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
 Task<Result<EmptyResponse>> Logger::TruncateRecords(TruncateLogRequest request) {
   const Result<> admitted = co_await options_.fence.Admit(request.header);
   if (!admitted) co_return ForwardError(admitted);
-  TruncateStream({request.header.volume, request.stream}, request.start_index);
+  TruncateStream(GetStreamKey(request), request.start_index);
   co_return EmptyResponse{};
 }
 
@@ -212,7 +217,7 @@ void Logger::EnqueueAppend(AppendLogRequest&& request, Reply<AppendLogResponse>&
 
 // Removes the duplicate records from `request`, and reserves space for the others.
 Result<> Logger::AcceptRecords(AppendLogRequest& request) {
-  const StreamKey key{request.header.volume, request.stream};
+  const StreamKey key = GetStreamKey(request);
   LogStream* stream = index_.FindStream(key);
   if (stream != nullptr) PrefetchObject(*stream);
   const std::optional<uint64_t> next_index = stream == nullptr ? 0 : stream->next_index;
@@ -309,7 +314,7 @@ Task<Result<>> Logger::WriteQueuedAppends() {
 size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
   for (; append_index < writing_appends_.size(); ++append_index, record_index = 0) {
     const AppendLogRequest& request = writing_appends_[append_index].request;
-    const StreamKey key{request.header.volume, request.stream};
+    const StreamKey key = GetStreamKey(request);
     const LogStream* stream = index_.FindStream(key);
     for (; record_index < request.records.size(); ++record_index) {
       const LogRecord& record = request.records[record_index];

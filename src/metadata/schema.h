@@ -71,6 +71,7 @@ struct VolumeRecord {
   std::vector<std::string> allowed_clients;
   // `volume accept-loss`: a recovery continues without the missing records of these streams.
   std::vector<StreamId> abandoned_streams;
+  VolumeNonce nonce = 0;
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.

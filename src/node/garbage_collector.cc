@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "metadata/records.h"
+#include "metadata/schema.h"
 
 namespace spindown {
 namespace {
@@ -18,10 +19,29 @@ uint64_t GetStartIndex(const VolumeState& state, StreamId stream) {
   return record == state.streams.end() ? TruncateLogRequest::kRemoveStream : record->start_index;
 }
 
+std::vector<HomeSummary> ListHomes(const CollectedStorage& storage, uint32_t disk_index) {
+  return storage.extent_store.ListHomes(disk_index).value_or(std::vector<HomeSummary>());
+}
+
 void TruncateStreams(const CollectedStorage& storage, const VolumeState& state) {
   for (const std::unique_ptr<Logger>& logger : storage.loggers) {
     for (const StreamKey key : logger->ListStreams()) {
       if (key.volume == state.id) logger->TruncateStream(key, GetStartIndex(state, key.stream));
+    }
+  }
+}
+
+void DropUnlistedHomes(const CollectedStorage& storage, const VolumeState& state) {
+  std::set<HomeId> listed_ids;
+  for (const RunState& run : state.runs) {
+    for (const HomeRecord& home : run.homes) listed_ids.insert(home.id);
+  }
+  for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
+    for (const HomeSummary& home : ListHomes(storage, index)) {
+      if (home.key.volume == state.id && home.key.id < state.next_home_id &&
+          !listed_ids.contains(home.key.id)) {
+        storage.extent_store.DropHome(index, home.key);
+      }
     }
   }
 }
@@ -31,11 +51,13 @@ void DropDeletedVolume(const CollectedStorage& storage, VolumeId volume) {
   storage.log_fence.RaiseEpoch(volume, std::numeric_limits<Epoch>::max());
   storage.home_fence.RaiseEpoch(volume, std::numeric_limits<Epoch>::max());
   TruncateStreams(storage, {.id = volume, .next_stream_id = std::numeric_limits<StreamId>::max()});
-  storage.extent_store.DropVolume(volume);
+  DropUnlistedHomes(storage, {.id = volume, .next_home_id = std::numeric_limits<HomeId>::max()});
 }
 
 void AddStoredVolumes(const CollectedStorage& storage, std::set<VolumeId>& volumes) {
-  for (const VolumeId volume : storage.extent_store.ListVolumes()) volumes.insert(volume);
+  for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
+    for (const HomeSummary& home : ListHomes(storage, index)) volumes.insert(home.key.volume);
+  }
   for (const std::unique_ptr<Logger>& logger : storage.loggers) {
     for (const StreamKey key : logger->ListStreams()) volumes.insert(key.volume);
   }
@@ -68,7 +90,7 @@ Task<Result<>> GarbageCollector::CollectVolume(const CollectedStorage& storage, 
   const auto state = co_await GetRecord<VolumeState>(metadata_, volume);
   if (state) {
     TruncateStreams(storage, state->record);
-    storage.extent_store.DropUnlistedHomes(state->record);
+    DropUnlistedHomes(storage, state->record);
     co_return {};
   }
   if (!HasError(state, ErrorCode::kNotFound)) co_return ForwardError(state);

@@ -24,6 +24,14 @@ struct HomeReference {
   Version minimum_watermark;
 };
 
+// A home as its disk lists it.
+struct HomeSummary {
+  HomeKey key;
+  ByteRange run;
+  Version watermark;
+  bool operator==(const HomeSummary&) const = default;
+};
+
 // Always reads the disk. Fails with kCorrupt on a checksum mismatch, and with kNotFound if the home
 // was dropped before the read completed.
 struct ReadHomeRequest {

@@ -16,7 +16,8 @@ namespace spindown {
 struct ManagerHeader {
   VolumeId volume = 0;
   Epoch epoch = 0;
-  BootId boot_id = 0;  // Of the receiving node.
+  BootId boot_id = 0;            // Of the receiving node.
+  VolumeNonce volume_nonce = 0;  // Homes and streams with another nonce are invisible.
 };
 
 struct DataResponse {

@@ -62,7 +62,9 @@ std::optional<LogPruner::StreamEnds> LogPruner::ReadStreamEnds(const SparseConte
   StreamIndexes end_indexes;
   while (const std::optional<LogFrame> frame = ParseFrame(remaining, segment.nonce)) {
     const GroupTrailer group = DecodeFromString<GroupTrailer>(frame->body).value();
-    for (const RecordDescriptor& record : group.records) end_indexes[record.key] = record.index + 1;
+    for (const RecordDescriptor& record : group.records) {
+      end_indexes[{record.key.volume, record.key.stream}] = record.index + 1;
+    }
     remaining.remove_prefix(frame->size);
   }
   if (!remaining.empty()) return std::nullopt;

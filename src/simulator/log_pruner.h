@@ -27,7 +27,7 @@ class LogPruner {
   void PruneLogs(std::vector<VolumeId> volume_ids, bool may_fault_follow);
 
  private:
-  using StreamIndexes = std::map<StreamKey, uint64_t>;
+  using StreamIndexes = std::map<StreamKey, uint64_t>;  // The keys omit the volume nonce.
   // For each stream that may have live records in a segment, the index after its last one.
   using StreamEnds = std::vector<std::pair<StreamKey, uint64_t>>;
   struct PrunedSegment {

@@ -98,12 +98,14 @@ Result<VolumeRecord> VolumeCreator::BuildRecord(const VolumeSpecification& speci
     return MakeError(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} volumes",
                      kMaxVolumeCount);
   }
-  VolumeRecord record{.id = static_cast<VolumeId>(last_id_ + uncommitted_records.size() + 1),
-                      .name = specification.name,
-                      .size = specification.size,
-                      .volume_class = specification.volume_class,
-                      .replica_count = specification.replica_count,
-                      .is_preallocated = specification.is_preallocated};
+  VolumeRecord record{
+      .id = static_cast<VolumeId>(last_id_ + uncommitted_records.size() + 1),
+      .name = specification.name,
+      .size = specification.size,
+      .volume_class = specification.volume_class,
+      .replica_count = specification.replica_count,
+      .is_preallocated = specification.is_preallocated,
+      .nonce = static_cast<VolumeNonce>(1 + context_.runtime.random.DrawBelow(UINT32_MAX))};
   SPINDOWN_ASSIGN_OR_RETURN(record.runs, place_runs(record));
   return record;
 }
