@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 
 #include "base/files.h"
@@ -25,6 +26,17 @@ std::string_view TrimField(std::string_view field) {
   while (!field.empty() && IsPadding(field.front())) field.remove_prefix(1);
   while (!field.empty() && IsPadding(field.back())) field.remove_suffix(1);
   return field;
+}
+
+void DropTrailingEmptyFields(std::vector<std::string_view>& fields) {
+  while (!fields.empty() && fields.back().empty()) fields.pop_back();
+}
+
+// Accepts a decimal point and digits.
+std::optional<double> ParseFraction(std::string_view text) {
+  const Result<double> fraction = ParseNumber(text);
+  if (!fraction || !std::ranges::all_of(text.substr(1), absl::ascii_isdigit)) return std::nullopt;
+  return *fraction;
 }
 
 bool IsNumber(std::string_view field) { return ParseNumber(field).has_value(); }
@@ -70,9 +82,13 @@ Result<bool> CsvReader::ReadRow() {
     SplitLine(line);
     if (fields_.empty() || line == "#" || line.starts_with("# ")) continue;
     has_data_row_ = has_data_row_ || std::ranges::any_of(fields_, IsNumber);
-    if (has_data_row_) return true;
+    if (has_data_row_) break;
+    if (fields_.size() == 1) continue;
     header_.assign(fields_.begin(), fields_.end());
+    header_line_number_ = line_number_;
   }
+  if (!columns_.empty()) SPINDOWN_RETURN_IF_ERROR(ArrangeFields());
+  return true;
 }
 
 Result<bool> CsvReader::ReadLine(std::string_view& line) {
@@ -113,33 +129,63 @@ void CsvReader::SplitLine(std::string_view line) {
     fields_.push_back(TrimField(line.substr(start, end - start)));
     start = end + 1;
   }
-  while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
+  DropTrailingEmptyFields(fields_);
 }
 
-Result<> CsvReader::SetColumns(std::span<const std::string_view> names) {
-  columns_ = names;
-  for (size_t column = 0; column < header_.size(); ++column) {
-    const auto name = std::ranges::find_if(names, [&](std::string_view candidate) {
-      return EqualsIgnoringCase(candidate, header_[column]);
-    });
-    if (name != names.end() && std::cmp_not_equal(name - names.begin(), column)) {
-      return MakeRowError(fmt::format("the header has the columns {}; expected the order {}",
-                                      fmt::join(header_, ","), fmt::join(names, ",")));
-    }
+bool CsvReader::HasHeading(const CsvColumn& column) const {
+  return std::ranges::any_of(header_, [&](const std::string& heading) {
+    return MatchHeading(heading, column).has_value();
+  });
+}
+
+Result<> CsvReader::SetColumns(std::span<const CsvColumn> columns) {
+  const bool is_title =
+      header_.size() < fields_.size() &&
+      std::ranges::none_of(columns, [&](const CsvColumn& column) { return HasHeading(column); });
+  if (is_title) header_.clear();
+  Result<std::vector<CsvSource>> sources = MapHeader(header_, columns);
+  if (!sources) {
+    return MakeError(ErrorCode::kCorrupt, "{}:{}: {}", path_, header_line_number_,
+                     sources.error().message);
   }
+  columns_ = columns;
+  sources_ = *std::move(sources);
+  return ArrangeFields();
+}
+
+Result<> CsvReader::ArrangeFields() {
+  if (fields_.size() > std::max(header_.size(), columns_.size())) return CheckFieldCount(0);
+  file_fields_.swap(fields_);
+  fields_.clear();
+  for (const CsvSource& source : sources_) {
+    const size_t index = source.field_index.value_or(file_fields_.size());
+    fields_.push_back(index < file_fields_.size() ? file_fields_[index] : "");
+  }
+  DropTrailingEmptyFields(fields_);
   return {};
 }
 
 Result<> CsvReader::CheckFieldCount(size_t required_count) const {
   if (fields_.size() >= required_count && fields_.size() <= columns_.size()) return {};
+  std::vector<std::string_view> names;
+  for (const CsvColumn& column : columns_) names.push_back(column.name);
   return MakeRowError(
-      fmt::format("the row has {} fields; expected {}", fields_.size(), fmt::join(columns_, ",")));
+      fmt::format("the row has {} fields; expected {}", fields_.size(), fmt::join(names, ",")));
 }
 
 Result<uint64_t> CsvReader::GetUnsigned(size_t column, uint64_t maximum) const {
-  Result<uint64_t> value = ParseUnsigned(fields_[column]);
-  if (value && *value <= maximum) return value;
-  return MakeFieldError(column, fmt::format("an integer from 0 to {}", maximum));
+  const auto [multiplier, divisor] = sources_[column].scale;
+  const std::string_view field = fields_[column];
+  const size_t point_index = multiplier > 1 ? field.find('.') : std::string_view::npos;
+  const Result<uint64_t> whole = ParseUnsigned(field.substr(0, point_index));
+  std::optional<double> fraction = 0;
+  if (point_index != std::string_view::npos) fraction = ParseFraction(field.substr(point_index));
+  if (whole && fraction && *whole / divisor <= maximum / multiplier) {
+    const uint64_t value = (*whole / divisor * multiplier) + std::llround(*fraction * multiplier);
+    if (value <= maximum) return value;
+  }
+  return MakeFieldError(column, fmt::format("{} from 0 to {}", multiplier > 1 ? "a number" : "an integer",
+                                            std::min(maximum / multiplier, UINT64_MAX / divisor) * divisor));
 }
 
 Result<std::string_view> CsvReader::GetIdentifier(size_t column) const {
@@ -165,7 +211,7 @@ std::unexpected<Error> CsvReader::MakeRowError(std::string_view cause) const {
 
 std::unexpected<Error> CsvReader::MakeFieldError(size_t column, std::string_view expected) const {
   return MakeRowError(
-      fmt::format("{} is \"{}\"; expected {}", columns_[column], fields_[column], expected));
+      fmt::format("{} is \"{}\"; expected {}", columns_[column].name, fields_[column], expected));
 }
 
 }  // namespace spindown

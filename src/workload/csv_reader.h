@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "workload/csv_header.h"
 
 struct archive;
 
@@ -15,7 +16,8 @@ namespace spindown {
 
 // Streams the data rows of a plain, gzip or xz file whose fields are numbers and identifiers.
 // Fields are separated by a comma, semicolon, tab or vertical bar, and may be quoted or padded.
-// Blank lines, "# " comments and leading rows without a number (titles, a header) are skipped.
+// Blank lines, "# " comments and leading rows without a number are skipped; the last such row with
+// several fields is the header, which gives the order and the units of the columns.
 // Invalid contents yield kCorrupt with a message that starts with "path:line: ".
 class CsvReader {
  public:
@@ -23,14 +25,15 @@ class CsvReader {
 
   // Advances to the next data row. Returns false at the end of the file.
   Result<bool> ReadRow();
-  // Without trailing empty fields. Valid until the next ReadRow.
+  // In the order of SetColumns, without trailing empty fields. Valid until the next ReadRow.
   std::span<const std::string_view> fields() const { return fields_; }
 
-  // Names the columns for error messages. `names` must outlive the reader. Call it after ReadRow:
-  // it fails if the file's header has one of the names in another column.
-  Result<> SetColumns(std::span<const std::string_view> names);
+  bool HasHeading(const CsvColumn& column) const;
+  // Call it once, after the first ReadRow. `columns` must outlive the reader.
+  Result<> SetColumns(std::span<const CsvColumn> columns);
   // Fails unless the row has at least `required_count` fields, and at most one for each column.
   Result<> CheckFieldCount(size_t required_count) const;
+  // Converts to the column's unit. A value in a larger unit can have a fraction.
   Result<uint64_t> GetUnsigned(size_t column, uint64_t maximum) const;
   // Accepts ASCII letters, digits, '_', '-' and '.'.
   Result<std::string_view> GetIdentifier(size_t column) const;
@@ -48,6 +51,7 @@ class CsvReader {
   Result<bool> ReadLine(std::string_view& line);
   Result<> RefillBuffer();
   void SplitLine(std::string_view line);
+  Result<> ArrangeFields();
 
   std::string path_;
   ArchivePtr input_;  // Null at the end of the file.
@@ -56,7 +60,10 @@ class CsvReader {
   uint64_t line_number_ = 0;
   bool has_data_row_ = false;
   std::vector<std::string> header_;
-  std::span<const std::string_view> columns_;
+  uint64_t header_line_number_ = 0;
+  std::span<const CsvColumn> columns_;
+  std::vector<CsvSource> sources_;
+  std::vector<std::string_view> file_fields_;  // In the file's order.
   std::vector<std::string_view> fields_;
 };
 

@@ -10,7 +10,11 @@ namespace spindown {
 namespace {
 
 constexpr auto kEventColumns =
-    std::to_array<std::string_view>({"timestamp_us", "event", "argument"});
+    std::to_array<CsvColumn>({
+    kTimestampColumn,
+    {"event", "event"},
+    {.name = "argument", .aliases = "argument arg value", .is_optional = true},
+});
 constexpr size_t kArgumentColumn = 2;
 
 Result<double> ParsePercentage(const CsvReader& csv) {
@@ -51,7 +55,7 @@ Result<std::vector<WorkloadEvent>> ReadEventFile(const std::string& path,
   while (true) {
     SPINDOWN_ASSIGN_OR_RETURN(const bool has_row, csv.ReadRow());
     if (!has_row) break;
-    SPINDOWN_RETURN_IF_ERROR(csv.SetColumns(kEventColumns));
+    if (events.empty()) SPINDOWN_RETURN_IF_ERROR(csv.SetColumns(kEventColumns));
     SPINDOWN_ASSIGN_OR_RETURN(events.emplace_back(), ParseEvent(csv, origin_timestamp_us));
   }
   std::ranges::stable_sort(events, {}, &WorkloadEvent::time);

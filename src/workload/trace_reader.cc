@@ -14,16 +14,26 @@ namespace {
 constexpr std::chrono::microseconds kMaxReordering = 10s;
 
 constexpr auto kOperationNames = std::to_array<std::string_view>({"R", "W", "Read", "Write"});
-constexpr auto kMsrColumns = std::to_array<std::string_view>(
-    {"timestamp", "hostname", "disknumber", "type", "offset", "size", "responsetime"});
-constexpr auto kAlibabaColumns =
-    std::to_array<std::string_view>({"device_id", "opcode", "offset", "length", "timestamp"});
+constexpr CsvColumn kHostColumn{"hostname", "hostname host"};
+constexpr CsvColumn kOperationColumn{"opcode", "opcode op operation type rw"};
+constexpr CsvColumn kOffsetColumn{"offset", "offset sector", CsvUnit::kBytes};
+constexpr CsvColumn kLengthColumn{"length", "length len size bytes sectors", CsvUnit::kBytes};
+constexpr auto kMsrColumns = std::to_array<CsvColumn>({
+    {"timestamp", kTimestampColumn.aliases, CsvUnit::kMicroseconds, {.divisor = 10}},
+    kHostColumn,
+    {"disknumber", "disknumber disk"},
+    kOperationColumn,
+    kOffsetColumn,
+    kLengthColumn,
+    {.name = "responsetime", .aliases = "responsetime latency", .is_optional = true},
+});
+constexpr std::array kAlibabaColumns = {kDeviceColumn, kOperationColumn, kOffsetColumn,
+                                        kLengthColumn, kTimestampColumn};
 
 struct TraceFormat {
-  std::span<const std::string_view> columns;
+  std::span<const CsvColumn> columns;
   size_t required_field_count;
   size_t timestamp_column;
-  uint64_t ticks_per_microsecond;
   size_t device_column;     // The columns from here to the operation identify the device.
   size_t operation_column;  // Followed by the offset and the length.
 };
@@ -31,14 +41,12 @@ struct TraceFormat {
 constexpr TraceFormat kMsrFormat{.columns = kMsrColumns,
                                  .required_field_count = 6,
                                  .timestamp_column = 0,
-                                 .ticks_per_microsecond = 10,
-                                 .device_column = 1,
+                                                                  .device_column = 1,
                                  .operation_column = 3};
 constexpr TraceFormat kAlibabaFormat{.columns = kAlibabaColumns,
                                      .required_field_count = 5,
                                      .timestamp_column = 4,
-                                     .ticks_per_microsecond = 1,
-                                     .device_column = 0,
+                                                                          .device_column = 0,
                                      .operation_column = 1};
 
 Result<ByteRange> ParseRange(const CsvReader& csv, size_t offset_column) {
@@ -66,16 +74,23 @@ Result<> ParseRow(const CsvReader& csv, const TraceFormat& format, TraceRow& row
   }
   absl::AsciiStrToLower(&row.device_id);
 
-  SPINDOWN_ASSIGN_OR_RETURN(const uint64_t ticks,
+  SPINDOWN_ASSIGN_OR_RETURN(const int64_t timestamp_us,
                             csv.GetUnsigned(format.timestamp_column, kMaxTraceTimestamp));
-  const auto timestamp_us = static_cast<int64_t>(ticks / format.ticks_per_microsecond);
   if (timestamp_us < row.timestamp_us - kMaxReordering.count()) {
     return csv.MakeRowError(
         fmt::format("timestamp {} is {:.0f} s earlier than a previous row; sort the file by time",
-                    ticks, (row.timestamp_us - timestamp_us) / 1e6));
+                    csv.fields()[format.timestamp_column], (row.timestamp_us - timestamp_us) / 1e6));
   }
   row.timestamp_us = std::max(row.timestamp_us, timestamp_us);
   return {};
+}
+
+bool IsMsrTrace(const CsvReader& csv) {
+  if (csv.HasHeading(kDeviceColumn)) return false;
+  if (csv.HasHeading(kHostColumn)) return true;
+  if (csv.fields().size() < kMsrFormat.required_field_count) return false;
+  const std::string_view operation = csv.fields()[kMsrFormat.operation_column];
+  return !operation.empty() && !absl::ascii_isdigit(operation.front());
 }
 
 const TraceFormat& GetFormat(bool is_msr) { return is_msr ? kMsrFormat : kAlibabaFormat; }
@@ -91,9 +106,7 @@ Result<TraceReader> TraceReader::Open(std::span<const std::string> paths) {
       return MakeError(ErrorCode::kCorrupt,
                        "{}:1: no request found; expected MSR Cambridge or Alibaba CSV rows", path);
     }
-    const bool is_msr = csv.fields().size() >= kMsrFormat.required_field_count &&
-                        !csv.fields()[kMsrFormat.operation_column].empty() &&
-                        !absl::ascii_isdigit(csv.fields()[kMsrFormat.operation_column].front());
+    const bool is_msr = IsMsrTrace(csv);
     SPINDOWN_RETURN_IF_ERROR(csv.SetColumns(GetFormat(is_msr).columns));
     SPINDOWN_RETURN_IF_ERROR(reader.EnqueueFile(
         std::make_unique<TraceFile>(std::move(csv), reader.heap_.size(), is_msr)));

@@ -12,8 +12,12 @@ namespace spindown {
 
 // Bounds that keep arithmetic on the values of a trace free of overflow.
 inline constexpr uint64_t kMaxTraceOffset = uint64_t{1} << 60U;
-inline constexpr uint64_t kMaxTraceTimestamp = uint64_t{1} << 62U;
+// In microseconds. It excludes Unix time in nanoseconds, unless a header names that unit.
+inline constexpr uint64_t kMaxTraceTimestamp = 100'000'000'000'000'000;
 inline constexpr std::chrono::microseconds kMaxTraceDuration = std::chrono::years(10);
+
+inline constexpr CsvColumn kTimestampColumn{"timestamp_us", "timestamp time ts", CsvUnit::kMicroseconds};
+inline constexpr CsvColumn kDeviceColumn{"device_id", "deviceid device dev volumeid volume"};
 
 struct TraceRow {
   int64_t timestamp_us = 0;

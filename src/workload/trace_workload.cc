@@ -19,7 +19,15 @@ using std::chrono::microseconds;
 constexpr size_t kBatchSize = 512;
 constexpr size_t kMaxDeviceCount = 100'000;
 constexpr auto kVolumeColumns =
-    std::to_array<std::string_view>({"device_id", "size_bytes", "class"});
+    std::to_array<CsvColumn>({
+    kDeviceColumn,
+    {"size_bytes", "size capacity bytes sectors", CsvUnit::kBytes},
+    {.name = "class", .aliases = "class", .is_optional = true},
+});
+constexpr auto kSummaryLabels =
+    std::to_array<std::string_view>({"total", "totals", "subtotal", "sum", "average", "mean"});
+
+bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
 
 // Returns the time since Monday 00:00 UTC. MSR timestamps count from 1601-01-01, a Monday, and so
 // by convention does a clock that starts near 0. Unix time counts from a Thursday.
@@ -62,7 +70,7 @@ class TraceWorkload final : public Workload {
     while (true) {
       SPINDOWN_ASSIGN_OR_RETURN(const bool has_row, csv.ReadRow());
       if (!has_row) return {};
-      SPINDOWN_RETURN_IF_ERROR(csv.SetColumns(kVolumeColumns));
+      if (volume_indexes_.empty()) SPINDOWN_RETURN_IF_ERROR(csv.SetColumns(kVolumeColumns));
       SPINDOWN_RETURN_IF_ERROR(ParseVolumeRow(csv));
     }
   }
@@ -77,6 +85,10 @@ class TraceWorkload final : public Workload {
     }
     SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, csv.GetUnsigned(1, kMaxTraceOffset));
     if (size == 0) return csv.MakeFieldError(1, "a positive size");
+    if (IsSummaryRow(device_id, size)) {
+      return csv.MakeRowError(
+          fmt::format("{:?} is a summary of the other rows, not a device; delete the row", identifier));
+    }
     WorkloadVolume& volume = GetOrAddVolume(device_id);
     volume.size = AlignUp(size, kSectorSize);
     if (csv.fields().size() > 2) {
@@ -84,6 +96,18 @@ class TraceWorkload final : public Workload {
       volume.volume_class = static_cast<VolumeClass>(index);
     }
     return {};
+  }
+
+  // Recognizes a label in any language if it follows numbered devices and has their total size.
+  bool IsSummaryRow(std::string_view device_id, uint64_t size) const {
+    if (HasDigit(device_id)) return false;
+    if (std::ranges::count(kSummaryLabels, device_id) > 0) return true;
+    uint64_t total_size = 0;
+    for (const WorkloadVolume& volume : description_.volumes) {
+      if (!HasDigit(volume.name)) return false;
+      total_size += volume.size;
+    }
+    return description_.volumes.size() > 1 && size == total_size;
   }
 
   // Validates the rows within `duration`, and finds the run's origin, length and volumes.

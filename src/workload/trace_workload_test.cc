@@ -116,7 +116,11 @@ TEST_F(TraceWorkloadTest, ErrorsNameFileLineAndCause) {
            {"0,R,0,512,1\n0,R,0\n", "2: the row has 3 fields"},
            {"0,R,0,512,60000000\n0,R,0,512,0\n", "2: timestamp 0 is 60 s earlier"},
            {"0,R,0,512,0\n0,R,0,512,1577836800000000\n", "2: the timestamp is 18262 days after"},
-           {"device_id,opcode,length,offset,timestamp\n0,R,512,0,1\n", "2: the header has"},
+           {"device,op,offset,length_kb,time\n0,R,0,4,1\n", "1: the header has the columns"},
+           {"device,op,lba,length,time\n0,R,0,512,1\n", "1: the header has the columns"},
+           {"device,op,size,length,time\n0,R,0,512,1\n", "1: the header has both"},
+           {"device,op,offset,length,time_s\n0,R,0,512,1.5e3\n", "2: timestamp_us is"},
+           {"0,R,0,512,1700000000000000000\n", "1: timestamp_us is"},
            {std::string(100000, '1'), "1: the line is longer"}}) {
     EXPECT_THAT(GetError(OpenTraceWorkload({{WriteFile(contents)}})),
                 HasSubstr("trace.csv:" + expected));
@@ -145,6 +149,36 @@ TEST_F(TraceWorkloadTest, EventsAreSortedAndRelativeToTheOrigin) {
   EXPECT_THAT(GetError(ReadEventFile(path, 1577836800000000)), HasSubstr(":1: timestamp_us is"));
   EXPECT_THAT(GetError(ReadEventFile(WriteFile("1,power_cap_percent,101\n"), 0)),
               HasSubstr(":1: argument is \"101\""));
+}
+
+TEST_F(TraceWorkloadTest, HeaderSetsTheOrderAndTheUnits) {
+  for (const char* contents :
+       {"device,op,sector,sectors,time_ns\n1,R,3,8,1700000000000000000\n"
+        "1,W,0,1,1700000001500000000\n",
+        "device_id,opcode,length,offset,timestamp\n1,R,4096,1536,0\n1,W,512,0,1500000\n",
+        "Time (s);Note;Size in KiB;Offset;Volume;R/W\n2;a;4;1536;1;R\n3.5;;0.5;0;1;W\n",
+        "Type,Offset,Size,Host,Disk,Time [\u00B5s]\nRead,1536,4096,a,0,0\nWrite,0,512,a,0,1500000\n"}) {
+    EXPECT_THAT(ReadTrace({{WriteFile(contents)}}),
+                ElementsAre(WorkloadRequest{0s, 0, false, {1536, 4096}},
+                            WorkloadRequest{1500ms, 0, true, {0, 512}}))
+        << contents;
+  }
+}
+
+TEST_F(TraceWorkloadTest, HeadersOfVolumeAndEventFilesAreHonoured) {
+  ReadTrace({{WriteFile("5,R,0,512,0\n")},
+             WriteFile("class,size_gib,device_id\narchive,1.5,5\n", "volumes.csv")});
+  EXPECT_THAT(description.volumes,
+              ElementsAre(FieldsAre("device-5", 1536 * kMiB, VolumeClass::kArchive)));
+  EXPECT_THAT(ReadEventFile(WriteFile("event,argument,time_ms\nkill_node,3,20\n"), 0).value(),
+              ElementsAre(FieldsAre(20ms, WorkloadEventKind::kKillNode, 0, 3)));
+}
+
+TEST_F(TraceWorkloadTest, SummaryRowOfAVolumesFileIsRefused) {
+  for (const char* contents : {"7,4096\n8,8192\nTotal,99,\n", "7,4096\n8,8192\nGesamt,12288\n"}) {
+    const TraceOptions options{{WriteFile("7,R,0,512,0\n")}, WriteFile(contents, "volumes.csv")};
+    EXPECT_THAT(GetError(OpenTraceWorkload(options)), HasSubstr("is a summary of the other rows"));
+  }
 }
 
 }  // namespace
