@@ -723,6 +723,8 @@ components:
         reason: {type: string}
         address: {type: string}
         bmc_url: {type: string, description: Empty if the node has no BMC.}
+        bmc_error: {type: string, description: Why the BMC gives no power reading. Else empty.}
+        is_metered: {type: boolean, description: "If false, watts is an estimate."}
         boot_id: {type: integer, description: Increases with each start of the node.}
         rack: {type: string}
         data_directory: {type: string}
@@ -769,8 +771,10 @@ components:
     Power:
       type: object
       additionalProperties: false
-      required: [watts, powered_machines, machine_count, is_emergency, cap, shed_reserve]
+      required: [watts, powered_machines, unmetered_machines, machine_count, is_emergency, cap,
+                 shed_reserve]
       properties:
+        unmetered_machines: {type: integer, description: Powered servers whose watts are estimated.}
         watts: {type: number}
         powered_machines: {type: integer}
         machine_count: {type: integer}
@@ -856,6 +860,7 @@ components:
       required: [name, kwh, estimated_baseline_kwh, estimated_saving_percent]
       properties:
         name: {type: string}
-        kwh: {type: number}
-        estimated_baseline_kwh: {type: number}
-        estimated_saving_percent: {type: number}
+        kwh: {type: [number, "null"], description: Null if nothing was metered.}
+        estimated_baseline_kwh: {type: [number, "null"]}
+        estimated_saving_percent: {type: [number, "null"]}
+        unmetered_hours: {type: number, description: Only for servers and their sum.}

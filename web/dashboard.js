@@ -85,7 +85,9 @@ function renderChart(id, samples, { getValue, getLimit, format }) {
   );
 }
 
-function renderPower({ watts, powered_machines, machine_count, cap, shed_reserve }, samples) {
+function renderPower(power, samples) {
+  const { watts, powered_machines, unmetered_machines, machine_count, cap, shed_reserve } = power;
+  const estimateNote = unmetered_machines > 0 ? `; estimated for ${unmetered_machines} servers` : "";
   const maxWatts = cap?.max_watts ?? Infinity;
   const maxMachines = cap?.max_machines ?? Infinity;
   const describeCap = (kind, limit, format) =>
@@ -94,8 +96,8 @@ function renderPower({ watts, powered_machines, machine_count, cap, shed_reserve
   renderCard(
     "watts",
     formatWatts(watts),
-    describeCap("watt", maxWatts, formatWatts),
-    watts > maxWatts,
+    describeCap("watt", maxWatts, formatWatts) + estimateNote,
+    watts > maxWatts || (maxWatts < Infinity && unmetered_machines > 0),
   );
   renderChart("watts", samples, {
     getValue: (sample) => sample.watts,

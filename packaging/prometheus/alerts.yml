@@ -74,6 +74,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The BMC of node {{ $labels.node }} does not answer."
+      - alert: SpindownBmcRejected
+        expr: spindown_node_bmc_rejected == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The BMC URL of node {{ $labels.node }} may lead to another server."
+      - alert: SpindownPowerCapUnmetered
+        expr: spindown_unmetered_machines > 0 and spindown_power_cap_watts
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The watt cap relies on estimates for {{ $value }} servers."
       - alert: SpindownLogAlmostFull
         expr: spindown_node_log_fill_ratio > 0.85
         for: 10m

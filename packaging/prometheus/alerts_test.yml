@@ -109,6 +109,24 @@ tests:
             exp_annotations: {summary: "The BMC of node n01 does not answer."}
   - interval: 1m
     input_series:
+      - {series: 'spindown_node_bmc_rejected{node="n01"}', values: 0x9 1x9}
+      - {series: 'spindown_unmetered_machines', values: 1x19}
+      - {series: 'spindown_power_cap_watts', values: _x10 1000x9}
+    alert_rule_test:
+      - {alertname: SpindownBmcRejected, eval_time: 14m}
+      - alertname: SpindownBmcRejected
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n01}
+            exp_annotations: {summary: "The BMC URL of node n01 may lead to another server."}
+      - {alertname: SpindownPowerCapUnmetered, eval_time: 9m}
+      - alertname: SpindownPowerCapUnmetered
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The watt cap relies on estimates for 1 servers."}
+  - interval: 1m
+    input_series:
       - {series: 'spindown_node_log_fill_ratio{node="n01"}', values: 0.8x19 0.9x19}
     alert_rule_test:
       - {alertname: SpindownLogAlmostFull, eval_time: 29m}

@@ -1,6 +1,7 @@
 #include "cli/daemon_command.h"
 
 #include "cli/daemon_roles.h"
+#include "power/system_uuid.h"
 
 namespace spindown {
 namespace {
@@ -35,6 +36,11 @@ void AddNodeDaemon(Command group) {
   command.AddOption("--rack", options.rack, "Label of the server's rack.");
   command.AddOption("--bmc-url", options.bmc_url, "Redfish ComputerSystem that powers the server.")
       .SetValueName("URL");
+  command
+      .AddOption("--system-uuid", options.system_uuid,
+                 "UUID that the BMC must report. Default: that of SMBIOS.")
+      .SetValueName("UUID")
+      .SetEnvironmentVariable(kSystemUuidVariable);
   options.config.AddShorthand(command, "--disks", "node.disk_count");
 }
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/allocator/allocator.h"
+#include "base/files.h"
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "controller/api/api_server.h"
@@ -18,6 +19,7 @@
 #include "http/http_server.h"
 #include "metadata/journal/journaled_store.h"
 #include "node/node.h"
+#include "power/system_uuid.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/posix_environment.h"
 #include "runtime/posix/tcp.h"
@@ -80,6 +82,12 @@ Task<> ReportUnreachableStore(MetadataStore& metadata) {
   if (!read) spdlog::warn("waiting for the metadata store: {}", read.error().message);
 }
 
+// Returns an empty string if the UUID is unknown.
+Result<std::string> GetSystemUuid(const NodeDaemonOptions& options) {
+  if (!options.system_uuid.empty()) return ParseSystemUuid(options.system_uuid);
+  return ParseSystemUuid(ReadFile(kSmbiosUuidPath).value_or("")).value_or("");
+}
+
 }  // namespace
 
 Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
@@ -89,6 +97,7 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
     const size_t path_offset = options.bmc_url.find('/', std::string_view("https://").size());
     SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(options.bmc_url.substr(0, path_offset)));
   }
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string system_uuid, GetSystemUuid(options));
   MemberProcess process;
   SPINDOWN_RETURN_IF_ERROR(process.Initialize(options, /*serves_rpc=*/true));
   Runtime& runtime = process.environment->runtime();
@@ -104,6 +113,7 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
                 .id = id,
                 .rack = options.rack,
                 .bmc_url = options.bmc_url,
+                .system_uuid = system_uuid,
                 .data_directory = std::filesystem::absolute(options.directory),
                 .process_id = static_cast<uint32_t>(getpid())});
   DaemonTasks tasks(process.loop);

@@ -22,6 +22,7 @@ struct NodeDaemonOptions : DaemonOptions {
   std::string name;
   std::string rack;
   std::string bmc_url;
+  std::string system_uuid;
 };
 
 struct ControllerDaemonOptions : DaemonOptions {

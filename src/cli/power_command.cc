@@ -112,7 +112,9 @@ Result<> DeclareEmergency(const EmergencyOptions& options) {
                    FormatValue(outcome.at("obstacle")));
 }
 
-std::string FormatEnergy(const ApiJson& kwh) { return fmt::format("{:.4f}", kwh.get<double>()); }
+std::string FormatEnergy(const ApiJson& kwh) {
+  return kwh.is_null() ? "" : fmt::format("{:.4f}", kwh.get<double>());
+}
 
 std::string FormatEnergyTable(const char* heading, const ApiJson& rows) {
   return FormatTable(rows, {{heading, "name"},
@@ -128,6 +130,11 @@ void PrintEnergyReport(const ApiJson& report) {
              FormatEnergyTable("SERVER", report.at("servers")),
              FormatEnergyTable("VOLUME", report.at("volumes")),
              FormatValue(report.at("baseline_note")));
+  for (const ApiJson& server : report.at("servers")) {
+    const double hours = server.at("unmetered_hours");
+    if (hours < 0.005) continue;
+    fmt::print("{} had no power reading for {:.2f} h.\n", FormatValue(server.at("name")), hours);
+  }
 }
 
 Result<> ReportEnergy(const ReportOptions& options) {

@@ -41,6 +41,10 @@ std::string FormatCap(const ApiJson& cap) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::string FormatUnmeteredCount(const ApiJson& count) {
+  return count == 0 ? "0" : fmt::format("{}, with estimated watts", FormatValue(count));
+}
+
 std::string FormatShedReserve(const ApiJson& reserve) {
   return fmt::format("{} machines, {} W, within {} s", FormatValue(reserve.at("machines")),
                      FormatValue(reserve.at("watts")), FormatValue(reserve.at("seconds")));
@@ -132,6 +136,10 @@ void PrintNodeTable(const ApiJson& response) {
                                                       {"LOG", "live_log_bytes", FormatSizeValue},
                                                       {"DISKS", "disks", FormatDiskStates},
                                                       {"REASON", "reason"}}));
+  for (const ApiJson& node : response.at("nodes")) {
+    const std::string error = node.value("bmc_error", "");
+    if (!error.empty()) fmt::print("BMC of {}: {}\n", FormatValue(node.at("name")), error);
+  }
 }
 
 void PrintVolumeTable(const ApiJson& response) {
@@ -161,6 +169,7 @@ void PrintPowerSummary(const ApiJson& power) {
   fmt::print("{}", FormatFields(power, {{"Watts", "watts"},
                                         {"Machines", "machine_count"},
                                         {"Powered", "powered_machines"},
+                                        {"Unmetered", "unmetered_machines", FormatUnmeteredCount},
                                         {"Cap", "cap", FormatCap},
                                         {"Shed reserve", "shed_reserve", FormatShedReserve},
                                         {"Emergency", "is_emergency"}}));

@@ -109,7 +109,7 @@ class Leader {
   BootSequencer boots_{context_, meter_};
   RepairScheduler repairs_{context_};
   CapService caps_{context_, meter_};
-  ShutdownService shutdown_{context_, ledger_};
+  ShutdownService shutdown_{context_, meter_, ledger_};
   VolumeService volumes_{context_, assigner_};
   SleepService sleeps_{context_, heartbeats_};
   NodeService nodes_{context_, meter_, boots_};

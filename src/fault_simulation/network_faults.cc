@@ -90,6 +90,13 @@ Task<> SilenceBmc(FaultState& state) {
   server.SetBmcResponsive(true);
 }
 
+Task<> FailPowerSensor(FaultState& state) {
+  ServerPowerModel& power = state.context.DrawServer().power();
+  power.SetSensors(DrawChoice(state.random, {BmcSensors::kNone, BmcSensors::kWattsOnly}));
+  co_await state.WaitForFaultEnd();
+  power.SetSensors(BmcSensors::kAll);
+}
+
 }  // namespace
 
 std::vector<FaultType> ListNetworkFaults() {
@@ -101,6 +108,7 @@ std::vector<FaultType> ListNetworkFaults() {
       {"fault.disturb_messages", DisturbMessages},
       {"fault.disturb_metadata", DisturbMetadata},
       {"fault.silence_bmc", SilenceBmc},
+      {"fault.fail_power_sensor", FailPowerSensor},
   };
 }
 

@@ -38,6 +38,8 @@ struct NodeRecord {
   // The last boot that found any region so, or that did not follow the state kOff. Each home must
   // be verified in this boot or a later one.
   BootId unplanned_boot_id = 0;
+  std::string system_uuid;  // Of the server, in lower case. Empty if the node does not know it.
+  BootId commanded_boot_id = 0;  // Above `boot_id` once a leader may have powered the server on.
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.

@@ -23,6 +23,7 @@ struct NodeOptions {
   // Published in the NodeRecord.
   std::string rack;
   std::string bmc_url;
+  std::string system_uuid;
   std::string data_directory;
   uint32_t process_id = 0;
 };

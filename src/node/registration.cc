@@ -86,6 +86,7 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   record.address = options.runtime.network.GetLocalAddress();
   record.rack = options.rack;
   record.bmc_url = options.bmc_url;
+  record.system_uuid = options.system_uuid;
   record.data_directory = options.data_directory;
   record.disk_count = options.disks.GetDiskCount();
   record.log_reset_boot_ids.resize(record.disk_count);

@@ -26,7 +26,7 @@ void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, Nod
   node.id = record.id;
   node.rack = record.rack;
   node.power_state = observed.power_state;
-  node.can_power_off = !record.bmc_url.empty();
+  node.can_power_off = observed.has_power_control();
   node.is_usable = !record.is_removed && observed.power_state != NodePowerState::kFailed &&
                    (node.can_power_off || observed.power_state != NodePowerState::kOff);
   node.is_evacuating = record.is_evacuating;

@@ -16,6 +16,9 @@ struct NodeObservation {
   NodePowerState power_state = NodePowerState::kOn;
   // One for each disk. While the node is not running, the last report with the state kOff.
   std::vector<DiskReport> disks;
+  bool is_bmc_rejected = false;  // Its BMC URL may lead to another server.
+
+  bool has_power_control() const { return !record.bmc_url.empty() && !is_bmc_rejected; }
 };
 
 // The last `volume sleep` or `volume wake` command.

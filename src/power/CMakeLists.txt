@@ -1,1 +1,1 @@
-spindown_add_module(power DEPENDS spindown_runtime)
+spindown_add_module(power DEPENDS absl::strings spindown_runtime)

@@ -30,6 +30,10 @@ struct BmcReading {
   // OEM extensions of the BMC simulator.
   std::vector<DiskMeterReading> disks;
   uint32_t process_id = 0;  // 0 while the node process is not running.
+
+  bool has_watts = true;    // False if the power sensor is absent or has failed.
+  bool has_joules = true;   // Only the BMC simulator has an energy counter.
+  std::string system_uuid;  // As ParseSystemUuid returns it. Empty if the BMC reports none.
 };
 
 // Reaches the BMCs of servers. Each call completes within a few seconds, and fails with

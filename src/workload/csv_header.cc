@@ -58,7 +58,8 @@ std::optional<CsvScale> MatchHeading(std::string_view heading, const CsvColumn& 
     if (!ContainsWord(column.aliases, name)) continue;
     for (const UnitSpelling& spelling : kUnitSpellings) {
       // A name such as "sectors" is also its unit.
-      if (spelling.unit == column.unit && ContainsWord(spelling.names, unit.empty() ? name : unit)) {
+      if (spelling.unit == column.unit &&
+          ContainsWord(spelling.names, unit.empty() ? name : unit)) {
         return spelling.scale;
       }
     }

@@ -184,8 +184,9 @@ Result<uint64_t> CsvReader::GetUnsigned(size_t column, uint64_t maximum) const {
     const uint64_t value = (*whole / divisor * multiplier) + std::llround(*fraction * multiplier);
     if (value <= maximum) return value;
   }
-  return MakeFieldError(column, fmt::format("{} from 0 to {}", multiplier > 1 ? "a number" : "an integer",
-                                            std::min(maximum / multiplier, UINT64_MAX / divisor) * divisor));
+  return MakeFieldError(
+      column, fmt::format("{} from 0 to {}", multiplier > 1 ? "a number" : "an integer",
+                          std::min(maximum / multiplier, UINT64_MAX / divisor) * divisor));
 }
 
 Result<std::string_view> CsvReader::GetIdentifier(size_t column) const {

@@ -9,8 +9,7 @@
 namespace spindown {
 namespace {
 
-constexpr auto kEventColumns =
-    std::to_array<CsvColumn>({
+constexpr auto kEventColumns = std::to_array<CsvColumn>({
     kTimestampColumn,
     {"event", "event"},
     {.name = "argument", .aliases = "argument arg value", .is_optional = true},

@@ -41,12 +41,12 @@ struct TraceFormat {
 constexpr TraceFormat kMsrFormat{.columns = kMsrColumns,
                                  .required_field_count = 6,
                                  .timestamp_column = 0,
-                                                                  .device_column = 1,
+                                 .device_column = 1,
                                  .operation_column = 3};
 constexpr TraceFormat kAlibabaFormat{.columns = kAlibabaColumns,
                                      .required_field_count = 5,
                                      .timestamp_column = 4,
-                                                                          .device_column = 0,
+                                     .device_column = 0,
                                      .operation_column = 1};
 
 Result<ByteRange> ParseRange(const CsvReader& csv, size_t offset_column) {
@@ -77,9 +77,9 @@ Result<> ParseRow(const CsvReader& csv, const TraceFormat& format, TraceRow& row
   SPINDOWN_ASSIGN_OR_RETURN(const int64_t timestamp_us,
                             csv.GetUnsigned(format.timestamp_column, kMaxTraceTimestamp));
   if (timestamp_us < row.timestamp_us - kMaxReordering.count()) {
-    return csv.MakeRowError(
-        fmt::format("timestamp {} is {:.0f} s earlier than a previous row; sort the file by time",
-                    csv.fields()[format.timestamp_column], (row.timestamp_us - timestamp_us) / 1e6));
+    return csv.MakeRowError(fmt::format(
+        "timestamp {} is {:.0f} s earlier than a previous row; sort the file by time",
+        csv.fields()[format.timestamp_column], (row.timestamp_us - timestamp_us) / 1e6));
   }
   row.timestamp_us = std::max(row.timestamp_us, timestamp_us);
   return {};

@@ -16,7 +16,8 @@ inline constexpr uint64_t kMaxTraceOffset = uint64_t{1} << 60U;
 inline constexpr uint64_t kMaxTraceTimestamp = 100'000'000'000'000'000;
 inline constexpr std::chrono::microseconds kMaxTraceDuration = std::chrono::years(10);
 
-inline constexpr CsvColumn kTimestampColumn{"timestamp_us", "timestamp time ts", CsvUnit::kMicroseconds};
+inline constexpr CsvColumn kTimestampColumn{"timestamp_us", "timestamp time ts",
+                                            CsvUnit::kMicroseconds};
 inline constexpr CsvColumn kDeviceColumn{"device_id", "deviceid device dev volumeid volume"};
 
 struct TraceRow {

@@ -18,8 +18,7 @@ using std::chrono::microseconds;
 
 constexpr size_t kBatchSize = 512;
 constexpr size_t kMaxDeviceCount = 100'000;
-constexpr auto kVolumeColumns =
-    std::to_array<CsvColumn>({
+constexpr auto kVolumeColumns = std::to_array<CsvColumn>({
     kDeviceColumn,
     {"size_bytes", "size capacity bytes sectors", CsvUnit::kBytes},
     {.name = "class", .aliases = "class", .is_optional = true},
@@ -86,8 +85,8 @@ class TraceWorkload final : public Workload {
     SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, csv.GetUnsigned(1, kMaxTraceOffset));
     if (size == 0) return csv.MakeFieldError(1, "a positive size");
     if (IsSummaryRow(device_id, size)) {
-      return csv.MakeRowError(
-          fmt::format("{:?} is a summary of the other rows, not a device; delete the row", identifier));
+      return csv.MakeRowError(fmt::format(
+          "{:?} is a summary of the other rows, not a device; delete the row", identifier));
     }
     WorkloadVolume& volume = GetOrAddVolume(device_id);
     volume.size = AlignUp(size, kSectorSize);

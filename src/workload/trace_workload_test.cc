@@ -157,7 +157,8 @@ TEST_F(TraceWorkloadTest, HeaderSetsTheOrderAndTheUnits) {
         "1,W,0,1,1700000001500000000\n",
         "device_id,opcode,length,offset,timestamp\n1,R,4096,1536,0\n1,W,512,0,1500000\n",
         "Time (s);Note;Size in KiB;Offset;Volume;R/W\n2;a;4;1536;1;R\n3.5;;0.5;0;1;W\n",
-        "Type,Offset,Size,Host,Disk,Time [\u00B5s]\nRead,1536,4096,a,0,0\nWrite,0,512,a,0,1500000\n"}) {
+        "Type,Offset,Size,Host,Disk,Time "
+        "[\u00B5s]\nRead,1536,4096,a,0,0\nWrite,0,512,a,0,1500000\n"}) {
     EXPECT_THAT(ReadTrace({{WriteFile(contents)}}),
                 ElementsAre(WorkloadRequest{0s, 0, false, {1536, 4096}},
                             WorkloadRequest{1500ms, 0, true, {0, 512}}))

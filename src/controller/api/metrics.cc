@@ -53,6 +53,8 @@ void AddStateCounts(MetricSet& metrics, std::string_view name, std::string_view 
 
 void AddPowerMetrics(MetricSet& metrics, const Leader& leader) {
   metrics.AddSample("power_watts", "Power of all servers.", leader.meter().GetClusterWatts());
+  metrics.AddSample("unmetered_machines", "Powered servers whose watts are estimated.",
+                    leader.meter().FindUnmeteredNodes().size());
   metrics.AddSample("powered_machines", "Servers that count against a machine cap.",
                     leader.context().cluster.CountPoweredNodes());
   metrics.AddSample("power_emergency", "1 during a power emergency.", leader.is_emergency());
@@ -88,11 +90,16 @@ void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
     }
     add("node_failed", "1 if the node has failed.", status.power_state == NodePowerState::kFailed);
     add("node_bmc_silent", "1 if the BMC did not answer the last request.", node.is_bmc_silent);
-    add("node_power_watts", "Power of a server.", leader.meter().GetNodeWatts(node));
+    add("node_bmc_rejected", "1 if the BMC may belong to another server.",
+        node.observation.is_bmc_rejected);
+    if (node.is_metered()) {
+      add("node_power_watts", "Metered power of a server.", leader.meter().GetNodeWatts(node));
+    }
     add("node_live_log_bytes", "Live records in the node's logs.", status.live_log_bytes);
     add("node_log_fill_ratio", "Fill of the node's fullest log.", status.max_log_fill_fraction);
-    if (!node.reading) continue;
-    add("node_energy_joules_total", "Metered energy of a server.", node.reading->joules);
+    if (!node.metered_joules) continue;
+    add("node_energy_joules_total", "Metered energy of a server.", *node.metered_joules);
+    if (!node.reading || node.reading->disks.empty()) continue;
     add("node_disk_energy_joules_total", "Metered energy of a server's disks.", disk_joules);
   }
   AddStateCounts(metrics, "nodes", "Nodes by power state.", node_counts);

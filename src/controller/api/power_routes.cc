@@ -17,7 +17,8 @@ constexpr std::chrono::days kDefaultReportLength{30};
 constexpr double kJoulesPerKilowattHour = 3.6e6;
 constexpr const char* kBaselineNote =
     "The baseline is an estimate of the same period with every server on and every disk spinning. "
-    "A volume's energy is its share, by placed bytes, of its disks' energy.";
+    "A volume's energy is its share, by placed bytes, of its disks' energy. "
+    "Time without a power reading has no saving, and energy that was never metered has no value.";
 
 struct ReportQuery {
   Day first_day;
@@ -51,11 +52,21 @@ Result<ReportQuery> ParseReportQuery(const HttpTarget& target, WallTime now) {
 }
 
 ApiJson DescribeEnergy(const std::string& name, const Energy& energy) {
-  const double saving = energy.baseline_joules > 0 ? 1 - energy.joules / energy.baseline_joules : 0;
-  return {{"name", name},
-          {"kwh", energy.joules / kJoulesPerKilowattHour},
-          {"estimated_baseline_kwh", energy.baseline_joules / kJoulesPerKilowattHour},
-          {"estimated_saving_percent", 100 * saving}};
+  ApiJson row = {{"name", name},
+                 {"kwh", nullptr},
+                 {"estimated_baseline_kwh", nullptr},
+                 {"estimated_saving_percent", nullptr}};
+  if (energy.baseline_joules <= 0) return row;
+  row["kwh"] = energy.joules / kJoulesPerKilowattHour;
+  row["estimated_baseline_kwh"] = energy.baseline_joules / kJoulesPerKilowattHour;
+  row["estimated_saving_percent"] = 100 * (1 - (energy.joules / energy.baseline_joules));
+  return row;
+}
+
+ApiJson DescribeServerEnergy(const std::string& name, const Energy& energy) {
+  ApiJson row = DescribeEnergy(name, energy);
+  row["unmetered_hours"] = energy.unmetered_seconds / ToSeconds(1h);
+  return row;
 }
 
 ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
@@ -63,14 +74,14 @@ ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
   ApiJson servers = ApiJson::array();
   for (const auto& [node, energy] : report.servers) {
     cluster.Add(energy);
-    servers.push_back(DescribeEnergy(FormatNodeName(node), energy));
+    servers.push_back(DescribeServerEnergy(FormatNodeName(node), energy));
   }
   ApiJson volumes = ApiJson::array();
   for (const auto& [name, energy] : report.volumes) volumes.push_back(DescribeEnergy(name, energy));
   return {{"from", FormatDay(query.first_day)},
           {"to", FormatDay(query.last_day)},
           {"baseline_note", kBaselineNote},
-          {"cluster", DescribeEnergy("cluster", cluster)},
+          {"cluster", DescribeServerEnergy("cluster", cluster)},
           {"disks", DescribeEnergy("disks", report.disks)},
           {"servers", std::move(servers)},
           {"volumes", std::move(volumes)}};
@@ -80,9 +91,13 @@ ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
 std::string FormatCsv(const ApiJson& report) {
   std::string csv = "kind,name,kwh,estimated_baseline_kwh,estimated_saving_percent\n";
   const auto append_row = [&](std::string_view kind, const ApiJson& energy) {
-    csv += fmt::format("{},{},{:.6f},{:.6f},{:.1f}\n", kind, energy["name"].get<std::string>(),
-                       energy["kwh"].get<double>(), energy["estimated_baseline_kwh"].get<double>(),
-                       energy["estimated_saving_percent"].get<double>());
+    const auto format_field = [&](const char* field, int precision) {
+      const ApiJson& value = energy.at(field);
+      return value.is_null() ? "" : fmt::format("{:.{}f}", value.get<double>(), precision);
+    };
+    csv += fmt::format("{},{},{},{},{}\n", kind, energy["name"].get<std::string>(),
+                       format_field("kwh", 6), format_field("estimated_baseline_kwh", 6),
+                       format_field("estimated_saving_percent", 1));
   };
   append_row("total", report["cluster"]);
   append_row("total", report["disks"]);

@@ -17,14 +17,15 @@ ApiJson DescribeMeter(const DiskMeterReading& disk) {
           {"spin_up_count", disk.spin_up_count}};
 }
 
-ApiJson DescribeCap(const CapRecord& record, const PowerPlan& plan) {
+ApiJson DescribeCap(const CapRecord& record, const Leader& leader) {
+  const std::string& obstacle = leader.plan().cap_obstacle;
   return {
       {"max_machines", ToNullable(record.cap.max_machine_count)},
       {"max_watts", ToNullable(record.cap.max_watts)},
       {"soft", record.cap.is_soft},
       {"shed_percent", ToNullable(record.shed_percent)},
       {"expires_at", record.expiry_time ? ApiJson(FormatApiTime(*record.expiry_time)) : ApiJson()},
-      {"obstacle", plan.cap_obstacle}};
+      {"obstacle", obstacle.empty() ? leader.caps().FindMeteringGap(record.cap) : obstacle}};
 }
 
 }  // namespace
@@ -45,11 +46,13 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"reason", status.reason},
           {"address", record.address},
           {"bmc_url", record.bmc_url},
+          {"bmc_error", node.bmc_error},
           {"boot_id", record.boot_id},
           {"rack", record.rack},
           {"data_directory", record.data_directory},
           {"watts", leader.meter().GetNodeWatts(node)},
-          {"joules", node.reading ? node.reading->joules : 0},
+          {"joules", node.metered_joules.value_or(0)},
+          {"is_metered", node.is_metered()},
           {"live_log_bytes", status.live_log_bytes},
           {"log_fill_fraction", status.max_log_fill_fraction},
           {"home_count", node.SumOccupancy().home_count},
@@ -110,10 +113,11 @@ ApiJson DescribePower(const Leader& leader) {
   const auto machine_count = std::ranges::count_if(
       cluster.nodes(), [](const auto& entry) { return !entry.second.record().is_removed; });
   return {{"watts", leader.meter().GetClusterWatts()},
+          {"unmetered_machines", leader.meter().FindUnmeteredNodes().size()},
           {"powered_machines", cluster.CountPoweredNodes()},
           {"machine_count", machine_count},
           {"is_emergency", leader.is_emergency()},
-          {"cap", cap ? DescribeCap(*cap, leader.plan()) : ApiJson()},
+          {"cap", cap ? DescribeCap(*cap, leader) : ApiJson()},
           {"shed_reserve",
            {{"machines", reserve.machine_count},
             {"watts", reserve.watts},

@@ -107,8 +107,7 @@ Task<Result<>> NodeService::RemoveNode(NodeEntry& node) {
     record.power_state = NodePowerState::kOff;
   });
   if (!removed || !RequireBmc(node)) co_return removed;
-  const Result<> stopped =
-      co_await context_.bmc.ResetSystem(node.record().bmc_url, ResetType::kGracefulShutdown);
+  const Result<> stopped = co_await meter_.ResetServer(node, ResetType::kGracefulShutdown);
   if (!stopped) spdlog::warn("cannot shut down a removed node: {}", stopped.error().message);
   co_return {};
 }
@@ -120,7 +119,7 @@ Task<Result<>> NodeService::RestartNode(NodeEntry& node) {
 
 Task<Result<>> NodeService::CutPower(NodeEntry& node) {
   if (Result<> has_bmc = RequireBmc(node); !has_bmc) co_return has_bmc;
-  Result<> sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, ResetType::kForceOff);
+  Result<> sent = co_await meter_.ResetServer(node, ResetType::kForceOff);
   if (!sent) co_return sent;
   context_.events.RecordEvent("node_power_cut", FormatNodeName(node.id()), "injected by request");
   // The fault is detected like any other.

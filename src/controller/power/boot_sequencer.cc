@@ -84,6 +84,7 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
     co_return MakeError(ErrorCode::kConflict, "node {} is already restarting", name);
   }
   const auto restart = InsertScoped(restarting_nodes_, node.id());
+  if (Result<> verified = co_await meter_.VerifyBmc(node); !verified) co_return verified;
   const auto can_start = [&] {
     const bool holds_slot =
         node.power_state() != NodePowerState::kOff && context_.cluster.IsPowered(node);
@@ -127,10 +128,15 @@ void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
   const bool is_on_after_shutdown =
       state == BmcPowerState::kOn && node.power_state() == NodePowerState::kOff &&
       node.reading_time - node.state_change_time > GetShutdownTimeout(context_.config);
+  const bool has_inherited_boot = !state && node.is_bmc_silent &&
+                                  node.power_state() == NodePowerState::kOff &&
+                                  node.record().commanded_boot_id > node.record().boot_id;
   if ((state == BmcPowerState::kPoweringOn && !backoffs_.contains(node.id())) ||
-      is_on_after_shutdown) {
+      is_on_after_shutdown || has_inherited_boot) {
     node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
-    context_.cluster.SetNodeState(node, NodePowerState::kBooting, "the BMC reports a boot");
+    context_.cluster.SetNodeState(
+        node, NodePowerState::kBooting,
+        has_inherited_boot ? "an earlier leader commanded a boot" : "the BMC reports a boot");
   } else if (state == BmcPowerState::kOn && node.power_state() == NodePowerState::kFailed &&
              IsCapExcluding(node) && !IsBackingOff(node)) {
     commands_.Spawn(ForceOff(node, "a failed server counts against the power cap"));
@@ -160,7 +166,7 @@ bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
 // own.
 bool BootSequencer::IsFirstResetUnderCap(const NodeEntry& node) const {
   return context_.cap && node.power_state() == NodePowerState::kFailed &&
-         !node.record().is_removed && !node.record().bmc_url.empty() &&
+         !node.record().is_removed && node.observation.has_power_control() &&
          !backoffs_.contains(node.id()) && !meter_.WouldExceedCap(node);
 }
 
@@ -223,7 +229,7 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
   std::vector<NodeEntry*> candidates;
   for (auto& [id, node] : context_.cluster.nodes()) {
     if (node.is_running() || node.pending_boot || node.record().is_removed ||
-        node.record().bmc_url.empty() || commanded_nodes_.contains(id) ||
+        !node.observation.has_power_control() || commanded_nodes_.contains(id) ||
         restarting_nodes_.contains(id)) {
       continue;
     }
@@ -285,9 +291,11 @@ Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
   const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
   co_await meter_.ReadNode(node);
   if (response || !context_.store.IsTermConfirmed() || node.is_running()) co_return false;
+  // The evidence would be outdated by the time the BMC is verified.
+  if (!node.reading) co_return false;
   // The node may have started during a pause of this process.
   const TimePoint oldest_time = context_.GetTime() - kMaxEvidenceAge;
-  if (node.reading && node.reading_time >= std::max(start_time, oldest_time)) {
+  if (node.reading_time >= std::max(start_time, oldest_time)) {
     if (node.reading->power_state != BmcPowerState::kOn) co_return true;
     // Only the BMC simulator reports disks and the process.
     if (!node.reading->disks.empty()) co_return node.reading->process_id == 0;
@@ -295,20 +303,46 @@ Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
   co_return HasError(response, ErrorCode::kUnavailable) && start_time >= oldest_time;
 }
 
+Task<Result<>> BootSequencer::StoreCommandedBoot(const NodeEntry& node, BootId boot_id) {
+  // With any other stored state, the next leader counts the server as powered anyway.
+  if (node.record().power_state != NodePowerState::kOff ||
+      node.record().commanded_boot_id == boot_id) {
+    co_return {};
+  }
+  co_return co_await context_.cluster.UpdateNodeRecord(
+      node, [boot_id](NodeRecord& record) { record.commanded_boot_id = boot_id; });
+}
+
+// Stores the boot first: if the BMC falls silent, the next leader must still count the server.
+Task<Result<>> BootSequencer::AttemptBootCommand(NodeEntry& node, ResetType type,
+                                                 BootId next_boot_id) {
+  const std::optional<PowerCap> admitting_cap = context_.cap;
+  Result<> ready = co_await meter_.VerifyBmc(node);
+  if (ready) ready = co_await StoreCommandedBoot(node, next_boot_id);
+  if (ready) ready = co_await context_.store.ConfirmTerm();
+  if (!ready) co_return ready;
+  if (context_.cap != admitting_cap && !IsBootAdmitted(node)) {
+    node.pending_boot.reset();
+    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the new power cap",
+                        FormatNodeName(node.id()));
+  }
+  co_return co_await meter_.ResetServer(node, type);
+}
+
 Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
                                               std::optional<std::string> booting_reason) {
   const BootId boot_id = node.record().boot_id;
   node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
-  Result<> sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+  Result<> sent = co_await AttemptBootCommand(node, type, boot_id + 1);
   // Only kOn is idempotent.
   for (int attempt = 1; !sent && type == ResetType::kOn && attempt < kPowerOnAttemptCount;
        ++attempt) {
     co_await context_.runtime.clock.SleepFor(kCommandRetryDelay);
-    if (!IsBootAdmitted(node)) break;  // A cap was set meanwhile.
-    sent = co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+    if (!node.pending_boot || !IsBootAdmitted(node)) break;  // A cap was set meanwhile.
+    sent = co_await AttemptBootCommand(node, type, boot_id + 1);
   }
   if (!node.pending_boot || node.heartbeat_boot_id > boot_id) {
-    node.pending_boot.reset();  // The node has already rejoined, or has been removed.
+    node.pending_boot.reset();  // The node has rejoined or was removed, or a cap has intervened.
   } else if (!sent) {
     FailBoot(node, fmt::format("the BMC did not accept the command: {}", sent.error().message));
   } else {
@@ -330,7 +364,7 @@ Task<> BootSequencer::ForceOff(NodeEntry& node, std::string reason) {
   }
   // No manager may learn that a booting node is running before it is off.
   if (node.pending_boot) node.pending_boot->ignored_boot_id = std::numeric_limits<BootId>::max();
-  if (!co_await context_.bmc.ResetSystem(node.record().bmc_url, ResetType::kForceOff)) {
+  if (!co_await meter_.ResetServer(node, ResetType::kForceOff)) {
     if (node.pending_boot) node.pending_boot->ignored_boot_id = 0;
     PostponeReset(node);
     co_return;
@@ -342,6 +376,7 @@ Task<> BootSequencer::ForceOff(NodeEntry& node, std::string reason) {
     context_.cluster.SetNodeState(node, NodePowerState::kOff, std::move(reason));
   }
   co_await meter_.ReadNode(node);
+  std::ignore = co_await StoreCommandedBoot(node, 0);
 }
 
 }  // namespace spindown

@@ -43,6 +43,8 @@ class BootSequencer {
   Task<> BootNode(NodeEntry& node);
   Task<> ResetFailedNode(NodeEntry& node);
   Task<bool> IsProcessLost(NodeEntry& node);
+  Task<Result<>> StoreCommandedBoot(const NodeEntry& node, BootId boot_id);
+  Task<Result<>> AttemptBootCommand(NodeEntry& node, ResetType type, BootId next_boot_id);
   // Sets kBooting on success if there is a `booting_reason`.
   Task<Result<>> SendBootCommand(NodeEntry& node, ResetType type,
                                  std::optional<std::string> booting_reason);

@@ -62,5 +62,28 @@ TEST_F(BootTest, NextLeaderDoesNotInterruptBoot) {
   EXPECT_EQ(GetServer(4).power_cut_count, 1);
 }
 
+TEST_F(BootTest, NextLeaderCountsABootBehindASilentBmcAgainstTheCap) {
+  script.off_nodes = {5, 6};
+  world.RunFor(20s);
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 9}})));
+  script.off_nodes = {6};
+  ASSERT_TRUE(WaitForNodeState(5, NodePowerState::kBooting, 10s));
+  GetServer(5).is_bmc_silent = true;
+  ReplaceLeader();
+  script.off_nodes = {5};
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 9; }, 3min));
+  EXPECT_EQ(GetNodeState(6), NodePowerState::kOn);
+}
+
+TEST_F(BootTest, ServerThatStayedOffBehindASilentBmcTakesNoSlotOfTheCap) {
+  script.off_nodes = {5, 6};
+  world.RunFor(20s);
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 9}})));
+  GetServer(5).is_bmc_silent = true;
+  ReplaceLeader();
+  script.off_nodes = {5};
+  EXPECT_TRUE(WaitForNodeState(6, NodePowerState::kOn, 2min));
+}
+
 }  // namespace
 }  // namespace spindown

@@ -124,6 +124,15 @@ ShedReserve CapService::GetShedReserve() const {
   return reserve;
 }
 
+std::string CapService::FindMeteringGap(const PowerCap& cap) const {
+  if (!cap.max_watts) return {};
+  const std::vector<NodeId> nodes = meter_.FindUnmeteredNodes();
+  if (nodes.empty()) return {};
+  return fmt::format("the power of {}{} is not metered, so the cap is held only on estimated watts",
+                     FormatNodeName(nodes.front()),
+                     nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : "");
+}
+
 CapRecord CapService::MakeRecord(const CapRequest& request) const {
   CapRecord record{.cap = request.cap, .shed_percent = request.shed_percent};
   if (request.expires_after) {
@@ -170,7 +179,7 @@ void CapService::PreviewCap(CapOutcome& outcome) const {
         node_plan.should_be_powered ? meter_.GetBootWatts(node) : context_.config.node.off_watts;
   }
   outcome.slept_volumes = FindSleptVolumes(context_.planner.plan(), plan);
-  outcome.obstacle = plan.cap_obstacle;
+  outcome.obstacle = plan.cap_obstacle.empty() ? FindMeteringGap(outcome.cap) : plan.cap_obstacle;
 }
 
 Task<> CapService::WaitForCap(CapOutcome& outcome) {
@@ -198,6 +207,7 @@ Task<> CapService::WaitForCap(CapOutcome& outcome) {
   outcome.slept_volumes = FindSleptVolumes(plan_before, context_.planner.plan());
   outcome.powered_after = cluster.CountPoweredNodes();
   outcome.watts_after = meter_.GetClusterWatts();
+  outcome.obstacle = FindMeteringGap(outcome.cap);
   if (!is_met()) outcome.obstacle = is_replaced() ? "the cap was replaced" : FindObstacle();
 }
 

@@ -37,6 +37,8 @@ class CapService {
 
   const std::optional<CapRecord>& record() const { return record_; }
   ShedReserve GetShedReserve() const;
+  // Why it is unknown whether `cap` is met. Empty unless it limits watts that are not all metered.
+  std::string FindMeteringGap(const PowerCap& cap) const;
 
  private:
   CapRecord MakeRecord(const CapRequest& request) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/power/bmc_identity.h"
 #include "policy/caps/peak_power.h"
 
 namespace spindown {
@@ -27,40 +28,92 @@ Task<> PowerMeter::ReadNode(NodeEntry& node) {
   co_await PollNode(node);
 }
 
+Task<Result<>> PowerMeter::VerifyBmc(NodeEntry& node) {
+  if (!node.reading) co_await ReadNode(node);
+  if (node.reading) co_return {};
+  co_return MakeError(node.is_bmc_silent ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+                      "cannot use the BMC of node {}: {}", FormatNodeName(node.id()),
+                      node.bmc_error);
+}
+
+Task<Result<>> PowerMeter::ResetServer(NodeEntry& node, ResetType type) {
+  if (Result<> verified = co_await VerifyBmc(node); !verified) co_return verified;
+  co_return co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+}
+
 // Does nothing if a reading of `node` is in progress.
 Task<> PowerMeter::PollNode(NodeEntry& node) {
   const NodeRecord& record = node.record();
   const TimePoint start_time = poll_times_[record.id] = context_.GetTime();
-  if (record.bmc_url.empty() || record.is_removed || !pending_nodes_.insert(record.id).second) {
+  if (record.is_removed) co_return;
+  ledger_.CountUnmeteredTime(node);
+  if (record.bmc_url.empty()) {
+    node.bmc_error.clear();
+    node.is_bmc_silent = node.observation.is_bmc_rejected = false;
     co_return;
   }
-  Result<BmcReading> reading = co_await context_.bmc.GetReading(record.bmc_url);
+  if (!pending_nodes_.insert(record.id).second) co_return;
+  const std::string url = record.bmc_url;
+  Result<BmcReading> reading = co_await context_.bmc.GetReading(url);
   pending_nodes_.erase(record.id);
   completed_.NotifyAll();
-  if (!std::exchange(node.is_bmc_silent, !reading) && !reading) {
+  if (url == record.bmc_url) StoreReading(node, std::move(reading), start_time);
+}
+
+void PowerMeter::StoreReading(NodeEntry& node, Result<BmcReading> reading, TimePoint reading_time) {
+  const bool was_silent = std::exchange(node.is_bmc_silent, !reading);
+  if (!reading) {
+    node.bmc_error = reading.error().message;
+    if (was_silent) return;
     context_.runtime.probes.RecordHit("controller.bmc_silent");
-    context_.events.RecordEvent("bmc_silent", FormatNodeName(record.id), reading.error().message);
+    context_.events.RecordEvent("bmc_silent", FormatNodeName(node.id()), node.bmc_error);
+    return;
   }
-  if (!reading) co_return;
+  const Result<> identified = CheckBmcIdentity(context_.cluster, node, *reading);
+  const bool was_rejected = std::exchange(node.observation.is_bmc_rejected, !identified);
+  if (!identified) {
+    node.bmc_error = identified.error().message;
+    node.reading.reset();
+    if (was_rejected) return;
+    context_.events.RecordEvent("bmc_rejected", FormatNodeName(node.id()), node.bmc_error);
+    context_.cluster.changed().Set();
+    return;
+  }
   if (!node.is_running() && node.GetBmcPowerState() != reading->power_state) {
     context_.cluster.changed().Set();
   }
-  ledger_.AddReading(node, *reading, start_time);
+  node.bmc_error = reading->has_watts ? "" : "the BMC reports no watts";
+  if (reading->has_watts && reading->power_state == BmcPowerState::kOn) {
+    node.last_powered_watts = reading->watts;
+  }
+  const double joules = ledger_.AddReading(node, *reading, reading_time);
+  if (reading->has_joules) {
+    node.metered_joules = reading->joules;
+  } else if (reading->has_watts) {
+    node.metered_joules = node.metered_joules.value_or(0) + joules;
+  }
   node.reading = *std::move(reading);
-  node.reading_time = start_time;
+  node.reading_time = reading_time;
+}
+
+std::vector<NodeId> PowerMeter::FindUnmeteredNodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (!node.is_metered() && context_.cluster.IsPowered(node)) nodes.push_back(id);
+  }
+  return nodes;
 }
 
 double PowerMeter::GetNodeWatts(const NodeEntry& node) const {
   if (node.record().is_removed) return 0;
   if (node.pending_boot) return GetBootWatts(node);
-  if (node.GetBmcPowerState() && !node.is_bmc_silent) return node.reading->watts;
+  if (node.GetBmcPowerState() && node.is_metered()) return node.reading->watts;
   if (!context_.cluster.IsPowered(node)) return context_.config.node.off_watts;
-  if (!node.is_running() && node.reading) return node.reading->watts;
   double watts = context_.config.node.idle_watts;
   for (const DiskReport& disk : node.observation.disks) {
     watts += context_.disk_profile.GetWatts(disk.state);
   }
-  return watts;
+  return node.is_running() && node.is_metered() ? watts : std::max(watts, node.last_powered_watts);
 }
 
 double PowerMeter::GetClusterWatts() const {

@@ -2,13 +2,15 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "controller/state/leader_context.h"
 #include "controller/telemetry/energy_ledger.h"
 
 namespace spindown {
 
-// Polls the BMCs, and stores their readings in the ClusterState and the EnergyLedger.
+// Polls the BMCs, and stores their readings in the ClusterState and the EnergyLedger. It is the
+// only user of the BmcClient, and neither meters nor resets a server that fails CheckBmcIdentity.
 class PowerMeter {
  public:
   PowerMeter(LeaderContext& context, EnergyLedger& ledger) : context_(context), ledger_(ledger) {}
@@ -19,7 +21,15 @@ class PowerMeter {
   // Requests a new reading and waits for it. Keeps the last reading on failure.
   Task<> ReadNode(NodeEntry& node);
 
-  // These fall back on the configured values without a reading. A pending boot counts in full.
+  // Fails unless the BMC of `node` is accepted. Suspends only if there is no reading yet.
+  Task<Result<>> VerifyBmc(NodeEntry& node);
+  // Sends nothing if VerifyBmc fails.
+  Task<Result<>> ResetServer(NodeEntry& node, ResetType type);
+
+  // The powered servers whose watts are unknown, and therefore estimated.
+  std::vector<NodeId> FindUnmeteredNodes() const;
+  // Without a reading, these use the configured watts or the last metered ones, whichever are
+  // higher. A pending boot counts in full.
   double GetNodeWatts(const NodeEntry& node) const;
   double GetClusterWatts() const;
   double GetBootWatts(const NodeEntry& node) const;
@@ -31,6 +41,7 @@ class PowerMeter {
  private:
   Duration GetPollInterval(const NodeEntry& node) const;
   Task<> PollNode(NodeEntry& node);
+  void StoreReading(NodeEntry& node, Result<BmcReading> reading, TimePoint reading_time);
   Task<> PollPeriodically();
 
   LeaderContext& context_;

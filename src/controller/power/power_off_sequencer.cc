@@ -36,6 +36,7 @@ bool HasHomeOn(const RunState& run, NodeId node) {
 std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& node) {
   const std::string name = FormatNodeName(node.id());
   if (node.record().bmc_url.empty()) return fmt::format("{} has no BMC", name);
+  if (node.observation.is_bmc_rejected) return fmt::format("the BMC of {} is rejected", name);
   if (node.manager_count > 0) return fmt::format("{} manages {} volumes", name, node.manager_count);
   if (const uint32_t count = node.SumOccupancy().stream_count; count > 0) {
     return fmt::format("{} holds {} log streams", name, count);
@@ -83,7 +84,7 @@ void PowerOffSequencer::ApplyPlan() {
 }
 
 bool PowerOffSequencer::ShouldPowerOff(const NodeEntry& node) const {
-  if (node.record().bmc_url.empty()) return false;
+  if (!node.observation.has_power_control()) return false;
   if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) return true;
   if (!context_.cap && node.rejoin_time > context_.GetTime() - kRejoinHoldTime) return false;
   return !context_.planner.ShouldBePowered(node.id());

@@ -16,9 +16,10 @@ constexpr Duration kSealMargin = 5s;
 constexpr Duration kPowerOffTimeout = 2s;
 constexpr Duration kMinSealTime = 1s;
 
-Task<> RequestGracefulShutdown(BmcClient& bmc, std::string bmc_url) {
-  const Result<> sent = co_await bmc.ResetSystem(bmc_url, ResetType::kGracefulShutdown);
-  if (!sent) spdlog::error("cannot shut down {}: {}", bmc_url, sent.error().message);
+Task<> RequestGracefulShutdown(PowerMeter& meter, NodeEntry& node) {
+  const Result<> sent = co_await meter.ResetServer(node, ResetType::kGracefulShutdown);
+  if (sent) co_return;
+  spdlog::error("cannot shut down {}: {}", FormatNodeName(node.id()), sent.error().message);
 }
 
 }  // namespace
@@ -127,10 +128,10 @@ Task<> ShutdownService::RunEmergency() {
 
   // A node cannot commit kOff while the metadata store is unreachable.
   co_await context_.runtime.clock.SleepFor(kPowerOffTimeout);
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (auto& [id, node] : context_.cluster.nodes()) {
     if (context_.cluster.IsPowered(node) && node.power_state() != NodePowerState::kOff &&
-        !node.record().bmc_url.empty()) {
-      tasks_.Spawn(RequestGracefulShutdown(context_.bmc, node.record().bmc_url));
+        node.observation.has_power_control()) {
+      tasks_.Spawn(RequestGracefulShutdown(meter_, node));
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "controller/operations.h"
+#include "controller/power/power_meter.h"
 #include "controller/state/leader_context.h"
 #include "controller/telemetry/energy_ledger.h"
 
@@ -17,8 +18,8 @@ namespace spindown {
 // the emergency, or the leader outlives the deadline by controller.emergency_hold_seconds.
 class ShutdownService {
  public:
-  ShutdownService(LeaderContext& context, EnergyLedger& ledger)
-      : context_(context), ledger_(ledger) {}
+  ShutdownService(LeaderContext& context, PowerMeter& meter, EnergyLedger& ledger)
+      : context_(context), meter_(meter), ledger_(ledger) {}
 
   Task<Result<>> Load() { return context_.store.LoadSingleton(emergency_); }
   // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
@@ -58,6 +59,7 @@ class ShutdownService {
   ShutdownOutcome MakeOutcome(TimePoint start_time, std::string obstacle) const;
 
   LeaderContext& context_;
+  PowerMeter& meter_;
   EnergyLedger& ledger_;
   std::optional<EmergencyRecord> emergency_;
   std::set<NodeId> unpowered_nodes_;  // Seen off during this emergency.

@@ -102,6 +102,7 @@ bool ClusterState::IsPowered(const NodeEntry& node) const {
   if (node.record().is_removed) return false;
   if (node.power_state() == NodePowerState::kOn || node.pending_boot) return true;
   if (const auto state = node.GetBmcPowerState()) return *state != BmcPowerState::kOff;
+  if (node.record().commanded_boot_id > node.record().boot_id) return true;
   // A node that has committed kOff shuts down even if its BMC is silent.
   return node.power_state() != NodePowerState::kOff ||
          runtime_.clock.GetTime() - node.state_change_time < GetShutdownTimeout(config_);
@@ -203,6 +204,9 @@ void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
   node.occupancy.resize(std::max<size_t>(record.disk_count, node.occupancy.size()));
   changed_.Set();
 
+  if (record.bmc_url != previous.bmc_url || record.system_uuid != previous.system_uuid) {
+    node.reading.reset();
+  }
   const bool is_new_boot = record.boot_id != previous.boot_id;
   if (is_new_boot) node.report_time.reset();
   if (record.is_removed) {

@@ -61,9 +61,13 @@ struct NodeEntry {
   // The version of the node's latest directive, until a heartbeat acknowledges it.
   std::optional<ControlVersion> unacknowledged_version;
 
-  std::optional<BmcReading> reading;
-  TimePoint reading_time;  // When `reading` was requested.
+  std::optional<BmcReading> reading;  // Set only while the BMC's identity is accepted.
+  TimePoint reading_time;             // When `reading` was requested.
   bool is_bmc_silent = false;
+  std::string bmc_error;          // Why the last poll yielded no watts.
+  double last_powered_watts = 0;  // Of the last reading in the state kOn.
+  // The BMC's energy counter, or else the integral of its watts in this term.
+  std::optional<double> metered_joules;
   std::optional<PendingBoot> pending_boot;
   std::optional<TimePoint> rejoin_time;  // After the last failure or restart.
   Revision power_off_revision = 0;       // The revision of the record for which P3 was verified.
@@ -78,6 +82,7 @@ struct NodeEntry {
   bool is_running() const {
     return power_state() == NodePowerState::kOn || power_state() == NodePowerState::kDraining;
   }
+  bool is_metered() const { return reading && reading->has_watts && !is_bmc_silent; }
   // Unset if the BMC has not answered since the last change of `power_state`.
   std::optional<BmcPowerState> GetBmcPowerState() const;
   DiskOccupancy SumOccupancy() const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace spindown {
@@ -66,27 +67,71 @@ Task<Result<>> EnergyLedger::Load() {
   co_return loaded;
 }
 
-void EnergyLedger::AddReading(const NodeEntry& node, const BmcReading& reading,
-                              TimePoint reading_time) {
-  MeterCounters current{.node = node.id(), .joules = reading.joules};
+double EnergyLedger::AddReading(const NodeEntry& node, const BmcReading& reading,
+                                TimePoint reading_time) {
+  std::optional<double> seconds;
+  if (node.reading && reading_time - node.reading_time <= kMaxReadingGap &&
+      node.reading->has_watts && reading.has_watts) {
+    seconds = ToSeconds(reading_time - node.reading_time) * context_.config.time_scale;
+  }
+  if (reading.has_joules) return AddCounters(node, reading, seconds);
+  return seconds ? IntegrateWatts(node, reading, *seconds) : 0;
+}
+
+void EnergyLedger::CountUnmeteredTime(const NodeEntry& node) {
+  const TimePoint now = context_.GetTime();
+  const TimePoint previous_time =
+      std::exchange(coverage_times_.try_emplace(node.id(), now).first->second, now);
+  if (node.is_metered()) return;
+  day_report_.servers[node.id()].unmetered_seconds +=
+      ToSeconds(now - previous_time) * context_.config.time_scale;
+}
+
+double EnergyLedger::AddCounters(const NodeEntry& node, const BmcReading& reading,
+                                 std::optional<double> seconds) {
+  MeterCounters current{
+      .node = node.id(), .joules = reading.joules, .system_uuid = reading.system_uuid};
   for (const DiskMeterReading& disk : reading.disks) current.disk_joules += disk.joules;
   const MeterCounters previous =
       std::exchange(counters_.try_emplace(node.id(), current).first->second, current);
+  if (!previous.system_uuid.empty() && previous.system_uuid != current.system_uuid) return 0;
   const double joules = GetIncrease(previous.joules, current.joules);
   const double disk_joules = GetIncrease(previous.disk_joules, current.disk_joules);
 
   double chassis_baseline = joules - disk_joules;
   double disk_baseline = disk_joules;
-  if (node.reading && reading_time - node.reading_time <= kMaxReadingGap &&
-      node.reading->disks.size() == reading.disks.size()) {
-    const double seconds = ToSeconds(reading_time - node.reading_time) * context_.config.time_scale;
-    disk_baseline = EstimateBaseline(node, reading, seconds);
+  if (seconds && node.reading->disks.size() == reading.disks.size()) {
+    disk_baseline = EstimateBaseline(node, reading, *seconds);
     if (!node.is_running() || node.state_change_time > node.reading_time) {
-      chassis_baseline = context_.config.node.idle_watts * seconds;
+      chassis_baseline = context_.config.node.idle_watts * *seconds;
     }
   }
   day_report_.disks.Add({disk_joules, disk_baseline});
   day_report_.servers[node.id()].Add({joules, chassis_baseline + disk_baseline});
+  return joules;
+}
+
+// Such a BMC does not meter the disks, so their saving follows from the states that the node
+// reports. A server that is neither running nor off saves nothing.
+double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& reading,
+                                    double seconds) {
+  counters_.erase(node.id());  // A counter that returns would count this period again.
+  const DiskProfile& profile = context_.disk_profile;
+  const double watts = std::midpoint(node.reading->watts, reading.watts);
+  double baseline_watts = watts;
+  if (node.is_running()) {
+    for (const DiskReport& disk : node.observation.disks) {
+      if (disk.state == DiskState::kStandby || disk.state == DiskState::kSpinningUp) {
+        baseline_watts += profile.idle_watts - profile.GetWatts(disk.state);
+      }
+    }
+  } else if (node.reading->power_state == BmcPowerState::kOff &&
+             reading.power_state == BmcPowerState::kOff) {
+    baseline_watts =
+        context_.config.node.idle_watts + (node.record().disk_count * profile.idle_watts);
+  }
+  day_report_.servers[node.id()].Add({watts * seconds, baseline_watts * seconds});
+  return watts * seconds;
 }
 
 Task<> EnergyLedger::Save() {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,10 +14,12 @@ struct Energy {
   double joules = 0;
   // An estimate for the same time with every server on and every disk spinning.
   double baseline_joules = 0;
+  double unmetered_seconds = 0;  // For which a server had no power reading.
 
   void Add(const Energy& other, double share = 1) {
     joules += other.joules * share;
     baseline_joules += other.baseline_joules * share;
+    unmetered_seconds += other.unmetered_seconds * share;
   }
 };
 
@@ -30,8 +33,9 @@ struct EnergyReport {
 // Returns the volume's fraction of the placed bytes of each disk that it is placed on.
 std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const VolumeRecord& volume);
 
-// Accumulates meter readings by UTC day in the metadata store. The energy of a period without
-// readings, such as a failover, is counted afterwards, with no saving and for no volume.
+// Accumulates meter readings by UTC day in the metadata store. A period without readings, such as
+// a failover, has no saving: its energy comes from the BMC's counter afterwards, for no volume, and
+// without such a counter the period is left out of both the energy and the baseline.
 class EnergyLedger {
  public:
   using Day = std::chrono::sys_days;
@@ -41,8 +45,10 @@ class EnergyLedger {
 
   // Reads the latest day and starts saving periodically.
   Task<Result<>> Load();
-  // Call it before `reading` replaces `node.reading`.
-  void AddReading(const NodeEntry& node, const BmcReading& reading, TimePoint reading_time);
+  // Call it before `reading` replaces `node.reading`. Returns the joules that it has added.
+  double AddReading(const NodeEntry& node, const BmcReading& reading, TimePoint reading_time);
+  // Counts the time since the previous call as unmetered if `node` has no power reading.
+  void CountUnmeteredTime(const NodeEntry& node);
   Task<> Save();
   // Both days are inclusive.
   Task<Result<EnergyReport>> BuildReport(Day first_day, Day last_day);
@@ -52,6 +58,7 @@ class EnergyLedger {
     NodeId node = 0;
     double joules = 0;
     double disk_joules = 0;
+    std::string system_uuid;  // Of the server that the counters belong to.
   };
   struct MeterRecord {
     static constexpr std::string_view kKeyPrefix = "meters";
@@ -59,6 +66,10 @@ class EnergyLedger {
   };
 
   Day GetToday() const;
+  // `seconds` is the model time since `node.reading`. Unset: that reading cannot be used.
+  double AddCounters(const NodeEntry& node, const BmcReading& reading,
+                     std::optional<double> seconds);
+  double IntegrateWatts(const NodeEntry& node, const BmcReading& reading, double seconds);
   double EstimateBaseline(const NodeEntry& node, const BmcReading& reading, double seconds);
   void AttributeToVolumes();
   Task<Result<>> AddStoredDay(Day day, EnergyReport& report);
@@ -68,6 +79,7 @@ class EnergyLedger {
   Day day_;
   EnergyReport day_report_;
   std::map<NodeId, MeterCounters> counters_;
+  std::map<NodeId, TimePoint> coverage_times_;          // Of the last CountUnmeteredTime.
   std::map<NodeId, std::vector<Energy>> unattributed_;  // By disk index.
   Semaphore save_mutex_{1};
   TaskScope tasks_;

@@ -41,5 +41,26 @@ TEST_F(EnergyLedgerTest, DaysAreReportedSeparately) {
   EXPECT_TRUE(BuildReport(-400, -1).servers.empty());
 }
 
+TEST_F(EnergyLedgerTest, WattsAreIntegratedWithoutACounterAndNotCountedTwice) {
+  const double initial_joules = BuildReport(0, 0).servers[1].joules;
+  const double watts = GetServer(1).power().GetReading().watts;
+  GetServer(1).power().SetSensors(BmcSensors::kWattsOnly);
+  world.RunFor(1000s);
+  EXPECT_NEAR(BuildReport(0, 0).servers[1].joules - initial_joules, 1000 * watts, watts);
+  GetServer(1).power().SetSensors(BmcSensors::kAll);
+  EXPECT_NEAR(BuildReport(0, 0).servers[1].joules - initial_joules, 1000 * watts, watts);
+}
+
+TEST_F(EnergyLedgerTest, UnmeteredTimeHasNoSaving) {
+  script.off_nodes = {5};
+  GetServer(5).power().SetSensors(BmcSensors::kNone);
+  const Energy before = BuildReport(0, 0).servers[5];
+  world.RunFor(1000s);
+  const Energy after = BuildReport(0, 0).servers[5];
+  EXPECT_EQ(after.joules, before.joules);
+  EXPECT_EQ(after.baseline_joules, before.baseline_joules);
+  EXPECT_NEAR(after.unmetered_seconds, 1000, 1);
+}
+
 }  // namespace
 }  // namespace spindown

@@ -40,7 +40,7 @@ Task<Result<FakeServer*>> ControllerFixture::ReachBmc(std::string bmc_url) {
 Task<Result<BmcReading>> ControllerFixture::GetReading(std::string bmc_url) {
   const Result<FakeServer*> server = co_await ReachBmc(bmc_url);
   if (!server) co_return ForwardError(server);
-  co_return (*server)->power().GetReading();
+  co_return (*server)->power().ReadSensors();
 }
 
 Task<Result<>> ControllerFixture::ResetSystem(std::string bmc_url, ResetType type) {

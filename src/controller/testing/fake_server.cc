@@ -8,19 +8,24 @@ namespace spindown {
 
 FakeServer::FakeServer(VirtualWorld& world, MemoryMetadataServer& metadata, const Config& config,
                        NodeId id)
-    : world_(world),
+    : bmc_url(std::to_string(id)),
+      system_uuid(fmt::format("uuid-{}", id)),
+      world_(world),
       metadata_(metadata),
       config_(config),
       id_(id),
       address_(FormatNodeName(id) + ":1"),
-      power_(world.clock(), config, *this) {}
+      power_(world.clock(), config, *this) {
+  power_.SetSystemUuid(system_uuid);
+}
 
 uint32_t FakeServer::Start() {
   if (!can_start) return 0;
   NodeRecord record = PeekRecord<NodeRecord>(metadata_, id_).record;
   record.id = id_;
   record.address = address_;
-  record.bmc_url = std::to_string(id_);
+  record.bmc_url = bmc_url;
+  record.system_uuid = system_uuid;
   record.disk_count = config_.node.disk_count;
   record.boot_id = ++start_count;
   record.power_state = NodePowerState::kOn;

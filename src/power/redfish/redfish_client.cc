@@ -4,6 +4,7 @@
 
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "power/system_uuid.h"
 
 namespace spindown {
 namespace {
@@ -66,17 +67,27 @@ class RedfishClient final : public BmcClient {
     if (!power_state) co_return ForwardError(power_state);
 
     BmcReading reading{.power_state = *power_state};
+    reading.system_uuid =
+        ParseSystemUuid(GetProperty<std::string>(*system, "/UUID").value_or("")).value_or("");
     if (const auto meters = GetProperty<Json::object_t>(*system, "/Oem/Spindown")) {
       const Result<> parsed = ParseSimulatorMeters(*meters, reading);
       if (!parsed) co_return ForwardError(parsed);
     } else {
       // The power state is useful even if the BMC has no power sensor.
-      reading.watts = (co_await GetChassisWatts(GetOrigin(bmc_url), *system)).value_or(0);
+      const Result<double> watts = co_await GetChassisWatts(GetOrigin(bmc_url), *system);
+      if (watts) reading.watts = *watts;
+      reading.has_watts = watts.has_value();
+      reading.has_joules = false;
+    }
+    // A powered server cannot draw 0 W, so such a value comes from a failed sensor.
+    if (reading.watts < 0 || (reading.watts == 0 && *power_state != BmcPowerState::kOff)) {
+      reading.has_watts = false;
     }
     co_return reading;
   }
 
   Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
+    if (bmc_url.ends_with('/')) bmc_url.pop_back();
     const Result<Json> response =
         co_await SendRequest(bmc_url.append(kRedfishResetSuffix),
                              {.method = "POST",
@@ -87,18 +98,30 @@ class RedfishClient final : public BmcClient {
   }
 
  private:
-  Task<Result<double>> GetChassisWatts(std::string origin, Json resource) {
-    for (const char* link : {"/Links/Chassis/0/@odata.id", "/Power/@odata.id"}) {
-      const Result<std::string> path = GetProperty<std::string>(resource, link);
-      if (!path) co_return ForwardError(path);
-      if (!path->starts_with('/')) {
-        co_return MakeError(ErrorCode::kCorrupt, "Redfish link \"{}\" is not a path", *path);
-      }
-      Result<Json> linked = co_await SendRequest(origin + *path, {});
-      if (!linked) co_return ForwardError(linked);
-      resource = *std::move(linked);
+  Task<Result<double>> GetChassisWatts(std::string origin, const Json& system) {
+    const Result<Json> chassis = co_await FollowLink(origin, system, "/Links/Chassis/0");
+    if (!chassis) co_return ForwardError(chassis);
+    const auto systems = GetProperty<Json::array_t>(*chassis, "/Links/ComputerSystems");
+    if (systems && systems->size() > 1) {
+      co_return MakeError(ErrorCode::kNotFound, "{} systems share the power sensor of the chassis",
+                          systems->size());
     }
-    co_return GetProperty<double>(resource, "/PowerControl/0/PowerConsumedWatts");
+    // Redfish 2020.4 deprecates Power, and some newer BMCs omit it.
+    const bool has_power = chassis->contains("Power");
+    const Result<Json> sensors =
+        co_await FollowLink(origin, *chassis, has_power ? "/Power" : "/EnvironmentMetrics");
+    if (!sensors) co_return ForwardError(sensors);
+    co_return GetProperty<double>(
+        *sensors, has_power ? "/PowerControl/0/PowerConsumedWatts" : "/PowerWatts/Reading");
+  }
+
+  Task<Result<Json>> FollowLink(std::string origin, const Json& resource, std::string link) {
+    const Result<std::string> path = GetProperty<std::string>(resource, link + "/@odata.id");
+    if (!path) co_return ForwardError(path);
+    if (!path->starts_with('/')) {
+      co_return MakeError(ErrorCode::kCorrupt, "Redfish link \"{}\" is not a path", *path);
+    }
+    co_return co_await SendRequest(origin + *path, {});
   }
 
   // A response body that is not JSON yields a value without properties.

@@ -20,7 +20,7 @@ class SimulatedBmcClient final : public BmcClient {
   Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
     const Result<SimulatedServer*> server = co_await ReachServer(std::move(bmc_url));
     if (!server) co_return ForwardError(server);
-    BmcReading reading = (*server)->power().GetReading();
+    BmcReading reading = (*server)->power().ReadSensors();
     co_await clock_.SleepFor(kOneWayLatency);
     co_return reading;
   }

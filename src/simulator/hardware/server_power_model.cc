@@ -93,6 +93,19 @@ BmcReading ServerPowerModel::GetReading() {
   return reading;
 }
 
+BmcReading ServerPowerModel::ReadSensors() {
+  BmcReading reading = GetReading();
+  if (sensors_ != BmcSensors::kAll) {
+    const bool has_watts = sensors_ == BmcSensors::kWattsOnly;
+    reading = {.power_state = power_state_,
+               .watts = has_watts ? reading.watts : 0,
+               .has_watts = has_watts,
+               .has_joules = false};
+  }
+  reading.system_uuid = system_uuid_;
+  return reading;
+}
+
 void ServerPowerModel::SetPowerState(BmcPowerState state) {
   if (power_state_ == BmcPowerState::kOff && state != BmcPowerState::kOff) ++power_on_count_;
   power_state_ = state;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "base/config/config.h"
@@ -26,6 +28,9 @@ class ServerProcess {
   virtual std::vector<DiskMeterReading> ReadDiskMeters() = 0;
 };
 
+// What a BMC reports in addition to the power state.
+enum class BmcSensors : uint8_t { kAll, kWattsOnly, kNone };
+
 // The power states and the meters of one server. It starts powered off.
 class ServerPowerModel {
  public:
@@ -50,7 +55,14 @@ class ServerPowerModel {
   BmcPowerState power_state() const { return power_state_; }
   // How often the server has left the state kOff.
   uint64_t power_on_count() const { return power_on_count_; }
+  // The true values, also while the sensors have failed.
   BmcReading GetReading();
+  // What the BMC reports.
+  BmcReading ReadSensors();
+
+  const std::string& system_uuid() const { return system_uuid_; }
+  void SetSystemUuid(std::string uuid) { system_uuid_ = std::move(uuid); }
+  void SetSensors(BmcSensors sensors) { sensors_ = sensors; }
 
  private:
   // The share of one disk that the running process does not report.
@@ -73,6 +85,8 @@ class ServerPowerModel {
   DiskProfile profile_;
   ServerProcess& process_;
   BmcPowerState power_state_ = BmcPowerState::kOff;
+  std::string system_uuid_;
+  BmcSensors sensors_ = BmcSensors::kAll;
   uint64_t power_on_count_ = 0;
   bool has_mains_power_ = true;
   bool should_boot_after_shutdown_ = false;

@@ -1,6 +1,8 @@
 #include "simulator/hardware/bmc/bmc_simulator.h"
 
 #include <spdlog/spdlog.h>
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
 
 #include <algorithm>
 #include <csignal>
@@ -8,6 +10,7 @@
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "http/http_server.h"
+#include "power/system_uuid.h"
 #include "runtime/posix/signal_set.h"
 #include "runtime/scaled_clock.h"
 #include "simulator/hardware/bmc/hosted_server.h"
@@ -28,6 +31,15 @@ struct SavedMeters {
 
   std::vector<SavedServerMeters> servers;
 };
+
+Result<std::string> LoadOrCreateUuid(const std::filesystem::path& path) {
+  const Result<std::string> text = ReadFile(path);
+  if (text) return ParseSystemUuid(*text);
+  if (!HasError(text, ErrorCode::kNotFound)) return ForwardError(text);
+  const std::string uuid = to_string(boost::uuids::random_generator()());
+  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(path, uuid));
+  return uuid;
+}
 
 class BmcSimulator {
  public:
@@ -57,10 +69,13 @@ class BmcSimulator {
     RemoveUndefinedServers(definitions);
     std::vector<HostedServer*> startable_servers;
     for (const ServerDefinition& definition : definitions) {
+      SPINDOWN_ASSIGN_OR_RETURN(
+          const std::string uuid,
+          LoadOrCreateUuid(options_.state_directory / (definition.name + ".uuid")));
       const auto [entry, is_inserted] = servers_.try_emplace(
           definition.name,
           HostedServer::Host{loop_, model_clock_, options_.config, options_.state_directory},
-          definition, saved_meters[definition.name]);
+          definition, uuid, saved_meters[definition.name]);
       HostedServer& server = entry->second;
       server.SetDefinition(definition);
       const bool is_new = systems_.emplace(definition.name, &server.model()).second;

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/files.h"
+#include "power/system_uuid.h"
 
 namespace spindown {
 namespace {
@@ -32,12 +33,14 @@ BmcReading GetInitialReading(SavedServerMeters saved, const DetachedProcess* pro
 
 }  // namespace
 
-HostedServer::HostedServer(Host host, ServerDefinition definition, const SavedServerMeters& saved)
+HostedServer::HostedServer(Host host, ServerDefinition definition, std::string system_uuid,
+                           const SavedServerMeters& saved)
     : host_(host),
       definition_(std::move(definition)),
       report_path_(host.state_directory / (definition_.name + ".report")),
       process_(DetachedProcess::Find(GetServerPidPath(host.state_directory, definition_.name))),
       model_(host.model_clock, host.config, *this, GetInitialReading(saved, process_.get())) {
+  model_.SetSystemUuid(std::move(system_uuid));
   if (process_) model_.PowerOnImmediately();
 }
 
@@ -67,6 +70,7 @@ uint32_t HostedServer::Start() {
   if (!process_) {
     std::ignore = std::remove(report_path_.c_str());
     setenv(AgentReport::kPathVariable, report_path_.c_str(), /*replace=*/1);
+    setenv(kSystemUuidVariable, model_.system_uuid().c_str(), /*replace=*/1);
     auto started =
         DetachedProcess::Start({definition_.arguments, definition_.log_file,
                                 GetServerPidPath(host_.state_directory, definition_.name)});

@@ -30,7 +30,8 @@ class HostedServer final : private ServerProcess {
   };
 
   // The server is on if its process still runs, and off otherwise.
-  HostedServer(Host host, ServerDefinition definition, const SavedServerMeters& saved);
+  HostedServer(Host host, ServerDefinition definition, std::string system_uuid,
+               const SavedServerMeters& saved);
 
   ServerPowerModel& model() { return model_; }
   const ServerDefinition& definition() const { return definition_; }

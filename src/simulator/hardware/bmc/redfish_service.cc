@@ -91,6 +91,7 @@ Json BuildSystem(std::string_view path, const MemberPath& member) {
   }
   Json system = MakeResource(path, "#ComputerSystem.v1_5_0.ComputerSystem", member.id);
   system["SystemType"] = "Physical";
+  system["UUID"] = member.model.system_uuid();
   system["PowerState"] = FormatEnum(reading.power_state);
   system["Links"]["Chassis"].push_back(MakeLink(fmt::format("{}/{}", kChassisPath, member.id)));
   system["Actions"]["#ComputerSystem.Reset"] = {

@@ -21,6 +21,7 @@ class RedfishTest : public testing::Test, public HttpClient {
     if (!removed_property_.empty()) {
       auto body = nlohmann::json::parse(response.body);
       body.erase(removed_property_);
+      body.merge_patch(patch_);
       response.body = body.dump();
     }
     co_return response;
@@ -44,6 +45,7 @@ class RedfishTest : public testing::Test, public HttpClient {
   RedfishSystems systems_{{"n01", &model_}};
   BmcCredentials credentials_{.password = "secret"};
   std::string removed_property_;
+  nlohmann::json patch_ = nlohmann::json::object();  // Applied together with the removal.
   std::unique_ptr<BmcClient> client_ = MakeRedfishClient(*this, credentials_);
 };
 
@@ -62,6 +64,37 @@ TEST_F(RedfishTest, ClientPowersOnAndReadsTheMeters) {
 TEST_F(RedfishTest, ClientReadsTheChassisOfABmcWithoutTheExtension) {
   removed_property_ = "Oem";
   EXPECT_EQ(GetReading().value().watts, 10);
+  EXPECT_TRUE(GetReading().value().has_watts);
+  EXPECT_FALSE(GetReading().value().has_joules);
+}
+
+TEST_F(RedfishTest, ClientReadsEnvironmentMetricsWithoutThePowerResource) {
+  removed_property_ = "Oem";
+  patch_ = nlohmann::json::parse(R"({"Power": null, "PowerWatts": {"Reading": 12},
+      "EnvironmentMetrics": {"@odata.id": "/redfish/v1/Chassis/n01/Power"}})");
+  EXPECT_EQ(GetReading().value().watts, 12);
+}
+
+TEST_F(RedfishTest, MissingImplausibleOrSharedWattsAreUnknown) {
+  model_.PowerOnImmediately();
+  removed_property_ = "Oem";
+  for (const char* patch : {R"({"Power": null})", R"({"Power": {"@odata.id": "/missing"}})",
+                            R"({"PowerControl": [{"PowerConsumedWatts": null}]})",
+                            R"({"PowerControl": [{"PowerConsumedWatts": 0}]})",
+                            R"({"Links": {"ComputerSystems": [{}, {}]}})"}) {
+    patch_ = nlohmann::json::parse(patch);
+    EXPECT_FALSE(GetReading().value().has_watts) << patch;
+  }
+}
+
+TEST_F(RedfishTest, UuidIsInLowerCaseAndPlaceholdersAreDropped) {
+  model_.SetSystemUuid("38947555-7742-3448-3784-8233478238AB");
+  EXPECT_EQ(GetReading().value().system_uuid, "38947555-7742-3448-3784-8233478238ab");
+  for (const char* uuid :
+       {"00000000-0000-0000-0000-000000000000", "FFFFFFFF-FFFF-FFFF-FFFF-FFFFFFFFFFFF", "N/A"}) {
+    model_.SetSystemUuid(uuid);
+    EXPECT_EQ(GetReading().value().system_uuid, "");
+  }
 }
 
 TEST_F(RedfishTest, ClientRejectsASystemWithoutAPowerState) {

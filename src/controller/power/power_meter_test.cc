@@ -1,0 +1,33 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using PowerMeterTest = ControllerFixture;
+
+TEST_F(PowerMeterTest, WattCapIsNotMetWhileAPoweredServerIsUnmetered) {
+  const CapRequest request{.cap = {.max_watts = 5000}};
+  const CapOutcome metered = Await(GetLeader().SetCap(request)).value();
+  EXPECT_EQ(metered.obstacle, "");
+
+  GetServer(3).power().SetSensors(BmcSensors::kNone);
+  const CapOutcome unmetered = Await(GetLeader().SetCap(request)).value();
+  EXPECT_THAT(unmetered.obstacle, testing::HasSubstr("the power of n03 is not metered"));
+  EXPECT_GE(unmetered.watts_after, metered.watts_after);
+
+  script.off_nodes = {3};
+  world.RunFor(30s);
+  EXPECT_EQ(Await(GetLeader().SetCap(request)).value().obstacle, "");
+}
+
+TEST_F(PowerMeterTest, EstimateIsAtLeastTheLastReading) {
+  const double watts = GetLeader().meter().GetClusterWatts();
+  config.node.idle_watts = 10;
+  for (FakeServer& server : servers) server.power().SetSensors(BmcSensors::kNone);
+  world.RunFor(15s);
+  EXPECT_EQ(GetLeader().meter().FindUnmeteredNodes().size(), kNodeCount);
+  EXPECT_DOUBLE_EQ(GetLeader().meter().GetClusterWatts(), watts);
+}
+
+}  // namespace
+}  // namespace spindown
