@@ -87,7 +87,8 @@ Result<std::vector<CsvSource>> MapHeader(std::span<const std::string> header,
     const CsvColumn& column = columns[index];
     if (sources[index].field_index) continue;
     // An unknown heading in the usual position is harmless unless it could name a unit.
-    if (header.empty() || (column.unit == CsvUnit::kNone && !IsFieldMapped(sources, index))) {
+    if ((index >= header.size() || column.unit == CsvUnit::kNone) &&
+        !IsFieldMapped(sources, index)) {
       sources[index].field_index = index;
     } else if (!column.is_optional || header.size() >= columns.size()) {
       return MakeError(ErrorCode::kCorrupt, "the header has the columns {}; expected one for {}{}",
