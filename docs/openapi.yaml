@@ -174,13 +174,31 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteVolume
-      summary: Delete a volume and its data.
+      summary: Delete a volume and its data. Fails with 409 while a client is connected.
       x-role: administrator
+      parameters:
+        - name: force
+          in: query
+          description: Delete the volume even if clients are connected.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: Success.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/fence:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: fenceVolume
+      summary: Change the NBD URI. Returns when no earlier client can write any more.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/volumes/{name}/sleep:
     parameters:
@@ -567,8 +585,9 @@ components:
     Gateway:
       type: object
       additionalProperties: false
-      required: [pid, address]
+      required: [name, pid, address]
       properties:
+        name: {type: string, description: Unique. Several gateways can have the same address.}
         pid: {type: [integer, "null"]}
         address: {type: string}
     EtcdMember:
@@ -676,6 +695,21 @@ components:
         repair_bytes: {type: integer, description: Left to copy.}
         blocked_reason: {type: string, description: Empty unless requests or the recovery wait.}
         allowed_clients: {type: array, items: {type: string}}
+        connections:
+          type: [array, "null"]
+          description: Only from getVolume. Oldest first. Null if etcd does not answer.
+          items: {$ref: "#/components/schemas/Connection"}
+    Connection:
+      type: object
+      additionalProperties: false
+      required: [client_address, client_name, gateway, is_gateway_up, open_time, is_writer]
+      properties:
+        client_address: {type: string}
+        client_name: {type: string, description: From the TLS certificate. Empty without TLS.}
+        gateway: {type: string, description: The name of the gateway.}
+        is_gateway_up: {type: boolean}
+        open_time: {type: string, format: date-time}
+        is_writer: {type: boolean}
     Explanation:
       type: object
       additionalProperties: false

@@ -25,7 +25,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Gateway {{ $labels.gateway }} is down."
+          summary: "Gateway {{ $labels.name }} is down."
       - alert: SpindownPowerCapExceeded
         expr: >
           spindown_power_watts > spindown_power_cap_watts

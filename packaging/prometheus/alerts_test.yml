@@ -171,14 +171,14 @@ tests:
             exp_annotations: {summary: "Less than 30% of the powered servers can be shed at once."}
   - interval: 1m
     input_series:
-      - {series: 'spindown_gateway_up{gateway="m1:10809"}', values: 1x4 0x5}
+      - {series: 'spindown_gateway_up{name="m1/10.0.0.1:10809"}', values: 1x4 0x5}
     alert_rule_test:
       - {alertname: SpindownGatewayDown, eval_time: 5m}
       - alertname: SpindownGatewayDown
         eval_time: 7m
         exp_alerts:
-          - exp_labels: {severity: critical, gateway: "m1:10809"}
-            exp_annotations: {summary: "Gateway m1:10809 is down."}
+          - exp_labels: {severity: critical, name: "m1/10.0.0.1:10809"}
+            exp_annotations: {summary: "Gateway m1/10.0.0.1:10809 is down."}
   - interval: 1m
     input_series:
       - {series: 'spindown_capacity_bytes', values: 100x90}

@@ -58,6 +58,10 @@ void AddGatewayDaemon(Command group) {
   Command command = group.AddSubcommand("gateway", "Run an NBD server.");
   auto& options = command.BindAction(RunGatewayDaemon);
   AddMemberOptions(command, options, "Address for NBD clients.");
+  command
+      .AddOption("--name", options.name,
+                 "Unique name that survives a restart. Default: HOSTNAME/LISTEN_ADDRESS.")
+      .SetValueName("NAME");
   command.AddFlag("--plaintext-nbd", options.is_nbd_plaintext,
                   "Serve every volume without TLS, on a loopback address.");
 }

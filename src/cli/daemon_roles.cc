@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <boost/asio/ip/host_name.hpp>
 
 #include "base/allocator/allocator.h"
 #include "base/files.h"
@@ -162,6 +163,11 @@ Result<> RunGatewayDaemon(const GatewayDaemonOptions& options) {
   if (options.is_nbd_plaintext && !DaemonCredentials().CheckAddress(options.listen_address)) {
     return MakeError(ErrorCode::kInvalidArgument, "--plaintext-nbd requires --listen on loopback");
   }
+  if (!options.name.empty())
+    SPINDOWN_RETURN_IF_ERROR(CheckName("gateway", options.name, "._-/:[]"));
+  const std::string name = options.name.empty()
+                               ? boost::asio::ip::host_name() + "/" + options.listen_address
+                               : options.name;
   MemberProcess process;
   SPINDOWN_RETURN_IF_ERROR(process.Initialize(options, /*serves_rpc=*/false));
   Runtime& runtime = process.environment->runtime();
@@ -172,11 +178,12 @@ Result<> RunGatewayDaemon(const GatewayDaemonOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto listener, ListenTcp(process.loop, options.listen_address));
   DaemonTasks tasks(process.loop);
   tasks.Spawn(ReportUnreachableStore(*process.metadata));
-  tasks.Spawn(ServeNbd({runtime, *process.metadata, process.config, *listener, tls}));
+  tasks.Spawn(ServeNbd({runtime, *process.metadata, process.config, *listener, tls, name}));
   tasks.Spawn(SendGatewayHeartbeats(runtime, *process.metadata,
                                     {.nbd_address = process.advertised_address,
                                      .process_id = static_cast<uint32_t>(getpid()),
-                                     .requires_tls = tls.has_value()}));
+                                     .requires_tls = tls.has_value(),
+                                     .name = name}));
   return tasks.Run();
 }
 

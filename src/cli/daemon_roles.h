@@ -31,6 +31,7 @@ struct ControllerDaemonOptions : DaemonOptions {
 };
 
 struct GatewayDaemonOptions : DaemonOptions {
+  std::string name;
   bool is_nbd_plaintext = false;
 };
 

@@ -116,7 +116,7 @@ void AddStressCommand(Command root) {
   command
       .AddFlag("--overwrite", options.may_overwrite, "Confirm that the volumes' data is destroyed.")
       .Require();
-  command.AddOption("--clients", options.client_count, "Connections to each volume.")
+  command.AddOption("--clients", options.client_count, "Concurrent requests to each volume.")
       .RequireRange(1, 1024);
   command.AddOption("--rate", options.request_rate, "Most requests per second, over all clients.")
       .RequireRange(0.1, 1e9);

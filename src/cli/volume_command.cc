@@ -18,6 +18,7 @@ struct VolumeOptions : ClientOptions {
   bool should_preallocate = false;
   bool should_return_immediately = false;
   bool allows_stale_reads = false;
+  bool is_forced = false;
   std::string client_name;
 
   std::string GetTarget() const { return "/v1/volumes/" + EncodeUrlComponent(name); }
@@ -43,6 +44,25 @@ void PrintVolume(const ApiJson& volume) {
                                          {"TLS clients", "allowed_clients"}}));
 }
 
+void PrintVolumeWithConnections(const ApiJson& volume) {
+  PrintVolume(volume);
+  const ApiJson& connections = volume.at("connections");
+  if (connections.is_null()) {
+    fmt::print("\nThe connections are unknown, because etcd did not answer.\n");
+  } else if (connections.empty()) {
+    fmt::print("\nNo connections.\n");
+  } else {
+    fmt::print("\nConnections:\n{}", FormatTable(connections, {{"CLIENT", "client_address"},
+                                                               {"TLS NAME", "client_name"},
+                                                               {"WRITER", "is_writer"},
+                                                               {"SINCE", "open_time"},
+                                                               {"GATEWAY", "gateway"},
+                                                               {"GATEWAY UP", "is_gateway_up"}}));
+  }
+}
+
+void PrintUri(const ApiJson& volume) { fmt::print("{}\n", FormatValue(volume.at("nbd_uri"))); }
+
 void PrintExplanation(const ApiJson& explanation) {
   fmt::print("{}\n{}\n",
              FormatFields(explanation, {{"State", "state"},
@@ -64,17 +84,16 @@ void PrintExplanation(const ApiJson& explanation) {
 
 Result<> CreateVolume(const VolumeOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
-  return options.CallAndPrint(
-      {.method = "POST",
-       .target = "/v1/volumes",
-       .body = {{"name", options.name},
-                {"size_bytes", size},
-                {"class", options.volume_class},
-                {"replicas", options.replica_count},
-                {"preallocate", options.should_preallocate},
-                {"wait_until_awake", !options.should_return_immediately}},
-       .is_idempotent = false},
-      [](const ApiJson& volume) { fmt::print("{}\n", FormatValue(volume.at("nbd_uri"))); });
+  return options.CallAndPrint({.method = "POST",
+                               .target = "/v1/volumes",
+                               .body = {{"name", options.name},
+                                        {"size_bytes", size},
+                                        {"class", options.volume_class},
+                                        {"replicas", options.replica_count},
+                                        {"preallocate", options.should_preallocate},
+                                        {"wait_until_awake", !options.should_return_immediately}},
+                               .is_idempotent = false},
+                              PrintUri);
 }
 
 Result<> ListVolumes(const ClientOptions& options) {
@@ -82,7 +101,7 @@ Result<> ListVolumes(const ClientOptions& options) {
 }
 
 Result<> ShowVolume(const VolumeOptions& options) {
-  return options.CallAndPrint({.target = options.GetTarget()}, PrintVolume);
+  return options.CallAndPrint({.target = options.GetTarget()}, PrintVolumeWithConnections);
 }
 
 Result<> ExplainVolume(const VolumeOptions& options) {
@@ -101,8 +120,14 @@ Result<> SetVolumeClass(const VolumeOptions& options) {
 
 Result<> DeleteVolume(const VolumeOptions& options) {
   return options.CallAndPrint(
-      {.method = "DELETE", .target = options.GetTarget(), .is_idempotent = false},
+      {.method = "DELETE",
+       .target = options.GetTarget() + (options.is_forced ? "?force=true" : ""),
+       .is_idempotent = false},
       [&](const ApiJson&) { fmt::print("Deleted volume {}.\n", options.name); });
+}
+
+Result<> FenceVolume(const VolumeOptions& options) {
+  return options.CallAndPrint({"POST", options.GetTarget() + "/fence"}, PrintUri);
 }
 
 Result<> SleepVolume(const VolumeOptions& options) {
@@ -171,7 +196,12 @@ void AddVolumeCommand(Command root) {
   AddClassOption(AddNamedCommand(group, "set-class", SetVolumeClass, "Change a volume's class."),
                  "CLASS")
       .Require();
-  AddNamedCommand(group, "delete", DeleteVolume, "Delete a volume and its data.");
+  auto deletion = AddNamedCommand(group, "delete", DeleteVolume,
+                                  "Delete a volume and its data, unless a client is connected.");
+  deletion.command.AddFlag("--force", deletion.options.is_forced,
+                           "Delete it even if clients are connected.");
+  AddNamedCommand(group, "fence", FenceVolume,
+                  "Lock out every earlier client of a volume, and print its new NBD URI.");
   AddNamedCommand(group, "sleep", SleepVolume, "Put a volume to sleep.");
   AddNamedCommand(group, "wake", WakeVolume, "Spin up a volume's homes.");
   auto accept_loss = AddNamedCommand(

@@ -80,8 +80,17 @@ Future<Result<>> Leader::UpdateVolume(VolumeId volume, VolumeUpdate update) {
   return StartStoreOperation(volumes_.UpdateVolume(volume, std::move(update)));
 }
 
-Future<Result<>> Leader::DeleteVolume(VolumeId volume) {
-  return StartStoreOperation(volumes_.DeleteVolume(volume));
+Future<Result<>> Leader::DeleteVolume(VolumeId volume, bool is_forced) {
+  return StartStoreOperation(is_forced ? volumes_.DeleteVolume(volume, {})
+                                       : connections_.DeleteUnusedVolume(volume));
+}
+
+Future<Result<>> Leader::FenceVolume(VolumeId volume) {
+  return StartStoreOperation(connections_.FenceVolume(volume));
+}
+
+Future<Result<VolumeConnectionList>> Leader::ListConnections(VolumeId volume) {
+  return StartOperation(connections_.ListConnections(volume));
 }
 
 Future<Result<>> Leader::AcceptVolumeLoss(VolumeId volume) {

@@ -17,6 +17,7 @@
 #include "controller/state/leader_context.h"
 #include "controller/telemetry/energy_ledger.h"
 #include "controller/telemetry/timeline.h"
+#include "controller/volumes/connection_service.h"
 #include "controller/volumes/manager_assigner.h"
 #include "controller/volumes/repair_scheduler.h"
 #include "controller/volumes/sleep_service.h"
@@ -46,7 +47,12 @@ class Leader {
   Future<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   // A resize completes when the manager has applied it.
   Future<Result<>> UpdateVolume(VolumeId volume, VolumeUpdate update);
-  Future<Result<>> DeleteVolume(VolumeId volume);
+  // Unless `is_forced`, fails with kConflict while a client is connected.
+  Future<Result<>> DeleteVolume(VolumeId volume, bool is_forced = false);
+  // Changes the export name. Completes when no write of an earlier client can take effect any more.
+  Future<Result<>> FenceVolume(VolumeId volume);
+  // Fails within a second if the metadata store is unreachable.
+  Future<Result<VolumeConnectionList>> ListConnections(VolumeId volume);
   // Lets the volume recover without its lost log records, and completes when it serves.
   Future<Result<>> AcceptVolumeLoss(VolumeId volume);
   // Completes when the volume's disks have followed the resulting plan.
@@ -111,6 +117,7 @@ class Leader {
   CapService caps_{context_, meter_};
   ShutdownService shutdown_{context_, meter_, ledger_};
   VolumeService volumes_{context_, assigner_};
+  ConnectionService connections_{context_, volumes_};
   SleepService sleeps_{context_, heartbeats_};
   NodeService nodes_{context_, meter_, boots_};
   bool is_loaded_ = false;

@@ -20,7 +20,10 @@ constexpr int kRewriteCount = 24;
 constexpr int kOverwriteBurstLength = 96;
 constexpr int kDeferralStartCount = 48;
 constexpr Duration kOverwriteInterval = 500ms;
-constexpr double kReconnectProbability = 0.1;  // After each burst.
+constexpr double kReconnectProbability = 0.1;      // After each burst.
+constexpr double kDelayedWriteProbability = 0.05;  // After each burst.
+constexpr double kSessionSharingProbability = 0.8;
+constexpr double kFenceProbability = 0.3;  // For each seed.
 constexpr double kWriterMoveProbability = 0.3;
 constexpr double kAllocationQueryProbability = 0.05;
 // Of a scan of all disks at the moment of an acknowledgement.
@@ -39,7 +42,8 @@ ClientWorkload::ClientWorkload(SimulationContext& context, DurabilityChecker& du
     : context_(context),
       durability_(durability),
       random_(context.random),
-      writer_gateway_indexes_(context.scenario.volumes.size()) {
+      writer_gateway_indexes_(context.scenario.volumes.size()),
+      latest_writer_sessions_(context.scenario.volumes.size()) {
   for (uint32_t index = 0; index < context.scenario.gateway_count; ++index) {
     gateways_.emplace_back(context.cluster, fmt::format("gateway{}:1", index));
   }
@@ -53,6 +57,7 @@ void ClientWorkload::StartClients() {
     }
   }
   StartOverwriter(++id);
+  if (random_.DrawBernoulli(kFenceProbability)) clients_.Spawn(FenceVolumes());
 }
 
 // Only passthrough disks defer reclaim, and only for records that are larger than an extent. The
@@ -97,6 +102,9 @@ Task<> ClientWorkload::RunClient(Client client) {
     }
     co_await burst.Join();
     if (client.session->is_closed && random_.DrawBernoulli(0.5)) continue;
+    if (client.is_writer && random_.DrawBernoulli(kDelayedWriteProbability)) {
+      co_await OvertakeDelayedWrite(client);
+    }
     if (random_.DrawBernoulli(kReconnectProbability)) client.session->Close();
     co_await context_.clock.WaitFor(
         burst_triggered_, DrawDuration(random_, 100ms, context_.scenario.max_client_idle_time));
@@ -116,22 +124,81 @@ Task<> ClientWorkload::RunOverwriter(Client client, ByteRange range) {
   }
 }
 
+Task<> ClientWorkload::FenceVolumes() {
+  const Duration max_interval = context_.scenario.fault_phase_duration / 2;
+  while (true) {
+    co_await context_.clock.SleepFor(DrawDuration(random_, max_interval / 100, max_interval));
+    Leader* leader = co_await context_.cluster.WaitForLeader();
+    const VolumeId volume = 1 + random_.DrawBelow(context_.scenario.volumes.size());
+    const uint64_t old_token = context_.GetMetadata<VolumeRecord>(volume).fence_token;
+    TriggerBursts();
+    if (!co_await leader->FenceVolume(volume)) continue;
+    context_.world.probes().RecordHit("operator.fence");
+    fences_.RecordFence(volume, old_token);
+
+    // A write that is still unresolved would be missing from this read, and appear in a later one.
+    Client successor{.volume = volume,
+                     .timeout = 1min,
+                     .fence_token = context_.GetMetadata<VolumeRecord>(volume).fence_token};
+    const absl::Cleanup closer = [&successor] { successor.session->Close(); };
+    co_await OpenSession(successor);
+    co_await SendRequest(successor, {.range = {0, GetVolume(successor).size}});
+  }
+}
+
 Task<> ClientWorkload::Connect(Client& client) {
-  while (!client.session || client.session->is_closed) {
+  if (client.session && !client.session->is_closed) co_return;
+  // A client must not continue on a connection that may be older than its previous one.
+  const std::shared_ptr<Session>& latest = latest_writer_sessions_[client.volume - 1];
+  if (client.is_writer && latest && !latest->is_closed &&
+      (!client.session || client.session->handshake_end_time < latest->connect_time) &&
+      random_.DrawBernoulli(kSessionSharingProbability)) {
+    client.session = latest;
+  } else {
+    co_await OpenSession(client);
+  }
+}
+
+Task<> ClientWorkload::OpenSession(Client& client) {
+  while (true) {
     size_t index = random_.DrawBelow(gateways_.size());
     if (client.is_writer) {
       size_t& shared_index = writer_gateway_indexes_[client.volume - 1];
       if (random_.DrawBernoulli(kWriterMoveProbability)) shared_index = index;
       index = shared_index;
     }
-    client.session = gateways_[index].Connect(GetVolume(client).name);
+    client.session = gateways_[index].Connect({GetVolume(client).name, client.fence_token});
     Session& session = *client.session;
     if (!session.is_closed) co_await context_.clock.WaitFor(session.changed, client.timeout);
     spdlog::debug("client {} connects to gateway {}: {}", client.id, index, session.is_established);
-    if (session.is_established) continue;
+    if (session.is_established && !session.is_closed) break;
     session.Close();
     co_await context_.clock.SleepFor(DrawDuration(random_, 50ms, 2s));
+    client.fence_token = context_.GetMetadata<VolumeRecord>(client.volume).fence_token;
   }
+  if (client.is_writer) latest_writer_sessions_[client.volume - 1] = client.session;
+}
+
+Task<> ClientWorkload::OvertakeDelayedWrite(Client& client) {
+  context_.world.probes().RecordHit("client.delayed_write");
+  // The delayed write is then the first one of its connection.
+  if (random_.DrawBernoulli(0.5)) client.session->Close();
+  co_await Connect(client);
+  const TimePoint stall_end_time = context_.clock.GetTime() + DrawDuration(random_, 20ms, 20s);
+  client.session->stall_end_time = stall_end_time;
+  const ByteRange range = DrawRequest(client, /*write_fraction=*/1).range;
+  const auto make_write = [&] {
+    return SessionRequest{
+        .type = SessionRequest::Type::kWrite, .range = range, .value = ++last_value_};
+  };
+  Client abandoning_client = client;
+  abandoning_client.timeout = 1ms;
+  co_await SendRequest(abandoning_client, make_write());
+  co_await Connect(client);
+  co_await SendRequest(client, make_write());
+  co_await context_.clock.SleepUntil(stall_end_time + 200ms);
+  co_await Connect(client);
+  co_await SendRequest(client, {.range = range});
 }
 
 Task<> ClientWorkload::SendRequests(const Client& client, uint64_t count) {
@@ -187,7 +254,10 @@ Task<> ClientWorkload::SendRequest(const Client& client, SessionRequest request)
                       .offset = request.range.offset,
                       .values = {{request.range.length, request.value}},
                       .start_time = context_.GetElapsedTime()});
-  if (is_write) durability_.RecordWriteStart(history_[index]);
+  if (is_write) {
+    durability_.RecordWriteStart(history_[index]);
+    fences_.RecordWriteStart(history_[index], session.fence_token);
+  }
 
   const auto future = request.response.GetFuture();
   session.requests.push_back(request);
@@ -210,6 +280,7 @@ Task<> ClientWorkload::SendRequest(const Client& client, SessionRequest request)
   }
   if (!is_write) co_return;
   durability_.RecordWriteEnd(history_[index]);
+  if (response) fences_.CheckAcknowledgement(history_[index], session.fence_token);
   if (response && random_.DrawBernoulli(kDurabilityCheckProbability)) durability_.CheckTwoCopies();
 }
 
@@ -218,11 +289,13 @@ void ClientWorkload::RecordResponse(size_t history_index, const SessionRequest& 
   if (request.type != SessionRequest::Type::kGetAllocation) {
     HistoryOperation& operation = history_[history_index];
     operation.has_succeeded = true;
-    if (!operation.is_write) operation.values = IdentifySectors(operation.offset, response.data);
-    if (!operation.is_write && response.data.size() != request.range.length) {
+    if (operation.is_write) return;
+    operation.values = IdentifySectors(operation.offset, response.data);
+    if (response.data.size() != request.range.length) {
       context_.ReportViolation("P2: a read of {} bytes returned {} bytes", request.range.length,
                                response.data.size());
     }
+    std::ranges::move(fences_.ListImpliedReads(operation), std::back_inserter(history_));
     return;
   }
   // Each unallocated range counts as a read of zeros.

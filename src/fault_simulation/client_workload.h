@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fault_simulation/durability_checker.h"
+#include "fault_simulation/fence_checker.h"
 #include "fault_simulation/gateway_host.h"
 #include "fault_simulation/simulation_context.h"
 
@@ -12,7 +13,9 @@ namespace spindown::fault_simulation {
 
 // Concurrent clients that record their history. Each volume has two writers and a reader. A client
 // abandons its connection after a timeout or at random, and continues on any gateway. If the
-// configuration allows deferred reclaim, one volume has a third writer that causes it.
+// configuration allows deferred reclaim, one volume has a third writer that causes it. The writers
+// of a volume usually share a connection, and otherwise fence each other. An operator fences them
+// too.
 class ClientWorkload {
  public:
   ClientWorkload(SimulationContext& context, DurabilityChecker& durability);
@@ -36,6 +39,7 @@ class ClientWorkload {
     bool is_writer = false;
     Duration timeout{};
     std::shared_ptr<Session> session;
+    uint64_t fence_token = 0;  // Updated only after a failed handshake.
   };
 
   const VolumeSpecification& GetVolume(const Client& client) const {
@@ -44,7 +48,11 @@ class ClientWorkload {
   void StartOverwriter(uint32_t client_id);
   Task<> RunClient(Client client);
   Task<> RunOverwriter(Client client, ByteRange range);
+  Task<> FenceVolumes();
   Task<> Connect(Client& client);
+  Task<> OpenSession(Client& client);
+  // Abandons a write on a stalled connection, repeats it on a new one, and reads after the stall.
+  Task<> OvertakeDelayedWrite(Client& client);
   Task<> ScanVolume(const Client& client);
   Task<> RewriteRange(const Client& client, ByteRange range);
   Task<> SendRequests(const Client& client, uint64_t count);
@@ -59,7 +67,9 @@ class ClientWorkload {
   DurabilityChecker& durability_;
   Random& random_;
   std::deque<GatewayHost> gateways_;
-  std::vector<size_t> writer_gateway_indexes_;  // For each volume.
+  std::vector<size_t> writer_gateway_indexes_;                    // For each volume.
+  std::vector<std::shared_ptr<Session>> latest_writer_sessions_;  // For each volume.
+  FenceChecker fences_{context_};
   std::vector<HistoryOperation> history_;
   WriteValue last_value_ = kZeroValue;
   WaitQueue burst_triggered_;

@@ -29,11 +29,6 @@ Task<> ExecuteRequest(VolumeConnection& connection, SessionRequest request) {
   request.response.SetValue(std::move(response));
 }
 
-Task<> CloseWhenDetached(VolumeConnection& connection, Session& session) {
-  co_await connection.WaitUntilDetached();
-  session.Close();
-}
-
 }  // namespace
 
 GatewayHost::GatewayHost(SimulatedCluster& cluster, std::string address)
@@ -50,30 +45,36 @@ void GatewayHost::Kill() {
   gateway_.reset();
 }
 
-std::shared_ptr<Session> GatewayHost::Connect(std::string volume_name) {
+std::shared_ptr<Session> GatewayHost::Connect(const ExportName& name) {
   auto session = std::make_shared<Session>();
+  session->fence_token = name.fence_token;
+  session->connect_time = cluster_.world().clock().GetTime();
   if (gateway_) {
-    sessions_.Spawn(ServeSession(session, std::move(volume_name)));
+    sessions_.Spawn(ServeSession(session, name.Format()));
   } else {
     session->Close();
   }
   return session;
 }
 
-Task<> GatewayHost::ServeSession(std::shared_ptr<Session> session, std::string volume_name) {
+Task<> GatewayHost::ServeSession(std::shared_ptr<Session> session, std::string export_name) {
   const absl::Cleanup closer = [&session] { session->Close(); };
   // Waiting on the process's clock suspends the session during a pause.
   Clock& clock = gateway_->process.clock();
   co_await clock.SleepFor(kTransitTime);
-  const auto connection = co_await gateway_->client->Open(std::move(volume_name));
+  const auto connection = co_await gateway_->client->Open(std::move(export_name));
   if (!connection) co_return;
+  Clock& network_clock = cluster_.world().clock();
+  session->handshake_end_time = network_clock.GetTime();
   session->is_established = true;
   session->changed.NotifyAll();
 
   TaskScope tasks;
-  tasks.Spawn(CloseWhenDetached(**connection, *session));
   while (!session->is_closed) {
     co_await session->changed.Wait();
+    if (session->stall_end_time > network_clock.GetTime()) {
+      co_await network_clock.SleepUntil(session->stall_end_time);
+    }
     co_await clock.SleepFor(kTransitTime);
     for (SessionRequest& request : std::exchange(session->requests, {})) {
       tasks.Spawn(ExecuteRequest(**connection, std::move(request)));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/export_name.h"
 #include "simulator/cluster/simulated_cluster.h"
 #include "workload/sector_contents.h"
 
@@ -31,6 +32,11 @@ struct Session {
     changed.NotifyAll();
   }
 
+  uint64_t fence_token = 0;
+  TimePoint connect_time;
+  TimePoint handshake_end_time;
+  // Until then the network, or a TCP proxy, delays the requests and the close of the client.
+  TimePoint stall_end_time;
   bool is_established = false;
   bool is_closed = false;  // By either side.
   std::vector<SessionRequest> requests;
@@ -48,10 +54,10 @@ class GatewayHost {
   void Start();
   void Kill();
 
-  std::shared_ptr<Session> Connect(std::string volume_name);
+  std::shared_ptr<Session> Connect(const ExportName& name);
 
  private:
-  Task<> ServeSession(std::shared_ptr<Session> session, std::string volume_name);
+  Task<> ServeSession(std::shared_ptr<Session> session, std::string export_name);
 
   SimulatedCluster& cluster_;
   std::string address_;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "gateway/volume_session.h"
+#include "metadata/export_name.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
 #include "rpc/volume_messages.h"
@@ -10,20 +11,50 @@
 namespace spindown {
 namespace {
 
-// One metadata read can time out while etcd replaces a paused leader.
-constexpr int kMaxLookupCount = 3;
-
 class SessionClient final : public VolumeClient {
  public:
-  SessionClient(Runtime& runtime, MetadataStore& metadata, const Config& config)
+  SessionClient(Runtime& runtime, MetadataStore& metadata, const Config& config,
+                std::string gateway_name)
       : runtime_(runtime),
         metadata_(metadata),
         read_retry_policy_{.first_attempt_timeout = kFirstReadTimeout,
                            .total_timeout = config.manager.request_timeout,
                            .is_io_error_final = true},
-        watchdog_(runtime.clock) {}
+        watchdog_(runtime.clock),
+        registry_(runtime, metadata, std::move(gateway_name)) {}
 
-  Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string name) override {
+  Task<Result<VolumeDescription>> Describe(std::string export_name) override {
+    const Result<OpenedVolume> opened = co_await OpenAtManager(ExportName::Parse(export_name));
+    if (!opened) co_return ForwardError(opened);
+    co_return VolumeDescription{opened->session->channel.volume(), opened->size};
+  }
+
+  Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string export_name,
+                                                       ClientDescription client) override {
+    const Result<OpenedVolume> opened = co_await OpenAtManager(ExportName::Parse(export_name));
+    if (!opened) co_return ForwardError(opened);
+    auto registration = std::make_unique<ConnectionRegistry::Registration>(
+        registry_, opened->session->channel.volume(),
+        ClientConnection{.number = opened->connection_number,
+                         .fence_token = opened->fence_token,
+                         .client_address = std::move(client.address),
+                         .client_name = std::move(client.name)});
+    const Result<> stored = co_await registration->WaitUntilStored();
+    if (!stored) co_return ForwardError(stored);
+    co_return MakeConnection(*opened, std::move(registration));
+  }
+
+ private:
+  Task<Result<OpenedVolume>> OpenAtManager(ExportName name) {
+    const auto session = co_await ResolveSession(name.volume_name);
+    if (!session) co_return ForwardError(session);
+    const auto opened = co_await (*session)->channel.Call(
+        OpenVolumeRequest{.fence_token = name.fence_token}, kQueryRetryPolicy);
+    if (!opened) co_return ForwardError(opened);
+    co_return OpenedVolume{*session, opened->size, opened->connection_number, name.fence_token};
+  }
+
+  Task<Result<std::shared_ptr<VolumeSession>>> ResolveSession(std::string name) {
     Result<std::shared_ptr<VolumeSession>> session = co_await LookUpSession(name);
     for (int count = 1;
          count < kMaxLookupCount && !session && !HasError(session, ErrorCode::kNotFound) &&
@@ -42,10 +73,9 @@ class SessionClient final : public VolumeClient {
     } else {
       co_return ForwardError(session);
     }
-    co_return co_await OpenConnection(*std::move(session));
+    co_return session;
   }
 
- private:
   template <typename Key>
   using SessionIndex = std::map<Key, std::weak_ptr<VolumeSession>>;
 
@@ -83,6 +113,7 @@ class SessionClient final : public VolumeClient {
   MetadataStore& metadata_;
   RetryPolicy read_retry_policy_;
   FailoverWatchdog watchdog_;
+  ConnectionRegistry registry_;
   SessionIndex<VolumeId> sessions_by_id_;
   SessionIndex<std::string> sessions_by_name_;  // Only sessions that have a route.
   TaskScope write_scope_;
@@ -91,8 +122,9 @@ class SessionClient final : public VolumeClient {
 }  // namespace
 
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
-                                               const Config& config) {
-  return std::make_unique<SessionClient>(runtime, metadata, config);
+                                               const Config& config, std::string gateway_name) {
+  if (gateway_name.empty()) gateway_name = runtime.network.GetLocalAddress();
+  return std::make_unique<SessionClient>(runtime, metadata, config, std::move(gateway_name));
 }
 
 }  // namespace spindown

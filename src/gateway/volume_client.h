@@ -17,9 +17,16 @@
 
 namespace spindown {
 
+// One metadata read can time out while etcd replaces a paused leader.
+inline constexpr int kMaxLookupCount = 3;
+
 // One client's connection to one volume. Requests may be concurrent and of any length, and are
 // retried across manager failovers. A range that is empty, not sector-aligned or outside the volume
 // fails with kInvalidArgument; any request to a deleted volume fails with kNotFound.
+//
+// The connections of a volume are ordered by their opening, across gateways. A write fails with
+// kDetached once a newer connection has written, and every request does after `volume fence`. The
+// owner must then close the connection.
 //
 // A request is sent only after every overlapping write that started earlier on the same
 // VolumeClient is resolved. Overlapping writes therefore take effect in call order.
@@ -36,26 +43,25 @@ class VolumeConnection {
 
   // Fails with kIoError or kTimeout if no copy is reachable within manager.request_timeout_seconds.
   virtual Task<Result<Payload>> Read(ByteRange range) = 0;
-  // Starts immediately, and succeeds once the data is durable on two machines. The first write
-  // takes the volume over from other gateways. Fails with kNoSpace if the logs stay full, and with
-  // kDetached if another gateway has taken over since the connection opened. A failed write may
-  // have taken effect, wholly or partly, but never after a later write.
+  // Starts immediately, and succeeds once the data is durable on two machines. Fails with kNoSpace
+  // if the logs stay full. A failed write may have taken effect, wholly or partly, but never after
+  // a later write of this or a newer connection.
   virtual Future<Result<>> Write(uint64_t offset, Payload data) = 0;
   // Like Write, and deallocates `range`.
   virtual Future<Result<>> WriteZeros(ByteRange range) = 0;
   // Returns the sorted, disjoint parts of `range` that may hold nonzero data. Wakes no disk.
   virtual Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) = 0;
+};
 
-  // Completes once this gateway is known to have lost the volume. The owner must then close the
-  // connection; a new one can take the volume back.
-  virtual Task<> WaitUntilDetached() = 0;
+// Identifies a client in `volume show`.
+struct ClientDescription {
+  std::string address;
+  std::string name;  // The common name of its TLS certificate, or empty.
+};
 
-  // Protects a client that has reconnected from the delayed writes of its old connection. Once a
-  // newer connection of the same VolumeClient has written, later writes of this one wait for a call
-  // of `probe`, which must succeed only if the client still uses this connection. Each call has at
-  // least one write waiting for it. Returns the first error of `probe`; the unsent and later writes
-  // then fail with kUnavailable.
-  virtual Task<Error> RunLivenessProbes(std::function<Task<Result<>>()> probe) = 0;
+struct VolumeDescription {
+  VolumeId id = 0;
+  uint64_t size = 0;
 };
 
 // The volume state of one gateway process.
@@ -63,13 +69,20 @@ class VolumeClient {
  public:
   virtual ~VolumeClient() = default;
 
-  // Waits for the volume's manager and wakes no disk. Fails with kNotFound for an unknown `name`,
-  // and with the metadata store's error if that is unreachable and the volume is not yet open.
-  virtual Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string name) = 0;
+  // Both wait for the volume's manager and wake no disk. They fail with kNotFound for an unknown
+  // `export_name`, with kDetached for one that `volume fence` has replaced, and with the metadata
+  // store's error if that is unreachable and the volume is not yet open.
+  virtual Task<Result<VolumeDescription>> Describe(std::string export_name) = 0;
+  virtual Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string export_name,
+                                                               ClientDescription client) = 0;
+  Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string export_name) {
+    return Open(std::move(export_name), {});
+  }
 };
 
-// The arguments must outlive the VolumeClient.
+// The referenced objects must outlive the VolumeClient. `gateway_name` is unique in the cluster and
+// survives a restart. If it is empty, the local network address is used.
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
-                                               const Config& config);
+                                               const Config& config, std::string gateway_name = {});
 
 }  // namespace spindown

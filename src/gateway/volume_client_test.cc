@@ -166,40 +166,44 @@ TEST_F(VolumeClientTest, DeletedVolumeFailsRequests) {
   EXPECT_TRUE(HasError(Await(connection->WriteZeros(kFirstSector)), ErrorCode::kNotFound));
 }
 
-TEST_F(VolumeClientTest, ConnectionsOfOneGatewayShareTheAttachment) {
-  const auto earlier = OpenVolume(gateway);
-  const auto write = connection->Write(0, MakeData('a'));
-  const auto concurrent = OpenVolume(gateway);
-  EXPECT_TRUE(Await(earlier->Write(kSectorSize, MakeData('b'))));
-  EXPECT_TRUE(Await(concurrent->Write(kSectorSize, MakeData('c'))));
-  EXPECT_TRUE(Await(write));
-  EXPECT_EQ(received_writes.back().attachment_generation, 3);
-}
-
-TEST_F(VolumeClientTest, WriteInFlightSurvivesTakeoverByAnotherConnectionOfItsGateway) {
-  write_delay = 1s;
-  const auto write = connection->Write(0, MakeData('a'));
-  world.RunFor(100ms);
-  EXPECT_TRUE(Await(OpenVolume(gateway)->Write(kSectorSize, MakeData('b'))));
-  EXPECT_TRUE(Await(write));
-  EXPECT_EQ(ReadFirstByte(*connection), 'a');
-}
-
-TEST_F(VolumeClientTest, FirstWriteOnTheHoldingGatewayFencesOtherGateways) {
+TEST_F(VolumeClientTest, WriteFencesTheOlderConnectionsOfEveryGateway) {
   ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
-  const auto standby = OpenVolume(gateway);
-  const auto abandoned = OpenVolume(other_gateway);
-  ASSERT_TRUE(Await(standby->Write(0, MakeData('c'))));
-  EXPECT_TRUE(HasError(Await(abandoned->Write(0, MakeData('b'))), ErrorCode::kDetached));
+  const auto local = OpenVolume(gateway);
+  const auto remote = OpenVolume(other_gateway);
+  const auto newest = OpenVolume(gateway);
+  ASSERT_TRUE(Await(newest->Write(0, MakeData('c'))));
+  for (VolumeConnection* const older : {connection.get(), local.get(), remote.get()}) {
+    EXPECT_TRUE(HasError(Await(older->Write(0, MakeData('b'))), ErrorCode::kDetached));
+    EXPECT_EQ(ReadFirstByte(*older), 'c');
+  }
 }
 
-TEST_F(VolumeClientTest, OwnTakeoverWithLostResponseDetachesNoConnection) {
+TEST_F(VolumeClientTest, MigrationTargetWritesAfterTheFirstWriteOfItsSource) {
+  const auto target = OpenVolume(other_gateway);
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  EXPECT_TRUE(Await(target->Write(0, MakeData('b'))));
+}
+
+TEST_F(VolumeClientTest, AttachmentWithLostResponseIsRetried) {
   world.fabric().PartitionOneWay("manager1:1", "gateway:1");
-  const auto write = connection->Write(0, MakeData('a'));
+  const auto first = connection->Write(0, MakeData('a'));
+  const auto second = connection->Write(kSectorSize, MakeData('b'));
   world.RunFor(100ms);
   world.fabric().HealPartitions();
-  EXPECT_TRUE(Await(OpenVolume(gateway)->Write(kSectorSize, MakeData('b'))));
-  EXPECT_TRUE(Await(write));
+  EXPECT_TRUE(Await(first) && Await(second));
+}
+
+TEST_F(VolumeClientTest, OnlyTheCurrentExportNameOpensAFencedVolume) {
+  fence_token = 0xAB;
+  EXPECT_TRUE(HasError(Await(connection->WriteZeros(kFirstSector)), ErrorCode::kDetached));
+  for (const char* const name : {"share", "share~aa"}) {
+    EXPECT_TRUE(HasError(Await(gateway.client->Open(name)), ErrorCode::kDetached)) << name;
+  }
+  for (const char* const name : {"share~", "share~0ab", "share~0", "~"}) {
+    EXPECT_TRUE(HasError(Await(gateway.client->Open(name)), ErrorCode::kNotFound)) << name;
+  }
+  const auto current = Await(gateway.client->Open("share~ab")).value();
+  EXPECT_TRUE(Await(current->WriteZeros(kFirstSector)));
 }
 
 TEST_F(VolumeClientTest, ReaderOnAnotherGatewayDoesNotTakeOver) {
@@ -215,7 +219,6 @@ TEST_F(VolumeClientTest, PartitionedGatewayCannotReplayAfterTakeover) {
   ASSERT_TRUE(Await(OpenVolume(other_gateway)->Write(0, MakeData('c'))));
   world.fabric().Reconnect("gateway:1");
   EXPECT_TRUE(HasError(Await(old_write), ErrorCode::kDetached));
-  Await(connection->WaitUntilDetached());
 
   const auto reopened = OpenVolume(gateway);
   EXPECT_EQ(ReadFirstByte(*reopened), 'c');

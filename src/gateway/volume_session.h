@@ -2,12 +2,16 @@
 
 #include <memory>
 
-#include "gateway/attachment.h"
+#include "gateway/connection_registry.h"
 #include "gateway/manager_channel.h"
 #include "gateway/unresolved_writes.h"
 #include "gateway/volume_client.h"
 
 namespace spindown {
+
+// For requests that the manager answers from memory.
+inline constexpr RetryPolicy kQueryRetryPolicy{.first_attempt_timeout = 2500ms,
+                                               .is_io_error_final = true};
 
 // What the connections of one gateway to one volume share. It lives for as long as a connection or
 // an unresolved write does.
@@ -17,14 +21,18 @@ struct VolumeSession {
   RetryPolicy read_retry_policy;
   ManagerChannel channel;
   UnresolvedWrites unresolved_writes;
-  std::shared_ptr<Attachment> attachment;  // Of the latest connection.
-  // Connections are numbered from 1, in the order in which they open.
-  uint64_t last_connection_number = 0;
-  uint64_t newest_writer_number = 0;
 };
 
-// Notes the volume's size and attachment generation, and returns a new connection.
-Task<Result<std::unique_ptr<VolumeConnection>>> OpenConnection(
-    std::shared_ptr<VolumeSession> session);
+// The result of an OpenVolumeRequest.
+struct OpenedVolume {
+  std::shared_ptr<VolumeSession> session;
+  uint64_t size = 0;
+  uint64_t connection_number = 0;
+  uint64_t fence_token = 0;
+};
+
+// The connection holds `registration` until it is closed.
+std::unique_ptr<VolumeConnection> MakeConnection(
+    const OpenedVolume& opened, std::unique_ptr<ConnectionRegistry::Registration> registration);
 
 }  // namespace spindown

@@ -16,6 +16,7 @@ class Host final : public ManagerHost {
   explicit Host(ManagerHostOptions options) : context_(std::move(options)) {
     RegisterVolumeRequest<OpenVolumeRequest>();
     RegisterVolumeRequest<AttachVolumeRequest>();
+    RegisterVolumeRequest<FenceVolumeRequest>();
     RegisterVolumeRequest<ReadVolumeRequest>();
     RegisterVolumeRequest<WriteVolumeRequest>();
     RegisterVolumeRequest<GetAllocationRequest>();

@@ -86,13 +86,23 @@ Task<Result<>> VolumeManager::AwaitRecovery() {
   co_return {};
 }
 
+// The epoch and the barrier order the numbers across managers, so none needs to be stored.
 Task<Result<OpenVolumeResponse>> VolumeManager::BuildResponse(OpenVolumeRequest /*request*/) {
+  const uint64_t connection_number = Version::Make(volume_.epoch(), ++connection_count_).value;
   co_await barrier_.Pass();
-  co_return OpenVolumeResponse{volume_.size, committer_.stored_state().attachment_generation};
+  co_return OpenVolumeResponse{volume_.size, connection_number};
 }
 
-Task<Result<AttachVolumeResponse>> VolumeManager::BuildResponse(AttachVolumeRequest request) {
-  return write_path_.Attach(request);
+Task<Result<EmptyResponse>> VolumeManager::BuildResponse(AttachVolumeRequest request) {
+  return write_path_.Attach(request.connection_number);
+}
+
+// The commit proves that the epoch has outlasted the change of the token, so every later manager
+// loads the new one.
+Task<Result<EmptyResponse>> VolumeManager::BuildResponse(FenceVolumeRequest /*request*/) {
+  co_await write_path_.ResolveFencedWrites();
+  co_await committer_.Commit();
+  co_return EmptyResponse{};
 }
 
 Task<Result<GetAllocationResponse>> VolumeManager::BuildResponse(GetAllocationRequest request) {

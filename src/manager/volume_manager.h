@@ -33,7 +33,7 @@ class VolumeManager {
   template <typename Request>
   void HandleRequest(Request request, Reply<typename Request::Response> reply) {
     if (volume_.phase == ManagerPhase::kServing) {
-      ServeRequest(std::move(request), std::move(reply));
+      ServeUnlessFenced(std::move(request), std::move(reply));
     } else {
       tasks_.Spawn(ServeAfterRecovery(std::move(request), std::move(reply)));
     }
@@ -54,9 +54,19 @@ class VolumeManager {
       if constexpr (requires { request.age; }) {
         request.age += volume_.model_clock.GetTime() - arrival_time;
       }
-      ServeRequest(std::move(request), std::move(reply));
+      ServeUnlessFenced(std::move(request), std::move(reply));
     } else {
       reply.Send(ForwardError(recovered));
+    }
+  }
+
+  template <typename Request>
+  void ServeUnlessFenced(Request&& request, Reply<typename Request::Response> reply) {
+    if (request.fence_token == volume_.record.fence_token) {
+      ServeRequest(std::forward<Request>(request), std::move(reply));
+    } else {
+      reply.Send(MakeError(ErrorCode::kDetached, "volume {} was fenced, and has a new export name",
+                           volume_.record.name));
     }
   }
 
@@ -81,7 +91,8 @@ class VolumeManager {
     reply.Send(co_await response);
   }
   Task<Result<OpenVolumeResponse>> BuildResponse(OpenVolumeRequest request);
-  Task<Result<AttachVolumeResponse>> BuildResponse(AttachVolumeRequest request);
+  Task<Result<EmptyResponse>> BuildResponse(AttachVolumeRequest request);
+  Task<Result<EmptyResponse>> BuildResponse(FenceVolumeRequest request);
   Task<Result<GetAllocationResponse>> BuildResponse(GetAllocationRequest request);
 
   Volume volume_;
@@ -96,6 +107,7 @@ class VolumeManager {
   HomeReconciler home_reconciler_{volume_, committer_};
   CopyVerifier verifier_{volume_, committer_};
 
+  uint64_t connection_count_ = 0;
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
   TaskScope tasks_;
 };

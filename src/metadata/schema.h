@@ -74,6 +74,7 @@ struct VolumeRecord {
   // `volume accept-loss`: a recovery continues without the missing records of these streams.
   std::vector<StreamId> abandoned_streams;
   VolumeNonce nonce = 0;
+  uint64_t fence_token = 0;  // Part of the ExportName. Each `volume fence` increases it.
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.
@@ -176,11 +177,11 @@ struct VolumeState {
   VolumeId id = 0;
   StreamId next_stream_id = 1;
   HomeId next_home_id = 1;
-  std::vector<StreamRecord> streams;  // The logger view.
-  std::vector<RunState> runs;         // Parallel to VolumeRecord::runs; shorter during a resize.
-  std::vector<ByteRange> allocated;   // Sorted superset of the ranges with data in a home.
-  uint64_t attachment_generation = 0;
-  uint64_t attachment_token = 0;  // Of the AttachVolumeRequest that set the generation.
+  std::vector<StreamRecord> streams;   // The logger view.
+  std::vector<RunState> runs;          // Parallel to VolumeRecord::runs; shorter during a resize.
+  std::vector<ByteRange> allocated;    // Sorted superset of the ranges with data in a home.
+  uint64_t attachment_generation = 0;  // The highest number of a connection that has written.
+  uint64_t attachment_token = 0;       // Unused since 0.1.0.
   // Sorted ranges whose every copy was destroyed. Reads of them fail until they are overwritten.
   std::vector<ByteRange> lost_ranges;
   Version loss_version;  // `lost_ranges` reflects every write up to this version.

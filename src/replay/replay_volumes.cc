@@ -50,7 +50,8 @@ Result<> ReplayVolumes::DeleteAll() {
   return RunForEachVolume([this](ApiClient& api, size_t index) -> Result<> {
     if (std::exchange(nbd_uris_[index], {}).empty()) return {};
     SPINDOWN_RETURN_IF_ERROR(api.Call(
-        {.method = "DELETE", .target = "/v1/volumes/" + EncodeUrlComponent(volumes_[index].name)}));
+        {.method = "DELETE",
+         .target = "/v1/volumes/" + EncodeUrlComponent(volumes_[index].name) + "?force=true"}));
     return {};
   });
 }

@@ -225,6 +225,7 @@ struct GatewayHeartbeatRequest {
   std::string nbd_address;  // "host:port"
   uint32_t process_id = 0;
   bool requires_tls = false;
+  std::string name;  // Unique in the cluster, unlike `nbd_address`.
   bool operator==(const GatewayHeartbeatRequest&) const = default;
 };
 

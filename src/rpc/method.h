@@ -9,12 +9,13 @@ namespace spindown {
 enum class Method : uint8_t {
   kTest = 0,
 
-  // Gateway to manager: rpc/volume_messages.h.
+  // To a manager: rpc/volume_messages.h.
   kOpenVolume = 1,
   kAttachVolume = 2,
   kReadVolume = 3,
   kWriteVolume = 4,
   kGetAllocation = 5,
+  kFenceVolume = 6,
 
   // Manager to node: rpc/storage_messages.h.
   kConfirmEpoch = 16,

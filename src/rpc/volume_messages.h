@@ -2,7 +2,8 @@
 
 // Requests from a gateway to the manager of a volume. The gateway finds the manager and its epoch
 // in the EpochRecord. Each request fails with kNotManager unless the node manages the volume in
-// exactly that epoch, and waits while the manager recovers. Ranges are sector-aligned.
+// exactly that epoch, and waits while the manager recovers. It fails with kDetached unless its
+// `fence_token` is that of the VolumeRecord. Ranges are sector-aligned.
 
 #include <vector>
 
@@ -22,7 +23,9 @@ inline constexpr Duration kFirstReadTimeout = 20s;
 
 struct OpenVolumeResponse {
   uint64_t size = 0;
-  uint64_t attachment_generation = 0;
+  // Higher than the number in every response that any manager of the volume sent before the
+  // request.
+  uint64_t connection_number = 0;
 };
 
 // Sent for each new client connection. Wakes no disk.
@@ -32,23 +35,31 @@ struct OpenVolumeRequest {
 
   VolumeId volume = 0;
   Epoch epoch = 0;
+  uint64_t fence_token = 0;
 };
 
-struct AttachVolumeResponse {
-  uint64_t attachment_generation = 0;
-};
-
-// Makes the gateway the volume's only writer by incrementing the attachment generation. Answered
-// after every accepted write of earlier generations has committed. Fails with kDetached unless the
-// generation is `expected_generation` or was set by a request with the same `token`.
+// Sent before the first write of a connection, to make it the volume's only writer. Answered once
+// `connection_number` is stored and every accepted write of a lower one is resolved. Fails with
+// kDetached if a higher one has attached. It is idempotent.
 struct AttachVolumeRequest {
   static constexpr Method kMethod = Method::kAttachVolume;
-  using Response = AttachVolumeResponse;
+  using Response = EmptyResponse;
 
   VolumeId volume = 0;
   Epoch epoch = 0;
-  uint64_t expected_generation = 0;
-  uint64_t token = 0;  // Random and nonzero; makes a retry idempotent.
+  uint64_t connection_number = 0;
+  uint64_t fence_token = 0;
+};
+
+// From the controller, after it has stored `fence_token`. Answered once every write with an earlier
+// token is resolved, and no manager can accept another.
+struct FenceVolumeRequest {
+  static constexpr Method kMethod = Method::kFenceVolume;
+  using Response = EmptyResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  uint64_t fence_token = 0;
 };
 
 struct ReadVolumeResponse {
@@ -65,12 +76,13 @@ struct ReadVolumeRequest {
   VolumeId volume = 0;
   Epoch epoch = 0;
   ByteRange range;
+  uint64_t fence_token = 0;
 };
 
 // Succeeds once the write is durable on two machines. kNoSpace is final: this manager refused the
-// write before sending it to a logger. kDetached: `attachment_generation` is not current.
+// write before sending it to a logger. kDetached: `connection_number` is not the attached one.
 //
-// Within one epoch and generation the manager applies a `write_id` at most once: a duplicate gets
+// Within one epoch and connection the manager applies a `write_id` at most once: a duplicate gets
 // the result of the original, and an ID below `resolved_below` of any request gets kOutOfOrder.
 struct WriteVolumeRequest {
   static constexpr Method kMethod = Method::kWriteVolume;
@@ -78,12 +90,13 @@ struct WriteVolumeRequest {
 
   VolumeId volume = 0;
   Epoch epoch = 0;
-  uint64_t attachment_generation = 0;
-  uint64_t write_id = 0;        // Consecutive within a generation; unchanged in a retry.
+  uint64_t connection_number = 0;
+  uint64_t write_id = 0;        // Consecutive within a connection; unchanged in a retry.
   uint64_t resolved_below = 0;  // The gateway has the result of every lower write ID.
   Duration age{};               // Model time since the client issued the write.
   ByteRange range;
   Payload data;  // Empty for trim and write-zeroes, whose `range` has no size limit.
+  uint64_t fence_token = 0;
 
   uint64_t GetDataSize() const { return data.size(); }
 };
@@ -101,6 +114,7 @@ struct GetAllocationRequest {
   VolumeId volume = 0;
   Epoch epoch = 0;
   ByteRange range;
+  uint64_t fence_token = 0;
 };
 
 }  // namespace spindown

@@ -104,7 +104,7 @@ def test_new_and_grown_volume_never_shows_a_deleted_volume(start_cluster):
         connection.pwrite(b"x" * 8192, offset)
     cluster.run("volume", "wake", "deleted")
     cluster.wait_for_volume("deleted", offloaded_bytes=0)
-    cluster.run("volume", "delete", "deleted")
+    cluster.run("volume", "delete", "deleted", "--force")
 
     cluster.create_volume("new", "40M")
     cluster.run("volume", "resize", "new", "--size=80M")

@@ -29,6 +29,7 @@ TEARDOWN_CALLS = [
     ("drainNode", NODE, None),
     ("undrainNode", NODE, None),
     ("revokeAccess", VOLUME, None),
+    ("fenceVolume", VOLUME, None),
     ("deleteVolume", VOLUME, None),
     ("cutNodePower", NODE, None),
     ("removeNode", NODE, None),

@@ -61,11 +61,12 @@ struct RequestTypes {
 };
 
 using AllRequests =
-    RequestTypes<OpenVolumeRequest, AttachVolumeRequest, ReadVolumeRequest, WriteVolumeRequest,
-                 GetAllocationRequest, ConfirmEpochRequest, WakeDisksRequest, CollectGarbageRequest,
-                 AppendLogRequest, FetchLogIndexRequest, ReadLogRequest, TruncateLogRequest,
-                 ReleaseLogRequest, ReadHomeRequest, WriteHomeRequest, FindHomeDamageRequest,
-                 HeartbeatRequest, RequestHeartbeatRequest, GatewayHeartbeatRequest>;
+    RequestTypes<OpenVolumeRequest, AttachVolumeRequest, FenceVolumeRequest, ReadVolumeRequest,
+                 WriteVolumeRequest, GetAllocationRequest, ConfirmEpochRequest, WakeDisksRequest,
+                 CollectGarbageRequest, AppendLogRequest, FetchLogIndexRequest, ReadLogRequest,
+                 TruncateLogRequest, ReleaseLogRequest, ReadHomeRequest, WriteHomeRequest,
+                 FindHomeDamageRequest, HeartbeatRequest, RequestHeartbeatRequest,
+                 GatewayHeartbeatRequest>;
 
 struct Connection {
   VirtualWorld world;

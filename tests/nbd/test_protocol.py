@@ -3,7 +3,7 @@
 import random
 import socket
 import struct
-import time
+from contextlib import contextmanager
 
 import nbd
 import pytest
@@ -20,8 +20,8 @@ OPTION_GO, OPTION_SET_META_CONTEXT = 7, 10
 REPLY_ACK = 1
 REPLY_UNSUPPORTED, REPLY_POLICY, REPLY_INVALID = 2**31 + 1, 2**31 + 2, 2**31 + 3
 REPLY_UNKNOWN = 2**31 + 6
-REQUEST_MAGIC, COMMAND_WRITE = 0x25609513, 1
-IP_MINTTL = 21
+REQUEST_MAGIC, COMMAND_WRITE, COMMAND_DISCONNECT = 0x25609513, 1, 2
+SEND_DF_FLAG = 1 << 7
 
 
 @pytest.fixture(scope="module")
@@ -41,14 +41,21 @@ def connection(request, uri):
     return handle
 
 
-@pytest.fixture
-def raw_stream(shared_cluster, uri):
-    """A socket after the server's greeting. A concurrent connection must survive the test."""
-    concurrent = shared_cluster.connect(VOLUME_NAME)
-    with socket.create_connection(("127.0.0.1", shared_cluster.base_port), timeout=20) as client:
+@contextmanager
+def open_socket(cluster):
+    """Yield a socket and its buffered stream, after the server's greeting."""
+    with socket.create_connection(("127.0.0.1", cluster.base_port), timeout=20) as client:
         with client.makefile("rwb") as stream:
             assert stream.read(18) == b"NBDMAGICIHAVEOPT\0\3"
-            yield stream
+            yield client, stream
+
+
+@pytest.fixture
+def raw_stream(shared_cluster, uri):
+    """A stream of open_socket. A concurrent connection must survive the test."""
+    concurrent = shared_cluster.connect(VOLUME_NAME)
+    with open_socket(shared_cluster) as (_, stream):
+        yield stream
     concurrent.pwrite(SECTOR, 0)
     assert concurrent.pread(512, 0) == SECTOR
 
@@ -65,6 +72,17 @@ def negotiate_option(stream, option, data=b""):
     stream.read(length)
     assert replied_option == option
     return reply_type
+
+
+def select_export(stream):
+    """End the handshake, and return the transmission flags."""
+    stream.write(CLIENT_FLAGS + encode_option(OPTION_EXPORT_NAME, VOLUME_NAME.encode()))
+    stream.flush()
+    return struct.unpack(">QH", stream.read(10))[1]
+
+
+def encode_request(command, offset=0, data=b""):
+    return struct.pack(">IHHQQI", REQUEST_MAGIC, 0, command, 0, offset, len(data)) + data
 
 
 def test_largest_request_at_odd_sector(connection):
@@ -143,27 +161,40 @@ def test_invalid_request_magic_closes_the_connection(raw_stream):
     assert struct.unpack(">QH", raw_stream.read())[0] == VOLUME_SIZE
 
 
-def test_delayed_write_of_unreachable_client_does_not_follow_a_reconnection(shared_cluster, uri):
-    with socket.create_connection(("127.0.0.1", shared_cluster.base_port), timeout=20) as abandoned:
-        abandoned.sendall(CLIENT_FLAGS + encode_option(OPTION_EXPORT_NAME, VOLUME_NAME.encode()))
-        with abandoned.makefile("rb") as stream:
-            stream.read(18 + 10)
-        # The socket now drops every packet, as in a partition, and its close is a reset.
-        abandoned.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
-        abandoned.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        reconnected = shared_cluster.connect(VOLUME_NAME)
+def test_df_is_not_offered_without_structured_replies(raw_stream):
+    assert not select_export(raw_stream) & SEND_DF_FLAG
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1])
+@pytest.mark.parametrize("is_first_write", [False, True])
+def test_delayed_write_does_not_follow_a_reconnection(
+    shared_cluster, uri, gateway_index, is_first_write
+):
+    with open_socket(shared_cluster) as (_, abandoned):
+        select_export(abandoned)
+        delayed_write = encode_request(COMMAND_WRITE, 0, b"o" * 512)
+        if not is_first_write:
+            abandoned.write(delayed_write)
+            abandoned.flush()
+            assert len(abandoned.read(16)) == 16
+        reconnected = shared_cluster.connect(VOLUME_NAME, gateway_index)
         reconnected.pwrite(SECTOR, 0)
 
-        header = struct.pack(">IHHQQI", REQUEST_MAGIC, 0, COMMAND_WRITE, 0, 0, 512)
-        abandoned.sendall(header + b"o" * 512)
-        time.sleep(0.5)
-
+        # The socket stays open and acknowledges data, like that of a TCP proxy.
+        abandoned.write(delayed_write)
+        abandoned.flush()
+        assert abandoned.read(16) == b""
     assert reconnected.pread(512, 0) == SECTOR
 
 
-def test_older_connection_keeps_writing_beside_newer_ones(shared_cluster, connection):
-    for _ in range(3):
-        newer = shared_cluster.connect(VOLUME_NAME)
-        newer.pwrite(b"n" * 512, 0)
-        connection.pwrite(SECTOR, 0)
-        assert newer.pread(512, 0) == SECTOR
+def test_requests_before_a_disconnect_are_executed_after_a_shutdown(shared_cluster, uri):
+    write_count = 2000
+    data = random.randbytes(512)
+    with open_socket(shared_cluster) as (client, stream):
+        select_export(stream)
+        writes = (encode_request(COMMAND_WRITE, 512 * index, data) for index in range(write_count))
+        client.sendall(b"".join(writes) + encode_request(COMMAND_DISCONNECT))
+        client.shutdown(socket.SHUT_WR)
+        reader = shared_cluster.connect(VOLUME_NAME)
+        assert len(stream.read()) == 16 * write_count
+    assert reader.pread(512 * write_count, 0).count(data) == write_count

@@ -12,7 +12,7 @@ from harness.commands import run_program
 def run_fio(uri, *arguments):
     run_program(
         *"fio --name=verify --ioengine=nbd --rw=randwrite --bsrange=512-256k --iodepth=32".split(),
-        *"--size=16M --numjobs=2 --offset_increment=16M --verify=crc32c".split(),
+        *"--size=32M --verify=crc32c".split(),
         "--verify_state_save=0",
         f"--uri={uri}",
         *arguments,
@@ -42,8 +42,9 @@ def test_nbdinfo_lists_exports_with_their_capabilities(shared_cluster):
     assert export["export-size"] == 10 * MIB
     assert export["contexts"] == ["base:allocation"]
     assert (export["block_size_minimum"], export["block_size_maximum"]) == (512, 32 * MIB)
-    for capability in ("df", "fast_zero", "flush", "fua", "multi_conn", "trim", "zero"):
+    for capability in ("df", "fast_zero", "flush", "fua", "trim", "zero"):
         assert export[f"can_{capability}"]
+    assert not export["can_multi_conn"]
 
 
 def test_block_status_covers_written_data_and_reports_holes(shared_cluster):

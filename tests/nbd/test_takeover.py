@@ -1,4 +1,4 @@
-"""Only one gateway at a time writes to a volume."""
+"""Only one connection at a time writes to a volume."""
 
 import json
 import signal
@@ -26,10 +26,55 @@ def test_first_write_takes_the_volume_over_and_the_loser_disconnects(shared_clus
     with pytest.raises(nbd.Error):
         first.pwrite(OLD_DATA, 0)
     with pytest.raises(nbd.Error):
-        idle.pread(512, 0)
+        idle.pwrite(OLD_DATA, 0)
     reconnected = shared_cluster.connect("takeover", 0)
     assert reconnected.pread(512, 0) == NEW_DATA
     reconnected.pwrite(OLD_DATA, 0)
+
+
+def test_migration_target_writes_after_the_first_write_of_its_source(shared_cluster):
+    shared_cluster.create_volume("migrating")
+    source, target = (shared_cluster.connect("migrating", index) for index in (0, 1))
+    source.pwrite(OLD_DATA, 0)
+    assert target.pread(512, 0) == OLD_DATA
+    target.pwrite(NEW_DATA, 0)
+    assert target.pread(512, 0) == NEW_DATA
+
+
+def test_fenced_client_can_neither_write_nor_reconnect(shared_cluster):
+    uris = [shared_cluster.create_volume("fenced")]
+    client = shared_cluster.connect("fenced")
+    for _ in range(2):
+        client.pwrite(NEW_DATA, 0)
+        uris.append(shared_cluster.run("volume", "fence", "fenced").stdout.strip())
+
+        with pytest.raises(nbd.Error):
+            client.pwrite(OLD_DATA, 0)
+        for old_uri in uris[:-1]:
+            with pytest.raises(nbd.Error):
+                nbd.NBD().connect_uri(old_uri)
+        client = nbd.NBD()
+        client.connect_uri(uris[-1])
+        assert client.pread(512, 0) == NEW_DATA
+        assert shared_cluster.get_volume("fenced")["nbd_uri"] == uris[-1]
+
+
+def test_connections_are_listed_and_prevent_deletion(shared_cluster):
+    shared_cluster.create_volume("used")
+    writer, reader = (shared_cluster.connect("used", index) for index in (0, 1))
+    writer.pwrite(NEW_DATA, 0)
+    connections = shared_cluster.run_json("volume", "show", "used")["connections"]
+    gateways = shared_cluster.run_json("status")["gateways"]
+    assert [each["is_writer"] for each in connections] == [True, False]
+    assert [each["gateway"] for each in connections] == [each["name"] for each in gateways]
+    assert connections[0]["client_address"] in shared_cluster.run("volume", "show", "used").stdout
+
+    writer.shutdown()
+    refused = shared_cluster.run("volume", "delete", "used", exit_code=1)
+    assert connections[1]["client_address"] in refused.stderr
+    assert reader.pread(512, 0) == NEW_DATA
+    reader.shutdown()
+    shared_cluster.run("volume", "delete", "used")
 
 
 def test_paused_gateway_does_not_replay_an_old_write(shared_cluster):

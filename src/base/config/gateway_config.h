@@ -9,7 +9,6 @@ struct GatewayConfig {
   uint64_t buffer_size = kGiB;
   uint64_t connection_buffer_size = 64 * kMiB;
   Duration handshake_timeout = 30s;
-  bool allows_multi_conn = true;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitCount("gateway.max_connection_count", max_connection_count, {1, 1000000},
@@ -20,8 +19,6 @@ struct GatewayConfig {
                       "Request data that one NBD connection can have in progress.");
     visitor.VisitDuration("gateway.handshake_timeout_seconds", handshake_timeout, {1s, 1h},
                           "Time in which an NBD client must complete the handshake.");
-    visitor.VisitFlag("gateway.multi_conn", allows_multi_conn,
-                      "Whether a connection may still write after a newer one has written.");
   }
 };
 

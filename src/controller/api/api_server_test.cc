@@ -92,11 +92,30 @@ TEST_F(ApiTest, UnknownResourcesAndMethodsAreDistinguished) {
   EXPECT_EQ(SendRequest("PUT", "/v1/volumes").headers.at("allow"), "GET, POST");
 }
 
+TEST_F(ApiTest, GatewaysWithTheSameAddressHaveSeparateEntries) {
+  VirtualProcess process(world, "gateway:1");
+  MemoryMetadataStore store(metadata, process);
+  std::map<std::string, TaskScope> heartbeats;
+  for (const char* const name : {"h1", "h2"}) {
+    heartbeats[name].Spawn(
+        SendGatewayHeartbeats(process.runtime(), store,
+                              {.nbd_address = "127.0.0.1:10809", .process_id = 42, .name = name}));
+  }
+  world.RunFor(10s);
+  heartbeats.erase("h1");
+  world.RunFor(10s);
+  const nlohmann::json gateways = GetJson("/v1/status")["gateways"];
+  EXPECT_TRUE(gateways.at(0).at("pid").is_null());
+  EXPECT_EQ(gateways.at(1).at("pid"), 42);
+}
+
 TEST_F(ApiTest, StatusFollowsProcesses) {
   VirtualProcess gateway(world, "gateway:1");
   MemoryMetadataStore store(metadata, gateway);
   TaskScope heartbeats;
-  heartbeats.Spawn(SendGatewayHeartbeats(gateway.runtime(), store, {"127.0.0.1:10809", 42}));
+  heartbeats.Spawn(
+      SendGatewayHeartbeats(gateway.runtime(), store,
+                            {.nbd_address = "127.0.0.1:10809", .process_id = 42, .name = "h1"}));
   CreateVolume();
   nlohmann::json status = GetJson("/v1/status");
   EXPECT_EQ(status["gateways"][0]["pid"], 42);

@@ -33,10 +33,11 @@ ApiJson DescribeEtcdMembers(const EtcdHealth& health) {
 
 ApiJson DescribeGateways(const GatewayRegistry& registry) {
   ApiJson gateways = ApiJson::array();
-  for (const auto& [address, gateway] : registry.gateways()) {
+  for (const auto& [name, gateway] : registry.gateways()) {
     gateways.push_back(
         {{"pid", registry.IsRunning(gateway) ? ApiJson(gateway.identity.process_id) : ApiJson()},
-         {"address", address}});
+         {"address", gateway.identity.nbd_address},
+         {"name", name}});
   }
   return gateways;
 }

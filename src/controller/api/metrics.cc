@@ -142,9 +142,10 @@ void AddCapacityMetrics(MetricSet& metrics, const ClusterCapacity& capacity) {
 }
 
 void AddGatewayMetrics(MetricSet& metrics, const GatewayRegistry& registry) {
-  for (const auto& [address, gateway] : registry.gateways()) {
+  for (const auto& [name, gateway] : registry.gateways()) {
     metrics.AddSample("gateway_up", "1 if the gateway sends heartbeats.",
-                      registry.IsRunning(gateway), {{"gateway", address}});
+                      registry.IsRunning(gateway),
+                      {{"gateway", gateway.identity.nbd_address}, {"name", name}});
   }
 }
 

@@ -92,7 +92,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
           {"size_bytes", record.size},
           {"class", FormatEnum(record.volume_class)},
           {"replicas", record.replica_count},
-          {"nbd_uri", ToNullable(leader.gateways().MakeNbdUri(record.name))},
+          {"nbd_uri", ToNullable(leader.gateways().MakeNbdUri(record))},
           {"state", FormatEnum(status.condition)},
           {"manager", FormatNodeName(manager)},
           {"homes", DescribeNodeNames(home_nodes)},

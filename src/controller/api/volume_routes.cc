@@ -25,6 +25,37 @@ Result<ApiJson> ViewVolume(const Leader& leader, const ApiCall& call) {
   return DescribeVolume(leader, *volume);
 }
 
+ApiJson DescribeConnections(const GatewayRegistry& gateways, const VolumeConnectionList& list) {
+  ApiJson connections = ApiJson::array();
+  for (const ClientConnection& connection : list.connections) {
+    connections.push_back({{"client_address", connection.client_address},
+                           {"client_name", connection.client_name},
+                           {"gateway", connection.gateway_name},
+                           {"is_gateway_up", gateways.IsRunning(connection.gateway_name)},
+                           {"open_time", FormatApiTime(connection.open_time)},
+                           {"is_writer", connection.number == list.writer_number}});
+  }
+  return connections;
+}
+
+// Unlike the other responses with a volume, this one lists the connections.
+Task<Result<HttpResponse>> ShowVolume(const ApiCall& call) {
+  const Result<const VolumeEntry*> volume = GetVolume(*call.controller.leader(), call);
+  if (!volume) co_return ForwardError(volume);
+  const auto pending_list = call.controller.leader()->ListConnections((*volume)->id());
+  const Result<Future<Result<>>> refresh = RefreshReports(*call.controller.leader(), call);
+  if (!refresh) co_return ForwardError(refresh);
+  if (const Result<> refreshed = co_await *refresh; !refreshed) co_return ForwardError(refreshed);
+  const Result<VolumeConnectionList> list = co_await pending_list;
+
+  const Result<Leader*> leader = call.GetLeader();
+  if (!leader) co_return ForwardError(leader);
+  Result<ApiJson> body = ViewVolume(**leader, call);
+  if (!body) co_return ForwardError(body);
+  (*body)["connections"] = list ? DescribeConnections((*leader)->gateways(), *list) : ApiJson();
+  co_return MakeApiResponse(*body);
+}
+
 // Lists the volume's disks, each with the other awake volumes that have a home on it.
 ApiJson ExplainDisks(const LeaderContext& context, const VolumeEntry& volume) {
   std::map<DiskId, ApiJson> disks;
@@ -129,7 +160,14 @@ Result<Future<Result<>>> RevokeAccess(Leader& leader, const ApiCall& call) {
 
 Result<Future<Result<>>> DeleteVolume(Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
-  return leader.DeleteVolume(volume->id());
+  SPINDOWN_ASSIGN_OR_RETURN(const bool is_forced,
+                            ReadQuerySwitch(call.target, "force", "false", "true"));
+  return leader.DeleteVolume(volume->id(), is_forced);
+}
+
+Result<Future<Result<>>> FenceVolume(Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
+  return leader.FenceVolume(volume->id());
 }
 
 Result<Future<Result<>>> AcceptLoss(Leader& leader, const ApiCall& call) {
@@ -156,9 +194,10 @@ using enum ApiRole;
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/volumes", kReadOnly, ServeCommand<RefreshReports, ViewVolumes>},
     {"POST", "/v1/volumes", kAdministrator, CreateVolume},
-    {"GET", "/v1/volumes/{name}", kReadOnly, ServeCommand<RefreshReports, ViewVolume>},
+    {"GET", "/v1/volumes/{name}", kReadOnly, ShowVolume},
     {"PATCH", "/v1/volumes/{name}", kAdministrator, ServeCommand<PatchVolume, ViewVolume>},
     {"DELETE", "/v1/volumes/{name}", kAdministrator, ServeCommand<DeleteVolume>},
+    {"POST", "/v1/volumes/{name}/fence", kAdministrator, ServeCommand<FenceVolume, ViewVolume>},
     {"POST", "/v1/volumes/{name}/sleep", kAdministrator,
      ServeCommand<SetSleeping<true>, ViewVolume>},
     {"POST", "/v1/volumes/{name}/wake", kAdministrator,

@@ -32,7 +32,15 @@ Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
   const bool is_deletion = transaction.puts.empty();
   const std::string key = is_deletion ? transaction.deletes.front() : transaction.puts.front().key;
   if (!transaction.deletes.empty()) transaction.puts.push_back({kDeletionKey, ""});
+  const std::vector<Transaction::Comparison> conditions = transaction.comparisons;
   for (std::optional<Revision> compared_revision;; co_await runtime_.clock.SleepFor(kRetryDelay)) {
+    // Read before `key`, because an earlier attempt may itself have changed these keys.
+    bool has_failed_condition = false;
+    for (const Transaction::Comparison& condition : conditions) {
+      const Result<KeyValue> current = co_await Retry([&] { return metadata_.Get(condition.key); });
+      if (!current) co_return ForwardError(current);
+      has_failed_condition |= current->revision != condition.expected_revision;
+    }
     const Result<KeyValue> entry = co_await Retry([&] { return metadata_.Get(key); });
     if (!entry) co_return ForwardError(entry);
     const bool has_new_value =
@@ -41,8 +49,12 @@ Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
       runtime_.probes.RecordHit("controller.unknown_commit_was_applied");
       co_return entry->revision;
     }
+    if (has_failed_condition) {
+      co_return MakeError(ErrorCode::kConflict, "a condition of the write to {} has failed", key);
+    }
     compared_revision = entry->revision;
-    transaction.comparisons = {{key, entry->revision}};
+    transaction.comparisons = conditions;
+    transaction.comparisons.push_back({key, entry->revision});
     if (entry->revision == 0) {
       const Result<KeyValue> deletion = co_await Retry([&] { return metadata_.Get(kDeletionKey); });
       if (!deletion) co_return ForwardError(deletion);

@@ -30,7 +30,8 @@ class LeaderStore {
   // kConflict can also mean that an earlier attempt of this call has been applied.
   Task<Result<Revision>> Commit(Transaction transaction);
   // Applies `transaction`, whose keys only the leader writes, exactly once. Calls that share their
-  // first key must not overlap. Never completes in a term that has ended.
+  // first key must not overlap. Never completes in a term that has ended. Fails with kConflict
+  // only if one of the comparisons of `transaction` does not hold.
   Task<Result<Revision>> Write(Transaction transaction);
 
   // Fails with kNotFound for a missing record.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/export_name.h"
+
 namespace spindown {
 namespace {
 
@@ -24,7 +26,8 @@ Task<Result<>> GatewayRegistry::Load() {
   if (Result<> loaded = co_await context_.store.LoadSingleton(record); !loaded) co_return loaded;
   if (record) {
     for (const GatewayHeartbeatRequest& identity : record->gateways) {
-      gateways_.try_emplace(identity.nbd_address, Gateway{identity, context_.GetTime()});
+      if (identity.name.empty()) continue;  // From release 0.1.0. It returns with a name.
+      gateways_.try_emplace(identity.name, Gateway{identity, context_.GetTime()});
     }
   }
   tasks_.Spawn(SaveChanges());
@@ -32,11 +35,11 @@ Task<Result<>> GatewayRegistry::Load() {
 }
 
 Result<EmptyResponse> GatewayRegistry::HandleHeartbeat(GatewayHeartbeatRequest heartbeat) {
-  if (gateways_.size() >= kMaxGatewayCount && !gateways_.contains(heartbeat.nbd_address)) {
+  if (gateways_.size() >= kMaxGatewayCount && !gateways_.contains(heartbeat.name)) {
     return MakeError(ErrorCode::kLimitExceeded, "the controller lists at most {} gateways",
                      kMaxGatewayCount);
   }
-  Gateway& gateway = gateways_[heartbeat.nbd_address];
+  Gateway& gateway = gateways_[heartbeat.name];
   if (gateway.identity != heartbeat) changed_.Set();
   gateway = {std::move(heartbeat), context_.GetTime()};
   return EmptyResponse{};
@@ -46,13 +49,19 @@ bool GatewayRegistry::IsRunning(const Gateway& gateway) const {
   return context_.GetTime() - gateway.heartbeat_time < context_.config.controller.failure_timeout;
 }
 
-std::optional<std::string> GatewayRegistry::MakeNbdUri(std::string_view volume_name) const {
+bool GatewayRegistry::IsRunning(const std::string& name) const {
+  const auto entry = gateways_.find(name);
+  return entry != gateways_.end() && IsRunning(entry->second);
+}
+
+std::optional<std::string> GatewayRegistry::MakeNbdUri(const VolumeRecord& volume) const {
   if (gateways_.empty()) return std::nullopt;
   const auto running =
       std::ranges::find_if(gateways_, [&](const auto& entry) { return IsRunning(entry.second); });
-  const auto& [address, gateway] = running == gateways_.end() ? *gateways_.begin() : *running;
-  return fmt::format("{}://{}/{}", gateway.identity.requires_tls ? "nbds" : "nbd", address,
-                     volume_name);
+  const auto& [name, gateway] = running == gateways_.end() ? *gateways_.begin() : *running;
+  return fmt::format("{}://{}/{}", gateway.identity.requires_tls ? "nbds" : "nbd",
+                     gateway.identity.nbd_address,
+                     ExportName{volume.name, volume.fence_token}.Format());
 }
 
 Task<> GatewayRegistry::SaveChanges() {
@@ -62,7 +71,7 @@ Task<> GatewayRegistry::SaveChanges() {
       return context_.GetTime() - entry.second.heartbeat_time > kRetention;
     });
     GatewayListRecord record;
-    for (const auto& [address, gateway] : gateways_) record.gateways.push_back(gateway.identity);
+    for (const auto& [name, gateway] : gateways_) record.gateways.push_back(gateway.identity);
     const auto saved = co_await context_.store.SaveSingleton(std::optional(std::move(record)));
     if (!saved) spdlog::warn("cannot save the list of gateways: {}", saved.error().message);
   }

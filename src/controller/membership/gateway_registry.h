@@ -25,11 +25,12 @@ class GatewayRegistry {
   Task<Result<>> Load();
   Result<EmptyResponse> HandleHeartbeat(GatewayHeartbeatRequest heartbeat);
 
-  // By NBD address. A gateway that has been silent for a day is dropped.
+  // By name. A gateway that has been silent for a day is dropped.
   const std::map<std::string, Gateway>& gateways() const { return gateways_; }
   bool IsRunning(const Gateway& gateway) const;
+  bool IsRunning(const std::string& name) const;
   // Names the first running gateway, or else the first known one.
-  std::optional<std::string> MakeNbdUri(std::string_view volume_name) const;
+  std::optional<std::string> MakeNbdUri(const VolumeRecord& volume) const;
 
  private:
   Task<> SaveChanges();

@@ -12,6 +12,7 @@
 #include "controller/volumes/sleep_service.h"
 #include "controller/volumes/volume_status.h"
 #include "controller/volumes/volume_wait.h"
+#include "metadata/connection_list.h"
 #include "rpc/rpc.h"
 #include "rpc/storage_messages.h"
 
@@ -78,16 +79,18 @@ Task<Result<>> VolumeService::UpdateVolume(VolumeId id, VolumeUpdate update) {
                                    });
 }
 
-Task<Result<>> VolumeService::DeleteVolume(VolumeId id) {
+Task<Result<>> VolumeService::DeleteVolume(VolumeId id,
+                                           std::vector<Transaction::Comparison> conditions) {
   const Semaphore::Permit placement_permit = co_await context_.cluster.placement_mutex().Acquire();
   const Semaphore::Permit epoch_permit = co_await assigner_.epoch_mutex().Acquire();
   const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
   if (!volume) co_return ForwardError(volume);
   const std::string name = (*volume)->record().name;
   const Result<Revision> deleted = co_await context_.store.Write(
-      {.deletes = {MakeKey<VolumeRecord>(id), MakeKey<VolumeNameRecord>(name),
+      {.comparisons = std::move(conditions),
+       .deletes = {MakeKey<VolumeRecord>(id), MakeKey<VolumeNameRecord>(name),
                    MakeKey<EpochRecord>(id), MakeKey<VolumeState>(id), MakeKey<HistoryRecord>(id),
-                   MakeKey<CommandRecord>(id)}});
+                   MakeKey<CommandRecord>(id), MakeKey<ConnectionListRecord>(id)}});
   if (!deleted) co_return ForwardError(deleted);
 
   const VolumeStatus status = GetVolumeStatus(context_, **volume);

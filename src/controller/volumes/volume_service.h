@@ -19,7 +19,8 @@ class VolumeService {
 
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
-  Task<Result<>> DeleteVolume(VolumeId id);
+  // Fails with kConflict unless `conditions` hold.
+  Task<Result<>> DeleteVolume(VolumeId id, std::vector<Transaction::Comparison> conditions);
   Task<Result<>> AcceptLoss(VolumeId id);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/export_name.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
 
@@ -19,24 +20,51 @@ Task<Result<std::vector<std::string>>> ExportDirectory::ListExports(ClientIdenti
   if (!volumes) co_return ForwardError(volumes);
   std::vector<std::string> names;
   for (const Stored<VolumeRecord>& volume : *volumes) {
-    if (HasGrant(volume.record, client)) names.push_back(volume.record.name);
+    if (HasGrant(volume.record, client)) {
+      names.push_back(ExportName{volume.record.name, volume.record.fence_token}.Format());
+    }
   }
   std::ranges::sort(names);
   co_return names;
 }
 
-Task<Result<std::unique_ptr<VolumeConnection>>> ExportDirectory::OpenExport(std::string name,
-                                                                            ClientIdentity client) {
-  auto connection = co_await volumes_.Open(name);
-  if (!client) co_return connection;
-  if (connection) {
-    const Result<> granted = co_await CheckGrant((*connection)->volume_id(), client);
-    if (!granted) connection = ForwardError(granted);
+Task<Result<VolumeDescription>> ExportDirectory::DescribeExport(std::string name,
+                                                                ClientIdentity client) {
+  if (client) {
+    const Result<VolumeId> granted = co_await FindGrantedVolume(name, *client);
+    if (!granted) co_return ForwardError(granted);
   }
-  if (!HasError(connection, ErrorCode::kNotFound)) co_return connection;
+  co_return co_await volumes_.Describe(std::move(name));
+}
+
+// The grant is checked first, so that a client without one cannot appear as connected.
+Task<Result<std::unique_ptr<VolumeConnection>>> ExportDirectory::OpenExport(
+    std::string name, ClientIdentity client, std::string client_address) {
+  const ClientDescription description{std::move(client_address), client.value_or("")};
+  if (!client) co_return co_await volumes_.Open(name, description);
+  const Result<VolumeId> granted = co_await FindGrantedVolume(name, *client);
+  if (!granted) co_return ForwardError(granted);
+  auto connection = co_await volumes_.Open(name, description);
+  if (!connection || (*connection)->volume_id() == *granted) co_return connection;
+  co_return MakeError(ErrorCode::kNotFound, R"(volume "{}" was deleted)", name);
+}
+
+Task<Result<VolumeId>> ExportDirectory::FindGrantedVolume(std::string name, std::string client) {
+  const std::string volume_name = ExportName::Parse(name).volume_name;
+  auto stored = co_await GetRecord<VolumeNameRecord>(metadata_, volume_name);
+  for (int count = 1; count < kMaxLookupCount && !stored && !HasError(stored, ErrorCode::kNotFound);
+       ++count) {
+    stored = co_await GetRecord<VolumeNameRecord>(metadata_, volume_name);
+  }
+  if (stored) {
+    const Result<> granted = co_await CheckGrant(stored->record.id, client);
+    if (granted) co_return stored->record.id;
+    stored = ForwardError(granted);
+  }
+  if (!HasError(stored, ErrorCode::kNotFound)) co_return ForwardError(stored);
   co_return MakeError(ErrorCode::kNotFound,
                       R"(volume "{}" does not exist or is not granted to client "{}")", name,
-                      *client);
+                      client);
 }
 
 Task<Result<>> ExportDirectory::CheckGrant(VolumeId volume, ClientIdentity client) {

@@ -20,12 +20,16 @@ class ExportDirectory {
       : metadata_(metadata), volumes_(volumes) {}
 
   Task<Result<std::vector<std::string>>> ListExports(ClientIdentity client);
+  Task<Result<VolumeDescription>> DescribeExport(std::string name, ClientIdentity client);
   Task<Result<std::unique_ptr<VolumeConnection>>> OpenExport(std::string name,
-                                                             ClientIdentity client);
+                                                             ClientIdentity client,
+                                                             std::string client_address);
   // Fails with kNotFound if the volume is deleted or `client` has no grant.
   Task<Result<>> CheckGrant(VolumeId volume, ClientIdentity client);
 
  private:
+  Task<Result<VolumeId>> FindGrantedVolume(std::string name, std::string client);
+
   MetadataStore& metadata_;
   VolumeClient& volumes_;
 };

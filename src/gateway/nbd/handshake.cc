@@ -1,6 +1,9 @@
 #include "gateway/nbd/handshake.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <functional>
 
 #include "gateway/nbd/protocol.h"
 
@@ -10,9 +13,9 @@ namespace {
 constexpr uint32_t kMaxOptionSize = 64 * kKiB;
 constexpr uint32_t kMaxStringSize = 4096;
 constexpr size_t kExportNamePaddingSize = 124;
-constexpr uint16_t kTransmissionFlags = kHasFlags | kSendFlush | kSendFua | kRotational |
-                                        kSendTrim | kSendWriteZeroes | kSendDontFragment |
-                                        kSendFastZero;
+// CAN_MULTI_CONN is absent: a write fences the older connections of its volume.
+constexpr uint16_t kTransmissionFlags =
+    kHasFlags | kSendFlush | kSendFua | kRotational | kSendTrim | kSendWriteZeroes | kSendFastZero;
 
 // Reads the fields of an option. After an error, reads yield zeros and empty strings.
 class OptionParser {
@@ -43,12 +46,8 @@ class OptionParser {
 
 class Handshake {
  public:
-  Handshake(ByteStream& stream, ExportDirectory& exports, const GatewayConfig& config,
-            std::optional<TlsContext> tls)
-      : stream_(stream),
-        exports_(exports),
-        transmission_flags_(kTransmissionFlags | (config.allows_multi_conn ? kCanMultiConnect : 0)),
-        tls_(std::move(tls)) {}
+  Handshake(ByteStream& stream, ExportDirectory& exports, std::optional<TlsContext> tls)
+      : stream_(stream), exports_(exports), tls_(std::move(tls)) {}
 
   Task<Result<NegotiatedExport>> NegotiateExport() {
     Result<> result = co_await ExchangeFlags();
@@ -132,13 +131,12 @@ class Handshake {
     if (option_data_.size() > kMaxStringSize) {
       co_return MakeError(ErrorCode::kCorrupt, "export name of {} bytes", option_data_.size());
     }
-    auto volume = co_await exports_.OpenExport(option_data_, export_.client);
+    const Result<VolumeDescription> volume = co_await SelectExport(option_data_);
     if (!volume) co_return ForwardError(volume);
-    stream_.Send(ConcatenateBytes(Uint64((*volume)->size()), Uint16(transmission_flags_)));
+    stream_.Send(ConcatenateBytes(Uint64(volume->size), GetTransmissionFlags()));
     if ((client_flags_ & kNoZeroesFlag) == 0) {
       stream_.Send(Payload::FromZeros(kExportNamePaddingSize));
     }
-    SelectExport(option_data_, *std::move(volume));
     co_return Result<>();
   }
 
@@ -160,16 +158,16 @@ class Handshake {
       if (parser.ReadInteger<Uint16>() == kInfoName) is_name_requested = true;
     }
     if (!parser.is_complete()) co_return SendMalformedError();
-    auto volume = co_await exports_.OpenExport(name, export_.client);
+    const Result<VolumeDescription> volume = co_await (
+        option_ == kOptionGo ? SelectExport(name) : exports_.DescribeExport(name, export_.client));
     if (!volume) co_return SendError(kReplyUnknownExport, volume.error().message);
 
-    SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoExport), Uint64((*volume)->size()),
-                                           Uint16(transmission_flags_)));
+    SendReply(kReplyInfo,
+              ConcatenateBytes(Uint16(kInfoExport), Uint64(volume->size), GetTransmissionFlags()));
     SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoBlockSize), Uint32(kSectorSize),
                                            Uint32(kPreferredBlockSize), Uint32(kMaxPayloadSize)));
     if (is_name_requested) SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoName)) + name);
     SendReply(kReplyAck);
-    if (option_ == kOptionGo) SelectExport(name, *std::move(volume));
   }
 
   void HandleStructuredReply() {
@@ -201,9 +199,16 @@ class Handshake {
     SendReply(kReplyAck);
   }
 
-  void SelectExport(const std::string& name, std::unique_ptr<VolumeConnection> volume) {
-    export_.volume = std::move(volume);
+  Task<Result<VolumeDescription>> SelectExport(std::string name) {
+    auto volume = co_await exports_.OpenExport(name, export_.client, stream_.GetPeerAddress());
+    if (!volume) co_return ForwardError(volume);
+    export_.volume = *std::move(volume);
     export_.has_allocation_context = allocation_export_name_ == name;
+    co_return VolumeDescription{export_.volume->volume_id(), export_.volume->size()};
+  }
+
+  Uint16 GetTransmissionFlags() const {
+    return kTransmissionFlags | (export_.has_structured_replies ? kSendDontFragment : 0);
   }
 
   void SendReply(OptionReplyType type, std::string_view data = {}) {
@@ -212,7 +217,10 @@ class Handshake {
     stream_.Send(data);
   }
   void SendError(OptionReplyType type, std::string_view message) {
-    SendReply(type, message.substr(0, kMaxStringSize));
+    // The message can quote any export name, but must be UTF-8 without NUL.
+    std::string text(message.substr(0, kMaxStringSize));
+    std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), '?');
+    SendReply(type, text);
   }
   void SendMalformedError() {
     SendError(kReplyInvalid, fmt::format("option {} has malformed data", option_));
@@ -222,7 +230,6 @@ class Handshake {
 
   ByteStream& stream_;
   ExportDirectory& exports_;
-  uint16_t transmission_flags_;
   std::optional<TlsContext> tls_;
   Uint32 client_flags_ = 0;
   uint32_t option_ = 0;
@@ -234,9 +241,9 @@ class Handshake {
 }  // namespace
 
 Task<Result<NegotiatedExport>> RunHandshake(ByteStream& stream, ExportDirectory& exports,
-                                            const GatewayConfig& config,
+
                                             std::optional<TlsContext> tls) {
-  Handshake handshake(stream, exports, config, std::move(tls));
+  Handshake handshake(stream, exports, std::move(tls));
   co_return co_await handshake.NegotiateExport();
 }
 

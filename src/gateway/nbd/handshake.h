@@ -4,7 +4,6 @@
 #include <optional>
 #include <string>
 
-#include "base/config/gateway_config.h"
 #include "gateway/nbd/export_directory.h"
 #include "runtime/posix/byte_stream.h"
 
@@ -20,7 +19,7 @@ struct NegotiatedExport {
 // Runs the fixed newstyle handshake until the client selects an export. With `tls`, it answers no
 // option but STARTTLS and ABORT in plaintext. After an error the caller closes `stream`.
 Task<Result<NegotiatedExport>> RunHandshake(ByteStream& stream, ExportDirectory& exports,
-                                            const GatewayConfig& config,
+
                                             std::optional<TlsContext> tls);
 
 }  // namespace spindown::nbd

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/auto_unlink_list.h"
 #include "gateway/nbd/handshake.h"
 #include "gateway/nbd/transmission.h"
 
@@ -16,19 +15,14 @@ Task<> SetPromise(Task<T> task, Promise<T> promise) {
   promise.SetValue(co_await task);
 }
 
-Task<Result<>> FailWhenDetached(VolumeConnection& volume) {
-  co_await volume.WaitUntilDetached();
-  co_return MakeError(ErrorCode::kDetached, "this gateway is no longer the writer of volume {}",
-                      volume.volume_id());
-}
-
 class NbdServer {
  public:
   explicit NbdServer(const NbdServerOptions& options)
       : options_(options),
         clock_(options.runtime.clock),
         config_(options.config.gateway),
-        volumes_(MakeVolumeClient(options.runtime, options.metadata, options.config)),
+        volumes_(MakeVolumeClient(options.runtime, options.metadata, options.config,
+                                  options.gateway_name)),
         exports_(options.metadata, *volumes_),
         shared_buffer_(config_.buffer_size) {}
 
@@ -45,11 +39,6 @@ class NbdServer {
   }
 
  private:
-  struct OpenExport : AutoUnlinkHook {
-    VolumeId volume;
-    ByteStream& stream;
-  };
-
   Task<> ServeConnection(std::unique_ptr<ByteStream> stream) {
     ++connection_count_;
     const Result<> result = co_await RunSession(*stream);
@@ -64,13 +53,8 @@ class NbdServer {
     Result<nbd::NegotiatedExport> negotiated = co_await NegotiateWithinTimeout(stream);
     if (!negotiated) co_return ForwardError(negotiated);
 
-    OpenExport open_export{{}, negotiated->volume->volume_id(), stream};
-    CloseAbandonedConnections(open_export.volume);
-    open_exports_.push_back(open_export);
-
     const Promise<Result<>> first_result;
     TaskScope scope;
-    scope.Spawn(SetPromise(FailWhenDetached(*negotiated->volume), first_result));
     if (negotiated->client) scope.Spawn(SetPromise(FailWhenRevoked(*negotiated), first_result));
     scope.Spawn(
         SetPromise(nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_, config_}),
@@ -78,19 +62,11 @@ class NbdServer {
     co_return co_await first_result.GetFuture();
   }
 
-  // A client that reconnects may have left unread writes in the socket of its old connection. They
-  // must not be executed after the writes of the new one.
-  void CloseAbandonedConnections(VolumeId volume) {
-    for (const OpenExport& other : open_exports_) {
-      if (other.volume == volume && !other.stream.IsOpen()) other.stream.Close();
-    }
-  }
-
   Task<Result<nbd::NegotiatedExport>> NegotiateWithinTimeout(ByteStream& stream) {
     const Promise<Result<nbd::NegotiatedExport>> promise;
     const auto negotiated = promise.GetFuture();
     TaskScope scope;
-    scope.Spawn(SetPromise(nbd::RunHandshake(stream, exports_, config_, options_.tls), promise));
+    scope.Spawn(SetPromise(nbd::RunHandshake(stream, exports_, options_.tls), promise));
     if (!negotiated.is_ready()) {
       co_await clock_.WaitFor(negotiated.completed(), config_.handshake_timeout);
     }
@@ -115,7 +91,6 @@ class NbdServer {
   nbd::ExportDirectory exports_;
   Semaphore shared_buffer_;
   uint32_t connection_count_ = 0;
-  AutoUnlinkList<OpenExport> open_exports_;
   TaskScope scope_;
 };
 

@@ -3,6 +3,7 @@
 // The NBD server of a gateway; see docs/nbd.md.
 
 #include <optional>
+#include <string>
 
 #include "base/config/config.h"
 #include "metadata/metadata_store.h"
@@ -20,6 +21,7 @@ struct NbdServerOptions {
   // If set, a client must use STARTTLS and present a certificate whose common name is in
   // VolumeRecord::allowed_clients. Otherwise every client can use every volume.
   std::optional<TlsContext> tls;
+  std::string gateway_name;  // See MakeVolumeClient.
 };
 
 // Serves every volume as an export. Never completes; destroying the task closes the connections.

@@ -91,19 +91,20 @@ TEST_F(NbdServerTest, FullLogsYieldNoSpace) {
   EXPECT_EQ(connection->to_client, ViewBytes(SimpleReply{.error = kErrorNoSpace}));
 }
 
-TEST_F(NbdServerTest, DelayedWriteOfClosedConnectionIsDropped) {
+TEST_F(NbdServerTest, DisconnectExecutesUnreadRequestsAfterTheClientShutsDown) {
+  constexpr uint64_t kRequestCount = 1500;
   write_delay = 1s;
   const auto connection = OpenExport();
   std::string requests;
-  for (uint64_t index = 1; index <= 1024; ++index) {
+  for (uint64_t index = 0; index < kRequestCount; ++index) {
     requests += ViewBytes(
         Request{.type = kCommandTrim, .offset = index * kSectorSize, .length = kSectorSize});
   }
-  SendBytes(*connection, requests);
-  SendRequest(*connection, kCommandWrite, kSectorSize, std::string(kSectorSize, 'a'));
+  SendBytes(*connection, requests + ConcatenateBytes(Request{.type = kCommandDisconnect}));
   connection->is_closed_by_client = true;
+  OpenExport();
   world.RunFor(1min);
-  EXPECT_EQ(received_writes.size(), 1024);
+  EXPECT_EQ(connection->to_client.size(), kRequestCount * sizeof(SimpleReply));
 }
 
 TEST_F(NbdServerTest, ReconnectingDiscardsUnreadWritesOfTheClosedConnection) {
@@ -116,53 +117,15 @@ TEST_F(NbdServerTest, ReconnectingDiscardsUnreadWritesOfTheClosedConnection) {
   EXPECT_EQ(received_writes.size(), 1);
 }
 
-TEST_F(NbdServerTest, WriteThatArrivesAfterReconnectionButBeforeTheCloseIsDropped) {
-  const auto abandoned = OpenExport();
-  abandoned->is_acknowledging = false;
-  SendRequest(*OpenExport(), kCommandWrite, kSectorSize, std::string(kSectorSize, 'a'));
-  SendRequest(*abandoned, kCommandTrim, kSectorSize);
-  abandoned->is_closed_by_client = true;
-  SendBytes(*abandoned, {});
-  EXPECT_EQ(received_writes.size(), 1);
-  EXPECT_TRUE(abandoned->is_closed_by_server);
-}
-
-TEST_F(NbdServerTest, ParallelConnectionIsProbedOnce) {
-  const auto older = OpenExport();
-  const auto newer = OpenExport();
-  for (int index = 0; index < 2; ++index) {
-    SendRequest(*newer, kCommandTrim, kSectorSize);
-    SendRequest(*older, kCommandTrim, kSectorSize);
-    EXPECT_EQ(std::exchange(older->to_client, {}), ViewBytes(SimpleReply{}));
-    older->is_acknowledging = false;
-  }
-}
-
-TEST_F(NbdServerTest, ProbeDoesNotCoverConnectionThatOpensDuringIt) {
-  config.gateway.max_connection_count = 3;
-  write_delay = 1s;
-  const auto older = OpenExport();
-  older->is_acknowledging = false;
-  for (int index = 0; index < 2; ++index) {
-    SendRequest(*OpenExport(), kCommandTrim, kSectorSize);
-    SendRequest(*older, kCommandTrim, kSectorSize);
-  }
-  older->is_acknowledging = true;
-  SendBytes(*older, {});
-  older->is_acknowledging = false;
-  world.RunFor(8s);
-  EXPECT_EQ(older->to_client, ConcatenateBytes(SimpleReply{}, SimpleReply{}.magic));
-}
-
-TEST_F(NbdServerTest, WithoutMultiConnOnlyTheNewestWriterContinues) {
-  config.gateway.allows_multi_conn = false;
+TEST_F(NbdServerTest, WriteAfterThatOfANewerConnectionClosesTheConnectionWithoutAReply) {
   const auto older = OpenExport();
   const auto newer = OpenExport();
   for (const auto& connection : {older, newer, older, newer}) {
     SendRequest(*connection, kCommandTrim, kSectorSize);
   }
-  EXPECT_EQ(received_writes.size(), 3);
   EXPECT_TRUE(older->is_closed_by_server);
+  EXPECT_EQ(older->to_client, ConcatenateBytes(SimpleReply{}));
+  EXPECT_EQ(newer->to_client, ConcatenateBytes(SimpleReply{}, SimpleReply{}));
 }
 
 class StalledClientTest : public NbdServerTest, public testing::WithParamInterface<CommandType> {};

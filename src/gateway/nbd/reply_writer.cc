@@ -1,7 +1,5 @@
 #include "gateway/nbd/reply_writer.h"
 
-#include <utility>
-
 namespace spindown::nbd {
 namespace {
 
@@ -12,12 +10,7 @@ constexpr size_t kMaxDescriptorCount = 4096;
 }  // namespace
 
 void ReplyWriter::SendSuccess(const Request& request) {
-  // A simple reply would be valid in both modes, but SendNextMagic needs one magic number for all.
-  if (has_structured_replies_) {
-    SendChunk(request, kChunkNone, {});
-  } else {
-    SendHeader(ViewBytes(SimpleReply{.cookie = request.cookie}));
-  }
+  stream_.Send(ViewBytes(SimpleReply{.cookie = request.cookie}));
 }
 
 void ReplyWriter::SendError(const Request& request, ErrorValue error, std::string_view message) {
@@ -26,7 +19,7 @@ void ReplyWriter::SendError(const Request& request, ErrorValue error, std::strin
     SendChunk(request, kChunkError,
               ConcatenateBytes(Uint32(error), Uint16(message.size())).append(message));
   } else {
-    SendHeader(ViewBytes(SimpleReply{.error = error, .cookie = request.cookie}));
+    stream_.Send(ViewBytes(SimpleReply{.error = error, .cookie = request.cookie}));
   }
 }
 
@@ -61,23 +54,9 @@ void ReplyWriter::SendBlockStatus(const Request& request, std::span<const ByteRa
   SendChunk(request, kChunkBlockStatus, fields);
 }
 
-Task<> ReplyWriter::SendNextMagic() {
-  while (has_sent_next_magic_) co_await header_completed_.Wait();
-  stream_.Send(ViewBytes(has_structured_replies_ ? ChunkHeader().magic : SimpleReply().magic));
-  has_sent_next_magic_ = true;
-}
-
-void ReplyWriter::SendHeader(std::string_view header) {
-  if (std::exchange(has_sent_next_magic_, false)) {
-    header.remove_prefix(sizeof(SimpleReply::magic));
-    header_completed_.NotifyAll();
-  }
-  stream_.Send(header);
-}
-
 void ReplyWriter::SendChunk(const Request& request, ChunkType type, std::string_view fields,
                             uint32_t data_size) {
-  SendHeader(ViewBytes(
+  stream_.Send(ViewBytes(
       ChunkHeader{.type = type, .cookie = request.cookie, .length = fields.size() + data_size}));
   stream_.Send(fields);
 }

@@ -5,7 +5,6 @@
 
 #include "gateway/nbd/protocol.h"
 #include "runtime/posix/byte_stream.h"
-#include "runtime/wait_queue.h"
 
 namespace spindown::nbd {
 
@@ -22,20 +21,13 @@ class ReplyWriter {
   // `allocated` is sorted, disjoint and within the range of `request`.
   void SendBlockStatus(const Request& request, std::span<const ByteRange> allocated);
 
-  // Sends the magic number of the next reply ahead of that reply. If one was already sent ahead,
-  // it first waits for the reply that completes it.
-  Task<> SendNextMagic();
-
  private:
-  void SendHeader(std::string_view header);
   // Sends the header and `fields`. The caller sends `data_size` further bytes.
   void SendChunk(const Request& request, ChunkType type, std::string_view fields,
                  uint32_t data_size = 0);
 
   ByteStream& stream_;
   bool has_structured_replies_;
-  bool has_sent_next_magic_ = false;
-  WaitQueue header_completed_;
 };
 
 }  // namespace spindown::nbd

@@ -18,8 +18,6 @@ constexpr uint64_t kMaxQueuedReplySize = 256 * kKiB;
 constexpr uint64_t kMaxConcurrentRequestCount = 1024;
 // A client that transfers nothing for this long is disconnected if the shared buffer is exhausted.
 constexpr Duration kStallTimeout = 5s;
-// Also bounds the wait of other connections for a write that needs a liveness probe.
-constexpr Duration kProbeTimeout = 10s;
 
 struct Rejection {
   ErrorValue error;
@@ -76,10 +74,6 @@ ErrorValue ToErrorValue(ErrorCode code) {
   return code == ErrorCode::kNoSpace ? kErrorNoSpace : kErrorIo;
 }
 
-std::unexpected<Error> MakeClosedError() {
-  return MakeError(ErrorCode::kUnavailable, "the client closed the connection");
-}
-
 class Transmission {
  public:
   explicit Transmission(const TransmissionOptions& options)
@@ -92,7 +86,6 @@ class Transmission {
   Task<Result<>> ServeRequests() {
     TaskScope monitor_scope;
     monitor_scope.Spawn(CloseOnStall());
-    monitor_scope.Spawn(CloseWhenAbandoned());
     while (true) {
       Request request;
       Result<> result = co_await stream_.ReadExactly(ViewWritableBytes(request));
@@ -106,7 +99,6 @@ class Transmission {
       result = co_await (rejection ? RejectRequest(request, *rejection) : StartRequest(request));
       if (!result) co_return result;
     }
-    is_disconnecting_ = true;
     co_await request_scope_.Join();
     co_return co_await WaitForClient(stream_.Flush(0));
   }
@@ -132,14 +124,11 @@ class Transmission {
     const uint64_t size = GetPayloadSize(request);
     const uint64_t cost =
         std::max(size, options_.config.connection_buffer_size / kMaxConcurrentRequestCount);
-    const bool may_wait = connection_buffer_.available() < cost || IsSharedBufferExhausted();
     Reservation reservation;
     reservation.connection_bytes = co_await connection_buffer_.Acquire(cost);
     Semaphore& memory =
         size <= private_buffer_.available() ? private_buffer_ : options_.shared_buffer;
     reservation.memory = co_await memory.Acquire(size);
-    // The client may have reconnected and written newer data while this request was delayed.
-    if (may_wait && !stream_.IsOpen()) co_return MakeClosedError();
 
     Result<Payload> data;
     if (request.type == kCommandWrite) data = co_await WaitForClient(stream_.ReadPayload(size));
@@ -150,6 +139,7 @@ class Transmission {
 
   Task<> ServeRequest(Request request, Payload data, Reservation /*reservation*/) {
     const Result<> result = co_await ExecuteRequest(request, std::move(data));
+    if (HasError(result, ErrorCode::kDetached)) co_return CloseFencedConnection(result.error());
     if (!result) {
       replies_.SendError(request, ToErrorValue(result.error().code), result.error().message);
     }
@@ -203,25 +193,13 @@ class Transmission {
     stream_.Close();
   }
 
-  Task<> CloseWhenAbandoned() {
-    const Error error = co_await volume_.RunLivenessProbes([this] { return ProbeClient(); });
-    spdlog::warn("disconnected NBD client {}, which wrote after a newer connection: {}",
-                 stream_.GetPeerAddress(), error.message);
-    stream_.Close();
-  }
-
-  // NBD has no request from the server, but TCP has: the client's host acknowledges data for an
-  // open socket, and resets the connection if the client has closed it.
-  Task<Result<>> ProbeClient() {
-    if (!options_.config.allows_multi_conn) {
-      co_return MakeError(ErrorCode::kDetached, "gateway.multi_conn is false");
+  // A client resends the unanswered requests after it reconnects, but an error would reach its
+  // user.
+  void CloseFencedConnection(const Error& error) {
+    if (stream_.IsOpen()) {
+      spdlog::warn("disconnected NBD client {}: {}", stream_.GetPeerAddress(), error.message);
     }
-    co_await replies_.SendNextMagic();
-    stream_.SetDeadline(options_.clock.GetTime() + kProbeTimeout);
-    const Result<> acknowledged = co_await stream_.WaitUntilAcknowledged();
-    stream_.SetDeadline(TimePoint::max());
-    if (!acknowledged || is_disconnecting_ || stream_.IsOpen()) co_return acknowledged;
-    co_return MakeClosedError();
+    stream_.Close();
   }
 
   bool IsSharedBufferExhausted() const {
@@ -237,7 +215,6 @@ class Transmission {
   uint64_t pending_transfer_count_ = 0;
   uint64_t completed_transfer_count_ = 0;
   WaitQueue transfer_started_;
-  bool is_disconnecting_ = false;  // After NBD_CMD_DISC, a client may shut down its sending side.
   TaskScope request_scope_;
 };
 

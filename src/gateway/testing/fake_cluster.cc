@@ -1,5 +1,6 @@
 #include "gateway/testing/fake_cluster.h"
 
+#include "metadata/connection_list.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
 
@@ -19,6 +20,7 @@ void FakeCluster::RegisterMethod(Manager& manager) {
   manager.server.RegisterTask<Request>(
       manager.scope, [this](Request request) -> Task<Result<typename Request::Response>> {
         if (request.epoch != epoch_) co_return MakeError(ErrorCode::kNotManager, "stale epoch");
+        if (request.fence_token != fence_token) co_return MakeError(ErrorCode::kDetached, "fenced");
         co_return co_await HandleRequest(std::move(request));
       });
 }
@@ -42,21 +44,20 @@ void FakeCluster::DeleteVolume() {
   ++epoch_;
   SPINDOWN_CHECK(metadata.Commit(
       {.deletes = {MakeKey<VolumeRecord>(kVolumeId), MakeKey<VolumeNameRecord>(kVolumeName),
-                   MakeKey<EpochRecord>(kVolumeId)}}));
+                   MakeKey<EpochRecord>(kVolumeId), MakeKey<ConnectionListRecord>(kVolumeId)}}));
 }
 
 Task<Result<OpenVolumeResponse>> FakeCluster::HandleRequest(OpenVolumeRequest /*request*/) {
-  co_return OpenVolumeResponse{.size = kVolumeSize, .attachment_generation = generation_};
+  co_return OpenVolumeResponse{.size = kVolumeSize, .connection_number = ++connection_count_};
 }
 
-Task<Result<AttachVolumeResponse>> FakeCluster::HandleRequest(AttachVolumeRequest request) {
-  if (request.expected_generation == generation_) {
-    ++generation_;
-    token_ = request.token;
-    applied_write_ids_.clear();
+Task<Result<EmptyResponse>> FakeCluster::HandleRequest(AttachVolumeRequest request) {
+  if (request.connection_number < writer_number_) {
+    co_return MakeError(ErrorCode::kDetached, "stale connection");
   }
-  if (request.token != token_) co_return MakeError(ErrorCode::kDetached, "stale generation");
-  co_return AttachVolumeResponse{generation_};
+  if (request.connection_number > writer_number_) applied_write_ids_.clear();
+  writer_number_ = request.connection_number;
+  co_return EmptyResponse{};
 }
 
 Task<Result<ReadVolumeResponse>> FakeCluster::HandleRequest(ReadVolumeRequest request) {
@@ -77,8 +78,8 @@ Task<Result<EmptyResponse>> FakeCluster::HandleRequest(WriteVolumeRequest reques
   received_writes.push_back(request);
   co_await world.clock().SleepFor(write_delay);
   if (request.epoch != epoch_) co_return MakeError(ErrorCode::kFenced, "stale epoch");
-  if (request.attachment_generation != generation_) {
-    co_return MakeError(ErrorCode::kDetached, "stale generation");
+  if (request.connection_number != writer_number_) {
+    co_return MakeError(ErrorCode::kDetached, "stale connection");
   }
   if (write_error) co_return MakeError(*write_error, "injected error");
   if (!applied_write_ids_.insert(request.write_id).second) co_return EmptyResponse{};

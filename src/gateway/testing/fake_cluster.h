@@ -29,6 +29,7 @@ class FakeCluster {
 
   VirtualWorld world;
   MemoryMetadataServer metadata{world};
+  uint64_t fence_token = 0;
   Duration read_delay{};
   Duration write_delay{};  // Sampled when a write arrives.
   std::optional<ErrorCode> write_error;
@@ -45,14 +46,14 @@ class FakeCluster {
   template <typename Request>
   void RegisterMethod(Manager& manager);
   Task<Result<OpenVolumeResponse>> HandleRequest(OpenVolumeRequest request);
-  Task<Result<AttachVolumeResponse>> HandleRequest(AttachVolumeRequest request);
+  Task<Result<EmptyResponse>> HandleRequest(AttachVolumeRequest request);
   Task<Result<ReadVolumeResponse>> HandleRequest(ReadVolumeRequest request);
   Task<Result<EmptyResponse>> HandleRequest(WriteVolumeRequest request);
   Task<Result<GetAllocationResponse>> HandleRequest(GetAllocationRequest request);
 
   Epoch epoch_ = 0;
-  uint64_t generation_ = 0;
-  uint64_t token_ = 0;
+  uint64_t connection_count_ = 0;
+  uint64_t writer_number_ = 0;
   std::set<uint64_t> applied_write_ids_;
   std::map<uint64_t, Payload> sectors_;  // By offset.
   std::vector<std::unique_ptr<Manager>> managers_;

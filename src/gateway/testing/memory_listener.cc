@@ -32,10 +32,6 @@ class MemoryStream final : public ByteStream {
     }
     co_return Result<>();
   }
-  Task<Result<>> WaitUntilAcknowledged() override {
-    while (IsOpen() && !connection_->is_acknowledging) co_await connection_->changed.Wait();
-    co_return IsOpen() ? Result<>() : MakeClosedError();
-  }
 
   Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication /*authentication*/) override {
     return ConnectTls(std::move(context));

@@ -13,7 +13,6 @@ struct MemoryConnection {
   std::string to_server;
   std::string to_client;  // The server's Flush waits while it exceeds 1 MiB plus the limit.
   bool is_closed_by_client = false;
-  bool is_acknowledging = true;  // False while the network delays the client's packets.
   bool is_closed_by_server = false;
   WaitQueue changed;
 };

@@ -75,7 +75,6 @@ Task<> StateCommitter::LoadVolume() {
   volume_.next_stream_id = stored_state_.next_stream_id;
   volume_.next_home_id = stored_state_.next_home_id;
   volume_.attachment_generation = stored_state_.attachment_generation;
-  volume_.attachment_token = stored_state_.attachment_token;
   volume_.allocation = AllocationMap(volume_.host.config.disk.extent_size, stored_state_.allocated);
   if (volume_.record.is_preallocated) volume_.allocation.MarkWritten(kAllOffsets);
   volume_.lost_ranges = RangeSet(stored_state_.lost_ranges);
@@ -241,7 +240,6 @@ VolumeState StateCommitter::BuildSnapshot() const {
       .next_stream_id = volume_.next_stream_id,
       .next_home_id = volume_.next_home_id,
       .attachment_generation = volume_.attachment_generation,
-      .attachment_token = volume_.attachment_token,
       .lost_ranges = volume_.lost_ranges.ranges(),
       .loss_version = volume_.loss_version,
       .decided_version = std::max(volume_.decided_version, volume_.committed_version)};

@@ -110,7 +110,6 @@ struct Volume {
   RangeSet lost_ranges;
   Version loss_version;
   uint64_t attachment_generation = 0;
-  uint64_t attachment_token = 0;
 
   // Every version up to this one is committed and applied, and no higher one is applied.
   Version committed_version;

@@ -95,7 +95,8 @@ TEST_F(LogWriterTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
 TEST_F(LogWriterTest, RecordThatWaitsForItsPredecessorIsNotTruncated) {
   StartWithLargeLogs();
   auto writes = StripeOverPausedPair();
-  EXPECT_TRUE(Call(AttachVolumeRequest{.token = 7}));  // Stores the start indexes at once.
+  EXPECT_TRUE(
+      Call(AttachVolumeRequest{.connection_number = 7}));  // Stores the start indexes at once.
   EXPECT_TRUE(world_.RunToCompletion(std::move(writes[1])));
   FailOver();
   EXPECT_EQ(Read({0, 3 * kSectorSize}), "bca");

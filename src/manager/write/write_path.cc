@@ -32,9 +32,9 @@ std::unexpected<Error> MakeQueueFullError(const Volume& volume) {
   return MakeError(ErrorCode::kUnavailable, "the write queue of volume {} is full", volume.id());
 }
 
-std::unexpected<Error> MakeDetachedError(uint64_t generation, const Volume& volume) {
-  return MakeError(ErrorCode::kDetached, "attachment generation {} of volume {} is not {}",
-                   generation, volume.id(), volume.attachment_generation);
+std::unexpected<Error> MakeDetachedError(const Volume& volume) {
+  return MakeError(ErrorCode::kDetached, "a newer connection has taken over volume {}",
+                   volume.record.name);
 }
 
 }  // namespace
@@ -44,37 +44,45 @@ WritePath::WritePath(Volume& volume, StateCommitter& committer, LogWriter& write
   tasks_.Spawn(RunBackpressureLoop());
 }
 
-Task<Result<AttachVolumeResponse>> WritePath::Attach(AttachVolumeRequest request) {
-  if (request.token == 0) co_return MakeError(ErrorCode::kInvalidArgument, "token must not be 0");
-  if (request.token != volume_.attachment_token) {
-    if (request.expected_generation != volume_.attachment_generation) {
-      co_return MakeDetachedError(request.expected_generation, volume_);
-    }
-    ++volume_.attachment_generation;
-    volume_.attachment_token = request.token;
+Task<Result<EmptyResponse>> WritePath::Attach(uint64_t connection_number) {
+  if (connection_number < volume_.attachment_generation) {
+    volume_.RecordProbe("manager.delayed_first_write_refused");
+    co_return MakeDetachedError(volume_);
   }
-  const uint64_t generation = volume_.attachment_generation;
-  if (committer_.stored_state().attachment_generation < generation) co_await committer_.Commit();
-  EnforceStoredGeneration();
-  while (!writes_.empty() && writes_.front().generation < generation) {
+  volume_.attachment_generation = connection_number;
+  if (committer_.stored_state().attachment_generation != connection_number) {
+    co_await committer_.Commit();
+  }
+  EnforceStoredWriter();
+  co_await AwaitWritesBelow(connection_number);
+  co_return EmptyResponse{};
+}
+
+Task<> WritePath::ResolveFencedWrites() {
+  const bool is_writer_fenced = last_fence_token_ != volume_.record.fence_token;
+  if (is_writer_fenced) RefuseUnsentWrites(TimePoint::max(), MakeDetachedError(volume_).error());
+  co_await AwaitWritesBelow(writer_number_ + (is_writer_fenced ? 1 : 0));
+}
+
+Task<> WritePath::AwaitWritesBelow(uint64_t connection_number) {
+  while (!writes_.empty() && writes_.front().connection_number < connection_number) {
     volume_.RecordProbe("manager.attach_awaited_write");
     co_await writer_.committed().Wait();
   }
-  co_return AttachVolumeResponse{generation};
 }
 
-void WritePath::EnforceStoredGeneration() {
-  const uint64_t stored_generation = committer_.stored_state().attachment_generation;
-  if (generation_ == stored_generation) return;
-  RefuseUnsentWrites(TimePoint::max(), MakeDetachedError(generation_, volume_).error());
-  generation_ = stored_generation;
+void WritePath::EnforceStoredWriter() {
+  const uint64_t stored_number = committer_.stored_state().attachment_generation;
+  if (writer_number_ == stored_number) return;
+  RefuseUnsentWrites(TimePoint::max(), MakeDetachedError(volume_).error());
+  writer_number_ = stored_number;
   statuses_.clear();
   first_write_id_ = 0;
 }
 
 void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
-  EnforceStoredGeneration();
-  if (request.attachment_generation == generation_) {
+  EnforceStoredWriter();
+  if (request.connection_number == writer_number_) {
     ForgetResolvedWrites(request.resolved_below);
   }
   if (const Result<> valid = ValidateWrite(request); !valid) {
@@ -104,14 +112,15 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
   const TimePoint deadline =
       volume_.model_clock.GetTime() + timeout - std::clamp(request.age, Duration::zero(), timeout);
   next_refusal_time_ = std::min(next_refusal_time_, deadline);
-  writes_.emplace_back(request.attachment_generation, request.write_id, request.range,
+  last_fence_token_ = request.fence_token;
+  writes_.emplace_back(request.connection_number, request.write_id, request.range,
                        std::move(request.data), deadline, std::move(reply));
   SendWaitingWrites();
 }
 
 Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
-  if (request.attachment_generation != generation_) {
-    return MakeDetachedError(request.attachment_generation, volume_);
+  if (request.connection_number != writer_number_) {
+    return MakeDetachedError(volume_);
   }
   if (request.write_id < first_write_id_) {
     return MakeError(ErrorCode::kOutOfOrder, "write_id={} is below resolved_below={}",
@@ -148,17 +157,17 @@ void WritePath::AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<Emp
   } else if (status == WriteStatus::kRefused) {
     reply.Send(std::unexpected(MakeNoSpaceError()));
   } else {
-    duplicate_replies_.insert_or_assign({generation_, write_id}, std::move(reply));
+    duplicate_replies_.insert_or_assign({writer_number_, write_id}, std::move(reply));
   }
 }
 
 void WritePath::CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>& result) {
-  if (write.generation == generation_ && write.id >= first_write_id_) {
+  if (write.connection_number == writer_number_ && write.id >= first_write_id_) {
     statuses_[write.id - first_write_id_] =
         result ? WriteStatus::kCommitted : WriteStatus::kRefused;
   }
   write.reply.Send(result);
-  if (auto duplicate = duplicate_replies_.extract({write.generation, write.id})) {
+  if (auto duplicate = duplicate_replies_.extract({write.connection_number, write.id})) {
     duplicate.mapped().Send(result);
   }
 }

@@ -19,14 +19,16 @@ class WritePath final : private CommitListener {
  public:
   WritePath(Volume& volume, StateCommitter& committer, LogWriter& writer);
 
-  Task<Result<AttachVolumeResponse>> Attach(AttachVolumeRequest request);
+  Task<Result<EmptyResponse>> Attach(uint64_t connection_number);
+  // Completes when each accepted write with an outdated fence token is committed or refused.
+  Task<> ResolveFencedWrites();
   void Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply);
 
  private:
   enum class WriteStatus : uint8_t { kUnknown, kInProgress, kCommitted, kRefused };
 
   struct AcceptedWrite {
-    uint64_t generation = 0;
+    uint64_t connection_number = 0;
     uint64_t id = 0;
     ByteRange range;
     Payload data;
@@ -35,9 +37,10 @@ class WritePath final : private CommitListener {
     uint64_t sent_length = 0;
   };
 
-  // The previous generation writes until its successor is stored, so that an attachment during an
+  // The previous writer continues until its successor is stored, so that an attachment during an
   // outage of the metadata store stalls no other connection.
-  void EnforceStoredGeneration();
+  void EnforceStoredWriter();
+  Task<> AwaitWritesBelow(uint64_t connection_number);
   Result<> ValidateWrite(const WriteVolumeRequest& request) const;
   void ForgetResolvedWrites(uint64_t resolved_below);
   void AnswerDuplicate(uint64_t write_id, WriteStatus status, Reply<EmptyResponse> reply);
@@ -60,8 +63,9 @@ class WritePath final : private CommitListener {
   StateCommitter& committer_;
   LogWriter& writer_;
 
-  uint64_t generation_ = 0;
-  // The status of each write ID of that generation, from `first_write_id_`.
+  uint64_t writer_number_ = 0;     // Of the connection whose writes are accepted.
+  uint64_t last_fence_token_ = 0;  // Of the latest accepted write.
+  // The status of each write ID of that connection, from `first_write_id_`.
   std::deque<WriteStatus> statuses_;
   uint64_t first_write_id_ = 0;
 
@@ -69,7 +73,7 @@ class WritePath final : private CommitListener {
   std::deque<AcceptedWrite> writes_;
   size_t sent_write_count_ = 0;
   uint64_t last_sequence_ = 0;
-  // The latest duplicate of a write in `writes_`, by generation and write ID.
+  // The latest duplicate of a write in `writes_`, by connection number and write ID.
   std::map<std::pair<uint64_t, uint64_t>, Reply<EmptyResponse>> duplicate_replies_;
 
   TimePoint next_refusal_time_ = TimePoint::max();  // Model time.

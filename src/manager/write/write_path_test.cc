@@ -55,22 +55,28 @@ TEST_F(WritePathTest, LateDuplicateDoesNotOverwriteItsSuccessor) {
   EXPECT_EQ(GetReport().counters.write_count, 3);
 }
 
-TEST_F(WritePathTest, AttachmentDetachesTheOldGatewayAcrossAFailover) {
+TEST_F(WritePathTest, AttachmentFencesLowerConnectionNumbersAcrossAFailover) {
   StartCluster();
+  const AttachVolumeRequest idle{.connection_number = Call(OpenVolumeRequest{})->connection_number};
+  const AttachVolumeRequest writer{.connection_number =
+                                       Call(OpenVolumeRequest{})->connection_number};
+  const AttachVolumeRequest standby{.connection_number =
+                                        Call(OpenVolumeRequest{})->connection_number};
   const auto accepted_write = Send(MakeWrite(kBlock, 'a'));
-  EXPECT_EQ(Call(AttachVolumeRequest{.token = 7})->attachment_generation, 1);
+  EXPECT_TRUE(Call(writer));
   EXPECT_TRUE(accepted_write.is_ready());
   FailOver();
-  EXPECT_EQ(Call(AttachVolumeRequest{.token = 7})->attachment_generation, 1);
-  EXPECT_TRUE(HasError(Call(AttachVolumeRequest{.token = 8}), ErrorCode::kDetached));
+  EXPECT_TRUE(HasError(Call(idle), ErrorCode::kDetached));
   EXPECT_TRUE(HasError(Call(MakeWrite(kBlock, 'b')), ErrorCode::kDetached));
-  EXPECT_EQ(Call(OpenVolumeRequest{})->attachment_generation, 1);
+  EXPECT_TRUE(Call(writer));
+  EXPECT_GT(Call(OpenVolumeRequest{})->connection_number, standby.connection_number);
+  EXPECT_TRUE(Call(standby));
 }
 
-TEST_F(WritePathTest, OldGenerationWritesUntilTheAttachmentIsStored) {
+TEST_F(WritePathTest, OldConnectionWritesUntilTheAttachmentIsStored) {
   StartCluster();
   metadata_.SetFaults({.is_unavailable = true});
-  auto attachment = Send(AttachVolumeRequest{.token = 7});
+  auto attachment = Send(AttachVolumeRequest{.connection_number = 7});
   Write(kBlock, 'a');
   metadata_.SetFaults({});
   EXPECT_TRUE(world_.RunToCompletion(std::move(attachment)));

@@ -35,9 +35,6 @@ class ByteStream {
   virtual uint64_t GetQueuedSize() const = 0;
   // Completes when at most `max_queued_size` bytes are queued.
   virtual Task<Result<>> Flush(uint64_t max_queued_size) = 0;
-  // Completes when the peer's host has acknowledged the data queued so far. It polls, so it is for
-  // rare use. A reset of the connection closes the stream.
-  virtual Task<Result<>> WaitUntilAcknowledged() = 0;
 
   // Both flush, then upgrade the connection to TLS. They fail with kPermissionDenied if the
   // handshake fails or unread plaintext is buffered. ConnectTls requires a server certificate that

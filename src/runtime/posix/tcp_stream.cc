@@ -1,8 +1,6 @@
 #include "runtime/posix/tcp_stream.h"
 
-#include <linux/sockios.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 
 #include <array>
 
@@ -16,7 +14,6 @@ constexpr size_t kReceiveBufferSize = 192 * kKiB;
 constexpr size_t kMinDirectReadSize = 64 * kKiB;
 // A long payload is usually followed by a header and another one, which should not be buffered.
 constexpr size_t kHeaderBufferSize = 2 * kKiB;
-constexpr Duration kAcknowledgementPollInterval = 1ms;
 
 // Converts the return value of a non-blocking system call.
 Result<size_t> CheckTransfer(ssize_t size) {
@@ -96,22 +93,6 @@ Task<Result<>> TcpStream::Flush(uint64_t max_queued_size) {
   co_return status_;
 }
 
-Task<Result<>> TcpStream::WaitUntilAcknowledged() {
-  const uint64_t awaited_size = sent_size_ + send_queue_.size();
-  while (status_) {
-    // With TLS this counts ciphertext, which is longer, so the result is never early.
-    int unacknowledged_size = 0;
-    if (ioctl(socket_.native_handle(), SIOCOUTQ, &unacknowledged_size) != 0 || HasPollEvent(0)) {
-      CloseWithError({ErrorCode::kUnavailable, "connection reset by the peer"});
-    } else if (sent_size_ >= awaited_size + unacknowledged_size) {
-      break;
-    } else {
-      co_await loop_.clock().SleepFor(kAcknowledgementPollInterval);
-    }
-  }
-  co_return status_;
-}
-
 Task<> TcpStream::WriteQueuedData() {
   while (true) {
     co_await data_queued_.Wait();
@@ -124,7 +105,6 @@ Task<> TcpStream::WriteQueuedData() {
         co_await socket_.async_wait(TcpSocket::wait_write, kUseFuture);
       } else {
         send_queue_.Consume(*size);
-        sent_size_ += *size;
         data_sent_.NotifyAll();
       }
     }
@@ -197,11 +177,9 @@ std::unexpected<Error> TcpStream::AddPeerAddress(const Error& error) const {
   return MakeError(error.code, "{}: {}", peer_address_, error.message);
 }
 
-bool TcpStream::IsOpen() { return status_ && !HasPollEvent(POLLRDHUP); }
-
-bool TcpStream::HasPollEvent(int16_t events) {
-  pollfd descriptor{.fd = socket_.native_handle(), .events = events};
-  return poll(&descriptor, 1, 0) == 1;
+bool TcpStream::IsOpen() {
+  pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
+  return status_ && poll(&descriptor, 1, 0) != 1;
 }
 
 }  // namespace spindown

@@ -31,7 +31,6 @@ class TcpStream final : public ByteStream, private Timer {
   void Send(const Payload& payload) override;
   uint64_t GetQueuedSize() const override { return send_queue_.size(); }
   Task<Result<>> Flush(uint64_t max_queued_size) override;
-  Task<Result<>> WaitUntilAcknowledged() override;
 
   Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication authentication) override;
   Task<Result<>> ConnectTls(TlsContext context) override;
@@ -46,8 +45,6 @@ class TcpStream final : public ByteStream, private Timer {
   void Fire() override;
   void CloseWithError(const Error& error);
   std::unexpected<Error> AddPeerAddress(const Error& error) const;
-  // True if poll(2) reports one of `events`, an error or a hangup.
-  bool HasPollEvent(int16_t events);
 
   // These return 0 if the socket would block.
   Result<size_t> TryReadBuffered(std::span<char> destination);
@@ -70,7 +67,6 @@ class TcpStream final : public ByteStream, private Timer {
   bool follows_long_read_ = false;
 
   SendQueue send_queue_;
-  uint64_t sent_size_ = 0;  // Of all data that has left `send_queue_`.
   WaitQueue data_queued_;
   WaitQueue data_sent_;
   TaskScope writer_;

@@ -57,15 +57,6 @@ TEST_F(TcpStreamTest, FlushBlocksWhilePeerDoesNotRead) {
   EXPECT_EQ(streams.client->GetQueuedSize(), 0U);
 }
 
-TEST_F(TcpStreamTest, OnlyAnOpenPeerAcknowledgesData) {
-  streams.client->Send("data");
-  EXPECT_TRUE(loop.Run(streams.client->WaitUntilAcknowledged()));
-  ASSERT_TRUE(ReadAtServer(4));
-  streams.server.reset();
-  streams.client->Send("data");
-  EXPECT_TRUE(HasError(loop.Run(streams.client->WaitUntilAcknowledged()), ErrorCode::kUnavailable));
-}
-
 TEST_F(TcpStreamTest, CancelledReadLeavesStreamUsable) {
   const auto read_payload = [&]() -> Task<> { co_await streams.server->ReadPayload(kMiB); };
   TaskScope().Spawn(read_payload());

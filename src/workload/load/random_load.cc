@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "runtime/posix/signal_set.h"
+#include "runtime/semaphore.h"
 #include "workload/load/nbd_client.h"
 
 namespace spindown {
@@ -55,24 +56,32 @@ class RandomLoad {
       }
     }
     co_await clients.Join();
+    for (auto& [name, volume] : volumes_) volume.writer_connection.reset();
   }
 
   std::vector<HistoryOperation> TakeHistory() { return std::move(history_); }
 
  private:
   struct Volume {
+    void MoveWriters() {
+      ++move_count;
+      writer_connection.reset();
+    }
+
     uint32_t index = 0;
     std::vector<NbdEndpoint> gateways;
     uint64_t move_count = 0;  // Modulo the gateway count, the gateway of the writing clients.
     uint64_t size = 0;
+    // Shared, because a write fences the older connections of its volume.
+    std::shared_ptr<NbdClient> writer_connection;
+    Semaphore connect_mutex{1};
   };
 
   struct Client {
     uint32_t id = 0;
     Volume& volume;
     bool is_read_only = false;
-    uint64_t move_count = 0;  // Of the volume, when the connection opened.
-    std::unique_ptr<NbdClient> connection;
+    std::shared_ptr<NbdClient> connection;
   };
 
   Task<> StopOnSignal(SignalSet& signals) {
@@ -83,7 +92,7 @@ class RandomLoad {
   Task<> MovePeriodically() {
     while (true) {
       co_await clock_.SleepFor(options_.move_interval);
-      for (auto& [name, volume] : volumes_) ++volume.move_count;
+      for (auto& [name, volume] : volumes_) volume.MoveWriters();
     }
   }
 
@@ -144,10 +153,12 @@ class RandomLoad {
 
   Task<Result<>> ConnectClient(Client& client) {
     Volume& volume = client.volume;
-    if (client.connection && (client.is_read_only || client.move_count == volume.move_count)) {
-      co_return Result<>();
+    Semaphore::Permit permit;
+    if (!client.is_read_only) {
+      permit = co_await volume.connect_mutex.Acquire();
+      client.connection = volume.writer_connection;
     }
-    client.move_count = volume.move_count;
+    if (client.connection) co_return Result<>();
     const uint64_t gateway_number = client.is_read_only ? random_() : volume.move_count;
     auto connection = co_await NbdClient::Connect(
         loop_, volume.gateways[gateway_number % volume.gateways.size()], options_.request_timeout);
@@ -156,15 +167,16 @@ class RandomLoad {
       co_return ForwardError(connection);
     }
     client.connection = *std::move(connection);
+    if (!client.is_read_only) volume.writer_connection = client.connection;
     if (volume.size == 0) volume.size = client.connection->size();
     co_return Result<>();
   }
 
   static void AbandonGateway(Client& client) {
-    client.connection.reset();
-    if (!client.is_read_only && client.move_count == client.volume.move_count) {
-      ++client.volume.move_count;
+    if (!client.is_read_only && client.connection == client.volume.writer_connection) {
+      client.volume.MoveWriters();
     }
+    client.connection.reset();
   }
 
   Task<Result<>> RunOperation(Client& client, ByteRange range, bool is_write, WriteValue value) {

@@ -12,8 +12,9 @@ namespace spindown {
 struct RandomLoadOptions {
   // Endpoints with the same export name are the gateways of one volume.
   std::vector<NbdEndpoint> endpoints;
-  // Each client has one connection and one request in flight. Every fourth one only reads, through
-  // a random gateway. The others share a gateway, and move to the next one when it fails.
+  // Each client has one request in flight. Every fourth one only reads, through its own connection
+  // to a random gateway. The others share a connection, which moves to the next gateway when it
+  // fails.
   uint32_t clients_per_volume = 0;
   double request_rate = 0;  // The upper bound per second, over all clients.
   Duration duration{};

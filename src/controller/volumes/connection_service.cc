@@ -1,0 +1,124 @@
+#include "controller/volumes/connection_service.h"
+
+#include <algorithm>
+
+#include "controller/volumes/volume_wait.h"
+#include "rpc/rpc.h"
+#include "rpc/volume_messages.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kFenceAttemptTimeout = 1s;
+constexpr Duration kListTimeout = 1s;
+// A gateway removes the entry of a connection shortly after its client has exited.
+constexpr Duration kDisconnectTimeout = 2s;
+// The increment is random, so that a restore of older metadata does not issue a token twice.
+constexpr uint64_t kMaxTokenIncrement = uint64_t{1} << 32U;
+
+}  // namespace
+
+Task<Result<>> ConnectionService::FenceVolume(VolumeId id) {
+  const Result<uint64_t> token = co_await ReplaceFenceToken(id);
+  if (!token) co_return ForwardError(token);
+  const TimePoint deadline = context_.GetTime() + GetWakeTimeout(context_);
+  for (bool is_confirmed = false;;) {
+    const Result<VolumeEntry*> found = FindVolumeById(context_, id);
+    if (!found) co_return ForwardError(found);
+    const VolumeEntry& volume = **found;
+    // Two commands must never report the same export name.
+    if (volume.record().fence_token != *token) {
+      co_return MakeError(ErrorCode::kConflict, "a later command has fenced volume {} again",
+                          volume.record().name);
+    }
+    if (is_confirmed) co_return {};
+    if (context_.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout,
+                          "no manager of volume {} has confirmed the fence, so earlier clients may "
+                          "still write; repeat the command once the volume serves",
+                          volume.record().name);
+    }
+    if (context_.cluster.IsServing(volume)) {
+      Network& network = context_.runtime.network;
+      const PeerId manager = network.ResolvePeer(volume.epoch.manager_address);
+      const FenceVolumeRequest request{id, volume.epoch.epoch, *token};
+      is_confirmed =
+          (co_await CallPeer(network, manager, request, kFenceAttemptTimeout)).has_value();
+    }
+    if (!is_confirmed) co_await context_.runtime.clock.SleepFor(kRetryDelay);
+  }
+}
+
+Task<Result<uint64_t>> ConnectionService::ReplaceFenceToken(VolumeId id) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  if (!volume) co_return ForwardError(volume);
+  VolumeRecord record = (*volume)->record();
+  record.fence_token += 1 + context_.runtime.random.DrawBelow(kMaxTokenIncrement);
+  const uint64_t token = record.fence_token;
+  const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+  if (!revision) co_return ForwardError(revision);
+  context_.events.RecordEvent("volume_fenced", record.name, "earlier clients have lost access");
+  context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+  co_return token;
+}
+
+Task<Result<VolumeConnectionList>> ConnectionService::ListConnections(VolumeId id) {
+  const Promise<Result<VolumeConnectionList>> promise;
+  const auto list = promise.GetFuture();
+  TaskScope reader;
+  reader.Spawn(ReadConnectionList(id, promise));
+  if (!list.is_ready()) co_await context_.runtime.clock.WaitFor(list.completed(), kListTimeout);
+  promise.SetValue(MakeError(ErrorCode::kTimeout, "the metadata store did not answer"));
+  co_return co_await list;
+}
+
+Task<> ConnectionService::ReadConnectionList(VolumeId id,
+                                             Promise<Result<VolumeConnectionList>> list) {
+  auto stored = co_await ReadUnfencedConnections(id);
+  if (!stored) co_return list.SetValue(ForwardError(stored));
+  VolumeConnectionList result{std::move(stored->record.connections)};
+  if (!result.connections.empty()) {
+    const auto state = co_await context_.store.Get<VolumeState>(id);
+    if (state) result.writer_number = state->record.attachment_generation;
+  }
+  list.SetValue(std::move(result));
+}
+
+Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
+  const TimePoint deadline = context_.GetTime() + kDisconnectTimeout;
+  for (;; co_await context_.runtime.clock.SleepFor(kRetryDelay)) {
+    const auto stored = co_await ReadUnfencedConnections(id);
+    if (!stored) co_return ForwardError(stored);
+    const std::vector<ClientConnection>& connections = stored->record.connections;
+    if (connections.empty()) {
+      const Transaction::Comparison is_unchanged{MakeKey<ConnectionListRecord>(id),
+                                                 stored->revision};
+      const Result<> deleted = co_await volumes_.DeleteVolume(id, {is_unchanged});
+      if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
+    } else if (context_.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "volume {} is in use: it has {} connection(s), the newest from client {} "
+                          "through gateway {}; disconnect its clients, or use --force",
+                          context_.cluster.FindVolume(id)->record().name, connections.size(),
+                          connections.back().client_address, connections.back().gateway_name);
+    }
+  }
+}
+
+// A missing record yields revision 0. The volume exists when this succeeds.
+Task<Result<Stored<ConnectionListRecord>>> ConnectionService::ReadUnfencedConnections(VolumeId id) {
+  auto stored = co_await context_.store.Get<ConnectionListRecord>(id);
+  if (HasError(stored, ErrorCode::kNotFound)) stored.emplace();
+  if (!stored) co_return stored;
+  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  if (!volume) co_return ForwardError(volume);
+  std::erase_if(stored->record.connections, [&](const ClientConnection& connection) {
+    return connection.fence_token != (*volume)->record().fence_token;
+  });
+  std::ranges::sort(stored->record.connections, {}, &ClientConnection::number);
+  co_return stored;
+}
+
+}  // namespace spindown

@@ -1,0 +1,146 @@
+#include "gateway/connection_registry.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 2s;
+// How long a connection waits for its own entry if another one of its gateway is stored.
+constexpr Duration kOptionalUpdateTimeout = 1s;
+
+}  // namespace
+
+ConnectionRegistry::Registration::Registration(ConnectionRegistry& registry, VolumeId volume,
+                                               ClientConnection connection)
+    : registry_(registry), volume_(volume), number_(connection.number) {
+  connection.gateway_name = registry.gateway_name_;
+  connection.open_time = registry.runtime_.clock.GetWallTime();
+  registry.volumes_[volume].by_number.emplace(number_, std::move(connection));
+  registry.RecordChange(volume);
+}
+
+ConnectionRegistry::Registration::~Registration() {
+  registry_.volumes_[volume_].by_number.erase(number_);
+  registry_.RecordChange(volume_);
+}
+
+Task<Result<>> ConnectionRegistry::Registration::WaitUntilStored() {
+  VolumeConnections& local = registry_.volumes_.at(volume_);
+  const uint64_t change_count = local.change_count;
+  const uint64_t fence_token = local.by_number.at(number_).fence_token;
+  while (local.completed_change_count < change_count) {
+    const bool has_timed_out =
+        !co_await registry_.runtime_.clock.WaitFor(local.update_completed, kOptionalUpdateTimeout);
+    if (has_timed_out && local.stored_token == fence_token) co_return Result<>();
+  }
+  co_return local.last_result;
+}
+
+ConnectionRegistry::ConnectionRegistry(Runtime& runtime, MetadataStore& metadata,
+                                       std::string gateway_name)
+    : runtime_(runtime), metadata_(metadata), gateway_name_(std::move(gateway_name)) {
+  tasks_.Spawn(RemoveStaleEntries());
+}
+
+Task<> ConnectionRegistry::RemoveStaleEntries() {
+  const std::string prefix(ConnectionListRecord::kKeyPrefix);
+  Result<std::vector<KeyValue>> entries = co_await metadata_.List(prefix);
+  while (!entries) {
+    co_await runtime_.clock.SleepFor(kMaxRetryDelay);
+    entries = co_await metadata_.List(prefix);
+  }
+  for (const KeyValue& entry : *entries) {
+    const auto stored = DecodeRecord<ConnectionListRecord>(entry);
+    const Result<uint64_t> volume = ParseUnsigned(entry.key.substr(prefix.size()));
+    if (stored && volume &&
+        std::ranges::count(stored->record.connections, gateway_name_,
+                           &ClientConnection::gateway_name) > 0) {
+      runtime_.probes.RecordHit("gateway.stale_connection_removed");
+      RecordChange(*volume);
+    }
+  }
+}
+
+void ConnectionRegistry::RecordChange(VolumeId volume) {
+  VolumeConnections& local = volumes_[volume];
+  if (local.change_count++ == local.completed_change_count) tasks_.Spawn(StoreChanges(volume));
+}
+
+Task<> ConnectionRegistry::StoreChanges(VolumeId volume) {
+  co_await Yield();  // The caller can be a destructor.
+  VolumeConnections& local = volumes_.at(volume);
+  Duration retry_delay = kMinRetryDelay;
+  while (local.completed_change_count < local.change_count) {
+    const uint64_t change_count = local.change_count;
+    Result<> result = co_await ReplaceEntries(volume, local);
+    if (result || HasError(result, ErrorCode::kNotFound) ||
+        HasError(result, ErrorCode::kLimitExceeded)) {
+      local.completed_change_count = change_count;
+      local.last_result = std::move(result);
+      local.update_completed.NotifyAll();
+      retry_delay = kMinRetryDelay;
+    } else {
+      // The delay is random, because the gateways of a volume contend for one record.
+      co_await runtime_.clock.SleepFor(
+          FromSeconds(ToSeconds(retry_delay) * runtime_.random.DrawFraction()));
+      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+    }
+  }
+  if (local.by_number.empty()) volumes_.erase(volume);
+}
+
+// It commits even an unchanged record, so that no earlier attempt can be applied afterwards.
+Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnections& local) {
+  Transaction transaction;
+  auto stored = co_await GetRecord<ConnectionListRecord>(metadata_, volume);
+  if (HasError(stored, ErrorCode::kNotFound)) {
+    // The record must not be created after the deletion of its volume.
+    const auto epoch = co_await GetRecord<EpochRecord>(metadata_, volume);
+    if (!epoch) co_return ForwardError(epoch);
+    transaction.comparisons.push_back({MakeKey<EpochRecord>(volume), epoch->revision});
+    stored.emplace();
+  }
+  if (!stored) co_return ForwardError(stored);
+  if (Result<> merged = MergeEntries(local, stored->record); !merged) co_return merged;
+
+  std::optional<uint64_t> newest_token;
+  if (!local.by_number.empty()) newest_token = local.by_number.rbegin()->second.fence_token;
+  if (local.stored_token != newest_token) local.stored_token.reset();
+  const std::string key = MakeKey<ConnectionListRecord>(volume);
+  transaction.comparisons.push_back({key, stored->revision});
+  transaction.puts.push_back({key, EncodeRecord(stored->record)});
+  const Result<Revision> committed = co_await metadata_.Commit(std::move(transaction));
+  if (!committed) co_return ForwardError(committed);
+  local.stored_token = newest_token;
+  co_return Result<>();
+}
+
+Result<> ConnectionRegistry::MergeEntries(const VolumeConnections& local,
+                                          ConnectionListRecord& record) const {
+  std::vector<ClientConnection>& entries = record.connections;
+  std::erase_if(entries, [&](const auto& entry) { return entry.gateway_name == gateway_name_; });
+  if (local.by_number.empty()) return {};
+
+  // The gateway of a fenced connection may never return to remove its entry.
+  const uint64_t newest_token = local.by_number.rbegin()->second.fence_token;
+  std::erase_if(entries, [&](const auto& entry) { return entry.fence_token < newest_token; });
+  if (entries.size() >= ConnectionListRecord::kMaxCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "other gateways list {} connections to the volume",
+                     entries.size());
+  }
+  auto connection = local.by_number.rbegin();
+  do {
+    entries.push_back(connection->second);
+  } while (++connection != local.by_number.rend() &&
+           entries.size() < ConnectionListRecord::kMaxDetailedCount);
+  return {};
+}
+
+}  // namespace spindown

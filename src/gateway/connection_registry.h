@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/identifiers.h"
+#include "metadata/connection_list.h"
+#include "metadata/metadata_store.h"
+#include "runtime/runtime.h"
+
+namespace spindown {
+
+// Keeps one gateway's entries in each ConnectionListRecord equal to its open connections. It starts
+// by removing the entries that an earlier process of the same name has left.
+class ConnectionRegistry {
+ public:
+  // Lists a connection for the lifetime of this object, which must not outlive the registry.
+  class Registration {
+   public:
+    Registration(ConnectionRegistry& registry, VolumeId volume, ClientConnection connection);
+    Registration(const Registration&) = delete;
+    Registration& operator=(const Registration&) = delete;
+    ~Registration();
+
+    // Completes once the connection is stored. While the metadata store is unreachable, another
+    // stored connection of this gateway suffices. Fails with kNotFound if the volume is deleted.
+    Task<Result<>> WaitUntilStored();
+
+   private:
+    ConnectionRegistry& registry_;
+    VolumeId volume_;
+    uint64_t number_;
+  };
+
+  ConnectionRegistry(Runtime& runtime, MetadataStore& metadata, std::string gateway_name);
+
+ private:
+  // Exists while the volume has a connection or an update in progress.
+  struct VolumeConnections {
+    std::map<uint64_t, ClientConnection> by_number;
+    uint64_t change_count = 0;
+    uint64_t completed_change_count = 0;
+    Result<> last_result;
+    // The fence token of the newest stored entry, unless an update may have removed it.
+    std::optional<uint64_t> stored_token;
+    WaitQueue update_completed;
+  };
+
+  Task<> RemoveStaleEntries();
+  void RecordChange(VolumeId volume);
+  Task<> StoreChanges(VolumeId volume);
+  Task<Result<>> ReplaceEntries(VolumeId volume, VolumeConnections& local);
+  Result<> MergeEntries(const VolumeConnections& local, ConnectionListRecord& record) const;
+
+  Runtime& runtime_;
+  MetadataStore& metadata_;
+  std::string gateway_name_;
+  std::map<VolumeId, VolumeConnections> volumes_;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,129 @@
+// Fences and the list of connections, with the real controller, nodes and gateways on virtual time.
+
+#include <gtest/gtest.h>
+
+#include "metadata/export_name.h"
+#include "simulator/cluster/simulated_cluster.h"
+
+namespace spindown {
+namespace {
+
+constexpr VolumeId kVolume = 1;
+constexpr ByteRange kFirstSector{0, kSectorSize};
+
+class ClusterConnectionTest : public testing::Test {
+ protected:
+  ClusterConnectionTest() { CreateVolume(); }
+
+  template <typename Awaitable>
+  auto Await(Awaitable awaitable) {
+    return world_.RunToCompletion(std::move(awaitable), 15min);
+  }
+  void CreateVolume() {
+    EXPECT_TRUE(Await(cluster_.CreateVolumes({{.name = "share", .size = kGiB}})));
+  }
+  Leader& GetLeader() { return *cluster_.FindLeader(); }
+  std::string GetExportName() {
+    return ExportName{"share", GetLeader().observation().volumes.at(kVolume).record.fence_token}
+        .Format();
+  }
+  void Connect() { connection_ = Await(gateway_->client->Open(GetExportName())).value(); }
+  void KillGateway() {
+    connection_.reset();
+    gateway_.reset();
+  }
+  Result<> DeleteVolume() { return Await(GetLeader().DeleteVolume(kVolume)); }
+
+  VirtualWorld world_;
+  SimulatedCluster cluster_{world_, {.config = {.node = {.disk_count = 1}}, .node_count = 4}};
+  std::optional<SimulatedGateway> gateway_{std::in_place, cluster_, "gateway:1"};
+  std::unique_ptr<VolumeConnection> connection_;
+};
+
+TEST_F(ClusterConnectionTest, FenceRejectsEarlierClientsAlsoAfterAPowerCut) {
+  Connect();
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  world_.fabric().Isolate("gateway:1");
+  const auto delayed_write = connection_->WriteZeros(kFirstSector);
+  ASSERT_TRUE(Await(GetLeader().FenceVolume(kVolume)));
+  world_.fabric().Reconnect("gateway:1");
+  EXPECT_TRUE(HasError(Await(delayed_write), ErrorCode::kDetached));
+
+  cluster_.SetMainsPower(false);
+  cluster_.SetMainsPower(true);
+  EXPECT_TRUE(HasError(Await(connection_->Read(kFirstSector)), ErrorCode::kDetached));
+  EXPECT_TRUE(HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached));
+  Connect();
+  EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+}
+
+TEST_F(ClusterConnectionTest, OnlyTheLastOfTwoConcurrentFencesSucceeds) {
+  const auto first = GetLeader().FenceVolume(kVolume);
+  EXPECT_TRUE(Await(GetLeader().FenceVolume(kVolume)));
+  EXPECT_TRUE(HasError(Await(first), ErrorCode::kConflict));
+}
+
+TEST_F(ClusterConnectionTest, IdleConnectionPreventsDeletionUntilItCloses) {
+  Connect();
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+  connection_.reset();
+  EXPECT_TRUE(DeleteVolume());
+}
+
+TEST_F(ClusterConnectionTest, ForcedDeletionLeavesNoConnectionList) {
+  Connect();
+  EXPECT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
+  connection_.reset();
+  world_.RunFor(1min);
+  EXPECT_EQ(cluster_.metadata().Get(MakeKey<ConnectionListRecord>(kVolume)).revision, 0);
+}
+
+TEST_F(ClusterConnectionTest, SilentGatewayPreventsDeletionUntilItRestarts) {
+  Connect();
+  KillGateway();
+  world_.RunFor(1h);
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+  gateway_.emplace(cluster_, "gateway:1");
+  EXPECT_TRUE(DeleteVolume());
+}
+
+TEST_F(ClusterConnectionTest, FencedConnectionDoesNotPreventDeletion) {
+  Connect();
+  KillGateway();
+  ASSERT_TRUE(Await(GetLeader().FenceVolume(kVolume)));
+  EXPECT_TRUE(DeleteVolume());
+}
+
+TEST_F(ClusterConnectionTest, ExactlyOneOfAConnectionAndAConcurrentDeletionSucceeds) {
+  constexpr VolumeId kVolumeCount = 60;
+  uint32_t deleted_count = 0;
+  cluster_.metadata().SetFaults({.max_extra_latency = 20ms});
+  for (VolumeId volume = kVolume; volume <= kVolumeCount; ++volume) {
+    const auto deletion = GetLeader().DeleteVolume(volume);
+    const auto opened = Await(gateway_->client->Open("share"));
+    const bool is_deleted = Await(deletion).has_value();
+    ASSERT_NE(opened.has_value(), is_deleted);
+    ASSERT_TRUE(is_deleted || Await(GetLeader().DeleteVolume(volume, /*is_forced=*/true)));
+    deleted_count += is_deleted ? 1 : 0;
+    CreateVolume();
+  }
+  EXPECT_GT(deleted_count, 0);
+  EXPECT_LT(deleted_count, kVolumeCount);
+}
+
+TEST_F(ClusterConnectionTest, ListIsBoundedAndNamesEveryGateway) {
+  SimulatedGateway busy_gateway(cluster_, "gateway:2");
+  std::vector<std::unique_ptr<VolumeConnection>> others(ConnectionListRecord::kMaxDetailedCount +
+                                                        9);
+  for (auto& other : others) other = Await(busy_gateway.client->Open("share")).value();
+  Connect();
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+
+  const VolumeConnectionList list = Await(GetLeader().ListConnections(kVolume)).value();
+  EXPECT_EQ(list.connections.size(), ConnectionListRecord::kMaxDetailedCount + 1);
+  EXPECT_EQ(list.connections.back().gateway_name, "gateway:1");
+  EXPECT_EQ(list.connections.back().number, list.writer_number);
+}
+
+}  // namespace
+}  // namespace spindown
