@@ -67,6 +67,8 @@ std::vector<std::string> BuildArguments(const EtcdMemberOptions& options, bool i
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
+      // Twice the default, so that a value of metadata version 1 also fits in version 2.
+      "--max-request-bytes=3145728",
       // The Raft log in memory then stops growing at 6,000 entries.
       "--snapshot-count=1000",
       // Half of etcd's defaults, because a manager failover can have to wait for an election.

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/protobuf.h"
 #include "metadata/metadata_store.h"
 
 namespace spindown {
 
 // The first byte of every value.
-inline constexpr char kMetadataFormatVersion = 1;
+inline constexpr char kMetadataFormatVersion = 2;
+inline constexpr char kPositionalMetadataVersion = 1;  // Written by release 0.1.0.
 
 template <typename Record>
 struct Stored {
@@ -32,19 +34,22 @@ std::string MakeKey(std::string_view name) {
 
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
-  return kMetadataFormatVersion + EncodeToString(record);
+  return kMetadataFormatVersion + EncodeProtobuf(record);
 }
 
 // Fails with kNotFound for a missing key.
 template <typename Record>
 Result<Stored<Record>> DecodeRecord(const KeyValue& entry) {
   if (entry.revision == 0) return MakeError(ErrorCode::kNotFound, "no metadata key {}", entry.key);
-  if (!entry.value.starts_with(kMetadataFormatVersion)) {
+  const bool is_positional = entry.value.starts_with(kPositionalMetadataVersion);
+  if (!is_positional && !entry.value.starts_with(kMetadataFormatVersion)) {
     return MakeError(ErrorCode::kUnsupportedVersion,
                      "metadata key {} does not have format version {:d}; upgrade spindown",
                      entry.key, kMetadataFormatVersion);
   }
-  Result<Record> record = DecodeFromString<Record>(std::string_view(entry.value).substr(1));
+  const std::string_view fields = std::string_view(entry.value).substr(1);
+  Result<Record> record =
+      is_positional ? DecodeFromString<Record>(fields) : DecodeProtobuf<Record>(fields);
   if (!record) {
     return MakeError(record.error().code, "metadata key {}: {}", entry.key, record.error().message);
   }

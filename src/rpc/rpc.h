@@ -28,10 +28,10 @@ class TypedMessage final : public Message {
     return Wrap(*std::move(body));
   }
   static Result<MessagePtr> Decode(std::string_view fields, Payload attachment) {
-    return WrapResult(DecodeFromString<Body>(fields, std::move(attachment)));
+    return WrapResult(DecodeProtobuf<Body>(fields, std::move(attachment)));
   }
 
-  void Encode(Encoder& encoder) const override { encoder.Write(body_); }
+  void Encode(ProtobufEncoder& encoder) const override { encoder.Write(body_); }
   MessagePtr Clone() const override { return Wrap(Body(body_)); }
   uint64_t GetDataSize() const override {
     if constexpr (requires { body_.GetDataSize(); }) return body_.GetDataSize();

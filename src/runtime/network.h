@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "base/codec.h"
 #include "base/pool.h"
+#include "base/protobuf.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "runtime/future.h"
@@ -25,7 +25,7 @@ inline constexpr uint64_t kMaxMessageSize = 48 * kMiB;
 class Message : public Pooled {
  public:
   virtual ~Message() = default;
-  virtual void Encode(Encoder& encoder) const = 0;
+  virtual void Encode(ProtobufEncoder& encoder) const = 0;
   virtual std::unique_ptr<Message> Clone() const = 0;
   // Bytes of volume data in the message, for the bandwidth model.
   virtual uint64_t GetDataSize() const = 0;

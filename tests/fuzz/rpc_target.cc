@@ -17,9 +17,9 @@ namespace {
 // Gives each optional a value and each sequence an element, so that a seed has every nested type.
 template <typename T>
 void PopulateValue(T& value) {
-  if constexpr (codec_internal::Optional<T>) {
+  if constexpr (protobuf::Optional<T>) {
     PopulateValue(value.emplace());
-  } else if constexpr (codec_internal::Sequence<T>) {
+  } else if constexpr (requires { value.emplace_back(); }) {
     PopulateValue(value.emplace_back());
   } else if constexpr (std::is_aggregate_v<T> && !std::ranges::range<T>) {
     boost::pfr::for_each_field(value, [](auto& field) { PopulateValue(field); });
@@ -30,18 +30,18 @@ template <typename T>
 std::string MakeSeed() {
   T value{};
   PopulateValue(value);
-  return EncodeToString(value);
+  return EncodeProtobuf(value);
 }
 
 template <typename T>
 bool CheckRoundTrip(std::string_view fields) {
   for (const uint64_t attachment_size : {0, 1}) {
-    const Result<T> value = DecodeFromString<T>(fields, Payload::FromZeros(attachment_size));
+    const Result<T> value = DecodeProtobuf<T>(fields, Payload::FromZeros(attachment_size));
     if (!value) continue;
-    Encoder first;
+    ProtobufEncoder first;
     first.Write(*value);
-    Encoder second;
-    second.Write(DecodeFromString<T>(first.fields, first.attachment).value());
+    ProtobufEncoder second;
+    second.Write(DecodeProtobuf<T>(first.fields, first.attachment).value());
     SPINDOWN_CHECK(first.fields == second.fields && first.attachment.size() == attachment_size);
     return true;
   }

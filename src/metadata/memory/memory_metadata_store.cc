@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration kReadLatency = 500us;
 constexpr Duration kCommitLatency = 5ms;
-// The default of etcd's --max-request-bytes.
-constexpr uint64_t kMaxTransactionSize = 1536 * kKiB;
+// The --max-request-bytes of `daemon etcd`.
+constexpr uint64_t kMaxTransactionSize = 3 * kMiB;
 
 void CheckTransactionLimits(const Transaction& transaction) {
   std::set<std::string_view> modified_keys(transaction.deletes.begin(), transaction.deletes.end());

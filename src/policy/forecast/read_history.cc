@@ -3,10 +3,13 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/protobuf.h"
 
 namespace spindown {
 namespace {
 
+// The first byte of a saved history. The positional encoding of release 0.1.0 starts with 2.
+constexpr char kSavedFormatVersion = 3;
 constexpr uint32_t kSteadyMinuteCount = 4;
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kHistoryTimeConstant = 168h;
@@ -59,11 +62,13 @@ WakeRisk ReadHistory::EstimateUnscheduledRisk() const {
 }
 
 std::string ReadHistory::Save() const {
-  return EncodeToString(Saved{learned_, schedule_.levels()});
+  return kSavedFormatVersion + EncodeProtobuf(Saved{learned_, schedule_.levels()});
 }
 
 void ReadHistory::Restore(const std::string& saved) {
-  const Result<Saved> decoded = DecodeFromString<Saved>(saved);
+  const Result<Saved> decoded = saved.starts_with(kSavedFormatVersion)
+                                    ? DecodeProtobuf<Saved>(saved.substr(1))
+                                    : DecodeFromString<Saved>(saved);
   if (!decoded) return;
   is_restored_ = true;
   learned_ = decoded->learned;

@@ -12,7 +12,7 @@ namespace spindown {
 namespace {
 
 constexpr uint32_t kMagic = 0x4E445053;  // "SPDN"
-constexpr uint8_t kWireVersion = 2;
+constexpr uint8_t kWireVersion = 3;
 constexpr size_t kMaxRetainedFieldsCapacity = 16 * kKiB;
 
 struct FrameHeader {
@@ -60,7 +60,7 @@ Result<> ValidateHeader(const FrameHeader& header) {
   return CheckMessageSize(uint64_t{header.fields_size} + header.attachment_size);
 }
 
-Result<> SendFrame(ByteStream& stream, FrameHeader header, const Encoder& body) {
+Result<> SendFrame(ByteStream& stream, FrameHeader header, const ProtobufEncoder& body) {
   SPINDOWN_RETURN_IF_ERROR(CheckMessageSize(body.fields.size() + body.attachment.size()));
   header.fields_size = body.fields.size();
   header.attachment_size = body.attachment.size();
@@ -73,7 +73,7 @@ Result<> SendFrame(ByteStream& stream, FrameHeader header, const Encoder& body) 
 }
 
 Result<> SendMessage(ByteStream& stream, const FrameHeader& header, const Message& message) {
-  Encoder body;
+  ProtobufEncoder body;
   message.Encode(body);
   return SendFrame(stream, header, body);
 }
@@ -91,7 +91,7 @@ void SendResponseFrame(ByteStream& stream, CallId call_id, const Result<MessageP
       response ? SendMessage(stream, {.kind = FrameKind::kResponse, .call_id = call_id}, **response)
                : ForwardError(response);
   if (sent) return;
-  Encoder body;
+  ProtobufEncoder body;
   body.Write(sent.error());
   if (!SendFrame(stream, {.kind = FrameKind::kError, .call_id = call_id}, body)) stream.Close();
 }
@@ -127,7 +127,7 @@ Result<MessagePtr> DecodeResponse(Frame& frame, MessageDecoder decoder) {
   if (frame.kind == FrameKind::kRequest) {
     return MakeError(ErrorCode::kCorrupt, "expected a response frame, received a request");
   }
-  Result<Error> error = DecodeFromString<Error>(frame.fields);
+  Result<Error> error = DecodeProtobuf<Error>(frame.fields);
   return error ? std::unexpected(*std::move(error)) : ForwardError(error);
 }
 

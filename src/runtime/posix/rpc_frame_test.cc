@@ -36,7 +36,7 @@ class RpcFrameTest : public testing::Test {
 
 TEST_F(RpcFrameTest, EncodingIsStable) {
   EXPECT_EQ(absl::BytesToHexString(bytes),
-            "5350444e02000300070000000000000001000000040000009b7ef1b49759604c0464617461");
+            "5350444e030003000700000000000000020000000400000078c0ec4d07aab86e080464617461");
   EXPECT_TRUE(ParseFrame(bytes));
 }
 
