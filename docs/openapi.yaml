@@ -80,6 +80,54 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Timeline"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/unlisted:
+    get:
+      operationId: listUnlisted
+      summary: The data that nodes hold and no volume lists, for each former volume.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UnlistedList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/unlisted/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: discardUnlisted
+      summary: Erase unlisted homes and log records.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/unlisted/{id}/adopt:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: adoptUnlisted
+      summary: Create a volume from unlisted homes, which may be stale.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: {type: string}
+                accept_gaps: {type: boolean, description: Let reads of ranges without a home fail.}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/policy:
     get:
       operationId: getPolicy
@@ -557,8 +605,9 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [is_leader, leader_url]
+      required: [is_leader, leader_url, refusal]
       properties:
+        refusal: {type: string, description: "Empty, unless etcd was rolled back."}
         is_leader: {type: boolean}
         leader_url: {type: string}
     Status:
@@ -578,10 +627,30 @@ components:
     Capacity:
       type: object
       additionalProperties: false
-      required: [total_bytes, placed_bytes]
+      required: [total_bytes, placed_bytes, unlisted_bytes, unlisted_volume_count]
       properties:
         total_bytes: {type: integer, description: Space for homes on the disks in service.}
         placed_bytes: {type: integer, description: Space that all replicas reserve.}
+        unlisted_bytes: {type: integer, description: The part of placed_bytes that no volume lists.}
+        unlisted_volume_count: {type: integer}
+    UnlistedList:
+      type: object
+      additionalProperties: false
+      required: [unlisted]
+      properties:
+        unlisted:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, size_bytes, missing_bytes, stored_bytes, homes, loggers]
+            properties:
+              id: {type: string}
+              size_bytes: {type: integer, description: The end of the last run that has a home.}
+              missing_bytes: {type: integer, description: The part of size_bytes without a home.}
+              stored_bytes: {type: integer, description: Of all homes.}
+              homes: {type: array, items: {type: string}}
+              loggers: {type: array, items: {type: string}}
     Gateway:
       type: object
       additionalProperties: false

@@ -12,5 +12,6 @@ void AddVolumeCommand(Command root);
 void AddNodeCommand(Command root);
 void AddDiskCommand(Command root);
 void AddPowerCommand(Command root);
+void AddUnlistedCommand(Command root);
 
 }  // namespace spindown

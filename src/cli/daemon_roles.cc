@@ -18,8 +18,7 @@
 #include "deployment/server_definition.h"
 #include "gateway/nbd/nbd_server.h"
 #include "http/http_server.h"
-#include "metadata/journal/journaled_store.h"
-#include "node/node.h"
+#include "node/journaled_node.h"
 #include "power/system_uuid.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/posix_environment.h"
@@ -104,21 +103,18 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
   Runtime& runtime = process.environment->runtime();
   const std::unique_ptr<DiskArray> disks = MakeDiskArray(runtime, process.config);
   const std::unique_ptr<BmcAgent> bmc_agent = BmcAgent::Start(process.loop, *disks);
-  SPINDOWN_ASSIGN_OR_RETURN(auto journal, process.loop.Run(MetadataJournal::Open(runtime.storage)));
-  JournaledStore metadata(*process.metadata, std::move(journal));
   const std::unique_ptr<Node> node =
-      MakeNode({.runtime = runtime,
-                .metadata = metadata,
-                .config = process.config,
-                .disks = *disks,
-                .id = id,
-                .rack = options.rack,
-                .bmc_url = options.bmc_url,
-                .system_uuid = system_uuid,
-                .data_directory = std::filesystem::absolute(options.directory),
-                .process_id = static_cast<uint32_t>(getpid())});
+      MakeJournaledNode({.runtime = runtime,
+                         .metadata = *process.metadata,
+                         .config = process.config,
+                         .disks = *disks,
+                         .id = id,
+                         .rack = options.rack,
+                         .bmc_url = options.bmc_url,
+                         .system_uuid = system_uuid,
+                         .data_directory = std::filesystem::absolute(options.directory),
+                         .process_id = static_cast<uint32_t>(getpid())});
   DaemonTasks tasks(process.loop);
-  tasks.SpawnMain(metadata.Run());
   tasks.SpawnMain(node->Run());
   SPINDOWN_RETURN_IF_ERROR(tasks.Run());
   spdlog::info("shutting down");

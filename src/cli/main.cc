@@ -30,6 +30,7 @@ void AddCommands(Command root) {
   AddStressCommand(root);
   AddDaemonCommand(root);
   AddMetadataCommand(root);
+  AddUnlistedCommand(root);
   AddSimulateFaultsCommand(root);
   AddCredentialsCommand(root);
   AddConfigCommand(root);

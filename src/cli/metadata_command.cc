@@ -9,9 +9,9 @@
 #include "cli/daemon.h"
 #include "deployment/cluster_access.h"
 #include "deployment/cluster_launcher.h"
-#include "metadata/journal/metadata_journal.h"
 #include "metadata/journal/metadata_restore.h"
-#include "node/directory_identity.h"
+#include "metadata/journal/rollback_check.h"
+#include "node/journaled_node.h"
 #include "runtime/posix/posix_environment.h"
 
 namespace spindown {
@@ -39,6 +39,7 @@ struct ExportOptions {
 struct RestoreOptions : StoreOptions {
   std::vector<std::string> input_paths;
   std::vector<std::string> removed_node_names;
+  std::vector<std::string> missing_journal_names;
 };
 
 Result<std::unique_ptr<MetadataStore>> ConnectToStore(EventLoop& loop,
@@ -70,28 +71,24 @@ Result<> BackUpMetadata(const BackupOptions& options) {
 }
 
 // Fails while the node runs, because the node locks its directory.
-Result<SnapshotFrame> ReadNodeJournal(const fs::path& node_directory) {
-  if (!fs::is_directory(node_directory)) {
-    return MakeError(ErrorCode::kNotFound, "{} is not a directory", node_directory.string());
+Result<SnapshotFrame> ReadJournalDirectory(const fs::path& node_directory) {
+  if (!fs::is_directory(node_directory) || fs::is_empty(node_directory)) {
+    return MakeError(ErrorCode::kNotFound, "{} holds no node's data", node_directory.string());
   }
   EventLoop loop;
   SPINDOWN_ASSIGN_OR_RETURN(const auto environment,
                             PosixEnvironment::Create(loop, {.data_directory = node_directory}));
-  Storage& storage = environment->runtime().storage;
-  SPINDOWN_ASSIGN_OR_RETURN(const auto identity, loop.Run(ReadDirectoryIdentity(storage)));
-  if (!identity) {
-    return MakeError(ErrorCode::kNotFound, "{} holds no node's data", node_directory.string());
-  }
-  SPINDOWN_ASSIGN_OR_RETURN(const auto journal, loop.Run(MetadataJournal::Open(storage)));
-  if (journal.is_damaged()) {
-    return MakeError(ErrorCode::kCorrupt, "the metadata journal in {} is damaged",
-                     node_directory.string());
-  }
-  return SnapshotFrame{.source_node = identity->node, .snapshot = journal.snapshot()};
+  return loop.Run(ReadNodeJournal(environment->runtime().storage));
 }
 
 Result<> ExportJournal(const ExportOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const SnapshotFrame journal, ReadNodeJournal(options.node_directory));
+  SPINDOWN_ASSIGN_OR_RETURN(const SnapshotFrame journal,
+                            ReadJournalDirectory(options.node_directory));
+  if (journal.source_node == 0) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "{} holds no node's data, or its metadata journal is damaged",
+                     options.node_directory);
+  }
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(
       options.output_path, EncodeSnapshotFrame(journal.snapshot, journal.source_node)));
   fmt::print("Wrote the journal of {} to {}\n", FormatNodeName(journal.source_node),
@@ -99,8 +96,18 @@ Result<> ExportJournal(const ExportOptions& options) {
   return {};
 }
 
-Result<MetadataSnapshot> MergeSources(const RestoreOptions& options,
-                                      std::vector<SnapshotFrame> sources) {
+Result<std::set<NodeId>> ParseNodeNames(const std::vector<std::string>& names) {
+  std::set<NodeId> nodes;
+  for (const std::string& name : names) {
+    SPINDOWN_ASSIGN_OR_RETURN(const NodeId node, ParseNodeName(name));
+    nodes.insert(node);
+  }
+  return nodes;
+}
+
+Result<RestoredMetadata> MergeSources(const RestoreOptions& options,
+                                      std::vector<SnapshotFrame> sources,
+                                      const std::vector<NodeId>& expected_nodes) {
   for (const std::string& path : options.input_paths) {
     SPINDOWN_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
     std::string_view bytes = contents;
@@ -108,20 +115,56 @@ Result<MetadataSnapshot> MergeSources(const RestoreOptions& options,
     if (!frame) return MakeError(frame.error().code, "{}: {}", path, frame.error().message);
     sources.push_back(*std::move(frame));
   }
-  std::set<NodeId> removed_nodes;
-  for (const std::string& name : options.removed_node_names) {
-    SPINDOWN_ASSIGN_OR_RETURN(const NodeId node, ParseNodeName(name));
-    removed_nodes.insert(node);
-  }
-  return MergeForRestore(sources, removed_nodes);
+  MergeOptions merge{.expected_nodes = {expected_nodes.begin(), expected_nodes.end()}};
+  SPINDOWN_ASSIGN_OR_RETURN(merge.removed_nodes, ParseNodeNames(options.removed_node_names));
+  SPINDOWN_ASSIGN_OR_RETURN(merge.nodes_without_journal,
+                            ParseNodeNames(options.missing_journal_names));
+  return MergeForRestore(sources, merge);
 }
 
-Result<> WriteToStore(const StoreOptions& options, const MetadataSnapshot& snapshot) {
+Result<> WriteToStore(const StoreOptions& options, const RestoredMetadata& restored) {
   EventLoop loop;
   SPINDOWN_ASSIGN_OR_RETURN(const auto store, ConnectToStore(loop, options));
-  SPINDOWN_RETURN_IF_ERROR(loop.Run(WriteRestoredMetadata(*store, snapshot)));
-  fmt::print("Restored {} keys. The cluster can start again.\n", snapshot.values().size());
+  SPINDOWN_RETURN_IF_ERROR(loop.Run(WriteRestoredMetadata(*store, restored.snapshot)));
+  for (const std::string& warning : restored.warnings) fmt::print(stderr, "Warning: {}\n", warning);
+  fmt::print("Restored {} keys. The cluster can start again.\n", restored.snapshot.values().size());
   return {};
+}
+
+// The merge names the nodes whose journals are missing from the result.
+Result<std::vector<SnapshotFrame>> ReadLocalJournals(const ClusterDirectory& directory,
+                                                     const std::vector<NodeId>& nodes) {
+  std::vector<SnapshotFrame> journals;
+  for (const NodeId node : nodes) {
+    Result<SnapshotFrame> journal = ReadJournalDirectory(directory.GetNodeDirectory(node));
+    if (HasError(journal, ErrorCode::kUnsupportedVersion)) return ForwardError(journal);
+    if (journal) {
+      journals.push_back(*std::move(journal));
+    } else {
+      fmt::print(stderr, "Warning: {}\n", journal.error().message);
+    }
+  }
+  return journals;
+}
+
+// Returns the contents of the cluster's etcd, as one more backup. Fails unless it was rolled back.
+Result<MetadataSnapshot> ReadRolledBackStore(const ClusterDirectory& directory,
+                                             std::span<const SnapshotFrame> journals) {
+  ClusterLauncher launcher(directory);
+  SPINDOWN_RETURN_IF_ERROR(launcher.StartEtcd(/*should_bootstrap=*/false));
+  EventLoop loop;
+  SPINDOWN_ASSIGN_OR_RETURN(const auto store,
+                            ConnectToEtcd(loop, directory, directory.GetEtcdUrls()));
+  SPINDOWN_ASSIGN_OR_RETURN(MetadataSnapshot contents, loop.Run(ReadBackup(*store)));
+  if (contents.FindRecord<RollbackRecord>("")) return contents;
+  for (const SnapshotFrame& journal : journals) {
+    SPINDOWN_ASSIGN_OR_RETURN(
+        const auto rollback, loop.Run(FindRollback(*store, journal.snapshot, journal.source_node)));
+    if (rollback) return contents;
+  }
+  return MakeError(
+      ErrorCode::kConflict,
+      "a majority of the etcd members still has current data; run `spindown cluster up`");
 }
 
 Result<> RestoreLocalCluster(const RestoreOptions& options) {
@@ -131,18 +174,13 @@ Result<> RestoreLocalCluster(const RestoreOptions& options) {
   if (IsClusterRunning(directory)) {
     return MakeError(ErrorCode::kConflict, "the cluster is running; run `spindown cluster down`");
   }
-  if (HasEtcdQuorumData(directory)) {
-    return MakeError(ErrorCode::kConflict,
-                     "a majority of the etcd members still has data; run `spindown cluster up`");
-  }
   SPINDOWN_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, ListDefinedNodes(directory));
-  std::vector<SnapshotFrame> journals;
-  for (const NodeId node : nodes) {
-    if (std::ranges::count(options.removed_node_names, FormatNodeName(node)) > 0) continue;
-    SPINDOWN_ASSIGN_OR_RETURN(journals.emplace_back(),
-                              ReadNodeJournal(directory.GetNodeDirectory(node)));
+  SPINDOWN_ASSIGN_OR_RETURN(auto sources, ReadLocalJournals(directory, nodes));
+  if (HasEtcdQuorumData(directory)) {
+    SPINDOWN_ASSIGN_OR_RETURN(auto contents, ReadRolledBackStore(directory, sources));
+    sources.push_back({.snapshot = std::move(contents)});
   }
-  SPINDOWN_ASSIGN_OR_RETURN(const auto snapshot, MergeSources(options, std::move(journals)));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto restored, MergeSources(options, std::move(sources), nodes));
 
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(directory.GetRestoreMarkerPath().parent_path()));
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(directory.GetRestoreMarkerPath(), ""));
@@ -152,7 +190,11 @@ Result<> RestoreLocalCluster(const RestoreOptions& options) {
   }
   ClusterLauncher launcher(directory);
   SPINDOWN_RETURN_IF_ERROR(launcher.StartEtcd(/*should_bootstrap=*/true));
-  SPINDOWN_RETURN_IF_ERROR(WriteToStore(options, snapshot));
+  SPINDOWN_RETURN_IF_ERROR(WriteToStore(options, restored));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto removed_nodes, ParseNodeNames(options.removed_node_names));
+  for (const NodeId node : nodes) {
+    if (removed_nodes.contains(node)) SPINDOWN_RETURN_IF_ERROR(UndefineNode(directory, node));
+  }
   remove(directory.GetRestoreMarkerPath());
   return {};
 }
@@ -162,8 +204,8 @@ Result<> RestoreMetadata(const RestoreOptions& options) {
   if (options.input_paths.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "--dir, or --etcd and FILE, are required");
   }
-  SPINDOWN_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot, MergeSources(options, {}));
-  return WriteToStore(options, snapshot);
+  SPINDOWN_ASSIGN_OR_RETURN(const RestoredMetadata restored, MergeSources(options, {}, {}));
+  return WriteToStore(options, restored);
 }
 
 void AddStoreOptions(Command command, StoreOptions& options) {
@@ -179,7 +221,7 @@ void AddStoreOptions(Command command, StoreOptions& options) {
 }  // namespace
 
 void AddMetadataCommand(Command root) {
-  Command group = root.AddSubcommand("metadata", "Recover from the loss of etcd.");
+  Command group = root.AddSubcommand("metadata", "Recover from the loss or rollback of etcd.");
   Command backup = group.AddSubcommand("backup", "Copy all metadata of a running cluster.");
   BackupOptions& backup_options = backup.BindAction(BackUpMetadata);
   AddStoreOptions(backup, backup_options);
@@ -200,7 +242,11 @@ void AddMetadataCommand(Command root) {
                     "The backup and, with --etcd, the exported journal of every node.");
   restore
       .AddOption("--removed-node", restore_options.removed_node_names,
-                 "A node without a journal that had failed or was removed before etcd was lost.")
+                 "Accept that the journal of this node is missing, and declare the node destroyed.")
+      .SetValueName("NAME");
+  restore
+      .AddOption("--missing-journal", restore_options.missing_journal_names,
+                 "Accept that the journal of this node is missing, and keep the node and its data.")
       .SetValueName("NAME");
 }
 

@@ -58,9 +58,14 @@ std::string FormatRepair(const ApiJson& repair) {
 }
 
 std::string FormatCapacity(const ApiJson& capacity) {
-  return fmt::format("{} of {} reserved, including replicas",
+  const std::string unlisted =
+      capacity.at("unlisted_volume_count") == 0
+          ? ""
+          : fmt::format(" and {} of unlisted data; see `spindown unlisted list`",
+                        FormatSizeValue(capacity.at("unlisted_bytes")));
+  return fmt::format("{} of {} reserved, including replicas{}",
                      FormatSizeValue(capacity.at("placed_bytes")),
-                     FormatSizeValue(capacity.at("total_bytes")));
+                     FormatSizeValue(capacity.at("total_bytes")), unlisted);
 }
 
 std::string FormatEtcdHealth(const ApiJson& members) {

@@ -16,6 +16,9 @@ std::unexpected<Error> MakeStandbyError() {
 template <typename Request>
 void Controller::RegisterHeartbeatHandler() {
   server_.RegisterCallback<Request>([this](Request&& request, auto reply) {
+    if constexpr (std::is_same_v<Request, HeartbeatRequest>) {
+      if (!refusal().empty()) return reply.Send(HeartbeatResponse{.refusal = refusal()});
+    }
     if (leader_ != nullptr) {
       leader_->HandleHeartbeat(std::move(request), std::move(reply));
     } else {

@@ -20,6 +20,8 @@ class Controller {
   Leader* leader() { return is_leader_ready_ ? leader_.get() : nullptr; }
   // The API of the last known leader, which can be this controller. Empty if there is none.
   const std::string& leader_api_url() const { return election_.leader().record.api_url; }
+  // Not empty if the metadata store was rolled back, so that no controller leads.
+  const std::string& refusal() const { return election_.refusal(); }
   const std::string& api_url() const { return options_.api_url; }
 
  private:

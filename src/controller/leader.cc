@@ -30,6 +30,14 @@ Task<Result<T>> RunInConfirmedTerm(LeaderStore& store, Task<Result<T>> operation
   co_return co_await operation;
 }
 
+template <typename T>
+Task<Result<T>> RunInConfirmedHistory(HistoryGate& history, Task<Result<T>> operation) {
+  if (const Result<> confirmed = co_await history.WaitUntilConfirmed(); !confirmed) {
+    co_return ForwardError(confirmed);
+  }
+  co_return co_await operation;
+}
+
 }  // namespace
 
 template <typename T>
@@ -42,6 +50,11 @@ Future<Result<T>> Leader::StartOperation(Task<Result<T>> operation) {
 template <typename T>
 Future<Result<T>> Leader::StartStoreOperation(Task<Result<T>> operation) {
   return StartOperation(RunInConfirmedTerm(context_.store, std::move(operation)));
+}
+
+template <typename T>
+Future<Result<T>> Leader::StartVolumeOperation(Task<Result<T>> operation) {
+  return StartStoreOperation(RunInConfirmedHistory(history_, std::move(operation)));
 }
 
 Task<Result<>> Leader::Start(WallTime process_start_time) {
@@ -62,6 +75,9 @@ Task<Result<>> Leader::Start(WallTime process_start_time) {
 
 void Leader::HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply) {
   if (is_loaded_) {
+    const Result<> checked = history_.CheckHeartbeat(request);
+    if (!checked) return reply.Send(ForwardError(checked));
+    unlisted_.HandleHeartbeat(request);
     heartbeats_.HandleHeartbeat(std::move(request), std::move(reply));
   } else {
     reply.Send(MakeError(ErrorCode::kUnavailable, "the controller is loading the metadata"));
@@ -73,11 +89,11 @@ void Leader::HandleHeartbeat(GatewayHeartbeatRequest request, Reply<EmptyRespons
 }
 
 Future<Result<VolumeId>> Leader::CreateVolume(VolumeSpecification specification) {
-  return StartStoreOperation(volumes_.CreateVolume(std::move(specification)));
+  return StartVolumeOperation(volumes_.CreateVolume(std::move(specification)));
 }
 
 Future<Result<>> Leader::UpdateVolume(VolumeId volume, VolumeUpdate update) {
-  return StartStoreOperation(volumes_.UpdateVolume(volume, std::move(update)));
+  return StartVolumeOperation(volumes_.UpdateVolume(volume, std::move(update)));
 }
 
 Future<Result<>> Leader::DeleteVolume(VolumeId volume, bool is_forced) {
@@ -94,12 +110,20 @@ Future<Result<VolumeConnectionList>> Leader::ListConnections(VolumeId volume) {
 }
 
 Future<Result<>> Leader::AcceptVolumeLoss(VolumeId volume) {
-  return StartStoreOperation(volumes_.AcceptLoss(volume));
+  return StartVolumeOperation(volumes_.AcceptLoss(volume));
 }
 
 Future<Result<>> Leader::SetVolumeSleeping(VolumeId volume, bool should_sleep) {
   return StartStoreOperation(should_sleep ? sleeps_.SleepVolume(volume)
                                           : sleeps_.WakeVolume(volume));
+}
+
+Future<Result<>> Leader::AdoptUnlistedVolume(AdoptionRequest request) {
+  return StartVolumeOperation(unlisted_.AdoptVolume(std::move(request)));
+}
+
+Future<Result<>> Leader::DiscardUnlistedVolume(std::string unlisted_id) {
+  return StartVolumeOperation(unlisted_.DiscardVolume(std::move(unlisted_id)));
 }
 
 Future<Result<>> Leader::ApplyNodeAction(NodeId node, NodeAction action) {
@@ -145,7 +169,8 @@ Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
 Task<Result<>> Leader::Load() {
   std::array steps = {context_.events.Load(), context_.cluster.Load(), context_.planner.Load(),
                       gateways_.Load(),       ledger_.Load(),          caps_.Load(),
-                      volumes_.Load(),        sleeps_.Load(),          shutdown_.Load()};
+                      volumes_.Load(),        sleeps_.Load(),          shutdown_.Load(),
+                      history_.Load(),        unlisted_.Load()};
   for (Task<Result<>>& step : steps) {
     if (Result<> loaded = co_await step; !loaded) co_return loaded;
   }
@@ -157,13 +182,17 @@ Task<> Leader::RunControlLoop() {
   for (;;) {
     const TimePoint next_plan_time = clock.GetTime() + context_.ToClockDuration(kPlanInterval);
     context_.cluster.observation().cap = boots_.GetPolicyCap();
+    history_.Update();
     context_.planner.UpdatePlan();
     shutdown_.ApplyPlan();
-    assigner_.ApplyPlan();
+    if (context_.is_history_confirmed) assigner_.ApplyPlan();
     power_offs_.ApplyPlan();
     boots_.ApplyPlan();
     publisher_.PublishPlan();
-    repairs_.ApplyPlan();
+    if (context_.is_history_confirmed) {
+      repairs_.ApplyPlan();
+      unlisted_.ApplyPlan();
+    }
     sleeps_.ApplyPlan();
     timeline_.Update();
     co_await clock.SleepFor(kMinPlanInterval +

@@ -7,6 +7,7 @@
 #include "controller/membership/failure_detector.h"
 #include "controller/membership/gateway_registry.h"
 #include "controller/membership/heartbeat_service.h"
+#include "controller/membership/history_gate.h"
 #include "controller/membership/node_service.h"
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
@@ -21,6 +22,7 @@
 #include "controller/volumes/manager_assigner.h"
 #include "controller/volumes/repair_scheduler.h"
 #include "controller/volumes/sleep_service.h"
+#include "controller/volumes/unlisted_service.h"
 #include "controller/volumes/volume_service.h"
 #include "runtime/future.h"
 
@@ -57,6 +59,9 @@ class Leader {
   Future<Result<>> AcceptVolumeLoss(VolumeId volume);
   // Completes when the volume's disks have followed the resulting plan.
   Future<Result<>> SetVolumeSleeping(VolumeId volume, bool should_sleep);
+  // See UnlistedService.
+  Future<Result<>> AdoptUnlistedVolume(AdoptionRequest request);
+  Future<Result<>> DiscardUnlistedVolume(std::string unlisted_id);
 
   Future<Result<>> ApplyNodeAction(NodeId node, NodeAction action);
   Future<Result<>> SetDiskRetired(DiskId disk, bool is_retired);
@@ -86,6 +91,7 @@ class Leader {
   const PowerMeter& meter() const { return meter_; }
   const CapService& caps() const { return caps_; }
   const GatewayRegistry& gateways() const { return gateways_; }
+  const UnlistedService& unlisted() const { return unlisted_; }
   const Timeline& timeline() const { return timeline_; }
   bool is_emergency() const { return shutdown_.is_emergency(); }
 
@@ -95,6 +101,9 @@ class Leader {
   // Fails the operation, instead of blocking it, if the metadata store is unreachable.
   template <typename T>
   Future<Result<T>> StartStoreOperation(Task<Result<T>> operation);
+  // Also fails it while the store may have been rolled back.
+  template <typename T>
+  Future<Result<T>> StartVolumeOperation(Task<Result<T>> operation);
 
   Task<Result<>> Load();
   Task<> RunControlLoop();
@@ -106,6 +115,7 @@ class Leader {
   DirectivePublisher publisher_{context_};
   HeartbeatService heartbeats_{context_, publisher_};
   FailureDetector failure_detector_{context_};
+  HistoryGate history_{context_};
   GatewayRegistry gateways_{context_};
   EnergyLedger ledger_{context_};
   PowerMeter meter_{context_, ledger_};
@@ -118,6 +128,7 @@ class Leader {
   ShutdownService shutdown_{context_, meter_, ledger_};
   VolumeService volumes_{context_, assigner_};
   ConnectionService connections_{context_, volumes_};
+  UnlistedService unlisted_{context_, volumes_.creator()};
   SleepService sleeps_{context_, heartbeats_};
   NodeService nodes_{context_, meter_, boots_};
   bool is_loaded_ = false;

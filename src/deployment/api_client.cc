@@ -70,6 +70,9 @@ Result<std::string> ApiClient::FindLeader() {
     }
     SPINDOWN_ASSIGN_OR_RETURN(ApiJson health, ParseObject(response->body));
     if (health["is_leader"] == true) return endpoints[index];
+    if (const ApiJson& refusal = health["refusal"]; refusal.is_string() && refusal != "") {
+      return MakeError(ErrorCode::kPermissionDenied, "{}", refusal.get<std::string>());
+    }
     if (!health["leader_url"].is_string()) continue;
     const std::string leader = health["leader_url"];
     if (!leader.empty() && std::ranges::count(endpoints, leader) == 0) endpoints.push_back(leader);

@@ -107,7 +107,7 @@ Result<> ClusterLauncher::WaitUntil(Duration timeout, const std::function<Result
       if (!handle->HasExited()) continue;
       return MakeError(ErrorCode::kUnavailable, "{}", DescribeExit(description));
     }
-    if (checked) return {};
+    if (checked || HasError(checked, ErrorCode::kPermissionDenied)) return checked;
     if (GetTime() >= deadline) {
       return MakeError(ErrorCode::kTimeout, "not ready after {} s: {}", timeout / 1s,
                        checked.error().message);

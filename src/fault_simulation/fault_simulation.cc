@@ -9,6 +9,7 @@
 #include "fault_simulation/convergence.h"
 #include "fault_simulation/fault_injector.h"
 #include "fault_simulation/metadata_checker.h"
+#include "fault_simulation/metadata_faults.h"
 #include "fault_simulation/operator_commands.h"
 #include "fault_simulation/power_off_checker.h"
 
@@ -16,6 +17,7 @@ namespace spindown::fault_simulation {
 namespace {
 
 constexpr Duration kPhaseTimeout = 30min;
+constexpr double kMetadataFaultProbability = 0.25;
 constexpr int kDurabilityCheckCount = 20;  // In the fault phase.
 // Exceeds the interval between the reports of a node.
 constexpr Duration kConvergenceCheckInterval = 6s;
@@ -48,6 +50,8 @@ class FaultSimulation {
     RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
     RunPhase("reclaim and repair", WaitForConvergence());
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
+    if (has_metadata_faults_)
+      RunPhase("a restore of the metadata", metadata_faults_.InjectFaultAndRestore());
 
     SeedResult result{seed_, context_.violation, workload_.history().size(),
                       context_.GetElapsedTime()};
@@ -97,6 +101,7 @@ class FaultSimulation {
     faults_.Start();
     TaskScope command_sender;
     command_sender.Spawn(SendOperatorCommands(context_, commands_));
+    if (has_metadata_faults_) command_sender.Spawn(metadata_faults_.RunTenantsAndBackups());
     for (int count = 0; count < kDurabilityCheckCount; ++count) {
       co_await context_.clock.SleepFor(context_.scenario.fault_phase_duration /
                                        kDurabilityCheckCount);
@@ -143,6 +148,8 @@ class FaultSimulation {
   CapChecker cap_checker_{context_};
   ClientWorkload workload_{context_, durability_};
   FaultInjector faults_{context_, workload_};
+  bool has_metadata_faults_ = context_.random.DrawBernoulli(kMetadataFaultProbability);
+  MetadataFaultInjector metadata_faults_{context_, workload_};
   TaskScope commands_;
 };
 

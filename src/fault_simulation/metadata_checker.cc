@@ -33,6 +33,10 @@ std::string DescribeVolumeState(const VolumeState& state) {
 
 void MetadataChecker::CheckChanges() {
   const Revision revision = context_.cluster.metadata().revision();
+  if (revision < checked_revision_) {  // The store was replaced.
+    epochs_.clear();
+    states_.clear();
+  }
   if (std::exchange(checked_revision_, revision) == revision) return;
   for (const EpochRecord& epoch : context_.ListMetadata<EpochRecord>()) {
     CheckEpoch(std::exchange(epochs_[epoch.id], epoch), epoch);

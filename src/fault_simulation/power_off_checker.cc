@@ -55,7 +55,8 @@ void PowerOffChecker::UpdateAwakeDurations(Duration elapsed) {
 
 void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause) {
   const Duration serving_duration = std::exchange(serving_durations_[server.id()], {});
-  if (cause == ProcessEndCause::kRefusal && server.id() != context_.damaged_node) {
+  if (cause == ProcessEndCause::kRefusal && !context_.is_metadata_rolled_back &&
+      server.id() != context_.damaged_node) {
     context_.ReportViolation("{} refuses to run: {}", server.address(),
                              server.refusal().value_or(Error()).message);
   }

@@ -53,6 +53,7 @@ struct SimulationContext {
   bool is_machine_destroyed = false;  // The damaged machine never returns.
   // Set once a forced shutdown has been requested, to which promise P3 does not apply.
   bool is_emergency_possible = false;
+  bool is_metadata_rolled_back = false;  // Nodes must then refuse to run.
   std::string violation;
   SimulatedCluster cluster{world, scenario.cluster};
 };

@@ -64,6 +64,14 @@ Task<Result<Stored<Record>>> GetRecord(MetadataStore& store, Id id) {
   co_return DecodeRecord<Record>(*entry);
 }
 
+// Like GetRecord, but a missing record yields a default one with revision 0.
+template <typename Record, typename Id>
+Task<Result<Stored<Record>>> GetRecordOrDefault(MetadataStore& store, Id id) {
+  Result<Stored<Record>> stored = co_await GetRecord<Record>(store, std::move(id));
+  if (HasError(stored, ErrorCode::kNotFound)) co_return Stored<Record>();
+  co_return stored;
+}
+
 // Replaces the record. Fails with kConflict unless it still has `stored.revision`.
 template <typename Record, typename Id>
 Task<Result<Revision>> SwapRecord(MetadataStore& metadata, Id id, const Stored<Record>& stored) {

@@ -12,6 +12,7 @@
 
 #include "base/identifiers.h"
 #include "base/units.h"
+#include "metadata/id_ranges.h"
 
 namespace spindown {
 
@@ -58,6 +59,13 @@ struct RunPlacement {
   bool operator==(const RunPlacement&) const = default;
 };
 
+// An unlisted home that becomes the home `new_id` of a volume.
+struct AdoptedHome {
+  DiskId disk;
+  HomeKey key;
+  HomeId new_id = 0;
+};
+
 // Keyed by volume ID and written only by the controller: the desired state of a volume.
 struct VolumeRecord {
   static constexpr std::string_view kKeyPrefix = "volumes/";
@@ -75,6 +83,11 @@ struct VolumeRecord {
   std::vector<StreamId> abandoned_streams;
   VolumeNonce nonce = 0;
   uint64_t fence_token = 0;  // Part of the ExportName. Each `volume fence` increases it.
+  // IDs that a restore has skipped. Homes and streams with them are unlisted, and not garbage.
+  IdRanges skipped_home_ids;
+  IdRanges skipped_stream_ids;
+  // `unlisted adopt`: the volume has no manager until the leader has relabelled these homes.
+  std::vector<AdoptedHome> adopted_homes;
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.

@@ -1,83 +1,58 @@
 #include "node/garbage_collector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 
-#include "metadata/records.h"
-#include "metadata/schema.h"
+#include "metadata/journal/metadata_snapshot.h"
 
 namespace spindown {
 namespace {
 
 constexpr Duration kMinRoundSpacing = 200ms;
 constexpr Duration kRetryDelay = 2s;
-
-// A stream that was added after `state` was read keeps all its records.
-uint64_t GetStartIndex(const VolumeState& state, StreamId stream) {
-  if (stream >= state.next_stream_id) return 0;
-  const auto record = std::ranges::find(state.streams, stream, &StreamRecord::id);
-  return record == state.streams.end() ? TruncateLogRequest::kRemoveStream : record->start_index;
-}
+// A failed round is repeated as a whole.
+constexpr size_t kMaxRoundVolumeCount = 256;
 
 std::vector<HomeSummary> ListHomes(const CollectedStorage& storage, uint32_t disk_index) {
   return storage.extent_store.ListHomes(disk_index).value_or(std::vector<HomeSummary>());
 }
 
-void TruncateStreams(const CollectedStorage& storage, const VolumeState& state) {
-  for (const std::unique_ptr<Logger>& logger : storage.loggers) {
-    for (const StreamKey key : logger->ListStreams()) {
-      if (key.volume == state.id) logger->TruncateStream(key, GetStartIndex(state, key.stream));
-    }
-  }
-}
-
-void DropUnlistedHomes(const CollectedStorage& storage, const VolumeState& state) {
-  std::set<HomeId> listed_ids;
-  for (const RunState& run : state.runs) {
-    for (const HomeRecord& home : run.homes) listed_ids.insert(home.id);
-  }
-  for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
-    for (const HomeSummary& home : ListHomes(storage, index)) {
-      if (home.key.volume == state.id && home.key.id < state.next_home_id &&
-          !listed_ids.contains(home.key.id)) {
-        storage.extent_store.DropHome(index, home.key);
-      }
-    }
-  }
-}
-
-void DropDeletedVolume(const CollectedStorage& storage, VolumeId volume) {
-  // Without the fence, a paused manager would read the dropped homes as zeros.
-  storage.log_fence.RaiseEpoch(volume, std::numeric_limits<Epoch>::max());
-  storage.home_fence.RaiseEpoch(volume, std::numeric_limits<Epoch>::max());
-  TruncateStreams(storage, {.id = volume, .next_stream_id = std::numeric_limits<StreamId>::max()});
-  DropUnlistedHomes(storage, {.id = volume, .next_home_id = std::numeric_limits<HomeId>::max()});
-}
-
 void AddStoredVolumes(const CollectedStorage& storage, std::set<VolumeId>& volumes) {
   for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
     for (const HomeSummary& home : ListHomes(storage, index)) volumes.insert(home.key.volume);
+    for (const StreamKey key : storage.loggers[index]->ListStreams()) volumes.insert(key.volume);
   }
-  for (const std::unique_ptr<Logger>& logger : storage.loggers) {
-    for (const StreamKey key : logger->ListStreams()) volumes.insert(key.volume);
-  }
+}
+
+Task<> MountDisk(ExtentStore& extent_store, uint32_t disk_index) {
+  const Result<> mounted = co_await extent_store.MountDisk(disk_index);
+  if (!mounted) spdlog::warn("cannot list disk {}: {}", disk_index, mounted.error().message);
 }
 
 }  // namespace
 
 Task<> GarbageCollector::CollectGarbage(CollectedStorage storage, Duration interval) {
+  TaskScope scan;
+  scan.Spawn(ScanDisksAfterRestore(storage));
   Clock& model_clock = runtime_.model_clock;
   TimePoint next_check_time = model_clock.GetTime();
   for (;;) {
     if (std::exchange(should_check_all_, false) || model_clock.GetTime() >= next_check_time) {
       AddStoredVolumes(storage, pending_volumes_);
+      pending_volumes_.merge(unlisted_.ListVolumes());
       next_check_time = model_clock.GetTime() + (interval / 2) +
                         Duration(runtime_.random.DrawBelow(interval.count()));
     }
-    for (const VolumeId volume : std::exchange(pending_volumes_, {})) {
-      if (co_await CollectVolume(storage, volume)) continue;
-      pending_volumes_.insert(volume);
+    std::set<VolumeId> volumes;
+    while (!pending_volumes_.empty() && volumes.size() < kMaxRoundVolumeCount) {
+      volumes.insert(pending_volumes_.extract(pending_volumes_.begin()));
+    }
+    if (!co_await RunRound(storage, volumes)) {
+      pending_volumes_.merge(volumes);
       co_await runtime_.clock.SleepFor(kRetryDelay);
+      continue;
     }
     co_await runtime_.clock.SleepFor(kMinRoundSpacing);
     if (pending_volumes_.empty() && !should_check_all_) {
@@ -86,23 +61,116 @@ Task<> GarbageCollector::CollectGarbage(CollectedStorage storage, Duration inter
   }
 }
 
-Task<Result<>> GarbageCollector::CollectVolume(const CollectedStorage& storage, VolumeId volume) {
-  const auto state = co_await GetRecord<VolumeState>(metadata_, volume);
-  if (state) {
-    TruncateStreams(storage, state->record);
-    DropUnlistedHomes(storage, state->record);
-    co_return {};
+// A disk with only unlisted homes would otherwise never spin up, and they would stay unknown.
+Task<> GarbageCollector::ScanDisksAfterRestore(CollectedStorage storage) {
+  for (;; co_await runtime_.clock.SleepFor(kRetryDelay)) {
+    const Result<uint64_t> generation = co_await GetRestoreGeneration(metadata_);
+    if (generation == 0) co_return;
+    if (!generation || !unlisted_.is_loaded()) continue;
+    if (*generation <= unlisted_.scanned_generation()) co_return;
+    TaskScope mounts;
+    for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
+      mounts.Spawn(MountDisk(storage.extent_store, index));
+    }
+    co_await mounts.Join();
+    scanned_generation_ = *generation;
+    co_return RequestAllVolumes();
   }
-  if (!HasError(state, ErrorCode::kNotFound)) co_return ForwardError(state);
+}
 
-  // A new volume has no state until its first manager has started. Its EpochRecord exists before
-  // any node learns its ID, and IDs are never reused.
-  const Result<KeyValue> epoch = co_await metadata_.GetConfirmed(MakeKey<EpochRecord>(volume));
-  if (!epoch) co_return ForwardError(epoch);
-  if (epoch->revision != 0) co_return {};
-  runtime_.probes.RecordHit("node.deleted_volume_collected");
-  DropDeletedVolume(storage, volume);
-  co_return {};
+Task<Result<>> GarbageCollector::RunRound(const CollectedStorage& storage,
+                                          std::set<VolumeId> volumes) {
+  const Revision known_revision = unlisted_.revision();
+  if (const Result<> loaded = co_await unlisted_.Load(); !loaded) co_return loaded;
+  if (unlisted_.revision() != known_revision) pending_volumes_.merge(unlisted_.ListVolumes());
+  for (const VolumeId id : volumes) {
+    const Result<VolumeRetention> volume = co_await ReadRetention(id);
+    if (!volume) co_return ForwardError(volume);
+    if (volume->is_deleted()) {
+      runtime_.probes.RecordHit("node.deleted_volume_collected");
+      // Without the fence, a paused manager would read the dropped homes as zeros.
+      storage.log_fence.RaiseEpoch(id, std::numeric_limits<Epoch>::max());
+      storage.home_fence.RaiseEpoch(id, std::numeric_limits<Epoch>::max());
+    }
+    for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
+      CollectStreams(*storage.loggers[index], index, *volume);
+      CollectHomes(storage, index, *volume);
+    }
+  }
+  const bool is_scan_complete = pending_volumes_.empty() && !should_check_all_;
+  co_return co_await unlisted_.Store(is_scan_complete ? scanned_generation_ : 0);
+}
+
+Task<Result<VolumeRetention>> GarbageCollector::ReadRetention(VolumeId volume) {
+  if (deleted_volumes_.Contains(volume)) co_return VolumeRetention(volume, /*is_deleted=*/true);
+  auto record = co_await GetRecord<VolumeRecord>(metadata_, volume);
+  if (HasError(record, ErrorCode::kNotFound)) {
+    const Result<KeyValue> entry = co_await metadata_.GetConfirmed(MakeKey<VolumeRecord>(volume));
+    if (!entry) co_return ForwardError(entry);
+    record = DecodeRecord<VolumeRecord>(*entry);
+  }
+  if (HasError(record, ErrorCode::kNotFound)) {
+    auto deleted = co_await GetRecordOrDefault<DeletedVolumesRecord>(metadata_, std::string());
+    if (!deleted) co_return ForwardError(deleted);
+    deleted_volumes_ = std::move(deleted->record.ids);
+    co_return VolumeRetention(volume, deleted_volumes_.Contains(volume));
+  }
+  if (!record) co_return ForwardError(record);
+  // A new volume has no state until its first manager has started.
+  auto state = co_await GetRecordOrDefault<VolumeState>(metadata_, volume);
+  if (!state) co_return ForwardError(state);
+  co_return VolumeRetention(std::move(record->record), std::move(state->record));
+}
+
+void GarbageCollector::CollectHomes(const CollectedStorage& storage, uint32_t disk_index,
+                                    const VolumeRetention& volume) {
+  const auto homes = storage.extent_store.ListHomes(disk_index);
+  if (!homes) return;
+  std::set<HomeKey> unlisted_keys;
+  for (const HomeSummary& home : *homes) {
+    if (home.key.volume != volume.id()) continue;
+    const Retention retention = volume.ClassifyHome(home.key);
+    if (retention != Retention::kListed) unlisted_keys.insert(home.key);
+    if (ShouldErase(retention, {disk_index, home.key, home.run, home.watermark})) {
+      storage.extent_store.DropHome(disk_index, home.key);
+    }
+  }
+  unlisted_.RemoveIf(disk_index, volume.id(), [&](const UnlistedData& data) {
+    return data.is_home() && !unlisted_keys.contains(data.key);
+  });
+}
+
+void GarbageCollector::CollectStreams(Logger& logger, uint32_t disk_index,
+                                      const VolumeRetention& volume) {
+  if (!logger.is_loaded()) return;
+  std::set<HomeKey> unlisted_keys;
+  for (const StreamKey stream : logger.ListStreams()) {
+    if (stream.volume != volume.id()) continue;
+    const HomeKey key{stream.volume, stream.volume_nonce, UnlistedData::kLogRecordsId};
+    const Retention retention = volume.ClassifyStream(stream);
+    if (retention == Retention::kListed) {
+      logger.TruncateStream(stream, volume.GetStartIndex(stream.stream));
+      continue;
+    }
+    if (retention != Retention::kDropped) unlisted_keys.insert(key);
+    if (ShouldErase(retention, {disk_index, key})) {
+      logger.TruncateStream(stream, TruncateLogRequest::kRemoveStream);
+    }
+  }
+  unlisted_.RemoveIf(disk_index, volume.id(), [&](const UnlistedData& data) {
+    return !data.is_home() && !unlisted_keys.contains(data.key);
+  });
+}
+
+bool GarbageCollector::ShouldErase(Retention retention, const UnlistedData& data) {
+  if (retention == Retention::kListed) return false;
+  // The deletion of a volume does not extend to data that was already unlisted.
+  if (retention == Retention::kDropped ||
+      (retention == Retention::kVolumeDeleted && !unlisted_.Contains(data))) {
+    return true;
+  }
+  runtime_.probes.RecordHit("node.unlisted_data");
+  return unlisted_.Add(data).is_discarded;
 }
 
 }  // namespace spindown

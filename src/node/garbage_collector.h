@@ -1,33 +1,36 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 
 #include "extent_store/extent_store.h"
 #include "logger/logger.h"
-#include "metadata/metadata_store.h"
+#include "node/retention.h"
+#include "node/unlisted_data_table.h"
 
 namespace spindown {
 
 // The referenced objects must outlive the task of GarbageCollector::CollectGarbage.
 struct CollectedStorage {
-  std::span<const std::unique_ptr<Logger>> loggers;
+  std::span<const std::unique_ptr<Logger>> loggers;  // One for each disk.
   ExtentStore& extent_store;
   EpochFence& log_fence;
   EpochFence& home_fence;
 };
 
-// Frees the log records and homes of one node that the metadata store no longer lists. It frees
-// nothing while the store is unavailable, and wakes no disk.
+// Frees the log records and homes of one node whose deletion or truncation the metadata store has
+// recorded, and publishes those that it does not know. It frees nothing while the store is
+// unavailable. It wakes no disk, except once after a restore.
 class GarbageCollector {
  public:
   // `runtime` and `metadata` must outlive the GarbageCollector.
-  GarbageCollector(Runtime& runtime, MetadataStore& metadata)
-      : runtime_(runtime), metadata_(metadata) {}
+  GarbageCollector(Runtime& runtime, MetadataStore& metadata, NodeId node)
+      : runtime_(runtime), metadata_(metadata), unlisted_(metadata, node) {}
 
   // Serves the requests below, and checks every volume each `interval` of model time on average.
-  // Never completes.
+  // Never completes. Requires that the leader has confirmed the history of the metadata store.
   Task<> CollectGarbage(CollectedStorage storage, Duration interval);
 
   void RequestVolume(VolumeId volume) {
@@ -39,11 +42,23 @@ class GarbageCollector {
     requested_.NotifyAll();
   }
 
+  // Of the node's UnlistedDataRecord.
+  Revision unlisted_revision() const { return unlisted_.revision(); }
+
  private:
-  Task<Result<>> CollectVolume(const CollectedStorage& storage, VolumeId volume);
+  Task<> ScanDisksAfterRestore(CollectedStorage storage);
+  Task<Result<>> RunRound(const CollectedStorage& storage, std::set<VolumeId> volumes);
+  Task<Result<VolumeRetention>> ReadRetention(VolumeId volume);
+  void CollectHomes(const CollectedStorage& storage, uint32_t disk_index,
+                    const VolumeRetention& volume);
+  void CollectStreams(Logger& logger, uint32_t disk_index, const VolumeRetention& volume);
+  bool ShouldErase(Retention retention, const UnlistedData& data);
 
   Runtime& runtime_;
   MetadataStore& metadata_;
+  UnlistedDataTable unlisted_;
+  IdRanges deleted_volumes_;  // A subset of the DeletedVolumesRecord.
+  uint64_t scanned_generation_ = 0;
   std::set<VolumeId> pending_volumes_;
   bool should_check_all_ = false;
   WaitQueue requested_;

@@ -45,6 +45,8 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
   HeartbeatRequest request = options_.identity;
   request.known_version = known_version_;
   request.view_cursor = view_cursor_;
+  request.position = position_;
+  request.unlisted_revision = options_.get_unlisted_revision();
   const TimePoint now = options_.runtime.model_clock.GetTime();
   if (std::exchange(is_report_requested_, false) || now >= next_report_time_) {
     next_report_time_ = now + kReportInterval;
@@ -54,7 +56,7 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
 }
 
 void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
-  if (response.version < known_version_) {
+  if (response.version < known_version_ && response.refusal.empty()) {
     options_.runtime.probes.RecordHit("node.outdated_heartbeat_response");
     leader_.reset();
     return;
@@ -62,6 +64,7 @@ void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
   if (response.version.term != known_version_.term) RequestReport();
   known_version_ = response.version;
   view_cursor_ = response.view_cursor;
+  if (response.position) position_ = response.position;
   options_.apply_response(response);
 }
 

@@ -18,6 +18,7 @@ struct HeartbeatSenderOptions {
   Duration interval{};
   HeartbeatRequest identity;  // With `node`, `boot_id` and `process_id` set.
   std::function<NodeReport()> build_report;
+  std::function<Revision()> get_unlisted_revision;
   // Receives the responses in version order.
   std::function<void(const HeartbeatResponse&)> apply_response;
 };
@@ -49,6 +50,7 @@ class HeartbeatSender {
   uint64_t leader_term_ = 0;
   ControlVersion known_version_;
   std::optional<ControlVersion> view_cursor_;
+  std::optional<TermPosition> position_;
   bool is_report_requested_ = false;
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
   WaitQueue heartbeat_due_;

@@ -6,8 +6,10 @@
 #include "manager/manager_host.h"
 #include "node/garbage_collector.h"
 #include "node/heartbeat_sender.h"
+#include "node/journal_replicator.h"
 #include "node/log_service.h"
 #include "node/registration.h"
+#include "rpc/restore_messages.h"
 
 namespace spindown {
 namespace {
@@ -23,7 +25,8 @@ std::vector<BlockDevice*> ListHomeRegions(DiskArray& disks) {
 // The components of a registered node. They serve from construction to destruction.
 class NodeServices {
  public:
-  NodeServices(const NodeOptions& options, const Registration& registration)
+  NodeServices(const NodeOptions& options, const Registration& registration,
+               JournaledStore* journal)
       : options_(options),
         node_(registration.node),
         boot_id_(registration.boot_id),
@@ -36,8 +39,9 @@ class NodeServices {
              .interval = options.config.node.heartbeat_interval,
              .identity = {.node = node_, .boot_id = boot_id_, .process_id = options.process_id},
              .build_report = [this] { return BuildReport(); },
+             .get_unlisted_revision = [this] { return garbage_collector_.unlisted_revision(); },
              .apply_response = [this](const auto& response) { ApplyResponse(response); }}),
-        garbage_collector_(options.runtime, options.metadata),
+        garbage_collector_(options.runtime, options.metadata, node_),
         log_service_({.node = options,
                       .server = server_,
                       .fence = log_fence_,
@@ -59,12 +63,10 @@ class NodeServices {
                                    .boot_id = boot_id_,
                                    .request_report = [this] { heartbeats_.RequestReport(); }})) {
     for (const auto& [page, revision] : registration.epoch_pages) RaiseEpochs(page);
+    if (journal != nullptr) replicator_.emplace(options.runtime, server_, *journal, node_);
     RegisterHandlers();
     tasks_.Spawn(WatchDisks());
     tasks_.Spawn(heartbeats_.SendHeartbeats());
-    tasks_.Spawn(garbage_collector_.CollectGarbage(
-        {log_service_.loggers(), *extent_store_, log_fence_, home_fence_},
-        options.config.node.garbage_collection_interval));
   }
 
   // Completes with the result of Node::Run.
@@ -94,6 +96,8 @@ class NodeServices {
           garbage_collector_.RequestVolume(request.volume);
           reply.Send(EmptyResponse{});
         });
+    server_.RegisterTask<RelabelHomeRequest>(
+        tasks_, [this](RelabelHomeRequest request) { return RelabelHome(request); });
     server_.RegisterCallback<RequestHeartbeatRequest>(
         [this](const RequestHeartbeatRequest& request, Reply<EmptyResponse> reply) {
           heartbeats_.UpdateLeader(request.term, request.leader_address);
@@ -114,6 +118,18 @@ class NodeServices {
     for (const uint32_t index : request.disk_indexes) {
       if (index < options_.disks.GetDiskCount()) options_.disks.GetDisk(index).Wake();
     }
+    co_return EmptyResponse{};
+  }
+
+  Task<Result<EmptyResponse>> RelabelHome(RelabelHomeRequest request) {
+    if (request.disk.node != node_ || request.disk.index >= options_.disks.GetDiskCount()) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "disk {} of node {} is not on this node",
+                          request.disk.index, FormatNodeName(request.disk.node));
+    }
+    const Result<> relabelled = co_await extent_store_->RelabelHome(
+        request.disk.index, request.key, request.new_key, request.new_watermark);
+    garbage_collector_.RequestVolume(request.key.volume);
+    if (!relabelled) co_return ForwardError(relabelled);
     co_return EmptyResponse{};
   }
 
@@ -141,6 +157,15 @@ class NodeServices {
   }
 
   void ApplyResponse(const HeartbeatResponse& response) {
+    if (!response.refusal.empty()) {
+      return outcome_.SetValue(MakeError(ErrorCode::kPermissionDenied, "{}", response.refusal));
+    }
+    if (replicator_) replicator_->ApplyResponse(response);
+    if (response.position && !std::exchange(is_history_confirmed_, true)) {
+      tasks_.Spawn(garbage_collector_.CollectGarbage(
+          {log_service_.loggers(), *extent_store_, log_fence_, home_fence_},
+          options_.config.node.garbage_collection_interval));
+    }
     for (const NodeView& view : response.changed_nodes) {
       if (view.id != node_ || (!view.is_removed && view.boot_id <= boot_id_)) continue;
       return outcome_.SetValue(
@@ -169,6 +194,7 @@ class NodeServices {
   NodeId node_;
   BootId boot_id_;
   Revision power_off_revision_ = 0;
+  bool is_history_confirmed_ = false;
   Promise<Result<>> outcome_;
   RpcServer server_;
   // Logs and homes are fenced separately, as if they were on different machines, so that a
@@ -176,6 +202,7 @@ class NodeServices {
   EpochFence log_fence_;
   EpochFence home_fence_;
   HeartbeatSender heartbeats_;
+  std::optional<JournalReplicator> replicator_;
   GarbageCollector garbage_collector_;
   LogService log_service_;
   std::unique_ptr<ExtentStore> extent_store_;
@@ -185,25 +212,29 @@ class NodeServices {
 
 class StorageNode final : public Node {
  public:
-  explicit StorageNode(NodeOptions options) : options_(std::move(options)) {}
+  StorageNode(NodeOptions options, JournaledStore* journal)
+      : options_(std::move(options)), journal_(journal) {
+    if (journal != nullptr) options_.metadata = *journal;
+  }
 
   Task<Result<>> Run() override {
     const Result<Registration> registration = co_await RegisterNode(options_);
     if (!registration) co_return ForwardError(registration);
     spdlog::info("node {} serves on {} with boot_id={}", FormatNodeName(registration->node),
                  options_.runtime.network.GetLocalAddress(), registration->boot_id);
-    const auto services = std::make_unique<NodeServices>(options_, *registration);
+    const auto services = std::make_unique<NodeServices>(options_, *registration, journal_);
     co_return co_await services->GetOutcome();
   }
 
  private:
   NodeOptions options_;
+  JournaledStore* journal_;
 };
 
 }  // namespace
 
-std::unique_ptr<Node> MakeNode(NodeOptions options) {
-  return std::make_unique<StorageNode>(std::move(options));
+std::unique_ptr<Node> MakeNode(NodeOptions options, JournaledStore* journal) {
+  return std::make_unique<StorageNode>(std::move(options), journal);
 }
 
 }  // namespace spindown

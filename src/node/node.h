@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -12,10 +13,12 @@
 
 namespace spindown {
 
+class JournaledStore;
+
 // The referenced objects must outlive the Node.
 struct NodeOptions {
   Runtime& runtime;
-  MetadataStore& metadata;
+  std::reference_wrapper<MetadataStore> metadata;
   const Config& config;
   DiskArray& disks;
   // 0: the ID in the data directory, or a newly allocated one if the directory is empty.
@@ -41,6 +44,7 @@ class Node {
   virtual Task<Result<>> Run() = 0;
 };
 
-std::unique_ptr<Node> MakeNode(NodeOptions options);
+// If `journal` is set, the node uses it instead of `options.metadata`; see MakeJournaledNode.
+std::unique_ptr<Node> MakeNode(NodeOptions options, JournaledStore* journal = nullptr);
 
 }  // namespace spindown

@@ -7,6 +7,7 @@
 #include "metadata/leader_record.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
+#include "metadata/retention_records.h"
 #include "metadata/schema.h"
 #include "node/directory_identity.h"
 #include "rpc/home_messages.h"
@@ -42,7 +43,8 @@ struct NodeProcess {
 
 struct FakeController {
   FakeController(VirtualWorld& world, std::string address, uint64_t term)
-      : process(world, std::move(address)), response{.version = {.term = term}} {
+      : process(world, std::move(address)),
+        response{.version = {.term = term}, .position = TermPosition{term}} {
     server.RegisterCallback<HeartbeatRequest>([this](HeartbeatRequest&& request, auto reply) {
       heartbeats.push_back(std::move(request));
       reply.Send(response);
@@ -285,7 +287,7 @@ TEST_F(NodeTest, StopsWhenAnotherProcessHasTakenItsId) {
 }
 
 TEST_F(NodeTest, GarbageCollectionKeepsStreamsNewerThanTheStateAndWakesNoDisk) {
-  PutRecord(kVolume, EpochRecord{.id = kVolume, .epoch = 1});
+  PutRecord(kVolume, VolumeRecord{.id = kVolume});
   controller_->response.directive = {.disks = {{1s}, {1s}}};
   StartNode();
   for (const StreamId stream : {1, 2, 3}) AppendTwoRecords(stream);
@@ -303,7 +305,42 @@ TEST_F(NodeTest, GarbageCollectionKeepsStreamsNewerThanTheStateAndWakesNoDisk) {
   EXPECT_EQ(node_->disks->GetDisk(1).BuildReport().spin_up_count, 0U);
 }
 
+TEST_F(NodeTest, DataWithoutARecordIsKeptAndPublishedUntilItIsDiscarded) {
+  StartNode();
+  AppendTwoRecords(1);
+  // Neither a missing volume, another volume with the ID, nor a restore permits the collection.
+  for (const VolumeRecord& record :
+       {VolumeRecord{.id = 1}, VolumeRecord{.id = kVolume, .nonce = 7},
+        VolumeRecord{.id = kVolume, .skipped_stream_ids = {{{1, 4}}}}}) {
+    PutRecord(record.id, record);
+    PutRecord(record.id, VolumeState{.id = record.id, .next_stream_id = 5});
+    RunGarbageCollection();
+    EXPECT_EQ(CountRecords(1), 2U);
+  }
+  auto unlisted = DecodeRecord<UnlistedDataRecord>(metadata_.Get(MakeKey<UnlistedDataRecord>(1)))
+                      .value()
+                      .record;
+  ASSERT_EQ(unlisted.entries.size(), 1U);
+  unlisted.entries[0].is_discarded = true;
+  PutRecord(1, unlisted);
+  RunGarbageCollection();
+  EXPECT_EQ(CountRecords(1), 0U);
+}
+
+TEST_F(NodeTest, NothingIsCollectedUntilTheLeaderConfirmsTheHistory) {
+  PutRecord("", DeletedVolumesRecord{{{{kVolume, kVolume}}}});
+  controller_->response.position.reset();
+  StartNode();
+  AppendTwoRecords(1);
+  RunGarbageCollection();
+  EXPECT_EQ(CountRecords(1), 2U);
+  controller_->response = {.refusal = "etcd was rolled back"};
+  world_.RunFor(1s);
+  EXPECT_EQ(GetRefusal(), "etcd was rolled back");
+}
+
 TEST_F(NodeTest, DeletedVolumeIsFreedAndFencedOnlyOnceTheMetadataStoreAnswers) {
+  PutRecord("", DeletedVolumesRecord{{{{kVolume, kVolume}}}});
   StartNode();
   metadata_.SetFaults({.is_unavailable = true});
   AppendTwoRecords(1);

@@ -10,31 +10,13 @@
 #include "metadata/cluster_record.h"
 #include "node/directory_identity.h"
 #include "node/disk_generations.h"
+#include "node/metadata_retry.h"
 
 namespace spindown {
 namespace {
 
-constexpr Duration kMinRetryDelay = 20ms;
-constexpr Duration kMaxRetryDelay = 1s;
 // A stalled disk must not delay a shed.
 constexpr Duration kPowerOffSyncTimeout = 500ms;
-
-// Repeats `attempt`, a function that returns Task<Result<T>>, while it fails transiently.
-template <typename Attempt>
-auto RetryTransientErrors(Runtime& runtime, Attempt attempt) -> decltype(attempt()) {
-  bool has_logged = false;
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    auto result = co_await attempt();
-    if (!HasError(result, ErrorCode::kUnavailable) && !HasError(result, ErrorCode::kTimeout) &&
-        !HasError(result, ErrorCode::kConflict)) {
-      co_return result;
-    }
-    if (delay == kMaxRetryDelay && !std::exchange(has_logged, true)) {
-      spdlog::warn("waiting for the metadata store: {}", result.error().message);
-    }
-    co_await runtime.clock.SleepFor(Duration(runtime.random.DrawBelow(delay.count())));
-  }
-}
 
 Task<Result<uint64_t>> JoinCluster(const NodeOptions& options,
                                    std::optional<DirectoryIdentity> identity) {
@@ -94,7 +76,8 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   record.log_capacity = options.disks.GetDisk(0).GetLogRegion().GetSize();
   record.power_state = NodePowerState::kOn;
   ++record.boot_id;
-  if (previous.boot_id > 0 &&
+  // A restore that has no record of a node creates one without an address.
+  if (!previous.address.empty() &&
       (record.disk_count < previous.disk_count || record.home_capacity != previous.home_capacity ||
        record.log_capacity != previous.log_capacity)) {
     return MakeError(ErrorCode::kInvalidArgument,

@@ -19,6 +19,12 @@ struct NodeObservation {
   bool is_bmc_rejected = false;  // Its BMC URL may lead to another server.
 
   bool has_power_control() const { return !record.bmc_url.empty() && !is_bmc_rejected; }
+  std::map<uint32_t, uint64_t> unlisted_bytes;  // By disk index: homes that no volume lists.
+
+  uint64_t GetUnlistedBytes(uint32_t disk_index) const {
+    const auto found = unlisted_bytes.find(disk_index);
+    return found == unlisted_bytes.end() ? 0 : found->second;
+  }
 };
 
 // The last `volume sleep` or `volume wake` command.

@@ -12,6 +12,7 @@
 #include "base/identifiers.h"
 #include "base/units.h"
 #include "rpc/method.h"
+#include "rpc/term_position.h"
 
 namespace spindown {
 
@@ -179,6 +180,9 @@ struct HeartbeatResponse {
   // Set if more views have changed than fit in one response. `version` then does not advance, there
   // is no directive, and the node requests the rest at once.
   std::optional<ControlVersion> view_cursor;
+  // Unset until the nodes have confirmed the history of the metadata store.
+  std::optional<TermPosition> position;
+  std::string refusal;  // If not empty, the store was rolled back and the node must exit.
 };
 
 struct NodeReport {
@@ -199,6 +203,8 @@ struct HeartbeatRequest {
   // after a change of a disk's power state or of a manager's phase, revisions or waits.
   std::optional<NodeReport> report;
   std::optional<ControlVersion> view_cursor;  // Of the previous response.
+  std::optional<TermPosition> position;       // The last one that the node received in this boot.
+  int64_t unlisted_revision = 0;              // Of the node's UnlistedDataRecord.
 };
 
 // From the controller: send a heartbeat with a report now. It shortens the delivery of an urgent

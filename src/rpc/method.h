@@ -34,6 +34,10 @@ enum class Method : uint8_t {
   kWriteHome = 41,
   kFindHomeDamage = 42,
 
+  // To a node: rpc/restore_messages.h.
+  kReplicateJournal = 22,
+  kRelabelHome = 47,
+
   // Between node and controller: rpc/control_messages.h.
   kHeartbeat = 48,
   kRequestHeartbeat = 49,

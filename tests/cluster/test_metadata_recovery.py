@@ -1,4 +1,4 @@
-"""Loss of one etcd member, and of all."""
+"""Loss of one etcd member, and loss or rollback of all."""
 
 import random
 import shutil
@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.cluster import MIB
+from harness.metadata import create_unlisted_volume, destroy_etcd
 from harness.waiting import wait_until
 
 
@@ -13,13 +14,6 @@ def write_random_data(cluster, volume_name, offset=0):
     data = random.randbytes(MIB)
     cluster.connect(volume_name).pwrite(data, offset)
     return data
-
-
-def destroy_etcd(cluster):
-    for name in ("etcd1", "etcd2", "etcd3"):
-        cluster.kill_process(name)
-    cluster.stop()
-    shutil.rmtree(cluster.directory / "etcd")
 
 
 def test_member_without_data_rejoins_and_restores_fault_tolerance(start_cluster):
@@ -83,3 +77,65 @@ def test_restore_requires_the_journal_of_every_node(start_cluster, tmp_path):
     cluster.run("metadata", "restore")
     cluster.start()
     assert cluster.connect("share").pread(MIB, 0) == data
+
+
+@pytest.mark.parametrize("should_try_to_start", [True, False])
+def test_old_etcd_directories_are_refused_and_restored(
+    start_cluster, tmp_path, should_try_to_start
+):
+    cluster = start_cluster(nodes=4, policy="offload")
+    cluster.create_volume("share")
+    write_random_data(cluster, "share")
+    cluster.stop()
+    assert "still has current data" in cluster.run("metadata", "restore", exit_code=1).stderr
+    shutil.copytree(cluster.directory / "etcd", tmp_path / "old-etcd")
+    cluster.start()
+    cluster.run("volume", "sleep", "share")
+    data = write_random_data(cluster, "share")
+    destroy_etcd(cluster)
+    shutil.move(tmp_path / "old-etcd", cluster.directory / "etcd")
+
+    if should_try_to_start:
+        error = cluster.run("cluster", "up", exit_code=1).stderr
+        assert "etcd was rolled back" in error and "spindown metadata restore" in error
+    cluster.run("metadata", "restore")
+    cluster.start()
+    assert cluster.connect("share").pread(MIB, 0) == data
+
+
+def test_volume_survives_the_loss_of_etcd_with_its_manager(start_cluster):
+    cluster = start_cluster(nodes=5, policy="offload")
+    cluster.create_volume("share")
+    cluster.run("volume", "sleep", "share")
+    data = write_random_data(cluster, "share")
+    manager = cluster.get_volume("share")["manager"]
+    destroy_etcd(cluster)
+    shutil.rmtree(cluster.directory / "nodes" / manager)
+
+    assert "volume share" in cluster.run("metadata", "restore", "--removed-node", manager).stderr
+    cluster.start()
+    cluster.create_volume("new", "64M", "--preallocate")
+    assert cluster.connect("new").pread(MIB, 0) == bytes(MIB)
+    assert cluster.connect("share").pread(MIB, 0) == data
+
+
+def test_unlisted_homes_are_kept_until_they_are_adopted_or_discarded(start_cluster):
+    cluster = start_cluster(nodes=3)
+    data = random.randbytes(MIB)
+    unlisted_id = create_unlisted_volume(cluster, data)
+    assert "128M of unlisted data" in cluster.run("status").stdout
+    cluster.create_volume("new", "64M", "--preallocate")
+    assert cluster.connect("new").pread(MIB, 0) == bytes(MIB)
+
+    assert (
+        "already exists" in cluster.run("unlisted", "adopt", unlisted_id, "new", exit_code=1).stderr
+    )
+    cluster.run("unlisted", "adopt", unlisted_id, "adopted")
+    assert cluster.connect("adopted").pread(2 * MIB, 0) == data + bytes(MIB)
+    cluster.wait_for_volume("adopted", redundancy=2)
+    cluster.run("unlisted", "discard", unlisted_id)
+    assert "no unlisted data" in cluster.run("unlisted", "discard", unlisted_id, exit_code=1).stderr
+    cluster.stop()
+    cluster.start()
+    assert cluster.connect("adopted").pread(MIB, 0) == data
+    assert cluster.run_json("unlisted", "list")["unlisted"] == []

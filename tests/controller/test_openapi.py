@@ -6,6 +6,7 @@ import jsonschema
 import pytest
 import yaml
 from harness.api import ApiClient
+from harness.metadata import create_unlisted_volume
 
 ROLES = [None, "read-only", "power", "administrator"]
 VOLUME = {"name": "share", "client": "vm1"}
@@ -37,6 +38,7 @@ TEARDOWN_CALLS = [
     ("startEmergency", {}, {"deadline_seconds": 600}),
     ("endEmergency", {}, None),
 ]
+UNLISTED_OPERATIONS = {"adoptUnlisted", "discardUnlisted"}
 
 
 class DescribedApi:
@@ -84,6 +86,15 @@ def test_every_operation_matches_its_description(start_cluster):
         if method == "GET"
     ]
     calls = SETUP_CALLS + read_calls + TEARDOWN_CALLS
-    assert {call[0] for call in calls} == set(api.operations)
+    assert {call[0] for call in calls} | UNLISTED_OPERATIONS == set(api.operations)
     for call in calls:
         api.call_operation(*call)
+
+
+def test_operations_on_unlisted_data_match_their_description(start_cluster):
+    cluster = start_cluster(nodes=3)
+    parameters = {"id": create_unlisted_volume(cluster, b"x" * 512)}
+    api = DescribedApi(cluster)
+    api.call_operation("listUnlisted", {}, None)
+    api.call_operation("adoptUnlisted", parameters, {"name": "adopted", "accept_gaps": False})
+    api.call_operation("discardUnlisted", parameters, None)

@@ -11,6 +11,7 @@ struct ClusterCapacity {
   uint64_t total_bytes = 0;
   // Space that all replicas of all volumes reserve.
   uint64_t placed_bytes = 0;
+  uint64_t unlisted_bytes = 0;  // The part of `placed_bytes` in homes that no volume lists.
 };
 
 ClusterCapacity SumCapacity(const ClusterState& cluster);

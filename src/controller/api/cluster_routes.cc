@@ -15,7 +15,8 @@ constexpr uint64_t kDefaultEventLimit = 100;
 
 Task<Result<HttpResponse>> GetHealth(const ApiCall& call) {
   co_return MakeApiResponse({{"is_leader", call.controller.leader() != nullptr},
-                             {"leader_url", call.controller.leader_api_url()}});
+                             {"leader_url", call.controller.leader_api_url()},
+                             {"refusal", call.controller.refusal()}});
 }
 
 Task<Result<HttpResponse>> GetMetrics(const ApiCall& call) {
@@ -59,17 +60,19 @@ ApiJson SummarizeRepairs(const ApiJson& volumes) {
 Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
   const ClusterCapacity capacity = SumCapacity(leader.context().cluster);
   // An ordered object copies its members when it grows, so the large ones are assigned last.
-  ApiJson status = {
-      {"nodes", nullptr},
-      {"gateways", DescribeGateways(leader.gateways())},
-      {"volumes", nullptr},
-      {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
-      {"power", DescribePower(leader)},
-      {"repair", nullptr},
-      {"capacity",
-       {{"total_bytes", capacity.total_bytes}, {"placed_bytes", capacity.placed_bytes}}},
-      {"policy", leader.context().planner.policy_name()},
-      {"leader_url", call.controller.api_url()}};
+  ApiJson status = {{"nodes", nullptr},
+                    {"gateways", DescribeGateways(leader.gateways())},
+                    {"volumes", nullptr},
+                    {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
+                    {"power", DescribePower(leader)},
+                    {"repair", nullptr},
+                    {"capacity",
+                     {{"total_bytes", capacity.total_bytes},
+                      {"placed_bytes", capacity.placed_bytes},
+                      {"unlisted_bytes", capacity.unlisted_bytes},
+                      {"unlisted_volume_count", leader.unlisted().ListVolumes().size()}}},
+                    {"policy", leader.context().planner.policy_name()},
+                    {"leader_url", call.controller.api_url()}};
   status["nodes"] = DescribeNodes(leader);
   status["volumes"] = DescribeVolumes(leader);
   status["repair"] = SummarizeRepairs(status["volumes"]);

@@ -177,6 +177,8 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health) {
   AddNodeMetrics(metrics, *leader);
   AddVolumeMetrics(metrics, leader->context());
   AddCapacityMetrics(metrics, SumCapacity(leader->context().cluster));
+  metrics.AddSample("unlisted_volumes", "Former volumes whose data no volume lists.",
+                    leader->unlisted().ListVolumes().size());
   AddGatewayMetrics(metrics, leader->gateways());
   AddLatencyMetrics(metrics, *leader);
   for (const auto& [type, count] : leader->context().events.event_counts()) {

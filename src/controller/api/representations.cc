@@ -63,14 +63,15 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
 ApiJson DescribeDisk(const NodeEntry& node, const NodeStatus& status, uint32_t index) {
   const DiskOccupancy& occupancy = node.occupancy[index];
   const DiskReport& report = node.observation.disks[index];
-  ApiJson disk = {{"node", FormatNodeName(node.id())},
-                  {"index", index},
-                  {"home_count", occupancy.home_count},
-                  {"placed_bytes", occupancy.placed_bytes},
-                  {"capacity_bytes", node.record().home_capacity},
-                  {"live_log_bytes", report.live_log_bytes},
-                  {"log_fill_fraction", report.log_fill_fraction},
-                  {"replacement", nullptr}};
+  ApiJson disk = {
+      {"node", FormatNodeName(node.id())},
+      {"index", index},
+      {"home_count", occupancy.home_count},
+      {"placed_bytes", occupancy.placed_bytes + node.observation.GetUnlistedBytes(index)},
+      {"capacity_bytes", node.record().home_capacity},
+      {"live_log_bytes", report.live_log_bytes},
+      {"log_fill_fraction", report.log_fill_fraction},
+      {"replacement", nullptr}};
   if (node.IsDiskRetired(index)) {
     const bool is_empty =
         occupancy.home_count + occupancy.placed_bytes + occupancy.stream_count == 0;

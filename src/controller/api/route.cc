@@ -9,8 +9,9 @@ namespace spindown {
 
 std::vector<Route> GetAllRoutes() {
   std::vector<Route> routes;
-  for (const std::span<const Route> group : {GetClusterRoutes(), GetVolumeRoutes(), GetNodeRoutes(),
-                                             GetPowerRoutes(), GetStaticFileRoutes()}) {
+  for (const std::span<const Route> group :
+       {GetClusterRoutes(), GetVolumeRoutes(), GetNodeRoutes(), GetPowerRoutes(),
+        GetUnlistedRoutes(), GetStaticFileRoutes()}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

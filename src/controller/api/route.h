@@ -44,6 +44,7 @@ std::span<const Route> GetClusterRoutes();
 std::span<const Route> GetNodeRoutes();
 std::span<const Route> GetPowerRoutes();
 std::span<const Route> GetStaticFileRoutes();
+std::span<const Route> GetUnlistedRoutes();
 std::span<const Route> GetVolumeRoutes();
 std::vector<Route> GetAllRoutes();
 

@@ -6,13 +6,15 @@
 #include <optional>
 #include <utility>
 
+#include "metadata/history_records.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc.h"
 
 namespace spindown {
 namespace {
 
-constexpr const char* kRenewalKey = "renewal";
+// Each new position costs every node one sync of its journal.
+constexpr Duration kMinPositionSpacing = 1s;
 // A term is short if it ends within this many takeover timeouts.
 constexpr int kShortTermTimeoutCount = 5;
 constexpr int kMaxBackoffFactor = 8;
@@ -67,19 +69,35 @@ Task<> Election::ProbeLeader() {
   }
 }
 
+// Renewals overlap, so that one that times out does not leave the term unconfirmed.
 Task<> Election::HoldTerm() {
-  const Transaction renewal{.comparisons = {{MakeKey<LeaderRecord>(""), leader_.revision}},
-                            .puts = {{kRenewalKey, ""}}};
-  for (;;) {
-    co_await runtime_.clock.SleepFor(GetRenewalInterval());
-    const TimePoint start_time = runtime_.clock.GetTime();
-    const Result<Revision> renewed = co_await metadata_.Commit(renewal);
-    if (HasError(renewed, ErrorCode::kConflict)) break;
-    if (renewed) renewal_time_ = start_time;
+  WaitQueue term_ended;
+  TaskScope renewals;
+  while (!co_await runtime_.clock.WaitFor(term_ended, GetRenewalInterval())) {
+    renewals.Spawn(RenewTerm(term_ended));
   }
   runtime_.probes.RecordHit("controller.deposed");
   spdlog::warn("another controller has ended term {}", leader_.record.term);
   leader_ = {};
+}
+
+Task<> Election::RenewTerm(WaitQueue& term_ended) {
+  const TimePoint start_time = runtime_.clock.GetTime();
+  const Result<Revision> renewed =
+      co_await metadata_.Commit({.comparisons = {{MakeKey<LeaderRecord>(""), leader_.revision},
+                                                 {MakeKey<RollbackRecord>(""), 0}},
+                                 .puts = {{kRenewalKey, ""}}});
+  if (HasError(renewed, ErrorCode::kConflict)) term_ended.NotifyAll();
+  if (!renewed) co_return;
+  renewal_time_ = std::max(renewal_time_, start_time);
+  if (*renewed < position_.renewal_revision) co_return;
+  ++renewal_count_;
+  const bool has_other_commits = *renewed > position_.renewal_revision + renewal_count_;
+  if (has_other_commits && start_time >= position_time_ + kMinPositionSpacing) {
+    position_.renewal_revision = *renewed;
+    position_time_ = start_time;
+    renewal_count_ = 0;
+  }
 }
 
 bool Election::IsRecentlyRenewed() const {
@@ -91,6 +109,13 @@ Task<bool> Election::ReadLeader() {
   if (!leader && leader.error().code != ErrorCode::kNotFound) co_return false;
   SetLeader(std::move(leader).value_or(Stored<LeaderRecord>{}));
   co_return true;
+}
+
+Task<> Election::ReadRefusal() {
+  const auto rollback = co_await GetRecordOrDefault<RollbackRecord>(metadata_, std::string());
+  if (!rollback) co_return;
+  const std::string refusal = rollback->revision == 0 ? "" : rollback->record.FormatRefusal();
+  if (std::exchange(refusal_, refusal).empty() && !refusal.empty()) spdlog::error("{}", refusal);
 }
 
 void Election::SetLeader(Stored<LeaderRecord> leader) {
@@ -107,15 +132,27 @@ Duration Election::GetTakeoverTimeout() const {
 }
 
 Task<bool> Election::ClaimTerm(Revision renewal_revision) {
-  const LeaderRecord record{.term = leader_.record.term + 1,
-                            .address = runtime_.network.GetLocalAddress(),
-                            .api_url = api_url_};
+  LeaderRecord record{.term = leader_.record.term + 1,
+                      .address = runtime_.network.GetLocalAddress(),
+                      .api_url = api_url_,
+                      .term_id = runtime_.random(),
+                      .past_terms = leader_.record.past_terms};
+  record.past_terms.push_back({leader_.record.term, leader_.record.term_id, renewal_revision});
+  if (record.past_terms.size() > LeaderRecord::kMaxPastTermCount) {
+    record.past_terms.erase(record.past_terms.begin());
+  }
   const std::string key = MakeKey<LeaderRecord>("");
   renewal_time_ = runtime_.clock.GetTime();
-  const Result<Revision> revision = co_await metadata_.Commit(
-      {.comparisons = {{key, leader_.revision}, {kRenewalKey, renewal_revision}},
-       .puts = {{key, EncodeRecord(record)}, {kRenewalKey, ""}}});
+  const Result<Revision> revision =
+      co_await metadata_.Commit({.comparisons = {{key, leader_.revision},
+                                                 {kRenewalKey, renewal_revision},
+                                                 {MakeKey<RollbackRecord>(""), 0}},
+                                 .puts = {{key, EncodeRecord(record)}, {kRenewalKey, ""}}});
+  if (HasError(revision, ErrorCode::kConflict)) co_await ReadRefusal();
   if (!revision) co_return false;
+  position_ = {record.term, record.term_id, *revision};
+  renewal_count_ = 0;
+  refusal_.clear();
   SetLeader({record, *revision});
   co_return true;
 }

@@ -28,6 +28,10 @@ class Election {
   const Stored<LeaderRecord>& leader() const { return leader_; }
   // False while the store is unreachable, and after a pause of this process.
   bool IsRecentlyRenewed() const;
+  // A renewal of this term that follows every commit, except those of about the last second.
+  const TermPosition& position() const { return position_; }
+  // Why no controller may lead: the store has a RollbackRecord. Otherwise empty.
+  const std::string& refusal() const { return refusal_; }
 
  private:
   Duration GetTakeoverTimeout() const;
@@ -35,8 +39,10 @@ class Election {
   Duration GetRenewalInterval() const { return timeout_ / 4; }
   Duration GetPollInterval() const { return timeout_ / 8; }
   void RecordRenewal(TimePoint previous_read_time);
+  Task<> RenewTerm(WaitQueue& term_ended);
   Task<> ProbeLeader();
   Task<bool> ReadLeader();
+  Task<> ReadRefusal();
   void SetLeader(Stored<LeaderRecord> leader);
   Task<bool> ClaimTerm(Revision renewal_revision);
 
@@ -45,6 +51,10 @@ class Election {
   Duration timeout_;
   std::string api_url_;
   Stored<LeaderRecord> leader_;
+  TermPosition position_;
+  TimePoint position_time_;
+  Revision renewal_count_ = 0;  // Since `position_`.
+  std::string refusal_;
   TimePoint renewal_time_;
   TimePoint leader_activity_time_;  // Of the last observed election, renewal or answer.
   int backoff_factor_ = 1;

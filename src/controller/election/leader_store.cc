@@ -1,5 +1,7 @@
 #include "controller/election/leader_store.h"
 
+#include "metadata/history_records.h"
+
 namespace spindown {
 namespace {
 
@@ -23,6 +25,7 @@ Task<Result<>> LeaderStore::ConfirmTerm() {
 
 Task<Result<Revision>> LeaderStore::Commit(Transaction transaction) {
   transaction.comparisons.push_back({MakeKey<LeaderRecord>(""), election_.leader().revision});
+  transaction.comparisons.push_back({MakeKey<RollbackRecord>(""), 0});
   return Retry([this, fenced = std::move(transaction)] { return metadata_.Commit(fenced); });
 }
 

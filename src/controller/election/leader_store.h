@@ -26,6 +26,8 @@ class LeaderStore {
   // from blocking during an outage, and a deposed leader from commanding a BMC.
   Task<Result<>> ConfirmTerm();
   bool IsTermConfirmed() const { return election_.IsRecentlyRenewed(); }
+  const LeaderRecord& leader() const { return election_.leader().record; }
+  const TermPosition& position() const { return election_.position(); }
 
   // kConflict can also mean that an earlier attempt of this call has been applied.
   Task<Result<Revision>> Commit(Transaction transaction);

@@ -46,6 +46,7 @@ HeartbeatResponse DirectivePublisher::BuildResponse(const NodeEntry& node,
                                                     const HeartbeatRequest& request) const {
   HeartbeatResponse response{.version = {context_.term, sequence_},
                              .is_term_unconfirmed = !context_.store.IsTermConfirmed()};
+  if (context_.is_history_confirmed) response.position = context_.store.position();
   if (request.known_version == response.version) return response;
   const auto get_sequence = [&](ControlVersion version) {
     return version.term == context_.term ? version.sequence : 0;

@@ -57,6 +57,8 @@ struct LeaderContext {
   ShutdownPhase shutdown_phase = ShutdownPhase::kNone;
   // Until then, servers can still be off because of the last emergency.
   TimePoint emergency_recovery_deadline;
+  // See HistoryGate. Until then no volume changes or gets a manager, and nothing is collected.
+  bool is_history_confirmed = false;
 };
 
 }  // namespace spindown

@@ -94,6 +94,7 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   std::vector<Assignment> assignments;
   has_deferred_assignments_ = false;
   for (const auto& [id, volume] : context_.cluster.volumes()) {
+    if (!volume.record().adopted_homes.empty()) continue;
     const NodeId target_id = context_.planner.plan().volumes.at(id).manager;
     const bool is_manager_healthy = context_.cluster.HasRunningManager(volume) &&
                                     volume.observation.report.phase != ManagerPhase::kStopped;

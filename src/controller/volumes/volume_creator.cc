@@ -42,6 +42,28 @@ Task<Result<VolumeId>> VolumeCreator::CreateRecord(VolumeSpecification specifica
   co_return co_await result;
 }
 
+Task<Result<VolumeId>> VolumeCreator::CreateAdoptedRecord(std::string name,
+                                                          const UnlistedVolume& source) {
+  Result<VolumeRecord> record = BuildRecord({.name = name, .size = source.GetSize()}, {});
+  if (!record) co_return ForwardError(record);
+  FailureDomainMap domains;
+  for (const auto& [id, node] : context_.cluster.nodes()) domains.SetNode(node.record());
+  const Result<VolumeState> state =
+      PlanAdoption(source, context_.planner.policy().MakeRunPlacer(context_.cluster.observation()),
+                   domains, *record);
+  if (!state) co_return ForwardError(state);
+  const VolumeId id = last_id_ = record->id;
+  const Result<Revision> revision = co_await context_.store.Write(
+      {.puts = {MakePut("", VolumeCounterRecord{id}), MakePut(id, *record), MakePut(id, *state),
+                MakePut(name, VolumeNameRecord{name, id})}});
+  if (!revision) co_return ForwardError(revision);
+  context_.events.RecordEvent("volume_adopted", name, FormatVolumeAttributes(*record));
+  context_.cluster.ApplyVolumeRecord({*std::move(record), *revision});
+  const Result<> refreshed = co_await context_.cluster.RefreshVolumeState(id);
+  if (!refreshed) co_return ForwardError(refreshed);
+  co_return id;
+}
+
 // Completes at least one pending creation.
 Task<> VolumeCreator::CommitBatch() {
   Result<Batch> batch = BuildBatch();
@@ -62,9 +84,15 @@ Result<VolumeCreator::Batch> VolumeCreator::BuildBatch() const {
   const RunPlacer place_runs =
       context_.planner.policy().MakeRunPlacer(context_.cluster.observation());
   Batch batch;
+  const auto build_placed_record =
+      [&](const VolumeSpecification& specification) -> Result<VolumeRecord> {
+    SPINDOWN_ASSIGN_OR_RETURN(VolumeRecord record, BuildRecord(specification, batch.records));
+    SPINDOWN_ASSIGN_OR_RETURN(record.runs, place_runs(record));
+    return record;
+  };
   size_t run_count = 0;
   for (const PendingCreation& creation : pending_creations_) {
-    Result<VolumeRecord> record = BuildRecord(creation.specification, batch.records, place_runs);
+    Result<VolumeRecord> record = build_placed_record(creation.specification);
     if (!record && batch.records.empty()) return ForwardError(record);
     if (!record) break;
     run_count += record->runs.size();
@@ -81,9 +109,9 @@ Result<VolumeCreator::Batch> VolumeCreator::BuildBatch() const {
   return batch;
 }
 
-Result<VolumeRecord> VolumeCreator::BuildRecord(const VolumeSpecification& specification,
-                                                std::span<const VolumeRecord> uncommitted_records,
-                                                const RunPlacer& place_runs) const {
+Result<VolumeRecord> VolumeCreator::BuildRecord(
+    const VolumeSpecification& specification,
+    std::span<const VolumeRecord> uncommitted_records) const {
   SPINDOWN_RETURN_IF_ERROR(CheckName("volume", specification.name));
   SPINDOWN_RETURN_IF_ERROR(ValidateVolumeSize(specification.size));
   if (specification.replica_count != 2 && specification.replica_count != 3) {
@@ -106,7 +134,6 @@ Result<VolumeRecord> VolumeCreator::BuildRecord(const VolumeSpecification& speci
       .replica_count = specification.replica_count,
       .is_preallocated = specification.is_preallocated,
       .nonce = static_cast<VolumeNonce>(1 + context_.runtime.random.DrawBelow(UINT32_MAX))};
-  SPINDOWN_ASSIGN_OR_RETURN(record.runs, place_runs(record));
   return record;
 }
 

@@ -6,6 +6,7 @@
 
 #include "controller/operations.h"
 #include "controller/state/leader_context.h"
+#include "controller/volumes/unlisted_volume.h"
 
 namespace spindown {
 
@@ -24,6 +25,10 @@ class VolumeCreator {
   Task<Result<>> Load();
   // Returns once the record is committed. A rejected specification does not fail any other.
   Task<Result<VolumeId>> CreateRecord(VolumeSpecification specification);
+  // Stores the record and the state of PlanAdoption. The caller holds the placement mutex.
+  Task<Result<VolumeId>> CreateAdoptedRecord(std::string name, const UnlistedVolume& source);
+
+  VolumeId last_id() const { return last_id_; }
 
  private:
   struct PendingCreation {
@@ -37,9 +42,9 @@ class VolumeCreator {
 
   Task<> CommitBatch();
   Result<Batch> BuildBatch() const;
+  // The result has no runs.
   Result<VolumeRecord> BuildRecord(const VolumeSpecification& specification,
-                                   std::span<const VolumeRecord> uncommitted_records,
-                                   const RunPlacer& place_runs) const;
+                                   std::span<const VolumeRecord> uncommitted_records) const;
   void CompleteFirstCreation(Result<VolumeId> result);
 
   LeaderContext& context_;

@@ -13,6 +13,7 @@
 #include "controller/volumes/volume_status.h"
 #include "controller/volumes/volume_wait.h"
 #include "metadata/connection_list.h"
+#include "metadata/history_records.h"
 #include "rpc/rpc.h"
 #include "rpc/storage_messages.h"
 
@@ -40,6 +41,25 @@ Result<> UpdateClients(VolumeRecord& record, const VolumeUpdate& update) {
 }
 
 }  // namespace
+
+Task<Result<>> VolumeService::Load() {
+  std::optional<DeletedVolumesRecord> stored;
+  Result<> loaded = co_await creator_.Load();
+  if (loaded) loaded = co_await context_.store.LoadSingleton(stored);
+  deleted_volumes_ = stored.value_or(DeletedVolumesRecord());
+  if (!loaded || stored) co_return loaded;
+
+  // Release 0.1.0 recorded a deletion only by the counter, unless a restore had omitted volumes.
+  std::optional<RestoreRecord> restore;
+  loaded = co_await context_.store.LoadSingleton(restore);
+  if (!loaded) co_return loaded;
+  for (VolumeId id = 1; !restore && id <= creator_.last_id(); ++id) {
+    if (!context_.cluster.volumes().contains(id)) deleted_volumes_.ids.Insert({id, id});
+  }
+  const auto written = co_await context_.store.Write({.puts = {MakePut("", deleted_volumes_)}});
+  if (!written) co_return ForwardError(written);
+  co_return {};
+}
 
 Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specification) {
   const Result<VolumeId> created = co_await creator_.CreateRecord(specification);
@@ -86,12 +106,16 @@ Task<Result<>> VolumeService::DeleteVolume(VolumeId id,
   const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
   if (!volume) co_return ForwardError(volume);
   const std::string name = (*volume)->record().name;
+  DeletedVolumesRecord deleted_volumes = deleted_volumes_;
+  deleted_volumes.ids.Insert({id, id});
   const Result<Revision> deleted = co_await context_.store.Write(
       {.comparisons = std::move(conditions),
+       .puts = {MakePut("", deleted_volumes)},
        .deletes = {MakeKey<VolumeRecord>(id), MakeKey<VolumeNameRecord>(name),
                    MakeKey<EpochRecord>(id), MakeKey<VolumeState>(id), MakeKey<HistoryRecord>(id),
                    MakeKey<CommandRecord>(id), MakeKey<ConnectionListRecord>(id)}});
   if (!deleted) co_return ForwardError(deleted);
+  deleted_volumes_ = std::move(deleted_volumes);
 
   const VolumeStatus status = GetVolumeStatus(context_, **volume);
   std::set<NodeId> holders = status.logger_nodes;

@@ -15,7 +15,8 @@ class VolumeService {
   VolumeService(LeaderContext& context, ManagerAssigner& assigner)
       : context_(context), assigner_(assigner) {}
 
-  Task<Result<>> Load() { return creator_.Load(); }
+  Task<Result<>> Load();
+  VolumeCreator& creator() { return creator_; }
 
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
@@ -31,6 +32,7 @@ class VolumeService {
   LeaderContext& context_;
   ManagerAssigner& assigner_;
   VolumeCreator creator_{context_};
+  DeletedVolumesRecord deleted_volumes_;
   uint32_t burst_creation_count_ = 0;
   TimePoint burst_end_time_;
 };

@@ -1,15 +1,30 @@
 #include "metadata/journal/journaled_store.h"
 
-#include "metadata/schema.h"
+#include "metadata/retention_records.h"
 
 namespace spindown {
+namespace {
+
+// Bounds the values of deleted volumes that a compaction keeps.
+constexpr uint64_t kDeletionRefreshSize = 256 * kKiB;
+
+}  // namespace
 
 JournaledStore::JournaledStore(MetadataStore& store, MetadataJournal journal)
     : store_(store), journal_(std::move(journal)) {}
 
 Task<Result<>> JournaledStore::Run() {
+  TaskScope refresh;
+  uint64_t added_size = kDeletionRefreshSize;  // Of the values of new keys since the last refresh.
   while (true) {
     while (pending_changes_.values().empty()) co_await changes_added_.Wait();
+    for (const auto& [key, value] : pending_changes_.values()) {
+      if (!snapshot().values().contains(key)) added_size += key.size() + value.value.size();
+    }
+    if (added_size >= kDeletionRefreshSize && refresh.empty()) {
+      added_size = 0;
+      refresh.Spawn(RefreshDeletedVolumes());
+    }
     const Promise<bool> append = std::exchange(pending_append_, {});
     const Result<> appended = co_await journal_.Append(std::exchange(pending_changes_, {}));
     if (!appended) co_return appended;
@@ -25,15 +40,24 @@ Task<Result<>> JournaledStore::LoadGeneration() {
   co_return Result<>();
 }
 
-Task<> JournaledStore::WaitUntilJournaled(MetadataSnapshot changes) {
+// A node that only managed a volume has no other reason to read the record of its deletion.
+Task<> JournaledStore::RefreshDeletedVolumes() {
+  std::ignore = co_await Get(MakeKey<DeletedVolumesRecord>(""));
+}
+
+bool JournaledStore::AddToJournal(const MetadataSnapshot& changes) {
   bool has_new_value = false;
   for (const auto& [key, value] : changes.values()) {
-    has_new_value |= !journal_.snapshot().Covers(key, value);
+    if (value.generation != generation_ || snapshot().Covers(key, value)) continue;
+    pending_changes_.Merge(key, value);
+    has_new_value = true;
   }
-  if (!has_new_value) co_return;
-  pending_changes_.Merge(changes);
-  changes_added_.NotifyAll();
-  co_await pending_append_.GetFuture();
+  if (has_new_value) changes_added_.NotifyAll();
+  return has_new_value;
+}
+
+Task<> JournaledStore::WaitUntilJournaled(MetadataSnapshot changes) {
+  if (AddToJournal(changes)) co_await pending_append_.GetFuture();
 }
 
 Task<> JournaledStore::JournalEntry(const KeyValue& entry) {
@@ -51,11 +75,8 @@ Task<Result<KeyValue>> JournaledStore::Get(std::string key) {
 
 Task<Result<KeyValue>> JournaledStore::GetConfirmed(std::string key) {
   if (const Result<> loaded = co_await LoadGeneration(); !loaded) co_return ForwardError(loaded);
-  Result<KeyValue> entry = co_await store_.GetConfirmed(key);
-  // A node frees the data of a volume whose EpochRecord is missing, and a restore omits the volume.
-  if (entry && (entry->revision != 0 || key.starts_with(EpochRecord::kKeyPrefix))) {
-    co_await JournalEntry(*entry);
-  }
+  Result<KeyValue> entry = co_await store_.GetConfirmed(std::move(key));
+  if (entry && entry->revision != 0) co_await JournalEntry(*entry);
   co_return entry;
 }
 
@@ -71,6 +92,7 @@ Task<Result<Revision>> JournaledStore::Commit(Transaction transaction) {
   for (const auto& [key, value] : transaction.puts) {
     changes.Merge(key, {*generation_, *revision, value});
   }
+  if (commit_observer_) commit_observer_(changes);
   co_await WaitUntilJournaled(std::move(changes));
   co_return revision;
 }

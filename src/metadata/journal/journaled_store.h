@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "metadata/journal/metadata_journal.h"
@@ -25,7 +26,19 @@ class JournaledStore final : public MetadataStore {
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
+  const MetadataSnapshot& snapshot() const { return journal_.snapshot(); }
+  // Requires a successful Get or Commit.
+  uint64_t generation() const { return generation_.value(); }
+  // Journals committed values that the node has learned from another process, without waiting.
+  // Returns false if the journal has them already.
+  bool AddToJournal(const MetadataSnapshot& changes);
+  // `observer` receives the values of each successful Commit, before snapshot() has them.
+  void SetCommitObserver(std::function<void(const MetadataSnapshot&)> observer) {
+    commit_observer_ = std::move(observer);
+  }
+
  private:
+  Task<> RefreshDeletedVolumes();
   Task<Result<>> LoadGeneration();
   Task<> JournalEntry(const KeyValue& entry);
   Task<> WaitUntilJournaled(MetadataSnapshot changes);
@@ -33,9 +46,10 @@ class JournaledStore final : public MetadataStore {
   MetadataStore& store_;
   MetadataJournal journal_;
   std::optional<uint64_t> generation_;  // Constant, because a restore requires stopped nodes.
-  MetadataSnapshot pending_changes_;    // At most one transaction for each waiting caller.
+  MetadataSnapshot pending_changes_;    // At most one value for each key.
   Promise<bool> pending_append_;
   WaitQueue changes_added_;
+  std::function<void(const MetadataSnapshot&)> commit_observer_;
 };
 
 }  // namespace spindown

@@ -63,16 +63,32 @@ Task<Result<>> MetadataJournal::AppendFrame(std::string frame) {
   co_return co_await active.file->WriteDurably({{offset, Payload::FromBytes(frame)}});
 }
 
+Task<Result<>> MetadataJournal::Clear() {
+  snapshot_ = {};
+  for (JournalFile& journal_file : files_) {
+    if (std::exchange(journal_file.used_size, 0) == 0) continue;
+    const Result<> discarded = co_await journal_file.file->Discard({0, kFileSize});
+    if (!discarded) co_return discarded;
+  }
+  co_return Result<>();
+}
+
 Task<Result<>> MetadataJournal::Append(MetadataSnapshot changes) {
   Result<> written = co_await AppendFrame(EncodeSnapshotFrame(changes));
   if (!written) co_return written;
   snapshot_.Merge(changes);
-  if (files_.front().used_size < kMinCompactionThreshold + (2 * compacted_size_)) co_return written;
+  const uint64_t used_size = files_.front().used_size;
+  if (used_size < kMinCompactionThreshold + compaction_threshold_) co_return written;
 
   // Once the active file holds the whole snapshot, the other one is redundant.
   snapshot_.DropDeletedVolumes();
   std::string frame = EncodeSnapshotFrame(snapshot_);
-  compacted_size_ = frame.size();
+  if (used_size + frame.size() > kFileSize) {
+    // A journal of release 0.1.0 shrinks only when it receives the DeletedVolumesRecord.
+    compaction_threshold_ = used_size;
+    co_return written;
+  }
+  compaction_threshold_ = std::min(2 * frame.size(), (kFileSize - frame.size()) / 3);
   written = co_await AppendFrame(std::move(frame));
   if (!written) co_return written;
   std::swap(files_.front(), files_.back());

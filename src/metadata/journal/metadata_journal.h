@@ -21,6 +21,8 @@ class MetadataJournal {
 
   // Calls must not overlap. Do not call it again after an error.
   Task<Result<>> Append(MetadataSnapshot changes);
+  // Erases a journal that belongs to another cluster.
+  Task<Result<>> Clear();
 
  private:
   struct JournalFile {
@@ -33,7 +35,7 @@ class MetadataJournal {
 
   std::array<JournalFile, 2> files_;  // The first one receives appends.
   MetadataSnapshot snapshot_;
-  uint64_t compacted_size_ = 0;
+  uint64_t compaction_threshold_ = 0;  // Of the active file's size.
   bool is_damaged_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include "metadata/journal/journaled_store.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
+#include "metadata/retention_records.h"
 #include "metadata/schema.h"
 #include "runtime/virtual/virtual_process.h"
 
@@ -66,8 +67,9 @@ TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
   EXPECT_TRUE(OpenJournal().is_damaged());
 }
 
-TEST_F(MetadataJournalTest, StoreJournalsReadsCommitsAndDeletedVolumesBeforeReturning) {
+TEST_F(MetadataJournalTest, StoreJournalsReadsAndCommitsBeforeReturning) {
   ASSERT_TRUE(world.RunToCompletion(metadata.Commit({.puts = {{"read", "foreign"}}})));
+  ASSERT_TRUE(server.Commit({.puts = {{"confirmed", "foreign"}}}));
   JournaledStore store(metadata, OpenJournal());
   Result<> outcome;
   TaskScope scope;
@@ -75,7 +77,7 @@ TEST_F(MetadataJournalTest, StoreJournalsReadsCommitsAndDeletedVolumesBeforeRetu
   ASSERT_TRUE(world.RunToCompletion(store.Get("read")));
   ASSERT_TRUE(world.RunToCompletion(store.Get("absent")));
   ASSERT_TRUE(world.RunToCompletion(store.GetConfirmed(MakeKey<EpochRecord>(7))));
-  ASSERT_TRUE(world.RunToCompletion(store.Get(MakeKey<EpochRecord>(8))));  // May be stale.
+  ASSERT_TRUE(world.RunToCompletion(store.GetConfirmed("confirmed")));
   ASSERT_FALSE(world.RunToCompletion(
       store.Commit({.comparisons = {{"read", 0}}, .puts = {{"rejected", "own"}}})));
   ASSERT_TRUE(world.RunToCompletion(store.Commit({.puts = {{"written", "own"}}})));
@@ -85,7 +87,23 @@ TEST_F(MetadataJournalTest, StoreJournalsReadsCommitsAndDeletedVolumesBeforeRetu
   EXPECT_EQ(values.size(), 3);
   EXPECT_EQ(values.at("read").value, "foreign");
   EXPECT_EQ(values.at("written").value, "own");
-  EXPECT_EQ(values.at(MakeKey<EpochRecord>(7)).value, "");
+  EXPECT_EQ(values.at("confirmed").value, "foreign");
+}
+
+TEST_F(MetadataJournalTest, DeletedVolumesLeaveTheJournalOfANodeThatOnlyManagedThem) {
+  JournaledStore store(metadata, OpenJournal());
+  Result<> outcome;
+  TaskScope scope;
+  scope.Spawn(RunStore(store, outcome));
+  for (VolumeId id = 1; id <= 500; ++id) {
+    const std::string key = MakeKey<VolumeState>(id);
+    ASSERT_TRUE(
+        world.RunToCompletion(store.Commit({.puts = {{key, std::string(66 * kKiB, 'x')}}})));
+    const std::string deleted = EncodeRecord(DeletedVolumesRecord{{{{1, id}}}});
+    ASSERT_TRUE(
+        server.Commit({.puts = {{MakeKey<DeletedVolumesRecord>(""), deleted}}, .deletes = {key}}));
+    ASSERT_LT(store.snapshot().values().size(), 40);
+  }
 }
 
 TEST_F(MetadataJournalTest, CommitThatCannotBeJournaledNeverReturns) {

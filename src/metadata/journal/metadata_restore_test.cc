@@ -6,6 +6,7 @@
 #include "metadata/cluster_record.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
+#include "metadata/retention_records.h"
 #include "metadata/schema.h"
 #include "runtime/virtual/virtual_process.h"
 
@@ -35,10 +36,11 @@ class MetadataRestoreTest : public testing::Test {
                                    {generation, revision, EncodeRecord(record)});
   }
 
-  Result<> Restore(const std::set<NodeId>& removed_nodes = {}) {
-    const Result<MetadataSnapshot> merged = MergeForRestore(sources, removed_nodes);
+  Result<> Restore(const MergeOptions& options = {}) {
+    const Result<RestoredMetadata> merged = MergeForRestore(sources, options);
     if (!merged) return ForwardError(merged);
-    return world.RunToCompletion(WriteRestoredMetadata(metadata, *merged));
+    warnings = merged->warnings;
+    return world.RunToCompletion(WriteRestoredMetadata(metadata, merged->snapshot));
   }
 
   template <typename Record, typename Id>
@@ -52,6 +54,7 @@ class MetadataRestoreTest : public testing::Test {
   }
 
   std::array<SnapshotFrame, 3> sources;
+  std::vector<std::string> warnings;
   VirtualWorld world{1};
   VirtualProcess process{world, "cli:1"};
   MemoryMetadataServer server{world};
@@ -62,8 +65,10 @@ TEST_F(MetadataRestoreTest, GenerationTakesPrecedenceOverRevision) {
   AddRecord(kBackup, 1, EpochRecord{.id = 1, .epoch = 1}, 900);
   AddRecord(1, 1, EpochRecord{.id = 1, .epoch = 3}, 8, 1);
   AddRecord(2, 1, EpochRecord{.id = 1, .epoch = 2}, 5, 1);
+  AddRecord(kBackup, 1, VolumeRecord{.id = 1, .name = "share"});
   ASSERT_TRUE(Restore());
-  EXPECT_EQ(GetRestored<EpochRecord>(1).epoch, 3);
+  EXPECT_EQ(GetRestored<EpochRecord>(1).epoch, 3 + 256);
+  EXPECT_EQ(GetRestored<EpochPageRecord>(0).epochs.at(1), 3 + 256);
   EXPECT_EQ(GetRestored<RestoreRecord>("").generation, 2);
 }
 
@@ -72,18 +77,53 @@ TEST_F(MetadataRestoreTest, DeletedVolumesStayDeletedAndTheirIdsAreNotReused) {
   AddRecord(kBackup, 3, VolumeRecord{.id = 3, .name = "deleted"});
   AddRecord(kBackup, "deleted", VolumeNameRecord{"deleted", 3});
   AddRecord(1, 2, VolumeRecord{.id = 2, .name = "reused"});
-  sources[2].snapshot.Merge(MakeKey<EpochRecord>(3), {});
+  AddRecord(1, "", DeletedVolumesRecord{{{{1, 1}}}});
+  sources[2].snapshot.Merge(MakeKey<EpochRecord>(3), {});  // As release 0.1.0 journaled it.
   ASSERT_TRUE(Restore());
   EXPECT_EQ(CountRestored<VolumeRecord>(), 1);
   EXPECT_EQ(CountRestored<VolumeNameRecord>(), 1);
   EXPECT_EQ(GetRestored<VolumeNameRecord>("reused").id, 2);
-  EXPECT_EQ(GetRestored<VolumeCounterRecord>("").last_id, 3);
+  EXPECT_EQ(GetRestored<VolumeCounterRecord>("").last_id, 3 + 16384);
+  EXPECT_TRUE(GetRestored<DeletedVolumesRecord>("").ids.Contains(3));
+}
+
+TEST_F(MetadataRestoreTest, VolumeWhoseNameWasReusedIsKeptWithoutARecordOfItsDeletion) {
+  AddRecord(kBackup, 1, VolumeRecord{.id = 1, .name = "reused"});
+  AddRecord(1, 2, VolumeRecord{.id = 2, .name = "reused"});
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(GetRestored<VolumeNameRecord>("reused").id, 2);
+  EXPECT_THAT(warnings, testing::ElementsAre(HasSubstr(GetRestored<VolumeRecord>(1).name)));
+}
+
+TEST_F(MetadataRestoreTest, StateWithoutAVolumeRecordIsNeitherReusedNorDeleted) {
+  AddRecord(1, 7, VolumeState{.id = 7});
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(CountRestored<VolumeState>(), 0);
+  EXPECT_GE(GetRestored<VolumeCounterRecord>("").last_id, 7);
+  EXPECT_FALSE(GetRestored<DeletedVolumesRecord>("").ids.Contains(7));
+  EXPECT_THAT(warnings, testing::ElementsAre(HasSubstr("unlisted list")));
+}
+
+TEST_F(MetadataRestoreTest, NodeThatOnlyAVolumeMentionsNeedsAJournalAndGetsARecord) {
+  AddRecord(1, 1, VolumeRecord{.id = 1, .name = "share", .runs = {{.disks = {{1, 0}, {6, 3}}}}});
+  EXPECT_THAT(Restore().error().message, HasSubstr("node n06"));
+  ASSERT_TRUE(Restore({.removed_nodes = {6}}));
+  EXPECT_TRUE(GetRestored<NodeRecord>(6).is_removed);
+  EXPECT_EQ(GetRestored<NodeRecord>(6).disk_count, 4);
+}
+
+TEST_F(MetadataRestoreTest, CheckpointNamesTheNodesThatJoinedOrLeftAfterTheBackup) {
+  AddRecord(1, "", CheckpointRecord{.nodes = {{{1, 4}}}, .removed_nodes = {{{3, 3}}}});
+  EXPECT_THAT(Restore().error().message, HasSubstr("node n04 is missing"));
+  ASSERT_TRUE(Restore({.nodes_without_journal = {4}}));
+  EXPECT_TRUE(GetRestored<NodeRecord>(3).is_removed);
+  EXPECT_FALSE(GetRestored<NodeRecord>(4).is_removed);
 }
 
 TEST_F(MetadataRestoreTest, MissingJournalRequiresRemovalOfItsNode) {
   sources[2] = {};
   EXPECT_THAT(Restore().error().message, HasSubstr("node n02"));
-  ASSERT_TRUE(Restore({2}));
+  ASSERT_TRUE(Restore({.removed_nodes = {2}}));
   EXPECT_TRUE(GetRestored<NodeRecord>(2).is_removed);
 }
 
@@ -98,7 +138,9 @@ TEST_F(MetadataRestoreTest, BackupOfAnotherClusterIsRejected) {
 }
 
 TEST_F(MetadataRestoreTest, ManyKeysSpanTransactionsAndOnlyFillAnEmptyStore) {
-  for (VolumeId id = 1; id <= 300; ++id) AddRecord(1, id, EpochRecord{.id = id});
+  for (VolumeId id = 1; id <= 300; ++id) {
+    AddRecord(1, id, VolumeRecord{.id = id, .name = std::to_string(id)});
+  }
   ASSERT_TRUE(Restore());
   EXPECT_EQ(CountRestored<EpochRecord>(), 300);
   EXPECT_TRUE(HasError(Restore(), ErrorCode::kAlreadyExists));

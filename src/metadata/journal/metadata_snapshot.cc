@@ -9,7 +9,8 @@
 
 #include "base/checksum.h"
 #include "base/result_macros.h"
-#include "metadata/records.h"
+#include "base/text.h"
+#include "metadata/retention_records.h"
 #include "metadata/schema.h"
 
 namespace spindown {
@@ -47,6 +48,25 @@ Task<Result<uint64_t>> GetRestoreGeneration(MetadataStore& store) {
   co_return stored->record.generation;
 }
 
+std::array<std::string, 3> ListVolumeKeys(VolumeId volume) {
+  return {MakeKey<VolumeRecord>(volume), MakeKey<EpochRecord>(volume),
+          MakeKey<VolumeState>(volume)};
+}
+
+VolumeId ParseVolumeKey(std::string_view key) {
+  for (const std::string_view prefix :
+       {VolumeRecord::kKeyPrefix, EpochRecord::kKeyPrefix, VolumeState::kKeyPrefix}) {
+    if (key.starts_with(prefix)) return ParseUnsigned(key.substr(prefix.size())).value_or(0);
+  }
+  return 0;
+}
+
+uint64_t MetadataSnapshot::GetMaxGeneration() const {
+  uint64_t generation = 0;
+  for (const auto& [key, value] : values_) generation = std::max(generation, value.generation);
+  return generation;
+}
+
 bool MetadataSnapshot::Covers(const std::string& key, const SnapshotValue& value) const {
   const auto known = values_.find(key);
   return known != values_.end() && GetPrecedence(known->second) >= GetPrecedence(value);
@@ -60,13 +80,23 @@ void MetadataSnapshot::Merge(const MetadataSnapshot& other) {
   for (const auto& [key, value] : other.values_) Merge(key, value);
 }
 
-void MetadataSnapshot::DropDeletedVolumes() {
+void MetadataSnapshot::MergeKey(const MetadataSnapshot& other, const std::string& key) {
+  const auto found = other.values_.find(key);
+  if (found != other.values_.end()) Merge(key, found->second);
+}
+
+IdRanges MetadataSnapshot::DropDeletedVolumes() {
+  const IdRanges recorded_ids =
+      FindRecord<DeletedVolumesRecord>("").value_or(DeletedVolumesRecord()).ids;
+  IdRanges ids = recorded_ids;
   for (const auto& [key, value] : values_) {
-    if (!value.value.empty() || !key.starts_with(EpochRecord::kKeyPrefix)) continue;
-    const std::string volume_id = key.substr(EpochRecord::kKeyPrefix.size());
-    values_.erase(MakeKey<VolumeRecord>(volume_id));
-    values_.erase(MakeKey<VolumeState>(volume_id));
+    const VolumeId volume = ParseVolumeKey(key);
+    if (volume != 0 && value.value.empty()) ids.Insert({volume, volume});
   }
+  EraseIf([&](const std::string& key, const SnapshotValue& value) {
+    return (value.value.empty() ? recorded_ids : ids).Contains(ParseVolumeKey(key));
+  });
+  return ids;
 }
 
 std::string EncodeSnapshotFrame(const MetadataSnapshot& snapshot, NodeId source_node) {

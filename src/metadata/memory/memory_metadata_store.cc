@@ -60,6 +60,12 @@ Result<Revision> MemoryMetadataServer::Commit(const Transaction& transaction) {
   return revision_;
 }
 
+void MemoryMetadataServer::ReplaceContents(Contents contents) {
+  requests_.CancelAll();
+  entries_ = std::move(contents.entries);
+  revision_ = contents.revision;
+}
+
 MemoryMetadataServer::Treatment MemoryMetadataServer::DrawTreatment(bool is_commit) {
   Treatment treatment{.latency = (is_commit ? kCommitLatency : kReadLatency) +
                                  Duration(random_.DrawBelow(faults_.max_extra_latency.count()))};

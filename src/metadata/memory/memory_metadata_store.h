@@ -25,6 +25,11 @@ class MemoryMetadataServer {
  public:
   static constexpr std::string_view kAddress = "metadata:2379";
 
+  struct Contents {
+    std::map<std::string, KeyValue> entries;
+    Revision revision = 1;
+  };
+
   explicit MemoryMetadataServer(VirtualWorld& world);
 
   void SetFaults(const MetadataFaults& faults) { faults_ = faults; }
@@ -35,6 +40,10 @@ class MemoryMetadataServer {
   // Aborts on a transaction that etcd would reject: one that is too large or modifies a key twice.
   Result<Revision> Commit(const Transaction& transaction);
   Revision revision() const { return revision_; }
+
+  Contents CopyContents() const { return {entries_, revision_}; }
+  // As a restart on other data directories. Requests in flight are lost.
+  void ReplaceContents(Contents contents);
 
  private:
   friend class MemoryMetadataStore;

@@ -25,8 +25,9 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
       const bool accepts_homes = disk.is_usable && !disk.is_retired &&
                                  !observed.record.is_evacuating &&
                                  !absl::c_linear_search(lost_disks, disk.id);
-      nodes_[id].disks.push_back(
-          {accepts_homes, accepts_homes ? observed.record.home_capacity : 0});
+      const uint64_t capacity = accepts_homes ? observed.record.home_capacity : 0;
+      const uint64_t unlisted_bytes = std::min(capacity, observed.GetUnlistedBytes(disk.id.index));
+      nodes_[id].disks.push_back({accepts_homes, capacity - unlisted_bytes});
     }
   }
   for (const auto& [id, volume] : model.volumes) {

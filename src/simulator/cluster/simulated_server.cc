@@ -4,22 +4,31 @@
 
 #include <utility>
 
-#include "node/node.h"
+#include "node/journaled_node.h"
 
 namespace spindown {
+
+namespace {
+
+// The long simulations, which store tags, never lose their metadata and save the journal's cost.
+std::unique_ptr<Node> MakeSimulatedNode(const NodeOptions& options) {
+  return options.runtime.storage.HoldsTags() ? MakeNode(options) : MakeJournaledNode(options);
+}
+
+}  // namespace
 
 struct SimulatedServer::Instance {
   explicit Instance(SimulatedServer& server)
       : process(server.options_.world, server.address_, &server.storage_),
         metadata(server.options_.metadata, process),
         disks(MakeDiskArray(process.runtime(), server.options_.config)),
-        node(MakeNode({.runtime = process.runtime(),
-                       .metadata = metadata,
-                       .config = server.options_.config,
-                       .disks = *disks,
-                       .id = server.id(),
-                       .bmc_url = server.address_,
-                       .process_id = server.start_count_})) {}
+        node(MakeSimulatedNode({.runtime = process.runtime(),
+                                .metadata = metadata,
+                                .config = server.options_.config,
+                                .disks = *disks,
+                                .id = server.id(),
+                                .bmc_url = server.address_,
+                                .process_id = server.start_count_})) {}
 
   VirtualProcess process;
   MemoryMetadataStore metadata;

@@ -1,0 +1,71 @@
+#include "cli/client_commands.h"
+#include "cli/client_options.h"
+#include "cli/table.h"
+
+namespace spindown {
+namespace {
+
+struct UnlistedOptions : ClientOptions {
+  std::string id;
+  std::string name;
+  bool should_accept_gaps = false;
+
+  std::string GetTarget() const { return "/v1/unlisted/" + EncodeUrlComponent(id); }
+};
+
+Result<> ListUnlisted(const ClientOptions& options) {
+  return options.CallAndPrint({.target = "/v1/unlisted"}, [](const ApiJson& response) {
+    fmt::print("{}",
+               FormatTable(response.at("unlisted"), {{"ID", "id"},
+                                                     {"SIZE", "size_bytes", FormatSizeValue},
+                                                     {"MISSING", "missing_bytes", FormatSizeValue},
+                                                     {"STORED", "stored_bytes", FormatSizeValue},
+                                                     {"HOMES", "homes"},
+                                                     {"LOGGERS", "loggers"}}));
+  });
+}
+
+Result<> AdoptUnlisted(const UnlistedOptions& options) {
+  const ApiRequest request{
+      .method = "POST",
+      .target = options.GetTarget() + "/adopt",
+      .body = {{"name", options.name}, {"accept_gaps", options.should_accept_gaps}},
+      .is_idempotent = false};
+  return options.CallAndPrint(request, [&](const ApiJson&) {
+    fmt::print(
+        "Volume {0} serves the homes of {1}. It can lack the latest writes: check its file "
+        "system.\n"
+        "Once it has all its copies, run: spindown unlisted discard {1}\n",
+        options.name, options.id);
+  });
+}
+
+Result<> DiscardUnlisted(const UnlistedOptions& options) {
+  return options.CallAndPrint({"DELETE", options.GetTarget()},
+                              [&](const ApiJson&) { fmt::print("Discarded {}.\n", options.id); });
+}
+
+void AddIdArgument(Command command, UnlistedOptions& options) {
+  command.AddOption("ID", options.id, "An ID from `unlisted list`.").RequirePathSegment().Require();
+}
+
+}  // namespace
+
+void AddUnlistedCommand(Command root) {
+  const Command group = root.AddSubcommand(
+      "unlisted", "Adopt or discard data that no volume lists after a metadata restore.");
+  AddClientCommand(group, "list", ListUnlisted, "List the unlisted data of each former volume.");
+
+  auto [adopt, adopt_options] = AddClientCommand(
+      group, "adopt", AdoptUnlisted, "Create a volume from unlisted homes, which may be stale.");
+  AddIdArgument(adopt, adopt_options);
+  adopt.AddOption("NAME", adopt_options.name, "Name of the new volume.").Require();
+  adopt.AddFlag("--accept-gaps", adopt_options.should_accept_gaps,
+                "Proceed although some ranges have no home. Reads of them fail.");
+
+  auto [discard, discard_options] = AddClientCommand(
+      group, "discard", DiscardUnlisted, "Erase the unlisted homes and log records with this ID.");
+  AddIdArgument(discard, discard_options);
+}
+
+}  // namespace spindown

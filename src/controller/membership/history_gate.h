@@ -1,0 +1,39 @@
+#pragma once
+
+#include "controller/state/leader_context.h"
+#include "metadata/history_records.h"
+
+namespace spindown {
+
+// Sets LeaderContext::is_history_confirmed once the nodes have shown that the metadata store was
+// not rolled back; see docs/metadata-recovery.md. A node compares the store with its journal before
+// its first heartbeat, so a heartbeat is its confirmation.
+//
+// One node that has served under an earlier leader suffices. After a cold start, most witnesses
+// must confirm, or all of them outside one rack.
+class HistoryGate {
+ public:
+  explicit HistoryGate(LeaderContext& context) : context_(context) {}
+
+  Task<Result<>> Load() { return context_.store.LoadSingleton(witnesses_); }
+  // Fails if the sender has seen commits that the store lacks, and then stops the cluster.
+  Result<> CheckHeartbeat(const HeartbeatRequest& request);
+  // Call before each plan.
+  void Update();
+  // Fails with kUnavailable, and names the missing nodes, unless the history is confirmed soon.
+  Task<Result<>> WaitUntilConfirmed();
+
+ private:
+  void CountWitnesses();
+  void SetBlockedReason(std::string reason);
+  Task<> StoreWitnesses(WitnessRecord record);
+  Task<> StoreRollback(RollbackRecord record);
+
+  LeaderContext& context_;
+  std::optional<WitnessRecord> witnesses_;  // Unset: every node is a witness.
+  std::string blocked_reason_;
+  TaskScope witness_update_;
+  TaskScope rollback_update_;
+};
+
+}  // namespace spindown

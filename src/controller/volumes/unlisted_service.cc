@@ -1,0 +1,186 @@
+#include "controller/volumes/unlisted_service.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "controller/volumes/volume_wait.h"
+#include "rpc/restore_messages.h"
+#include "rpc/rpc.h"
+#include "rpc/storage_messages.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kCallTimeout = 30s;  // Includes a spin-up.
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+Task<Result<>> UnlistedService::Load() {
+  auto records = co_await context_.store.List<UnlistedDataRecord>();
+  if (!records) co_return ForwardError(records);
+  for (Stored<UnlistedDataRecord>& stored : *records) ApplyRecord(std::move(stored));
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    if (!volume.record().adopted_homes.empty()) pending_adoptions_.insert(id);
+  }
+  co_return {};
+}
+
+void UnlistedService::HandleHeartbeat(const HeartbeatRequest& request) {
+  if (request.unlisted_revision != 0 && context_.cluster.nodes().contains(request.node) &&
+      request.unlisted_revision > records_[request.node].revision &&
+      refreshing_nodes_.insert(request.node).second) {
+    tasks_.Spawn(RefreshRecord(request.node));
+  }
+}
+
+void UnlistedService::ApplyPlan() {
+  for (const VolumeId id : std::exchange(pending_adoptions_, {}))
+    tasks_.Spawn(CompleteAdoption(id));
+}
+
+std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes() const {
+  std::set<std::pair<DiskId, HomeKey>> adopted_homes;
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    for (const AdoptedHome& home : volume.record().adopted_homes) {
+      adopted_homes.emplace(home.disk, home.key);
+    }
+  }
+  std::map<std::string, UnlistedVolume> volumes;
+  for (const auto& [node, stored] : records_) {
+    if (context_.cluster.nodes().at(node).record().is_removed) continue;
+    for (const UnlistedData& data : stored.record.entries) {
+      if (data.is_discarded || adopted_homes.contains({{node, data.disk_index}, data.key}))
+        continue;
+      volumes[FormatUnlistedId(data.key)].parts.push_back({node, data});
+    }
+  }
+  return volumes;
+}
+
+Task<Result<>> UnlistedService::AdoptVolume(AdoptionRequest request) {
+  const Result<VolumeId> id = co_await StoreAdoption(request);
+  if (!id) co_return ForwardError(id);
+  pending_adoptions_.insert(*id);
+  co_return co_await WaitForVolume(
+      context_, *id, "start serving", GetWakeTimeout(context_),
+      [&](const VolumeEntry& volume) { return context_.cluster.IsServing(volume); });
+}
+
+Task<Result<>> UnlistedService::DiscardVolume(std::string unlisted_id) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<UnlistedVolume> volume = FindVolume(unlisted_id);
+  if (!volume) co_return ForwardError(volume);
+  std::set<NodeId> nodes;
+  for (const UnlistedVolume::Part& part : volume->parts) nodes.insert(part.node);
+  for (const NodeId node : nodes) {
+    Result<> marked;
+    do {
+      marked = co_await MarkDiscarded(node, *volume);
+    } while (HasError(marked, ErrorCode::kConflict));
+    if (!marked) co_return marked;
+    CallPeer(context_.runtime.network, context_.cluster.nodes().at(node).peer,
+             CollectGarbageRequest{volume->parts.front().data.key.volume}, kCallTimeout);
+  }
+  context_.events.RecordEvent("unlisted_discarded", unlisted_id, "discarded by request");
+  co_return {};
+}
+
+Result<UnlistedVolume> UnlistedService::FindVolume(const std::string& unlisted_id) const {
+  if (auto entry = ListVolumes().extract(unlisted_id)) return std::move(entry.mapped());
+  return MakeError(ErrorCode::kNotFound, "no unlisted data has the ID {:?}", unlisted_id);
+}
+
+void UnlistedService::ApplyRecord(Stored<UnlistedDataRecord> stored) {
+  NodeEntry* const node = context_.cluster.FindNode(stored.record.id);
+  if (node == nullptr || stored.revision <= records_[node->id()].revision) return;
+  std::map<uint32_t, uint64_t>& unlisted_bytes = node->observation.unlisted_bytes;
+  unlisted_bytes.clear();
+  for (const UnlistedData& data : stored.record.entries) {
+    if (!data.is_discarded) unlisted_bytes[data.disk_index] += data.run.length;
+  }
+  records_[node->id()] = std::move(stored);
+}
+
+Task<> UnlistedService::RefreshRecord(NodeId node) {
+  auto stored = co_await context_.store.Get<UnlistedDataRecord>(node);
+  if (stored) ApplyRecord(*std::move(stored));
+  refreshing_nodes_.erase(node);
+}
+
+Task<Result<VolumeId>> UnlistedService::StoreAdoption(const AdoptionRequest& request) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<UnlistedVolume> source = FindVolume(request.unlisted_id);
+  if (!source) co_return ForwardError(source);
+  if (source->GetSize() == 0) {
+    co_return MakeError(ErrorCode::kConflict, "{} has only log records, and no home to adopt",
+                        request.unlisted_id);
+  }
+  if (source->CountMissingBytes() > 0 && !request.should_accept_gaps) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "{} of {} have no home; start the nodes that hold them, or pass "
+                        "--accept-gaps to let reads of those ranges fail",
+                        FormatSize(source->CountMissingBytes()), request.unlisted_id);
+  }
+  co_return co_await creator_.CreateAdoptedRecord(request.name, *source);
+}
+
+// The volume gets a manager once its record lists no adopted home. Its deletion ends the task.
+Task<> UnlistedService::CompleteAdoption(VolumeId id) {
+  for (;; co_await context_.runtime.clock.SleepFor(kRetryDelay)) {
+    if (!co_await TryRelabelHomes(id)) continue;
+    const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+    const VolumeEntry* const volume = context_.cluster.FindVolume(id);
+    if (volume == nullptr) co_return;
+    VolumeRecord record = volume->record();
+    record.adopted_homes.clear();
+    const auto revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+    if (revision) co_return context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+  }
+}
+
+// Returns true once no node lists one of the homes under its old key.
+Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
+  const VolumeEntry* const volume = context_.cluster.FindVolume(id);
+  if (volume == nullptr) co_return true;
+  std::set<NodeId> awaited_nodes;
+  std::vector<PendingCall<EmptyResponse>> calls;
+  for (const AdoptedHome& home : volume->record().adopted_homes) {
+    const NodeEntry& node = context_.cluster.nodes().at(home.disk.node);
+    const auto is_home = [&](const UnlistedData& data) {
+      return data.disk_index == home.disk.index && data.key == home.key;
+    };
+    if (node.record().is_removed ||
+        std::ranges::none_of(records_[node.id()].record.entries, is_home)) {
+      continue;
+    }
+    awaited_nodes.insert(node.id());
+    volume->observation.report.blocked_reason = "an adopted home on " + FormatNodeName(node.id());
+    if (!node.is_running()) continue;
+    const RelabelHomeRequest request{
+        home.disk, home.key, {id, volume->record().nonce, home.new_id}, kAdoptedWatermark};
+    calls.push_back(CallPeer(context_.runtime.network, node.peer, request, kCallTimeout));
+  }
+  volume->observation.report.needed_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
+  for (const PendingCall<EmptyResponse>& call : calls) std::ignore = co_await call;
+  co_return awaited_nodes.empty();
+}
+
+// Fails with kConflict if the record has changed.
+Task<Result<>> UnlistedService::MarkDiscarded(NodeId node, const UnlistedVolume& volume) {
+  auto stored = co_await context_.store.Get<UnlistedDataRecord>(node);
+  if (!stored) co_return ForwardError(stored);
+  for (UnlistedData& data : stored->record.entries) {
+    data.is_discarded |= std::ranges::any_of(volume.parts, [&](const UnlistedVolume::Part& part) {
+      return part.node == node && part.data == data;
+    });
+  }
+  const Result<Revision> revision = co_await context_.store.Commit(
+      {.comparisons = {{MakeKey<UnlistedDataRecord>(node), stored->revision}},
+       .puts = {MakePut(node, stored->record)}});
+  if (!revision) co_return ForwardError(revision);
+  ApplyRecord({std::move(stored->record), *revision});
+  co_return {};
+}
+
+}  // namespace spindown

@@ -1,0 +1,165 @@
+#include "fault_simulation/metadata_faults.h"
+
+#include <algorithm>
+
+#include "fault_simulation/operator_commands.h"
+#include "metadata/failure_domain.h"
+#include "metadata/history_records.h"
+#include "node/journaled_node.h"
+
+namespace spindown::fault_simulation {
+namespace {
+
+// Within this time every running node journals a position after the latest commit.
+constexpr Duration kCheckpointDelay = 4s;
+constexpr Duration kWitnessDelay = 30s;
+constexpr size_t kMinNodeCountForRemoval = 5;
+
+Revision GetLastVolumeRevision(const MemoryMetadataServer& server) {
+  Revision revision = 0;
+  for (const KeyValue& entry : server.List("")) {
+    if (ParseVolumeKey(entry.key) != 0) revision = std::max(revision, entry.revision);
+  }
+  return revision;
+}
+
+}  // namespace
+
+Task<> MetadataFaultInjector::RunTenantsAndBackups() {
+  while (true) {
+    co_await context_.clock.SleepFor(
+        DrawDuration(context_.random, 1s, context_.scenario.fault_phase_duration));
+    if (context_.random.DrawBernoulli(0.3)) co_await TakeBackup();
+    co_await tenants_.RecreateVolume();
+  }
+}
+
+Task<> MetadataFaultInjector::InjectFaultAndRestore() {
+  Random& random = context_.random;
+  co_await context_.clock.SleepFor(DrawDuration(random, 1s, 2min));
+  if (random.DrawBernoulli(0.3)) co_await TakeBackup();
+  const MemoryMetadataServer::Contents old_contents = server_.CopyContents();
+  const std::optional<TenantVolumes::Tenant> tenant = co_await tenants_.RecreateVolume();
+  // As if every journal with the volume's records were lost.
+  const bool should_omit_tenant = tenant && random.DrawBernoulli(0.3);
+  if (should_omit_tenant) co_await tenants_.ReclaimAndRelease(*tenant);
+  workload_.StartClients();
+  co_await context_.clock.SleepFor(DrawDuration(random, kCheckpointDelay, 20s));
+  co_await StopCluster();
+
+  const auto nodes = context_.ListMetadata<NodeRecord>();
+  const NodeId manager = context_.ListMetadata<EpochRecord>().back().manager;
+  if (tenant && random.DrawBernoulli(0.5)) co_await ExpectRefusal(old_contents);
+  co_await Restore(nodes, DrawMissingJournals(nodes, manager),
+                   should_omit_tenant ? tenant->record.id : 0);
+  StartCluster();
+  co_await RestoreCluster(context_);  // The backup can hold an obsolete cap or drain.
+  co_await tenants_.VerifyVolumes();
+  co_await tenants_.RecreateVolume();
+  if (should_omit_tenant) co_await tenants_.RecoverUnlisted(*tenant);
+  co_await tenants_.VerifyVolumes();
+  co_await workload_.VerifyVolumes(/*should_write=*/true);
+}
+
+Task<> MetadataFaultInjector::TakeBackup() {
+  Result<MetadataSnapshot> backup = co_await ReadBackup(store_);
+  if (backup) backup_ = *std::move(backup);
+}
+
+Task<> MetadataFaultInjector::StopCluster() {
+  spdlog::info("the metadata store fails");
+  workload_.TriggerBursts();
+  co_await context_.clock.SleepFor(DrawDuration(context_.random, 1ms, 1s));
+  server_.SetFaults({.is_unavailable = true});
+  co_await context_.clock.SleepFor(DrawDuration(context_.random, 200ms, 10s));
+  server_.SetFaults({});
+  workload_.StopClients();
+  for (GatewayHost& gateway : workload_.gateways()) gateway.Kill();
+  context_.cluster.SetMainsPower(false);
+}
+
+void MetadataFaultInjector::StartCluster() {
+  context_.cluster.SetMainsPower(true);
+  for (GatewayHost& gateway : workload_.gateways()) gateway.Start();
+}
+
+// If the witnesses span two racks, only the servers that were off start at first. Their journals
+// cannot expose the rollback.
+Task<> MetadataFaultInjector::ExpectRefusal(MemoryMetadataServer::Contents old_contents) {
+  context_.world.probes().RecordHit("fault.roll_back_metadata");
+  server_.ReplaceContents(std::move(old_contents));
+  context_.is_metadata_rolled_back = true;
+  const Revision volume_revision = GetLastVolumeRevision(server_);
+  const IdRanges witness_ids = context_.ListMetadata<WitnessRecord>().at(0).nodes;
+  FailureDomainMap domains;
+  std::vector<NodeId> witnesses;
+  for (const NodeRecord& node : context_.ListMetadata<NodeRecord>()) {
+    domains.SetNode(node);
+    if (witness_ids.Contains(node.id) && node.power_state != NodePowerState::kOff &&
+        !node.is_removed) {
+      witnesses.push_back(node.id);
+    }
+  }
+  if (!domains.SpansTwoDomains(witnesses)) witnesses.clear();
+  StartCluster();
+  for (const bool has_mains_power : {false, true}) {
+    for (const NodeId id : witnesses) {
+      context_.cluster.GetServer(id).power().SetMainsPower(has_mains_power);
+    }
+    co_await context_.clock.SleepFor(context_.cluster.config().node.boot_time + kWitnessDelay);
+  }
+  if (GetLastVolumeRevision(server_) != volume_revision) {
+    context_.ReportViolation("P2: a manager was assigned on rolled-back metadata");
+  } else if (context_.ListMetadata<RollbackRecord>().empty()) {
+    context_.ReportViolation("no node has reported the rollback of the metadata store");
+  }
+  co_await StopCluster();
+  context_.is_metadata_rolled_back = false;
+}
+
+MergeOptions MetadataFaultInjector::DrawMissingJournals(const std::vector<NodeRecord>& nodes,
+                                                        NodeId manager) {
+  if (context_.damaged_node != 0) return {.nodes_without_journal = {context_.damaged_node}};
+  if (context_.random.DrawBernoulli(0.5)) return {};
+  context_.damaged_node = manager;
+  VirtualStorage& storage = context_.cluster.GetServer(manager).storage();
+  const size_t node_count = std::ranges::count(nodes, false, &NodeRecord::is_removed);
+  if (node_count >= kMinNodeCountForRemoval && context_.random.DrawBernoulli(0.5)) {
+    context_.world.probes().RecordHit("fault.lose_metadata_and_manager");
+    storage.EraseAllFiles();
+    return {.removed_nodes = {manager}};
+  }
+  context_.world.probes().RecordHit("fault.lose_metadata_and_journal");
+  for (const std::string& name : storage.ListFiles()) {
+    if (name.ends_with(".journal")) storage.EraseFile(name);
+  }
+  return {.nodes_without_journal = {manager}};
+}
+
+Task<> MetadataFaultInjector::Restore(std::vector<NodeRecord> nodes, MergeOptions options,
+                                      VolumeId omitted_volume) {
+  context_.world.probes().RecordHit("fault.lose_metadata");
+  server_.ReplaceContents({});
+  context_.world.fabric().SetPowered(MemoryMetadataServer::kAddress, true);
+  std::vector<SnapshotFrame> sources;
+  if (backup_) sources.push_back({.snapshot = *backup_});
+  bool is_journal_missing = false;
+  for (const NodeRecord& node : nodes) {
+    if (node.is_removed) continue;
+    const auto journal = co_await ReadNodeJournal(context_.cluster.GetServer(node.id).storage());
+    sources.push_back(journal.value_or(SnapshotFrame()));
+    is_journal_missing |= sources.back().snapshot.values().empty();
+  }
+  for (SnapshotFrame& source : sources) {
+    for (const std::string& key : ListVolumeKeys(omitted_volume)) source.snapshot.Erase(key);
+  }
+  if (is_journal_missing && MergeForRestore(sources, {})) {
+    context_.ReportViolation("P2: a restore accepts a missing journal without a flag");
+  }
+  const Result<RestoredMetadata> restored = MergeForRestore(sources, options);
+  const Result<> written = restored ? co_await WriteRestoredMetadata(store_, restored->snapshot)
+                                    : ForwardError(restored);
+  if (!written) context_.ReportViolation("the restore failed: {}", written.error().message);
+}
+
+}  // namespace spindown::fault_simulation

@@ -1,0 +1,109 @@
+#include "fault_simulation/tenant_volumes.h"
+
+#include <algorithm>
+
+#include "metadata/retention_records.h"
+
+namespace spindown::fault_simulation {
+namespace {
+
+constexpr uint64_t kVolumeSize = 16 * kKiB;
+constexpr uint64_t kNameCount = 2;
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kUnlistedTimeout = 5min;
+
+}  // namespace
+
+Task<std::optional<TenantVolumes::Tenant>> TenantVolumes::RecreateVolume() {
+  const std::string name = fmt::format("tenant{}", context_.random.DrawBelow(kNameCount));
+  if (auto entry = tenants_.extract(name)) co_await VerifyVolume(entry.mapped());
+  Leader* leader = co_await context_.cluster.WaitForLeader();
+  if (const VolumeId id = FindVolume(name).id; id != 0) {
+    if (!co_await leader->DeleteVolume(id)) co_return std::nullopt;
+    context_.world.probes().RecordHit("tenant.deleted");
+    leader = co_await context_.cluster.WaitForLeader();
+  }
+  // Every read of a preallocated volume reaches a home.
+  const VolumeSpecification specification{
+      .name = name, .size = kVolumeSize, .is_preallocated = context_.random.DrawBernoulli(0.7)};
+  if (!co_await leader->CreateVolume(specification)) co_return std::nullopt;
+
+  Tenant tenant{FindVolume(name), fmt::format("{:>{}}", ++write_count_, kSectorSize)};
+  const std::optional<std::string> data = co_await AccessSector(tenant.record, "");
+  if (data && *data != std::string(kSectorSize, '\0')) {
+    context_.ReportViolation("P2: the new volume {} does not read as zeros", tenant.record.id);
+  }
+  if (!co_await AccessSector(tenant.record, tenant.data)) co_return std::nullopt;
+  co_return tenants_[name] = tenant;
+}
+
+Task<> TenantVolumes::ReclaimAndRelease(Tenant tenant) {
+  tenants_.erase(tenant.record.name);
+  const auto is_reclaimed = [&] {
+    const auto state = context_.GetMetadata<VolumeState>(tenant.record.id);
+    return std::ranges::all_of(state.runs.at(0).homes, [](const HomeRecord& home) {
+      return home.is_readable && home.watermark > Version::Make(1, 0);
+    });
+  };
+  while (!is_reclaimed()) {
+    (co_await context_.cluster.WaitForLeader())->SetReclaimAll(true);
+    co_await context_.clock.SleepFor(kPollInterval);
+  }
+}
+
+Task<> TenantVolumes::RecoverUnlisted(Tenant tenant) {
+  const std::string id = FormatUnlistedId({tenant.record.id, tenant.record.nonce});
+  const AdoptionRequest request{.unlisted_id = id, .name = "adopted-" + id};
+  const TimePoint deadline = context_.clock.GetTime() + kUnlistedTimeout;
+  for (;; co_await context_.clock.SleepFor(kPollInterval)) {
+    Leader* const leader = co_await context_.cluster.WaitForLeader();
+    const Result<> adopted = co_await leader->AdoptUnlistedVolume(request);
+    tenant.record = FindVolume(request.name);
+    if (tenant.record.id != 0) break;
+    if (context_.clock.GetTime() < deadline) continue;
+    if (HasError(adopted, ErrorCode::kNoSpace)) co_return;
+    co_return context_.ReportViolation("P1: the unlisted homes of {} were not kept: {}", id,
+                                       adopted.error().message);
+  }
+  context_.world.probes().RecordHit("tenant.adopted");
+  std::ignore = co_await (co_await context_.cluster.WaitForLeader())->DiscardUnlistedVolume(id);
+  tenants_[request.name] = tenant;
+}
+
+Task<> TenantVolumes::VerifyVolumes() {
+  for (const auto& [name, tenant] : tenants_) co_await VerifyVolume(tenant);
+}
+
+Task<> TenantVolumes::VerifyVolume(Tenant tenant) {
+  const std::optional<std::string> data = co_await AccessSector(tenant.record, "");
+  if (data == tenant.data) co_return;
+  // Another operator deletes volumes too.
+  const auto deleted = context_.ListMetadata<DeletedVolumesRecord>();
+  if (!data && deleted.at(0).ids.Contains(tenant.record.id)) co_return;
+  context_.ReportViolation("P2: volume {} {}", tenant.record.id,
+                           data ? "has lost its data" : "has vanished without a deletion");
+}
+
+Task<std::optional<std::string>> TenantVolumes::AccessSector(VolumeRecord record,
+                                                             std::string data) {
+  for (;; co_await context_.clock.SleepFor(kPollInterval)) {
+    if (record.id == 0 || FindVolume(record.name).id != record.id) co_return std::nullopt;
+    SimulatedGateway gateway(context_.cluster, "tenant-gateway:1");
+    const auto connection = co_await gateway.client->Open(record.name);
+    if (!connection) continue;
+    if (data.empty()) {
+      const Result<Payload> read = co_await (*connection)->Read({0, kSectorSize});
+      if (read) co_return read->ToString();
+    } else if (co_await (*connection)->Write(0, Payload::FromBytes(data))) {
+      co_return data;
+    }
+  }
+}
+
+VolumeRecord TenantVolumes::FindVolume(const std::string& name) {
+  const auto volumes = context_.ListMetadata<VolumeRecord>();
+  const auto found = std::ranges::find(volumes, name, &VolumeRecord::name);
+  return found == volumes.end() ? VolumeRecord() : *found;
+}
+
+}  // namespace spindown::fault_simulation

@@ -1,0 +1,56 @@
+#pragma once
+
+// The records that expose a rolled-back metadata store; see docs/metadata-recovery.md.
+
+#include <string>
+#include <string_view>
+
+#include "base/identifiers.h"
+#include "metadata/id_ranges.h"
+#include "rpc/term_position.h"
+
+namespace spindown {
+
+// Under the key MakeKey<RestoreRecord>(""). Revisions start again in a restored store, so each
+// restore increments `generation`. A store without this record has generation 0.
+struct RestoreRecord {
+  static constexpr std::string_view kKeyPrefix = "restore";
+
+  uint64_t generation = 0;
+};
+
+// Under the key MakeKey<RollbackRecord>(""). While it exists, no controller leads and no node runs.
+// Only a restore removes it.
+struct RollbackRecord {
+  static constexpr std::string_view kKeyPrefix = "rollback";
+
+  NodeId node = 0;
+  std::string evidence;  // What `node` knows and the store lacks.
+
+  std::string FormatRefusal() const {
+    return fmt::format(
+        "etcd was rolled back: it lacks {}, which node {} has seen, so reads could be stale; stop "
+        "the cluster and run `spindown metadata restore`",
+        evidence, FormatNodeName(node));
+  }
+};
+
+// Under the key MakeKey<WitnessRecord>(""): the nodes that the leader last saw running. Any later
+// history of the store is in their journals.
+struct WitnessRecord {
+  static constexpr std::string_view kKeyPrefix = "witnesses";
+
+  IdRanges nodes;
+};
+
+// Only in a node's journal, under the key MakeKey<CheckpointRecord>(""): what the node has learned
+// from the leader's heartbeat responses.
+struct CheckpointRecord {
+  static constexpr std::string_view kKeyPrefix = "checkpoint";
+
+  TermPosition position;
+  IdRanges nodes;
+  IdRanges removed_nodes;
+};
+
+}  // namespace spindown

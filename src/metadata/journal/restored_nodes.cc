@@ -1,0 +1,100 @@
+#include "metadata/journal/restored_nodes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/result_macros.h"
+#include "metadata/history_records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+// Exceeds the boots that only a missing journal knew. A recovery would trust a reused boot ID.
+constexpr BootId kSkippedBootCount = 65536;
+
+// Returns each node that is known to have existed, with a lower bound of its disk count.
+Result<std::map<NodeId, uint32_t>> FindMentionedNodes(const MetadataSnapshot& merged,
+                                                      const MergeOptions& options) {
+  std::map<NodeId, uint32_t> disk_counts;
+  const auto add_disk = [&](DiskId disk) {
+    if (disk.node != 0) disk_counts[disk.node] = std::max(disk_counts[disk.node], disk.index + 1);
+  };
+  for (const auto& nodes :
+       {options.expected_nodes, options.removed_nodes, options.nodes_without_journal}) {
+    for (const NodeId node : nodes) add_disk({node});
+  }
+  const auto checkpoint = merged.FindRecord<CheckpointRecord>("").value_or(CheckpointRecord());
+  for (const auto [first, last] : checkpoint.nodes.ranges) {
+    for (uint64_t node = first; node <= last; ++node) add_disk({static_cast<NodeId>(node)});
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const auto nodes, merged.ListRecords<NodeRecord>());
+  for (const NodeRecord& node : nodes) add_disk({node.id});
+  SPINDOWN_ASSIGN_OR_RETURN(const auto epochs, merged.ListRecords<EpochRecord>());
+  for (const EpochRecord& epoch : epochs) add_disk({epoch.manager});
+  SPINDOWN_ASSIGN_OR_RETURN(const auto volumes, merged.ListRecords<VolumeRecord>());
+  for (const VolumeRecord& volume : volumes) {
+    for (const RunPlacement& run : volume.runs) std::ranges::for_each(run.disks, add_disk);
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const auto states, merged.ListRecords<VolumeState>());
+  for (const VolumeState& state : states) {
+    for (const StreamRecord& stream : state.streams) {
+      std::ranges::for_each(stream.members, add_disk, &StreamMember::disk);
+    }
+    for (const RunState& run : state.runs) {
+      std::ranges::for_each(run.homes, add_disk, &HomeRecord::disk);
+    }
+  }
+  return disk_counts;
+}
+
+// Returns the record of `node` in its own journal.
+Result<NodeRecord> FindOwnRecord(std::span<const SnapshotFrame> sources, NodeId node) {
+  MetadataSnapshot journals;
+  for (const SnapshotFrame& source : sources) {
+    if (source.source_node == node) journals.MergeKey(source.snapshot, MakeKey<NodeRecord>(node));
+  }
+  return journals.FindRecord<NodeRecord>(node);
+}
+
+}  // namespace
+
+Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
+                                        std::span<const SnapshotFrame> sources,
+                                        const MergeOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto disk_counts, FindMentionedNodes(merged, options));
+  const auto checkpoint = merged.FindRecord<CheckpointRecord>("").value_or(CheckpointRecord());
+  std::set<NodeId> exempted_nodes;
+  std::vector<std::string> missing_names;
+  for (const auto [id, disk_count] : disk_counts) {
+    NodeRecord node = merged.FindRecord<NodeRecord>(id).value_or(NodeRecord{.id = id});
+    node.is_removed |= checkpoint.removed_nodes.Contains(id);
+    const Result<NodeRecord> own_record = FindOwnRecord(sources, id);
+    // A journal that lacks the latest boot of its node was rolled back.
+    if (own_record && own_record->boot_id >= node.boot_id) {
+      // A boot on a rolled-back store can have a lower revision than the boot before it.
+      if (own_record->boot_id > node.boot_id && !node.is_removed) node = *own_record;
+    } else if (options.removed_nodes.contains(id) || options.nodes_without_journal.contains(id)) {
+      exempted_nodes.insert(id);
+      node.boot_id += kSkippedBootCount;
+      node.unplanned_boot_id = node.boot_id;
+    } else if (!node.is_removed) {
+      missing_names.push_back(FormatNodeName(id));
+    }
+    node.is_removed |= options.removed_nodes.contains(id);
+    node.disk_count = std::max(node.disk_count, disk_count);
+    node.log_reset_boot_ids.resize(node.disk_count);
+    merged.ReplaceRecord(id, node);
+  }
+  if (missing_names.empty()) return exempted_nodes;
+  return MakeError(
+      ErrorCode::kConflict,
+      "the metadata journal of node {0} is missing, damaged or outdated, and may hold "
+      "the only record of the latest writes; to accept that, pass `--removed-node {1}` "
+      "if the node is destroyed, or `--missing-journal {1}` to keep its data",
+      fmt::join(missing_names, ", "), missing_names.front());
+}
+
+}  // namespace spindown

@@ -1,0 +1,122 @@
+#include "metadata/journal/restored_volumes.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/result_macros.h"
+#include "metadata/retention_records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+constexpr VolumeId kSkippedVolumeCount = 16384;
+constexpr uint32_t kSkippedIdCount = 65536;  // Of homes, and of streams.
+constexpr Epoch kSkippedEpochCount = 256;
+constexpr size_t kMaxSkippedRangeCount = 16;
+
+// Only controllers use the counter, and they have no journal.
+void RaiseVolumeCounter(MetadataSnapshot& merged, const IdRanges& deleted_ids) {
+  auto counter = merged.FindRecord<VolumeCounterRecord>("").value_or(VolumeCounterRecord());
+  for (const auto& [key, value] : merged.values()) {
+    counter.last_id = std::max(counter.last_id, ParseVolumeKey(key));
+  }
+  for (const IdRanges::Range range : deleted_ids.ranges) {
+    counter.last_id = std::max(counter.last_id, range.last);
+  }
+  counter.last_id += kSkippedVolumeCount;
+  merged.ReplaceRecord("", counter);
+}
+
+void SkipIds(uint32_t& next_id, IdRanges& skipped_ids) {
+  skipped_ids.Insert({next_id, next_id + kSkippedIdCount - 1});
+  next_id += kSkippedIdCount;
+  // A larger set only keeps more data.
+  const auto& ranges = skipped_ids.ranges;
+  if (ranges.size() > kMaxSkippedRangeCount) skipped_ids.Insert({ranges[0].first, ranges[1].last});
+}
+
+// A missing record yields `fallback`.
+template <typename Record>
+Result<Record> FindRecordOr(const MetadataSnapshot& merged, Record fallback) {
+  const Result<Record> record = merged.FindRecord<Record>(fallback.id);
+  return HasError(record, ErrorCode::kNotFound) ? fallback : record;
+}
+
+struct RestoredVolume {
+  VolumeRecord record;
+  EpochRecord epoch;
+  VolumeState state;
+};
+
+// Fails with kNotFound if the VolumeRecord is missing, or lacks runs of the VolumeState.
+Result<RestoredVolume> ExtractVolume(MetadataSnapshot& merged, VolumeId id) {
+  Result<VolumeRecord> record = merged.FindRecord<VolumeRecord>(id);
+  SPINDOWN_ASSIGN_OR_RETURN(auto epoch, FindRecordOr(merged, EpochRecord{.id = id}));
+  SPINDOWN_ASSIGN_OR_RETURN(auto state, FindRecordOr(merged, VolumeState{.id = id}));
+  for (const std::string& key : ListVolumeKeys(id)) merged.Erase(key);
+  if (!record) return ForwardError(record);
+  if (record->runs.size() < state.runs.size()) return std::unexpected(Error{ErrorCode::kNotFound});
+
+  SkipIds(state.next_home_id, record->skipped_home_ids);
+  SkipIds(state.next_stream_id, record->skipped_stream_ids);
+  epoch.epoch = std::max(epoch.epoch, state.decided_version.epoch()) + kSkippedEpochCount;
+  return RestoredVolume{*std::move(record), std::move(epoch), std::move(state)};
+}
+
+void InsertVolume(MetadataSnapshot& merged, const RestoredVolume& volume) {
+  const VolumeId id = volume.record.id;
+  merged.ReplaceRecord(id, volume.record);
+  merged.ReplaceRecord(id, volume.epoch);
+  merged.ReplaceRecord(id, volume.state);
+  merged.ReplaceRecord(volume.record.name, VolumeNameRecord{volume.record.name, id});
+  const uint32_t page_id = id / EpochPageRecord::kVolumeCount;
+  auto page = merged.FindRecord<EpochPageRecord>(page_id).value_or(EpochPageRecord{page_id});
+  page.epochs.resize(EpochPageRecord::kVolumeCount);
+  page.epochs[id % EpochPageRecord::kVolumeCount] = volume.epoch.epoch;
+  merged.ReplaceRecord(page_id, page);
+}
+
+}  // namespace
+
+Result<> ReconcileVolumes(RestoredMetadata& restored,
+                          const std::set<NodeId>& nodes_without_journal) {
+  auto& [merged, warnings] = restored;
+  const IdRanges deleted_ids = merged.DropDeletedVolumes();
+  merged.EraseIf([](const std::string& key, const SnapshotValue& value) {
+    return value.value.empty() || key.starts_with(VolumeNameRecord::kKeyPrefix) ||
+           key.starts_with(EpochPageRecord::kKeyPrefix);
+  });
+  merged.ReplaceRecord("", DeletedVolumesRecord{deleted_ids});
+  RaiseVolumeCounter(merged, deleted_ids);
+
+  std::set<VolumeId, std::greater<>> ids;
+  for (const auto& [key, value] : merged.values()) ids.insert(ParseVolumeKey(key));
+  ids.erase(0);
+  for (const VolumeId id : ids) {
+    Result<RestoredVolume> volume = ExtractVolume(merged, id);
+    if (HasError(volume, ErrorCode::kNotFound)) {
+      warnings.push_back(fmt::format(
+          "the metadata of volume ID {} is incomplete; `spindown unlisted list` shows its homes",
+          id));
+      continue;
+    }
+    if (!volume) return ForwardError(volume);
+    std::string& name = volume->record.name;
+    // A newer volume has the name, but no source records the deletion of this one.
+    while (merged.FindRecord<VolumeNameRecord>(name)) {
+      const std::string new_name = fmt::format("restored-{}-{}", id, warnings.size());
+      warnings.push_back(fmt::format("an earlier volume {} is restored as {}", name, new_name));
+      name = new_name;
+    }
+    if (nodes_without_journal.contains(volume->epoch.manager)) {
+      warnings.push_back(
+          fmt::format("volume {} can lack its latest writes, because its manager {} has no journal",
+                      name, FormatNodeName(volume->epoch.manager)));
+    }
+    InsertVolume(merged, *volume);
+  }
+  return {};
+}
+
+}  // namespace spindown

@@ -1,0 +1,87 @@
+#include "node/journal_replicator.h"
+
+#include "metadata/cluster_record.h"
+#include "rpc/restore_messages.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kReplicationTimeout = 2s;
+
+}  // namespace
+
+JournalReplicator::JournalReplicator(Runtime& runtime, RpcServer& server, JournaledStore& store,
+                                     NodeId node)
+    : runtime_(runtime),
+      store_(store),
+      node_(node),
+      cluster_id_(store.snapshot().FindRecord<ClusterRecord>("").value_or(ClusterRecord()).id) {
+  store.SetCommitObserver([this](const MetadataSnapshot& changes) { ReplicateCommit(changes); });
+  server.RegisterCallback<ReplicateJournalRequest>(
+      [this](const ReplicateJournalRequest& request, Reply<EmptyResponse> reply) {
+        std::string_view bytes = request.frame;
+        const Result<SnapshotFrame> frame = ConsumeSnapshotFrame(bytes);
+        if (!frame) return reply.Send(ForwardError(frame));
+        if (request.cluster_id == cluster_id_) store_.AddToJournal(frame->snapshot);
+        reply.Send(EmptyResponse{});
+      });
+}
+
+void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
+  for (const NodeView& view : response.changed_nodes) {
+    checkpoint_.nodes.Insert({view.id, view.id});
+    if (view.is_removed) checkpoint_.removed_nodes.Insert({view.id, view.id});
+    if (view.id != node_ && (view.power_state == NodePowerState::kOn ||
+                             view.power_state == NodePowerState::kDraining)) {
+      running_peers_[view.id] = runtime_.network.ResolvePeer(view.address);
+    } else {
+      running_peers_.erase(view.id);
+    }
+  }
+  if (!response.position || response.position == checkpoint_.position || response.view_cursor) {
+    return;
+  }
+  checkpoint_.position = *response.position;
+  MetadataSnapshot changes;
+  changes.Merge(
+      MakeKey<CheckpointRecord>(""),
+      {store_.generation(), response.position->renewal_revision, EncodeRecord(checkpoint_)});
+  store_.AddToJournal(changes);
+}
+
+void JournalReplicator::ReplicateCommit(const MetadataSnapshot& changes) {
+  for (const auto& state :
+       changes.ListRecords<VolumeState>().value_or(std::vector<VolumeState>())) {
+    MetadataSnapshot records;
+    for (const std::string& key : ListVolumeKeys(state.id))
+      records.MergeKey(store_.snapshot(), key);
+    const auto previous = records.FindRecord<VolumeState>(state.id).value_or(VolumeState());
+    records.Merge(changes);
+    const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(records)};
+    for (const NodeId target : SelectTargets(previous, state)) {
+      CallPeer(runtime_.network, running_peers_.at(target), request, kReplicationTimeout);
+    }
+  }
+}
+
+std::set<NodeId> JournalReplicator::SelectTargets(const VolumeState& previous,
+                                                  const VolumeState& state) const {
+  std::set<NodeId> targets;
+  const auto add_target = [&](DiskId disk) {
+    if (running_peers_.contains(disk.node)) targets.insert(disk.node);
+  };
+  const auto& streams = state.streams.empty() ? previous.streams : state.streams;
+  if (!streams.empty())
+    std::ranges::for_each(streams.back().members, add_target, &StreamMember::disk);
+  for (const RunState& run : state.runs) {
+    for (const HomeRecord& home : run.homes) {
+      if (home.id >= previous.next_home_id) add_target(home.disk);
+    }
+  }
+  if (targets.empty() && !running_peers_.empty()) {
+    targets.insert(std::next(running_peers_.begin(), state.id % std::ssize(running_peers_))->first);
+  }
+  return targets;
+}
+
+}  // namespace spindown

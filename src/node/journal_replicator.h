@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "metadata/history_records.h"
+#include "metadata/journal/journaled_store.h"
+#include "metadata/schema.h"
+#include "rpc/control_messages.h"
+#include "rpc/rpc.h"
+#include "runtime/runtime.h"
+
+namespace spindown {
+
+// Spreads metadata over the journals of several nodes, so that a restore or the detection of a
+// rollback does not depend on one of them. It delays no commit.
+//
+// Each committed VolumeState goes, with the other records of its volume, to the members of its
+// newest stream and to the nodes of its new homes. Each node also journals a CheckpointRecord.
+class JournalReplicator {
+ public:
+  // The arguments must outlive the replicator.
+  JournalReplicator(Runtime& runtime, RpcServer& server, JournaledStore& store, NodeId node);
+  JournalReplicator(const JournalReplicator&) = delete;
+  JournalReplicator& operator=(const JournalReplicator&) = delete;
+  ~JournalReplicator() { store_.SetCommitObserver(nullptr); }
+
+  void ApplyResponse(const HeartbeatResponse& response);
+
+ private:
+  void ReplicateCommit(const MetadataSnapshot& changes);
+  std::set<NodeId> SelectTargets(const VolumeState& previous, const VolumeState& state) const;
+
+  Runtime& runtime_;
+  JournaledStore& store_;
+  NodeId node_;
+  uint64_t cluster_id_;
+  std::map<NodeId, PeerId> running_peers_;
+  CheckpointRecord checkpoint_;
+};
+
+}  // namespace spindown

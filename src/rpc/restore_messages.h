@@ -1,0 +1,32 @@
+#pragma once
+
+// Requests to a node that serve the recovery from a loss of metadata.
+
+#include <string>
+
+#include "base/identifiers.h"
+#include "rpc/method.h"
+
+namespace spindown {
+
+// From the node of a manager: add these committed values to the metadata journal.
+struct ReplicateJournalRequest {
+  static constexpr Method kMethod = Method::kReplicateJournal;
+  using Response = EmptyResponse;
+
+  uint64_t cluster_id = 0;
+  std::string frame;  // Of EncodeSnapshotFrame.
+};
+
+// From the leader, for `unlisted adopt`; see ExtentStore::RelabelHome.
+struct RelabelHomeRequest {
+  static constexpr Method kMethod = Method::kRelabelHome;
+  using Response = EmptyResponse;
+
+  DiskId disk;
+  HomeKey key;
+  HomeKey new_key;
+  Version new_watermark;
+};
+
+}  // namespace spindown
