@@ -280,8 +280,8 @@ paths:
     post:
       operationId: acceptVolumeLoss
       summary: >-
-        Lets a volume recover without the records that both members of a log pair have lost, and
-        returns when it serves. Changes nothing if the volume serves already.
+        Lets a volume recover without the records that both members of a log pair have lost, or
+        without its outdated last homes, and returns when it serves. Changes no other volume.
       x-role: administrator
       requestBody:
         required: true

@@ -41,6 +41,9 @@ void AddNodeDaemon(Command group) {
                  "UUID that the BMC must report. Default: that of SMBIOS.")
       .SetValueName("UUID")
       .SetEnvironmentVariable(kSystemUuidVariable);
+  command.AddFlag("--take-over", options.should_take_over,
+                  "Move the node to this address although the directory is empty or outdated, or "
+                  "the previous address is silent.");
   options.config.AddShorthand(command, "--disks", "node.disk_count");
 }
 

@@ -113,7 +113,8 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
                          .bmc_url = options.bmc_url,
                          .system_uuid = system_uuid,
                          .data_directory = std::filesystem::absolute(options.directory),
-                         .process_id = static_cast<uint32_t>(getpid())});
+                         .process_id = static_cast<uint32_t>(getpid()),
+                         .should_take_over = options.should_take_over});
   DaemonTasks tasks(process.loop);
   tasks.SpawnMain(node->Run());
   SPINDOWN_RETURN_IF_ERROR(tasks.Run());

@@ -206,7 +206,7 @@ void AddVolumeCommand(Command root) {
   AddNamedCommand(group, "wake", WakeVolume, "Spin up a volume's homes.");
   auto accept_loss = AddNamedCommand(
       group, "accept-loss", AcceptLoss,
-      "Serve a volume again after both members of a log pair have lost its writes.");
+      "Serve a volume again after both members of a log pair, or all homes, have lost its writes.");
   accept_loss.command
       .AddFlag("--allow-stale-reads", accept_loss.options.allows_stale_reads,
                "Confirm that any sector may return the data from before the lost writes.")

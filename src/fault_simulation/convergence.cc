@@ -56,4 +56,17 @@ std::string FindConvergenceObstacle(SimulationContext& context) {
   return {};
 }
 
+Task<> WaitUntilDestructionIsDetected(SimulationContext& context) {
+  while (context.is_machine_destroyed) {
+    const Leader* const leader = co_await context.cluster.WaitForLeader();
+    const auto& nodes = leader->observation().nodes;
+    const auto node = nodes.find(context.damaged_node);
+    if (node == nodes.end() || node->second.power_state == NodePowerState::kFailed ||
+        node->second.record.is_removed || node->second.record.off_state.is_lost) {
+      co_return;
+    }
+    co_await context.clock.SleepFor(1s);
+  }
+}
+
 }  // namespace spindown::fault_simulation

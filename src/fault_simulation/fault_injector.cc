@@ -1,5 +1,6 @@
 #include "fault_simulation/fault_injector.h"
 
+#include "fault_simulation/identity_faults.h"
 #include "fault_simulation/network_faults.h"
 #include "fault_simulation/process_faults.h"
 #include "fault_simulation/storage_faults.h"
@@ -9,7 +10,8 @@ namespace spindown::fault_simulation {
 FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workload)
     : state_{.context = context, .workload = workload} {
   std::vector<FaultType> all_types;
-  for (const auto& types : {ListProcessFaults(), ListNetworkFaults(), ListStorageFaults()}) {
+  for (const auto& types :
+       {ListProcessFaults(), ListNetworkFaults(), ListStorageFaults(), ListIdentityFaults()}) {
     all_types.insert(all_types.end(), types.begin(), types.end());
   }
   const double enabled_fraction = DrawChoice(state_.random, {0.15, 0.4, 1.0});

@@ -48,6 +48,7 @@ class FaultSimulation {
     operator_tasks.Spawn(DeclareAwaitedMembersLost(context_));
     RunPhase("the operator's commands", EndIncident());
     RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
+    RunPhase("the detection of a destroyed machine", WaitUntilDestructionIsDetected(context_));
     RunPhase("reclaim and repair", WaitForConvergence());
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
     if (has_metadata_faults_)

@@ -177,6 +177,32 @@ Task<> DestroyMachine(FaultState& state) {
   co_return;
 }
 
+// As if the file system of the data directory were not mounted during one boot.
+Task<> UnmountDirectory(FaultState& state) {
+  VirtualStorage::Snapshot files;
+  ChangeStorage(state, [&](VirtualStorage& storage) {
+    files = storage.TakeSnapshot();
+    storage.EraseAllFiles();
+  });
+  co_await state.WaitForFaultEnd();
+  ChangeStorage(state, [&](VirtualStorage& storage) { storage.RestoreSnapshot(files); });
+}
+
+Task<> DestroyMachineWhileOff(FaultState& state) {
+  SimulationContext& context = state.context;
+  while (!state.is_stopped && !context.is_machine_destroyed) {
+    SimulatedServer& server = context.DrawServer();
+    if ((context.damaged_node == 0 || context.damaged_node == server.id()) && !server.IsPowered() &&
+        context.GetMetadata<NodeRecord>(server.id()).power_state == NodePowerState::kOff) {
+      context.damaged_node = server.id();
+      context.world.probes().RecordHit("fault.off_machine_destroyed");
+      server.SetBmcResponsive(state.random.DrawBernoulli(0.5));
+      co_await DestroyMachine(state);
+    }
+    co_await context.clock.SleepFor(500ms);
+  }
+}
+
 }  // namespace
 
 std::vector<FaultType> ListStorageFaults() {
@@ -190,7 +216,9 @@ std::vector<FaultType> ListStorageFaults() {
       {"fault.insert_foreign_disk", InsertForeignDisk},
       {"fault.fail_disk", FailDisk},
       {"fault.fail_host_storage", FailHostStorage},
+      {"fault.unmount_directory", UnmountDirectory},
       {"fault.destroy_machine", DestroyMachine},
+      {"fault.destroy_machine_while_off", DestroyMachineWhileOff},
   };
 }
 

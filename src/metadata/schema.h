@@ -16,6 +16,14 @@
 
 namespace spindown {
 
+// What the controller has found out about a server that is off. Each boot clears it.
+struct OffState {
+  std::optional<WallTime> start_time;  // Model time. Unset during the first minutes.
+  bool is_lost = false;  // Its BMC is silent or it does not boot, so its homes are not copies.
+  std::vector<uint32_t> failed_disks;
+  bool operator==(const OffState&) const = default;
+};
+
 // Keyed by node ID. A starting node increments `boot_id` and sets kOn. The controller sets
 // kDraining, and kOn to cancel a drain. Only the node swaps kDraining to kOff.
 struct NodeRecord {
@@ -41,6 +49,7 @@ struct NodeRecord {
   BootId unplanned_boot_id = 0;
   std::string system_uuid;  // Of the server, in lower case. Empty if the node does not know it.
   BootId commanded_boot_id = 0;  // Above `boot_id` once a leader may have powered the server on.
+  OffState off_state;
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.
@@ -88,6 +97,8 @@ struct VolumeRecord {
   IdRanges skipped_stream_ids;
   // `unlisted adopt`: the volume has no manager until the leader has relabelled these homes.
   std::vector<AdoptedHome> adopted_homes;
+  // `volume accept-loss`: these outdated homes are given up although nothing replaces them. Sorted.
+  std::vector<HomeId> abandoned_homes;
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.

@@ -31,8 +31,8 @@ class NodeServices {
         node_(registration.node),
         boot_id_(registration.boot_id),
         server_(options.runtime.network),
-        log_fence_(boot_id_),
-        home_fence_(boot_id_),
+        log_fence_(boot_id_, node_),
+        home_fence_(boot_id_, node_),
         heartbeats_(
             {.runtime = options.runtime,
              .metadata = options.metadata,

@@ -29,6 +29,7 @@ struct NodeOptions {
   std::string system_uuid;
   std::string data_directory;
   uint32_t process_id = 0;
+  bool should_take_over = false;  // `--take-over`; see node/address_change.h.
 };
 
 // One boot of a storage server: its loggers, extent stores and volume managers. It serves on

@@ -90,6 +90,7 @@ class NodeTest : public testing::Test {
   template <typename Request>
   Result<typename Request::Response> CallNode(Request request, Epoch epoch = 1) {
     request.header = {kVolume, epoch, GetNodeRecord().boot_id};
+    request.header.node = 1;
     Network& network = client_.network();
     return world_.RunToCompletion(CallPeer(network, network.ResolvePeer("node:1"), request, 1min));
   }
@@ -357,6 +358,15 @@ TEST_F(NodeTest, UnknownDiskIndexIsRefused) {
   StartNode();
   EXPECT_TRUE(HasError(CallNode(AppendLogRequest{.disk_index = 2}), ErrorCode::kInvalidArgument));
   EXPECT_TRUE(HasError(CallNode(ReadLogRequest{.disk_index = 2}), ErrorCode::kInvalidArgument));
+}
+
+TEST_F(NodeTest, RequestForAnotherNodeWithTheSameBootIdIsRefused) {
+  StartNode(1);
+  node_.reset();
+  storage_.EraseAllFiles();
+  StartNode(2);
+  ASSERT_EQ(GetNodeRecord(2).boot_id, GetNodeRecord(1).boot_id);
+  EXPECT_TRUE(HasError(CallNode(ConfirmEpochRequest{}), ErrorCode::kWrongBoot));
 }
 
 }  // namespace

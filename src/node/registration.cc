@@ -8,6 +8,7 @@
 
 #include "extent_store/extent_store.h"
 #include "metadata/cluster_record.h"
+#include "node/address_change.h"
 #include "node/directory_identity.h"
 #include "node/disk_generations.h"
 #include "node/metadata_retry.h"
@@ -75,6 +76,7 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   record.home_capacity = GetHomeCapacity(options.config.disk);
   record.log_capacity = options.disks.GetDisk(0).GetLogRegion().GetSize();
   record.power_state = NodePowerState::kOn;
+  record.off_state = {};
   ++record.boot_id;
   // A restore that has no record of a node creates one without an address.
   if (!previous.address.empty() &&
@@ -90,20 +92,36 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   return record;
 }
 
+// Marks `record` as unplanned if its disks are outdated or its address has changed.
+Task<Result<>> CheckDirectory(const NodeOptions& options, const NodeRecord& previous,
+                              NodeRecord& record) {
+  const bool has_moved = !previous.address.empty() && previous.address != record.address;
+  // This comes before any access to the disks, which the previous process may have open.
+  if (has_moved) {
+    const Result<> ended = co_await CheckPreviousProcessEnded(options, previous);
+    if (!ended) co_return ended;
+  }
+  const Result<> checked = co_await CheckDiskGenerations(options, record);
+  if (!checked || !has_moved) co_return checked;
+  const bool is_outdated =
+      std::exchange(record.unplanned_boot_id, record.boot_id) == record.boot_id;
+  co_return CheckMovedDirectory(options, previous, is_outdated);
+}
+
 Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node,
                                          uint64_t cluster_id) {
   const Result<Stored<NodeRecord>> previous = co_await LoadNodeRecord(options, node);
   if (!previous) co_return ForwardError(previous);
   Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
   if (!record) co_return record;
-  if (previous->record.power_state != NodePowerState::kOff) {
-    record->unplanned_boot_id = record->boot_id;
-  }
   // The ID of a new node is not final until its record is stored.
   if (previous->revision != 0) {
     options.disks.SetOwner(cluster_id, record->id);
-    const Result<> checked = co_await CheckDiskGenerations(options, *record);
+    const Result<> checked = co_await CheckDirectory(options, previous->record, *record);
     if (!checked) co_return ForwardError(checked);
+  }
+  if (previous->record.power_state != NodePowerState::kOff) {
+    record->unplanned_boot_id = record->boot_id;
   }
   const Result<Revision> committed = co_await SwapRecord(
       options.metadata, record->id, Stored<NodeRecord>{*record, previous->revision});

@@ -28,6 +28,7 @@ void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, Nod
   node.power_state = observed.power_state;
   node.can_power_off = observed.has_power_control();
   node.is_usable = !record.is_removed && observed.power_state != NodePowerState::kFailed &&
+                   (!record.off_state.is_lost || observed.is_check_due) &&
                    (node.can_power_off || observed.power_state != NodePowerState::kOff);
   node.is_evacuating = record.is_evacuating;
   node.unplanned_boot_id = record.unplanned_boot_id;

@@ -27,6 +27,7 @@ enum class PolicyKind : uint8_t { kAlwaysOn, kIdleTimeout, kOffload, kAdaptive }
 // Why a node is powered, in ascending importance.
 enum class NodeDemand : uint8_t {
   kNone,
+  kCheck,
   kReserve,
   kReclaim,
   kSecondHome,

@@ -17,6 +17,7 @@ struct NodeObservation {
   // One for each disk. While the node is not running, the last report with the state kOff.
   std::vector<DiskReport> disks;
   bool is_bmc_rejected = false;  // Its BMC URL may lead to another server.
+  bool is_check_due = false;     // It has been off for so long that it must boot and report once.
 
   bool has_power_control() const { return !record.bmc_url.empty() && !is_bmc_rejected; }
   std::map<uint32_t, uint64_t> unlisted_bytes;  // By disk index: homes that no volume lists.

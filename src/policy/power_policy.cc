@@ -23,6 +23,8 @@ std::string_view DescribeDemand(const NodeModel& node) {
   switch (node.demand) {
     case NodeDemand::kNone:
       return "no volume needs it";
+    case NodeDemand::kCheck:
+      return "periodic check of a server that is off";
     case NodeDemand::kReserve:
       return "shed reserve";
     case NodeDemand::kReclaim:
@@ -110,6 +112,10 @@ class PlanningPolicy final : public PowerPolicy {
     PlanCoreNodes(model_);
     PlanReclaimTurns(model_);
     plan_.shed_reserve = PlanShedReserve(model_);
+    // A check is too short to replace a server of the reserve.
+    for (const auto& [id, observed] : cluster.nodes) {
+      if (observed.is_check_due) model_.nodes[id].RaiseDemand(NodeDemand::kCheck);
+    }
     plan_.cap_obstacle = ApplyPowerCap(model_);
     MarkNeededHomeDisks(model_);
     log_planner_.PlanLogPairs(model_, plan_);

@@ -93,8 +93,11 @@ struct VolumeReport {
   // Both members lack records, so the recovery waits for `volume accept-loss`.
   std::vector<StreamId> lost_streams;
   std::vector<StreamCopies> stream_copies;  // Of each stream that a recovery would need.
-  // The fewest readable, undamaged homes of any run. It can be ahead of the stored VolumeState.
+  // The fewest verified homes of any run, or 0 if a range is lost. It shows a loss before that is
+  // stored, and a new home only afterwards.
   uint32_t intact_home_count = UINT32_MAX;
+  // Sorted. Their files are empty or old, and their runs have no verified home to copy.
+  std::vector<HomeId> outdated_homes;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,

@@ -13,13 +13,17 @@ void EpochFence::RaiseEpoch(VolumeId volume, Epoch epoch) {
 
 bool EpochFence::IsAdmitted(const ManagerHeader& header) const {
   const auto entry = volumes_.find(header.volume);
-  if (header.boot_id != boot_id_ || entry == volumes_.end()) return false;
+  if (header.node != node_ || header.boot_id != boot_id_ || entry == volumes_.end()) return false;
   const VolumeFence& fence = entry->second;
   return header.epoch == fence.epoch &&
          (fence.write_count == 0 || fence.write_epoch == header.epoch);
 }
 
 Task<Result<>> EpochFence::Admit(ManagerHeader header) {
+  if (header.node != node_) {
+    co_return MakeError(ErrorCode::kWrongBoot, "a request for node {} has reached node {}",
+                        FormatNodeName(header.node), FormatNodeName(node_));
+  }
   if (header.boot_id != boot_id_) {
     co_return MakeError(ErrorCode::kWrongBoot, "boot_id={} differs from the node's boot ID {}",
                         header.boot_id, boot_id_);

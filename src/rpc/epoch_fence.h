@@ -28,7 +28,7 @@ class EpochFence {
   // Delays requests of higher epochs until it is destroyed. Must not outlive the EpochFence.
   using WriteGuard = std::unique_ptr<EpochFence, WriteReleaser>;
 
-  explicit EpochFence(BootId boot_id) : boot_id_(boot_id) {}
+  explicit EpochFence(BootId boot_id, NodeId node = 0) : boot_id_(boot_id), node_(node) {}
 
   // Records an epoch read from the metadata store.
   void RaiseEpoch(VolumeId volume, Epoch epoch);
@@ -44,6 +44,7 @@ class EpochFence {
   void EndWrite(VolumeId volume);
 
   BootId boot_id_;
+  NodeId node_;
   absl::flat_hash_map<VolumeId, VolumeFence> volumes_;
 };
 

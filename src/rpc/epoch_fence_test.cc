@@ -46,5 +46,12 @@ TEST_F(EpochFenceTest, WaitingEpochIsFencedByAHigherOne) {
   EXPECT_TRUE(admission_ && HasError(*admission_, ErrorCode::kFenced));
 }
 
+TEST(EpochFenceIdentityTest, RequestForThePreviousNodeAtAnAddressIsRefused) {
+  EpochFence fence(/*boot_id=*/1, /*node=*/2);
+  fence.RaiseEpoch(1, 1);
+  EXPECT_TRUE(fence.IsAdmitted({.volume = 1, .epoch = 1, .boot_id = 1, .node = 2}));
+  EXPECT_FALSE(fence.IsAdmitted({.volume = 1, .epoch = 1, .boot_id = 1, .node = 3}));
+}
+
 }  // namespace
 }  // namespace spindown

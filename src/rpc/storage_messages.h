@@ -18,6 +18,7 @@ struct ManagerHeader {
   Epoch epoch = 0;
   BootId boot_id = 0;            // Of the receiving node.
   VolumeNonce volume_nonce = 0;  // Homes and streams with another nonce are invisible.
+  NodeId node = 0;               // The receiver. Another node may have taken its address.
 };
 
 struct DataResponse {

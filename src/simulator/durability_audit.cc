@@ -70,7 +70,7 @@ void AddCoverage(const StoredCopy& copy, const std::deque<WrittenRange>& written
 }
 
 void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy> copies,
-                 StoredCopyAudit& audit) {
+                 std::span<const ByteRange> unplaceable_runs, StoredCopyAudit& audit) {
   std::deque<WrittenRange> written_ranges;
   lower_bounds.VisitSegments([&](uint64_t offset, const Segment& bound) {
     written_ranges.push_back({{offset, bound.length}, bound.tag});
@@ -87,11 +87,21 @@ void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy>
     on_one_server += coverage;
   }
 
+  OffsetSet accepted = on_two_servers;
+  for (const ByteRange run : unplaceable_runs) {
+    accepted.add(OffsetSet::interval_type::right_open(run.offset, run.end()));
+  }
+
   audit.range_count += written_ranges.size();
   for (const WrittenRange& written : written_ranges) {
     const auto interval = OffsetSet::interval_type::right_open(written.offset, written.end());
     if (contains(on_two_servers, interval)) continue;
-    ++(contains(on_one_server, interval) ? audit.single_copy_range_count : audit.lost_range_count);
+    if (!contains(on_one_server, interval)) {
+      ++audit.lost_range_count;
+    } else {
+      ++(contains(accepted, interval) ? audit.unplaceable_range_count
+                                      : audit.single_copy_range_count);
+    }
   }
 }
 
@@ -109,11 +119,14 @@ Task<> ReadBackRanges(LoadDriver& driver, uint32_t volume_index, std::vector<Byt
 }  // namespace
 
 StoredCopyAudit AuditStoredCopies(std::span<const VirtualStorage* const> storages,
-                                  std::span<const SparseContents> lower_bounds) {
+                                  std::span<const SparseContents> lower_bounds,
+                                  std::span<const std::vector<ByteRange>> unplaceable_runs) {
   const auto copies_by_volume = FindStoredCopies(storages, lower_bounds.size());
   StoredCopyAudit audit;
   for (size_t index = 0; index < lower_bounds.size(); ++index) {
-    AuditVolume(lower_bounds[index], copies_by_volume[index], audit);
+    AuditVolume(lower_bounds[index], copies_by_volume[index],
+                unplaceable_runs.empty() ? std::span<const ByteRange>() : unplaceable_runs[index],
+                audit);
   }
   return audit;
 }

@@ -16,12 +16,14 @@ struct StoredCopyAudit {
   uint64_t range_count = 0;
   uint64_t lost_range_count = 0;
   uint64_t single_copy_range_count = 0;
+  uint64_t unplaceable_range_count = 0;  // Not included above: one copy, and no space for another.
 };
 
 // Looks for the latest value of every written sector in the files of `storages`, one per server.
-// `lower_bounds` is ReadChecker::lower_bounds.
+// `lower_bounds` is ReadChecker::lower_bounds. `unplaceable_runs` is empty or parallel to it.
 StoredCopyAudit AuditStoredCopies(std::span<const VirtualStorage* const> storages,
-                                  std::span<const SparseContents> lower_bounds);
+                                  std::span<const SparseContents> lower_bounds,
+                                  std::span<const std::vector<ByteRange>> unplaceable_runs = {});
 
 struct ReadBackAudit {
   uint64_t read_count = 0;

@@ -21,7 +21,9 @@ class StoredCopyAuditTest : public testing::Test {
       storage->SharePages(checker_.lower_bounds());
     }
   }
-  StoredCopyAudit RunAudit() { return AuditStoredCopies(storages_, checker_.lower_bounds()); }
+  StoredCopyAudit RunAudit(const std::vector<ByteRange>& unplaceable_runs = {}) {
+    return AuditStoredCopies(storages_, checker_.lower_bounds(), {&unplaceable_runs, 1});
+  }
 
   VirtualWorld world_;
   ReadChecker checker_{1};
@@ -50,6 +52,16 @@ TEST_F(StoredCopyAuditTest, SupersededWriteNeedsNoCopy) {
   WriteCopies({0, 4 * kKiB}, 1);
   EXPECT_EQ(RunAudit().lost_range_count, 0);
   EXPECT_EQ(RunAudit().single_copy_range_count, 1);
+}
+
+TEST_F(StoredCopyAuditTest, LackOfSpaceExcusesOnlyASecondCopyOfThatRun) {
+  WriteCopies({0, kKiB}, 1);
+  WriteCopies({4 * kKiB, kKiB}, 0);
+  WriteCopies({8 * kKiB, kKiB}, 1);
+  const StoredCopyAudit audit = RunAudit({{0, 8 * kKiB}});
+  EXPECT_EQ(audit.unplaceable_range_count, 1);
+  EXPECT_EQ(audit.lost_range_count, 1);
+  EXPECT_EQ(audit.single_copy_range_count, 1);
 }
 
 }  // namespace

@@ -21,8 +21,9 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
   const auto require = [&](const char* field, auto compare, double limit) {
     if (!compare(report.at(field).get<double>(), limit)) failed_gates.emplace_back(field);
   };
-  for (const char* field : {"stale_read_count", "failed_read_count", "lost_write_count",
-                            "refused_write_count", "unsafe_power_off_count"}) {
+  for (const char* field :
+       {"stale_read_count", "failed_read_count", "lost_write_count", "single_copy_write_count",
+        "refused_write_count", "unsafe_power_off_count"}) {
     require(field, std::equal_to(), 0);
   }
   // Without a window, the latency gates below would hold vacuously.

@@ -10,6 +10,7 @@
 #include "simulator/event_executor.h"
 #include "simulator/event_log_writer.h"
 #include "simulator/final_reclaim.h"
+#include "simulator/final_repair.h"
 #include "simulator/gates.h"
 #include "simulator/log_pruner.h"
 #include "simulator/power_checks.h"
@@ -214,9 +215,17 @@ class Simulation {
   }
 
   Task<Result<>> AuditWrites() {
+    RepairOutcome repairs = co_await WaitForRepairs(cluster_);
     std::vector<const VirtualStorage*> storages;
-    for (SimulatedServer& server : cluster_.servers()) storages.push_back(&server.storage());
-    stored_copies_ = AuditStoredCopies(storages, checker_.lower_bounds());
+    for (SimulatedServer& server : cluster_.servers()) {
+      if (std::ranges::count(repairs.lost_nodes, server.id()) == 0)
+        storages.push_back(&server.storage());
+    }
+    std::vector<std::vector<ByteRange>> unplaceable_runs(driver_.volume_count());
+    for (uint32_t index = 0; index < unplaceable_runs.size(); ++index) {
+      unplaceable_runs[index] = repairs.unplaceable_runs[driver_.GetConnection(index).volume_id()];
+    }
+    stored_copies_ = AuditStoredCopies(storages, checker_.lower_bounds(), unplaceable_runs);
 
     const uint64_t sample_size = HasFaultFrom(0s) ? kFaultReadBackSampleSize : kReadBackSampleSize;
     read_back_ = co_await ReadBackWrites(driver_, checker_.lower_bounds(),
@@ -261,6 +270,7 @@ class Simulation {
                    {"lost_write_count",
                     std::max(stored_copies_.lost_range_count, read_back_.wrong_read_count)},
                    {"single_copy_write_count", stored_copies_.single_copy_range_count},
+                   {"unplaceable_write_count", stored_copies_.unplaceable_range_count},
                    {"read_back_count", read_back_.read_count},
                    {"unreclaimed_bytes", unreclaimed_bytes_},
                    {"initial_mean_log_fill", initial_logs_.mean_fill_fraction},

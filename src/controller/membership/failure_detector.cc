@@ -18,6 +18,7 @@ constexpr Duration kMaxFirstReportWait = 30s;
 }  // namespace
 
 Task<> FailureDetector::Start() {
+  tasks_.Spawn(off_nodes_.RunLoop());
   co_await WaitForFirstReports();
   for (auto& [id, node] : context_.cluster.nodes()) {
     if (node.is_running() && node.heartbeat_boot_id == 0) {

@@ -2,12 +2,14 @@
 
 #include <set>
 
+#include "controller/membership/off_node_monitor.h"
 #include "controller/state/leader_context.h"
 
 namespace spindown {
 
 // Marks a running node failed after controller.failure_timeout_ms without a heartbeat, or as soon
 // as a node with an overdue heartbeat refuses a connection. A false suspicion costs only time.
+// An OffNodeMonitor covers the nodes that are off.
 class FailureDetector {
  public:
   explicit FailureDetector(LeaderContext& context) : context_(context) {}
@@ -29,6 +31,7 @@ class FailureDetector {
   Task<> ConfirmFailure(NodeEntry& node, const char* reason);
 
   LeaderContext& context_;
+  OffNodeMonitor off_nodes_{context_};
   std::set<NodeId> probed_nodes_;
   std::set<NodeId> confirming_nodes_;
   TaskScope tasks_;

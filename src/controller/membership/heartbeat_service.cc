@@ -73,6 +73,11 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
   const NodeRecord& record = node.record();
   // A removed node exits when it receives its own view.
   if (record.is_removed) return publisher_.BuildResponse(node, request);
+  // So does a process that was paused or cut off while another one took its node ID.
+  if (request.boot_id < record.boot_id) {
+    return HeartbeatResponse{.version = request.known_version,
+                             .changed_nodes = {{.id = record.id, .boot_id = record.boot_id}}};
+  }
   if (request.boot_id != record.boot_id || record.power_state == NodePowerState::kOff ||
       (node.pending_boot && request.boot_id <= node.pending_boot->ignored_boot_id)) {
     return MakeError(ErrorCode::kWrongBoot, "boot {} of node {} has ended", request.boot_id,

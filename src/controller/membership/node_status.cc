@@ -27,6 +27,10 @@ NodeStatus GetNodeStatus(const LeaderContext& context, const NodeEntry& node) {
   if (status.power_state == NodePowerState::kOff && context.cluster.IsPowered(node)) {
     status.power_state = NodePowerState::kDraining;
   }
+  if (node.power_state() == NodePowerState::kOff && node.record().off_state.is_lost) {
+    status.power_state = NodePowerState::kFailed;
+    status.reason = "the server is off and cannot be booted";
+  }
 
   // Only the BMC simulator reports disks and the process.
   if (node.reading) status.disks = node.reading->disks;

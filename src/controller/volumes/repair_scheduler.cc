@@ -77,6 +77,7 @@ void RepairScheduler::ApplyPlan() {
 }
 
 bool RepairScheduler::IsNodeLost(const NodeEntry& node) const {
+  if (node.record().off_state.is_lost) return true;
   if (node.power_state() != NodePowerState::kFailed) return node.record().is_removed;
   const Duration failed_time = context_.GetTime() - node.state_change_time;
   return failed_time >= context_.ToClockDuration(context_.config.controller.repair_delay) ||

@@ -136,17 +136,19 @@ Task<Result<>> VolumeService::AcceptLoss(VolumeId id) {
     bool is_serving = false;
     Result<> status = co_await WaitForVolume(
         context_, id, "start serving", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
-          is_serving = context_.cluster.IsServing(volume);
-          return is_serving || !std::ranges::includes(volume.record().abandoned_streams,
-                                                      volume.observation.report.lost_streams);
+          const VolumeReport& report = volume.observation.report;
+          is_serving = context_.cluster.IsServing(volume) && report.outdated_homes.empty();
+          return is_serving ||
+                 !std::ranges::includes(volume.record().abandoned_streams, report.lost_streams) ||
+                 !std::ranges::includes(volume.record().abandoned_homes, report.outdated_homes);
         });
-    if (status && !is_serving) status = co_await AbandonLostStreams(id);
+    if (status && !is_serving) status = co_await AbandonLostCopies(id);
     if (!status || is_serving) co_return status;
   }
 }
 
-// The record names the streams, so that the operator's consent does not extend to a later loss.
-Task<Result<>> VolumeService::AbandonLostStreams(VolumeId id) {
+// The record names the streams and homes, so that the consent does not extend to a later loss.
+Task<Result<>> VolumeService::AbandonLostCopies(VolumeId id) {
   const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
   const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
   if (!volume) co_return ForwardError(volume);
@@ -154,11 +156,13 @@ Task<Result<>> VolumeService::AbandonLostStreams(VolumeId id) {
   std::ranges::set_union(std::exchange(record.abandoned_streams, {}),
                          (*volume)->observation.report.lost_streams,
                          std::back_inserter(record.abandoned_streams));
+  record.abandoned_homes = (*volume)->observation.report.outdated_homes;
   const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
   if (!revision) co_return ForwardError(revision);
-  context_.events.RecordEvent("volume_loss_accepted", record.name,
-                              fmt::format("the missing records of streams {} are abandoned",
-                                          fmt::join(record.abandoned_streams, ", ")));
+  context_.events.RecordEvent(
+      "volume_loss_accepted", record.name,
+      fmt::format("the missing records of streams [{}] and {} outdated homes are abandoned",
+                  fmt::join(record.abandoned_streams, ", "), record.abandoned_homes.size()));
   context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
   co_return {};
 }

@@ -25,7 +25,7 @@ class VolumeService {
   Task<Result<>> AcceptLoss(VolumeId id);
 
  private:
-  Task<Result<>> AbandonLostStreams(VolumeId id);
+  Task<Result<>> AbandonLostCopies(VolumeId id);
   uint32_t CountCreation();
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
 

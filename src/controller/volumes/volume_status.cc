@@ -58,7 +58,8 @@ bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report,
 
 bool IsLost(const ClusterState& cluster, DiskId disk) {
   const NodeEntry& node = cluster.nodes().at(disk.node);
-  return node.record().is_removed || node.power_state() == NodePowerState::kFailed ||
+  return node.record().is_removed || node.record().off_state.is_lost ||
+         node.power_state() == NodePowerState::kFailed ||
          cluster.GetDiskState(disk) == DiskState::kFailed;
 }
 
@@ -116,7 +117,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     const std::vector<HomeRecord>& homes = state.runs[index].homes;
     for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
     const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
-      return IsIntact(context.cluster, home) && !home.is_damaged &&
+      return IsIntact(context.cluster, home) && !home.is_damaged && !home.is_leaving &&
              !AwaitsVerification(context.cluster, report, home.disk);
     });
     status.redundancy = std::min(status.redundancy, intact_count);

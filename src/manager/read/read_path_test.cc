@@ -305,6 +305,9 @@ TEST_F(ReadPathTest, TwoEmptyHomesGiveAnErrorInsteadOfZeros) {
   FailOver();
   EXPECT_THAT(Read(kBlock), HasSubstr("destroyed"));
   Write(kBlock, 'b');
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+  record_.abandoned_homes = GetReport().outdated_homes;
+  StoreRecord();
   ReclaimEverything();
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }

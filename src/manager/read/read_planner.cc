@@ -102,7 +102,7 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
     }
   };
   for (const Home& home : run.homes()) {
-    if (home.is_readable && home.watermark >= version) {
+    if (home.is_readable && !home.IsOutdated() && home.watermark >= version) {
       consider_source({.disk = home.status, .run = &run, .home = home.id});
     }
   }

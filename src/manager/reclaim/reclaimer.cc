@@ -132,7 +132,7 @@ bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
 }
 
 bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
-  return home.is_readable && !home.has_writer && !home.is_drop_pending &&
+  return home.is_readable && !home.IsOutdated() && !home.has_writer && !home.is_drop_pending &&
          home.status->IsAvailable() &&
          (IsPassDue(run, home) || IsRepairDue(home) || IsScanDue(run, home)) &&
          volume_.clock.GetTime() >= home.retry_time;

@@ -31,10 +31,12 @@ Task<bool> ConfirmWatermark(Volume& volume, Run& run, const Home& home) {
 Task<> KeepNewestHome(Volume& volume, Run& run) {
   ScopedCount wait;
   while (std::ranges::count_if(run.homes(), &Home::is_readable) > 1) {
-    const Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);
+    Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);
     if (newest.status->is_removed) co_return;  // So is every other home.
     const HomeId newest_id = newest.id;
-    if (!newest.status->IsAvailable()) {
+    if (newest.IsOutdated()) {
+      volume.InvalidateHome(run, newest);
+    } else if (!newest.status->IsAvailable()) {
       wait = volume.waits.BeginWait(WaitReason::kReadSource, newest.disk);
     } else if (co_await ConfirmWatermark(volume, run, newest)) {
       for (Home& home : run.homes()) {

@@ -158,11 +158,12 @@ TEST_F(RecoveryTest, TailLargerThanAllFreeLogSpaceIsRecovered) {
     const LogRecord record{Version::Make(1, index + 1),
                            {index * kRecordSize, kRecordSize},
                            Payload::FromBytes(std::string(kRecordSize, 'a'))};
-    const AppendLogRequest request{.header = {.volume = volume, .epoch = 1, .boot_id = 1},
-                                   .stream = 1,
-                                   .first_index = index,
-                                   .append_class = AppendClass::kRelocation,
-                                   .records = {record}};
+    const AppendLogRequest request{
+        .header = {.volume = volume, .epoch = 1, .boot_id = 1, .node = node},
+        .stream = 1,
+        .first_index = index,
+        .append_class = AppendClass::kRelocation,
+        .records = {record}};
     Network& network = client.network();
     return world_
         .RunToCompletion(

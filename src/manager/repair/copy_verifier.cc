@@ -31,9 +31,23 @@ bool MayWakeForCheck(const Home& home) {
   return home.status->IsAvailable() && home.verified_boot_id < home.status->unplanned_boot_id;
 }
 
+// Gives up each outdated home that another home can replace, or that an operator has abandoned.
+void InvalidateOutdatedHomes(Volume& volume) {
+  for (Run& run : volume.runs) {
+    for (Home& home : run.homes()) {
+      if (home.IsOutdated() &&
+          (run.HasVerifiedHome() ||
+           std::ranges::binary_search(volume.record.abandoned_homes, home.id))) {
+        volume.InvalidateHome(run, home);
+      }
+    }
+  }
+}
+
 bool NeedsWatermarkCheck(const Home& home) {
   const DiskStatus& disk = *home.status;
-  return home.verified_boot_id != disk.boot_id && home.is_readable && home.watermark > Version{} &&
+  return home.verified_boot_id != disk.boot_id && home.is_readable && !home.IsOutdated() &&
+         home.watermark > Version{} &&
          (MayWakeForCheck(home) ||
           (disk.IsSpinning() && (disk.view.is_kept_spinning || disk.AllowsBackgroundIo())));
 }
@@ -97,6 +111,7 @@ Task<> CopyVerifier::VerifyHomes() {
     for (const auto& [run, home_id] : unverified_homes) {
       is_verified &= co_await ReadHome(*run, home_id, {run->range().offset, 0});
     }
+    InvalidateOutdatedHomes(volume_);
     if (!unverified_homes.empty()) committer_.ScheduleCommit();
     co_await (is_verified ? changes.Wait() : changes.WaitFor(kRetryInterval));
   }

@@ -26,6 +26,11 @@ const Home* Run::FindReadableHome(DiskId disk) const {
   return found == homes_.end() ? nullptr : &*found;
 }
 
+bool Run::HasVerifiedHome() const {
+  return std::ranges::any_of(
+      homes_, [](const Home& home) { return home.IsVerified() && !home.status->IsLost(); });
+}
+
 HomeReference Run::MakeReference(const Home& home) const {
   return {.disk_index = home.disk.index,
           .id = home.id,

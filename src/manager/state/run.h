@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,6 +38,16 @@ struct Home : HomeRecord {
   uint64_t copied_size = 0;
   std::vector<ByteRange> damaged_ranges;  // Failed their checksum and await repair.
   uint64_t scanned_size = 0;  // While is_damaged: the prefix of the run that has been repaired.
+  std::optional<BootId> outdated_boot_id;  // In which its disk had a lower watermark.
+
+  // True for a readable home whose files are empty or old, but that no other home can replace. It
+  // stays listed, because a later boot may find the right files.
+  bool IsOutdated() const { return is_readable && outdated_boot_id == status->boot_id; }
+  // True if the home counts as a copy, provided that its disk is not lost.
+  bool IsVerified() const {
+    return is_readable && !is_damaged && !IsOutdated() &&
+           (watermark == Version{} || verified_boot_id >= status->unplanned_boot_id);
+  }
 };
 
 // The sum of the redirect maps of a volume.
@@ -63,6 +74,7 @@ class Run {
   std::span<const Home> homes() const { return homes_; }
   Home* FindHome(HomeId id);
   const Home* FindReadableHome(DiskId disk) const;
+  bool HasVerifiedHome() const;
   bool HasPendingData(const Home& home) const { return home.watermark < last_version_; }
   HomeReference MakeReference(const Home& home) const;
 

@@ -112,7 +112,7 @@ double Volume::GetBacklogFraction() const {
 }
 
 bool Volume::CanReclaim(const Home& home) const {
-  return home.is_readable && home.status->AllowsBackgroundIo() &&
+  return home.is_readable && !home.IsOutdated() && home.status->AllowsBackgroundIo() &&
          clock.GetTime() >= std::max(home.retry_time, home.status->unreachable_until);
 }
 
@@ -146,7 +146,12 @@ void Volume::HandleHomeError(Run& run, HomeId home_id, const Error& error,
   if (!home->is_readable) return;
   if (error.code == ErrorCode::kStaleHome) {
     RecordProbe("manager.stale_home");
-    InvalidateHome(run, *home);
+    if (home->IsOutdated()) return;
+    home->outdated_boot_id = home->status->boot_id;
+    home->verified_boot_id = 0;
+    if (run.HasVerifiedHome()) InvalidateHome(run, *home);
+    conditions_changed.Notify();
+    host.request_report();
   } else if (error.code == ErrorCode::kCorrupt &&
              home->damaged_ranges.size() < kMaxDamagedRangeCount) {
     RecordProbe("manager.corrupt_home");
@@ -171,6 +176,7 @@ void Volume::MarkStreamDamaged(Stream& stream) {
 
 bool Volume::MarkLost(ByteRange range) {
   if (lost_ranges.ranges().size() >= kMaxLostRangeCount) return false;
+  if (std::ranges::any_of(FindRun(range.offset).homes(), &Home::IsOutdated)) return false;
   RecordProbe("manager.range_lost");
   spdlog::error("volume {}: every copy of offset={} length={} is destroyed", id(), range.offset,
                 range.length);

@@ -73,8 +73,11 @@ struct Volume {
   // Sends `request` to the node of `disk`, which must have been running, in its boot `boot_id`.
   template <typename Request>
   auto CallNode(const DiskStatus& disk, BootId boot_id, Request request, Duration timeout) const {
-    request.header = {
-        .volume = id(), .epoch = epoch(), .boot_id = boot_id, .volume_nonce = record.nonce};
+    request.header = {.volume = id(),
+                      .epoch = epoch(),
+                      .boot_id = boot_id,
+                      .volume_nonce = record.nonce,
+                      .node = disk.id.node};
     return CallPeer(host.runtime.network, disk.peer, std::move(request), timeout);
   }
   // Records what the failure of a request to `disk` reveals. kFenced stops the manager.

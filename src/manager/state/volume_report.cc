@@ -31,9 +31,36 @@ void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeR
   }
 }
 
-uint32_t CountIntactHomes(const Run& run) {
-  return CountCopies(run.homes(),
-                     [](const Home& home) { return home.is_readable && !home.is_damaged; });
+// The next manager discards a new home unless it is stored as readable, so only then is it a copy.
+uint32_t CountIntactHomes(const Run& run, const RunState& stored_run) {
+  return CountCopies(run.homes(), [&](const Home& home) {
+    const auto stored = std::ranges::find(stored_run.homes, home.id, &HomeRecord::id);
+    return home.IsVerified() && !home.is_leaving && stored != stored_run.homes.end() &&
+           stored->is_readable;
+  });
+}
+
+void AddLostData(const Volume& volume, VolumeReport& report) {
+  if (const std::vector<ByteRange>& lost = volume.lost_ranges.ranges(); !lost.empty()) {
+    report.intact_home_count = 0;
+    report.blocked_reason = fmt::format(
+        "reads of {} lost ranges fail until they are overwritten, the first at offset={} length={}",
+        lost.size(), lost.front().offset, lost.front().length);
+  }
+  for (const Run& run : volume.runs) {
+    for (const Home& home : run.homes()) {
+      if (!home.IsOutdated()) continue;
+      if (report.outdated_homes.empty()) {
+        report.blocked_reason = fmt::format(
+            "disk {} of {} is empty or outdated, and no other home is known to be intact; restart "
+            "the node on "
+            "its own files, or see `volume accept-loss`",
+            home.disk.index, FormatNodeName(home.disk.node));
+      }
+      report.outdated_homes.push_back(home.id);
+    }
+  }
+  std::ranges::sort(report.outdated_homes);
 }
 
 void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeReport& report) {
@@ -83,17 +110,17 @@ VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_s
   auto placement = volume.record.runs.begin();
   for (const Run& run : volume.runs) {
     AddPendingData(volume, run, now, report);
-    report.intact_home_count = std::min(report.intact_home_count, CountIntactHomes(run));
     for (const DiskId disk : (placement++)->disks) {
       if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
     }
   }
-  AddStreams(volume, stored_state, report);
-  if (const std::vector<ByteRange>& lost = volume.lost_ranges.ranges(); !lost.empty()) {
-    report.blocked_reason = fmt::format(
-        "reads of {} lost ranges fail until they are overwritten, the first at offset={} length={}",
-        lost.size(), lost.front().offset, lost.front().length);
+  // A run that is not stored yet has never been written.
+  for (size_t index = 0; index < std::min(volume.runs.size(), stored_state.runs.size()); ++index) {
+    report.intact_home_count = std::min(
+        report.intact_home_count, CountIntactHomes(volume.runs[index], stored_state.runs[index]));
   }
+  AddStreams(volume, stored_state, report);
+  AddLostData(volume, report);
   volume.waits.AddToReport(report);
   std::erase_if(report.needed_nodes, [&](NodeId node) {
     return volume.host.cluster.GetDisk({node, 0}).IsNodeRunning();

@@ -68,7 +68,8 @@ Result<std::unique_ptr<File>> VirtualStorage::OpenFile(const std::string& name, 
   if (is_full_ && !files_.contains(name)) {
     return MakeError(ErrorCode::kNoSpace, "cannot create {}: the file system is full", name);
   }
-  StoredFile& file = files_.try_emplace(name, StoredFile{.size = size}).first->second;
+  StoredFile& file = files_[name];
+  if (file.size == 0) file.size = size;  // New, or created by RestoreSnapshot.
   return std::make_unique<Handle>(*this, file);
 }
 
@@ -98,7 +99,7 @@ VirtualStorage::Snapshot VirtualStorage::TakeSnapshot() const {
 }
 
 void VirtualStorage::RestoreSnapshot(const Snapshot& snapshot) {
-  for (const auto& [name, contents] : snapshot) files_.at(name).contents = contents;
+  for (const auto& [name, contents] : snapshot) files_[name].contents = contents;
 }
 
 void VirtualStorage::EraseAllFiles() {

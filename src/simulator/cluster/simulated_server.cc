@@ -28,7 +28,9 @@ struct SimulatedServer::Instance {
                                 .disks = *disks,
                                 .id = server.id(),
                                 .bmc_url = server.address_,
-                                .process_id = server.start_count_})) {}
+                                .process_id = server.start_count_,
+                                // An operator moves the node back from any clone.
+                                .should_take_over = true})) {}
 
   VirtualProcess process;
   MemoryMetadataStore metadata;

@@ -52,6 +52,7 @@ class SimulatedServer final : private ServerProcess {
   bool IsPowered() const;
 
   bool is_running() const { return instance_ != nullptr; }
+  uint32_t start_count() const { return start_count_; }  // Also the process ID.
   // Both require is_running().
   VirtualProcess& GetProcess();
   DiskArray& GetDisks();

@@ -1,0 +1,110 @@
+// A home that was erased, rolled back or not yet stored must not count as a copy.
+
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+using testing::HasSubstr;
+
+class UnverifiedCopyTest : public ManagerFixture {
+ protected:
+  void SetUp() override {
+    config_.node.cache_size = 0;
+    StartCluster();
+    Write(kBlock, 'a');
+    ReclaimEverything();
+    for (const NodeId node : {1, 2, 7}) GetView(node).reclaim_mode = ReclaimMode::kLazy;
+  }
+
+  // Returns the erased files.
+  VirtualStorage::Snapshot RestartEmpty(NodeId node) {
+    KillNode(node);
+    VirtualStorage::Snapshot files = GetStorage(node).TakeSnapshot();
+    GetStorage(node).EraseAllFiles();
+    StartNode(node);
+    return files;
+  }
+  void RestartOnFiles(NodeId node, const VirtualStorage::Snapshot& files) {
+    KillNode(node);
+    GetStorage(node).RestoreSnapshot(files);
+    StartNode(node);
+  }
+  bool HasStoredHomeOn(NodeId node) {
+    return std::ranges::any_of(GetStoredState().runs[0].homes, [&](const HomeRecord& home) {
+      return home.disk.node == node && home.is_readable;
+    });
+  }
+  bool DoesReadFail() {
+    return HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError);
+  }
+};
+
+TEST_F(UnverifiedCopyTest, RebuiltHomeCountsOnlyOnceItIsStored) {
+  RestartEmpty(2);
+  const HomeId new_id = GetStoredState().next_home_id;
+  ASSERT_TRUE(world_.RunUntil([&] {
+    const std::vector<HomeRecord> homes = GetStoredState().runs[0].homes;
+    return homes.size() == 2 && homes.back().id >= new_id;
+  }));
+  world_.RunFor(10ms);
+  metadata_.SetFaults({.is_unavailable = true});
+  ASSERT_FALSE(HasStoredHomeOn(2));
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_copied") == 1; }));
+  EXPECT_EQ(GetReport().intact_home_count, 1);
+
+  metadata_.SetFaults({});
+  EXPECT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }));
+}
+
+TEST_F(UnverifiedCopyTest, LastHomeOnAnEmptyDirectoryServesAgainOnItsOwnFiles) {
+  RemoveNode(2);
+  const VirtualStorage::Snapshot files = RestartEmpty(1);
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  world_.RunFor(30min);
+  EXPECT_TRUE(DoesReadFail());
+
+  RestartOnFiles(1, files);
+  ASSERT_TRUE(WaitUntil([&] { return HasStoredHomeOn(7); }));
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+// The parameter is the node whose files return.
+class BothHomesEmptyTest : public UnverifiedCopyTest, public testing::WithParamInterface<NodeId> {};
+
+TEST_P(BothHomesEmptyTest, FilesOfEitherNodeRestoreBothCopies) {
+  KillNode(2);
+  const std::array files = {RestartEmpty(1), RestartEmpty(2)};
+  world_.RunFor(30min);
+  Write({0, kSectorSize}, 'b');
+  FailOver();
+  EXPECT_EQ(GetReport().intact_home_count, 0);
+  EXPECT_TRUE(DoesReadFail());
+  EXPECT_THAT(GetReport().blocked_reason, HasSubstr("is empty or outdated"));
+
+  RestartOnFiles(GetParam(), files[GetParam() - 1]);
+  EXPECT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }));
+  EXPECT_EQ(Read(kBlock), "baaaaaaa");
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, BothHomesEmptyTest, testing::Values(1, 2));
+
+TEST_F(UnverifiedCopyTest, AcceptedLossShowsNoCopyUntilItIsOverwritten) {
+  KillNode(2);
+  RestartEmpty(1);
+  RestartEmpty(2);
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().outdated_homes.size() == 2; }));
+  record_.abandoned_homes = GetReport().outdated_homes;
+  StoreRecord();
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_copied") == 2; }));
+  world_.RunFor(1min);
+  EXPECT_TRUE(DoesReadFail());
+  EXPECT_EQ(GetReport().intact_home_count, 0);
+
+  Write({0, kRunSize}, 0);
+  EXPECT_EQ(GetReport().intact_home_count, 2);
+}
+
+}  // namespace
+}  // namespace spindown::manager
