@@ -368,17 +368,50 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeNode
-      summary: Declare a machine destroyed. A node that has not failed is drained first.
+      summary: Drain a node, and then remove it.
       x-role: administrator
+      parameters:
+        - name: wait
+          in: query
+          description: Wait up to 10 minutes for the removal.
+          schema: {type: boolean, default: true}
       responses:
         "200":
           description: Success.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Empty"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/destroyed:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: declareNodeDestroyed
+      summary: Give up the copies on a node, and remove it.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Losses"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}/drain:
     parameters:
       - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getDrain
+      summary: The progress of a drain. Fails with 409 if there is none.
+      x-role: read-only
+      parameters:
+        - name: removal
+          in: query
+          description: Report the removal that follows the drain.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Evacuation"}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: drainNode
       summary: Start moving the homes of a node elsewhere.
@@ -408,6 +441,34 @@ paths:
     post:
       operationId: restartNode
       summary: Power-cycle a node. Returns when it has rejoined.
+      x-role: administrator
+      parameters:
+        - name: graceful
+          in: query
+          description: Prepare the restart first, and skip a node that is off.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/restart-preparation:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: prepareRestart
+      summary: Move logs and managers away. Returns when the node holds no needed copy.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelRestart
+      summary: Cancel the preparation of a restart.
       x-role: administrator
       responses:
         "200":
@@ -441,10 +502,48 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/DiskList"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/disks/{index}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Index"
+    get:
+      operationId: getDisk
+      summary: One disk.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Disk"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/disks/{index}/destroyed:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Index"
+    post:
+      operationId: declareDiskDestroyed
+      summary: Give up the copies on a disk.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Losses"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}/disks/{index}/replacement:
     parameters:
       - $ref: "#/components/parameters/Name"
       - $ref: "#/components/parameters/Index"
+    get:
+      operationId: getReplacement
+      summary: The progress of a replacement. Fails with 409 if there is none.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Evacuation"}}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: retireDisk
       summary: Start moving the data of a disk elsewhere.
@@ -817,7 +916,8 @@ components:
       type: object
       additionalProperties: false
       required: [name, id, pid, power_state, reason, address, bmc_url, boot_id, rack, data_directory,
-                 watts, joules, live_log_bytes, log_fill_fraction, home_count, is_evacuating, disks]
+                 watts, joules, live_log_bytes, log_fill_fraction, home_count, is_evacuating,
+                 is_removal_pending, is_restart_pending, disks]
       properties:
         name: {type: string}
         id: {type: integer}
@@ -837,7 +937,32 @@ components:
         log_fill_fraction: {type: number, description: Of its fullest log.}
         home_count: {type: integer}
         is_evacuating: {type: boolean}
+        is_removal_pending: {type: boolean}
+        is_restart_pending: {type: boolean}
         disks: {type: array, items: {$ref: "#/components/schemas/DiskMeter"}}
+    Evacuation:
+      type: object
+      additionalProperties: false
+      required: [is_complete, home_count, stream_count, blocked_reason]
+      properties:
+        is_complete: {type: boolean, description: The node or disk may be destroyed.}
+        home_count: {type: integer}
+        stream_count: {type: integer}
+        blocked_reason: {type: string}
+    Losses:
+      type: object
+      additionalProperties: false
+      required: [volumes]
+      properties:
+        volumes: {type: array, items: {$ref: "#/components/schemas/VolumeLoss"}}
+    VolumeLoss:
+      type: object
+      additionalProperties: false
+      required: [name, remaining_copies, working_copies]
+      properties:
+        name: {type: string}
+        remaining_copies: {type: integer, description: The fewest of any affected data. 0 means lost.}
+        working_copies: {type: integer, description: Omits failed nodes and disks.}
     DiskMeter:
       type: object
       additionalProperties: false

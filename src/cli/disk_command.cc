@@ -11,6 +11,7 @@ struct ReplaceOptions : ClientOptions {
   std::string node_name;
   uint32_t disk_index = 0;
   bool is_done = false;
+  bool is_destroyed = false;
 };
 
 std::string FormatPercentage(const ApiJson& fraction) {
@@ -37,17 +38,30 @@ Result<> ListDisks(const ClientOptions& options) {
 }
 
 Result<> ReplaceDisk(const ReplaceOptions& options) {
-  const std::string target = fmt::format("/v1/nodes/{}/disks/{}/replacement",
-                                         EncodeUrlComponent(options.node_name), options.disk_index);
+  if (options.is_done && options.is_destroyed) {
+    return MakeError(ErrorCode::kInvalidArgument, "--done excludes --destroyed");
+  }
+  const std::string disk_target = fmt::format(
+      "/v1/nodes/{}/disks/{}", EncodeUrlComponent(options.node_name), options.disk_index);
+  const std::string target = disk_target + "/replacement";
   if (options.is_done) {
     return options.CallAndPrint({"DELETE", target}, [&](const ApiJson&) {
       fmt::print("Disk {} of {} is in service.\n", options.disk_index, options.node_name);
     });
   }
-  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson disk, WaitUntilEvacuated(options, {"PUT", target}));
-  options.Print(disk, [&](const ApiJson&) {
+  ApiJson response = ApiJson::object();
+  if (options.is_destroyed) {
+    SPINDOWN_ASSIGN_OR_RETURN(response, options.Call({"POST", disk_target + "/destroyed"}));
+  } else {
+    SPINDOWN_RETURN_IF_ERROR(options.Call({"PUT", target}));
+    SPINDOWN_RETURN_IF_ERROR(WaitUntilEvacuated(options, target));
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson disk, options.Call({.target = disk_target}));
+  response.update(disk);
+  options.Print(response, [&](const ApiJson&) {
+    if (options.is_destroyed) PrintLosses(response);
     fmt::print(
-        "Disk {1} of {0} holds no data. Exchange it, and then run:\n"
+        "Disk {1} of {0} is not needed. Exchange it, and then run:\n"
         "  spindown node restart {0}\n"
         "  spindown disk replace {0} {1} --done\n",
         options.node_name, options.disk_index);
@@ -64,7 +78,11 @@ void AddDiskCommand(Command root) {
       group, "replace", ReplaceDisk, "Move a disk's data away, so that it can be exchanged.");
   command.AddOption("NODE", options.node_name, "Name of the node.").RequirePathSegment().Require();
   command.AddOption("DISK", options.disk_index, "Index of the disk in `disk list`.").Require();
-  command.AddFlag("--done", options.is_done, "Return the exchanged disk to service.");
+  command.AddFlag("--done", options.is_done,
+                  "Return the exchanged disk to service, or cancel its replacement.");
+  command.AddFlag("--destroyed", options.is_destroyed,
+                  "The disk never returns: give up its copies instead of moving them, and list the "
+                  "volumes that lose one.");
 }
 
 }  // namespace spindown

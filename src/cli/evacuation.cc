@@ -6,26 +6,34 @@
 
 namespace spindown {
 
-Result<ApiJson> WaitUntilEvacuated(const ClientOptions& options, const ApiRequest& request) {
-  constexpr Duration kPollInterval = 500ms;
+Result<> WaitUntilEvacuated(const ClientOptions& options, const std::string& progress_target) {
+  constexpr Duration kPollInterval = 250ms;
   SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
-  uint64_t reported_count = 0;
-  while (true) {
-    SPINDOWN_ASSIGN_OR_RETURN(ApiJson response, client->Call(request));
-    const uint64_t home_count = response.at("home_count");
-    if (home_count == 0 && response.at("live_log_bytes") == 0 &&
-        response.value("replacement", ApiJson()) != "evacuating") {
-      return response;
+  for (std::string printed_line;; std::this_thread::sleep_for(kPollInterval)) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson progress, client->Call({.target = progress_target}));
+    if (progress.at("is_complete") == true) return {};
+    if (printed_line.empty()) {
+      fmt::print(stderr, "The migration continues if this command is interrupted.\n");
     }
-    if (reported_count == 0 && home_count > 0) {
-      fmt::print(stderr,
-                 "The migration continues if this command is interrupted. It needs free space on "
-                 "other disks.\n");
+    const std::string reason = progress.at("blocked_reason");
+    const std::string line = fmt::format(
+        "Left to migrate: {} homes, {} log streams{}{}", progress.value("home_count", 0),
+        progress.value("stream_count", 0), reason.empty() ? "" : "; ", reason);
+    if (std::exchange(printed_line, line) != line) fmt::print(stderr, "{}\n", line);
+  }
+}
+
+void PrintLosses(const ApiJson& response) {
+  for (const ApiJson& volume : response.at("volumes")) {
+    const std::string name = volume.at("name");
+    const uint32_t working_count = volume.at("working_copies");
+    if (volume.at("remaining_copies") == 0) {
+      fmt::print("Volume {} has lost data: no copy remains.\n", name);
+    } else if (working_count == 0) {
+      fmt::print("Volume {} has lost a copy; the others are on failed nodes or disks.\n", name);
+    } else {
+      fmt::print("Volume {} has lost a copy; working copies left: {}.\n", name, working_count);
     }
-    if (std::exchange(reported_count, home_count) != home_count) {
-      fmt::print(stderr, "Homes left to migrate: {}\n", home_count);
-    }
-    std::this_thread::sleep_for(kPollInterval);
   }
 }
 

@@ -4,8 +4,11 @@
 
 namespace spindown {
 
-// Repeats `request`, whose response is a node or a disk, until that holds no home and no live log
-// record, and returns the last response. Prints the progress to standard error.
-Result<ApiJson> WaitUntilEvacuated(const ClientOptions& options, const ApiRequest& request);
+// Polls `progress_target` until the leader confirms that the node or disk may be destroyed. Prints
+// the progress to standard error. Fails if the operation is cancelled.
+Result<> WaitUntilEvacuated(const ClientOptions& options, const std::string& progress_target);
+
+// Prints the volumes in the response to a declaration with --destroyed.
+void PrintLosses(const ApiJson& response);
 
 }  // namespace spindown

@@ -16,6 +16,7 @@ struct NodeCommandOptions : ClientOptions {
 
   std::string name;
   bool should_return_immediately = false;
+  bool is_destroyed = false;
 };
 
 struct RollingRestartOptions : ClientOptions {
@@ -53,7 +54,8 @@ Result<> DrainNode(const NodeCommandOptions& options) {
   const std::string target = GetNodeTarget(options.name);
   SPINDOWN_ASSIGN_OR_RETURN(ApiJson node, options.Call({"POST", target + "/drain"}));
   if (!options.should_return_immediately) {
-    SPINDOWN_ASSIGN_OR_RETURN(node, WaitUntilEvacuated(options, {.target = target}));
+    SPINDOWN_RETURN_IF_ERROR(WaitUntilEvacuated(options, target + "/drain"));
+    SPINDOWN_ASSIGN_OR_RETURN(node, options.Call({.target = target}));
   }
   options.Print(node, PrintNode);
   return {};
@@ -64,9 +66,18 @@ Result<> UndrainNode(const NodeCommandOptions& options) {
 }
 
 Result<> RemoveNode(const NodeCommandOptions& options) {
-  SPINDOWN_RETURN_IF_ERROR(options.CallAndPrint(
-      {.method = "DELETE", .target = GetNodeTarget(options.name), .is_idempotent = false},
-      [&](const ApiJson&) { fmt::print("Removed node {}.\n", options.name); }));
+  const std::string target = GetNodeTarget(options.name);
+  ApiJson response = ApiJson::object();
+  if (options.is_destroyed) {
+    SPINDOWN_ASSIGN_OR_RETURN(response, options.Call({"POST", target + "/destroyed"}));
+  } else {
+    SPINDOWN_RETURN_IF_ERROR(options.Call({"DELETE", target + "?wait=false"}));
+    SPINDOWN_RETURN_IF_ERROR(WaitUntilEvacuated(options, target + "/drain?removal=true"));
+  }
+  options.Print(response, [&](const ApiJson&) {
+    if (options.is_destroyed) PrintLosses(response);
+    fmt::print("Removed node {}.\n", options.name);
+  });
   if (options.is_remote()) return {};
   SPINDOWN_ASSIGN_OR_RETURN(const NodeId node, ParseNodeName(options.name));
   SPINDOWN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::Open(options.directory));
@@ -96,14 +107,17 @@ void AddNodeCommand(Command root) {
   auto drain = AddNamedCommand(group, "drain", DrainNode, "Migrate all data away from a node.");
   drain.command.AddFlag("--no-wait", drain.options.should_return_immediately,
                         "Return before the migration has finished.");
-  AddNamedCommand(group, "undrain", UndrainNode, "Let a drained node hold data again.");
-  AddNamedCommand(group, "remove", RemoveNode,
-                  "Remove a node permanently. Drains a working node first, and declares a failed "
-                  "one destroyed.");
+  AddNamedCommand(
+      group, "undrain", UndrainNode,
+      "Cancel a drain, a removal or a pending restart, so that the node holds data again.");
+  auto remove =
+      AddNamedCommand(group, "remove", RemoveNode, "Drain a node, and then remove it permanently.");
+  remove.command.AddFlag("--destroyed", remove.options.is_destroyed,
+                         "The node never returns: give up its copies instead of draining it, and "
+                         "list the volumes that lose one.");
   AddNamedCommand(group, "restart", RestartNode, "Power-cycle a node and wait until it rejoins.");
-  auto rolling =
-      AddClientCommand(group, "rolling-restart", RunRollingRestart,
-                       "Restart each powered node, once every volume has all its copies.");
+  auto rolling = AddClientCommand(group, "rolling-restart", RunRollingRestart,
+                                  "Restart each powered node, once it holds no needed copy.");
   rolling.command
       .AddOption("--command", rolling.options.restart_command,
                  "Shell command that restarts the daemon on the host $SPINDOWN_HOST. Default: a "

@@ -1,5 +1,6 @@
 #include "cli/rolling_restart.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <functional>
 #include <thread>
@@ -44,16 +45,21 @@ Result<> WaitForFullRedundancy(ApiClient& client) {
   });
 }
 
-Result<> RestartWithCommand(ApiClient& client, const ApiJson& node, const std::string& command) {
+Result<> RestartWithCommand(ApiClient& client, const std::string& target,
+                            const std::string& command) {
+  const std::string preparation = target + "/restart-preparation";
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson node, client.Call({"PUT", preparation}));
+  if (node.at("is_restart_pending") == false) return {};  // It has powered off.
   SPINDOWN_ASSIGN_OR_RETURN(const HostPort address,
                             ParseHostPort(node.at("address").get<std::string>()));
   setenv("SPINDOWN_HOST", address.host.c_str(), 1);
   // NOLINTNEXTLINE(bugprone-command-processor): the user supplies the whole command.
   if (std::system(("exec >&2; " + command).c_str()) != 0) {
+    std::ignore = client.Call({"DELETE", preparation});
     return MakeError(ErrorCode::kIoError, "--command failed for node {} on {}", GetName(node),
                      address.host);
   }
-  return WaitForResponse(client, GetTarget(node), [&](const ApiJson& current) -> Result<> {
+  return WaitForResponse(client, target, [&](const ApiJson& current) -> Result<> {
     if (current.at("boot_id") > node.at("boot_id") && current.at("power_state") != "failed" &&
         current.at("power_state") != "booting") {
       return {};
@@ -66,21 +72,24 @@ Result<> RestartWithCommand(ApiClient& client, const ApiJson& node, const std::s
 
 Result<> RestartNodesInTurn(ApiClient& client, const std::string& shell_command) {
   SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, client.Call({.target = "/v1/nodes"}));
-  for (const ApiJson& node : response.at("nodes")) {
+  std::vector<ApiJson> nodes = response.at("nodes");
+  for (const ApiJson& node : nodes) {
     if (shell_command.empty() && node.value("bmc_url", "").empty()) {
       return MakeError(ErrorCode::kConflict, "node {} has no BMC, so --command is required",
                        GetName(node));
     }
   }
-  for (const ApiJson& listed_node : response.at("nodes")) {
-    SPINDOWN_RETURN_IF_ERROR(WaitForFullRedundancy(client));
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson node, client.Call({.target = GetTarget(listed_node)}));
-    if (node.at("power_state") == "off") continue;
+  // An interrupted run can have left a preparation, which excludes any other.
+  std::ranges::stable_partition(
+      nodes, [](const ApiJson& node) { return node.at("is_restart_pending") == true; });
+  for (const ApiJson& node : nodes) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson current, client.Call({.target = GetTarget(node)}));
+    if (current.at("power_state") == "off") continue;
     fmt::print(stderr, "Restarting {}\n", GetName(node));
     if (shell_command.empty()) {
-      SPINDOWN_RETURN_IF_ERROR(client.Call({"POST", GetTarget(node) + "/restart"}));
+      SPINDOWN_RETURN_IF_ERROR(client.Call({"POST", GetTarget(node) + "/restart?graceful=true"}));
     } else {
-      SPINDOWN_RETURN_IF_ERROR(RestartWithCommand(client, node, shell_command));
+      SPINDOWN_RETURN_IF_ERROR(RestartWithCommand(client, GetTarget(node), shell_command));
     }
   }
   return WaitForFullRedundancy(client);

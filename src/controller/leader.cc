@@ -130,8 +130,20 @@ Future<Result<>> Leader::ApplyNodeAction(NodeId node, NodeAction action) {
   return StartStoreOperation(nodes_.ApplyAction(node, action));
 }
 
-Future<Result<>> Leader::SetDiskRetired(DiskId disk, bool is_retired) {
-  return StartStoreOperation(nodes_.SetDiskRetired(disk, is_retired));
+Future<Result<>> Leader::StartEvacuation(EvacuationRequest request) {
+  return StartStoreOperation(evacuations_.StartEvacuation(request));
+}
+
+Future<Result<EvacuationProgress>> Leader::GetEvacuationProgress(EvacuationRequest request) {
+  return StartStoreOperation(evacuations_.GetProgress(request));
+}
+
+Future<Result<>> Leader::CancelEvacuation(StorageUnit unit) {
+  return StartStoreOperation(evacuations_.CancelEvacuation(unit));
+}
+
+Future<Result<std::vector<VolumeLoss>>> Leader::DeclareDestroyed(StorageUnit unit) {
+  return StartStoreOperation(evacuations_.DeclareDestroyed(unit));
 }
 
 Future<Result<CapOutcome>> Leader::SetCap(CapRequest request) {
@@ -191,6 +203,7 @@ Task<> Leader::RunControlLoop() {
     publisher_.PublishPlan();
     if (context_.is_history_confirmed) {
       repairs_.ApplyPlan();
+      evacuations_.ApplyPlan();
       unlisted_.ApplyPlan();
     }
     sleeps_.ApplyPlan();

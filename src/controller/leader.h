@@ -64,7 +64,16 @@ class Leader {
   Future<Result<>> DiscardUnlistedVolume(std::string unlisted_id);
 
   Future<Result<>> ApplyNodeAction(NodeId node, NodeAction action);
-  Future<Result<>> SetDiskRetired(DiskId disk, bool is_retired);
+
+  // The four operations on evacuations are idempotent. This one stores the intent, which every
+  // later leader continues. It fails with kNoSpace if the data fits nowhere else.
+  Future<Result<>> StartEvacuation(EvacuationRequest request);
+  // Fails with kConflict if the intent is not stored.
+  Future<Result<EvacuationProgress>> GetEvacuationProgress(EvacuationRequest request);
+  Future<Result<>> CancelEvacuation(StorageUnit unit);
+  // Gives up the copies on `unit`, and removes it if it is a node. Fails with kConflict if `unit`
+  // still works and holds the last working copy of some data.
+  Future<Result<std::vector<VolumeLoss>>> DeclareDestroyed(StorageUnit unit);
 
   // Completes when the cap is met or cannot be approached further. The cap stays in both cases.
   Future<Result<CapOutcome>> SetCap(CapRequest request);
@@ -92,6 +101,7 @@ class Leader {
   const CapService& caps() const { return caps_; }
   const GatewayRegistry& gateways() const { return gateways_; }
   const UnlistedService& unlisted() const { return unlisted_; }
+  const EvacuationService& evacuations() const { return evacuations_; }
   const Timeline& timeline() const { return timeline_; }
   bool is_emergency() const { return shutdown_.is_emergency(); }
 
@@ -130,7 +140,8 @@ class Leader {
   ConnectionService connections_{context_, volumes_};
   UnlistedService unlisted_{context_, volumes_.creator()};
   SleepService sleeps_{context_, heartbeats_};
-  NodeService nodes_{context_, meter_, boots_};
+  EvacuationService evacuations_{context_, meter_};
+  NodeService nodes_{context_, meter_, boots_, evacuations_};
   bool is_loaded_ = false;
   TaskScope tasks_;
 };

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/copy_rule.h"
 #include "policy/observation.h"
 
 namespace spindown {
@@ -29,11 +30,35 @@ struct VolumeUpdate {
 };
 
 enum class NodeAction : uint8_t {
-  kDrain,     // Starts migrating the node's homes elsewhere.
-  kUndrain,   // Cancels kDrain.
-  kRemove,    // Declares the node destroyed. A node that has not failed is drained first.
+  kDrain,     // Starts an evacuation, and does not wait for it.
+  kUndrain,   // Cancels a drain, a removal and a prepared restart.
+  kRemove,    // Starts a removal. Fails with kTimeout if it takes long; it continues then.
   kRestart,   // Power-cycles the node, and completes when it has rejoined.
   kPowerCut,  // Forces the node off.
+  // Completes when the node is off, or can restart within promise P3.
+  kPrepareRestart,
+  kCancelRestart,      // Cancels kPrepareRestart.
+  kRestartGracefully,  // kPrepareRestart, and then kRestart unless the node is off.
+};
+
+// Moves every home and log record off `unit`.
+struct EvacuationRequest {
+  StorageUnit unit;
+  bool should_remove = false;  // Removes the node afterwards. Requires a whole node.
+};
+
+struct EvacuationProgress {
+  bool is_complete = false;  // The unit may be destroyed.
+  uint32_t home_count = 0;
+  uint32_t stream_count = 0;
+  std::string blocked_reason;
+};
+
+// A volume that loses copies. Both counts are the lowest among its affected runs and streams.
+struct VolumeLoss {
+  std::string volume_name;
+  uint32_t remaining_copy_count = 0;  // 0: data is lost.
+  uint32_t working_copy_count = 0;    // Omits the copies on failed nodes and disks.
 };
 
 // Sets either `shed_percent` or at least one limit of `cap`.

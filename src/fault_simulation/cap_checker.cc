@@ -49,12 +49,14 @@ void CapChecker::CheckCap(const PowerCap& cap, Revision revision) {
 CapChecker::PowerSample CapChecker::MeasurePower() {
   PowerSample sample;
   for (SimulatedServer& server : context_.cluster.servers()) {
+    sample.external_boot_count += server.external_boot_count();
+    // A cap counts only the members of the cluster.
+    if (context_.GetMetadata<NodeRecord>(server.id()).is_removed) continue;
     const BmcReading reading = server.power().GetReading();
     if (reading.power_state != BmcPowerState::kOff) ++sample.machine_count;
     sample.has_concurrent_spin_ups |=
         std::ranges::count(reading.disks, DiskState::kSpinningUp, &DiskMeterReading::state) > 1;
     sample.watts += reading.watts;
-    sample.external_boot_count += server.external_boot_count();
   }
   return sample;
 }

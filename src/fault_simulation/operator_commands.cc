@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "fault_simulation/node_commands.h"
+
 namespace spindown::fault_simulation {
 namespace {
 
 constexpr Duration kOperatorResponseTime = 3min;
-constexpr size_t kMaxServerCount = 10;
 constexpr uint64_t kResizeStep = 36 * kKiB;
 constexpr uint64_t kMaxVolumeSize = kMiB;
 
@@ -56,16 +57,9 @@ Task<> StartEmergency(SimulationContext& context, Leader& leader) {
   std::ignore = co_await leader.StartEmergency(DrawDuration(context.random, 5s, 2min));
 }
 
-Task<> DrainNode(SimulationContext& context, Leader& leader) {
-  const NodeId node = context.DrawServer().id();
-  std::ignore = co_await leader.ApplyNodeAction(
-      node, context.GetMetadata<NodeRecord>(node).is_evacuating ? NodeAction::kUndrain
-                                                                : NodeAction::kDrain);
-}
-
-Task<> RetireDisk(SimulationContext& context, Leader& leader) {
-  const auto node = context.GetMetadata<NodeRecord>(context.DrawServer().id());
-  std::ignore = co_await leader.SetDiskRetired({node.id, 0}, node.retired_disks.empty());
+// Without lost records, it must change nothing.
+Task<> AcceptLoss(SimulationContext& context, Leader& leader) {
+  std::ignore = co_await leader.AcceptVolumeLoss(DrawVolume(context));
 }
 
 Task<> Quiesce(SimulationContext& /*context*/, Leader& leader) {
@@ -99,8 +93,13 @@ constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.cap", SetCap, 0.5},
     {"operator.restore", RestorePower, 0.8},
     {"operator.emergency", StartEmergency, 0.1},
-    {"operator.drain", DrainNode, 0.4},
-    {"operator.retire_disk", RetireDisk, 0.2},
+    {"operator.drain", DrainNodes, 0.4},
+    {"operator.remove_node", RemoveNodes, 0.3},
+    {"operator.retire_disk", ReplaceDisks, 0.3},
+    {"operator.cancel_evacuation", CancelRandomEvacuation, 0.4},
+    {"operator.declare_destroyed", DeclareDamageDestroyed, 0.3},
+    {"operator.reset_node", ResetNode, 0.2},
+    {"operator.accept_loss", AcceptLoss, 0.05},
     {"operator.quiesce", Quiesce, 0.1},
     {"operator.add_node", AddNode, 0.15},
     {"operator.policy", SetPolicy, 0.15},
@@ -119,21 +118,21 @@ void DeclareAwaitedMemberLost(SimulationContext& context, Leader& leader,
     }
     if (context.is_machine_destroyed) {
       context.world.probes().RecordHit("operator.remove_awaited_node");
-      leader.ApplyNodeAction(disk.node, NodeAction::kRemove);
+      leader.DeclareDestroyed({disk.node});
     } else if (nodes.at(disk.node).disks[disk.index].state == DiskState::kFailed) {
       context.world.probes().RecordHit("operator.replace_awaited_disk");
-      leader.SetDiskRetired(disk, true);
+      leader.DeclareDestroyed({disk.node, disk.index});
     }
   }
 }
 
-// `send` is Future<Result<>>(Leader&).
+// `send` is Future<Result<T>>(Leader&), or returns such a Task.
 template <typename Send>
 Task<> RetryCommand(SimulationContext& context, Send send) {
   while (true) {
     Leader* leader = co_await context.cluster.WaitForLeader();
-    const Result<> result = co_await send(*leader);
-    // kNotFound: an earlier attempt has removed the node.
+    const auto result = co_await send(*leader);
+    // kNotFound: the node has been removed.
     if (result || HasError(result, ErrorCode::kNotFound)) co_return;
     spdlog::info("the command failed: {}", result.error().message);
     co_await context.clock.SleepFor(1s);
@@ -161,19 +160,21 @@ Task<> SendOperatorCommands(SimulationContext& context, TaskScope& commands) {
 Task<> RestoreCluster(SimulationContext& context) {
   co_await RetryCommand(context, [](Leader& leader) { return leader.RestorePower(); });
   for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
-    co_await RetryCommand(
-        context, [&](Leader& leader) { return leader.SetDiskRetired({node.id, 0}, false); });
-    co_await RetryCommand(context, [&](Leader& leader) {
-      return leader.ApplyNodeAction(node.id, NodeAction::kUndrain);
-    });
+    std::vector<StorageUnit> units = {{node.id}};
+    for (uint32_t index = 0; index < node.disk_count; ++index) {
+      if (!IsDestroyed(node, index)) units.push_back({node.id, index});
+    }
+    for (const StorageUnit unit : units) {
+      co_await RetryCommand(
+          context, [&](Leader& leader) { return CancelEvacuation(context, leader, unit); });
+    }
   }
 }
 
 Task<> RemoveDestroyedMachine(SimulationContext& context) {
   if (!context.is_machine_destroyed) co_return;
-  co_await RetryCommand(context, [&](Leader& leader) {
-    return leader.ApplyNodeAction(context.damaged_node, NodeAction::kRemove);
-  });
+  co_await RetryCommand(
+      context, [&](Leader& leader) { return leader.DeclareDestroyed({context.damaged_node}); });
 }
 
 Task<> DeclareAwaitedMembersLost(SimulationContext& context) {

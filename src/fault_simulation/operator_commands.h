@@ -15,7 +15,7 @@ Task<> RestoreCluster(SimulationContext& context);
 Task<> RemoveDestroyedMachine(SimulationContext& context);
 
 // Runs until cancelled. A recovery needs an operator if one member of an open log pair has
-// restarted and the other never returns. This sends `node remove` or `disk replace` in that case.
+// restarted and the other never returns. This declares that member destroyed.
 Task<> DeclareAwaitedMembersLost(SimulationContext& context);
 
 }  // namespace spindown::fault_simulation

@@ -55,6 +55,11 @@ void PowerOffChecker::UpdateAwakeDurations(Duration elapsed) {
 
 void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause) {
   const Duration serving_duration = std::exchange(serving_durations_[server.id()], {});
+  const auto record = context_.GetMetadata<NodeRecord>(server.id());
+  if (record.is_removed) {
+    if (server.id() != context_.damaged_node) CheckNoStreamRemains(server.id());
+    return;
+  }
   if (cause == ProcessEndCause::kRefusal && !context_.is_metadata_rolled_back &&
       server.id() != context_.damaged_node) {
     context_.ReportViolation("{} refuses to run: {}", server.address(),
@@ -66,13 +71,26 @@ void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause c
   }
   if (context_.is_emergency_possible) return;
   if (cause == ProcessEndCause::kPowerOff) CheckNoStreamRemains(server.id());
-  if (cause == ProcessEndCause::kBmcReset && serving_duration >= kMinServingDuration) {
+  if (cause == ProcessEndCause::kBmcReset && context_.requested_resets.contains(server.id())) {
+    if (context_.requested_resets.at(server.id()) == NodeAction::kRestartGracefully) {
+      CheckGracefulRestart(record);
+    }
+  } else if (cause == ProcessEndCause::kBmcReset && serving_duration >= kMinServingDuration) {
     context_.ReportViolation("P3: the controller forced the live node {} off", server.address());
   } else if (cause == ProcessEndCause::kPowerOff && server.id() != context_.damaged_node) {
     context_.world.probes().RecordHit("checker.power_off");
     durability_.CheckLogsAreUnneeded(server.id());
     CheckAwakeVolumesKeepAHome(server.id());
   }
+}
+
+// Without the mark, a boot or `node undrain` has overtaken the BMC command.
+void PowerOffChecker::CheckGracefulRestart(const NodeRecord& node) {
+  if (!IsRestartPending(node) || node.id == context_.damaged_node) return;
+  context_.world.probes().RecordHit("checker.graceful_restart");
+  CheckNoStreamRemains(node.id);
+  durability_.CheckLogsAreUnneeded(node.id);
+  CheckAwakeVolumesKeepAHome(node.id);
 }
 
 void PowerOffChecker::CheckNoStreamRemains(NodeId node) {
@@ -91,7 +109,8 @@ void PowerOffChecker::CheckAwakeVolumesKeepAHome(NodeId node) {
   };
   // A home that an injected fault has stopped or destroyed counts as powered.
   const auto is_powered = [&](const HomeRecord& home) {
-    return (home.is_readable || home.disk.node == context_.damaged_node) &&
+    return home.disk.node != node &&
+           (home.is_readable || home.disk.node == context_.damaged_node) &&
            context_.GetMetadata<NodeRecord>(home.disk.node).power_state != NodePowerState::kOff;
   };
   UpdateAwakeDurations(0s);

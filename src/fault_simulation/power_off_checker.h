@@ -19,6 +19,7 @@ class PowerOffChecker {
   Task<> SampleCluster();
   void UpdateAwakeDurations(Duration elapsed);
   void CheckProcessEnd(SimulatedServer& server, ProcessEndCause cause);
+  void CheckGracefulRestart(const NodeRecord& node);
   void CheckNoStreamRemains(NodeId node);
   void CheckAwakeVolumesKeepAHome(NodeId node);
 

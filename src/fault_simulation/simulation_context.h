@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,15 @@
 #include "metadata/records.h"
 
 namespace spindown::fault_simulation {
+
+// Operator commands add no server beyond this count.
+inline constexpr size_t kMaxServerCount = 10;
+
+// Of the commands that cancel the evacuation of one StorageUnit.
+struct CancellationCounts {
+  uint32_t started_count = 0;
+  uint32_t ended_count = 0;
+};
 
 // What the workload, the fault injectors and the checkers of one seed share.
 struct SimulationContext {
@@ -54,6 +64,8 @@ struct SimulationContext {
   // Set once a forced shutdown has been requested, to which promise P3 does not apply.
   bool is_emergency_possible = false;
   bool is_metadata_rolled_back = false;  // Nodes must then refuse to run.
+  std::map<StorageUnit, CancellationCounts> cancellations;
+  std::map<NodeId, NodeAction> requested_resets;  // The restarts and power cuts in progress.
   std::string violation;
   SimulatedCluster cluster{world, scenario.cluster};
 };

@@ -40,7 +40,7 @@ struct NodeRecord {
   BootId boot_id = 0;
   NodePowerState power_state = NodePowerState::kOn;  // kOn, kDraining or kOff.
   bool is_evacuating = false;                        // `node drain`: its homes migrate elsewhere.
-  bool is_removed = false;  // `node remove`: declared destroyed. It can never start again.
+  bool is_removed = false;              // Drained or declared destroyed. It can never start again.
   std::vector<uint32_t> retired_disks;  // `disk replace`: their homes and logs migrate elsewhere.
   // For each disk: the last boot that found its log empty or rolled back.
   std::vector<BootId> log_reset_boot_ids;
@@ -50,6 +50,11 @@ struct NodeRecord {
   std::string system_uuid;  // Of the server, in lower case. Empty if the node does not know it.
   BootId commanded_boot_id = 0;  // Above `boot_id` once a leader may have powered the server on.
   OffState off_state;
+  bool is_removal_pending = false;  // `node remove`: the leader removes it once it is drained.
+  // `disk replace --destroyed`: the retired disks whose copies are given up.
+  std::vector<uint32_t> destroyed_disks;
+  // `node rolling-restart`: while it equals `boot_id`, logs and managers move elsewhere.
+  BootId restart_boot_id = 0;
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.
@@ -193,7 +198,7 @@ struct RunState {
 // writes it, in transactions that compare its revision and that of the EpochRecord.
 //
 // The manager converges `runs` to VolumeRecord::runs: it adds and fills each missing home, and
-// drops an undesired one once every desired home of that run is readable. A stream or home that is
+// drops an undesired one by the rule of metadata/copy_rule.h. A stream or home that is
 // not listed, and whose ID is below the corresponding counter, is garbage.
 struct VolumeState {
   static constexpr std::string_view kKeyPrefix = "volume-states/";

@@ -6,6 +6,8 @@
 
 #include "policy/forecast/queue_model.h"
 
+#include "metadata/copy_rule.h"
+
 namespace spindown {
 namespace {
 
@@ -31,6 +33,7 @@ void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, Nod
                    (!record.off_state.is_lost || observed.is_check_due) &&
                    (node.can_power_off || observed.power_state != NodePowerState::kOff);
   node.is_evacuating = record.is_evacuating;
+  node.is_restart_pending = IsRestartPending(record);
   node.unplanned_boot_id = record.unplanned_boot_id;
   node.disks.resize(record.disk_count,
                     {.cycle_credit = kInitialCycleShare * policy.max_disk_cycles_per_day});
@@ -58,7 +61,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.resident_size = 0;
   node.manager_count = 0;
   node.waiting_request_count = 0;
-  node.demand = NodeDemand::kNone;
+  node.demand = node.is_restart_pending ? NodeDemand::kReserve : NodeDemand::kNone;
   node.is_capped = false;
   node.is_power_off_deferred = false;
   const double daily_cycles = model.config.policy.max_disk_cycles_per_day;
@@ -265,15 +268,18 @@ bool ClusterModel::IsMostlyIdle() const {
 
 bool ClusterModel::CanHostLog(const DiskModel& disk) const {
   const NodeModel& node = nodes[disk.id.node];
-  return !disk.is_retired && !node.is_evacuating &&
+  return !disk.is_retired && !node.is_evacuating && !node.is_restart_pending &&
          (node.is_log_host || (kind == PolicyKind::kIdleTimeout && !node.is_rotation_slot));
 }
 
 std::optional<DiskId> ClusterModel::FindServingDisk(const HomeGroup& group) const {
+  std::optional<DiskId> restarting_disk;
   for (const DiskId disk : group.readable_disks) {
-    if (GetDisk(disk).is_usable) return disk;
+    if (!GetDisk(disk).is_usable) continue;
+    if (!nodes[disk.node].is_restart_pending) return disk;
+    restarting_disk = disk;
   }
-  return std::nullopt;
+  return restarting_disk;
 }
 
 }  // namespace spindown

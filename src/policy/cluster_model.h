@@ -98,6 +98,7 @@ struct NodeModel {
   bool is_usable = false;  // It is running, or can be powered on.
   bool can_power_off = false;
   bool is_evacuating = false;
+  bool is_restart_pending = false;  // It stays powered, but its duties move elsewhere.
   BootId unplanned_boot_id = 0;
   bool has_streams = false;
   bool has_recent_read = false;          // Of a sleeping volume.

@@ -119,6 +119,7 @@ struct DiskView {
   bool should_drain_log = false;  // Re-log or reclaim its live records and remove its streams.
   bool is_drain_urgent = false;   // A cap waits for it, although its node stays powered for now.
   bool is_kept_spinning = false;  // Its DiskDirective has no idle timeout.
+  bool is_destroyed = false;      // An operator has given up its copies.
   bool operator==(const DiskView&) const = default;
 };
 

@@ -45,9 +45,9 @@ Task<Result<T>> EventExecutor::CallLeader(Operation operation) {
   }
 }
 
-template <typename Operation>
+template <typename T, typename Operation>
 Task<> EventExecutor::SendToLeader(Operation operation) {
-  const Result<> result = co_await CallLeader<void>(operation);
+  const Result<T> result = co_await CallLeader<T>(operation);
   if (!result) spdlog::critical("the controller refused an event: {}", result.error().message);
 }
 
@@ -122,8 +122,8 @@ void EventExecutor::RestoreMainsPower() {
 
 void EventExecutor::RemoveDestroyedServers() {
   for (const NodeId node : destroyed_nodes_) {
-    tasks_.Spawn(SendToLeader(
-        [node](Leader& leader) { return leader.ApplyNodeAction(node, NodeAction::kRemove); }));
+    tasks_.Spawn(SendToLeader<std::vector<VolumeLoss>>(
+        [node](Leader& leader) { return leader.DeclareDestroyed({node}); }));
   }
 }
 

@@ -73,7 +73,7 @@ class EventExecutor {
   // Repeats `operation(leader)` until one leader completes it.
   template <typename T, typename Operation>
   Task<Result<T>> CallLeader(Operation operation);
-  template <typename Operation>
+  template <typename T = void, typename Operation>
   Task<> SendToLeader(Operation operation);
   Task<> RunShed(double percent);
   Task<> MonitorCap(Shed& shed);

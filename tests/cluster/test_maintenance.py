@@ -1,10 +1,12 @@
 """Maintenance of nodes and disks under checked load."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness.load import run_checked_load
+from harness.waiting import wait_until
 
 
 @pytest.fixture
@@ -40,6 +42,36 @@ def test_disk_is_replaced_by_an_empty_one(cluster):
         cluster.run("node", "restart", node)
         assert cluster.run_json("disk", "replace", node, index, "--done")["replacement"] is None
         cluster.wait_for_volume("share", redundancy=2)
+
+
+def test_only_destroyed_gives_up_the_last_copy_and_names_its_volume(start_cluster):
+    settings = {"controller.reset_delay_seconds": 3600}
+    cluster = start_cluster(nodes=5, policy="always-on", settings=settings)
+    cluster.create_volume("share")
+    first, second = cluster.get_volume("share")["homes"]
+    for node in (first, second):
+        cluster.run("node", "power-cut", node)
+    assert "volumes: share" in cluster.run("node", "remove", first, exit_code=1).stderr
+    assert not cluster.get_nodes()[first]["is_evacuating"]
+
+    losses = cluster.run_json("node", "remove", first, "--destroyed")["volumes"]
+    assert losses == [{"name": "share", "remaining_copies": 1, "working_copies": 0}]
+    disks = [disk for disk in cluster.run_json("disk", "list")["disks"] if disk["node"] == second]
+    index = max(disks, key=lambda disk: disk["home_count"])["index"]
+    output = cluster.run("disk", "replace", second, index, "--destroyed").stdout
+    assert "Volume share has lost data" in output
+
+
+def test_undrain_fails_a_waiting_removal(cluster):
+    cluster.create_volume("share")
+    node = cluster.get_volume("share")["homes"][0]
+    cluster.run("power", "emergency", "--deadline", 600)
+    with ThreadPoolExecutor() as executor:
+        removal = executor.submit(cluster.run, "node", "remove", node, exit_code=1)
+        wait_until(lambda: cluster.get_nodes()[node]["is_removal_pending"], "the removal is stored")
+        cluster.run("node", "undrain", node)
+    assert "cancelled" in removal.result().stderr
+    assert not cluster.get_nodes()[node]["is_removal_pending"]
 
 
 def test_rolling_restart_causes_no_client_error(cluster):

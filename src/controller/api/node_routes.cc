@@ -1,15 +1,19 @@
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "controller/api/representations.h"
+#include "controller/api/request_reader.h"
 #include "controller/api/route.h"
 
 namespace spindown {
 namespace {
 
-Result<const NodeEntry*> GetNode(const Leader& leader, const ApiCall& call) {
+Result<const NodeEntry*> GetNode(const Leader& leader, const ApiCall& call,
+                                 bool may_be_removed = false) {
   const auto& nodes = leader.context().cluster.nodes();
   const auto found = nodes.find(ParseNodeName(call.parameters[0]).value_or(0));
-  if (found != nodes.end() && !found->second.record().is_removed) return &found->second;
+  if (found != nodes.end() && (may_be_removed || !found->second.record().is_removed)) {
+    return &found->second;
+  }
   return MakeError(ErrorCode::kNotFound, "node {:?} does not exist", call.parameters[0]);
 }
 
@@ -21,6 +25,17 @@ Result<DiskId> GetDisk(const Leader& leader, const ApiCall& call) {
                      call.parameters[0], call.parameters[1], node->record().disk_count - 1);
   }
   return DiskId{node->id(), static_cast<uint32_t>(*index)};
+}
+
+// Accepts a removed node, so that a removal can be repeated and awaited.
+Result<StorageUnit> GetUnit(const Leader& leader, const ApiCall& call) {
+  if (call.parameters.size() > 1) {
+    SPINDOWN_ASSIGN_OR_RETURN(const DiskId disk, GetDisk(leader, call));
+    return StorageUnit{disk.node, disk.index};
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const NodeEntry* const node,
+                            GetNode(leader, call, /*may_be_removed=*/true));
+  return StorageUnit{node->id()};
 }
 
 Result<ApiJson> ViewNodes(const Leader& leader, const ApiCall& /*call*/) {
@@ -38,7 +53,7 @@ Result<ApiJson> ViewDisks(const Leader& leader, const ApiCall& /*call*/) {
     if (node.record().is_removed) continue;
     const NodeStatus status = GetNodeStatus(leader.context(), node);
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
-      disks.push_back(DescribeDisk(node, status, index));
+      disks.push_back(DescribeDisk(leader, node, status, index));
     }
   }
   return ApiJson{{"disks", std::move(disks)}};
@@ -47,7 +62,7 @@ Result<ApiJson> ViewDisks(const Leader& leader, const ApiCall& /*call*/) {
 Result<ApiJson> ViewDisk(const Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const DiskId disk, GetDisk(leader, call));
   const NodeEntry& node = leader.context().cluster.nodes().at(disk.node);
-  return DescribeDisk(node, GetNodeStatus(leader.context(), node), disk.index);
+  return DescribeDisk(leader, node, GetNodeStatus(leader.context(), node), disk.index);
 }
 
 template <NodeAction kAction>
@@ -56,10 +71,55 @@ Result<Future<Result<>>> ApplyAction(Leader& leader, const ApiCall& call) {
   return leader.ApplyNodeAction(node->id(), kAction);
 }
 
+Result<Future<Result<>>> RemoveNode(Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const StorageUnit unit, GetUnit(leader, call));
+  SPINDOWN_ASSIGN_OR_RETURN(const bool should_return_immediately,
+                            ReadQuerySwitch(call.target, "wait", "true", "false"));
+  return should_return_immediately ? leader.StartEvacuation({unit, /*should_remove=*/true})
+                                   : leader.ApplyNodeAction(unit.node, NodeAction::kRemove);
+}
+
+Result<Future<Result<>>> RestartNode(Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const bool is_graceful,
+                            ReadQuerySwitch(call.target, "graceful", "false", "true"));
+  return is_graceful ? ApplyAction<NodeAction::kRestartGracefully>(leader, call)
+                     : ApplyAction<NodeAction::kRestart>(leader, call);
+}
+
 template <bool kIsRetired>
 Result<Future<Result<>>> SetRetired(Leader& leader, const ApiCall& call) {
-  SPINDOWN_ASSIGN_OR_RETURN(const DiskId disk, GetDisk(leader, call));
-  return leader.SetDiskRetired(disk, kIsRetired);
+  SPINDOWN_ASSIGN_OR_RETURN(const StorageUnit unit, GetUnit(leader, call));
+  return kIsRetired ? leader.StartEvacuation({unit}) : leader.CancelEvacuation(unit);
+}
+
+Task<Result<HttpResponse>> ServeProgress(const ApiCall& call) {
+  Leader& leader = *call.controller.leader();
+  const Result<StorageUnit> unit = GetUnit(leader, call);
+  if (!unit) co_return ForwardError(unit);
+  const Result<bool> is_removal = ReadQuerySwitch(call.target, "removal", "false", "true");
+  if (!is_removal) co_return ForwardError(is_removal);
+  const Result<EvacuationProgress> progress =
+      co_await leader.GetEvacuationProgress({*unit, *is_removal && !unit->disk_index});
+  if (!progress) co_return ForwardError(progress);
+  co_return MakeApiResponse(ApiJson{{"is_complete", progress->is_complete},
+                                    {"home_count", progress->home_count},
+                                    {"stream_count", progress->stream_count},
+                                    {"blocked_reason", progress->blocked_reason}});
+}
+
+Task<Result<HttpResponse>> ServeDestruction(const ApiCall& call) {
+  Leader& leader = *call.controller.leader();
+  const Result<StorageUnit> unit = GetUnit(leader, call);
+  if (!unit) co_return ForwardError(unit);
+  const Result<std::vector<VolumeLoss>> losses = co_await leader.DeclareDestroyed(*unit);
+  if (!losses) co_return ForwardError(losses);
+  ApiJson volumes = ApiJson::array();
+  for (const VolumeLoss& loss : *losses) {
+    volumes.push_back({{"name", loss.volume_name},
+                       {"remaining_copies", loss.remaining_copy_count},
+                       {"working_copies", loss.working_copy_count}});
+  }
+  co_return MakeApiResponse(ApiJson{{"volumes", std::move(volumes)}});
 }
 
 using enum ApiRole;
@@ -68,15 +128,23 @@ using enum NodeAction;
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/nodes", kReadOnly, ServeCommand<RefreshReports, ViewNodes>},
     {"GET", "/v1/nodes/{name}", kReadOnly, ServeCommand<RefreshReports, ViewNode>},
-    {"DELETE", "/v1/nodes/{name}", kAdministrator, ServeCommand<ApplyAction<kRemove>>},
+    {"DELETE", "/v1/nodes/{name}", kAdministrator, ServeCommand<RemoveNode>},
+    {"POST", "/v1/nodes/{name}/destroyed", kAdministrator, ServeDestruction},
+    {"GET", "/v1/nodes/{name}/drain", kReadOnly, ServeProgress},
     {"POST", "/v1/nodes/{name}/drain", kAdministrator, ServeCommand<ApplyAction<kDrain>, ViewNode>},
     {"POST", "/v1/nodes/{name}/undrain", kAdministrator,
      ServeCommand<ApplyAction<kUndrain>, ViewNode>},
-    {"POST", "/v1/nodes/{name}/restart", kAdministrator,
-     ServeCommand<ApplyAction<kRestart>, ViewNode>},
+    {"POST", "/v1/nodes/{name}/restart", kAdministrator, ServeCommand<RestartNode, ViewNode>},
+    {"PUT", "/v1/nodes/{name}/restart-preparation", kAdministrator,
+     ServeCommand<ApplyAction<kPrepareRestart>, ViewNode>},
+    {"DELETE", "/v1/nodes/{name}/restart-preparation", kAdministrator,
+     ServeCommand<ApplyAction<kCancelRestart>, ViewNode>},
     {"POST", "/v1/nodes/{name}/power-cut", kAdministrator,
      ServeCommand<ApplyAction<kPowerCut>, ViewNode>},
     {"GET", "/v1/disks", kReadOnly, ServeCommand<RefreshReports, ViewDisks>},
+    {"GET", "/v1/nodes/{name}/disks/{index}", kReadOnly, ServeCommand<RefreshReports, ViewDisk>},
+    {"POST", "/v1/nodes/{name}/disks/{index}/destroyed", kAdministrator, ServeDestruction},
+    {"GET", "/v1/nodes/{name}/disks/{index}/replacement", kReadOnly, ServeProgress},
     {"PUT", "/v1/nodes/{name}/disks/{index}/replacement", kAdministrator,
      ServeCommand<SetRetired<true>, ViewDisk>},
     {"DELETE", "/v1/nodes/{name}/disks/{index}/replacement", kAdministrator,

@@ -57,12 +57,18 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"log_fill_fraction", status.max_log_fill_fraction},
           {"home_count", node.SumOccupancy().home_count},
           {"is_evacuating", record.is_evacuating},
+          {"is_removal_pending", record.is_removal_pending},
+          {"is_restart_pending", IsRestartPending(record)},
           {"disks", std::move(disks)}};
 }
 
-ApiJson DescribeDisk(const NodeEntry& node, const NodeStatus& status, uint32_t index) {
+ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStatus& status,
+                     uint32_t index) {
   const DiskOccupancy& occupancy = node.occupancy[index];
-  const DiskReport& report = node.observation.disks[index];
+  // The last report of a stopped node can count records that have since been re-logged.
+  const DiskReport report = node.is_running() || occupancy.stream_count > 0
+                                ? node.observation.disks[index]
+                                : DiskReport();
   ApiJson disk = {
       {"node", FormatNodeName(node.id())},
       {"index", index},
@@ -73,9 +79,9 @@ ApiJson DescribeDisk(const NodeEntry& node, const NodeStatus& status, uint32_t i
       {"log_fill_fraction", report.log_fill_fraction},
       {"replacement", nullptr}};
   if (node.IsDiskRetired(index)) {
-    const bool is_empty =
-        occupancy.home_count + occupancy.placed_bytes + occupancy.stream_count == 0;
-    disk["replacement"] = is_empty ? "ready" : "evacuating";
+    const bool is_ready =
+        leader.evacuations().IsEvacuated({node.id(), index}) || IsDestroyed(node.record(), index);
+    disk["replacement"] = is_ready ? "ready" : "evacuating";
   }
   disk.update(DescribeMeter(status.disks[index]));
   return disk;

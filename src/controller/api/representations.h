@@ -31,7 +31,8 @@ ApiJson DescribeNodeNames(const NodeIds& ids) {
 std::string FormatApiTime(WallTime time);
 
 ApiJson DescribeNode(const Leader& leader, const NodeEntry& node);
-ApiJson DescribeDisk(const NodeEntry& node, const NodeStatus& status, uint32_t index);
+ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStatus& status,
+                     uint32_t index);
 ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume);
 ApiJson DescribePower(const Leader& leader);
 ApiJson DescribeEvent(const Event& event);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/copy_rule.h"
+
 namespace spindown {
 namespace {
 
@@ -84,16 +86,18 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
   view.disks.clear();
   const NodePlan* const node_plan = context_.planner.FindNodePlan(record.id);
   const bool is_draining = node.power_state() == NodePowerState::kDraining;
+  const bool is_restarting = IsRestartPending(record);
   for (uint32_t index = 0; index < record.disk_count; ++index) {
     const DiskPlan plan = GetDiskPlan(node_plan, index);
     const DiskState state = node.observation.disks[index].state;
-    view.disks.push_back(
-        {.state = state == DiskState::kActive ? DiskState::kIdle : state,
-         .reclaim_mode = plan.reclaim_mode,
-         .is_read_preferred = plan.is_read_preferred,
-         .should_drain_log = plan.should_drain_log || is_draining || node.IsDiskRetired(index),
-         .is_drain_urgent = plan.is_drain_urgent,
-         .is_kept_spinning = !plan.directive.idle_timeout});
+    view.disks.push_back({.state = state == DiskState::kActive ? DiskState::kIdle : state,
+                          .reclaim_mode = plan.reclaim_mode,
+                          .is_read_preferred = plan.is_read_preferred,
+                          .should_drain_log = plan.should_drain_log || is_draining ||
+                                              is_restarting || IsLeaving(record, index),
+                          .is_drain_urgent = plan.is_drain_urgent || is_restarting,
+                          .is_kept_spinning = !plan.directive.idle_timeout,
+                          .is_destroyed = IsDestroyed(record, index)});
   }
   if (view == publication.view) return;
   publication.view = view;

@@ -1,33 +1,31 @@
 #pragma once
 
+#include "controller/membership/evacuation_service.h"
+#include "controller/membership/restart_preparer.h"
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
 #include "controller/state/leader_context.h"
 
 namespace spindown {
 
-// The operations on nodes and disks; see Leader.
+// Executes a NodeAction; see Leader.
 class NodeService {
  public:
-  NodeService(LeaderContext& context, PowerMeter& meter, BootSequencer& boots)
-      : context_(context), meter_(meter), boots_(boots) {}
+  NodeService(LeaderContext& context, PowerMeter& meter, BootSequencer& boots,
+              EvacuationService& evacuations)
+      : context_(context), meter_(meter), boots_(boots), evacuations_(evacuations) {}
 
   Task<Result<>> ApplyAction(NodeId id, NodeAction action);
-  Task<Result<>> SetDiskRetired(DiskId disk, bool is_retired);
 
  private:
-  Result<NodeEntry*> GetNode(NodeId id) const;
-  Result<> CheckEvacuation(const NodeEntry& node) const;
-  bool IsRemovable(const NodeEntry& node) const;
-
-  Task<Result<>> SetEvacuating(NodeEntry& node, bool is_evacuating);
-  Task<Result<>> RemoveNode(NodeEntry& node);
-  Task<Result<>> RestartNode(NodeEntry& node);
+  Task<Result<>> RestartNode(NodeEntry& node, bool is_graceful);
   Task<Result<>> CutPower(NodeEntry& node);
 
   LeaderContext& context_;
   PowerMeter& meter_;
   BootSequencer& boots_;
+  EvacuationService& evacuations_;
+  RestartPreparer restarts_{context_};
 };
 
 }  // namespace spindown

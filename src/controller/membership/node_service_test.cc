@@ -86,22 +86,68 @@ TEST_F(NodeServiceTest, RunningNodeIsEvacuatedBeforeRemoval) {
   EXPECT_TRUE(HasError(ApplyAction(1, NodeAction::kRestart), ErrorCode::kNotFound));
 }
 
-TEST_F(NodeServiceTest, FailedNodeWithStreamIsRemovedImmediately) {
+TEST_F(NodeServiceTest, DestroyedNodeWithStreamIsRemovedImmediately) {
   AddStream(volume, 2, 5);
   GetServer(2).Crash();
   ReplaceLeader();
-  ASSERT_TRUE(ApplyAction(2, NodeAction::kRemove));
+  ASSERT_TRUE(Await(GetLeader().DeclareDestroyed({2})));
   world.RunFor(6s);
   EXPECT_TRUE(GetServer(1).views[2].is_removed);
   EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
 }
 
 TEST_F(NodeServiceTest, RetiredDiskLosesItsHomesAndLog) {
-  ASSERT_TRUE(Await(GetLeader().SetDiskRetired({2, 0}, true)));
+  ASSERT_TRUE(Await(GetLeader().StartEvacuation({.unit = {2, 0}})));
   world.RunFor(6s);
   EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
   EXPECT_TRUE(GetServer(1).views[2].disks[0].should_drain_log);
   EXPECT_FALSE(GetServer(1).views[2].disks[1].should_drain_log);
+}
+
+TEST_F(NodeServiceTest, UnreportedStreamDelaysTheEndOfADrain) {
+  const EvacuationRequest drain{.unit = {5}};
+  AddStream(volume, 5, 6);
+  ASSERT_TRUE(Await(GetLeader().StartEvacuation(drain)));
+  world.RunFor(10s);
+  const EvacuationProgress progress = Await(GetLeader().GetEvacuationProgress(drain)).value();
+  EXPECT_FALSE(progress.is_complete);
+  EXPECT_EQ(progress.stream_count, 1);
+  RemoveStreams(volume);
+  ReplaceLeader();
+  world.RunFor(10s);
+  EXPECT_TRUE(Await(GetLeader().GetEvacuationProgress(drain))->is_complete);
+}
+
+TEST_F(NodeServiceTest, UndrainStopsARemoval) {
+  AddStream(volume, 5, 6);
+  const auto removal = GetLeader().ApplyNodeAction(5, NodeAction::kRemove);
+  world.RunFor(5s);
+  ASSERT_TRUE(ApplyAction(5, NodeAction::kUndrain));
+  RemoveStreams(volume);
+  EXPECT_TRUE(HasError(Await(removal), ErrorCode::kConflict));
+  ReplaceLeader();
+  world.RunFor(1min);
+  EXPECT_FALSE(PeekRecord<NodeRecord>(metadata, NodeId{5}).record.is_removed);
+}
+
+TEST_F(NodeServiceTest, NextLeaderCompletesARemovalWithoutAClient) {
+  AddStream(volume, 5, 6);
+  GetLeader().ApplyNodeAction(5, NodeAction::kRemove);
+  GetServer(5).Crash();
+  world.RunFor(10s);
+  EXPECT_FALSE(PeekRecord<NodeRecord>(metadata, NodeId{5}).record.is_removed);
+  ReplaceLeader();
+  RemoveStreams(volume);
+  world.RunFor(10s);
+  EXPECT_TRUE(PeekRecord<NodeRecord>(metadata, NodeId{5}).record.is_removed);
+}
+
+TEST_F(NodeServiceTest, OnlyOneRestartIsPreparedAtATime) {
+  ASSERT_TRUE(ApplyAction(5, NodeAction::kPrepareRestart));
+  ReplaceLeader();
+  EXPECT_TRUE(HasError(ApplyAction(6, NodeAction::kPrepareRestart), ErrorCode::kConflict));
+  ASSERT_TRUE(ApplyAction(5, NodeAction::kUndrain));
+  EXPECT_TRUE(ApplyAction(6, NodeAction::kPrepareRestart));
 }
 
 }  // namespace

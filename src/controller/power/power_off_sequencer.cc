@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
@@ -19,7 +20,7 @@ bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, Node
     if (!home.is_readable || cluster.GetDiskState(home.disk) == DiskState::kFailed) continue;
     if (home.disk.node == node) {
       has_home = true;
-    } else if (!home.is_leaving &&
+    } else if (!home.is_leaving && !IsRestartPending(cluster.nodes().at(home.disk.node).record()) &&
                cluster.nodes().at(home.disk.node).power_state() == NodePowerState::kOn) {
       return false;
     }

@@ -90,6 +90,9 @@ DiskState ClusterState::GetDiskState(DiskId disk) const {
   if (node == observation_.nodes.end() || disk.index >= node->second.disks.size()) {
     return DiskState::kOff;
   }
+  if (std::ranges::count(node->second.record.destroyed_disks, disk.index) > 0) {
+    return DiskState::kFailed;
+  }
   return node->second.disks[disk.index].state;
 }
 

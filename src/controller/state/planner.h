@@ -29,6 +29,8 @@ class Planner {
 
   bool has_waiters() const { return !planned_.empty(); }
   PowerPolicy& policy() { return *policy_; }
+  // Returns a new instance without history, for planning a hypothetical cluster.
+  std::unique_ptr<PowerPolicy> MakeScratchPolicy() const { return make_policy_(config_); }
   const std::string& policy_name() const { return config_.policy.name; }
   const PowerPlan& plan() const { return *plan_; }
   // Both return null for a node or a volume that is newer than the plan.

@@ -39,13 +39,7 @@ Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
     const DiskStatus& disk = *stream_.disks[member];
     // Its records can no longer be read, so the member counts as if it had never answered.
     if (disk.is_removed || disk.HasFailed()) indexes_[member].reset();
-    if (!IsSettled(member) && disk.HasFailed()) {
-      const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.id.node);
-      is_retired_[member] =
-          node && std::ranges::count(node->record.retired_disks, disk.id.index) > 0;
-    } else if (!IsSettled(member) && disk.IsAvailable()) {
-      co_await FetchIndex(member);
-    }
+    if (!IsSettled(member) && disk.IsAvailable()) co_await FetchIndex(member);
     co_await volume_.clock.SleepFor(kRetryDelay);
   }
 }
@@ -63,10 +57,7 @@ Task<> StreamRecovery::FetchIndex(size_t member) {
   index_fetched_.Notify();
 }
 
-bool StreamRecovery::IsDestroyed(size_t member) const {
-  const DiskStatus& disk = *stream_.disks[member];
-  return disk.is_removed || (disk.HasFailed() && is_retired_[member]);
-}
+bool StreamRecovery::IsDestroyed(size_t member) const { return stream_.disks[member]->is_removed; }
 
 bool StreamRecovery::IsSettled(size_t member) const {
   return IsDestroyed(member) ||

@@ -20,7 +20,7 @@ struct RecoveredStream {
 //
 // One member suffices for a sealed stream if it holds every index. It suffices for an open stream
 // if its node has not restarted since the stream opened, or if an operator has declared the other
-// member destroyed (`node remove`, or `disk replace` of a failed disk). Otherwise both are needed,
+// member destroyed (--destroyed of `node remove` or `disk replace`). Otherwise both are needed,
 // because a restarted member may have been rolled back. Neither a timeout nor a disk failure, which
 // a restart may cure, ends that wait. If both members have lost records, the stream waits until an
 // operator abandons it.
@@ -52,7 +52,6 @@ class StreamRecovery {
   Volume& volume_;
   Stream& stream_;
   std::array<std::optional<LogIndex>, 2> indexes_;
-  std::array<bool, 2> is_retired_{};
   // The member's log was emptied or rolled back after the stream opened, so its index does not
   // show where the stream ends.
   std::array<bool, 2> was_reset_{};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "manager/state/byte_ranges.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown::manager {
 namespace {
@@ -21,12 +22,19 @@ size_t CountReadableCopies(const Run& run) {
       run.homes(), [](const Home& home) { return home.is_readable && !home.status->HasFailed(); });
 }
 
-// Removes the homes of `run` that have no writer and satisfy `is_obsolete`.
+size_t CountTrustedCopies(const Run& run) {
+  return CountCopies(run.homes(), [](const Home& home) {
+    return home.is_readable && !home.is_damaged && !home.status->HasFailed() &&
+           (home.watermark == Version{} || home.verified_boot_id >= home.status->unplanned_boot_id);
+  });
+}
+
+// Removes the homes of `run` that are not being written or dropped, and satisfy `is_obsolete`.
 template <typename Predicate>
 void RemoveHomes(Run& run, Predicate is_obsolete) {
   for (size_t index = run.homes().size(); index-- > 0;) {
     const Home& home = run.homes()[index];
-    if (!home.has_writer && is_obsolete(home)) run.RemoveHome(home.id);
+    if (!home.has_writer && !home.is_leaving && is_obsolete(home)) run.RemoveHome(home.id);
   }
 }
 
@@ -37,82 +45,25 @@ Task<> HomeReconciler::RunLoop() {
   while (true) {
     bool is_converged = true;
     for (size_t index = 0; index < volume_.runs.size(); ++index) {
-      if (HasReplacedHome(index)) {
-        co_await DropReplacedHomes(index);
-      } else {
-        for (Home& home : volume_.runs[index].homes()) SetDropPending(home, false);
-      }
       NormalizeHomes(index);
       is_converged &= volume_.runs[index].homes().size() == volume_.record.runs[index].disks.size();
     }
     is_converged &= !StartCopies();
+    dropper_.StartDrops(/*is_copying=*/!active_targets_.empty());
     committer_.CommitChangedHomes();
     co_await (is_converged ? changes.Wait() : changes.WaitFor(kMinRetryDelay));
-  }
-}
-
-bool HomeReconciler::HasReplacedHome(size_t run_index) const {
-  const Run& run = volume_.runs[run_index];
-  const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
-  const size_t readable_count = std::ranges::count_if(run.homes(), &Home::is_readable);
-  return readable_count > disks.size() && std::ranges::all_of(disks, [&](DiskId disk) {
-           const Home* const home = run.FindReadableHome(disk);
-           return home != nullptr && !home->status->HasFailed();
-         });
-}
-
-// The views can be too old to show a drain, so this reads the metadata store.
-Task<HomeReconciler::PowerSummary> HomeReconciler::ReadPowerStates(std::vector<DiskId> disks) {
-  PowerSummary summary;
-  for (const DiskId disk : disks) {
-    const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
-    const NodePowerState state = node ? node->record.power_state : NodePowerState::kDraining;
-    summary.may_any_be_draining |= state == NodePowerState::kDraining;
-    summary.is_any_on |=
-        state == NodePowerState::kOn && volume_.host.cluster.GetDisk(disk).IsNodeRunning();
-  }
-  co_return summary;
-}
-
-// The controller stores a drain and then reads the homes. This stores `is_leaving` and then reads
-// the drains. One of the two therefore sees the other, and the run keeps a powered home.
-Task<> HomeReconciler::DropReplacedHomes(size_t run_index) {
-  Run& run = volume_.runs[run_index];
-  const std::vector<DiskId> disks = volume_.record.runs[run_index].disks;
-  PowerSummary desired_nodes = co_await ReadPowerStates(disks);
-  const auto is_unneeded = [&](const Home& home) {
-    return std::ranges::count(disks, home.disk) == 0 &&
-           (desired_nodes.is_any_on ||
-            (!desired_nodes.may_any_be_draining && !home.status->IsAvailable()));
-  };
-  const auto can_drop = [&](const Home& home) { return is_unneeded(home) && !home.has_writer; };
-  for (Home& home : run.homes()) SetDropPending(home, is_unneeded(home));
-  if (std::ranges::none_of(run.homes(), can_drop)) co_return;
-  for (Home& home : run.homes()) home.is_leaving = can_drop(home);
-  co_await committer_.Commit();
-
-  desired_nodes = co_await ReadPowerStates(disks);
-  if (disks == volume_.record.runs[run_index].disks && HasReplacedHome(run_index)) {
-    RemoveHomes(run, [&](const Home& home) { return home.is_leaving && can_drop(home); });
-  }
-}
-
-void HomeReconciler::SetDropPending(Home& home, bool is_pending) {
-  if (std::exchange(home.is_drop_pending, is_pending) && !is_pending) {
-    volume_.reclaim_requested.Notify();
   }
 }
 
 void HomeReconciler::NormalizeHomes(size_t run_index) {
   Run& run = volume_.runs[run_index];
   for (Home& home : run.homes()) {
-    if (std::exchange(home.is_leaving, false)) volume_.RecordProbe("manager.home_drop_cancelled");
     if (home.is_readable && home.status->is_removed) volume_.InvalidateHome(run, home);
   }
   const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    return !home.is_readable && CountReadableCopies(run) >= disks.size();
+    return !home.is_readable && CountTrustedCopies(run) >= disks.size();
   });
   run.SortHomes(disks);
 }
@@ -154,27 +105,12 @@ bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) cons
 }
 
 Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
-  Run& run = volume_.runs[run_index];
   CopyState& copy = copies_[run_index];
   copy.is_active = true;
   active_targets_.insert(target.id);
   const Semaphore::Permit permit = co_await volume_.host.copy_slots.Acquire();
 
-  HomeWriter writer(
-      volume_, run,
-      run.AddUnreadableHome(volume_.next_home_id++, target, volume_.model_clock.GetTime()),
-      IoPriority::kBackground);
-  // A move within a node adds no copy, so a lost home elsewhere must still hold back truncation.
-  const auto is_on_target_node = [&](const Home& home) { return home.disk.node == target.id.node; };
-  const bool adds_copy = std::ranges::none_of(
-      run.homes(), [&](const Home& home) { return home.is_readable && is_on_target_node(home); });
-  RemoveHomes(run, [&](const Home& home) {
-    return !home.is_readable && (adds_copy || is_on_target_node(home));
-  });
-  // A home ID must be stored before its first use, or a later manager could reuse it.
-  co_await committer_.Commit();
-
-  if (const Result<> copied = co_await CopyRun(run_index, writer)) {
+  if (const Result<> copied = co_await AddAndFillHome(run_index, target)) {
     volume_.RecordProbe("manager.home_copied");
     copies_.erase(run_index);
   } else {
@@ -187,6 +123,42 @@ Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
   }
   active_targets_.erase(target.id);
   volume_.conditions_changed.Notify();
+}
+
+Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& target) {
+  const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, target.id.node);
+  if (!node) co_return ForwardError(node);
+  if (IsLeaving(node->record, target.id.index)) {
+    co_return MakeError(ErrorCode::kConflict, "the disk is being drained");
+  }
+  Run& run = volume_.runs[run_index];
+  const HomeId home_id = volume_.next_home_id++;
+  std::optional<HomeWriter> writer(
+      std::in_place, volume_, run,
+      run.AddUnreadableHome(home_id, target, volume_.model_clock.GetTime()),
+      IoPriority::kBackground);
+  // A home ID must be stored before its first use, or a later manager could reuse it.
+  HomeChange addition{.run_index = run_index,
+                      .home = home_id,
+                      .is_listed = true,
+                      .comparisons = {{MakeKey<NodeRecord>(target.id.node), node->revision}}};
+  if (!co_await committer_.CommitHomeChange(std::move(addition))) {
+    writer.reset();
+    run.RemoveHome(home_id);
+    co_return MakeError(ErrorCode::kConflict, "the record of its node has changed");
+  }
+  // A move within a node adds no copy, so a lost home elsewhere must still hold back truncation.
+  const auto is_on_target_node = [&](const Home& home) { return home.disk.node == target.id.node; };
+  const bool adds_copy = std::ranges::none_of(
+      run.homes(), [&](const Home& home) { return home.is_readable && is_on_target_node(home); });
+  RemoveHomes(run, [&](const Home& home) {
+    return !home.is_readable && (adds_copy || is_on_target_node(home));
+  });
+  // The target frees the space of a replaced home only once it is unlisted.
+  if (committer_.stored_state().runs[run_index].homes.size() != run.homes().size()) {
+    co_await committer_.Commit();
+  }
+  co_return co_await CopyRun(run_index, *writer);
 }
 
 Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {

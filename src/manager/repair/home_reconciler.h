@@ -5,6 +5,7 @@
 #include <set>
 
 #include "manager/reclaim/home_writer.h"
+#include "manager/repair/home_dropper.h"
 #include "manager/state/state_committer.h"
 
 namespace spindown::manager {
@@ -13,8 +14,8 @@ namespace spindown::manager {
 //
 // Each attempt to fill a home gets a new HomeId, so that it starts from zeros. The home is stored
 // as unreadable before the copy, which holds back truncation. The copy covers the allocated ranges,
-// and reclaim then adds the writes that arrived meanwhile. An undesired home is dropped once every
-// desired home of its run is readable, unless it may be the last powered one.
+// and reclaim then adds the writes that arrived meanwhile. The HomeDropper then drops the
+// undesired home.
 class HomeReconciler {
  public:
   HomeReconciler(Volume& volume, StateCommitter& committer)
@@ -30,26 +31,19 @@ class HomeReconciler {
     TimePoint retry_time;
   };
 
-  struct PowerSummary {
-    bool is_any_on = false;
-    bool may_any_be_draining = false;
-  };
-
-  // True if the run has a readable home on every desired disk, and on another one.
-  bool HasReplacedHome(size_t run_index) const;
-  Task<PowerSummary> ReadPowerStates(std::vector<DiskId> disks);
-  Task<> DropReplacedHomes(size_t run_index);
-  void SetDropPending(Home& home, bool is_pending);
   // Invalidates the homes of removed nodes, drops the unneeded unreadable ones, and sorts the rest.
   void NormalizeHomes(size_t run_index);
   // Returns true if a desired home is missing.
   bool StartCopies();
   bool CanStartCopy(const Run& run, const DiskStatus& target) const;
   Task<> BuildHome(size_t run_index, DiskStatus& target);
+  // Fails without adding a home if `target` has a leaving mark.
+  Task<Result<>> AddAndFillHome(size_t run_index, DiskStatus& target);
   Task<Result<>> CopyRun(size_t run_index, HomeWriter& writer);
 
   Volume& volume_;
   StateCommitter& committer_;
+  HomeDropper dropper_{volume_, committer_};
   std::map<size_t, CopyState> copies_;  // By run index.
   std::set<DiskId> active_targets_;
   TaskScope tasks_;

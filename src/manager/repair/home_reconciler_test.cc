@@ -16,6 +16,13 @@ class HomeReconcilerTest : public ManagerFixture {
 
   std::vector<HomeRecord> GetHomes() { return GetStoredState().runs[0].homes; }
 
+  void MarkEvacuating(NodeId id) {
+    const std::string key = MakeKey<NodeRecord>(id);
+    NodeRecord node = DecodeRecord<NodeRecord>(metadata_.Get(key))->record;
+    node.is_evacuating = true;
+    ASSERT_TRUE(metadata_.Commit({.puts = {{key, EncodeRecord(node)}}}));
+  }
+
   void StartMigration() {
     record_.runs[0].disks = {{1, 0}, {7, 0}};
     StoreRecord();
@@ -35,6 +42,48 @@ TEST_F(HomeReconcilerTest, WriteDuringAMigrationReachesTheNewHome) {
   EXPECT_EQ(Read(kBlock), "abaaaaaa");
   EXPECT_EQ(Read({6 * kMiB, 512}), "a");
 }
+
+TEST_F(HomeReconcilerTest, ReplacedHomeStaysUntilAPoweredOffHomeIsVerified) {
+  KillNode(1, NodePowerState::kOff);
+  GetStorage(1).EraseAllFiles();
+  StartMigration();
+  world_.RunFor(2min);
+  ASSERT_EQ(GetHomes().size(), 3);
+  EXPECT_TRUE(GetHomes()[2].is_leaving);
+
+  StartNode(1);
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.stale_home") > 0; }));
+  const auto has_source = [&] { return GetHomes().back().disk.node == 2; };
+  EXPECT_FALSE(WaitUntil([&] { return !has_source(); }));
+  GetView(1).reclaim_mode = ReclaimMode::kLazy;
+  ASSERT_TRUE(WaitUntil([&] { return !has_source(); }));
+  KillNode(7);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(HomeReconcilerTest, HomeOnAMarkedNodeDoesNotCountAsACopy) {
+  MarkEvacuating(1);
+  StartMigration();
+  world_.RunFor(2min);
+  EXPECT_EQ(CountProbeHits("manager.home_copied"), 1);
+  EXPECT_EQ(GetHomes().size(), 3);
+}
+
+// The parameter is the time in milliseconds from the new placement to the mark.
+class MarkRaceTest : public HomeReconcilerTest, public testing::WithParamInterface<int> {};
+
+TEST_P(MarkRaceTest, NoHomeIsAddedAfterTheMark) {
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return GetReport().record_revision == directive_.record_revision; }));
+  world_.RunFor(GetParam() * 1ms);
+  MarkEvacuating(7);
+  const size_t home_count = GetHomes().size();
+  EXPECT_FALSE(world_.RunUntil([&] { return GetHomes().size() > home_count; }, 10s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, MarkRaceTest, testing::Range(0, 8));
 
 using MigrationUnderLoadTest = ManagerFixture;
 

@@ -37,10 +37,11 @@ bool ClusterView::ApplyView(const NodeView& node, DiskStatus& disk) {
   if (disk.id.index >= node.disks.size()) return false;
   const DiskView& view = node.disks[disk.id.index];
   const PeerId peer = runtime_.network.ResolvePeer(node.address);
+  const bool is_removed = node.is_removed || view.is_destroyed;
   auto fields = std::tie(disk.view, disk.power_state, disk.is_removed, disk.boot_id,
                          disk.unplanned_boot_id, disk.peer);
   const auto new_fields =
-      std::tie(view, node.power_state, node.is_removed, node.boot_id, node.unplanned_boot_id, peer);
+      std::tie(view, node.power_state, is_removed, node.boot_id, node.unplanned_boot_id, peer);
   if (fields == new_fields) return false;
 
   if (disk.boot_id != node.boot_id) disk.slow_until = disk.unreachable_until = {};

@@ -32,6 +32,15 @@ bool HasSameLayout(const VolumeState& first, const VolumeState& second) {
          std::ranges::equal(first.runs, second.runs, is_same_run);
 }
 
+// Makes `change` keep what `stored` has, without conditions.
+void SettleHomeChange(HomeChange& change, const VolumeState& stored) {
+  change.is_listed =
+      change.run_index < stored.runs.size() &&
+      std::ranges::count(stored.runs[change.run_index].homes, change.home, &HomeRecord::id) > 0;
+  change.comparisons.clear();
+  change.is_permitted = nullptr;
+}
+
 }  // namespace
 
 // A missing record yields revision 0.
@@ -119,6 +128,14 @@ Task<> StateCommitter::Commit() {
   while (completed_count_ < request_number) co_await completed_.Wait();
 }
 
+Task<bool> StateCommitter::CommitHomeChange(HomeChange change) {
+  const auto entry = home_changes_.insert(home_changes_.end(), std::move(change));
+  co_await Commit();
+  const bool is_listed = entry->is_listed;
+  home_changes_.erase(entry);
+  co_return is_listed;
+}
+
 void StateCommitter::RequestCommit() {
   ++requested_count_;
   requested_.NotifyAll();
@@ -189,6 +206,9 @@ Task<> StateCommitter::RunCommitLoop() {
 
 Task<Result<>> StateCommitter::StoreSnapshot() {
   TruncateStreams();
+  for (HomeChange& change : home_changes_) {
+    if (change.is_permitted && !change.is_permitted()) SettleHomeChange(change, stored_state_);
+  }
   VolumeState snapshot = BuildSnapshot();
   const Result<Revision> revision =
       co_await volume_.host.metadata.Commit(BuildTransaction(snapshot));
@@ -209,10 +229,11 @@ Task<Result<>> StateCommitter::StoreSnapshot() {
 }
 
 // Either the epoch has ended, or an earlier transaction of this manager has landed, or the
-// NodeRecord of a member of an opening stream has changed.
+// NodeRecord of a member of an opening stream, or one that a HomeChange compares, has changed.
 Task<> StateCommitter::ResolveConflict() {
   const Stored<VolumeState> state = co_await ReadRecord<VolumeState>();
   while (!co_await ConfirmEpoch()) co_await volume_.clock.SleepFor(kRetryDelay);
+  for (HomeChange& change : home_changes_) SettleHomeChange(change, state.record);
   if (state.revision != state_revision_) {
     volume_.RecordProbe("manager.unknown_commit_landed");
     state_revision_ = state.revision;
@@ -247,6 +268,11 @@ VolumeState StateCommitter::BuildSnapshot() const {
   for (const Run& run : volume_.runs) {
     snapshot.runs.push_back({.homes = {run.homes().begin(), run.homes().end()}});
   }
+  for (const HomeChange& change : home_changes_) {
+    std::erase_if(snapshot.runs[change.run_index].homes, [&](const HomeRecord& home) {
+      return home.id == change.home && !change.is_listed;
+    });
+  }
   const auto allocated = volume_.allocation.FindAllocated({0, volume_.record.size});
   snapshot.allocated.assign(allocated.begin(), allocated.end());
   return snapshot;
@@ -257,6 +283,9 @@ Transaction StateCommitter::BuildTransaction(const VolumeState& snapshot) const 
   Transaction transaction{.comparisons = {{MakeKey<EpochRecord>(volume_.id()), epoch_revision_},
                                           {state_key, state_revision_}},
                           .puts = {{state_key, EncodeRecord(snapshot)}}};
+  for (const HomeChange& change : home_changes_) {
+    std::ranges::copy(change.comparisons, std::back_inserter(transaction.comparisons));
+  }
   // A node that has started to drain or has restarted must not gain a stream.
   for (const auto& [stream_id, stream] : volume_.streams) {
     if (!stream.opening_node_revisions) continue;

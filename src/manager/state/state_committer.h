@@ -1,11 +1,23 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <list>
+#include <vector>
 
 #include "manager/state/volume.h"
 #include "metadata/records.h"
 
 namespace spindown::manager {
+
+// The addition or the drop of a home, which is stored only while its conditions hold.
+struct HomeChange {
+  size_t run_index = 0;
+  HomeId home = 0;
+  bool is_listed = false;  // In the snapshots: true for an addition.
+  std::vector<Transaction::Comparison> comparisons;
+  std::function<bool()> is_permitted;  // Optional. Evaluated for each snapshot.
+};
 
 // Loads a Volume from the metadata store, and stores snapshots of it, one at a time.
 //
@@ -30,7 +42,10 @@ class StateCommitter {
   // Completes when a snapshot taken after this call is stored. Each stream that was opening is then
   // open, or was erased because the transaction conflicted.
   Task<> Commit();
-  // Starts such a commit.
+  // Like Commit, for a home that the run holds throughout the call. Returns true if the stored
+  // state lists the home. Otherwise the caller must remove it from the run before it suspends.
+  Task<bool> CommitHomeChange(HomeChange change);
+  // Starts a commit.
   void RequestCommit();
   // Starts one within manager.commit_interval_seconds.
   void ScheduleCommit();
@@ -66,6 +81,7 @@ class StateCommitter {
   Revision epoch_revision_ = 0;
   Revision layout_revision_ = 0;
   bool is_stored_layout_unknown_ = false;
+  std::list<HomeChange> home_changes_;
 
   uint64_t requested_count_ = 0;
   uint64_t completed_count_ = 0;

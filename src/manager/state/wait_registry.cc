@@ -19,10 +19,13 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
     case WaitReason::kLogIndex:
       return fmt::format("recovery waits for the log on disk {} of {}", disk.index, node);
     case WaitReason::kLogNode:
-      return fmt::format("recovery waits for {0} to return, or for `node remove {0}`", node);
+      return fmt::format("recovery waits for {0} to return, or for `node remove {0} --destroyed`",
+                         node);
     case WaitReason::kLogDisk:
-      return fmt::format("recovery waits for failed disk {} of {} to return, or for `disk replace`",
-                         disk.index, node);
+      return fmt::format(
+          "recovery waits for failed disk {0} of {1} to return, or for `disk replace {1} {0} "
+          "--destroyed`",
+          disk.index, node);
     case WaitReason::kLostRecords:
       return fmt::format(
           "the log on disk {} of {} and its partner have both lost records; see `volume "

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <tuple>
 
+#include "metadata/copy_rule.h"
+
 namespace spindown::manager {
 namespace {
 
@@ -147,15 +149,13 @@ Task<> StreamReconciler::OpenStreams(std::vector<LogPair> pairs) {
   volume_.relog_requested.Notify();
 }
 
-// Adds no stream if the metadata store is unavailable or a member is not in the state kOn.
+// Adds no stream if the metadata store is unavailable or a member does not accept streams.
 Task<std::optional<StreamId>> StreamReconciler::AddOpeningStream(LogPair pair) {
   StreamRecord record{.epoch = volume_.epoch()};
   std::array<Revision, 2> node_revisions{};
   for (size_t member = 0; member < pair.size(); ++member) {
     const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, pair[member].node);
-    if (!node || node->record.power_state != NodePowerState::kOn || node->record.is_removed) {
-      co_return std::nullopt;
-    }
+    if (!node || !AcceptsStreams(node->record, pair[member].index)) co_return std::nullopt;
     record.members[member] = {pair[member], node->record.boot_id};
     node_revisions[member] = node->revision;
   }

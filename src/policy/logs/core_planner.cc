@@ -49,10 +49,10 @@ void SelectCoreNodes(ClusterModel& model) {
   size_t permanent_count = 0;
   const bool has_core = std::ranges::any_of(model.nodes, &NodeModel::is_core);
   for (NodeModel& node : model.nodes) {
+    const bool is_eligible = node.is_usable && !node.is_evacuating && !node.is_restart_pending;
     // A new controller infers the core from the managers.
-    node.is_core =
-        node.is_usable && !node.is_evacuating && (has_core ? node.is_core : node.manager_count > 0);
-    if (!node.is_usable || node.is_evacuating) continue;
+    node.is_core = is_eligible && (has_core ? node.is_core : node.manager_count > 0);
+    if (!is_eligible) continue;
     candidates.push_back(&node);
     if (node.is_permanent && (!model.cap || node.is_running())) ++permanent_count;
   }

@@ -31,6 +31,8 @@ HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> ho
   group.readable_disks.insert(group.readable_disks.end(), departing, departing_disks.end());
   // The repair of a damaged home needs the other homes as its sources.
   if (std::ranges::any_of(homes, &HomeRecord::is_damaged)) group.copy_targets = run.disks;
+  // A home is dropped only after the others are verified.
+  if (std::ranges::any_of(homes, &HomeRecord::is_leaving)) group.copy_targets = run.disks;
   return group;
 }
 

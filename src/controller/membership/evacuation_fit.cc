@@ -1,0 +1,87 @@
+#include "controller/membership/evacuation_fit.h"
+
+#include <algorithm>
+
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "metadata/copy_rule.h"
+#include "metadata/failure_domain.h"
+
+namespace spindown {
+namespace {
+
+bool IsMarked(const ClusterObservation& cluster, DiskId disk) {
+  return IsLeaving(cluster.nodes.at(disk.node).record, disk.index);
+}
+
+Result<> CheckNodeCount(const ClusterObservation& cluster) {
+  const uint32_t node_count = std::ranges::count_if(cluster.nodes, [](const auto& entry) {
+    const NodeRecord& node = entry.second.record;
+    return !node.is_removed && !node.is_evacuating && node.retired_disks.size() < node.disk_count;
+  });
+  for (const auto& [id, volume] : cluster.volumes) {
+    if (volume.record.replica_count <= node_count) continue;
+    return MakeError(ErrorCode::kNoSpace,
+                     "it would leave {} nodes for the {} replicas of volume {}", node_count,
+                     volume.record.replica_count, volume.record.name);
+  }
+  return {};
+}
+
+// Applies the policy's batches of moves until none takes a home off a marked disk.
+void MoveMarkedHomes(PowerPolicy& policy, ClusterObservation& cluster) {
+  std::vector<DiskId> retired_disks;
+  for (const auto& [id, node] : cluster.nodes) {
+    for (const uint32_t index : node.record.retired_disks) retired_disks.push_back({id, index});
+  }
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (const HomeMove& move : policy.PlanMoves(cluster, retired_disks)) {
+      if (!IsMarked(cluster, move.source) || IsMarked(cluster, move.target)) continue;
+      VolumeObservation& volume = cluster.volumes.at(move.volume);
+      std::ranges::replace(volume.record.runs.at(move.run_index).disks, move.source, move.target);
+      ++volume.change_count;
+      has_moved = true;
+    }
+  }
+}
+
+Result<> CheckPlacement(const ClusterObservation& cluster, const FailureDomainMap& domains,
+                        const VolumeRecord& current, const VolumeRecord& planned) {
+  for (size_t index = 0; index < planned.runs.size(); ++index) {
+    const RunPlacement& run = planned.runs[index];
+    for (const DiskId disk : run.disks) {
+      const NodeRecord& node = cluster.nodes.at(disk.node).record;
+      if (!IsLeaving(node, disk.index) || IsDestroyed(node, disk.index)) continue;
+      return MakeError(ErrorCode::kNoSpace,
+                       "no working disk in a separate {} has {} free for a home of volume {} on {}",
+                       domains.has_racks() ? "rack" : "node", FormatSize(run.range.length),
+                       planned.name, FormatStorageUnit({disk.node, disk.index}));
+    }
+    if (domains.SpansTwoDomains(current.runs[index].disks, &DiskId::node) &&
+        !domains.SpansTwoDomains(run.disks, &DiskId::node)) {
+      return MakeError(ErrorCode::kNoSpace, "all homes of a run of volume {} would be in one rack",
+                       planned.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> CheckEvacuationFits(const LeaderContext& context, const NodeRecord& marked_node) {
+  ClusterObservation cluster = context.cluster.observation();
+  cluster.nodes.at(marked_node.id).record = marked_node;
+  cluster.should_reclaim_all = true;  // Suppresses the moves that only balance load.
+  SPINDOWN_RETURN_IF_ERROR(CheckNodeCount(cluster));
+  MoveMarkedHomes(*context.planner.MakeScratchPolicy(), cluster);
+
+  FailureDomainMap domains;
+  for (const auto& [id, node] : cluster.nodes) domains.SetNode(node.record);
+  for (const auto& [id, volume] : context.cluster.volumes()) {
+    SPINDOWN_RETURN_IF_ERROR(
+        CheckPlacement(cluster, domains, volume.record(), cluster.volumes.at(id).record));
+  }
+  return {};
+}
+
+}  // namespace spindown

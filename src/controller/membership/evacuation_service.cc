@@ -1,0 +1,314 @@
+#include "controller/membership/evacuation_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/membership/evacuation_fit.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kRemovalTimeout = 10min;
+constexpr Duration kPollInterval = 250ms;
+constexpr size_t kMaxNamedVolumeCount = 20;
+// Never written. Its deletion sends the comparisons of a transaction through etcd's log.
+constexpr const char* kBarrierKey = "evacuation-barrier";
+
+bool IsStored(const NodeRecord& node, const EvacuationRequest& request) {
+  if (const auto index = request.unit.disk_index) {
+    return std::ranges::count(node.retired_disks, *index) > 0;
+  }
+  return node.is_evacuating && (node.is_removal_pending || !request.should_remove);
+}
+
+void AddMark(NodeRecord& node, const EvacuationRequest& request) {
+  if (IsStored(node, request)) return;
+  if (request.unit.disk_index) return node.retired_disks.push_back(*request.unit.disk_index);
+  node.is_evacuating = true;
+  node.is_removal_pending = request.should_remove;
+}
+
+void RemoveMark(NodeRecord& node, StorageUnit unit) {
+  if (unit.disk_index) {
+    std::erase(node.retired_disks, *unit.disk_index);
+    std::erase(node.destroyed_disks, *unit.disk_index);
+  } else {
+    node.is_evacuating = node.is_removal_pending = false;
+  }
+}
+
+bool IsGivenUp(const NodeRecord& node, StorageUnit unit) {
+  return unit.disk_index ? IsDestroyed(node, *unit.disk_index) : node.is_removed;
+}
+
+void MarkGivenUp(NodeRecord& node, StorageUnit unit) {
+  if (IsGivenUp(node, unit)) return;
+  if (unit.disk_index) {
+    AddMark(node, {unit});
+    node.destroyed_disks.push_back(*unit.disk_index);
+  } else {
+    node.is_removed = true;
+    node.power_state = NodePowerState::kOff;
+  }
+}
+
+// A handover of its managers delays clients less than the failover that a removal would cause.
+bool IsRemovalDue(const NodeEntry& node) {
+  return node.record().is_removal_pending && (node.manager_count == 0 || !node.is_running());
+}
+
+bool HasFailed(const ClusterState& cluster, StorageUnit unit) {
+  return cluster.nodes().at(unit.node).power_state() == NodePowerState::kFailed ||
+         (unit.disk_index &&
+          cluster.GetDiskState({unit.node, *unit.disk_index}) == DiskState::kFailed);
+}
+
+// Returns the names of the volumes that would have no working copy of some data.
+std::string FormatLastCopies(const std::vector<VolumeLoss>& losses) {
+  std::vector<std::string> names;
+  for (const VolumeLoss& loss : losses) {
+    if (loss.working_copy_count == 0) names.push_back(loss.volume_name);
+  }
+  if (const size_t count = names.size(); count > kMaxNamedVolumeCount) {
+    names.resize(kMaxNamedVolumeCount);
+    names.push_back(fmt::format("and {} more", count - kMaxNamedVolumeCount));
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::unexpected<Error> MakeMissingNodeError(NodeId id) {
+  return MakeError(ErrorCode::kNotFound, "node {} does not exist", FormatNodeName(id));
+}
+
+}  // namespace
+
+void EvacuationService::ApplyPlan() {
+  if (completion_.empty() && !FindCompletableUnits().empty()) {
+    completion_.Spawn(CompleteEvacuations());
+  }
+}
+
+Task<Result<>> EvacuationService::StartEvacuation(EvacuationRequest request) {
+  const StorageUnit unit = request.unit;
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<NodeEntry*> node = GetNode(unit);
+  if (!node) co_return ForwardError(node);
+  NodeRecord marked = (*node)->record();
+  if (marked.is_removed && !request.should_remove) co_return MakeMissingNodeError(unit.node);
+  if (marked.is_removed || IsStored(marked, request)) co_return {};
+
+  AddMark(marked, request);
+  Result<> possible = CheckSourcesExist(unit);
+  if (possible) possible = CheckEvacuationFits(context_, marked);
+  if (!possible) {
+    co_return MakeError(possible.error().code, "cannot drain {}: {}", FormatStorageUnit(unit),
+                        possible.error().message);
+  }
+  context_.events.RecordEvent(
+      unit.disk_index ? "disk_retired" : "evacuation_started", FormatNodeName(unit.node),
+      fmt::format("{}, {}", FormatStorageUnit(unit),
+                  request.should_remove ? "for its removal" : "by request"));
+  co_return co_await context_.cluster.UpdateNodeRecord(
+      **node, [&](NodeRecord& record) { AddMark(record, request); });
+}
+
+Task<Result<>> EvacuationService::CancelEvacuation(StorageUnit unit) {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Result<NodeEntry*> node = GetNode(unit);
+  if (!node) co_return ForwardError(node);
+  if ((*node)->record().is_removed) co_return MakeMissingNodeError(unit.node);
+  if (!IsStored((*node)->record(), {unit})) co_return {};
+  evacuated_units_.erase(unit);
+  context_.events.RecordEvent(unit.disk_index ? "disk_replaced" : "evacuation_cancelled",
+                              FormatNodeName(unit.node), FormatStorageUnit(unit) + ", by request");
+  co_return co_await context_.cluster.UpdateNodeRecord(
+      **node, [&](NodeRecord& record) { RemoveMark(record, unit); });
+}
+
+Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationRequest request) {
+  const StorageUnit unit = request.unit;
+  const Result<NodeEntry*> found = GetNode(unit);
+  if (!found) co_return ForwardError(found);
+  const NodeEntry& node = **found;
+  if (node.record().is_removed) co_return EvacuationProgress{.is_complete = true};
+  if (!IsStored(node.record(), request)) {
+    co_return MakeError(ErrorCode::kConflict, "the {} of {} was cancelled, or never started",
+                        request.should_remove ? "removal" : "drain", FormatStorageUnit(unit));
+  }
+  if (!request.should_remove && (IsEvacuated(unit) || IsGivenUp(node.record(), unit))) {
+    // A deposed leader does not know of a cancellation.
+    const Result<Revision> confirmed = co_await context_.store.Commit(
+        {.comparisons = {{MakeKey<NodeRecord>(unit.node), node.record_revision}},
+         .deletes = {kBarrierKey}});
+    if (!confirmed) std::ignore = co_await context_.cluster.RefreshNode(unit.node);
+    co_return EvacuationProgress{.is_complete = confirmed.has_value()};
+  }
+
+  const UnitReferences references = CountReferences(unit);
+  EvacuationProgress progress{.home_count = references.home_count,
+                              .stream_count = references.stream_count};
+  if (const Result<> has_sources = CheckSourcesExist(unit); !has_sources) {
+    progress.blocked_reason = has_sources.error().message;
+  } else if (context_.is_shutting_down()) {
+    progress.blocked_reason = "the cluster is shutting down";
+  } else if (references.unknown_volume_count > 0) {
+    progress.blocked_reason = fmt::format("{} volumes have not finished their creation or resize",
+                                          references.unknown_volume_count);
+  } else if (references.placement_count > 0) {
+    progress.blocked_reason =
+        fmt::format("{} homes have no target disk yet", references.placement_count);
+  } else if (context_.cap) {
+    progress.blocked_reason = "the power cap can keep the necessary servers off";
+  }
+  co_return progress;
+}
+
+Task<Result<>> EvacuationService::RemoveNode(NodeId id) {
+  const EvacuationRequest request{.unit = {id}, .should_remove = true};
+  if (Result<> started = co_await StartEvacuation(request); !started) co_return started;
+  for (const TimePoint deadline = context_.GetTime() + kRemovalTimeout;;) {
+    const Result<EvacuationProgress> progress = co_await GetProgress(request);
+    if (!progress) co_return ForwardError(progress);
+    if (progress->is_complete) co_return {};
+    if (context_.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout,
+                          "node {} still holds {} homes and {} log streams; its removal continues",
+                          FormatNodeName(id), progress->home_count, progress->stream_count);
+    }
+    co_await context_.runtime.clock.SleepFor(kPollInterval);
+  }
+}
+
+Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(StorageUnit unit) {
+  const Result<NodeEntry*> found = GetNode(unit);
+  if (!found) co_return ForwardError(found);
+  NodeEntry& node = **found;
+  const auto is_declarable = [&] {
+    return !node.is_running() || HasFailed(context_.cluster, unit) ||
+           FormatLastCopies(FindLosses(unit)).empty();
+  };
+  if (!is_declarable()) {
+    // The failure may be too recent to have been detected.
+    co_await context_.planner.WaitUntil(is_declarable,
+                                        2 * context_.config.controller.failure_timeout);
+  }
+
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeStates(); !refreshed) {
+    co_return ForwardError(refreshed);
+  }
+  std::vector<VolumeLoss> losses = FindLosses(unit);
+  if (IsGivenUp(node.record(), unit)) co_return losses;
+  const std::string last_copies = FormatLastCopies(losses);
+  if (!is_declarable()) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "{} still works and holds the last working copy of data of these volumes: "
+                        "{}; omit --destroyed to move that data first",
+                        FormatStorageUnit(unit), last_copies);
+  }
+  const Result<> stored = co_await context_.cluster.UpdateNodeRecord(
+      node, [&](NodeRecord& record) { MarkGivenUp(record, unit); });
+  if (!stored) co_return ForwardError(stored);
+  context_.events.RecordEvent(
+      "declared_destroyed", FormatNodeName(unit.node),
+      fmt::format("{} held copies of {} volumes; without another working copy: {}",
+                  FormatStorageUnit(unit), losses.size(),
+                  last_copies.empty() ? "none" : last_copies));
+  if (!unit.disk_index) shutdowns_.Spawn(ShutDownRemovedNode(node));
+  co_return losses;
+}
+
+Result<NodeEntry*> EvacuationService::GetNode(StorageUnit unit) const {
+  NodeEntry* const node = context_.cluster.FindNode(unit.node);
+  if (node == nullptr) return MakeMissingNodeError(unit.node);
+  if (unit.disk_index && *unit.disk_index >= node->record().disk_count) {
+    return MakeError(ErrorCode::kNotFound, "node {} has no disk {}", FormatNodeName(unit.node),
+                     *unit.disk_index);
+  }
+  return node;
+}
+
+UnitReferences EvacuationService::CountReferences(StorageUnit unit) const {
+  UnitReferences references;
+  for (const auto& [id, volume] : context_.cluster.volumes()) {
+    references.AddVolume(volume.record(), volume.observation.state, unit);
+  }
+  return references;
+}
+
+std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
+  const ClusterState& cluster = context_.cluster;
+  const auto is_remaining = [&](DiskId disk) {
+    return !IsDestroyed(cluster.nodes().at(disk.node).record(), disk.index);
+  };
+  const auto is_working = [&](DiskId disk) {
+    return is_remaining(disk) && !HasFailed(cluster, {disk.node, disk.index});
+  };
+  std::vector<VolumeLoss> losses;
+  for (const auto& [id, volume] : cluster.volumes()) {
+    const VolumeState& state = volume.observation.state;
+    if (const std::optional<uint32_t> count = CountOtherCopies(state, unit, is_remaining)) {
+      losses.push_back(
+          {volume.record().name, *count, CountOtherCopies(state, unit, is_working).value_or(0)});
+    }
+  }
+  return losses;
+}
+
+Result<> EvacuationService::CheckSourcesExist(StorageUnit unit) const {
+  if (!HasFailed(context_.cluster, unit)) return {};
+  const std::string last_copies = FormatLastCopies(FindLosses(unit));
+  if (last_copies.empty()) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "it has failed, and no working disk has its data of these volumes: {}; bring it "
+                   "back, or give up its copies with --destroyed",
+                   last_copies);
+}
+
+std::vector<StorageUnit> EvacuationService::FindCompletableUnits() const {
+  std::vector<StorageUnit> units;
+  const auto add_if_empty = [&](StorageUnit unit, const DiskOccupancy& occupancy) {
+    // The occupancy only spares the scan of all volumes.
+    if (occupancy.home_count + occupancy.stream_count == 0 && CountReferences(unit).IsEmpty()) {
+      units.push_back(unit);
+    }
+  };
+  for (const auto& [id, node] : context_.cluster.nodes()) {
+    const NodeRecord& record = node.record();
+    if (record.is_removed) continue;
+    if (record.is_evacuating && (IsRemovalDue(node) || !IsEvacuated({id}))) {
+      add_if_empty({id}, node.SumOccupancy());
+    }
+    for (const uint32_t index : record.retired_disks) {
+      if (!IsEvacuated({id, index})) add_if_empty({id, index}, node.occupancy[index]);
+    }
+  }
+  return units;
+}
+
+Task<> EvacuationService::CompleteEvacuations() {
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeStates(); !refreshed) {
+    spdlog::error("cannot verify a drain: {}", refreshed.error().message);
+    co_return;
+  }
+  for (const StorageUnit unit : FindCompletableUnits()) {
+    evacuated_units_.insert(unit);
+    NodeEntry& node = context_.cluster.nodes().at(unit.node);
+    if (unit.disk_index || !IsRemovalDue(node)) continue;
+    NodeRecord record = node.record();
+    MarkGivenUp(record, unit);
+    // After a conflict, the next plan repeats the step.
+    std::ignore = co_await context_.cluster.SwapNodeRecord(std::move(record));
+    if (node.record().is_removed) shutdowns_.Spawn(ShutDownRemovedNode(node));
+  }
+}
+
+Task<> EvacuationService::ShutDownRemovedNode(NodeEntry& node) {
+  if (node.record().bmc_url.empty()) co_return;
+  const Result<> stopped = co_await meter_.ResetServer(node, ResetType::kGracefulShutdown);
+  if (!stopped) spdlog::warn("cannot shut down a removed node: {}", stopped.error().message);
+}
+
+}  // namespace spindown

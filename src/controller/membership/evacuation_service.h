@@ -1,0 +1,58 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "controller/operations.h"
+#include "controller/power/power_meter.h"
+#include "controller/state/leader_context.h"
+#include "metadata/copy_rule.h"
+
+namespace spindown {
+
+// Executes `node drain`, `node remove` and `disk replace`; see Leader. The intent is the leaving
+// mark in the NodeRecord, so any later leader continues it:
+//
+//  1. Commit the mark. From then on no transaction adds a placement, a home or a stream there.
+//  2. The RepairScheduler and the managers move the data.
+//  3. Once the cache lists nothing on the unit, read every VolumeState again and check that too.
+//  4. For a removal, commit `is_removed`, comparing the revision of the marked record.
+//
+// Marks change, and steps 3 and 4 run, only under the placement mutex.
+class EvacuationService {
+ public:
+  EvacuationService(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
+
+  void ApplyPlan();
+
+  Task<Result<>> StartEvacuation(EvacuationRequest request);
+  Task<Result<>> CancelEvacuation(StorageUnit unit);
+  Task<Result<EvacuationProgress>> GetProgress(EvacuationRequest request);
+  // Starts a removal, and waits for it for a bounded time.
+  Task<Result<>> RemoveNode(NodeId id);
+  Task<Result<std::vector<VolumeLoss>>> DeclareDestroyed(StorageUnit unit);
+
+  // True if this term has verified that no volume needs the marked `unit`.
+  bool IsEvacuated(StorageUnit unit) const { return evacuated_units_.contains(unit); }
+
+ private:
+  // Also finds a removed node.
+  Result<NodeEntry*> GetNode(StorageUnit unit) const;
+  UnitReferences CountReferences(StorageUnit unit) const;
+  std::vector<VolumeLoss> FindLosses(StorageUnit unit) const;
+  // Fails if `unit` has failed and holds the last copy of some data.
+  Result<> CheckSourcesExist(StorageUnit unit) const;
+  // Returns the marked units whose next step the cache permits.
+  std::vector<StorageUnit> FindCompletableUnits() const;
+
+  Task<> CompleteEvacuations();
+  Task<> ShutDownRemovedNode(NodeEntry& node);
+
+  LeaderContext& context_;
+  PowerMeter& meter_;
+  std::set<StorageUnit> evacuated_units_;
+  TaskScope completion_;
+  TaskScope shutdowns_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,129 @@
+#include "controller/membership/restart_preparer.h"
+
+#include <algorithm>
+
+#include "controller/volumes/volume_status.h"
+#include "metadata/copy_rule.h"
+
+namespace spindown {
+namespace {
+
+// Of the wait for full redundancy, and of the wait after the mark.
+constexpr Duration kStepTimeout = 10min;
+
+bool IsOff(const NodeEntry& node) { return node.power_state() == NodePowerState::kOff; }
+
+// A volume without a report is recovering.
+Result<> CheckRedundancy(const LeaderContext& context) {
+  for (const auto& [id, volume] : context.cluster.volumes()) {
+    const VolumeStatus status = GetVolumeStatus(context, volume);
+    if (status.condition == VolumeCondition::kRecovering ||
+        status.redundancy < volume.record().replica_count) {
+      return MakeError(ErrorCode::kTimeout, "volume {} is still degraded", volume.record().name);
+    }
+  }
+  return {};
+}
+
+Result<> CheckOtherNodes(const ClusterState& cluster, NodeId restarting_node) {
+  uint32_t log_host_count = 0;
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (id == restarting_node || node.record().is_removed) continue;
+    if (IsRestartPending(node.record())) {
+      return MakeError(ErrorCode::kConflict,
+                       "the restart of {0} is pending; `node undrain {0}` cancels it",
+                       FormatNodeName(id));
+    }
+    if (!node.record().is_evacuating) ++log_host_count;
+  }
+  if (log_host_count >= 2 || cluster.volumes().empty()) return {};
+  return MakeError(ErrorCode::kNoSpace,
+                   "its log records need 2 other nodes, but there are {}; `node restart` does not "
+                   "move them",
+                   log_host_count);
+}
+
+bool NeedsPoweredHome(const LeaderContext& context, const VolumeEntry& volume) {
+  const VolumePlan* const plan = context.planner.FindVolumePlan(volume.id());
+  return plan == nullptr || plan->power_state != VolumePowerState::kSleeping ||
+         (!context.cap && volume.record().volume_class != VolumeClass::kArchive);
+}
+
+bool HoldsLastRunningHome(const ClusterState& cluster, const RunState& run, NodeId node) {
+  const auto is_local = [&](const HomeRecord& home) { return home.disk.node == node; };
+  return std::ranges::any_of(run.homes, is_local) &&
+         std::ranges::none_of(run.homes, [&](const HomeRecord& home) {
+           return !is_local(home) && !home.is_leaving && IsIntact(cluster, home) &&
+                  cluster.nodes().at(home.disk.node).power_state() == NodePowerState::kOn;
+         });
+}
+
+Result<> CheckUnneeded(const LeaderContext& context, const NodeEntry& node) {
+  const uint32_t stream_count = node.SumOccupancy().stream_count;
+  if (stream_count > 0 || node.manager_count > 0) {
+    return MakeError(ErrorCode::kTimeout, "it still has {} log streams and {} managers",
+                     stream_count, node.manager_count);
+  }
+  for (const VolumeId id : node.home_volumes) {
+    const VolumeEntry& volume = context.cluster.volumes().at(id);
+    if (!NeedsPoweredHome(context, volume)) continue;
+    for (const RunState& run : volume.observation.state.runs) {
+      if (!HoldsLastRunningHome(context.cluster, run, node.id())) continue;
+      return MakeError(ErrorCode::kTimeout, "it still holds the last powered home of volume {}",
+                       volume.record().name);
+    }
+  }
+  return CheckRedundancy(context);
+}
+
+}  // namespace
+
+Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node) {
+  Result<> status = CheckRedundancy(context_);
+  co_await context_.planner.WaitUntil(
+      [&] { return IsOff(node) || (status = CheckRedundancy(context_)); }, kStepTimeout);
+  if (IsOff(node)) co_return {};
+  if (status) status = co_await AddMark(node);
+  if (status) status = co_await WaitUntilUnneeded(node, context_.GetTime() + kStepTimeout);
+  if (status) co_return {};
+  if (HasError(status, ErrorCode::kTimeout)) std::ignore = co_await CancelRestart(node);
+  co_return MakeError(status.error().code, "cannot restart node {}: {}", FormatNodeName(node.id()),
+                      status.error().message);
+}
+
+Task<Result<>> RestartPreparer::CancelRestart(const NodeEntry& node) {
+  const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
+  if (!IsRestartPending(node.record())) co_return {};
+  co_return co_await context_.cluster.UpdateNodeRecord(
+      node, [](NodeRecord& record) { record.restart_boot_id = 0; });
+}
+
+Task<Result<>> RestartPreparer::AddMark(const NodeEntry& node) {
+  const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
+  if (IsRestartPending(node.record())) co_return {};
+  if (Result<> possible = CheckOtherNodes(context_.cluster, node.id()); !possible) {
+    co_return possible;
+  }
+  co_return co_await context_.cluster.UpdateNodeRecord(
+      node, [](NodeRecord& record) { record.restart_boot_id = record.boot_id; });
+}
+
+Task<Result<>> RestartPreparer::WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline) {
+  const auto has_ended = [&] { return !IsRestartPending(node.record()); };
+  while (true) {
+    const bool is_in_time = co_await context_.planner.WaitUntil(
+        [&] { return has_ended() || CheckUnneeded(context_, node); },
+        deadline - context_.GetTime());
+    const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
+    // The cache can lack a stream that opened before the mark.
+    Result<> status = co_await context_.cluster.RefreshVolumeStates();
+    if (!status || IsOff(node)) co_return status;
+    if (has_ended()) {
+      co_return MakeError(ErrorCode::kConflict, "it has booted meanwhile, or was undrained");
+    }
+    status = CheckUnneeded(context_, node);
+    if (status || !is_in_time) co_return status;
+  }
+}
+
+}  // namespace spindown

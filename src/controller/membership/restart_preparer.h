@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/state/leader_context.h"
+
+namespace spindown {
+
+// Holds `node rolling-restart` to promise P3. A restart mark in the NodeRecord keeps new streams
+// off the node, and makes the policy empty its logs, move its managers and power other homes. The
+// mark lapses with the node's next boot. At most one node has it.
+class RestartPreparer {
+ public:
+  explicit RestartPreparer(LeaderContext& context) : context_(context) {}
+
+  // Completes when `node` is off, or holds no needed copy while every volume has all its copies.
+  // After a timeout it removes the mark and names the cause.
+  Task<Result<>> PrepareRestart(const NodeEntry& node);
+  Task<Result<>> CancelRestart(const NodeEntry& node);
+
+ private:
+  Task<Result<>> AddMark(const NodeEntry& node);
+  Task<Result<>> WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline);
+
+  LeaderContext& context_;
+  Semaphore mark_mutex_{1};
+};
+
+}  // namespace spindown

@@ -1,0 +1,163 @@
+#include "fault_simulation/node_commands.h"
+
+#include <algorithm>
+
+namespace spindown::fault_simulation {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+
+bool IsRetryable(const auto& result) {
+  return HasError(result, ErrorCode::kNotLeader) || HasError(result, ErrorCode::kUnavailable);
+}
+
+template <typename T>
+const T& DrawElement(Random& random, const std::vector<T>& elements) {
+  return elements[random.DrawBelow(elements.size())];
+}
+
+std::vector<DiskId> DrawDisks(SimulationContext& context) {
+  Random& random = context.random;
+  const std::vector<VolumeState> states = context.ListMetadata<VolumeState>();
+  const VolumeState state = states.empty() ? VolumeState() : DrawElement(random, states);
+  std::vector<DiskId> disks;
+  if (!state.runs.empty() && random.DrawBernoulli(0.5)) {
+    for (const HomeRecord& home : DrawElement(random, state.runs).homes) disks.push_back(home.disk);
+  } else if (!state.streams.empty() && random.DrawBernoulli(0.6)) {
+    const auto& members = DrawElement(random, state.streams).members;
+    disks = {members[0].disk, members[1].disk};
+  } else {
+    const uint32_t index = random.DrawBelow(context.cluster.config().node.disk_count);
+    disks = {{context.DrawServer().id(), index}};
+  }
+  return random.DrawBernoulli(0.4) ? disks : std::vector{DrawElement(random, disks)};
+}
+
+// The server boots again with empty disks, as after their exchange.
+void DestroyUnit(SimulationContext& context, const EvacuationRequest& request) {
+  spdlog::info("destroy the released {}", FormatStorageUnit(request.unit));
+  context.world.probes().RecordHit("operator.released_unit_destroyed");
+  SimulatedServer& server = context.cluster.GetServer(request.unit.node);
+  const bool was_powered = server.IsPowered();
+  if (was_powered) server.power().Reset(ResetType::kForceOff);
+  const std::optional<uint32_t> index = request.unit.disk_index;
+  const std::string prefix = index ? fmt::format("disk{:02}.", *index) : "";
+  for (const std::string& name : server.storage().ListFiles()) {
+    if (name.starts_with(prefix)) server.storage().EraseFile(name);
+  }
+  if (was_powered && !request.should_remove) server.power().Reset(ResetType::kOn);
+}
+
+// Makes the copies from `disk` last long enough to overlap other faults.
+Task<> SlowDownDisk(SimulationContext& context, DiskId disk) {
+  // A storage fault of the damaged machine must be neither replaced nor ended.
+  if (disk.node == context.damaged_node) co_return;
+  SimulatedServer& server = context.cluster.GetServer(disk.node);
+  // From 500 ms the disk counts as failed, and only one machine may be damaged.
+  server.SetDiskFault(disk.index, {.access_delay = DrawDuration(context.random, 100ms, 400ms)});
+  co_await context.clock.SleepFor(DrawDuration(context.random, 5s, 90s));
+  if (disk.node != context.damaged_node) server.SetDiskFault(disk.index, {});
+}
+
+Task<> EvacuateAndDestroy(SimulationContext& context, EvacuationRequest request) {
+  spdlog::info("{} {}", request.should_remove ? "remove" : "drain",
+               FormatStorageUnit(request.unit));
+  const CancellationCounts& cancellations = context.cancellations[request.unit];
+  const uint32_t ended_cancellation_count = cancellations.ended_count;
+  const TimePoint interruption_time =
+      context.clock.GetTime() + DrawChoice<Duration>(context.random, {1s, 10min, 10min, 10min});
+  for (bool is_started = false; context.clock.GetTime() < interruption_time;
+       co_await context.clock.SleepFor(kPollInterval)) {
+    Leader* const leader = co_await context.cluster.WaitForLeader();
+    if (!is_started) {
+      const Result<> started = co_await leader->StartEvacuation(request);
+      if (!started && !IsRetryable(started)) co_return;
+      is_started = started && context.random.DrawBernoulli(0.8);  // Else the response is lost.
+      continue;
+    }
+    const Result<EvacuationProgress> progress = co_await leader->GetEvacuationProgress(request);
+    if (!progress && !IsRetryable(progress)) co_return;
+    if (!progress || !progress->is_complete) continue;
+    // A concurrent cancellation may take effect after a drain, but never after a removal.
+    if (request.should_remove || cancellations.started_count == ended_cancellation_count) {
+      DestroyUnit(context, request);
+    }
+    co_return;
+  }
+}
+
+Task<> EvacuateRandomUnits(SimulationContext& context, bool is_whole_node, bool should_remove) {
+  TaskScope commands;
+  for (const DiskId disk : DrawDisks(context)) {
+    if (should_remove) {
+      // The cluster keeps the room to repair the damaged machine.
+      if (context.cluster.servers().size() >= kMaxServerCount) break;
+      context.cluster.AddServer();
+    }
+    if (context.random.DrawBernoulli(0.4)) commands.Spawn(SlowDownDisk(context, disk));
+    const StorageUnit unit{disk.node, is_whole_node ? std::nullopt : std::optional(disk.index)};
+    commands.Spawn(EvacuateAndDestroy(context, {unit, should_remove}));
+  }
+  co_await commands.Join();
+}
+
+}  // namespace
+
+Task<> DrainNodes(SimulationContext& context, Leader& /*leader*/) {
+  return EvacuateRandomUnits(context, /*is_whole_node=*/true, /*should_remove=*/false);
+}
+
+Task<> RemoveNodes(SimulationContext& context, Leader& /*leader*/) {
+  return EvacuateRandomUnits(context, /*is_whole_node=*/true, /*should_remove=*/true);
+}
+
+Task<> ReplaceDisks(SimulationContext& context, Leader& /*leader*/) {
+  return EvacuateRandomUnits(context, /*is_whole_node=*/false, /*should_remove=*/false);
+}
+
+Task<> CancelRandomEvacuation(SimulationContext& context, Leader& leader) {
+  std::vector<StorageUnit> units;
+  for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
+    if (node.is_evacuating || IsRestartPending(node)) units.push_back({node.id});
+    for (const uint32_t index : node.retired_disks) units.push_back({node.id, index});
+  }
+  if (units.empty()) co_return;
+  std::ignore = co_await CancelEvacuation(context, leader, DrawElement(context.random, units));
+}
+
+Task<Result<>> CancelEvacuation(SimulationContext& context, Leader& leader, StorageUnit unit) {
+  CancellationCounts& cancellations = context.cancellations[unit];
+  ++cancellations.started_count;
+  const Future<Result<>> operation = unit.disk_index
+                                         ? leader.CancelEvacuation(unit)
+                                         : leader.ApplyNodeAction(unit.node, NodeAction::kUndrain);
+  const Result<> result = co_await operation;
+  ++cancellations.ended_count;
+  co_return result;
+}
+
+Task<> DeclareDamageDestroyed(SimulationContext& context, Leader& leader) {
+  StorageUnit unit{context.damaged_node};
+  for (uint32_t index = 0; index < context.cluster.config().node.disk_count; ++index) {
+    if (!context.is_machine_destroyed &&
+        leader.context().cluster.GetDiskState({unit.node, index}) == DiskState::kFailed) {
+      unit.disk_index = index;
+    }
+  }
+  if (!context.is_machine_destroyed && !unit.disk_index) co_return;
+  spdlog::info("declare {} destroyed", FormatStorageUnit(unit));
+  std::ignore = co_await leader.DeclareDestroyed(unit);
+}
+
+Task<> ResetNode(SimulationContext& context, Leader& leader) {
+  using enum NodeAction;
+  const NodeId node = context.DrawServer().id();
+  const NodeAction action =
+      DrawChoice(context.random, {kRestart, kPowerCut, kRestartGracefully, kRestartGracefully});
+  if (!context.requested_resets.emplace(node, action).second) co_return;
+  spdlog::info("reset {} with action {}", FormatNodeName(node), std::to_underlying(action));
+  std::ignore = co_await leader.ApplyNodeAction(node, action);
+  context.requested_resets.erase(node);
+}
+
+}  // namespace spindown::fault_simulation

@@ -1,0 +1,110 @@
+#include "metadata/copy_rule.h"
+
+#include <algorithm>
+#include <set>
+
+#include "metadata/failure_domain.h"
+
+namespace spindown {
+namespace {
+
+// Returns why `remaining` is no copy, or an empty string.
+std::string_view FindDefect(const RemainingHome& remaining) {
+  if (!remaining.home.is_readable) return "is not readable";
+  if (remaining.home.is_damaged) return "is damaged";
+  if (remaining.home.is_leaving || IsLeaving(remaining.node, remaining.home.disk.index)) {
+    return "has a leaving mark";
+  }
+  if (remaining.confirmed_boot_id == 0 || remaining.confirmed_boot_id != remaining.node.boot_id) {
+    return "is not verified in the last boot of its node";
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string FormatStorageUnit(StorageUnit unit) {
+  const std::string name = FormatNodeName(unit.node);
+  return unit.disk_index ? fmt::format("disk {} of {}", *unit.disk_index, name) : "node " + name;
+}
+
+bool IsLeaving(const NodeRecord& node, uint32_t disk_index) {
+  return node.is_removed || node.is_evacuating ||
+         std::ranges::count(node.retired_disks, disk_index) > 0;
+}
+
+bool IsDestroyed(const NodeRecord& node, uint32_t disk_index) {
+  return node.is_removed || std::ranges::count(node.destroyed_disks, disk_index) > 0;
+}
+
+bool IsRestartPending(const NodeRecord& node) {
+  return node.restart_boot_id != 0 && node.restart_boot_id == node.boot_id &&
+         node.power_state != NodePowerState::kOff;
+}
+
+bool AcceptsStreams(const NodeRecord& node, uint32_t disk_index) {
+  return node.power_state == NodePowerState::kOn && !IsLeaving(node, disk_index) &&
+         !IsRestartPending(node);
+}
+
+Result<> CheckHomeDrop(const HomeDrop& drop) {
+  FailureDomainMap domains;
+  domains.SetNode(drop.source_node);
+  std::set<NodeId> nodes;
+  for (const RemainingHome& remaining : drop.remaining_homes) {
+    if (const std::string_view defect = FindDefect(remaining); !defect.empty()) {
+      return MakeError(ErrorCode::kConflict, "home {} on {} {}", remaining.home.id,
+                       FormatNodeName(remaining.home.disk.node), defect);
+    }
+    nodes.insert(remaining.home.disk.node);
+    domains.SetNode(remaining.node);
+  }
+  if (nodes.size() < drop.replica_count) {
+    return MakeError(ErrorCode::kConflict, "{} copies would remain, but replica_count={}",
+                     nodes.size(), drop.replica_count);
+  }
+  if (drop.is_source_lost || domains.SpansTwoDomains(nodes)) return {};
+  nodes.insert(drop.source_node.id);
+  if (!domains.SpansTwoDomains(nodes)) return {};
+  return MakeError(ErrorCode::kConflict, "the remaining homes are all in one rack");
+}
+
+void UnitReferences::AddVolume(const VolumeRecord& record, const VolumeState& state,
+                               StorageUnit unit) {
+  const auto is_in_unit = [&](DiskId disk) { return unit.Contains(disk); };
+  if (state.runs.size() < record.runs.size()) ++unknown_volume_count;
+  for (const RunPlacement& run : record.runs) {
+    placement_count += std::ranges::count_if(run.disks, is_in_unit);
+  }
+  for (const RunState& run : state.runs) {
+    home_count += std::ranges::count_if(run.homes, is_in_unit, &HomeRecord::disk);
+  }
+  for (const StreamRecord& stream : state.streams) {
+    stream_count += std::ranges::count_if(stream.members, is_in_unit, &StreamMember::disk);
+  }
+}
+
+std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit unit,
+                                         const std::function<bool(DiskId)>& is_counted) {
+  const auto is_in_unit = [&](DiskId disk) { return unit.Contains(disk); };
+  const auto is_other = [&](DiskId disk) { return !unit.Contains(disk) && is_counted(disk); };
+  std::optional<uint32_t> min_count;
+  const auto add_count = [&](uint32_t count) {
+    min_count = std::min(min_count.value_or(count), count);
+  };
+  for (const RunState& run : state.runs) {
+    const auto count_homes = [&](const auto& is_selected) {
+      return CountCopies(run.homes, [&](const HomeRecord& home) {
+        return home.is_readable && is_selected(home.disk);
+      });
+    };
+    if (count_homes(is_in_unit) > 0) add_count(count_homes(is_other));
+  }
+  for (const StreamRecord& stream : state.streams) {
+    if (std::ranges::none_of(stream.members, is_in_unit, &StreamMember::disk)) continue;
+    add_count(std::ranges::count_if(stream.members, is_other, &StreamMember::disk));
+  }
+  return min_count;
+}
+
+}  // namespace spindown

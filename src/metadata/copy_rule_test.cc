@@ -1,0 +1,67 @@
+#include "metadata/copy_rule.h"
+
+#include <gtest/gtest.h>
+
+namespace spindown {
+namespace {
+
+// The homes on n01 and n02 remain, and the one on n03 is dropped.
+class HomeDropTest : public testing::Test {
+ protected:
+  bool IsPermitted(bool is_source_lost = false) {
+    return CheckHomeDrop({2, homes, source_node, is_source_lost}).has_value();
+  }
+
+  std::vector<RemainingHome> homes = {{{.id = 1, .disk = {1, 0}}, {.id = 1, .boot_id = 4}, 4},
+                                      {{.id = 2, .disk = {2, 1}}, {.id = 2, .boot_id = 7}, 7}};
+  NodeRecord source_node{.id = 3};
+};
+
+TEST_F(HomeDropTest, EachDefectOfARemainingHomePreventsTheDrop) {
+  const std::vector<std::function<void(RemainingHome&)>> defects = {
+      [](RemainingHome& remaining) { remaining.home.is_readable = false; },
+      [](RemainingHome& remaining) { remaining.home.is_damaged = true; },
+      [](RemainingHome& remaining) { remaining.home.is_leaving = true; },
+      [](RemainingHome& remaining) { remaining.home.disk.node = 1; },
+      [](RemainingHome& remaining) { remaining.node.is_evacuating = true; },
+      [](RemainingHome& remaining) { remaining.node.is_removed = true; },
+      [](RemainingHome& remaining) { remaining.node.retired_disks = {1}; },
+      [](RemainingHome& remaining) { ++remaining.node.boot_id; },
+      [](RemainingHome& remaining) { remaining.confirmed_boot_id = 0; }};
+  const RemainingHome intact = homes[1];
+  for (size_t index = 0; index < defects.size(); ++index) {
+    homes[1] = intact;
+    ASSERT_TRUE(IsPermitted());
+    defects[index](homes[1]);
+    EXPECT_FALSE(IsPermitted()) << "defect " << index;
+  }
+}
+
+TEST_F(HomeDropTest, OnlyALostHomeMayLeaveTheRunInOneRack) {
+  homes[0].node.rack = homes[1].node.rack = source_node.rack = "a";
+  EXPECT_TRUE(IsPermitted());
+  source_node.rack = "";
+  EXPECT_FALSE(IsPermitted());
+  source_node.rack = "b";
+  EXPECT_FALSE(IsPermitted());
+  EXPECT_TRUE(IsPermitted(/*is_source_lost=*/true));
+}
+
+TEST(UnitReferencesTest, RunWithoutStateIsUnknown) {
+  const VolumeRecord record{.runs = {{{0, kMiB}, {{1, 0}, {2, 0}}}}};
+  UnitReferences references;
+  references.AddVolume(record, VolumeState(), {.node = 3});
+  EXPECT_FALSE(references.IsEmpty());
+}
+
+TEST(CountOtherCopiesTest, ReturnsTheMinimumOverRunsAndStreams) {
+  const VolumeState state{.streams = {{.members = {{{{1, 1}}, {{4, 0}}}}}},
+                          .runs = {{{{1, {1, 0}}, {2, {2, 0}}, {3, {3, 0}}}}}};
+  const auto is_counted = [](DiskId disk) { return disk.node != 4; };
+  EXPECT_EQ(CountOtherCopies(state, {1, 0}, is_counted), 2);
+  EXPECT_EQ(CountOtherCopies(state, {1}, is_counted), 0);
+  EXPECT_EQ(CountOtherCopies(state, {2, 1}, is_counted), std::nullopt);
+}
+
+}  // namespace
+}  // namespace spindown
