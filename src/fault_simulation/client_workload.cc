@@ -314,10 +314,10 @@ void ClientWorkload::RecordResponse(size_t history_index, const SessionRequest& 
 void ClientWorkload::CheckError(const HistoryOperation& operation, const Error& error) {
   const Duration elapsed = operation.end_time - operation.start_time;
   if (error.code == ErrorCode::kDetached) return;
-  if (elapsed >= context_.cluster.config().manager.request_timeout) {
+  if (operation.is_write && elapsed >= context_.cluster.config().manager.request_timeout) {
     return context_.world.probes().RecordHit("client.request_timeout");
   }
-  context_.ReportViolation("P4: a {} of volume {} failed after only {:.3f} s: {}",
+  context_.ReportViolation("P4: a {} of volume {} failed after {:.3f} s: {}",
                            operation.is_write ? "write" : "read", operation.volume,
                            ToSeconds(elapsed), error.message);
 }

@@ -54,7 +54,7 @@ bool ManagerChannel::IsFinal(ErrorCode code, const RetryPolicy& policy) {
 
 std::unexpected<Error> ManagerChannel::MakeTimeoutError() const {
   return MakeError(ErrorCode::kTimeout,
-                   "volume {} did not answer within manager.request_timeout_seconds", volume_);
+                   "volume {} did not answer within the timeout of the request", volume_);
 }
 
 Task<> ManagerChannel::WaitBeforeRetry(ErrorCode code, CallState& call) {

@@ -13,13 +13,9 @@ namespace {
 
 class SessionClient final : public VolumeClient {
  public:
-  SessionClient(Runtime& runtime, MetadataStore& metadata, const Config& config,
-                std::string gateway_name)
+  SessionClient(Runtime& runtime, MetadataStore& metadata, std::string gateway_name)
       : runtime_(runtime),
         metadata_(metadata),
-        read_retry_policy_{.first_attempt_timeout = kFirstReadTimeout,
-                           .total_timeout = config.manager.request_timeout,
-                           .is_io_error_final = true},
         watchdog_(runtime.clock),
         registry_(runtime, metadata, std::move(gateway_name)) {}
 
@@ -29,8 +25,8 @@ class SessionClient final : public VolumeClient {
     co_return VolumeDescription{opened->session->channel.volume(), opened->size};
   }
 
-  Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string export_name,
-                                                       ClientDescription client) override {
+  Task<Result<std::unique_ptr<VolumeConnection>>> OpenForClient(std::string export_name,
+                                                                ClientDescription client) override {
     const Result<OpenedVolume> opened = co_await OpenAtManager(ExportName::Parse(export_name));
     if (!opened) co_return ForwardError(opened);
     auto registration = std::make_unique<ConnectionRegistry::Registration>(
@@ -103,7 +99,6 @@ class SessionClient final : public VolumeClient {
     std::shared_ptr<VolumeSession> session(
         new VolumeSession{.runtime = runtime_,
                           .write_scope = write_scope_,
-                          .read_retry_policy = read_retry_policy_,
                           .channel = {runtime_, metadata_, watchdog_, volume}});
     sessions_by_id_[volume] = session;
     return session;
@@ -111,7 +106,6 @@ class SessionClient final : public VolumeClient {
 
   Runtime& runtime_;
   MetadataStore& metadata_;
-  RetryPolicy read_retry_policy_;
   FailoverWatchdog watchdog_;
   ConnectionRegistry registry_;
   SessionIndex<VolumeId> sessions_by_id_;
@@ -122,9 +116,9 @@ class SessionClient final : public VolumeClient {
 }  // namespace
 
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
-                                               const Config& config, std::string gateway_name) {
+                                               std::string gateway_name) {
   if (gateway_name.empty()) gateway_name = runtime.network.GetLocalAddress();
-  return std::make_unique<SessionClient>(runtime, metadata, config, std::move(gateway_name));
+  return std::make_unique<SessionClient>(runtime, metadata, std::move(gateway_name));
 }
 
 }  // namespace spindown

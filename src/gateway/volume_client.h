@@ -2,12 +2,10 @@
 
 // The transport-independent half of a gateway, shared by the NBD server and the simulator.
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "base/config/config.h"
 #include "base/identifiers.h"
 #include "base/payload.h"
 #include "metadata/metadata_store.h"
@@ -41,8 +39,10 @@ class VolumeConnection {
   // The size of the volume when the connection opened.
   virtual uint64_t size() const = 0;
 
-  // Fails with kIoError or kTimeout if no copy is reachable within manager.request_timeout_seconds.
-  virtual Task<Result<Payload>> Read(ByteRange range) = 0;
+  // Waits until a copy is reachable. Fails with kIoError if every copy is destroyed.
+  Task<Result<Payload>> Read(ByteRange range) { return ReadWithin(range, Duration::max()); }
+  // Like Read, but fails with kTimeout up to 40 s after `timeout` of model time.
+  virtual Task<Result<Payload>> ReadWithin(ByteRange range, Duration timeout) = 0;
   // Starts immediately, and succeeds once the data is durable on two machines. Fails with kNoSpace
   // if the logs stay full. A failed write may have taken effect, wholly or partly, but never after
   // a later write of this or a newer connection.
@@ -73,16 +73,16 @@ class VolumeClient {
   // `export_name`, with kDetached for one that `volume fence` has replaced, and with the metadata
   // store's error if that is unreachable and the volume is not yet open.
   virtual Task<Result<VolumeDescription>> Describe(std::string export_name) = 0;
-  virtual Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string export_name,
-                                                               ClientDescription client) = 0;
+  virtual Task<Result<std::unique_ptr<VolumeConnection>>> OpenForClient(
+      std::string export_name, ClientDescription client) = 0;
   Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string export_name) {
-    return Open(std::move(export_name), {});
+    return OpenForClient(std::move(export_name), {});
   }
 };
 
 // The referenced objects must outlive the VolumeClient. `gateway_name` is unique in the cluster and
 // survives a restart. If it is empty, the local network address is used.
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
-                                               const Config& config, std::string gateway_name = {});
+                                               std::string gateway_name = {});
 
 }  // namespace spindown

@@ -19,10 +19,9 @@ class VolumeClientTest : public testing::Test, public FakeCluster {
     Gateway(FakeCluster& cluster, std::string address)
         : process(cluster.world, std::move(address)), store(cluster.metadata, process) {}
 
-    Config config;
     VirtualProcess process;
     MemoryMetadataStore store;
-    std::unique_ptr<VolumeClient> client = MakeVolumeClient(process.runtime(), store, config);
+    std::unique_ptr<VolumeClient> client = MakeVolumeClient(process.runtime(), store);
   };
 
   auto Await(auto awaitable, Duration timeout = 1h) {
@@ -114,11 +113,23 @@ TEST_F(VolumeClientTest, ReadDuringSpinUpIsSentOnce) {
   EXPECT_EQ(received_reads.size(), 1);
 }
 
-TEST_F(VolumeClientTest, UnansweredReadFailsAfterTheRequestTimeout) {
+TEST_F(VolumeClientTest, ReadOutlastsALongOutage) {
+  KillManager();
+  connection->Write(0, MakeData('a'));
+  TaskScope tasks;
+  tasks.Spawn(StartManagerAfter(50min));
+  EXPECT_EQ(ReadFirstByte(*connection), 'a');
+  KillManager();
+  tasks.Spawn(StartManagerAfter(50min));
+  EXPECT_EQ(ReadFirstByte(*connection), 'a');
+}
+
+TEST_F(VolumeClientTest, UnansweredReadFailsAfterItsTimeout) {
   read_delay = 1h;
   const TimePoint start_time = world.clock().GetTime();
-  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 11min), ErrorCode::kTimeout));
-  EXPECT_GE(world.clock().GetTime() - start_time, gateway.config.manager.request_timeout);
+  EXPECT_TRUE(
+      HasError(Await(connection->ReadWithin(kFirstSector, 10min), 11min), ErrorCode::kTimeout));
+  EXPECT_GE(world.clock().GetTime() - start_time, 10min);
 }
 
 TEST_F(VolumeClientTest, FailoverDoesNotRestartTheRequestTimeout) {
@@ -126,7 +137,8 @@ TEST_F(VolumeClientTest, FailoverDoesNotRestartTheRequestTimeout) {
   connection->Write(kMiB, MakeData('a'));
   TaskScope tasks;
   tasks.Spawn(StartManagerAfter(9min));
-  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 11min), ErrorCode::kTimeout));
+  EXPECT_TRUE(
+      HasError(Await(connection->ReadWithin(kFirstSector, 10min), 11min), ErrorCode::kTimeout));
   EXPECT_GE(received_writes.back().age, 9min);
 }
 
@@ -134,7 +146,8 @@ TEST_F(VolumeClientTest, RequestTimeoutIncludesTheWaitForAnOverlappingWrite) {
   KillManager();
   connection->Write(0, MakeData('a'));
   const auto second_write = connection->Write(0, MakeData('b'));
-  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 11min), ErrorCode::kTimeout));
+  EXPECT_TRUE(
+      HasError(Await(connection->ReadWithin(kFirstSector, 10min), 11min), ErrorCode::kTimeout));
   StartManager();
   ASSERT_TRUE(Await(second_write));
   EXPECT_GE(received_writes.back().age, 10min);
@@ -152,7 +165,7 @@ TEST_F(VolumeClientTest, SlowMetadataStoreIsPolledLessOften) {
   read_delay = 1h;
   const auto count_refreshes = [&](Duration max_latency) {
     metadata.SetFaults({.is_unavailable = true, .max_extra_latency = max_latency});
-    EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector)), ErrorCode::kTimeout));
+    EXPECT_TRUE(HasError(Await(connection->ReadWithin(kFirstSector, 10min)), ErrorCode::kTimeout));
     return world.probes().hit_counts().at("gateway.route_refresh_failed");
   };
   const uint64_t fast_store_count = count_refreshes(0ms);

@@ -12,9 +12,6 @@
 namespace spindown {
 namespace {
 
-// Lets a read outlast an overlapping write that is refused at the request timeout.
-constexpr Duration kWriteRefusalSlack = 20s;
-
 // The part of a connection that its unresolved writes keep alive.
 struct ConnectionState {
   explicit ConnectionState(const OpenedVolume& opened)
@@ -46,16 +43,25 @@ Task<std::vector<Result<T>>> RunForEachPart(ByteRange range, MakeTask make_task)
   co_return results;
 }
 
-Task<Result<ReadVolumeResponse>> SendRead(VolumeSession& session, uint64_t fence_token,
-                                          ByteRange range, TimePoint issue_time) {
-  return session.channel.Call(ReadVolumeRequest{.range = range, .fence_token = fence_token},
-                              session.read_retry_policy, issue_time);
+struct ReadOptions {
+  uint64_t fence_token = 0;
+  TimePoint issue_time;  // Model time.
+  Duration timeout{};
+};
+
+Task<Result<ReadVolumeResponse>> SendRead(ManagerChannel& channel, ByteRange range,
+                                          ReadOptions options) {
+  return channel.Call(ReadVolumeRequest{.range = range, .fence_token = options.fence_token},
+                      {.first_attempt_timeout = kFirstReadTimeout,
+                       .total_timeout = options.timeout,
+                       .is_io_error_final = true},
+                      options.issue_time);
 }
 
-Task<Result<ReadVolumeResponse>> SendSplitRead(VolumeSession& session, uint64_t fence_token,
-                                               ByteRange range, TimePoint issue_time) {
+Task<Result<ReadVolumeResponse>> SendSplitRead(ManagerChannel& channel, ByteRange range,
+                                               ReadOptions options) {
   const auto parts = co_await RunForEachPart<ReadVolumeResponse>(
-      range, [&](ByteRange part) { return SendRead(session, fence_token, part, issue_time); });
+      range, [&](ByteRange part) { return SendRead(channel, part, options); });
   ReadVolumeResponse response;
   for (const auto& part : parts) {
     if (!part) co_return ForwardError(part);
@@ -116,21 +122,22 @@ class SessionConnection final : public VolumeConnection {
   VolumeId volume_id() const override { return session_.channel.volume(); }
   uint64_t size() const override { return size_; }
 
-  Task<Result<Payload>> Read(ByteRange range) override {
+  Task<Result<Payload>> ReadWithin(ByteRange range, Duration timeout) override {
     if (!IsValidRange(range)) co_return MakeRangeError(range);
     Clock& clock = session_.runtime.model_clock;
     const TimePoint issue_time = clock.GetTime();
     for (const auto& conflict : session_.unresolved_writes.ListConflicts(range)) {
-      const Duration timeout = session_.read_retry_policy.total_timeout + kWriteRefusalSlack;
-      if (!conflict.is_ready() &&
-          !co_await clock.WaitUntil(conflict.completed(), issue_time + timeout)) {
+      const TimePoint deadline =
+          timeout == Duration::max() ? TimePoint::max() : issue_time + timeout;
+      if (!conflict.is_ready() && !co_await clock.WaitUntil(conflict.completed(), deadline)) {
         co_return MakeError(ErrorCode::kTimeout,
                             "a write that overlaps the read at offset {} is still unresolved",
                             range.offset);
       }
     }
     const auto send = range.length <= kMaxVolumeRequestSize ? SendRead : SendSplitRead;
-    Result<ReadVolumeResponse> response = co_await send(session_, fence_token_, range, issue_time);
+    Result<ReadVolumeResponse> response =
+        co_await send(session_.channel, range, {fence_token_, issue_time, timeout});
     if (!response) co_return ForwardError(response);
     co_return std::move(response->data);
   }

@@ -18,7 +18,6 @@ inline constexpr RetryPolicy kQueryRetryPolicy{.first_attempt_timeout = 2500ms,
 struct VolumeSession {
   Runtime& runtime;
   TaskScope& write_scope;  // Runs the writes, which outlive their connections.
-  RetryPolicy read_retry_policy;
   ManagerChannel channel;
   UnresolvedWrites unresolved_writes;
 };

@@ -67,8 +67,8 @@ struct ReadVolumeResponse {
   uint64_t GetDataSize() const { return data.size(); }
 };
 
-// Waits for spin-ups and boots. kIoError is final: no copy exists, or none became reachable within
-// manager.request_timeout_seconds.
+// Waits for spin-ups and boots. kIoError is final: no copy exists. kTimeout: none became reachable
+// within manager.request_timeout_seconds, and the gateway resends the read.
 struct ReadVolumeRequest {
   static constexpr Method kMethod = Method::kReadVolume;
   using Response = ReadVolumeResponse;

@@ -8,6 +8,8 @@
 namespace spindown {
 namespace {
 
+// A gateway lets a read wait indefinitely. These clients then count it as failed.
+constexpr Duration kReadTimeout = 1h;
 // The volumes of 24 reference servers. Their peak load is 3% of the gateway's link.
 constexpr size_t kVolumesPerGateway = 96;
 constexpr uint64_t kMaxOutstandingCount = 4'000'000;
@@ -48,7 +50,7 @@ Task<Result<>> LoadDriver::IssueRequests(Workload& workload) {
 }
 
 Task<Result<>> LoadDriver::WaitForReplies() {
-  const Duration timeout = cluster_.config().manager.request_timeout + 30min;
+  const Duration timeout = cluster_.config().manager.request_timeout + kReadTimeout + 1min;
   TimePoint deadline;
   for (uint64_t previous_count = 0; outstanding_count_ > 0;) {
     if (outstanding_count_ != previous_count) {
@@ -72,7 +74,7 @@ Task<Result<>> LoadDriver::WriteRange(uint32_t volume_index, ByteRange range) {
 
 Task<ReadOutcome> LoadDriver::ReadRange(uint32_t volume_index, ByteRange range) {
   const Payload lower_bounds = checker_.BeginRead(volume_index, range);
-  const Result<Payload> data = co_await GetConnection(volume_index).Read(range);
+  const Result<Payload> data = co_await GetConnection(volume_index).ReadWithin(range, kReadTimeout);
   if (!data) co_return ReadOutcome::kFailed;
   const bool is_correct = checker_.CheckRead(volume_index, range.offset, lower_bounds,
                                              IdentifySectors(range.offset, *data));

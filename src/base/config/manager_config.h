@@ -23,9 +23,9 @@ struct ManagerConfig {
   Duration append_interval{};
 
   void VisitSettings(SettingVisitor& visitor) {
-    visitor.VisitDuration(
-        "manager.request_timeout_seconds", request_timeout, {1s, 24h},
-        "Longest wait of a request for a server or for log space before it fails.");
+    visitor.VisitDuration("manager.request_timeout_seconds", request_timeout, {1s, 24h},
+                          "Longest wait of a write for log space. Under a cap, also times the "
+                          "exchange of a server for a waiting read.");
     visitor.VisitDuration("manager.hedge_delay_ms", hedge_delay, {1ms, 1s},
                           "Time after which a stalled append is repeated on another log pair.");
     visitor.VisitDuration("manager.append_interval_ms", append_interval, {0ms, 20ms},

@@ -41,10 +41,10 @@ Task<Result<VolumeDescription>> ExportDirectory::DescribeExport(std::string name
 Task<Result<std::unique_ptr<VolumeConnection>>> ExportDirectory::OpenExport(
     std::string name, ClientIdentity client, std::string client_address) {
   const ClientDescription description{std::move(client_address), client.value_or("")};
-  if (!client) co_return co_await volumes_.Open(name, description);
+  if (!client) co_return co_await volumes_.OpenForClient(name, description);
   const Result<VolumeId> granted = co_await FindGrantedVolume(name, *client);
   if (!granted) co_return ForwardError(granted);
-  auto connection = co_await volumes_.Open(name, description);
+  auto connection = co_await volumes_.OpenForClient(name, description);
   if (!connection || (*connection)->volume_id() == *granted) co_return connection;
   co_return MakeError(ErrorCode::kNotFound, R"(volume "{}" was deleted)", name);
 }

@@ -21,10 +21,9 @@ class NbdServer {
       : options_(options),
         clock_(options.runtime.clock),
         config_(options.config.gateway),
-        volumes_(MakeVolumeClient(options.runtime, options.metadata, options.config,
-                                  options.gateway_name)),
+        volumes_(MakeVolumeClient(options.runtime, options.metadata, options.gateway_name)),
         exports_(options.metadata, *volumes_),
-        shared_buffer_(config_.buffer_size) {}
+        shared_buffer_(clock_, config_.buffer_size) {}
 
   Task<> AcceptConnections() {
     while (true) {
@@ -89,7 +88,7 @@ class NbdServer {
   const GatewayConfig& config_;
   std::unique_ptr<VolumeClient> volumes_;
   nbd::ExportDirectory exports_;
-  Semaphore shared_buffer_;
+  nbd::BufferPool shared_buffer_;
   uint32_t connection_count_ = 0;
   TaskScope scope_;
 };

@@ -93,7 +93,7 @@ TEST_F(NbdServerTest, FullLogsYieldNoSpace) {
 
 TEST_F(NbdServerTest, DisconnectExecutesUnreadRequestsAfterTheClientShutsDown) {
   constexpr uint64_t kRequestCount = 1500;
-  write_delay = 1s;
+  write_delay = 2s;
   const auto connection = OpenExport();
   std::string requests;
   for (uint64_t index = 0; index < kRequestCount; ++index) {
@@ -126,6 +126,18 @@ TEST_F(NbdServerTest, WriteAfterThatOfANewerConnectionClosesTheConnectionWithout
   EXPECT_TRUE(older->is_closed_by_server);
   EXPECT_EQ(older->to_client, ConcatenateBytes(SimpleReply{}));
   EXPECT_EQ(newer->to_client, ConcatenateBytes(SimpleReply{}, SimpleReply{}));
+}
+
+TEST_F(NbdServerTest, WaitingReadsEndWhenTheirClientExits) {
+  read_delay = 1h;
+  const auto connection = OpenExport();
+  for (int count = 0; count < 40; ++count) SendRequest(*connection, kCommandRead, kMiB);
+  connection->is_closed_by_client = true;
+  world.RunFor(2s);
+  EXPECT_TRUE(connection->is_closed_by_server);
+  received_reads.clear();
+  world.RunFor(5min);
+  EXPECT_TRUE(received_reads.empty());
 }
 
 class StalledClientTest : public NbdServerTest, public testing::WithParamInterface<CommandType> {};

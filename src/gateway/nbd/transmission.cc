@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <optional>
 
+#include "gateway/nbd/evictable_read.h"
 #include "gateway/nbd/protocol.h"
 #include "gateway/nbd/reply_writer.h"
+#include "gateway/nbd/request_input.h"
+#include "runtime/semaphore.h"
 
 namespace spindown::nbd {
 namespace {
@@ -18,6 +21,7 @@ constexpr uint64_t kMaxQueuedReplySize = 256 * kKiB;
 constexpr uint64_t kMaxConcurrentRequestCount = 1024;
 // A client that transfers nothing for this long is disconnected if the shared buffer is exhausted.
 constexpr Duration kStallTimeout = 5s;
+constexpr Duration kConnectionCheckInterval = 1s;
 
 struct Rejection {
   ErrorValue error;
@@ -88,7 +92,7 @@ class Transmission {
     monitor_scope.Spawn(CloseOnStall());
     while (true) {
       Request request;
-      Result<> result = co_await stream_.ReadExactly(ViewWritableBytes(request));
+      Result<> result = co_await input_.ReadExactly(ViewWritableBytes(request));
       if (!result) co_return result;
       if (request.magic != kRequestMagic) {
         co_return MakeError(ErrorCode::kCorrupt, "invalid request magic {:#x}",
@@ -106,13 +110,15 @@ class Transmission {
  private:
   struct Reservation {
     Semaphore::Permit connection_bytes;
-    Semaphore::Permit memory;
+    // One of these two covers the data.
+    Semaphore::Permit private_memory;
+    BufferPool::Lease shared_memory;
   };
 
   Task<Result<>> RejectRequest(Request request, Rejection rejection) {
     for (uint64_t remaining = request.type == kCommandWrite ? request.length.value() : 0;
          remaining > 0;) {
-      const auto discarded = co_await stream_.ReadPayload(std::min(remaining, kPrivateBufferSize));
+      const auto discarded = co_await input_.ReadPayload(std::min(remaining, kPrivateBufferSize));
       if (!discarded) co_return ForwardError(discarded);
       remaining -= discarded->size();
     }
@@ -124,21 +130,38 @@ class Transmission {
     const uint64_t size = GetPayloadSize(request);
     const uint64_t cost =
         std::max(size, options_.config.connection_buffer_size / kMaxConcurrentRequestCount);
-    Reservation reservation;
-    reservation.connection_bytes = co_await connection_buffer_.Acquire(cost);
-    Semaphore& memory =
-        size <= private_buffer_.available() ? private_buffer_ : options_.shared_buffer;
-    reservation.memory = co_await memory.Acquire(size);
+    const Promise<Reservation> promise;
+    const Future<Reservation> reserved = promise.GetFuture();
+    TaskScope scope;
+    scope.Spawn(ReserveMemory(size, cost, promise));
+    while (!reserved.is_ready()) {
+      if (co_await options_.clock.WaitFor(reserved.completed(), kConnectionCheckInterval)) break;
+      if (Result<> open = co_await input_.CheckConnection(); !open) co_return open;
+    }
+    Reservation reservation = co_await reserved;
 
     Result<Payload> data;
-    if (request.type == kCommandWrite) data = co_await WaitForClient(stream_.ReadPayload(size));
+    if (request.type == kCommandWrite) data = co_await WaitForClient(input_.ReadPayload(size));
     if (!data) co_return ForwardError(data);
     request_scope_.Spawn(ServeRequest(request, *std::move(data), std::move(reservation)));
     co_return Result<>();
   }
 
-  Task<> ServeRequest(Request request, Payload data, Reservation /*reservation*/) {
-    const Result<> result = co_await ExecuteRequest(request, std::move(data));
+  Task<> ReserveMemory(uint64_t size, uint64_t connection_cost, Promise<Reservation> reserved) {
+    Reservation reservation;
+    reservation.connection_bytes = co_await connection_buffer_.Acquire(connection_cost);
+    if (size <= private_buffer_.available()) {
+      reservation.private_memory = co_await private_buffer_.Acquire(size);
+    } else {
+      reservation.shared_memory =
+          co_await options_.shared_buffer.Acquire(volume_.volume_id(), size);
+    }
+    reserved.SetValue(std::move(reservation));
+  }
+
+  Task<> ServeRequest(Request request, Payload data, Reservation reservation) {
+    const Result<> result =
+        co_await ExecuteRequest(request, std::move(data), reservation.shared_memory);
     if (HasError(result, ErrorCode::kDetached)) co_return CloseFencedConnection(result.error());
     if (!result) {
       replies_.SendError(request, ToErrorValue(result.error().code), result.error().message);
@@ -150,9 +173,12 @@ class Transmission {
   }
 
   // Sends the reply only on success.
-  Task<Result<>> ExecuteRequest(Request request, Payload data) {
+  Task<Result<>> ExecuteRequest(Request request, Payload data, BufferPool::Lease& lease) {
     if (request.type == kCommandRead) {
-      const Result<Payload> read = co_await volume_.Read(request.range());
+      const Result<Payload> read =
+          co_await (lease ? ReadEvictably(options_.clock, volume_, request.range(),
+                                          options_.shared_buffer, lease)
+                          : volume_.Read(request.range()));
       if (!read) co_return ForwardError(read);
       replies_.SendData(request, *read);
     } else if (request.type == kCommandBlockStatus) {
@@ -187,7 +213,7 @@ class Transmission {
       if (pending_transfer_count_ == 0) co_await transfer_started_.Wait();
       previous_count = pending_transfer_count_ > 0 ? completed_transfer_count_ : UINT64_MAX;
       co_await options_.clock.SleepFor(kStallTimeout);
-    } while (completed_transfer_count_ != previous_count || !IsSharedBufferExhausted());
+    } while (completed_transfer_count_ != previous_count || !options_.shared_buffer.has_waiters());
     spdlog::warn("disconnected NBD client {}: it is stalled and gateway.buffer_size is exhausted",
                  stream_.GetPeerAddress());
     stream_.Close();
@@ -202,13 +228,10 @@ class Transmission {
     stream_.Close();
   }
 
-  bool IsSharedBufferExhausted() const {
-    return options_.shared_buffer.available() < kMaxPayloadSize;
-  }
-
   TransmissionOptions options_;
   ByteStream& stream_;
   VolumeConnection& volume_;
+  RequestInput input_{stream_};
   ReplyWriter replies_;
   Semaphore connection_buffer_;
   Semaphore private_buffer_{kPrivateBufferSize};

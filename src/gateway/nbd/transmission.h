@@ -1,8 +1,9 @@
 #pragma once
 
+#include "base/config/gateway_config.h"
+#include "gateway/nbd/buffer_pool.h"
 #include "gateway/nbd/handshake.h"
 #include "runtime/clock.h"
-#include "runtime/semaphore.h"
 
 namespace spindown::nbd {
 
@@ -11,7 +12,7 @@ struct TransmissionOptions {
   Clock& clock;
   ByteStream& stream;
   NegotiatedExport& negotiated;
-  Semaphore& shared_buffer;  // Counts the bytes of request data over all connections.
+  BufferPool& shared_buffer;
   const GatewayConfig& config;
 };
 

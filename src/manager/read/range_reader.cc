@@ -235,7 +235,7 @@ Task<Result<>> RangeReader::PrepareRetry(SourceRank worst_rank, TimePoint deadli
   if (!IsClientRead()) co_return MakeError(ErrorCode::kUnavailable, "no copy is reachable");
   if (volume_.model_clock.GetTime() >= deadline) {
     volume_.RecordProbe("manager.read_timed_out");
-    co_return MakeError(ErrorCode::kIoError,
+    co_return MakeError(ErrorCode::kTimeout,
                         "no copy became reachable within manager.request_timeout_seconds");
   }
   std::vector<ScopedCount> node_waits;

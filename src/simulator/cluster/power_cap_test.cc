@@ -13,6 +13,7 @@ class ClusterCapTest : public testing::Test {
  protected:
   static constexpr uint64_t kBlockSize = 64 * kKiB;
   static constexpr uint64_t kVolumeSize = 800 * kMiB;  // One volume fills a server.
+  static constexpr ByteRange kLastSector{kVolumeSize - kSectorSize, kSectorSize};
 
   ClusterCapTest() {
     config_.node.disk_count = 1;
@@ -61,9 +62,12 @@ class ClusterCapTest : public testing::Test {
 
   Task<> ReadPeriodically(VolumeConnection& volume, Duration interval) {
     while (true) {
-      if (!co_await volume.Read({kVolumeSize - kSectorSize, kSectorSize})) ++error_count_;
+      if (!co_await volume.ReadWithin(kLastSector, config_.manager.request_timeout)) ++error_count_;
       co_await world_.clock().SleepFor(interval);
     }
+  }
+  Task<> ReadWithoutTimeout(VolumeConnection& volume) {
+    if (!co_await volume.Read(kLastSector)) ++error_count_;
   }
   Task<> WritePeriodically(VolumeConnection& volume, Duration interval) {
     for (uint64_t offset = 0;; offset = (offset + kBlockSize) % (kVolumeSize - kBlockSize)) {
@@ -103,9 +107,13 @@ TEST_F(ClusterCapTest, OneArchiveReadDoesNotStallThousandsOfReads) {
   world_.RunFor(5min);
   ASSERT_EQ(SetCap(3).obstacle, "");
   const std::vector<NodeId> nodes = ListPoweredNodes();
-  clients_.Spawn(ReadPeriodically(*volumes_[3], 1h));
+  TaskScope archive_read;
+  archive_read.Spawn(ReadWithoutTimeout(*volumes_[3]));
   EXPECT_FALSE(world_.RunUntil([&] { return ListPoweredNodes() != nodes; }, 12min));
-  EXPECT_EQ(error_count_, 1);
+  EXPECT_FALSE(archive_read.empty());
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  EXPECT_TRUE(world_.RunUntil([&] { return archive_read.empty(); }, 2min));
+  EXPECT_EQ(error_count_, 0);
 }
 
 TEST_F(ClusterCapTest, CapWithoutAFreeSlotOutlastsTheLogs) {

@@ -78,7 +78,7 @@ struct SimulatedGateway {
   SimulatedGateway(SimulatedCluster& cluster, std::string address)
       : process(cluster.world(), std::move(address)),
         metadata(cluster.metadata(), process),
-        client(MakeVolumeClient(process.runtime(), metadata, cluster.config())) {}
+        client(MakeVolumeClient(process.runtime(), metadata)) {}
 
   VirtualProcess process;
   MemoryMetadataStore metadata;

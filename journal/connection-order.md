@@ -1,0 +1,49 @@
+# Connection order, fences and the list of connections
+
+## Problem
+
+The [ACK probe](gateway-retries.md) let an old connection write if its peer acknowledged data. A TCP proxy
+acknowledges, and so does Linux with `nbd-client -C 2 -t 5`: write A, write B, and a read returned A. The
+compare-and-swap of the attachment generation also failed a migration target whose source wrote for the first
+time after the target's handshake. A displaced writer returned by reconnecting, and `volume delete` destroyed
+volumes in use.
+
+Only the chosen options were built. The others were rejected by reasoning.
+
+## Ordering connections
+
+| Option | Result |
+| --- | --- |
+| Number a connection at its first write | A delayed first write wins. As a mutation, 90 of 1,000 seeds catch it. |
+| A counter in etcd, incremented at each handshake | No client could connect during an outage of etcd. |
+| `(epoch, count)` from the manager, behind the read barrier (chosen) | Ordered across failovers without a commit. Only the number of the writer is stored, and it exceeds every generation of 0.1.0. |
+
+The cost is that parallel writers no longer work, so `CAN_MULTI_CONN` is gone. Linux 6.12 then refuses `-C 2`.
+With one connection through a stalled proxy, it abandoned A and wrote B on a new connection, and the read
+returned B. A client that ignores the flag and resends on an older connection is still not protected.
+
+A fenced write closes its connection without a reply, so that a client which reconnects can resend it.
+Dropping the unread writes of half-closed sockets became unnecessary; it had also dropped those before a `DISC`.
+
+## Fencing
+
+NBD has no client identity without TLS, and the guests of a hypervisor share a certificate. The export name is
+the only thing that a reconnecting client must repeat, so it carries a token. Every request has the token, and
+the manager compares it with the `VolumeRecord`. A fence took 0.1 s on four idle nodes.
+
+| Mutation | Seeds that catch it, of 1,000 |
+| --- | --- |
+| Return once the token is in etcd | 215 |
+| Return once the manager knows it, before the accepted writes are resolved | 123 |
+
+## Knowing that no client is connected
+
+| Option | Result |
+| --- | --- |
+| Connections in gateway heartbeats | Races with a handshake, and a silent gateway looks idle. |
+| The leader asks every gateway to block the volume | One dead hypervisor prevents every deletion, and an unlisted gateway is missed. |
+| The manager stores the connections | A delayed duplicate of an open revives a closed connection, so it needs tombstones. |
+| Gateways write one record for each volume, which the deletion compares (chosen) | Exact. It costs a commit for each open and each close, and nothing while a connection lasts. |
+
+A gateway that already has an entry may open further connections without etcd. Its first one now needs a
+writable etcd, and not only a readable one.
