@@ -712,7 +712,8 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [nodes, gateways, volumes, etcd_members, power, repair, capacity, policy, leader_url]
+      required: [nodes, gateways, volumes, etcd_members, power, repair, single_rack,
+                 capacity, policy, leader_url]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
@@ -720,6 +721,7 @@ components:
         etcd_members: {type: array, items: {$ref: "#/components/schemas/EtcdMember"}}
         power: {$ref: "#/components/schemas/Power"}
         repair: {$ref: "#/components/schemas/Repair"}
+        single_rack: {$ref: "#/components/schemas/SingleRackData"}
         capacity: {$ref: "#/components/schemas/Capacity"}
         policy: {$ref: "#/components/schemas/PolicyName"}
         leader_url: {type: string}
@@ -768,11 +770,21 @@ components:
     Repair:
       type: object
       additionalProperties: false
-      required: [degraded_volume_count, migrating_volume_count, remaining_bytes]
+      required: [degraded_volume_count, migrating_volume_count, remaining_bytes, unplaced_bytes]
       properties:
         degraded_volume_count: {type: integer}
         migrating_volume_count: {type: integer}
         remaining_bytes: {type: integer}
+        unplaced_bytes: {type: integer}
+    SingleRackData:
+      type: object
+      description: What the loss of one rack could destroy, summed over all racks.
+      additionalProperties: false
+      required: [volume_count, home_bytes, record_count]
+      properties:
+        volume_count: {type: integer}
+        home_bytes: {type: integer}
+        record_count: {type: integer}
     Policy:
       type: object
       additionalProperties: false
@@ -844,6 +856,7 @@ components:
       additionalProperties: false
       required: [name, id, size_bytes, class, replicas, nbd_uri, state, manager, homes, loggers,
                  offloaded_bytes, redundancy, is_migrating, has_lost_records, repair_bytes,
+                 single_rack_home_bytes, single_rack_record_count, unplaced_bytes,
                  blocked_reason, allowed_clients]
       properties:
         name: {type: string}
@@ -861,6 +874,11 @@ components:
         is_migrating: {type: boolean}
         has_lost_records: {type: boolean, description: The recovery waits for accept-loss.}
         repair_bytes: {type: integer, description: Left to copy.}
+        single_rack_home_bytes:
+          {type: integer, description: Runs whose intact homes are all in one rack.}
+        single_rack_record_count:
+          {type: integer, description: Log records whose intact copies are all in one rack.}
+        unplaced_bytes: {type: integer, description: Destroyed homes for which no disk has space.}
         blocked_reason: {type: string, description: Empty unless requests or the recovery wait.}
         allowed_clients: {type: array, items: {type: string}}
         connections:

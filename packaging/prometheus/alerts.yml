@@ -57,6 +57,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Volume {{ $labels.volume }} lacks a replica."
+      - alert: SpindownDataInOneRack
+        expr: spindown_volume_single_rack_home_bytes + spindown_volume_single_rack_records > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one rack would destroy data of volume {{ $labels.volume }}."
       - alert: SpindownNodeFailed
         expr: spindown_node_failed == 1
         for: 5m

@@ -78,6 +78,28 @@ tests:
             exp_annotations: {summary: "Volume share lacks a replica."}
   - interval: 1m
     input_series:
+      - {series: 'spindown_volume_single_rack_home_bytes{volume="share"}', values: 0x9 4096x19}
+      - {series: 'spindown_volume_single_rack_records{volume="share"}', values: 0x9 0x19}
+    alert_rule_test:
+      - {alertname: SpindownDataInOneRack, eval_time: 19m}
+      - alertname: SpindownDataInOneRack
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: share}
+            exp_annotations: {summary: "The loss of one rack would destroy data of volume share."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_volume_single_rack_home_bytes{volume="share"}', values: 0x9 0x19}
+      - {series: 'spindown_volume_single_rack_records{volume="share"}', values: 0x9 1x19}
+    alert_rule_test:
+      - {alertname: SpindownDataInOneRack, eval_time: 19m}
+      - alertname: SpindownDataInOneRack
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: share}
+            exp_annotations: {summary: "The loss of one rack would destroy data of volume share."}
+  - interval: 1m
+    input_series:
       - {series: 'spindown_node_failed{node="n01"}', values: 0x9 1x9}
     alert_rule_test:
       - {alertname: SpindownNodeFailed, eval_time: 14m}

@@ -12,6 +12,7 @@
 #include "deployment/cluster_shutdown.h"
 #include "deployment/credentials.h"
 #include "deployment/host_memory.h"
+#include "metadata/failure_domain.h"
 
 namespace spindown {
 namespace {
@@ -28,6 +29,7 @@ struct ClusterOptions {
 
 struct UpOptions : ClusterOptions {
   std::optional<uint32_t> node_count;
+  std::optional<uint32_t> rack_count;
   std::optional<uint32_t> gateway_count;
   std::optional<uint32_t> base_port;
   std::optional<uint32_t> internal_base_port;
@@ -38,7 +40,8 @@ struct UpOptions : ClusterOptions {
     return {.gateway_count = gateway_count.value_or(topology.gateway_count),
             .base_port = base_port.value_or(topology.base_port),
             .internal_base_port = internal_base_port.value_or(topology.internal_base_port),
-            .uses_tls = uses_tls || topology.uses_tls};
+            .uses_tls = uses_tls || topology.uses_tls,
+            .racks = topology.racks};
   }
 };
 
@@ -91,8 +94,10 @@ Result<ClusterDirectory> CreateCluster(const UpOptions& options) {
   const uint32_t node_count = options.node_count.value_or(kDefaultNodeCount);
   SPINDOWN_ASSIGN_OR_RETURN(const Config config,
                             options.config.Apply(MakeSingleHostDefaults(node_count)));
-  SPINDOWN_ASSIGN_OR_RETURN(
-      auto directory, ClusterDirectory::Create(options.directory, options.OverrideTopology({})));
+  ClusterTopology topology = options.OverrideTopology({});
+  SPINDOWN_ASSIGN_OR_RETURN(topology.racks,
+                            MakeEqualRackLabels(node_count, options.rack_count.value_or(0)));
+  SPINDOWN_ASSIGN_OR_RETURN(auto directory, ClusterDirectory::Create(options.directory, topology));
   std::vector<NodeId> nodes(node_count);
   std::iota(nodes.begin(), nodes.end(), 1);
   const Result<> launched = LaunchCluster(directory, config, nodes);
@@ -128,6 +133,11 @@ Result<> RestartCluster(const UpOptions& options, const ClusterDirectory& direct
                      "--internal-base-port {}{}; restart it with only --dir",
                      options.directory, nodes.size(), topology.gateway_count, topology.base_port,
                      topology.internal_base_port, topology.uses_tls ? " --tls" : "");
+  }
+  if (options.rack_count && *options.rack_count != topology.CountRacks()) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} holds a cluster with {} labelled racks; restart it without --racks",
+                     options.directory, topology.CountRacks());
   }
   Config saved;
   SPINDOWN_RETURN_IF_ERROR(ApplyTomlFile(saved, directory.GetConfigPath()));
@@ -203,6 +213,8 @@ void AddClusterCommand(Command root) {
   up.AddOption("--nodes", options.node_count,
                fmt::format("Storage servers. Default: {}.", kDefaultNodeCount))
       .RequireRange(2, kMaxNodeCount);
+  up.AddOption("--racks", options.rack_count, "Equal racks, in node order. Default: no labels.")
+      .RequireRange(1, kMaxNodeCount);
   up.AddOption("--gateways", options.gateway_count,
                fmt::format("NBD gateways. Default: {}.", topology.gateway_count))
       .RequireRange(1, kMaxGatewayCount);

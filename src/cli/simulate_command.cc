@@ -15,6 +15,7 @@
 #include "cli/config_options.h"
 #include "cli/workload_options.h"
 #include "extent_store/extent_store.h"
+#include "metadata/failure_domain.h"
 #include "simulator/report_format.h"
 #include "simulator/simulation.h"
 
@@ -25,6 +26,7 @@ struct SimulateOptions {
   WorkloadOptions workload;
   ConfigOptions config;
   uint32_t node_count = 24;
+  std::optional<uint32_t> rack_count;
   std::string events_path;
   std::vector<std::string> compared_policies;
   bool should_print_json = false;
@@ -125,6 +127,10 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
     SPINDOWN_ASSIGN_OR_RETURN(scenario.workload, OpenTraceWorkload(workload.BuildTraceOptions()));
   }
   scenario.should_keep_logs = options.should_keep_logs;
+  if (options.rack_count) {
+    SPINDOWN_ASSIGN_OR_RETURN(scenario.racks,
+                              MakeEqualRackLabels(options.node_count, *options.rack_count));
+  }
   if (!options.events_path.empty()) {
     SPINDOWN_ASSIGN_OR_RETURN(
         const std::vector<WorkloadEvent> events,
@@ -205,6 +211,11 @@ void AddSimulateCommand(Command root) {
   command.AddOption("--events", options.events_path, "Rows of timestamp_us,event,argument.")
       .SetValueName("FILE");
   command.AddOption("--nodes", options.node_count, "Storage servers.").RequireRange(2, 2000);
+  command
+      .AddOption("--racks", options.rack_count,
+                 "Equal racks, in node order. Default: no labels; for rack-loss, at least 3 of up "
+                 "to 30 servers.")
+      .RequireRange(1, 2000);
   options.config.AddShorthand(command, "--disks-per-node", "node.disk_count");
   options.config.AddShorthand(command, "--disk-profile", "disk.profile");
   options.config.AddShorthand(command, "--policy", "policy.name");

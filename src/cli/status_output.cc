@@ -51,10 +51,21 @@ std::string FormatShedReserve(const ApiJson& reserve) {
 }
 
 std::string FormatRepair(const ApiJson& repair) {
-  return fmt::format("{} volumes degraded, {} migrating, {} left to copy",
-                     FormatValue(repair.at("degraded_volume_count")),
-                     FormatValue(repair.at("migrating_volume_count")),
-                     FormatSizeValue(repair.at("remaining_bytes")));
+  std::string text = fmt::format("{} volumes degraded, {} migrating, {} left to copy",
+                                 FormatValue(repair.at("degraded_volume_count")),
+                                 FormatValue(repair.at("migrating_volume_count")),
+                                 FormatSizeValue(repair.at("remaining_bytes")));
+  if (repair.at("unplaced_bytes") != 0) {
+    text += fmt::format(", no space for {}", FormatSizeValue(repair.at("unplaced_bytes")));
+  }
+  return text;
+}
+
+std::string FormatSingleRackData(const ApiJson& data) {
+  if (data.at("volume_count") == 0) return "no data";
+  return fmt::format("{} of homes and {} log records of {} volumes",
+                     FormatSizeValue(data.at("home_bytes")), FormatValue(data.at("record_count")),
+                     FormatValue(data.at("volume_count")));
 }
 
 std::string FormatCapacity(const ApiJson& capacity) {
@@ -86,6 +97,7 @@ bool IsNodeUnhealthy(const ApiJson& node) {
 
 bool IsVolumeUnhealthy(const ApiJson& volume) {
   return volume.at("redundancy") < volume.at("replicas") ||
+         volume.at("single_rack_home_bytes") != 0 || volume.at("single_rack_record_count") != 0 ||
          !FormatValue(volume.at("blocked_reason")).empty();
 }
 
@@ -122,7 +134,8 @@ void PrintStatus(const ApiJson& status) {
                                          {"etcd members", "etcd_members", FormatEtcdHealth},
                                          {"Power policy", "policy"},
                                          {"Capacity", "capacity", FormatCapacity},
-                                         {"Repair", "repair", FormatRepair}}));
+                                         {"Repair", "repair", FormatRepair},
+                                         {"In one rack", "single_rack", FormatSingleRackData}}));
   PrintPowerSummary(status.at("power"));
   fmt::print("\n{}", FormatTable(status.at("gateways"), {{"GATEWAY", "address"}, {"PID", "pid"}}));
   PrintStatusSection(status,
@@ -148,18 +161,19 @@ void PrintNodeTable(const ApiJson& response) {
 }
 
 void PrintVolumeTable(const ApiJson& response) {
-  fmt::print("{}",
-             FormatTable(response.at("volumes"), {{"VOLUME", "name"},
-                                                  {"SIZE", "size_bytes", FormatSizeValue},
-                                                  {"CLASS", "class"},
-                                                  {"STATE", "state"},
-                                                  {"MANAGER", "manager"},
-                                                  {"HOMES", "homes", FormatShortList},
-                                                  {"LOGGERS", "loggers", FormatShortList},
-                                                  {"OFFLOADED", "offloaded_bytes", FormatSizeValue},
-                                                  {"COPIES", "redundancy"},
-                                                  {"TO COPY", "repair_bytes", FormatSizeValue},
-                                                  {"WAITS FOR", "blocked_reason"}}));
+  fmt::print("{}", FormatTable(response.at("volumes"),
+                               {{"VOLUME", "name"},
+                                {"SIZE", "size_bytes", FormatSizeValue},
+                                {"CLASS", "class"},
+                                {"STATE", "state"},
+                                {"MANAGER", "manager"},
+                                {"HOMES", "homes", FormatShortList},
+                                {"LOGGERS", "loggers", FormatShortList},
+                                {"OFFLOADED", "offloaded_bytes", FormatSizeValue},
+                                {"COPIES", "redundancy"},
+                                {"IN ONE RACK", "single_rack_home_bytes", FormatSizeValue},
+                                {"TO COPY", "repair_bytes", FormatSizeValue},
+                                {"WAITS FOR", "blocked_reason"}}));
 }
 
 void PrintEventTable(const ApiJson& response) {

@@ -202,6 +202,7 @@ Task<> Leader::RunControlLoop() {
     boots_.ApplyPlan();
     publisher_.PublishPlan();
     if (context_.is_history_confirmed) {
+      rack_monitor_.UpdateNodeRecords();
       repairs_.ApplyPlan();
       evacuations_.ApplyPlan();
       unlisted_.ApplyPlan();

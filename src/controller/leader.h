@@ -9,6 +9,7 @@
 #include "controller/membership/heartbeat_service.h"
 #include "controller/membership/history_gate.h"
 #include "controller/membership/node_service.h"
+#include "controller/membership/rack_monitor.h"
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
 #include "controller/power/cap_service.h"
@@ -126,6 +127,7 @@ class Leader {
   HeartbeatService heartbeats_{context_, publisher_};
   FailureDetector failure_detector_{context_};
   HistoryGate history_{context_};
+  RackMonitor rack_monitor_{context_};
   GatewayRegistry gateways_{context_};
   EnergyLedger ledger_{context_};
   PowerMeter meter_{context_, ledger_};

@@ -6,6 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "deployment/credentials.h"
@@ -13,7 +15,7 @@
 namespace spindown {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterTopology, gateway_count, base_port, internal_base_port,
-                                   uses_tls)
+                                   uses_tls, racks)
 
 namespace {
 
@@ -29,7 +31,20 @@ constexpr uint32_t kEtcdPortOffset = 20;
 constexpr uint32_t kBmcPortOffset = 30;
 constexpr uint32_t kNodePortOffset = 100;
 
+std::vector<std::string> ListDistinctRacks(std::vector<std::string> racks) {
+  racks.erase(std::ranges::unique(racks).begin(), racks.end());
+  return racks;
+}
+
 }  // namespace
+
+size_t ClusterTopology::CountRacks() const { return ListDistinctRacks(racks).size(); }
+
+std::string ClusterTopology::GetRack(NodeId node) const {
+  if (racks.empty()) return {};
+  if (node <= racks.size()) return racks.at(node - 1);
+  return ListDistinctRacks(racks)[(node - racks.size() - 1) % CountRacks()];
+}
 
 ClusterDirectory::ClusterDirectory(const fs::path& path, const ClusterTopology& topology)
     : path_(fs::weakly_canonical(fs::absolute(path))), topology_(topology) {}
@@ -44,12 +59,13 @@ Result<ClusterDirectory> ClusterDirectory::Open(const fs::path& path) {
   }
   SPINDOWN_RETURN_IF_ERROR(text);
   try {
-    const auto document = nlohmann::json::parse(*text);
+    auto document = nlohmann::json::parse(*text);
     if (document.at("format_version") != kFormatVersion) {
       return MakeError(ErrorCode::kUnsupportedVersion,
                        "{} does not have format version {}; upgrade spindown",
                        topology_path.string(), kFormatVersion);
     }
+    document.emplace("racks", nlohmann::json::array());  // Release 0.1.0 did not store it.
     return ClusterDirectory(path, document.get<ClusterTopology>());
   } catch (const nlohmann::json::exception& error) {
     return MakeError(ErrorCode::kCorrupt, "{}: {}", topology_path.string(), error.what());

@@ -20,6 +20,11 @@ struct ClusterTopology {
   // Below Linux's range of ephemeral ports, so that no outgoing connection takes one of them.
   uint32_t internal_base_port = 24000;
   bool uses_tls = false;
+  std::vector<std::string> racks;  // The label of each initial node. Empty without labels.
+
+  size_t CountRacks() const;
+  // Added nodes join the racks in turn.
+  std::string GetRack(NodeId node) const;
   bool operator==(const ClusterTopology&) const = default;
 };
 

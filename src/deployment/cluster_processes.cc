@@ -99,7 +99,10 @@ ClusterProcess GetNodeProcess(const ClusterDirectory& directory, NodeId node) {
 }
 
 Result<> DefineNode(const ClusterDirectory& directory, NodeId node) {
-  const ClusterProcess process = GetNodeProcess(directory, node);
+  ClusterProcess process = GetNodeProcess(directory, node);
+  if (const std::string rack = directory.topology().GetRack(node); !rack.empty()) {
+    process.specification.arguments.push_back("--rack=" + rack);
+  }
   return SaveServerDefinition(directory.GetBmcDirectory(),
                               {.name = process.name,
                                .arguments = process.specification.arguments,

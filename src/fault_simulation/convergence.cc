@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "fault_simulation/rack_checker.h"
+
 namespace spindown::fault_simulation {
 namespace {
 
@@ -53,7 +55,7 @@ std::string FindConvergenceObstacle(SimulationContext& context) {
       if (disk.live_log_bytes > 0) return FormatNodeName(id) + " has live log records";
     }
   }
-  return {};
+  return FindSingleRackData(context);
 }
 
 Task<> WaitUntilDestructionIsDetected(SimulationContext& context) {

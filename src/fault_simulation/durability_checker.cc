@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "fault_simulation/disk_contents.h"
+#include "fault_simulation/rack_checker.h"
 
 namespace spindown::fault_simulation {
 namespace {
@@ -57,8 +58,13 @@ void DurabilityChecker::RecordWriteEnd(const HistoryOperation& write) {
 
 void DurabilityChecker::CheckTwoCopies() {
   for (const Sector* sector : LocateCopies()) {
-    if ((sector->log_nodes | sector->home_nodes).count() >= 2) continue;
-    return ReportSector(*sector, "P1: an acknowledged write is not durable on two machines");
+    const std::vector<NodeId> nodes = ListNodes(sector->log_nodes | sector->home_nodes);
+    if (nodes.size() < 2) {
+      return ReportSector(*sector, "P1: an acknowledged write is not durable on two machines");
+    }
+    if (!MeetsRackConstraint(context_, nodes)) {
+      return ReportSector(*sector, "P1: an acknowledged write is not durable in two racks");
+    }
   }
 }
 
@@ -88,6 +94,7 @@ std::span<DurabilityChecker::Sector> DurabilityChecker::GetSectors(const History
 std::vector<const DurabilityChecker::Sector*> DurabilityChecker::LocateCopies() {
   NodeSet initial_nodes;
   if (context_.damaged_node != 0) initial_nodes.set(context_.damaged_node);
+  for (const NodeId node : context_.destroyed_rack_nodes) initial_nodes.set(node);
   std::vector<const Sector*> nonzero_sectors;
   absl::flat_hash_map<uint64_t, Sector*> sectors_by_fingerprint;
   for (std::vector<Sector>& sectors : volumes_) {
@@ -110,18 +117,20 @@ std::vector<const DurabilityChecker::Sector*> DurabilityChecker::LocateCopies() 
   return nonzero_sectors;
 }
 
+std::vector<NodeId> DurabilityChecker::ListNodes(NodeSet nodes) {
+  std::vector<NodeId> ids;
+  for (NodeId id = 0; id < nodes.size(); ++id) {
+    if (nodes[id]) ids.push_back(id);
+  }
+  return ids;
+}
+
 void DurabilityChecker::ReportSector(const Sector& sector, std::string_view problem) {
-  const auto format_nodes = [](NodeSet nodes) {
-    std::vector<NodeId> ids;
-    for (NodeId id = 0; id < nodes.size(); ++id) {
-      if (nodes[id]) ids.push_back(id);
-    }
-    return fmt::format("[{}]", fmt::join(ids, ","));
-  };
-  context_.ReportViolation("{}: volume={} offset={} value={:#x} logs={} homes={} damaged_node={}",
-                           problem, sector.volume_index + 1, sector.offset,
-                           sector.candidates.front().value, format_nodes(sector.log_nodes),
-                           format_nodes(sector.home_nodes), context_.damaged_node);
+  context_.ReportViolation(
+      "{}: volume={} offset={} value={:#x} logs=[{}] homes=[{}] damaged_node={}", problem,
+      sector.volume_index + 1, sector.offset, sector.candidates.front().value,
+      fmt::join(ListNodes(sector.log_nodes), ","), fmt::join(ListNodes(sector.home_nodes), ","),
+      context_.damaged_node);
 }
 
 }  // namespace spindown::fault_simulation

@@ -20,7 +20,8 @@ class DurabilityChecker {
   // Call it when the write is acknowledged, fails or is abandoned.
   void RecordWriteEnd(const HistoryOperation& write);
 
-  // Each acknowledged sector, or a write that may have superseded it, is on two machines.
+  // Each acknowledged sector, or a write that may have superseded it, is on two machines in
+  // separate racks.
   void CheckTwoCopies();
   // Each current sector in the logs of `node` is also in two other logs, or in two homes.
   void CheckLogsAreUnneeded(NodeId node);
@@ -50,6 +51,7 @@ class DurabilityChecker {
   std::span<Sector> GetSectors(const HistoryOperation& write);
   // Scans the disks. Returns the sectors that cannot be zero, with the locations of their copies.
   std::vector<const Sector*> LocateCopies();
+  static std::vector<NodeId> ListNodes(NodeSet nodes);
   void ReportSector(const Sector& sector, std::string_view problem);
 
   SimulationContext& context_;

@@ -3,6 +3,7 @@
 #include "fault_simulation/identity_faults.h"
 #include "fault_simulation/network_faults.h"
 #include "fault_simulation/process_faults.h"
+#include "fault_simulation/rack_faults.h"
 #include "fault_simulation/storage_faults.h"
 
 namespace spindown::fault_simulation {
@@ -10,8 +11,8 @@ namespace spindown::fault_simulation {
 FaultInjector::FaultInjector(SimulationContext& context, ClientWorkload& workload)
     : state_{.context = context, .workload = workload} {
   std::vector<FaultType> all_types;
-  for (const auto& types :
-       {ListProcessFaults(), ListNetworkFaults(), ListStorageFaults(), ListIdentityFaults()}) {
+  for (const auto& types : {ListProcessFaults(), ListNetworkFaults(), ListStorageFaults(),
+                            ListIdentityFaults(), ListRackFaults(context.scenario)}) {
     all_types.insert(all_types.end(), types.begin(), types.end());
   }
   const double enabled_fraction = DrawChoice(state_.random, {0.15, 0.4, 1.0});

@@ -12,6 +12,7 @@
 #include "fault_simulation/metadata_faults.h"
 #include "fault_simulation/operator_commands.h"
 #include "fault_simulation/power_off_checker.h"
+#include "fault_simulation/rack_checker.h"
 
 namespace spindown::fault_simulation {
 namespace {
@@ -74,6 +75,7 @@ class FaultSimulation {
     phase.Spawn(std::move(task));
     const auto handle_event = [&] {
       metadata_checker_.CheckChanges();
+      rack_checker_.CheckChanges();
       power_off_checker_.ObservePlan();
       if (is_tracing_) TraceProbes();
       return phase.empty() || !context_.violation.empty();
@@ -115,7 +117,9 @@ class FaultSimulation {
   }
 
   Task<> EndIncident() {
-    if (context_.is_machine_destroyed) context_.cluster.AddServer();
+    for (size_t count = context_.ListDestroyedNodes().size(); count > 0; --count) {
+      context_.cluster.AddServer();
+    }
     co_await RestoreCluster(context_);
     if (context_.random.DrawBernoulli(0.5)) co_await RemoveDestroyedMachine(context_);
     // A command of the fault phase can take effect after the first restore.
@@ -146,6 +150,7 @@ class FaultSimulation {
   DurabilityChecker durability_{context_};
   MetadataChecker metadata_checker_{context_};
   PowerOffChecker power_off_checker_{context_, durability_};
+  RackChecker rack_checker_{context_};
   CapChecker cap_checker_{context_};
   ClientWorkload workload_{context_, durability_};
   FaultInjector faults_{context_, workload_};

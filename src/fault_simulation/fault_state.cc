@@ -25,7 +25,7 @@ SimulatedServer& FaultState::GetDamagedServer() {
 }
 
 void FaultState::PowerOn(SimulatedServer& server) {
-  const bool is_destroyed = context.is_machine_destroyed && server.id() == context.damaged_node;
+  const bool is_destroyed = context.is_machine_destroyed && context.IsDamaged(server.id());
   if (server.power().power_state() != BmcPowerState::kOff || !has_mains_power || is_destroyed) {
     return;
   }

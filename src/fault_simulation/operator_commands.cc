@@ -112,7 +112,7 @@ void DeclareAwaitedMemberLost(SimulationContext& context, Leader& leader,
   for (size_t index = 0; index < stream.members.size(); ++index) {
     const DiskId disk = stream.members[index].disk;
     const StreamMember& partner = stream.members[1 - index];
-    if (disk.node != context.damaged_node ||
+    if (!context.IsDamaged(disk.node) ||
         context.GetMetadata<NodeRecord>(partner.disk.node).boot_id == partner.boot_id) {
       continue;
     }
@@ -172,9 +172,9 @@ Task<> RestoreCluster(SimulationContext& context) {
 }
 
 Task<> RemoveDestroyedMachine(SimulationContext& context) {
-  if (!context.is_machine_destroyed) co_return;
-  co_await RetryCommand(
-      context, [&](Leader& leader) { return leader.DeclareDestroyed({context.damaged_node}); });
+  for (const NodeId node : context.ListDestroyedNodes()) {
+    co_await RetryCommand(context, [&](Leader& leader) { return leader.DeclareDestroyed({node}); });
+  }
 }
 
 Task<> DeclareAwaitedMembersLost(SimulationContext& context) {

@@ -57,7 +57,7 @@ void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause c
   const Duration serving_duration = std::exchange(serving_durations_[server.id()], {});
   const auto record = context_.GetMetadata<NodeRecord>(server.id());
   if (record.is_removed) {
-    if (server.id() != context_.damaged_node) CheckNoStreamRemains(server.id());
+    if (!context_.IsDamaged(server.id())) CheckNoStreamRemains(server.id());
     return;
   }
   if (cause == ProcessEndCause::kRefusal && !context_.is_metadata_rolled_back &&
@@ -109,8 +109,7 @@ void PowerOffChecker::CheckAwakeVolumesKeepAHome(NodeId node) {
   };
   // A home that an injected fault has stopped or destroyed counts as powered.
   const auto is_powered = [&](const HomeRecord& home) {
-    return home.disk.node != node &&
-           (home.is_readable || home.disk.node == context_.damaged_node) &&
+    return home.disk.node != node && (home.is_readable || context_.IsDamaged(home.disk.node)) &&
            context_.GetMetadata<NodeRecord>(home.disk.node).power_state != NodePowerState::kOff;
   };
   UpdateAwakeDurations(0s);

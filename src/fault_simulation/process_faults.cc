@@ -30,7 +30,9 @@ Task<> CutMainsPower(FaultState& state) {
   spdlog::info("restore the mains power");
   state.has_mains_power = true;
   state.cluster.SetMainsPower(true);
-  if (state.context.is_machine_destroyed) state.GetDamagedServer().power().SetMainsPower(false);
+  for (const NodeId node : state.context.ListDestroyedNodes()) {
+    state.cluster.GetServer(node).power().SetMainsPower(false);
+  }
 }
 
 Task<> KillController(FaultState& state) {

@@ -1,6 +1,7 @@
 #include "fault_simulation/scenario.h"
 
 #include "base/text.h"
+#include "metadata/failure_domain.h"
 
 namespace spindown::fault_simulation {
 namespace {
@@ -43,6 +44,17 @@ Config DrawConfig(Random& random) {
   return config;
 }
 
+// Half of the clusters have labels: equal racks, or unequal ones and nodes without a label.
+std::vector<std::string> DrawRacks(Random random, uint32_t node_count) {
+  if (random.DrawBernoulli(0.5)) return {};
+  if (random.DrawBernoulli(0.5)) {
+    return MakeEqualRackLabels(node_count, DrawChoice(random, {2, 3, 3})).value();
+  }
+  std::vector<std::string> racks(node_count);
+  for (std::string& rack : racks) rack = DrawChoice(random, {"r1", "r1", "r1", "r2", "r3", ""});
+  return racks;
+}
+
 }  // namespace
 
 std::string DrawPolicyName(Random& random) {
@@ -73,6 +85,8 @@ Scenario DrawScenario(Random& random) {
         .is_preallocated = random.DrawBernoulli(0.3),
     });
   }
+  // A separate sequence, so that the racks do not change the other draws of a seed.
+  scenario.cluster.racks = DrawRacks(Random(~Random(random)()), scenario.cluster.node_count);
   return scenario;
 }
 
@@ -88,6 +102,7 @@ std::string DescribeScenario(const Scenario& scenario) {
     text += fmt::format(" {}={}x{},{}", volume.name, volume.replica_count, FormatSize(volume.size),
                         FormatEnum(volume.volume_class));
   }
+  for (const std::string& rack : scenario.cluster.racks) text += " rack=" + rack;
   return text;
 }
 

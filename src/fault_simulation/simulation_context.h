@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,15 @@ struct SimulationContext {
     return stored ? stored->record : Record();
   }
 
+  // True for the damaged machine, and for each machine of a destroyed rack.
+  bool IsDamaged(NodeId node) const {
+    return node == damaged_node || destroyed_rack_nodes.contains(node);
+  }
+  std::set<NodeId> ListDestroyedNodes() const {
+    if (!is_machine_destroyed) return {};
+    return destroyed_rack_nodes.empty() ? std::set{damaged_node} : destroyed_rack_nodes;
+  }
+
   // Ends the simulation after the current event. Only the first violation is kept.
   template <typename... Arguments>
   void ReportViolation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -60,7 +70,10 @@ struct SimulationContext {
   const Scenario scenario = DrawScenario(random);
   // The one machine whose disks the fault model lets fail. 0 until the first such fault.
   NodeId damaged_node = 0;
-  bool is_machine_destroyed = false;  // The damaged machine never returns.
+  bool is_machine_destroyed = false;      // The damaged machine never returns.
+  std::set<NodeId> destroyed_rack_nodes;  // Set if its whole rack was destroyed with it.
+  // The racks that have been allowed to hold all copies of some data. RackChecker maintains it.
+  std::set<std::string> relaxed_racks;
   // Set once a forced shutdown has been requested, to which promise P3 does not apply.
   bool is_emergency_possible = false;
   bool is_metadata_rolled_back = false;  // Nodes must then refuse to run.

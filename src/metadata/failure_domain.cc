@@ -18,4 +18,16 @@ bool FailureDomainMap::SetNode(NodeId id, std::string_view rack, bool is_removed
   return true;
 }
 
+Result<std::vector<std::string>> MakeEqualRackLabels(uint32_t node_count, uint32_t rack_count) {
+  if (rack_count > node_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "racks={} exceeds nodes={}", rack_count,
+                     node_count);
+  }
+  std::vector<std::string> labels;
+  for (uint64_t index = 0; rack_count > 0 && index < node_count; ++index) {
+    labels.push_back("r" + std::to_string(1 + (index * rack_count / node_count)));
+  }
+  return labels;
+}
+
 }  // namespace spindown

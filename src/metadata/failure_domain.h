@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/result.h"
 
 namespace spindown {
 
@@ -43,6 +44,12 @@ class FailureDomainMap {
   bool AreSeparate(NodeId first, NodeId second) const {
     return GetDomain(first) != GetDomain(second);
   }
+  // True if two NodeRecords, or views of them, may be the members of a log pair.
+  template <typename Node>
+  bool CanFormLogPair(const Node& first, const Node& second) const {
+    return AreSeparate(first.id, second.id) ||
+           (first.id != second.id && first.allows_same_rack_logs && second.allows_same_rack_logs);
+  }
   // True if the loss of any one domain leaves one of `elements`. `get_node` maps an element to its
   // NodeId, as in SpansTwoDomains(disks, &DiskId::node).
   template <typename Range, typename Projection = std::identity>
@@ -68,5 +75,9 @@ class FailureDomainMap {
   std::map<uint32_t, uint32_t> node_counts_;  // By rack index. Omits the counts of 0.
   bool has_racks_ = false;
 };
+
+// Returns the labels "r1", "r2", ... of `node_count` nodes that fill `rack_count` equal racks in
+// node order. Empty if `rack_count` is 0. Fails if a rack would have no node.
+Result<std::vector<std::string>> MakeEqualRackLabels(uint32_t node_count, uint32_t rack_count);
 
 }  // namespace spindown

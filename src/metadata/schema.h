@@ -55,6 +55,8 @@ struct NodeRecord {
   std::vector<uint32_t> destroyed_disks;
   // `node rolling-restart`: while it equals `boot_id`, logs and managers move elsewhere.
   BootId restart_boot_id = 0;
+  // Set by the controller while every other rack has failed. Two such nodes may form a log pair.
+  bool allows_same_rack_logs = false;
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.
@@ -69,7 +71,8 @@ struct DiskGenerationRecord {
 // are never split or merged. The last one may extend past the volume's size.
 struct RunPlacement {
   ByteRange range;
-  std::vector<DiskId> disks;  // On different nodes, in gear order.
+  // On different nodes, in gear order. Fewer than the replica count while a repair does not fit.
+  std::vector<DiskId> disks;
   bool operator==(const RunPlacement&) const = default;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <set>
 
 #include "policy/forecast/queue_model.h"
 
@@ -26,7 +27,7 @@ PolicyKind GetPolicyKind(std::string_view name) {
 void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, NodeModel& node) {
   const NodeRecord& record = observed.record;
   node.id = record.id;
-  node.rack = record.rack;
+  node.allows_same_rack_logs = record.allows_same_rack_logs;
   node.power_state = observed.power_state;
   node.can_power_off = observed.has_power_control();
   node.is_usable = !record.is_removed && observed.power_state != NodePowerState::kFailed &&
@@ -42,8 +43,22 @@ void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, Nod
     disk.id = {record.id, index};
     disk.report = observed.disks.at(index);
     disk.is_usable = node.is_usable && disk.report.state != DiskState::kFailed;
+    disk.is_destroyed = IsDestroyed(record, index);
     disk.is_retired = absl::c_linear_search(record.retired_disks, index);
   }
+}
+
+void MarkDownRacks(const FailureDomainMap& domains, std::vector<NodeModel>& nodes) {
+  std::set<FailureDomain> down_racks;
+  for (const NodeModel& node : nodes) {
+    if (node.power_state == NodePowerState::kFailed && domains.IsInRack(node.id)) {
+      down_racks.insert(domains.GetDomain(node.id));
+    }
+  }
+  for (const NodeModel& node : nodes) {
+    if (node.is_running_or_draining()) down_racks.erase(domains.GetDomain(node.id));
+  }
+  for (NodeModel& node : nodes) node.is_rack_down = down_racks.contains(domains.GetDomain(node.id));
 }
 
 // After a change of controller, a volume that was sleeping keeps sleeping.
@@ -187,7 +202,11 @@ ClusterModel::ClusterModel(const Config& cluster_config)
 
 void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
   if (!cluster.nodes.empty()) nodes.resize(cluster.nodes.rbegin()->first + 1);
-  for (const auto& [id, observed] : cluster.nodes) UpdateNode(observed, config.policy, nodes[id]);
+  for (const auto& [id, observed] : cluster.nodes) {
+    UpdateNode(observed, config.policy, nodes[id]);
+    domains.SetNode(observed.record);
+  }
+  MarkDownRacks(domains, nodes);
 
   std::erase_if(volumes, [&](const auto& entry) { return !cluster.volumes.contains(entry.first); });
   for (const auto& [id, observed] : cluster.volumes) {

@@ -7,11 +7,11 @@
 #include <limits>
 #include <map>
 #include <optional>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "device/disk_profile.h"
+#include "metadata/failure_domain.h"
 #include "policy/forecast/read_history.h"
 #include "policy/placement/volume_layout.h"
 #include "policy/power_policy.h"
@@ -52,6 +52,7 @@ struct DiskModel {
   DiskReport report;
   bool is_usable = true;  // Neither it nor its node has failed.
   bool is_retired = false;
+  bool is_destroyed = false;  // As declared by an operator.
   bool has_homes = false;
   double cycle_credit = 0;  // The spin-ups that its start/stop budget allows now.
   CounterTracker spin_up_counter;
@@ -93,12 +94,14 @@ struct DiskModel {
 
 struct NodeModel {
   NodeId id = 0;
-  std::string rack;
   NodePowerState power_state = NodePowerState::kFailed;
   bool is_usable = false;  // It is running, or can be powered on.
   bool can_power_off = false;
   bool is_evacuating = false;
   bool is_restart_pending = false;  // It stays powered, but its duties move elsewhere.
+  bool allows_same_rack_logs = false;
+  // A node of its rack has failed and none runs, so that its own boot is likely to fail.
+  bool is_rack_down = false;
   BootId unplanned_boot_id = 0;
   bool has_streams = false;
   bool has_recent_read = false;          // Of a sleeping volume.
@@ -130,6 +133,11 @@ struct NodeModel {
   bool has_busy_volume() const { return std::ranges::any_of(disks, &DiskModel::has_busy_volume); }
   // It joins the shed reserve, without a boot, whenever its volumes sleep.
   bool is_standby_candidate() const { return is_permanent && !is_core; }
+  bool has_log_disk() const {
+    return !is_evacuating && !is_restart_pending &&
+           std::ranges::any_of(
+               disks, [](const DiskModel& disk) { return disk.is_usable && !disk.is_retired; });
+  }
   bool is_running() const { return is_usable && power_state == NodePowerState::kOn; }
   bool is_planned_on() const { return is_usable && demand != NodeDemand::kNone && !is_capped; }
   bool is_available() const { return is_running() && is_planned_on(); }
@@ -232,9 +240,8 @@ struct ClusterModel {
   size_t GetShedCount(size_t powered_count) const;
   // True if fewer than half of the volumes are in use.
   bool IsMostlyIdle() const;
-  // False for nodes without a rack label.
-  bool ShareRack(NodeId first, NodeId second) const {
-    return !nodes[first].rack.empty() && nodes[first].rack == nodes[second].rack;
+  bool CanFormLogPair(NodeId first, NodeId second) const {
+    return domains.CanFormLogPair(nodes[first], nodes[second]);
   }
   bool MustKeepLogs(const NodeModel& node) const {
     return cap_state.keeps_log_hosts && node.is_log_host && node.has_streams;
@@ -267,6 +274,7 @@ struct ClusterModel {
   std::optional<TimePoint> last_residency_time;
   std::map<VolumeClass, WakeRisk> typical_bursts;
   std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.
+  FailureDomainMap domains;
   std::map<VolumeId, VolumeModel> volumes;
   StallBudget stall_budget;
 };

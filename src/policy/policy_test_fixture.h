@@ -46,6 +46,17 @@ class PolicyFixture : public testing::Test {
     }
   }
 
+  // Returns the number of moves.
+  size_t ApplyMoves(const std::vector<DiskId>& lost_disks = {}) {
+    const std::vector<HomeMove> moves = policy_->PlanMoves(cluster_, lost_disks);
+    for (const HomeMove& move : moves) {
+      VolumeObservation& volume = cluster_.volumes.at(move.volume);
+      EXPECT_TRUE(ApplyMove(volume.record, move));
+      ++volume.change_count;
+    }
+    return moves.size();
+  }
+
   void RecordReads(VolumeId id, uint64_t count) {
     VolumeCounters& counters = cluster_.volumes.at(id).report.counters;
     counters.read_count += count;

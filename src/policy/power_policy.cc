@@ -10,6 +10,8 @@
 #include "policy/placement/load_balancer.h"
 #include "policy/placement/manager_planner.h"
 #include "policy/placement/placement.h"
+#include "policy/placement/rack_separation.h"
+#include "policy/placement/replacement_planner.h"
 #include "policy/sleep/disk_planner.h"
 #include "policy/sleep/node_planner.h"
 #include "policy/sleep/residency_planner.h"
@@ -73,10 +75,9 @@ class PlanningPolicy final : public PowerPolicy {
     model_.UpdateMembership(cluster);
     SpaceMap space(model_, cluster, lost_disks);
     std::vector<HomeMove> moves = PlanReplacements(model_, lost_disks, space);
-    if (!moves.empty() || cluster.should_reclaim_all ||
-        std::ranges::any_of(model_.nodes, &NodeModel::is_capped)) {
-      return moves;
-    }
+    if (!moves.empty() || std::ranges::any_of(model_.nodes, &NodeModel::is_capped)) return moves;
+    moves = PlanRackSeparation(model_, space);
+    if (!moves.empty() || cluster.should_reclaim_all) return moves;
     ClusterLoad load = BuildClusterLoad(model_, space);
     if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(model_, space, load, moves);
     if (model_.config.policy.consolidates_volumes) {
@@ -146,6 +147,24 @@ class PlanningPolicy final : public PowerPolicy {
 };
 
 }  // namespace
+
+bool ApplyMove(VolumeRecord& record, const HomeMove& move) {
+  if (move.run_index >= record.runs.size()) return false;
+  std::vector<DiskId> disks = record.runs[move.run_index].disks;
+  auto position = disks.end();
+  if (move.source) {
+    position = std::ranges::find(disks, *move.source);
+    if (position == disks.end()) return false;
+    position = disks.erase(position);
+  }
+  if (move.target) {
+    if (std::ranges::count(disks, move.target->node, &DiskId::node) > 0) return false;
+    disks.insert(position, *move.target);
+  }
+  if (disks.empty()) return false;
+  record.runs[move.run_index].disks = std::move(disks);
+  return true;
+}
 
 std::unique_ptr<PowerPolicy> MakePowerPolicy(const Config& config) {
   return std::make_unique<PlanningPolicy>(config);

@@ -48,14 +48,19 @@ struct PowerPlan {
   std::string cap_obstacle;  // What prevents meeting the cap. Empty if nothing does.
 };
 
-// Replaces one disk of RunPlacement::disks.
+// Replaces one disk of RunPlacement::disks. Without a source it adds a disk, and without a target
+// it removes a destroyed one.
 struct HomeMove {
   VolumeId volume = 0;
   uint32_t run_index = 0;
-  DiskId source;
-  DiskId target;
+  std::optional<DiskId> source;
+  std::optional<DiskId> target;
   std::string reason;
 };
+
+// Returns false if `move` does not match `record`, or would leave a run with two disks on one node
+// or with none.
+bool ApplyMove(VolumeRecord& record, const HomeMove& move);
 
 // Returns the runs that extend `volume.runs` to cover `volume.size`, or kNoSpace. The runs of each
 // call occupy space for the later ones.
@@ -76,8 +81,9 @@ class PowerPolicy {
   // The placer is valid until it fails, `cluster` changes, or another method is called.
   virtual RunPlacer MakeRunPlacer(const ClusterObservation& cluster) = 0;
   // Returns a bounded batch of moves to start now. They replace the homes on `lost_disks` and on
-  // evacuating nodes first, and then balance load and activity. Called every minute of model time,
-  // and promptly when `lost_disks` changes or a move completes.
+  // evacuating nodes first, then separate homes that share a rack, and then balance load and
+  // activity. Called every minute of model time, and promptly when `lost_disks` changes or a move
+  // completes.
   virtual std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                           const std::vector<DiskId>& lost_disks) = 0;
 

@@ -59,6 +59,7 @@ struct StreamCopies {
   std::array<DiskId, 2> disks;
   std::array<BootId, 2> verified_boot_ids{};  // In which each member held every committed record.
   bool is_damaged = false;                    // A member has lost a record.
+  uint64_t record_count = 0;                  // Committed and not truncated.
 };
 
 enum class ManagerPhase : uint8_t {
@@ -132,6 +133,8 @@ struct NodeView {
   uint64_t log_capacity = 0;
   std::vector<DiskView> disks;
   BootId unplanned_boot_id = 0;
+  std::string rack;
+  bool allows_same_rack_logs = false;
   bool operator==(const NodeView&) const = default;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <vector>
 
 namespace spindown {
@@ -14,7 +15,7 @@ using OffsetSet = boost::icl::interval_set<uint64_t>;
 // A part of a file in which the data of one volume is at a fixed distance from its volume offsets,
 // such as a home or a log record.
 struct StoredCopy {
-  const VirtualStorage* storage = nullptr;
+  NodeId node = 0;
   const SparseContents* file = nullptr;
   ByteRange volume_range;
   uint64_t displacement = 0;  // The file offset minus the volume offset, modulo 2^64.
@@ -24,7 +25,9 @@ struct StoredCopy {
 std::vector<std::vector<StoredCopy>> FindStoredCopies(
     std::span<const VirtualStorage* const> storages, size_t volume_count) {
   std::vector<std::vector<StoredCopy>> copies_by_volume(volume_count);
-  for (const VirtualStorage* storage : storages) {
+  for (NodeId node = 1; node <= storages.size(); ++node) {
+    const VirtualStorage* const storage = storages[node - 1];
+    if (storage == nullptr) continue;
     for (const std::string& name : storage->ListFiles()) {
       const SparseContents* const file = &storage->GetContents(name);
       file->VisitSegments([&](uint64_t offset, const Segment& stored) {
@@ -33,7 +36,7 @@ std::vector<std::vector<StoredCopy>> FindStoredCopies(
         const uint64_t displacement = offset - stored.position;
         if (copies.empty() || copies.back().file != file ||
             copies.back().displacement != displacement) {
-          copies.push_back({storage, file, {.offset = stored.position}, displacement});
+          copies.push_back({node, file, {.offset = stored.position}, displacement});
         }
         ByteRange& range = copies.back().volume_range;
         range.length = stored.position + stored.length - range.offset;
@@ -70,7 +73,8 @@ void AddCoverage(const StoredCopy& copy, const std::deque<WrittenRange>& written
 }
 
 void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy> copies,
-                 std::span<const ByteRange> unplaceable_runs, StoredCopyAudit& audit) {
+                 const FailureDomainMap& domains, std::span<const ByteRange> unplaceable_runs,
+                 StoredCopyAudit& audit) {
   std::deque<WrittenRange> written_ranges;
   lower_bounds.VisitSegments([&](uint64_t offset, const Segment& bound) {
     written_ranges.push_back({{offset, bound.length}, bound.tag});
@@ -78,13 +82,22 @@ void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy>
 
   OffsetSet on_one_server;
   OffsetSet on_two_servers;
+  std::map<FailureDomain, OffsetSet> rack_coverages;
   for (auto copy = copies.begin(); copy != copies.end();) {
     OffsetSet coverage;
-    for (const auto first = copy; copy != copies.end() && copy->storage == first->storage; ++copy) {
+    const NodeId node = copy->node;
+    for (; copy != copies.end() && copy->node == node; ++copy) {
       AddCoverage(*copy, written_ranges, coverage);
     }
     on_two_servers += on_one_server & coverage;
     on_one_server += coverage;
+    rack_coverages[domains.GetDomain(node)] += coverage;
+  }
+  OffsetSet in_one_rack;
+  OffsetSet in_two_racks;
+  for (const auto& [rack, coverage] : rack_coverages) {
+    in_two_racks += in_one_rack & coverage;
+    in_one_rack += coverage;
   }
 
   OffsetSet accepted = on_two_servers;
@@ -95,8 +108,10 @@ void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy>
   audit.range_count += written_ranges.size();
   for (const WrittenRange& written : written_ranges) {
     const auto interval = OffsetSet::interval_type::right_open(written.offset, written.end());
-    if (contains(on_two_servers, interval)) continue;
-    if (!contains(on_one_server, interval)) {
+    if (contains(in_two_racks, interval)) continue;
+    if (contains(on_two_servers, interval)) {
+      ++audit.single_rack_range_count;
+    } else if (!contains(on_one_server, interval)) {
       ++audit.lost_range_count;
     } else {
       ++(contains(accepted, interval) ? audit.unplaceable_range_count
@@ -120,11 +135,12 @@ Task<> ReadBackRanges(LoadDriver& driver, uint32_t volume_index, std::vector<Byt
 
 StoredCopyAudit AuditStoredCopies(std::span<const VirtualStorage* const> storages,
                                   std::span<const SparseContents> lower_bounds,
+                                  const FailureDomainMap& domains,
                                   std::span<const std::vector<ByteRange>> unplaceable_runs) {
   const auto copies_by_volume = FindStoredCopies(storages, lower_bounds.size());
   StoredCopyAudit audit;
   for (size_t index = 0; index < lower_bounds.size(); ++index) {
-    AuditVolume(lower_bounds[index], copies_by_volume[index],
+    AuditVolume(lower_bounds[index], copies_by_volume[index], domains,
                 unplaceable_runs.empty() ? std::span<const ByteRange>() : unplaceable_runs[index],
                 audit);
   }

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/contents/sparse_contents.h"
+#include "metadata/failure_domain.h"
 #include "runtime/virtual/virtual_storage.h"
 #include "simulator/load_driver.h"
 
@@ -16,13 +17,16 @@ struct StoredCopyAudit {
   uint64_t range_count = 0;
   uint64_t lost_range_count = 0;
   uint64_t single_copy_range_count = 0;
+  uint64_t single_rack_range_count = 0;  // On two servers, but not in two failure domains.
   uint64_t unplaceable_range_count = 0;  // Not included above: one copy, and no space for another.
 };
 
-// Looks for the latest value of every written sector in the files of `storages`, one per server.
-// `lower_bounds` is ReadChecker::lower_bounds. `unplaceable_runs` is empty or parallel to it.
+// Looks for the latest value of every written sector in the files of `storages`, one per server
+// in node order, and null for a lost one. `lower_bounds` is ReadChecker::lower_bounds.
+// `unplaceable_runs` is empty or parallel to it.
 StoredCopyAudit AuditStoredCopies(std::span<const VirtualStorage* const> storages,
                                   std::span<const SparseContents> lower_bounds,
+                                  const FailureDomainMap& domains,
                                   std::span<const std::vector<ByteRange>> unplaceable_runs = {});
 
 struct ReadBackAudit {

@@ -22,11 +22,12 @@ class StoredCopyAuditTest : public testing::Test {
     }
   }
   StoredCopyAudit RunAudit(const std::vector<ByteRange>& unplaceable_runs = {}) {
-    return AuditStoredCopies(storages_, checker_.lower_bounds(), {&unplaceable_runs, 1});
+    return AuditStoredCopies(storages_, checker_.lower_bounds(), domains_, {&unplaceable_runs, 1});
   }
 
   VirtualWorld world_;
   ReadChecker checker_{1};
+  FailureDomainMap domains_;
   VirtualStorageOptions options_{.max_latency = 0s};
   VirtualStorage first_storage_{world_, options_};
   VirtualStorage second_storage_{world_, options_};
@@ -62,6 +63,13 @@ TEST_F(StoredCopyAuditTest, LackOfSpaceExcusesOnlyASecondCopyOfThatRun) {
   EXPECT_EQ(audit.unplaceable_range_count, 1);
   EXPECT_EQ(audit.lost_range_count, 1);
   EXPECT_EQ(audit.single_copy_range_count, 1);
+}
+
+TEST_F(StoredCopyAuditTest, TwoServersOfOneRackAreReported) {
+  WriteCopies({0, kKiB}, 2);
+  EXPECT_EQ(RunAudit().single_rack_range_count, 0);
+  for (const NodeId node : {1, 2, 3}) domains_.SetNode(node, node <= 2 ? "a" : "b", false);
+  EXPECT_EQ(RunAudit().single_rack_range_count, 1);
 }
 
 }  // namespace

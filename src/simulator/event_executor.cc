@@ -93,6 +93,31 @@ void EventExecutor::DestroyLastHomeServer() {
   DestroyServer(FindTopNode(volume_counts));
 }
 
+EventExecutor::RackLogs EventExecutor::FindRackWithMostLogs() {
+  RackLogs top{cluster_.servers().front().rack()};
+  const Leader* const leader = cluster_.FindLeader();
+  if (leader == nullptr) return top;
+  std::map<std::string, uint64_t> live_log_bytes;
+  for (const auto& [id, node] : leader->observation().nodes) {
+    uint64_t& size = live_log_bytes[node.record.rack];
+    for (const DiskReport& disk : node.disks) size += disk.live_log_bytes;
+    if (size > top.live_log_bytes) top = {node.record.rack, size};
+  }
+  return top;
+}
+
+void EventExecutor::DisconnectRack() {
+  disconnected_rack_ = FindRackWithMostLogs().rack;
+  cluster_.SetRackConnected(disconnected_rack_, false);
+}
+
+void EventExecutor::DestroyRack() {
+  const RackLogs& destroyed = destroyed_rack_.emplace(FindRackWithMostLogs());
+  for (const SimulatedServer& server : cluster_.servers()) {
+    if (server.rack() == destroyed.rack) DestroyServer(server.id());
+  }
+}
+
 void EventExecutor::StartEmergency(Duration deadline) {
   is_in_emergency_ = true;
   if (Leader* leader = cluster_.FindLeader()) leader->StartEmergency(deadline);
@@ -143,6 +168,11 @@ nlohmann::ordered_json EventExecutor::BuildReport(const LatencyRecorder& recorde
                                {"read_p99_ms", requests["read_p99_ms"]},
                                {"read_max_ms", requests["read_max_ms"]},
                                {"obstacle", shed.obstacle}});
+  }
+  if (destroyed_rack_) {
+    report["rack_loss"] = {{"rack", destroyed_rack_->rack},
+                           {"destroyed_server_count", destroyed_nodes_.size()},
+                           {"destroyed_live_log_bytes", destroyed_rack_->live_log_bytes}};
   }
   if (mains_failure_) {
     nlohmann::ordered_json& power_cut = report["power_cut"];

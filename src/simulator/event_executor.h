@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "simulator/load_driver.h"
 
@@ -32,6 +33,11 @@ class EventExecutor {
   // Destroys the server that holds the only powered home of the most awake volumes.
   void DestroyLastHomeServer();
 
+  // Both select the rack with the most live log bytes.
+  void DisconnectRack();
+  void DestroyRack();
+  void ReconnectRack() { cluster_.SetRackConnected(disconnected_rack_, true); }
+
   void StartEmergency(Duration deadline);
   // Cuts the power of every host except the clients'. The server with the most live log bytes is
   // destroyed.
@@ -42,7 +48,7 @@ class EventExecutor {
 
   // True while shutdowns are forced, and so exempt from promise P3.
   bool is_in_emergency() const { return is_in_emergency_; }
-  // Returns `sheds` and, after a mains failure, `power_cut`.
+  // Returns `sheds` and, after such a fault, `power_cut` and `rack_loss`.
   nlohmann::ordered_json BuildReport(const LatencyRecorder& recorder) const;
 
  private:
@@ -65,6 +71,12 @@ class EventExecutor {
     std::optional<Duration> recovery_time;  // From the return of power until every volume serves.
   };
 
+  struct RackLogs {
+    std::string rack;
+    uint64_t live_log_bytes = 0;
+  };
+
+  RackLogs FindRackWithMostLogs();
   SimulatedServer& GetServer(uint64_t index);
   Duration GetElapsedTime() const { return clock_.GetTime() - start_time_; }
   uint32_t CountPoweredServers();
@@ -86,6 +98,8 @@ class EventExecutor {
   TimePoint start_time_;
   std::deque<Shed> sheds_;
   std::optional<MainsFailure> mains_failure_;
+  std::string disconnected_rack_;
+  std::optional<RackLogs> destroyed_rack_;
   bool is_in_emergency_ = false;
   std::set<NodeId> destroyed_nodes_;
   TaskScope tasks_;

@@ -62,7 +62,7 @@ class LoadDriverTest : public testing::Test {
   uint64_t CountLostRanges() {
     std::vector<const VirtualStorage*> storages;
     for (SimulatedServer& server : cluster_.servers()) storages.push_back(&server.storage());
-    return AuditStoredCopies(storages, checker_.lower_bounds()).lost_range_count;
+    return AuditStoredCopies(storages, checker_.lower_bounds(), {}).lost_range_count;
   }
 
   VirtualWorld world_;

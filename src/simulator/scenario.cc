@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/result_macros.h"
+#include "metadata/failure_domain.h"
 #include "simulator/event_executor.h"
 #include "simulator/morning_surge.h"
 #include "workload/catalog.h"
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kDay = 24h;
 constexpr Duration kWednesday = 2 * kDay;
 constexpr double kShedPercent = 30;
+constexpr uint32_t kMaxRackSize = 30;
+constexpr uint32_t kMinRackCount = 3;
 
 // The disturbance lasts until another server can have shut down, booted and spun up.
 void AddFault(Scenario& scenario, Duration time, std::function<void(EventExecutor&)> apply) {
@@ -70,6 +73,25 @@ void BuildUnwarnedPowerCut(Scenario& scenario, const SyntheticOptions& options) 
   AddMainsFailure(scenario, options, 0s);
 }
 
+void BuildRackLoss(Scenario& scenario, const SyntheticOptions& options) {
+  const uint32_t node_count = options.node_count;
+  const auto rack_count =
+      std::max<uint32_t>(kMinRackCount, DivideRoundingUp(node_count, kMaxRackSize));
+  scenario.racks = MakeEqualRackLabels(node_count, std::min(node_count, rack_count)).value();
+
+  const Duration partition_time = GetTimeUntil(options, 10h);
+  const Duration reconnection_time = partition_time + 20min;
+  scenario.events.push_back(
+      {partition_time, &EventExecutor::DisconnectRack, Disturbance::kFault, reconnection_time});
+  AddFault(scenario, reconnection_time, &EventExecutor::ReconnectRack);
+
+  // The shed completes before the rack is destroyed.
+  const Duration shed_time = GetTimeUntil(options, 13h + 55min);
+  AddTemporaryShed(scenario, shed_time, 20min);
+  AddFault(scenario, shed_time + 5min, &EventExecutor::DestroyRack);
+  AddFault(scenario, shed_time + 20min, &EventExecutor::RemoveDestroyedServers);
+}
+
 struct ScenarioDefinition {
   std::string_view name;
   Duration calendar_start;
@@ -84,6 +106,7 @@ constexpr auto kDefinitions = std::to_array<ScenarioDefinition>({
     {"long-cap", kWednesday, kDay, BuildLongCap},
     {"power-cut", kWednesday + 20h, 10h, BuildPowerCut},
     {"power-cut-unwarned", kWednesday + 20h, 10h, BuildUnwarnedPowerCut},
+    {"rack-loss", kWednesday, kDay, BuildRackLoss},
 });
 
 const ScenarioDefinition* FindDefinition(std::string_view name) {

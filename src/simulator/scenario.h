@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -53,6 +54,7 @@ struct Scenario {
   // Turns the LogPruner off, which makes log recovery after a planned boot exact and can triple the
   // memory. Use it to confirm a result; see journal/simulator-memory.md.
   bool should_keep_logs = false;
+  std::vector<std::string> racks;  // The label of each server. Empty without labels.
 };
 
 // The workloads of workload/catalog.h, and those that include caps or faults.

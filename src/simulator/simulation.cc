@@ -76,6 +76,7 @@ class Simulation {
     SimulatedClusterOptions options{.config = scenario_.config,
                                     .node_count = scenario_.node_count,
                                     .storage = {.holds_tags = true, .max_latency = 0s}};
+    options.racks = scenario_.racks;
     options.config.time_scale = 1;  // Virtual time has no use for it.
     if (scenario_.preparation) {
       options.make_policy = [this](const Config& config) {
@@ -217,15 +218,18 @@ class Simulation {
   Task<Result<>> AuditWrites() {
     RepairOutcome repairs = co_await WaitForRepairs(cluster_);
     std::vector<const VirtualStorage*> storages;
+    FailureDomainMap domains;
     for (SimulatedServer& server : cluster_.servers()) {
-      if (std::ranges::count(repairs.lost_nodes, server.id()) == 0)
-        storages.push_back(&server.storage());
+      const bool is_lost = std::ranges::count(repairs.lost_nodes, server.id()) > 0;
+      storages.push_back(is_lost ? nullptr : &server.storage());
+      domains.SetNode(server.id(), server.rack(), /*is_removed=*/false);
     }
     std::vector<std::vector<ByteRange>> unplaceable_runs(driver_.volume_count());
     for (uint32_t index = 0; index < unplaceable_runs.size(); ++index) {
       unplaceable_runs[index] = repairs.unplaceable_runs[driver_.GetConnection(index).volume_id()];
     }
-    stored_copies_ = AuditStoredCopies(storages, checker_.lower_bounds(), unplaceable_runs);
+    stored_copies_ =
+        AuditStoredCopies(storages, checker_.lower_bounds(), domains, unplaceable_runs);
 
     const uint64_t sample_size = HasFaultFrom(0s) ? kFaultReadBackSampleSize : kReadBackSampleSize;
     read_back_ = co_await ReadBackWrites(driver_, checker_.lower_bounds(),
@@ -271,6 +275,7 @@ class Simulation {
                     std::max(stored_copies_.lost_range_count, read_back_.wrong_read_count)},
                    {"single_copy_write_count", stored_copies_.single_copy_range_count},
                    {"unplaceable_write_count", stored_copies_.unplaceable_range_count},
+                   {"single_rack_write_count", stored_copies_.single_rack_range_count},
                    {"read_back_count", read_back_.read_count},
                    {"unreclaimed_bytes", unreclaimed_bytes_},
                    {"initial_mean_log_fill", initial_logs_.mean_fill_fraction},

@@ -18,6 +18,7 @@ def run_simulation(*arguments):
     report = json.loads(run_spindown("simulate", *SMALL_CLUSTER, *arguments, "--json").stdout)
     for field in ("stale_read", "lost_write", "single_copy_write", "unsafe_power_off"):
         assert report[f"{field}_count"] == 0
+    assert report["single_rack_write_count"] == 0
     return report
 
 

@@ -47,14 +47,32 @@ ApiJson SummarizeRepairs(const ApiJson& volumes) {
   uint32_t degraded_count = 0;
   uint32_t migrating_count = 0;
   uint64_t remaining_bytes = 0;
+  uint64_t unplaced_bytes = 0;
   for (const ApiJson& volume : volumes) {
     if (volume.at("redundancy") < volume.at("replicas")) ++degraded_count;
     if (volume.at("is_migrating") == true) ++migrating_count;
     remaining_bytes += volume.at("repair_bytes").get<uint64_t>();
+    unplaced_bytes += volume.at("unplaced_bytes").get<uint64_t>();
   }
   return {{"degraded_volume_count", degraded_count},
           {"migrating_volume_count", migrating_count},
-          {"remaining_bytes", remaining_bytes}};
+          {"remaining_bytes", remaining_bytes},
+          {"unplaced_bytes", unplaced_bytes}};
+}
+
+ApiJson SummarizeSingleRackData(const ApiJson& volumes) {
+  uint32_t volume_count = 0;
+  uint64_t home_bytes = 0;
+  uint64_t record_count = 0;
+  for (const ApiJson& volume : volumes) {
+    const uint64_t volume_home_bytes = volume.at("single_rack_home_bytes");
+    const uint64_t volume_record_count = volume.at("single_rack_record_count");
+    if (volume_home_bytes > 0 || volume_record_count > 0) ++volume_count;
+    home_bytes += volume_home_bytes;
+    record_count += volume_record_count;
+  }
+  return {
+      {"volume_count", volume_count}, {"home_bytes", home_bytes}, {"record_count", record_count}};
 }
 
 Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
@@ -66,6 +84,7 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
                     {"power", DescribePower(leader)},
                     {"repair", nullptr},
+                    {"single_rack", nullptr},
                     {"capacity",
                      {{"total_bytes", capacity.total_bytes},
                       {"placed_bytes", capacity.placed_bytes},
@@ -76,6 +95,7 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
   status["nodes"] = DescribeNodes(leader);
   status["volumes"] = DescribeVolumes(leader);
   status["repair"] = SummarizeRepairs(status["volumes"]);
+  status["single_rack"] = SummarizeSingleRackData(status["volumes"]);
   return status;
 }
 

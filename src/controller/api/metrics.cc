@@ -120,6 +120,12 @@ void AddVolumeMetrics(MetricSet& metrics, const LeaderContext& context) {
     add("volume_missing_replicas", "Copies that the least redundant run lacks.",
         volume.record().replica_count - status.redundancy);
     add("volume_repair_bytes", "Data left to repair or migrate.", status.repair_bytes);
+    add("volume_single_rack_home_bytes", "Runs whose intact homes are all in one rack.",
+        status.single_rack_home_bytes);
+    add("volume_single_rack_records", "Log records whose intact copies are all in one rack.",
+        status.single_rack_record_count);
+    add("volume_unplaced_bytes", "Destroyed homes for which no disk has space.",
+        status.unplaced_bytes);
     add("volume_offloaded_bytes", "Logged data that a home lacks.", report.offloaded_bytes);
     add("volume_reads_total", "Client reads.", report.counters.read_count);
     add("volume_home_reads_total", "Client reads that reached a home disk.",

@@ -109,6 +109,9 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
           {"is_migrating", status.is_migrating},
           {"has_lost_records", status.has_lost_records},
           {"repair_bytes", status.repair_bytes},
+          {"single_rack_home_bytes", status.single_rack_home_bytes},
+          {"single_rack_record_count", status.single_rack_record_count},
+          {"unplaced_bytes", status.unplaced_bytes},
           {"blocked_reason", status.blocked_reason},
           {"allowed_clients", record.allowed_clients}};
 }

@@ -83,6 +83,8 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
   view.power_state = node.power_state();
   view.is_removed = record.is_removed;
   view.log_capacity = record.log_capacity;
+  view.rack = record.rack;
+  view.allows_same_rack_logs = record.allows_same_rack_logs;
   view.disks.clear();
   const NodePlan* const node_plan = context_.planner.FindNodePlan(record.id);
   const bool is_draining = node.power_state() == NodePowerState::kDraining;

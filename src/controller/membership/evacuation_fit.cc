@@ -36,9 +36,11 @@ void MoveMarkedHomes(PowerPolicy& policy, ClusterObservation& cluster) {
   }
   for (bool has_moved = true; std::exchange(has_moved, false);) {
     for (const HomeMove& move : policy.PlanMoves(cluster, retired_disks)) {
-      if (!IsMarked(cluster, move.source) || IsMarked(cluster, move.target)) continue;
+      if (!move.source || !move.target || !IsMarked(cluster, *move.source) ||
+          IsMarked(cluster, *move.target))
+        continue;
       VolumeObservation& volume = cluster.volumes.at(move.volume);
-      std::ranges::replace(volume.record.runs.at(move.run_index).disks, move.source, move.target);
+      if (!ApplyMove(volume.record, move)) continue;
       ++volume.change_count;
       has_moved = true;
     }
@@ -75,8 +77,7 @@ Result<> CheckEvacuationFits(const LeaderContext& context, const NodeRecord& mar
   SPINDOWN_RETURN_IF_ERROR(CheckNodeCount(cluster));
   MoveMarkedHomes(*context.planner.MakeScratchPolicy(), cluster);
 
-  FailureDomainMap domains;
-  for (const auto& [id, node] : cluster.nodes) domains.SetNode(node.record);
+  const FailureDomainMap& domains = context.cluster.domains();
   for (const auto& [id, volume] : context.cluster.volumes()) {
     SPINDOWN_RETURN_IF_ERROR(
         CheckPlacement(cluster, domains, volume.record(), cluster.volumes.at(id).record));

@@ -201,6 +201,7 @@ void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
   const NodeRecord previous = std::exchange(node.observation.record, std::move(stored.record));
   const NodeRecord& record = node.record();
   node.record_revision = stored.revision;
+  domains_.SetNode(record);
   node.peer = runtime_.network.ResolvePeer(record.address);
   node.observation.disks.resize(
       record.disk_count, {.state = node.is_running() ? DiskState::kStandby : DiskState::kOff});

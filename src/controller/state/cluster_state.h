@@ -11,6 +11,7 @@
 #include "controller/election/leader_store.h"
 #include "controller/state/trigger.h"
 #include "controller/telemetry/event_log.h"
+#include "metadata/failure_domain.h"
 #include "policy/observation.h"
 #include "power/bmc_client.h"
 
@@ -116,6 +117,7 @@ class ClusterState {
   std::map<NodeId, NodeEntry>& nodes() { return nodes_; }
   const std::map<NodeId, NodeEntry>& nodes() const { return nodes_; }
   const std::map<VolumeId, VolumeEntry>& volumes() const { return volumes_; }
+  const FailureDomainMap& domains() const { return domains_; }
   // Both return null for an unknown ID.
   NodeEntry* FindNode(NodeId id);
   VolumeEntry* FindVolume(VolumeId id);
@@ -170,6 +172,7 @@ class ClusterState {
   EventLog& events_;
   ClusterObservation observation_;
   std::map<NodeId, NodeEntry> nodes_;
+  FailureDomainMap domains_;
   std::map<VolumeId, VolumeEntry> volumes_;
   VolumeReport deleted_volume_counters_;
   Trigger changed_;

@@ -27,7 +27,7 @@ std::vector<HomeMove> ScriptedPolicy::PlanMoves(const ClusterObservation& cluste
     for (const DiskId disk : volume.record.runs[0].disks) {
       if (std::ranges::count(lost_disks, disk) != 0 ||
           cluster.nodes.at(disk.node).record.is_evacuating) {
-        moves.push_back({.volume = id, .source = disk, .target = {3, 0}});
+        moves.push_back({.volume = id, .source = disk, .target = DiskId{3, 0}});
       }
     }
   }

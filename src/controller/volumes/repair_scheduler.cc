@@ -19,6 +19,10 @@ constexpr double kUrgentLogFill = 0.5;
 constexpr double kUrgentBacklogFraction = 0.7;
 constexpr Duration kUrgentRepairDelay = 10s;
 
+// Until a destroyed home is given up, the logs keep a second copy of new writes. This delay covers
+// a lack of space that ends by itself, as during the restart of a node.
+constexpr Duration kMinSpaceShortageTime = 1min;
+
 double GetMeanLogFill(const ClusterState& cluster) {
   double total_fill = 0;
   double disk_count = 0;
@@ -41,18 +45,8 @@ bool IsPinningLogs(const ClusterState& cluster, NodeId node) {
   });
 }
 
-// Refuses a move that would put two homes of a run on one node.
-bool ApplyMove(VolumeRecord& record, const HomeMove& move) {
-  if (move.run_index >= record.runs.size()) return false;
-  std::vector<DiskId>& disks = record.runs[move.run_index].disks;
-  const auto source = std::ranges::find(disks, move.source);
-  if (source == disks.end() || std::ranges::any_of(disks, [&](DiskId disk) {
-        return disk != move.source && disk.node == move.target.node;
-      })) {
-    return false;
-  }
-  *source = move.target;
-  return true;
+std::string FormatMoveEnd(std::optional<DiskId> disk) {
+  return disk ? FormatNodeName(disk->node) : "no node";
 }
 
 }  // namespace
@@ -102,8 +96,14 @@ std::vector<DiskId> RepairScheduler::FindLostDisks() const {
 Task<> RepairScheduler::PlanMoves() {
   const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
   std::map<VolumeId, std::vector<HomeMove>> moves_by_volume;
+  const TimePoint now = context_.runtime.model_clock.GetTime();
+  const TimePoint shortage_start_time = std::exchange(space_shortage_start_time_, {}).value_or(now);
   for (HomeMove& move :
        context_.planner.policy().PlanMoves(context_.cluster.observation(), lost_disks_)) {
+    if (!move.target) {
+      space_shortage_start_time_ = shortage_start_time;
+      if (now - shortage_start_time < kMinSpaceShortageTime) continue;
+    }
     moves_by_volume[move.volume].push_back(std::move(move));
   }
   for (const auto& [id, moves] : moves_by_volume) co_await CommitMoves(moves);
@@ -122,10 +122,10 @@ Task<> RepairScheduler::CommitMoves(std::span<const HomeMove> moves) {
     co_return;
   }
   context_.runtime.probes.RecordHit("controller.homes_moved");
-  context_.events.RecordEvent("homes_moving", record.name,
-                              fmt::format("{} homes, the first from {} to {}: {}", moves.size(),
-                                          FormatNodeName(first.source.node),
-                                          FormatNodeName(first.target.node), first.reason));
+  context_.events.RecordEvent(
+      "homes_moving", record.name,
+      fmt::format("{} homes, the first from {} to {}: {}", moves.size(),
+                  FormatMoveEnd(first.source), FormatMoveEnd(first.target), first.reason));
   context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -28,6 +29,7 @@ class RepairScheduler {
   size_t evacuating_count_ = 0;
   TimePoint earliest_time_;
   TimePoint latest_time_;
+  std::optional<TimePoint> space_shortage_start_time_;  // Since then a repair has not fitted.
   TaskScope tasks_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
@@ -75,6 +76,36 @@ uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& str
   return stream.is_damaged ? std::min(count, 1U) : count;
 }
 
+bool IsInSingleRack(const ClusterState& cluster, const std::vector<NodeId>& nodes) {
+  return !nodes.empty() && !cluster.domains().SpansTwoDomains(nodes);
+}
+
+void AddRackStatus(const ClusterState& cluster, const VolumeObservation& volume,
+                   VolumeStatus& status) {
+  std::vector<NodeId> nodes;
+  for (size_t index = 0; index < std::min(volume.record.runs.size(), volume.state.runs.size());
+       ++index) {
+    const RunPlacement& desired = volume.record.runs[index];
+    nodes.clear();
+    for (const HomeRecord& home : volume.state.runs[index].homes) {
+      if (IsIntact(cluster, home) && !home.is_damaged) nodes.push_back(home.disk.node);
+    }
+    if (IsInSingleRack(cluster, nodes)) status.single_rack_home_bytes += desired.range.length;
+    const size_t placed_count = std::ranges::count_if(desired.disks, [&](DiskId disk) {
+      return !IsDestroyed(cluster.nodes().at(disk.node).record(), disk.index);
+    });
+    status.unplaced_bytes += (volume.record.replica_count - placed_count) * desired.range.length;
+  }
+  for (const StreamCopies& stream : volume.report.stream_copies) {
+    nodes.clear();
+    for (const DiskId disk : stream.disks) {
+      if (cluster.nodes().contains(disk.node) && !IsLost(cluster, disk)) nodes.push_back(disk.node);
+    }
+    if (stream.is_damaged || IsInSingleRack(cluster, nodes))
+      status.single_rack_record_count += stream.record_count;
+  }
+}
+
 bool HasConverged(const RunState& actual, const RunPlacement& desired) {
   return actual.homes.size() == desired.disks.size() &&
          std::ranges::all_of(actual.homes, [&](const HomeRecord& home) {
@@ -132,6 +163,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
   }
   status.has_lost_records = !report.lost_streams.empty();
   if (status.has_lost_records) status.redundancy = 0;
+  AddRackStatus(context.cluster, volume.observation, status);
   status.logger_nodes = FindLoggerNodes(context.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;

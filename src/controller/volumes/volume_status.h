@@ -24,6 +24,11 @@ struct VolumeStatus {
   bool is_migrating = false;      // The actual homes differ from the desired ones.
   bool has_lost_records = false;  // The recovery waits for `volume accept-loss`.
   uint64_t repair_bytes = 0;
+  // What the loss of one rack would destroy: the runs whose intact homes, and the untruncated
+  // records whose intact logs, are all in one failure domain.
+  uint64_t single_rack_home_bytes = 0;
+  uint64_t single_rack_record_count = 0;
+  uint64_t unplaced_bytes = 0;  // Of the destroyed homes for which no disk has space.
   std::string blocked_reason;
 };
 

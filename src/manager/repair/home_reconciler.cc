@@ -55,6 +55,19 @@ Task<> HomeReconciler::RunLoop() {
   }
 }
 
+// Until a home in a second rack replaces it, an unreadable home keeps new writes in a log pair.
+bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) const {
+  const FailureDomainMap& domains = volume_.host.cluster.domains();
+  std::vector<NodeId> other_nodes;
+  for (const Home& other : volume_.runs[run_index].homes()) {
+    if (other.id != home.id) other_nodes.push_back(other.disk.node);
+  }
+  if (domains.SpansTwoDomains(other_nodes)) return false;
+  other_nodes.push_back(home.disk.node);
+  return domains.SpansTwoDomains(other_nodes) &&
+         domains.SpansTwoDomains(volume_.record.runs[run_index].disks, &DiskId::node);
+}
+
 void HomeReconciler::NormalizeHomes(size_t run_index) {
   Run& run = volume_.runs[run_index];
   for (Home& home : run.homes()) {
@@ -63,7 +76,8 @@ void HomeReconciler::NormalizeHomes(size_t run_index) {
   const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    return !home.is_readable && CountTrustedCopies(run) >= disks.size();
+    return !home.is_readable && CountTrustedCopies(run) >= disks.size() &&
+           !IsNeededForTwoRacks(run_index, home);
   });
   run.SortHomes(disks);
 }
@@ -152,7 +166,8 @@ Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& targ
   const bool adds_copy = std::ranges::none_of(
       run.homes(), [&](const Home& home) { return home.is_readable && is_on_target_node(home); });
   RemoveHomes(run, [&](const Home& home) {
-    return !home.is_readable && (adds_copy || is_on_target_node(home));
+    return !home.is_readable && (adds_copy || is_on_target_node(home)) &&
+           !IsNeededForTwoRacks(run_index, home);
   });
   // The target frees the space of a replaced home only once it is unlisted.
   if (committer_.stored_state().runs[run_index].homes.size() != run.homes().size()) {

@@ -33,6 +33,7 @@ class HomeReconciler {
 
   // Invalidates the homes of removed nodes, drops the unneeded unreadable ones, and sorts the rest.
   void NormalizeHomes(size_t run_index);
+  bool IsNeededForTwoRacks(size_t run_index, const Home& home) const;
   // Returns true if a desired home is missing.
   bool StartCopies();
   bool CanStartCopy(const Run& run, const DiskStatus& target) const;

@@ -7,16 +7,33 @@ namespace spindown::manager {
 
 std::vector<DiskId> ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
   std::vector<DiskId> changed_disks;
+  bool have_racks_changed = false;
   for (const NodeView& node : nodes) {
     if (node.log_capacity > 0) min_log_capacity_ = std::min(min_log_capacity_, node.log_capacity);
     if (node.id >= nodes_.size()) nodes_.resize(node.id + 1);
+    have_racks_changed |= nodes_[node.id].allows_same_rack_logs != node.allows_same_rack_logs;
+    const bool had_racks = domains_.has_racks();
+    have_racks_changed |= domains_.SetNode(node) && (had_racks || domains_.has_racks());
     nodes_[node.id] = node;
     for (auto entry = disks_.lower_bound({node.id, 0});
          entry != disks_.end() && entry->first.node == node.id; ++entry) {
       if (ApplyView(node, entry->second)) changed_disks.push_back(entry->first);
     }
   }
+  if (have_racks_changed) {
+    changed_disks.clear();
+    for (const auto& [id, disk] : disks_) changed_disks.push_back(id);
+  }
   return changed_disks;
+}
+
+std::string_view ClusterView::GetRack(NodeId node) const {
+  return node < nodes_.size() ? nodes_[node].rack : std::string_view();
+}
+
+bool ClusterView::CanFormLogPair(NodeId first, NodeId second) const {
+  if (!domains_.IsInRack(first) || !domains_.IsInRack(second)) return first != second;
+  return domains_.CanFormLogPair(nodes_[first], nodes_[second]);
 }
 
 DiskStatus& ClusterView::GetDisk(DiskId id) {

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <string_view>
 #include <vector>
 
+#include "metadata/failure_domain.h"
 #include "rpc/control_messages.h"
 #include "runtime/runtime.h"
 #include "runtime/semaphore.h"
@@ -64,12 +66,17 @@ class ClusterView {
  public:
   explicit ClusterView(Runtime& runtime) : runtime_(runtime) {}
 
-  // Returns the disks whose DiskStatus has changed.
+  // Returns the disks whose DiskStatus has changed, or all of them if CanFormLogPair may have.
   std::vector<DiskId> UpdateNodes(std::span<const NodeView> nodes);
 
   // The reference stays valid and current. An unknown disk is reported as off.
   DiskStatus& GetDisk(DiskId id);
   std::vector<DiskId> ListDisks() const;
+  const FailureDomainMap& domains() const { return domains_; }
+  // Empty for an unknown node.
+  std::string_view GetRack(NodeId node) const;
+  // False if the nodes share a rack, unless the controller has permitted that.
+  bool CanFormLogPair(NodeId first, NodeId second) const;
   // The capacity of the smallest log. Records are sized for it, so that they fit in every log.
   uint64_t min_log_capacity() const { return min_log_capacity_; }
 
@@ -79,6 +86,7 @@ class ClusterView {
 
   Runtime& runtime_;
   std::vector<NodeView> nodes_;  // Indexed by NodeId.
+  FailureDomainMap domains_;
   std::map<DiskId, DiskStatus> disks_;
   uint64_t min_log_capacity_ = UINT64_MAX;
 };

@@ -20,6 +20,7 @@ inline constexpr double kFullThreshold = 0.98;        // Writes wait.
 
 // A stream of the logger view. Its indexes can be ahead of the metadata store.
 struct Stream : StreamRecord {
+  const ClusterView* cluster = nullptr;
   std::array<DiskStatus*, 2> disks{};
   // The boot ID in which each member is known to hold every committed record.
   std::array<BootId, 2> verified_boot_ids{};
@@ -39,8 +40,13 @@ struct Stream : StreamRecord {
   TimePoint release_expiry;
 
   bool IsOpen() const { return !opening_node_revisions && !end_index; }
+  // The stream predates a change of labels, an upgrade, or the return of a second rack.
+  bool ViolatesRackConstraint() const {
+    return !cluster->CanFormLogPair(members[0].disk.node, members[1].disk.node);
+  }
   bool NeedsEvacuation() const {
-    return is_damaged || !std::ranges::all_of(disks, &DiskStatus::AllowsLogRecords);
+    return is_damaged || ViolatesRackConstraint() ||
+           !std::ranges::all_of(disks, &DiskStatus::AllowsLogRecords);
   }
   bool HasRestarted(size_t member) const {
     return disks[member]->boot_id > verified_boot_ids[member];

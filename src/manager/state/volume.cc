@@ -68,6 +68,7 @@ void Volume::ApplyRecord(const Redirect& entry, TimePoint model_time) {
 
 Stream& Volume::AddStream(const StreamRecord& stream_record) {
   Stream& stream = streams.emplace(stream_record.id, Stream{stream_record}).first->second;
+  stream.cluster = &host.cluster;
   for (size_t member = 0; member < stream.members.size(); ++member) {
     stream.disks[member] = &host.cluster.GetDisk(stream.members[member].disk);
     stream.verified_boot_ids[member] = stream.members[member].boot_id;

@@ -77,8 +77,10 @@ void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeRep
 void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeReport& report) {
   for (const auto& [stream_id, stream] : volume.streams) {
     const auto [first, second] = stream.members;
-    report.stream_copies.push_back(
-        {{first.disk, second.disk}, stream.verified_boot_ids, stream.is_damaged});
+    report.stream_copies.push_back({{first.disk, second.disk},
+                                    stream.verified_boot_ids,
+                                    stream.is_damaged,
+                                    stream.committed_end_index - stream.start_index});
     if (stream.has_lost_records) report.lost_streams.push_back(stream_id);
     if (!stream.end_index && stream.start_index < stream.committed_end_index) {
       report.open_streams.push_back({stream_id, stream.committed_end_index});
@@ -88,7 +90,11 @@ void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeRep
   for (const StreamRecord& stream : stored_state.streams) {
     if (volume.streams.contains(stream.id)) continue;
     const auto [first, second] = stream.members;
-    report.stream_copies.push_back({{first.disk, second.disk}, {first.boot_id, second.boot_id}});
+    report.stream_copies.push_back(
+        {{first.disk, second.disk},
+         {first.boot_id, second.boot_id},
+         false,
+         std::max<uint64_t>(1, stream.committed_end_index - stream.start_index)});
   }
 }
 

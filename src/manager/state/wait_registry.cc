@@ -32,7 +32,7 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
           "accept-loss`",
           disk.index, node);
     case WaitReason::kLogPair:
-      return "no log pair is reachable";
+      return "no log pair is reachable in separate racks";
     case WaitReason::kLogSpace:
       return "writes wait for log space";
     case WaitReason::kReclaim:

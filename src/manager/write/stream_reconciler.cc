@@ -37,8 +37,9 @@ bool StreamReconciler::ShouldSealAll() const {
   return volume_.directive.should_quiesce && writer_.IsIdle();
 }
 
-bool StreamReconciler::IsOpen(const LogPair& pair) const {
-  return std::ranges::any_of(
+bool StreamReconciler::CanOpen(const LogPair& pair) const {
+  if (!volume_.host.cluster.CanFormLogPair(pair[0].node, pair[1].node)) return false;
+  return std::ranges::none_of(
       writer_.appenders(), [&](const auto& appender) { return appender->stream().IsOnPair(pair); });
 }
 
@@ -79,7 +80,7 @@ void StreamReconciler::SealObsoleteStreams() {
   for (const auto& appender : writer_.appenders()) {
     Stream& stream = appender->stream();
     bool is_obsolete = ShouldSealAll() || appender->IsBroken() || stream.is_damaged ||
-                       (has_healthy && stream.NeedsEvacuation());
+                       stream.ViolatesRackConstraint() || (has_healthy && stream.NeedsEvacuation());
     if (!IsDirected(stream)) {
       is_obsolete |= undirected_count-- > kMaxUndirectedStreamCount || has_healthy_directed ||
                      (has_healthy && !IsHealthy(*appender));
@@ -95,7 +96,7 @@ std::vector<LogPair> StreamReconciler::SelectPairsToOpen() {
   if (ShouldSealAll()) return pairs;
   const auto is_usable = [&](DiskId disk) { return IsUsable(volume_.host.cluster.GetDisk(disk)); };
   for (const LogPair& pair : volume_.directive.log_pairs) {
-    if (!IsOpen(pair) && pair[0].node != pair[1].node && std::ranges::all_of(pair, is_usable)) {
+    if (CanOpen(pair) && std::ranges::all_of(pair, is_usable)) {
       pairs.push_back(pair);
     }
   }
@@ -131,7 +132,7 @@ std::optional<LogPair> StreamReconciler::SelectFallbackPair() {
   std::ranges::sort(candidates);
   for (const auto& candidate : candidates) {
     const LogPair pair{std::get<DiskId>(candidates.front()), std::get<DiskId>(candidate)};
-    if (pair[0].node != pair[1].node && !IsOpen(pair)) return pair;
+    if (CanOpen(pair)) return pair;
   }
   return std::nullopt;
 }
@@ -149,13 +150,20 @@ Task<> StreamReconciler::OpenStreams(std::vector<LogPair> pairs) {
   volume_.relog_requested.Notify();
 }
 
-// Adds no stream if the metadata store is unavailable or a member does not accept streams.
+// Adds no stream if the metadata store is unavailable, a member does not accept streams, or the
+// rack constraint was checked against outdated views.
 Task<std::optional<StreamId>> StreamReconciler::AddOpeningStream(LogPair pair) {
   StreamRecord record{.epoch = volume_.epoch()};
   std::array<Revision, 2> node_revisions{};
   for (size_t member = 0; member < pair.size(); ++member) {
     const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, pair[member].node);
     if (!node || !AcceptsStreams(node->record, pair[member].index)) co_return std::nullopt;
+    const ClusterView& cluster = volume_.host.cluster;
+    const bool is_separate = cluster.domains().AreSeparate(pair[0].node, pair[1].node);
+    if (node->record.rack != cluster.GetRack(pair[member].node) ||
+        (!is_separate && !node->record.allows_same_rack_logs)) {
+      co_return std::nullopt;
+    }
     record.members[member] = {pair[member], node->record.boot_id};
     node_revisions[member] = node->revision;
   }

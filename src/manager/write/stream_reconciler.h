@@ -11,6 +11,8 @@ namespace spindown::manager {
 // Opens and seals the streams of this epoch, so that they match the directive's log pairs. A stream
 // that still works is sealed only once a replacement is open, so that writes continue without the
 // metadata store. If no directed pair works, it opens a stream on a pair of its own choice.
+// A pair within one rack is opened only if both NodeRecords allow it, and is sealed at once when
+// the views no longer do.
 class StreamReconciler {
  public:
   StreamReconciler(Volume& volume, StateCommitter& committer, LogWriter& writer)
@@ -21,7 +23,8 @@ class StreamReconciler {
 
  private:
   bool ShouldSealAll() const;
-  bool IsOpen(const LogPair& pair) const;
+  // True if `pair` meets the rack constraint and has no open stream.
+  bool CanOpen(const LogPair& pair) const;
   bool IsDirected(const Stream& stream) const;
   bool IsHealthy(const StreamAppender& appender) const;
   bool IsUsable(const DiskStatus& disk) const;

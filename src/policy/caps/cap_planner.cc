@@ -52,12 +52,43 @@ bool NeedsPower(const NodeModel& node) {
          (!node.is_capped && node.has_streams && node.is_running_or_draining());
 }
 
+// A set of nodes that can take logs, counted by rack. It stays empty in a cluster without racks.
+class LogRackCounter {
+ public:
+  explicit LogRackCounter(const FailureDomainMap& domains) : domains_(domains) {}
+
+  void AddNode(const NodeModel& node) {
+    if (IsCounted(node)) ++node_counts_[domains_.GetDomain(node.id)];
+  }
+  // Both require a node of the set.
+  void RemoveNode(const NodeModel& node) {
+    const FailureDomain rack = domains_.GetDomain(node.id);
+    if (IsCounted(node) && --node_counts_.at(rack) == 0) node_counts_.erase(rack);
+  }
+  bool IsNeededForTwoRacks(const NodeModel& node) const {
+    return node_counts_.size() <= kMinLoggerCount && IsCounted(node) &&
+           node_counts_.at(domains_.GetDomain(node.id)) == 1;
+  }
+
+ private:
+  bool IsCounted(const NodeModel& node) const {
+    return domains_.has_racks() && node.has_log_disk();
+  }
+
+  const FailureDomainMap& domains_;
+  std::map<FailureDomain, size_t> node_counts_;
+};
+
 class CapPlanner {
  public:
   explicit CapPlanner(ClusterModel& model)
       : model_(model), losses_(model), use_(SumPowerUse(model, NeedsPower)) {
     for (const NodeModel& node : model.nodes) {
-      if (NeedsPower(node) && node.is_running_or_draining()) ++running_count_;
+      if (NeedsPower(node)) planned_racks_.AddNode(node);
+      if (NeedsPower(node) && node.is_running_or_draining()) {
+        ++running_count_;
+        running_racks_.AddNode(node);
+      }
       if (node.power_state == NodePowerState::kFailed && node.has_streams) ++failed_logger_count_;
     }
   }
@@ -71,6 +102,14 @@ class CapPlanner {
         if (use_.IsWithin(cap)) return {};
         if (node->is_capped || IsNeededForLogPair(*node)) continue;
         if (losses_.GetLoss(*node) <= CapLoss{level}) PowerOff(*node);
+      }
+    }
+    // No other node can give up its slot, so under a hard cap the second rack does not boot.
+    for (NodeModel* node : candidates) {
+      if (cap.is_soft || use_.IsWithin(cap) || use_.machine_count <= kMinLoggerCount) break;
+      if (!node->is_capped && !node->is_running_or_draining() &&
+          planned_racks_.IsNeededForTwoRacks(*node) && losses_.GetLoss(*node) <= max_loss) {
+        PowerOff(*node);
       }
     }
     return use_.IsWithin(cap) ? std::string() : DescribeObstacle();
@@ -109,17 +148,23 @@ class CapPlanner {
     return candidates;
   }
 
-  // A drain needs two other nodes that run. A failed logger counts as one of the two machines,
-  // since a replacement would take the slot that a recovery needs for its reset.
+  // A drain needs two other nodes that run, in separate racks. A failed logger counts as one of the
+  // two machines, since a replacement would take the slot that a recovery needs for its reset.
   bool IsNeededForLogPair(const NodeModel& node) const {
     return use_.machine_count + failed_logger_count_ <= kMinLoggerCount ||
-           (node.has_streams && node.is_running_or_draining() && running_count_ <= kMinLoggerCount);
+           (use_.machine_count > kMinLoggerCount && planned_racks_.IsNeededForTwoRacks(node)) ||
+           (node.has_streams && node.is_running_or_draining() &&
+            (running_count_ <= kMinLoggerCount || running_racks_.IsNeededForTwoRacks(node)));
   }
 
   void PowerOff(NodeModel& node) {
     use_.watts += model_.config.node.off_watts - EstimatePoweredWatts(model_, node);
     --use_.machine_count;
-    if (node.is_running_or_draining()) --running_count_;
+    planned_racks_.RemoveNode(node);
+    if (node.is_running_or_draining()) {
+      --running_count_;
+      running_racks_.RemoveNode(node);
+    }
     node.is_capped = true;
     losses_.MarkCappedVolumes(node);
   }
@@ -137,9 +182,11 @@ class CapPlanner {
         return fmt::format("{} holds the last powered home of a volume of class latency", name);
       }
     }
-    return model_.cap->is_soft && use_.machine_count > kMinLoggerCount
-               ? "the cap is soft, and the remaining machines serve volumes that are being read"
-               : "writes need logs on two powered machines";
+    if (model_.cap->is_soft && use_.machine_count > kMinLoggerCount) {
+      return "the cap is soft, and the remaining machines serve volumes that are being read";
+    }
+    return model_.domains.has_racks() ? "writes need logs on two powered machines in separate racks"
+                                      : "writes need logs on two powered machines";
   }
 
   ClusterModel& model_;
@@ -147,6 +194,8 @@ class CapPlanner {
   PowerUse use_;
   size_t running_count_ = 0;  // Of the nodes in `use_`.
   size_t failed_logger_count_ = 0;
+  LogRackCounter planned_racks_{model_.domains};
+  LogRackCounter running_racks_{model_.domains};
 };
 
 // If the remaining logs cannot take the records of the draining nodes, only reclaim can finish the

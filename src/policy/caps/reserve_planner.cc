@@ -45,7 +45,7 @@ std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
   }
   std::ranges::stable_sort(candidates, std::greater(), [](const NodeModel* node) {
     return std::tuple(
-        node->is_starting_or_running(), node->is_running(),
+        node->is_starting_or_running(), node->is_running(), !node->is_rack_down,
         std::ranges::max_element(node->disks, {}, &DiskModel::pending_age)->pending_age);
   });
   return candidates;

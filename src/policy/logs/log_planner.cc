@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 #include <ranges>
+#include <span>
 
 namespace spindown {
 namespace {
@@ -31,6 +32,7 @@ constexpr double kEmptyNodeCost = 0.9;
 constexpr double kEmptyDiskCost = 1;
 constexpr double kSharedDiskCost = 1.75;
 constexpr double kReplacementMargin = 0.5;
+// For each member of the group in the disk's rack, whose failure would then break both pairs.
 constexpr double kSharedRackCost = 10;
 // For each member of any group in the disk's rack, whose uplink all their appends share.
 constexpr double kRackTrafficCost = 2;
@@ -121,34 +123,52 @@ double CountLogMembers(const NodeModel& node) {
 double GetNodeCost(const ClusterModel& model, const NodeModel& node,
                    const std::vector<DiskId>& members) {
   const auto rack_member_count = static_cast<double>(std::ranges::count_if(
-      members, [&](DiskId member) { return model.ShareRack(member.node, node.id); }));
+      members, [&](DiskId member) { return !model.domains.AreSeparate(member.node, node.id); }));
   return (CountLogMembers(node) * kReplacementMargin / 4) + (rack_member_count * kSharedRackCost);
 }
 
-// Omits the nodes without a rack label.
-std::map<std::string_view, double> CountLogMembersByRack(const ClusterModel& model) {
-  std::map<std::string_view, double> counts;
+// Omits the nodes that are not in a rack.
+std::map<FailureDomain, double> CountLogMembersByRack(const ClusterModel& model) {
+  std::map<FailureDomain, double> counts;
   for (const NodeModel& node : model.nodes) {
-    if (!node.rack.empty()) counts[node.rack] += CountLogMembers(node);
+    if (!model.domains.IsInRack(node.id)) continue;
+    counts[model.domains.GetDomain(node.id)] += CountLogMembers(node);
   }
   return counts;
 }
 
-// Returns the cheapest disk that is in no group, on a node that `members` do not use.
+bool ContainsPair(const ClusterModel& model, std::span<const DiskId> members) {
+  return std::ranges::any_of(members, [&](DiskId member) {
+    return model.CanFormLogPair(members.front().node, member.node);
+  });
+}
+
+// A rack has at most one member in each of the group's pairs.
+bool CanJoin(const ClusterModel& model, NodeId node, std::span<const DiskId> members) {
+  if (std::ranges::count(members, node, &DiskId::node) > 0) return false;
+  const size_t conflict_count = std::ranges::count_if(
+      members, [&](DiskId member) { return !model.CanFormLogPair(member.node, node); });
+  return conflict_count < kPairsPerGroup;
+}
+
+// Returns the cheapest disk that is in no group and can join `members`.
 std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members) {
   std::optional<DiskId> best;
   double best_cost = std::numeric_limits<double>::infinity();
-  std::map<std::string_view, double> rack_counts = CountLogMembersByRack(model);
+  const std::map<FailureDomain, double> rack_counts = CountLogMembersByRack(model);
+  const bool has_pair = ContainsPair(model, members);
   // Placement fills nodes and their disks from the first.
   for (const NodeModel& node : std::views::reverse(model.nodes)) {
     if (node.min_log_cost >= best_cost) continue;
-    if (!node.is_available() || std::ranges::count(members, node.id, &DiskId::node) > 0) continue;
-    const double node_cost =
-        GetNodeCost(model, node, members) + (rack_counts[node.rack] * kRackTrafficCost);
+    if (!node.is_available() || !CanJoin(model, node.id, members)) continue;
+    double node_cost = GetNodeCost(model, node, members);
+    if (model.domains.IsInRack(node.id)) {
+      node_cost += rack_counts.at(model.domains.GetDomain(node.id)) * kRackTrafficCost;
+    }
+    if (node.min_log_cost + node_cost >= best_cost) continue;
     for (const DiskModel& disk : std::views::reverse(node.disks)) {
       // A disk outside the core only completes a first pair.
-      if (!disk.is_usable || disk.is_log_member ||
-          (members.size() >= 2 && !model.CanHostLog(disk))) {
+      if (!disk.is_usable || disk.is_log_member || (has_pair && !model.CanHostLog(disk))) {
         continue;
       }
       const double cost = GetCost(model, disk) + node_cost;
@@ -166,7 +186,8 @@ void LeaveSleepingHomeNodes(const ClusterModel& model, std::vector<DiskId>& memb
     return std::ranges::none_of(model.nodes[id.node].disks, &DiskModel::has_sleep_command);
   });
   const size_t min_size = std::max<size_t>(2, members.size() - sleeping_members.size());
-  while (members.size() > min_size && !model.CanHostLog(model.GetDisk(members.back()))) {
+  while (members.size() > min_size && !model.CanHostLog(model.GetDisk(members.back())) &&
+         ContainsPair(model, std::span(members).first(members.size() - 1))) {
     members.pop_back();
   }
 }
@@ -193,7 +214,7 @@ void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
     std::erase(others, worst);
     const std::optional<DiskId> best =
         get_cost(worst) > kReplacementMargin ? FindBestDisk(model, others) : std::nullopt;
-    const bool is_surplus = others.size() >= 2 && !model.CanHostLog(model.GetDisk(worst));
+    const bool is_surplus = ContainsPair(model, others) && !model.CanHostLog(model.GetDisk(worst));
     if (is_surplus || (best && get_cost(*best) + kReplacementMargin < get_cost(worst))) {
       members = std::move(others);
     }
@@ -205,7 +226,7 @@ void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
 
 void SeparateRacks(const ClusterModel& model, std::vector<DiskId>& disks) {
   const auto count_shared = [&](size_t first, size_t second) {
-    return model.ShareRack(disks[first].node, disks[second].node) ? 1 : 0;
+    return model.CanFormLogPair(disks[first].node, disks[second].node) ? 0 : 1;
   };
   if (disks.size() == kGroupSize &&
       count_shared(0, 2) + count_shared(1, 3) < count_shared(0, 1) + count_shared(2, 3)) {
@@ -213,10 +234,11 @@ void SeparateRacks(const ClusterModel& model, std::vector<DiskId>& disks) {
   }
 }
 
-// Any one failure leaves one of the pairs intact, given at least three disks.
-std::vector<LogPair> BuildPairs(const std::vector<DiskId>& disks) {
+// Any one failure leaves one of the pairs intact, given four disks or three racks.
+std::vector<LogPair> BuildPairs(const ClusterModel& model, const std::vector<DiskId>& disks) {
   std::vector<LogPair> pairs;
   const auto add_pair = [&](size_t first, size_t second) {
+    if (!model.CanFormLogPair(disks[first].node, disks[second].node)) return;
     pairs.push_back({std::min(disks[first], disks[second]), std::max(disks[first], disks[second])});
   };
   if (disks.size() >= 2) add_pair(0, 1);
@@ -237,7 +259,7 @@ std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel
       return !IsEligible(model, id) || !model.CanHostLog(disk) ||
              disk.report.log_fill_fraction > GetReplacementFill(model);
     });
-    if (disks.size() >= 2) return BuildPairs(disks);
+    if (std::vector<LogPair> pairs = BuildPairs(model, disks); !pairs.empty()) return pairs;
   }
   return {};
 }
@@ -281,8 +303,11 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
 
 std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(ClusterModel& model) {
   for (LogGroup& group : groups_) {
-    std::erase_if(group.disks, [&](DiskId id) { return !IsEligible(model, id); });
-    for (const DiskId id : group.disks) model.GetDisk(id).MarkLogMember(model.time);
+    for (const DiskId id : std::exchange(group.disks, {})) {
+      if (!IsEligible(model, id) || !CanJoin(model, id.node, group.disks)) continue;
+      group.disks.push_back(id);
+      model.GetDisk(id).MarkLogMember(model.time);
+    }
   }
   UpdateMinLogCosts(model);
   std::vector<std::vector<LogPair>> group_pairs;
@@ -296,7 +321,7 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(ClusterModel& model) 
       if (group.disks != previous_disks) group.change_time = model.time;
     }
     SeparateRacks(model, group.disks);
-    group_pairs.push_back(BuildPairs(group.disks));
+    group_pairs.push_back(BuildPairs(model, group.disks));
   }
   return group_pairs;
 }

@@ -53,6 +53,28 @@ std::vector<NodeModel*> ListLoggers(ClusterModel& model, bool needs_serving_logg
   return loggers;
 }
 
+// If all `loggers` are in one rack, adds a node of another. It may displace the last logger.
+void AddSecondRack(ClusterModel& model, size_t max_count, std::vector<NodeModel*>& loggers) {
+  const auto first = std::ranges::find_if(loggers, &NodeModel::has_log_disk);
+  if (!model.domains.has_racks() || first == loggers.end()) return;
+  const auto adds_rack = [&model, first_id = (*first)->id](const NodeModel* node) {
+    return model.domains.AreSeparate(first_id, node->id) && node->has_log_disk();
+  };
+  if (std::ranges::any_of(loggers, adds_rack)) return;
+  const auto get_rank = [](const NodeModel& node) {
+    return std::tuple(node.is_running_or_draining(), node.is_starting_or_running(),
+                      !node.is_rack_down, node.is_core, node.has_streams,
+                      node.is_serving_volumes());
+  };
+  NodeModel* best = nullptr;
+  for (NodeModel& node : model.nodes) {
+    if (adds_rack(&node) && (best == nullptr || get_rank(node) > get_rank(*best))) best = &node;
+  }
+  if (best == nullptr) return;
+  if (loggers.size() == max_count && first + 1 != loggers.end()) loggers.pop_back();
+  loggers.push_back(best);
+}
+
 }  // namespace
 
 void PlanRotationSlots(ClusterModel& model) {
@@ -71,10 +93,11 @@ void PlanRotationSlots(ClusterModel& model) {
   const bool needs_serving_loggers =
       model.kind == PolicyKind::kAdaptive && serving_count >= kMinLoggerCount;
   std::vector<NodeModel*> loggers = ListLoggers(model, needs_serving_loggers);
-  if (state.needs_slot && state.machine_count) {
-    const size_t max_count = std::max(kMinLoggerCount + 1, *state.machine_count) - 1;
-    loggers.resize(std::min(loggers.size(), max_count));
-  }
+  const size_t max_count = state.needs_slot && state.machine_count
+                               ? std::max(kMinLoggerCount + 1, *state.machine_count) - 1
+                               : model.nodes.size();
+  loggers.resize(std::min(loggers.size(), max_count));
+  if (loggers.size() >= kMinLoggerCount) AddSecondRack(model, max_count, loggers);
   const bool has_slots =
       loggers.size() >= kMinLoggerCount && (needs_serving_loggers || state.needs_slot);
   for (NodeModel& node : model.nodes) node.is_rotation_slot = has_slots;

@@ -7,7 +7,7 @@ namespace spindown {
 // Sets NodeModel::is_rotation_slot. Under a cap, the nodes that serve no volume are rotation slots.
 // Once the logs begin to fill, or a long cap keeps the last home of some volume off, there is
 // always one: if need be, the serving node with the fewest reads. Two running nodes are left for
-// the logs.
+// the logs, in separate racks.
 void PlanRotationSlots(ClusterModel& model);
 
 }  // namespace spindown

@@ -70,8 +70,10 @@ std::optional<HomeMove> StartMove(const ClusterModel& model, const SpaceMap& spa
                                   absl::FunctionRef<bool(const RunLoad&)> can_evict,
                                   std::string_view reason) {
   const auto is_separate = [&](const RunLoad& moved, const DiskLoad& disk) {
-    return source.id.node == target.id.node ||
-           space.IsSeparate(disk.id.node, std::span(moved.placement().disks).subspan(1));
+    const auto other_homes = std::span(moved.placement().disks).subspan(1);
+    return model.domains.AreSeparate(source.id.node, target.id.node)
+               ? space.IsSeparate(disk.id.node, other_homes)
+               : std::ranges::count(other_homes, disk.id.node, &DiskId::node) == 0;
   };
   if (!is_separate(run, target)) return std::nullopt;
   HomeMove move = {run.record().id, run.index, source.id, target.id, std::string(reason)};

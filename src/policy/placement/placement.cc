@@ -1,7 +1,6 @@
 #include "policy/placement/placement.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/text.h"
 
@@ -11,7 +10,6 @@ namespace {
 // A volume can later be spread over as many disks as it has runs.
 constexpr uint64_t kPreferredRunCount = 16;
 constexpr uint64_t kMinRunSize = 256 * kMiB;
-constexpr size_t kMaxReplacementCount = 1024;
 
 // Under `adaptive`, later homes spin only for an overload or for a reclaim turn of their whole
 // node. Striping them thus costs little energy, and gives an overloaded volume every disk of that
@@ -42,64 +40,12 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
     run.range.length = std::min(run.range.length, AlignDown(free_size, extent_size));
     run.disks.push_back(*disk);
   }
+  if (!model.domains.SpansTwoDomains(run.disks, &DiskId::node)) return std::nullopt;
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     space.Reserve(build_request(gear), run.disks[gear], run.range.length);
   }
   return run;
 }
-
-class ReplacementPlanner {
- public:
-  ReplacementPlanner(const ClusterModel& model, std::span<const DiskId> lost_disks, SpaceMap& space)
-      : model_(model), lost_disks_(lost_disks.begin(), lost_disks.end()), space_(space) {}
-
-  std::vector<HomeMove> PlanMoves() && {
-    for (const auto& [id, volume] : model_.volumes) {
-      if (std::ranges::none_of(volume.layout.footprints,
-                               [&](const auto& entry) { return MustLeave(entry.first); })) {
-        continue;
-      }
-      const VolumeRecord& record = volume.observation->record;
-      for (uint32_t index = 0; index < record.runs.size() && moves_.size() < kMaxReplacementCount;
-           ++index) {
-        ReplaceHomes(record, index);
-      }
-    }
-    return std::move(moves_);
-  }
-
- private:
-  bool MustLeave(DiskId disk) const {
-    return lost_disks_.contains(disk) || model_.nodes[disk.node].is_evacuating;
-  }
-
-  void ReplaceHomes(const VolumeRecord& volume, uint32_t run_index) {
-    const RunPlacement& run = volume.runs[run_index];
-    std::vector<DiskId> disks = run.disks;
-    for (const DiskId source : run.disks) {
-      if (!MustLeave(source)) continue;
-      std::erase(disks, source);
-      const HomeRequest request = {.volume = volume.id,
-                                   .is_archive = volume.volume_class == VolumeClass::kArchive,
-                                   .is_first_gear = source == run.disks.front(),
-                                   .min_size = run.range.length,
-                                   .other_homes = disks};
-      const std::optional<DiskId> target = space_.FindDisk(request);
-      if (target) {
-        space_.Reserve(request, *target, run.range.length);
-        moves_.push_back(
-            {volume.id, run_index, source, *target,
-             lost_disks_.contains(source) ? "its disk is lost" : "its node is being drained"});
-      }
-      disks.push_back(target.value_or(source));
-    }
-  }
-
-  const ClusterModel& model_;
-  std::set<DiskId> lost_disks_;
-  SpaceMap& space_;
-  std::vector<HomeMove> moves_;
-};
 
 }  // namespace
 
@@ -116,17 +62,13 @@ Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
         PlaceRun(model, volume, {offset, std::min(run_size, end - offset)}, space);
     if (!run) {
       return MakeError(ErrorCode::kNoSpace,
-                       "size={} exceeds the {} that fit with {} replicas on separate nodes",
-                       FormatSize(volume.size), FormatSize(offset), volume.replica_count);
+                       "size={} exceeds the {} that fit with {} replicas on separate nodes{}",
+                       FormatSize(volume.size), FormatSize(offset), volume.replica_count,
+                       model.domains.has_racks() ? " in at least two racks" : "");
     }
     runs.push_back(*std::move(run));
   }
   return runs;
-}
-
-std::vector<HomeMove> PlanReplacements(const ClusterModel& model,
-                                       std::span<const DiskId> lost_disks, SpaceMap& space) {
-  return ReplacementPlanner(model, lost_disks, space).PlanMoves();
 }
 
 }  // namespace spindown

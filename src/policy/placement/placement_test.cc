@@ -3,19 +3,7 @@
 namespace spindown {
 namespace {
 
-class PlacementTest : public PolicyFixture {
- protected:
-  // Returns the number of moves.
-  size_t ApplyMoves(const std::vector<DiskId>& lost_disks = {}) {
-    const std::vector<HomeMove> moves = policy_->PlanMoves(cluster_, lost_disks);
-    for (const HomeMove& move : moves) {
-      VolumeObservation& volume = cluster_.volumes.at(move.volume);
-      std::ranges::replace(volume.record.runs.at(move.run_index).disks, move.source, move.target);
-      ++volume.change_count;
-    }
-    return moves.size();
-  }
-};
+using PlacementTest = PolicyFixture;
 
 TEST_F(PlacementTest, LargeVolumeFillsFewDisksOfOneMirroredPair) {
   StartCluster(6, 4);

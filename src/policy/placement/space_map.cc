@@ -20,15 +20,25 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
       max_run_size_(AlignUp((model.profile.capacity - model.profile.log_capacity) / kRunsPerDisk,
                             model.config.disk.extent_size)),
       nodes_(model.nodes.size()) {
+  std::map<FailureDomain, size_t> rack_indexes;
   for (const auto& [id, observed] : cluster.nodes) {
+    NodeSpace& node = nodes_[id];
     for (const DiskModel& disk : model.nodes[id].disks) {
       const bool accepts_homes = disk.is_usable && !disk.is_retired &&
                                  !observed.record.is_evacuating &&
                                  !absl::c_linear_search(lost_disks, disk.id);
       const uint64_t capacity = accepts_homes ? observed.record.home_capacity : 0;
       const uint64_t unlisted_bytes = std::min(capacity, observed.GetUnlistedBytes(disk.id.index));
-      nodes_[id].disks.push_back({accepts_homes, capacity - unlisted_bytes});
+      node.disks.push_back({accepts_homes, capacity - unlisted_bytes});
+      node.capacity += node.disks.back().free_size;
     }
+    const FailureDomain domain =
+        model.domains.has_racks() ? model.domains.GetDomain(id) : FailureDomain{};
+    node.rack_index = rack_indexes.try_emplace(domain, rack_indexes.size()).first->second;
+    racks_.resize(rack_indexes.size());
+    RackSpace& rack = racks_[node.rack_index];
+    rack.capacity += node.capacity;
+    rack.free_size = rack.empty_node_size = rack.capacity;
   }
   for (const auto& [id, volume] : model.volumes) {
     const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
@@ -53,21 +63,27 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
 }
 
 bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
-  return std::ranges::none_of(
-      homes, [&](DiskId home) { return home.node == node || model_.ShareRack(home.node, node); });
+  return std::ranges::all_of(
+      homes, [&](DiskId home) { return model_.domains.AreSeparate(home.node, node); });
 }
 
-std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request) const {
+std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
+                                         absl::FunctionRef<bool(NodeId)> is_eligible) const {
   const NodeId partner = FindPartner(request);
-  std::optional<std::tuple<bool, Fit, bool, int, uint64_t, NodeId>> best;
+  const std::optional<size_t> required_rack = FindRequiredRack(request);
+  std::optional<
+      std::tuple<bool, bool, bool, Fit, bool, int, uint64_t, std::pair<double, uint64_t>, NodeId>>
+      best;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const NodeSpace& node = nodes_[id];
-    if (std::ranges::count(request.other_homes, id, &DiskId::node) > 0) continue;
+    if (!is_eligible(id) || std::ranges::count(request.other_homes, id, &DiskId::node) > 0)
+      continue;
     const bool shares_rack = !IsSeparate(id, request.other_homes);
     // `always-on` gains nothing from packing, so it spreads the load over the nodes.
-    auto rank = std::tuple(shares_rack, Fit::kGood, id != partner,
-                           GetRoleMismatch(node, request, partner != 0),
-                           model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0, id);
+    auto rank = std::tuple(
+        shares_rack, model_.nodes[id].is_rack_down, node.rack_index != required_rack, Fit::kGood,
+        id != partner, GetRoleMismatch(node, request, partner != 0),
+        model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0, GetRackRank(node, request), id);
     if (best && rank > *best) continue;
     Fit& fit = std::get<Fit>(rank) = Fit::kFull;
     for (const DiskSpace& disk : node.disks) fit = std::min(fit, GetFit(disk, request));
@@ -91,6 +107,12 @@ void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
 void SpaceMap::AddUsage(const HomeRequest& request, DiskId disk, uint64_t size) {
   NodeSpace& node = nodes_[disk.node];
   DiskSpace& space = node.disks[disk.index];
+  RackSpace& rack = racks_[node.rack_index];
+  rack.free_size -= std::min(space.free_size, size);
+  if (node.used_size == 0 && size > 0) rack.empty_node_size -= node.capacity;
+  if (request.is_first_gear) {
+    (request.is_archive ? rack.first_gear_archive_size : rack.first_gear_size) += size;
+  }
   space.free_size -= std::min(space.free_size, size);
   space.volume_sizes[request.volume] += size;
   if (request.is_first_gear && size > 0) space.has_first_gear = true;
@@ -125,16 +147,45 @@ int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
   return model_.config.policy.separates_archives && is_archive_node != request.is_archive ? 3 : 1;
 }
 
+// A rack with half of all free space must get a home of every run. Otherwise the other racks fill
+// first, and no run can use the rest of its space.
+std::optional<size_t> SpaceMap::FindRequiredRack(const HomeRequest& request) const {
+  if (racks_.size() < 3 || request.other_homes.empty()) return std::nullopt;
+  uint64_t total_free_size = 0;
+  for (const RackSpace& rack : racks_) total_free_size += rack.free_size;
+  const size_t index = std::ranges::max_element(racks_, {}, &RackSpace::free_size) - racks_.begin();
+  const bool has_home = std::ranges::any_of(
+      request.other_homes, [&](DiskId home) { return nodes_[home.node].rack_index == index; });
+  if (has_home || 2 * racks_[index].free_size < total_free_size) return std::nullopt;
+  return index;
+}
+
+// Orders the empty nodes. First homes go to the rack with the lowest share of them, and otherwise
+// the rack with the most empty nodes comes first.
+std::pair<double, uint64_t> SpaceMap::GetRackRank(const NodeSpace& node,
+                                                  const HomeRequest& request) const {
+  if (racks_.size() < 2 || node.used_size > 0 || node.capacity == 0) return {};
+  const RackSpace& rack = racks_[node.rack_index];
+  const uint64_t first_gear_size =
+      request.is_archive ? rack.first_gear_archive_size : rack.first_gear_size;
+  return {request.is_first_gear
+              ? static_cast<double>(first_gear_size) / static_cast<double>(rack.capacity)
+              : 0,
+          UINT64_MAX - rack.empty_node_size};
+}
+
 // Returns the node with free space that mirrors the most bytes of the first other home's node, or
 // 0.
 NodeId SpaceMap::FindPartner(const HomeRequest& request) const {
   if (request.other_homes.empty()) return 0;
   NodeId partner = 0;
   uint64_t partner_size = 0;
+  const bool needs_other_rack = !model_.domains.SpansTwoDomains(request.other_homes, &DiskId::node);
   for (const auto& [node, size] : nodes_[request.other_homes.front().node].mirrored_sizes) {
     const bool has_space = std::ranges::any_of(
         nodes_[node].disks, [](const DiskSpace& disk) { return disk.free_size > 0; });
     if (size <= partner_size || !has_space ||
+        (needs_other_rack && !IsSeparate(node, request.other_homes)) ||
         std::ranges::count(request.other_homes, node, &DiskId::node) > 0) {
       continue;
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 #include <span>
@@ -21,7 +23,8 @@ struct HomeRequest {
 
 // The space of all disks during one placement decision. It fills servers one after another, each
 // with one gear of either archives or other volumes, and mirrors a server to one partner: then the
-// fewest servers hold a full copy, and one boot replaces a failed server.
+// fewest servers hold a full copy, and one boot replaces a failed server. It takes the empty
+// servers from each rack in turn.
 class SpaceMap {
  public:
   SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
@@ -33,9 +36,12 @@ class SpaceMap {
   // 0 for a disk that accepts no homes.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
 
-  // True if `node` shares neither a server nor a labelled rack with `homes`.
+  // True if `node` shares a failure domain with none of `homes`.
   bool IsSeparate(NodeId node, std::span<const DiskId> homes) const;
-  std::optional<DiskId> FindDisk(const HomeRequest& request) const;
+  // The disk shares a rack with request.other_homes only if no other rack has space.
+  std::optional<DiskId> FindDisk(
+      const HomeRequest& request,
+      absl::FunctionRef<bool(NodeId)> is_eligible = [](NodeId) { return true; }) const;
   void Reserve(const HomeRequest& request, DiskId disk, uint64_t size);
 
  private:
@@ -47,7 +53,16 @@ class SpaceMap {
 
     uint64_t GetVolumeSize(VolumeId volume) const;
   };
+  struct RackSpace {
+    uint64_t capacity = 0;
+    uint64_t free_size = 0;
+    uint64_t empty_node_size = 0;  // The capacity of its nodes without homes.
+    uint64_t first_gear_size = 0;  // Of volumes other than archives.
+    uint64_t first_gear_archive_size = 0;
+  };
   struct NodeSpace {
+    size_t rack_index = 0;
+    uint64_t capacity = 0;
     std::vector<DiskSpace> disks;
     uint64_t used_size = 0;
     uint64_t first_gear_size = 0;
@@ -60,6 +75,8 @@ class SpaceMap {
   void AddUsage(const HomeRequest& request, DiskId disk, uint64_t size);
   Fit GetFit(const DiskSpace& disk, const HomeRequest& request) const;
   int GetRoleMismatch(const NodeSpace& node, const HomeRequest& request, bool has_partner) const;
+  std::optional<size_t> FindRequiredRack(const HomeRequest& request) const;
+  std::pair<double, uint64_t> GetRackRank(const NodeSpace& node, const HomeRequest& request) const;
   NodeId FindPartner(const HomeRequest& request) const;
   uint32_t SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const;
   uint32_t SelectStripeDisk(const NodeSpace& node, const HomeRequest& request) const;
@@ -67,6 +84,7 @@ class SpaceMap {
   const ClusterModel& model_;
   uint64_t max_run_size_;
   std::vector<NodeSpace> nodes_;  // Indexed by node ID.
+  std::vector<RackSpace> racks_;  // A cluster without racks has one.
 };
 
 }  // namespace spindown

@@ -76,6 +76,7 @@ std::optional<Duration> VirtualFabric::DrawDuplicateDelay() {
 }
 
 bool VirtualFabric::IsReachable(PeerId source, PeerId destination) {
+  if (GetHost(source).segment != GetHost(destination).segment) return false;
   const auto is_connected = [](const Host& host) { return host.is_powered && !host.is_isolated; };
   return is_connected(GetHost(source)) && is_connected(GetHost(destination)) &&
          !partitions_.contains({source, destination});

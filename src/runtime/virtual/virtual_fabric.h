@@ -37,6 +37,7 @@ class VirtualFabric {
     RequestHandler* handler = nullptr;
     bool is_powered = true;
     bool is_isolated = false;
+    uint32_t segment = 0;
     Duration send_delay{};
     TimePoint egress_free_time;
     TimePoint ingress_free_time;
@@ -53,6 +54,10 @@ class VirtualFabric {
   void Reconnect(std::string_view address);
   // Ends every partition and isolation.
   void HealPartitions();
+  // Independently of the above, a host reaches only those in its segment. All start in segment 0.
+  void SetSegment(std::string_view address, uint32_t segment) {
+    GetHost(ResolveHost(address)).segment = segment;
+  }
 
   // A powered host without a process refuses connections. A host without power is silent.
   void SetPowered(std::string_view address, bool is_powered);

@@ -85,6 +85,7 @@ SimulatedServer& SimulatedCluster::AddServer() {
       .metadata = metadata_,
       .config = options_.config,
       .id = static_cast<NodeId>(servers_.size() + 1),
+      .rack = options_.racks.empty() ? "" : options_.racks[servers_.size() % options_.racks.size()],
       .storage = options_.storage,
       .observe_process_end = [this](SimulatedServer& ending_server, ProcessEndCause cause) {
         for (const auto& observer : process_end_observers_) observer(ending_server, cause);
@@ -92,6 +93,15 @@ SimulatedServer& SimulatedCluster::AddServer() {
   servers_by_bmc_url_[server.address()] = &server;
   server.power().PowerOnImmediately();
   return server;
+}
+
+void SimulatedCluster::SetRackConnected(std::string_view rack, bool is_connected) {
+  uint32_t segment = 0;
+  for (const SimulatedServer& server : servers_) {
+    if (server.rack() != rack) continue;
+    if (!is_connected && segment == 0) segment = server.id();
+    world_.fabric().SetSegment(server.address(), segment);
+  }
 }
 
 void SimulatedCluster::AddProcessEndObserver(ProcessEndObserver observer) {

@@ -18,6 +18,8 @@ struct SimulatedClusterOptions {
   uint32_t controller_count = 1;
   VirtualStorageOptions storage;
   std::function<std::unique_ptr<PowerPolicy>(const Config&)> make_policy = MakePowerPolicy;
+  // The rack label of each server. The list repeats for further servers.
+  std::vector<std::string> racks;
 };
 
 // Servers, controllers and a metadata store in one VirtualWorld, which must outlive the cluster.
@@ -38,6 +40,8 @@ class SimulatedCluster {
   SimulatedServer& GetServer(NodeId node) { return servers_[node - 1]; }
   // Starts a server with the next node ID.
   SimulatedServer& AddServer();
+  // Partitions the servers of `rack` from all other hosts, but not from each other.
+  void SetRackConnected(std::string_view rack, bool is_connected);
   void AddProcessEndObserver(ProcessEndObserver observer);
 
   // Returns null while the controller is not running.

@@ -27,6 +27,7 @@ struct SimulatedServer::Instance {
                                 .config = server.options_.config,
                                 .disks = *disks,
                                 .id = server.id(),
+                                .rack = server.rack(),
                                 .bmc_url = server.address_,
                                 .process_id = server.start_count_,
                                 // An operator moves the node back from any clone.

@@ -32,6 +32,7 @@ struct SimulatedServerOptions {
   MemoryMetadataServer& metadata;
   const Config& config;
   NodeId id = 0;
+  std::string rack;
   VirtualStorageOptions storage;
   ProcessEndObserver observe_process_end;
 };
@@ -45,6 +46,7 @@ class SimulatedServer final : private ServerProcess {
 
   NodeId id() const { return options_.id; }
   const std::string& address() const { return address_; }
+  const std::string& rack() const { return options_.rack; }
   VirtualStorage& storage() { return storage_; }
   // Its resets and mains failures count as injected faults. Reset(kForceOff) is a power cut.
   ServerPowerModel& power() { return power_; }

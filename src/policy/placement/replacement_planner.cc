@@ -1,0 +1,138 @@
+#include "policy/placement/replacement_planner.h"
+
+#include <algorithm>
+#include <set>
+
+namespace spindown {
+namespace {
+
+constexpr size_t kMaxReplacementCount = 1024;
+
+// What a pass over all runs may do, in the order of preference.
+enum class Remedy : uint8_t { kSeparateRacks, kSeparateNodes, kFewerHomes };
+
+class ReplacementPlanner {
+ public:
+  ReplacementPlanner(const ClusterModel& model, std::span<const DiskId> lost_disks, SpaceMap& space)
+      : model_(model), lost_disks_(lost_disks.begin(), lost_disks.end()), space_(space) {}
+
+  std::vector<HomeMove> PlanMoves() && {
+    std::vector<PendingRun> runs = ListPendingRuns();
+    for (const Remedy remedy :
+         {Remedy::kSeparateRacks, Remedy::kSeparateNodes, Remedy::kFewerHomes}) {
+      for (PendingRun& run : runs) {
+        if (moves_.size() >= kMaxReplacementCount) break;
+        if (remedy == Remedy::kFewerHomes) {
+          RemoveDestroyedHomes(run);
+        } else {
+          ReplaceHomes(run, remedy);
+        }
+      }
+    }
+    return std::move(moves_);
+  }
+
+ private:
+  struct PendingRun {
+    const VolumeObservation* volume = nullptr;
+    uint32_t index = 0;
+    std::vector<DiskId> disks;  // After the moves so far.
+  };
+
+  bool MustLeave(DiskId disk) const {
+    return lost_disks_.contains(disk) || model_.nodes[disk.node].is_evacuating;
+  }
+
+  bool HasUsableDisksInTwoRacks(std::vector<DiskId> disks) const {
+    std::erase_if(disks, [&](DiskId disk) {
+      return !model_.GetDisk(disk).is_usable || model_.GetDisk(disk).is_destroyed;
+    });
+    return model_.domains.SpansTwoDomains(disks, &DiskId::node);
+  }
+
+  std::vector<PendingRun> ListPendingRuns() const {
+    std::vector<PendingRun> runs;
+    for (const auto& [id, volume] : model_.volumes) {
+      const VolumeRecord& record = volume.observation->record;
+      for (uint32_t index = 0; index < record.runs.size(); ++index) {
+        const std::vector<DiskId>& disks = record.runs[index].disks;
+        if (disks.size() < record.replica_count ||
+            std::ranges::any_of(disks, [&](DiskId disk) { return MustLeave(disk); })) {
+          runs.push_back({volume.observation, index, disks});
+        }
+      }
+    }
+    return runs;
+  }
+
+  void ReplaceHomes(PendingRun& run, Remedy remedy) {
+    for (size_t gear = 0; gear < run.volume->record.replica_count; ++gear) {
+      if (gear == run.disks.size() || (gear < run.disks.size() && MustLeave(run.disks[gear]))) {
+        PlaceHome(run, gear, remedy);
+      }
+    }
+  }
+
+  // Appends a disk if `gear` is the run's disk count.
+  void PlaceHome(PendingRun& run, size_t gear, Remedy remedy) {
+    const VolumeRecord& volume = run.volume->record;
+    std::vector<DiskId> other_homes = run.disks;
+    std::optional<DiskId> source;
+    if (gear < run.disks.size()) source = run.disks[gear];
+    std::erase(other_homes, source);
+    const HomeRequest request = {.volume = volume.id,
+                                 .is_archive = volume.volume_class == VolumeClass::kArchive,
+                                 .is_first_gear = gear == 0,
+                                 .min_size = volume.runs[run.index].range.length,
+                                 .other_homes = other_homes};
+    const std::optional<DiskId> target = space_.FindDisk(request);
+    if (!target) return;
+    std::vector<DiskId> disks = other_homes;
+    disks.insert(disks.begin() + static_cast<ptrdiff_t>(gear), *target);
+    // A drain never leaves a run in one rack that was in two.
+    const bool is_repair =
+        !source || !model_.GetDisk(*source).is_usable || model_.GetDisk(*source).is_destroyed;
+    const bool needs_two_racks =
+        remedy == Remedy::kSeparateRacks ||
+        (!is_repair && model_.domains.SpansTwoDomains(run.disks, &DiskId::node));
+    if ((needs_two_racks && !model_.domains.SpansTwoDomains(disks, &DiskId::node)) ||
+        (HasUsableDisksInTwoRacks(run.disks) && !HasUsableDisksInTwoRacks(disks))) {
+      return;
+    }
+    space_.Reserve(request, *target, request.min_size);
+    const bool is_drain = source && !lost_disks_.contains(*source);
+    moves_.push_back({volume.id, run.index, source, target,
+                      is_drain ? "its node is being drained" : "its disk is lost"});
+    run.disks = std::move(disks);
+  }
+
+  void RemoveDestroyedHomes(PendingRun& run) {
+    const std::vector<RunState>& states = run.volume->state.runs;
+    if (run.index >= states.size()) return;
+    // The manager keeps only as many homes as the run has disks.
+    const size_t copy_count = CountCopies(states[run.index].homes, [&](const HomeRecord& home) {
+      return home.is_readable && !model_.GetDisk(home.disk).is_destroyed;
+    });
+    for (const DiskId disk : std::vector(run.disks)) {
+      if (!model_.GetDisk(disk).is_destroyed || run.disks.size() <= std::max<size_t>(1, copy_count))
+        continue;
+      std::erase(run.disks, disk);
+      moves_.push_back({run.volume->record.id, run.index, disk, std::nullopt,
+                        "its disk is destroyed, and no other disk has space"});
+    }
+  }
+
+  const ClusterModel& model_;
+  std::set<DiskId> lost_disks_;
+  SpaceMap& space_;
+  std::vector<HomeMove> moves_;
+};
+
+}  // namespace
+
+std::vector<HomeMove> PlanReplacements(const ClusterModel& model,
+                                       std::span<const DiskId> lost_disks, SpaceMap& space) {
+  return ReplacementPlanner(model, lost_disks, space).PlanMoves();
+}
+
+}  // namespace spindown

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "policy/placement/space_map.h"
+
+namespace spindown {
+
+// Returns moves for the homes on `lost_disks` and on evacuating nodes, and for runs that lack a
+// home, as far as there is space. A repair ends in one rack only if no other rack has space for any
+// pending repair. A destroyed home for which there is no space at all gets a move without a target.
+std::vector<HomeMove> PlanReplacements(const ClusterModel& model,
+                                       std::span<const DiskId> lost_disks, SpaceMap& space);
+
+}  // namespace spindown
