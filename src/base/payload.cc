@@ -32,6 +32,14 @@ void Payload::AppendToNonempty(Segment&& segment) {
   whole_.length = new_size;
 }
 
+bool Payload::IsAllZeros() const {
+  return std::ranges::all_of(segments(), [](const Segment& segment) {
+    if (!segment.buffer) return segment.is_zero();
+    const std::string_view bytes = segment.bytes();
+    return bytes.front() == 0 && bytes.starts_with(bytes.substr(1));
+  });
+}
+
 Payload Payload::SliceParts(uint64_t offset, uint64_t length) const {
   Payload slice;
   for (const Segment& segment : segments()) {

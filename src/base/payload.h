@@ -113,6 +113,12 @@ class Payload {
   void Append(const Payload& other) {
     for (const Segment& segment : other.segments()) Append(segment);
   }
+  // Appends zeros up to the next multiple of `alignment`.
+  void PadWithZeros(uint64_t alignment) {
+    Append(Segment{.length = (alignment - (size() % alignment)) % alignment});
+  }
+
+  bool IsAllZeros() const;
 
   // Requires offset + length <= size(). Linear in the segment count.
   Payload Slice(uint64_t offset, uint64_t length) const {

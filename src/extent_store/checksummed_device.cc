@@ -1,108 +1,260 @@
 #include "extent_store/checksummed_device.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "base/byte_ranges.h"
+#include "base/payload_cursor.h"
+
 namespace spindown {
+namespace {
 
-Future<Result<Payload>> ChecksummedDevice::Read(std::span<const ByteRange> ranges,
-                                                IoContext context) {
-  const Promise<Result<Payload>> promise;
-  tasks_.Spawn(RunRead(ByteRanges(ranges.begin(), ranges.end()), context.priority, promise));
-  return promise.GetFuture();
+// Bounds the memory of the units that one batch reads.
+constexpr uint64_t kMaxPartialUpdateCount = 128;
+constexpr uint64_t kMaxZeroedUnitCount = 32768;
+
+// Returns the number of `updates` that form the next batch.
+size_t GetBatchSize(std::span<const UnitUpdate> updates, uint64_t max_saved_sector_count) {
+  uint64_t partial_count = 0;
+  uint64_t saved_sector_count = 0;
+  for (size_t index = 0; index < updates.size(); ++index) {
+    if (!updates[index].IsPartial()) continue;
+    saved_sector_count += updates[index].CountPartialPhysicalSectors();
+    if (++partial_count > kMaxPartialUpdateCount) return index;
+    if (saved_sector_count > max_saved_sector_count) return index;
+  }
+  return updates.size();
 }
 
-Future<Result<>> ChecksummedDevice::WriteDurably(std::vector<WritePiece> pieces,
-                                                 IoContext context) {
-  const Promise<Result<>> promise;
-  tasks_.Spawn(RunWrite(std::move(pieces), context.priority, promise));
-  return promise.GetFuture();
+}  // namespace
+
+Task<Result<Payload>> ChecksummedDevice::Read(ByteRanges ranges, DataAccess access) {
+  UnitReads units = ListUnits(ranges);
+  Result<> status = co_await ReadUnits(units, access);
+  if (status && std::ranges::any_of(units, &UnitRead::HasFailed)) {
+    status = co_await ConfirmFailures(units, access);
+  }
+  if (!status) co_return ForwardError(status);
+  const uint64_t unit_size = GetUnitSize();
+  if (auto* const failed = std::ranges::find_if(units, &UnitRead::HasFailed);
+      failed != units.end()) {
+    probes_.RecordHit("extent_store.checksum_mismatch");
+    co_return MakeError(ErrorCode::kCorrupt, "checksum mismatch in the unit at offset={}",
+                        failed->index * unit_size);
+  }
+
+  Payload data;
+  const UnitRead* unit = units.data();
+  for (const ByteRange range : ranges) {
+    VisitAlignedParts(range, unit_size, [&](ByteRange part) {
+      if (unit->index != part.offset / unit_size) ++unit;
+      if (unit->state.is_written) {
+        PayloadCursor(unit->data).Skip(part.offset % unit_size).AppendTo(data, part.length);
+      } else {
+        data.Append(Segment{.length = part.length});
+      }
+    });
+  }
+  co_return data;
 }
 
-Future<Result<>> ChecksummedDevice::Discard(ByteRange range, IoContext context) {
-  const Promise<Result<>> promise;
-  tasks_.Spawn(RunDiscard(range, context.priority, promise));
-  return promise.GetFuture();
-}
-
-Task<Result<ByteRanges>> ChecksummedDevice::FindDamage(ByteRange range, IoPriority priority) {
-  const Result<CheckedData> read = co_await ReadWithChecksums({&range, 1}, priority);
-  if (!read) co_return ForwardError(read);
+Task<Result<ByteRanges>> ChecksummedDevice::FindDamage(ByteRange range, DataAccess access) {
+  const uint64_t unit_size = GetUnitSize();
+  range = AlignOutward(range, unit_size);
+  UnitReads units = ListUnits({&range, 1});
+  Result<> status = co_await ReadUnits(units, access);
+  if (status) status = co_await ConfirmFailures(units, access);
+  if (!status) co_return ForwardError(status);
   ByteRanges damaged_ranges;
-  for (size_t index = 0; index < read->actual.size(); ++index) {
-    if (read->actual[index] == read->expected[index]) continue;
-    const uint64_t offset = range.offset + (index * kSectorSize);
-    if (damaged_ranges.empty() || damaged_ranges.back().end() != offset) {
-      damaged_ranges.push_back({.offset = offset});
-    }
-    damaged_ranges.back().length += kSectorSize;
+  for (const UnitRead& unit : units) {
+    VisitSectorRanges(unit.needed_sectors & unit.state.invalid_sectors, [&](ByteRange part) {
+      AppendMerged(damaged_ranges, {(unit.index * unit_size) + part.offset, part.length});
+    });
   }
   co_return damaged_ranges;
 }
 
-Task<> ChecksummedDevice::RunRead(ByteRanges ranges, IoPriority priority,
-                                  Promise<Result<Payload>> promise) {
-  Result<CheckedData> read = co_await ReadWithChecksums(ranges, priority);
-  if (read && read->actual != read->expected) {
-    // A concurrent write may have changed either the sectors or their checksums first.
-    while (IsBeingModified(ranges)) co_await modification_ended_.Wait();
-    read = co_await ReadWithChecksums(ranges, priority);
+Task<Result<>> ChecksummedDevice::Write(std::vector<WritePiece> pieces, DataAccess access) {
+  const std::vector<UnitUpdate> updates = SplitIntoUnits(std::move(pieces), GetUnitSize());
+  for (std::span remaining(updates); !remaining.empty();) {
+    const size_t count = GetBatchSize(remaining, table_.GetMaxSavedSectorCount());
+    Result<> status;
+    if (table_.NeedsCommit()) status = co_await table_.Commit(access.context);
+    if (status) status = co_await WriteBatch(remaining.first(count), access);
+    if (!status) co_return status;
+    remaining = remaining.subspan(count);
   }
-  if (!read) co_return promise.SetValue(ForwardError(read));
-  if (read->actual == read->expected) co_return promise.SetValue(std::move(read->data));
-  probes_.RecordHit("extent_store.checksum_mismatch");
-  promise.SetValue(MakeError(ErrorCode::kCorrupt,
-                             "checksum mismatch in a read of {} bytes from offset={}",
-                             read->data.size(), ranges.front().offset));
+  co_return {};
 }
 
-Task<> ChecksummedDevice::RunWrite(std::vector<WritePiece> pieces, IoPriority priority,
-                                   Promise<Result<>> promise) {
+Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
+  const uint64_t unit_size = GetUnitSize();
+  const uint64_t begin = std::min(AlignUp(range.offset, unit_size), range.end());
+  const uint64_t end = std::max(AlignDown(range.end(), unit_size), begin);
+  Result<> status = co_await Write({{range.offset, Payload::FromZeros(begin - range.offset)},
+                                    {end, Payload::FromZeros(range.end() - end)}},
+                                   access);
+  for (uint64_t offset = begin; status && offset < end;) {
+    const ByteRange part =
+        GetAlignedPrefix(MakeRange(offset, end), kMaxZeroedUnitCount * unit_size);
+    offset = part.end();
+    const auto written_ranges = co_await table_.units().FindWrittenRanges(part, access.context);
+    if (!written_ranges) co_return ForwardError(written_ranges);
+    for (const ByteRange written : *written_ranges) {
+      VisitAlignedParts(written, unit_size, [&](ByteRange unit) {
+        table_.units().SetState(unit.offset / unit_size, {});
+      });
+    }
+    if (table_.NeedsCommit()) status = co_await table_.Commit(access.context);
+  }
+  if (!status || begin == end) co_return status;
+  co_return co_await device_.Discard(MakeRange(begin, end), access.context);
+}
+
+ChecksummedDevice::UnitReads ChecksummedDevice::ListUnits(std::span<const ByteRange> ranges) {
+  const uint64_t unit_size = GetUnitSize();
+  UnitReads units;
+  for (const ByteRange range : ranges) {
+    units.reserve(units.size() + DivideRoundingUp(range.length, unit_size));
+    VisitAlignedParts(range, unit_size, [&](ByteRange part) {
+      const uint64_t index = part.offset / unit_size;
+      if (units.empty() || units.back().index != index) units.emplace_back().index = index;
+      units.back().needed_sectors |= MakeSectorMask({part.offset % unit_size, part.length});
+    });
+  }
+  return units;
+}
+
+Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAccess access) {
+  const uint64_t unit_size = GetUnitSize();
   ByteRanges ranges;
-  SectorChecksums checksums;
-  for (const WritePiece& piece : pieces) {
-    ranges.push_back({piece.offset, piece.data.size()});
-    AppendSectorChecksums(piece.data, checksums);
+  for (UnitRead& unit : units) {
+    if (unit.needed_sectors == 0) continue;
+    std::optional<UnitState> state = table_.units().FindState(unit.index);
+    if (!state) {
+      const auto loaded = co_await table_.units().LoadState(unit.index, access.context);
+      if (!loaded) co_return ForwardError(loaded);
+      state = *loaded;
+    }
+    unit.state = unit.table_state = *state;
+    unit.is_read = state->is_written ? (unit.needed_sectors & ~state->invalid_sectors) != 0
+                                     : access.is_preallocated;
+    if (!unit.is_read) continue;
+    if (ranges.empty() || ranges.back().end() != unit.index * unit_size) {
+      ranges.push_back({.offset = unit.index * unit_size});
+    }
+    ranges.back().length += unit_size;
   }
-  promise.SetValue(co_await AwaitModification(
-      ranges, device_.WriteDurably(std::move(pieces), {.priority = priority}),
-      tree_.SetChecksums(ranges, std::move(checksums))));
-}
+  if (ranges.empty()) co_return {};
 
-Task<> ChecksummedDevice::RunDiscard(ByteRange range, IoPriority priority,
-                                     Promise<Result<>> promise) {
-  promise.SetValue(co_await AwaitModification(
-      {&range, 1}, device_.Discard(range, {.priority = priority}), tree_.ClearChecksums(range)));
-}
-
-Task<Result<ChecksummedDevice::CheckedData>> ChecksummedDevice::ReadWithChecksums(
-    std::span<const ByteRange> ranges, IoPriority priority) {
-  const Future<Result<Payload>> read = device_.Read(ranges, {.priority = priority});
-  Result<SectorChecksums> expected = co_await tree_.GetChecksums(ranges);
-  if (!expected) co_return ForwardError(expected);
-  Result<Payload> data = co_await read;
+  const Result<Payload> data = co_await device_.Read(ranges, access.context);
   if (!data) co_return ForwardError(data);
-  CheckedData checked{*std::move(data), *std::move(expected)};
-  checked.actual.reserve(checked.expected.size());
-  AppendSectorChecksums(checked.data, checked.actual);
-  co_return checked;
+  PayloadCursor cursor(*data);
+  for (UnitRead& unit : units) {
+    if (!unit.is_read) continue;
+    unit.data = cursor.Take(unit_size);
+    if (!unit.state.is_written ||
+        ComputeMaskedChecksum(unit.data, ~unit.state.invalid_sectors) == unit.state.checksum) {
+      continue;
+    }
+    const Result<UnitState> state = co_await table_.units().format2_reader().LocateDamage(
+        unit.index * unit_size, unit.data, unit.state, access.context);
+    if (!state) co_return ForwardError(state);
+    unit.state = *state;
+  }
+  co_return {};
 }
 
-Task<Result<>> ChecksummedDevice::AwaitModification(std::span<const ByteRange> ranges,
-                                                    Future<Result<>> device_operation,
-                                                    Task<Result<>> tree_update) {
+Task<Result<>> ChecksummedDevice::ConfirmFailures(std::span<UnitRead> units, DataAccess access) {
+  for (UnitRead& unit : units) {
+    const ByteRange range{unit.index * GetUnitSize(), GetUnitSize()};
+    while (unit.HasFailed()) {
+      if (const Result<> read = co_await ReadUnits({&unit, 1}, access); !read) co_return read;
+      if (!unit.HasFailed()) break;
+      if (table_.units().FindState(unit.index).value_or(unit.table_state) != unit.table_state) {
+        continue;
+      }
+      if (!IsBeingModified(range)) break;
+      while (IsBeingModified(range)) co_await modification_ended_.Wait();
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates,
+                                             DataAccess access) {
+  const auto is_locked = [&](const UnitUpdate& update) { return IsBeingModified(update.unit); };
+  while (std::ranges::any_of(updates, is_locked)) co_await modification_ended_.Wait();
   Modification modification;
-  modification.ranges = ranges;
+  modification.updates = updates;
   modifications_.push_back(modification);
-  Result<> status = co_await tree_update;
-  if (status) status = co_await device_operation;
-  modification_ended_.NotifyAll();
-  co_return status;
+  const absl::Cleanup notify_waiters = [this] { modification_ended_.NotifyAll(); };
+
+  UnitReads units(updates.size());
+  for (size_t index = 0; index < updates.size(); ++index) {
+    const ByteRange unit = updates[index].unit;
+    units[index].index = unit.offset / unit.length;
+    units[index].needed_sectors = MakeSectorMask({0, unit.length}) & ~updates[index].sectors;
+  }
+  if (const Result<> read = co_await ReadUnits(units, access); !read) co_return read;
+  Result<WritePlan> plan = PlanWrite(updates, units, access);
+  if (!plan) co_return ForwardError(plan);
+
+  const uint64_t new_count = std::ranges::count_if(units, [](const UnitRead& unit) {
+    return unit.state.is_written && !unit.table_state.is_partly_valid();
+  });
+  if (new_count > 0 && table_.units().partly_valid_unit_count() + reserved_unit_count_ + new_count >
+                           table_.geometry().GetMaxPartlyValidUnitCount()) {
+    co_return MakeError(ErrorCode::kLimitExceeded, "too many units are partly valid");
+  }
+  reserved_unit_count_ += new_count;
+  const absl::Cleanup release_units = [&] { reserved_unit_count_ -= new_count; };
+
+  bool needs_commit = false;
+  for (size_t index = 0; index < units.size(); ++index) {
+    const std::optional<UnitState>& state = plan->transitions[index].state_during_write;
+    if (state) table_.units().SetState(units[index].index, *state);
+    needs_commit |= state.has_value();
+  }
+  const Result<> written = co_await (
+      needs_commit ? table_.CommitAndWriteData(std::move(plan->saved_sectors),
+                                               std::move(plan->pieces), access.context)
+                   : table_.WriteData(std::move(plan->pieces), access.context));
+  if (!written) co_return written;
+  for (size_t index = 0; index < units.size(); ++index) {
+    table_.units().SetState(units[index].index, plan->transitions[index].final_state);
+  }
+  co_return {};
 }
 
-bool ChecksummedDevice::IsBeingModified(std::span<const ByteRange> ranges) const {
+Result<WritePlan> ChecksummedDevice::PlanWrite(std::span<const UnitUpdate> updates,
+                                               std::span<UnitRead> units, DataAccess access) {
+  const uint64_t max_count = table_.geometry().GetMaxPartlyValidUnitCount();
+  WritePlan plan;
+  plan.transitions.reserve(updates.size());
+  plan.pieces.reserve(updates.size());
+  for (size_t index = 0; index < updates.size(); ++index) {
+    UnitRead& unit = units[index];
+    if (unit.state != unit.table_state) {
+      probes_.RecordHit("extent_store.damage_found_by_write");
+      report_damage_(updates[index].unit);
+    }
+    // Only a repair reduces the count after damage, so half of the space is kept for intact units.
+    if (unit.state == kDamagedUnit && table_.units().partly_valid_unit_count() >= max_count / 2) {
+      return MakeError(ErrorCode::kCorrupt, "the unit at offset={} must be repaired first",
+                       updates[index].unit.offset);
+    }
+    // A unit that holds zeros already need not be padded with them.
+    if (unit.is_read && !unit.state.is_written) unit.state.is_written = unit.data.IsAllZeros();
+    plan.AddUpdate(updates[index], unit.state, unit.data, access.is_preallocated);
+  }
+  return plan;
+}
+
+bool ChecksummedDevice::IsBeingModified(ByteRange unit) const {
   return std::ranges::any_of(modifications_, [&](const Modification& modification) {
-    return std::ranges::find_first_of(ranges, modification.ranges, &ByteRange::Overlaps) !=
-           ranges.end();
+    return std::ranges::binary_search(modification.updates, unit, {}, &UnitUpdate::unit);
   });
 }
 

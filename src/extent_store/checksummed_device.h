@@ -2,59 +2,81 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "extent_store/checksum_tree.h"
+#include <functional>
+
+#include "extent_store/home_table.h"
+#include "extent_store/unit_update.h"
 
 namespace spindown {
 
-// Records the checksums of the writes to `device` in a ChecksumTree. A read fails with kCorrupt
-// unless each sector holds what was last written to it. After a restart, that refers to the last
-// stored roots of the tree, so a sector that was written later can count as damaged.
-class ChecksummedDevice final : public BlockDevice {
+struct DataAccess {
+  IoContext context;
+  // An unwritten unit then costs the same I/O as one that was written with zeros.
+  bool is_preallocated = false;
+};
+
+// Reads and writes the data of a home region under the checksums of its HomeTable, which must be
+// mounted. Offsets are device offsets. A write is durable once the table is committed. A crash before
+// that can damage the sectors that it overwrites, and no others.
+class ChecksummedDevice {
  public:
-  ChecksummedDevice(BlockDevice& device, Probes& probes)
-      : device_(device), probes_(probes), tree_(device, probes) {}
+  explicit ChecksummedDevice(const HomeTableOptions& options)
+      : device_(options.device),
+        probes_(options.runtime.probes),
+        report_damage_(options.report_damage),
+        table_(options) {}
 
-  ChecksumTree& tree() { return tree_; }
+  HomeTable& table() { return table_; }
+  uint64_t GetUnitSize() { return table_.units().layout().unit_size; }
 
-  const DeviceInfo& GetInfo() const override { return device_.GetInfo(); }
-  uint64_t GetSize() const override { return device_.GetSize(); }
-  DiskState GetState() const override { return device_.GetState(); }
-  Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext context) override;
-  Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoContext context) override;
-  Future<Result<>> Discard(ByteRange range, IoContext context) override;
-
-  // Returns the parts of `range` for which Read fails. They can include those of a concurrent
-  // write.
-  Task<Result<ByteRanges>> FindDamage(ByteRange range, IoPriority priority);
+  // Returns the concatenated contents of `ranges`. Fails with kCorrupt unless each sector holds what
+  // was last written to it.
+  Task<Result<Payload>> Read(ByteRanges ranges, DataAccess access);
+  // Returns the sectors for which Read fails, in the units that `range` overlaps.
+  Task<Result<ByteRanges>> FindDamage(ByteRange range, DataAccess access);
+  // While too many units are partly valid, a write to part of a unit fails: with kCorrupt if that is
+  // damaged, and otherwise with kLimitExceeded.
+  Task<Result<>> Write(std::vector<WritePiece> pieces, DataAccess access);
+  // Makes `range` read as zeros. Its whole units become unwritten.
+  Task<Result<>> Zero(ByteRange range, DataAccess access);
 
  private:
-  struct CheckedData {
-    Payload data;
-    SectorChecksums expected;
-    SectorChecksums actual;
-  };
+  struct UnitRead {
+    SectorMask needed_sectors = 0;
+    UnitState table_state;
+    UnitState state;  // What `data` matches. It differs from `table_state` after damage.
+    uint64_t index = 0;
+    Payload data;  // Empty unless the unit was read.
+    bool is_read = false;
 
-  // A write or a discard in progress.
+    bool HasFailed() const { return (needed_sectors & state.invalid_sectors) != 0; }
+  };
+  using UnitReads = absl::InlinedVector<UnitRead, 2>;
+
+  // A write in progress. No other write to its units may start.
   struct Modification : boost::intrusive::list_base_hook<
                             boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    std::span<const ByteRange> ranges;
+    std::span<const UnitUpdate> updates;
   };
 
-  Task<> RunRead(ByteRanges ranges, IoPriority priority, Promise<Result<Payload>> promise);
-  Task<> RunWrite(std::vector<WritePiece> pieces, IoPriority priority, Promise<Result<>> promise);
-  Task<> RunDiscard(ByteRange range, IoPriority priority, Promise<Result<>> promise);
-  Task<Result<CheckedData>> ReadWithChecksums(std::span<const ByteRange> ranges,
-                                              IoPriority priority);
-  Task<Result<>> AwaitModification(std::span<const ByteRange> ranges,
-                                   Future<Result<>> device_operation, Task<Result<>> tree_update);
-  bool IsBeingModified(std::span<const ByteRange> ranges) const;
+  UnitReads ListUnits(std::span<const ByteRange> ranges);
+  // Sets the states and the data of those `units` that have needed sectors.
+  Task<Result<>> ReadUnits(std::span<UnitRead> units, DataAccess access);
+  // Reads each failed unit again, until no concurrent write explains the failure.
+  Task<Result<>> ConfirmFailures(std::span<UnitRead> units, DataAccess access);
+  Task<Result<>> WriteBatch(std::span<const UnitUpdate> updates, DataAccess access);
+  Result<WritePlan> PlanWrite(std::span<const UnitUpdate> updates, std::span<UnitRead> units,
+                              DataAccess access);
+  bool IsBeingModified(ByteRange unit) const;
 
   BlockDevice& device_;
   Probes& probes_;
-  ChecksumTree tree_;
+  std::function<void(ByteRange)> report_damage_;
+  HomeTable table_;
   boost::intrusive::list<Modification, boost::intrusive::constant_time_size<false>> modifications_;
   WaitQueue modification_ended_;
-  TaskScope tasks_;
+  // An upper bound of the units that the writes in progress make partly valid.
+  uint64_t reserved_unit_count_ = 0;
 };
 
 }  // namespace spindown

@@ -1,104 +1,81 @@
 #include "extent_store/checksummed_device.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include <map>
 
 #include "base/checksum.h"
-#include "device/disk.h"
-#include "device/superblock.h"
-#include "runtime/virtual/virtual_process.h"
+#include "extent_store/checksummed_device_fixture.h"
 
 namespace spindown {
 namespace {
 
-constexpr const char* kFileName = "disk00.homes";
-constexpr IoPriority kPriority = IoPriority::kLogAppend;
-constexpr uint64_t kLeafSpan = ChecksumTree::kLeafSpan;
-constexpr uint64_t kDirectorySpan = ChecksumTree::kDirectorySpan;
+using testing::ElementsAre;
 
-std::string MakeSectors(char fill, uint64_t count = 1) {
-  return std::string(count * kSectorSize, fill);
-}
+constexpr uint64_t kOffset = kGiB;
 
-class ChecksummedDeviceTest : public testing::Test {
+class ChecksummedDeviceTest : public ChecksummedDeviceFixture {
  protected:
-  struct Server {
-    explicit Server(ChecksummedDeviceTest& test)
-        : process(test.world_, "n01:1", &test.storage_),
-          disks(MakeDiskArray(process.runtime(), test.config_)),
-          device(disks->GetDisk(0).GetHomeRegion(), test.world_.probes()) {}
+  ChecksummedDeviceTest() : ChecksummedDeviceFixture(64 * kGiB) { Restart().value(); }
 
-    VirtualProcess process;
-    std::unique_ptr<DiskArray> disks;
-    ChecksummedDevice device;
-    TaskScope tasks;
-  };
-
-  ChecksummedDeviceTest() { Restart(); }
-
-  ChecksummedDevice& device() { return server_->device; }
-  SparseContents& file() { return storage_.GetContents(kFileName); }
-
-  // Cuts the power. Returns the ranges of the damaged directories.
-  std::vector<ByteRange> Restart() {
-    storage_.CutPower();
-    server_.emplace(*this);
-    return world_.RunToCompletion(device().tree().Load(roots_)).value();
+  // Writes enough units for the next checkpoint to store their page.
+  void FillPage(uint64_t tag) { Write(kOffset, Payload::FromTag(tag, 0, kGiB)).value(); }
+  Result<Payload> Read(ByteRange range) { return world_.RunToCompletion(device_->Read({range}, {})); }
+  void DamageTableSlots() {
+    for (const uint64_t offset : table().units().layout().slot_offsets) {
+      disk_.contents.Write(offset, MakeSectors('?'));
+    }
   }
-  Task<> StoreRoots() { roots_ = (co_await device().tree().Flush()).value(); }
-  void Flush() { world_.RunToCompletion(StoreRoots()); }
-
-  Future<Result<>> StartWrite(uint64_t offset, const std::string& data) {
-    return device().WriteDurably({{offset, Payload::FromBytes(data)}}, {.priority = kPriority});
-  }
-  void Write(uint64_t offset, const std::string& data) {
-    ASSERT_TRUE(world_.RunToCompletion(StartWrite(offset, data)));
-  }
-  void Discard(ByteRange range) {
-    ASSERT_TRUE(world_.RunToCompletion(device().Discard(range, {.priority = kPriority})));
-  }
-  Future<Result<Payload>> StartRead(uint64_t offset) {
-    return device().Read(std::array{ByteRange{offset, kSectorSize}}, {.priority = kPriority});
-  }
-  // Returns the first byte of the sector, or '!' for kCorrupt.
-  char ReadSector(uint64_t offset) {
-    const Result<Payload> data = world_.RunToCompletion(StartRead(offset));
-    return HasError(data, ErrorCode::kCorrupt) ? '!' : data.value().ToString().front();
-  }
-
-  void OverwriteRegion(uint64_t offset, const std::string& data) {
-    file().Write(Superblock::kAreaSize + offset, Payload::FromBytes(data));
-  }
-  // In the file, of the pages that the first flush writes.
-  uint64_t GetFirstLeafOffset() {
-    const ByteRange area = GetChecksumArea(device().GetSize());
-    return Superblock::kAreaSize + area.offset + (area.length / 2);
-  }
-
-  VirtualWorld world_;
-  VirtualStorage storage_{world_};
-  Config config_{.disk = {.profile = "passthrough"}, .node = {.disk_count = 1}};
-  ChecksumTree::Roots roots_;
-  std::optional<Server> server_;
 };
 
-TEST_F(ChecksummedDeviceTest, BitFlipDamagesOneSectorUntilItIsRewritten) {
-  Write(0, MakeSectors('a', 2));
-  storage_.FlipBit(kFileName, Superblock::kAreaSize + 100);
-  EXPECT_EQ(ReadSector(0), '!');
-  EXPECT_EQ(ReadSector(512), 'a');
-  Write(0, MakeSectors('a'));
-  EXPECT_EQ(ReadSector(0), 'a');
+TEST_F(ChecksummedDeviceTest, VerifiedReadTakesOneAccessOnceThePagesAreLoaded) {
+  FillPage(1);
+  ASSERT_TRUE(Checkpoint());
+  disk_.reads.clear();
+  ASSERT_TRUE(Restart());
+  EXPECT_EQ(disk_.reads.size(), 3);  // Two checkpoint copies and the journal, but no page.
+  while (world_.RunToCompletion(table().units().PrefetchPage({})).value()) {
+  }
+  disk_.reads.clear();
+  ASSERT_TRUE(Read({kOffset + kMiB + 4096, 4096}));
+  EXPECT_THAT(disk_.reads, ElementsAre(ByteRange{kOffset + kMiB, kUnitSize}));
 }
 
-TEST_F(ChecksummedDeviceTest, LostZeroedAndMisdirectedWritesAreDetected) {
-  Write(0, MakeSectors('a', 4));
-  Write(0, MakeSectors('b', 2));
-  Discard({1024, 512});
-  OverwriteRegion(0, MakeSectors('a') + MakeSectors('\0') + MakeSectors('a') + MakeSectors('b', 2));
-  for (uint64_t sector = 0; sector < 5; ++sector) EXPECT_EQ(ReadSector(sector * kSectorSize), '!');
+TEST_F(ChecksummedDeviceTest, DeviceWithoutSeeksTransfersOnlyTheRequestedPhysicalSectors) {
+  disk_.info.access = {};
+  ASSERT_TRUE(Restart());
+  ASSERT_TRUE(Write(kOffset, MakeSectors('a', 128)));
+  disk_.reads = disk_.writes = {};
+  ASSERT_TRUE(Write(kOffset, MakeSectors('b', 8)));
+  EXPECT_EQ(ReadSectors(kOffset), "b");
+  EXPECT_THAT(disk_.writes, ElementsAre(ByteRange{kOffset, 4096}));
+  EXPECT_THAT(disk_.reads, ElementsAre(ByteRange{kOffset, 4096}));
+}
+
+TEST_F(ChecksummedDeviceTest, EvictedPagesAreLoadedAgain) {
+  disk_.info.access = {};
+  ASSERT_TRUE(Restart());
+  for (uint64_t index = 1; index <= 18; ++index) {
+    ASSERT_TRUE(Write(index * kGiB, Payload::FromTag(index, 0, kGiB)));
+  }
+  ASSERT_TRUE(Checkpoint());
+  disk_.reads.clear();
+  for (uint64_t offset = kGiB; offset < 19 * kGiB; offset += 32 * kMiB) {
+    ASSERT_EQ(Read({offset, 4096}).value().segments().front().tag, offset / kGiB);
+  }
+  EXPECT_GT(disk_.reads.size(), 18 * 32);
+}
+
+TEST_F(ChecksummedDeviceTest, LostZeroedMisdirectedAndFlippedWritesAreDetected) {
+  ASSERT_TRUE(Write(kOffset, MakeSectors('a', 5 * 128)));
+  ASSERT_TRUE(Write(kOffset, MakeSectors('b')));
+  disk_.contents.Write(kOffset, MakeSectors('a'));
+  disk_.contents.Write(kOffset + kUnitSize, Payload::FromZeros(kUnitSize));
+  disk_.contents.Write(kOffset + (2 * kUnitSize), MakeSectors('b'));
+  disk_.contents.Write(kOffset + (3 * kUnitSize) + 100, Payload::FromBytes("c"));
+  for (uint64_t index = 0; index < 5; ++index) {
+    EXPECT_EQ(ReadSectors(kOffset + (index * kUnitSize)), index < 4 ? "!" : "a");
+  }
+  EXPECT_THAT(world_.RunToCompletion(device_->FindDamage({kOffset + 512, kMiB}, {})).value(),
+              ElementsAre(ByteRange{kOffset, 4 * kUnitSize}));
 }
 
 TEST_F(ChecksummedDeviceTest, LostWriteOfASectorThatEndsWithItsOwnCrc32cIsDetected) {
@@ -108,102 +85,164 @@ TEST_F(ChecksummedDeviceTest, LostWriteOfASectorThatEndsWithItsOwnCrc32cIsDetect
     return sector.append(checksum.data(), checksum.size());
   };
   ASSERT_EQ(ComputeCrc32c(make_sector('a')), ComputeCrc32c(make_sector('b')));
-  Write(0, make_sector('b'));
-  OverwriteRegion(0, make_sector('a'));
-  EXPECT_EQ(ReadSector(0), '!');
+  ASSERT_TRUE(Write(kOffset, Payload::FromBytes(make_sector('b'))));
+  disk_.contents.Write(kOffset, Payload::FromBytes(make_sector('a')));
+  EXPECT_EQ(ReadSectors(kOffset), "!");
 }
 
-TEST_F(ChecksummedDeviceTest, SectorAndLeafZeroedTogetherDamageOnlyThatLeaf) {
-  Write(0, MakeSectors('a'));
-  Write(kLeafSpan, MakeSectors('b'));
-  Flush();
-  OverwriteRegion(0, MakeSectors('\0'));
-  file().Write(GetFirstLeafOffset(), Payload::FromZeros(4 * kKiB));
-  EXPECT_TRUE(Restart().empty());
-  EXPECT_EQ(ReadSector(0), '!');
-  EXPECT_EQ(ReadSector(kLeafSpan), 'b');
-
-  Write(512, MakeSectors('c'));
-  Flush();
-  Restart();
-  EXPECT_EQ(ReadSector(0), '!');
-  EXPECT_EQ(ReadSector(512), 'c');
+TEST_F(ChecksummedDeviceTest, WriteToADamagedUnitValidatesOnlyItsOwnSectors) {
+  ASSERT_TRUE(Write(kOffset, MakeSectors('a', 3)));
+  disk_.contents.Write(kOffset, MakeSectors('?'));
+  ASSERT_TRUE(Write(kOffset + 512, MakeSectors('b')));
+  EXPECT_THAT(reported_ranges_, ElementsAre(ByteRange{kOffset, kUnitSize}));
+  ASSERT_TRUE(Checkpoint() && Restart());
+  EXPECT_EQ(ReadSectors(kOffset, 3), "!b!");
+  ASSERT_TRUE(Write(kOffset, MakeSectors('c')) && Write(kOffset + 1024, MakeSectors('c', 126)));
+  EXPECT_EQ(ReadSectors(kOffset, 3), "cbc");
+  EXPECT_EQ(table().units().partly_valid_unit_count(), 0);
 }
 
-TEST_F(ChecksummedDeviceTest, RollbackOfDataAndAllPagesIsReportedByLoad) {
-  Write(0, MakeSectors('a'));
-  Write(kDirectorySpan, MakeSectors('a'));
-  Flush();
-  const VirtualStorage::Snapshot snapshot = storage_.TakeSnapshot();
-  for (const char fill : {'b', 'c'}) {  // Two flushes return to the slots of the snapshot.
-    Write(kDirectorySpan, MakeSectors(fill));
-    Flush();
-  }
-  storage_.RestoreSnapshot(snapshot);
-  EXPECT_THAT(Restart(), testing::ElementsAre(ByteRange{kDirectorySpan, kDirectorySpan}));
-  EXPECT_EQ(ReadSector(0), 'a');
+TEST_F(ChecksummedDeviceTest, UnwrittenSpaceShowsNoEarlierData) {
+  disk_.contents.Write(kOffset, MakeSectors('x', 3 * 128));
+  ASSERT_TRUE(Write(kOffset + 512, MakeSectors('a')));
+  ASSERT_TRUE(Write(kOffset + kUnitSize + 512, MakeSectors('a'), {.is_preallocated = true}));
+  const std::string unit = "0a" + std::string(126, '0');
+  EXPECT_EQ(ReadSectors(kOffset, 257), unit + unit + "0");
 }
 
-TEST_F(ChecksummedDeviceTest, ReadThatOverlapsAWriteSucceeds) {
-  for (int count = 0; count < 50; ++count) {
-    const auto write = StartWrite(0, MakeSectors(static_cast<char>('a' + (count % 2))));
-    EXPECT_NE(ReadSector(0), '!');
-    ASSERT_TRUE(world_.RunToCompletion(write));
-  }
-}
-
-TEST_F(ChecksummedDeviceTest, DiscardDuringTheReadOfALeafIsNotUndone) {
-  Write(0, MakeSectors('a'));
-  Flush();
-  Restart();
-  const auto read = StartRead(512);
-  Discard({0, kLeafSpan});
-  EXPECT_TRUE(world_.RunToCompletion(read));
-  EXPECT_EQ(ReadSector(0), '\0');
-}
-
-TEST_F(ChecksummedDeviceTest, EvictionKeepsChangedLeaves) {
-  constexpr uint64_t kEndOffset = (ChecksumTree::kMaxCachedLeafCount + 10) * kLeafSpan;
-  for (uint64_t offset = 0; offset < kEndOffset; offset += kLeafSpan) {
-    Write(offset, MakeSectors('a'));
-  }
-  EXPECT_TRUE(device().tree().NeedsFlush());
-  EXPECT_EQ(ReadSector(0), 'a');
-  Flush();
-  EXPECT_FALSE(device().tree().NeedsFlush());
-  for (uint64_t offset = 0; offset < kEndOffset; offset += kLeafSpan) {
-    ASSERT_EQ(ReadSector(offset), 'a');
-  }
-}
-
-TEST_F(ChecksummedDeviceTest, PowerCutDuringAFlushAffectsOnlyUnflushedSectors) {
-  Random random(1);
-  const auto draw_offset = [&] {
-    return kDirectorySpan - (2 * kLeafSpan) + (random.DrawBelow(16) * kLeafSpan / 4);
+TEST_F(ChecksummedDeviceTest, PreallocatedUnitsCostTheSameAccessesAsWrittenOnes) {
+  ASSERT_TRUE(Commit());
+  const auto list_lengths = [&] {
+    disk_.reads = disk_.writes = {};
+    world_.RunToCompletion(device_->Read({{kOffset, 512}}, {.is_preallocated = true})).value();
+    Write(kOffset, MakeSectors('a', 9), {.is_preallocated = true}).value();
+    std::vector<uint64_t> lengths;
+    for (const auto& ranges : {disk_.reads, disk_.writes}) {
+      std::ranges::transform(ranges, std::back_inserter(lengths), &ByteRange::length);
+    }
+    return lengths;
   };
-  std::map<uint64_t, char> flushed;
-  for (int round = 0; round < 300; ++round) {
-    std::map<uint64_t, char> changes;
-    const ByteRange discarded{draw_offset(), random.DrawBelow(8) * kLeafSpan / 4};
-    Discard(discarded);
-    for (const auto& [offset, fill] : flushed) {
-      if (discarded.Contains({offset, kSectorSize})) changes[offset] = '\0';
-    }
-    for (int count = 0; count < 3; ++count) {
-      const uint64_t offset = draw_offset();
-      changes[offset] = static_cast<char>('a' + random.DrawBelow(26));
-      Write(offset, MakeSectors(changes[offset]));
-    }
-    server_->tasks.Spawn(StoreRoots());
-    ASSERT_TRUE(Restart().empty());
-
-    // Reclaim writes the same ranges again.
-    Discard(discarded);
-    for (const auto& [offset, fill] : changes) Write(offset, MakeSectors(flushed[offset] = fill));
-    Flush();
-    for (const auto& [offset, fill] : flushed) ASSERT_EQ(ReadSector(offset), fill) << round;
-    if (random.DrawBernoulli(0.5)) ASSERT_TRUE(Restart().empty());
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_THAT(list_lengths(), ElementsAre(kUnitSize, kUnitSize, 8192, 8192));
   }
+}
+
+TEST_F(ChecksummedDeviceTest, RollbackOfDataAndPagesUnderACurrentCheckpointIsDetected) {
+  FillPage(1);
+  ASSERT_TRUE(Checkpoint());
+  const SparseContents snapshot = disk_.contents;
+  for (const uint64_t tag : {2, 3}) {  // Two checkpoints return to the slot of the snapshot.
+    FillPage(tag);
+    ASSERT_TRUE(Checkpoint());
+  }
+  const uint64_t offset = table().units().layout().slot_offsets[0];
+  disk_.contents.Write(offset, snapshot.Read({offset, 4 * kGiB}));
+  ASSERT_TRUE(Restart());
+  EXPECT_EQ(ReadSectors(kOffset), "!");
+  EXPECT_THAT(reported_ranges_, ElementsAre(ByteRange{0, 2 * kGiB}));
+}
+
+TEST_F(ChecksummedDeviceTest, DamagedStoredPageIsRewrittenFromMemory) {
+  FillPage(1);
+  ASSERT_TRUE(Checkpoint());
+  DamageTableSlots();
+  ASSERT_TRUE(world_.RunToCompletion(table().units().VerifyPages({kOffset, kMiB}, {})));
+  ASSERT_TRUE(Checkpoint() && Restart());
+  EXPECT_TRUE(Read({kOffset, 512}));
+}
+
+TEST_F(ChecksummedDeviceTest, EitherCheckpointCopySuffices) {
+  for (const size_t index : {0, 1}) {
+    ASSERT_TRUE(Write(kOffset + (index * 512), MakeSectors('a')) && Commit());
+    disk_.contents.Write(table().geometry().GetCheckpointRange(index).offset, MakeSectors('?'));
+    ASSERT_TRUE(Restart());
+  }
+  EXPECT_EQ(ReadSectors(kOffset, 3), "aa0");
+}
+
+TEST_F(ChecksummedDeviceTest, PartlyValidUnitsAreBoundedAndLeaveIntactUnitsWritable) {
+  FillPage(1);
+  ASSERT_TRUE(Checkpoint());
+  DamageTableSlots();
+  ASSERT_TRUE(Restart());
+  uint64_t offset = kOffset;
+  while (Write(offset, MakeSectors('a'))) offset += kUnitSize;
+  EXPECT_TRUE(HasError(Write(offset, MakeSectors('a')), ErrorCode::kCorrupt));
+  ASSERT_TRUE(Write(offset, MakeSectors('b', 128)) && Write(offset, MakeSectors('a')));
+  ASSERT_TRUE(Checkpoint() && Restart());
+  EXPECT_EQ(ReadSectors(kOffset, 2) + ReadSectors(offset, 2), "a!ab");
+}
+
+// Several writers each own a part of the region, like homes. Their parts share units.
+class PowerCutTest : public ChecksummedDeviceFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr uint64_t kWriterCount = 3;
+  static constexpr uint64_t kWriterSectorCount = 328;
+  static constexpr uint64_t kSectorCount = kWriterCount * kWriterSectorCount;
+
+  PowerCutTest() : ChecksummedDeviceFixture(4 * kMiB) { extent_size_ = GetParam(); }
+
+  Task<Result<>> WriteRandomRange(uint64_t first_sector) {
+    Random& random = world_.random();
+    const uint64_t count = 1 + random.DrawBelow(random.DrawBernoulli(0.8) ? 12 : 300);
+    const uint64_t sector = first_sector + random.DrawBelow(kWriterSectorCount + 1 - count);
+    const char fill = "0abcdefg"[random.DrawBelow(8)];
+    expected_.replace(sector, count, count, fill);
+    std::fill_n(&is_uncommitted_[sector], count, true);
+    const ByteRange range{kMiB + (sector * kSectorSize), count * kSectorSize};
+    return fill == '0' ? device_->Zero(range, {})
+                       : device_->Write({{range.offset, MakeSectors(fill, count)}},
+                                        {.is_preallocated = first_sector == 0});
+  }
+
+  Task<> WriteUntilPowerCut(uint64_t first_sector) {
+    while (co_await WriteRandomRange(first_sector)) {
+      if (world_.random().DrawBernoulli(0.5)) continue;
+      if (!co_await table().Commit({})) break;
+      std::fill_n(&is_uncommitted_[first_sector], kWriterSectorCount, false);
+    }
+  }
+
+  Task<> ReadUntilPowerCut() {
+    while (disk_.has_power()) {
+      co_await world_.clock().SleepFor(100us);
+      const uint64_t sector = world_.random().DrawBelow(kSectorCount);
+      const char fill = expected_[sector];
+      if (is_uncommitted_[sector] || fill == '!') continue;
+      const auto data = co_await device_->Read({{kMiB + (sector * kSectorSize), kSectorSize}}, {});
+      EXPECT_FALSE(HasError(data, ErrorCode::kCorrupt));
+      if (!data || is_uncommitted_[sector] || expected_[sector] != fill) continue;
+      EXPECT_EQ(data->ToString().front(), fill == '0' ? '\0' : fill);
+    }
+  }
+
+  std::string expected_ = std::string(kSectorCount, '0');
+  std::array<bool, kSectorCount> is_uncommitted_{};
+};
+
+INSTANTIATE_TEST_SUITE_P(UnitSize, PowerCutTest, testing::Values(4 * kKiB, 16 * kKiB, 64 * kKiB));
+
+TEST_P(PowerCutTest, TornPhysicalSectorsAffectOnlyUncommittedSectors) {
+  ASSERT_TRUE(Restart());
+  for (uint64_t round = 0; round < 150; ++round) {
+    disk_.remaining_write_count = round;
+    TaskScope tasks;
+    for (uint64_t writer = 0; writer < kWriterCount; ++writer) {
+      tasks.Spawn(WriteUntilPowerCut(writer * kWriterSectorCount));
+    }
+    tasks.Spawn(ReadUntilPowerCut());
+    world_.RunToCompletion(tasks.Join());
+    std::ignore = Restart(/*write_count=*/0);
+    ASSERT_TRUE(Restart());
+
+    const std::string actual = ReadSectors(kMiB, kSectorCount);
+    for (uint64_t sector = 0; sector < kSectorCount; ++sector) {
+      if (std::exchange(is_uncommitted_[sector], false)) expected_[sector] = actual[sector];
+    }
+    ASSERT_EQ(actual, expected_) << "round=" << round;
+    ASSERT_FALSE(actual.contains('?'));
+  }
+  EXPECT_TRUE(world_.probes().hit_counts().contains("extent_store.saved_sectors_restored"));
 }
 
 }  // namespace

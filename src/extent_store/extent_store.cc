@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/byte_ranges.h"
 #include "device/disk_profile.h"
 #include "extent_store/home_disk.h"
 
@@ -32,14 +33,14 @@ Result<> ValidateRanges(const Elements& elements, ByteRange run) {
   return {};
 }
 
-Result<> ValidateReadSize(uint64_t size) {
-  if (size <= kMaxMessageSize) return {};
+Result<> ValidateReadSize(uint64_t size, uint64_t max_size) {
+  if (size <= max_size) return {};
   return MakeError(ErrorCode::kLimitExceeded, "a read of {} bytes exceeds the limit of {}", size,
-                   kMaxMessageSize);
+                   max_size);
 }
 
 // Awaits a device `write` within the volume range `range`, which delays reads of higher epochs.
-Task<Result<>> TrackWrite(Home& home, Epoch epoch, ByteRange range, Future<Result<>> write) {
+Task<Result<>> TrackWrite(Home& home, Epoch epoch, ByteRange range, Task<Result<>> write) {
   home.active_write_epoch = epoch;
   home.active_write_range = range;
   const Result<> result = co_await write;
@@ -55,7 +56,7 @@ class DiskExtentStore final : public ExtentStore {
  public:
   explicit DiskExtentStore(const ExtentStoreOptions& options)
       : fence_(options.fence), probes_(options.runtime.probes) {
-    for (BlockDevice* device : options.devices) {
+    for (VersionedDevice* device : options.devices) {
       disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size,
                                                   options.runtime,
                                                   options.request_garbage_collection));
@@ -64,6 +65,8 @@ class DiskExtentStore final : public ExtentStore {
         requests_, [this](ReadHomeRequest request) { return ReadHome(std::move(request)); });
     options.server.RegisterTask<FindHomeDamageRequest>(
         requests_, [this](FindHomeDamageRequest request) { return FindDamage(request); });
+    options.server.RegisterTask<ListHomeDataRequest>(
+        requests_, [this](ListHomeDataRequest request) { return ListData(request); });
     options.server.RegisterTask<WriteHomeRequest>(
         requests_, [this](WriteHomeRequest request) { return WriteHome(std::move(request)); });
   }
@@ -158,32 +161,52 @@ class DiskExtentStore final : public ExtentStore {
       home.MapRange(range, [&](ByteRange part) { device_ranges.push_back(part); });
       size += range.length;
     }
-    if (const Result<> valid = ValidateReadSize(size); !valid) co_return ForwardError(valid);
-    // A reserved home is read too, because a preallocated volume must pay the disk's delays.
+    const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
+    if (!valid) co_return ForwardError(valid);
+    const DataAccess access{{request.header.volume, request.priority}, home.entry.is_preallocated};
     const bool is_reserved = home.stage == Home::Stage::kReserved;
-    BlockDevice& device = is_reserved ? disk.raw_device() : disk.device();
-    Result<Payload> data =
-        co_await device.Read(device_ranges, {request.header.volume, request.priority});
+    Result<Payload> data;
+    if (!is_reserved) {
+      data = co_await disk.data().Read(std::move(device_ranges), access);
+    } else if (access.is_preallocated) {
+      for (ByteRange& range : device_ranges) range = AlignOutward(range, disk.data().GetUnitSize());
+      data = co_await disk.device().Read(device_ranges, access.context);
+    }
     if (home.is_dropped) co_return MakeDroppedError(home);
     if (!data) co_return ForwardError(data);
     co_return is_reserved ? MakeZeroResponse(request) : DataResponse{*std::move(data)};
   }
 
-  Task<Result<FindHomeDamageResponse>> FindDamage(FindHomeDamageRequest request) {
+  // Opens the home of a request for one `range` of at most `max_length`.
+  template <typename Request>
+  Task<Result<HomePtr>> OpenRange(const Request& request, uint64_t max_length) {
     Result<> status = ValidateReference(request.home);
     if (status) status = ValidateRanges(std::span(&request.range, 1), request.home.run);
-    if (status) status = ValidateReadSize(request.range.length);
+    if (status) status = ValidateReadSize(request.range.length, max_length);
+    if (status) status = co_await MountAndAdmit(*disks_[request.home.disk_index], request.header);
     if (!status) co_return ForwardError(status);
-    HomeDisk& disk = *disks_[request.home.disk_index];
-    status = co_await MountAndAdmit(disk, request.header);
-    if (!status) co_return ForwardError(status);
-    const Result<HomePtr> home = disk.OpenHome(request.header, request.home);
+    co_return disks_[request.home.disk_index]->OpenHome(request.header, request.home);
+  }
+
+  Task<Result<FindHomeDamageResponse>> FindDamage(FindHomeDamageRequest request) {
+    const Result<HomePtr> home = co_await OpenRange(request, kMaxMessageSize);
     if (!home) co_return ForwardError(home);
-    Result<std::vector<ByteRange>> ranges =
-        co_await disk.FindDamage(**home, request.range, request.priority);
+    Result<std::vector<ByteRange>> ranges = co_await disks_[request.home.disk_index]->FindDamage(
+        **home, request.range, {request.header.volume, request.priority});
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
     if (!ranges) co_return ForwardError(ranges);
     co_return FindHomeDamageResponse{*std::move(ranges)};
+  }
+
+  Task<Result<ListHomeDataResponse>> ListData(ListHomeDataRequest request) {
+    const Result<HomePtr> home = co_await OpenRange(request, ListHomeDataRequest::kMaxLength);
+    if (HasError(home, ErrorCode::kNoSpace)) co_return ListHomeDataResponse();
+    if (!home) co_return ForwardError(home);
+    auto ranges = co_await disks_[request.home.disk_index]->FindWrittenRanges(
+        **home, request.range, {request.header.volume});
+    if ((*home)->is_dropped) co_return MakeDroppedError(**home);
+    if (!ranges) co_return ForwardError(ranges);
+    co_return ListHomeDataResponse{*std::move(ranges)};
   }
 
   static std::unexpected<Error> MakeDroppedError(const Home& home) {
@@ -222,17 +245,17 @@ class DiskExtentStore final : public ExtentStore {
     if (home.stage == Home::Stage::kReserved) {
       status = co_await disk.ZeroHome(home, request.priority);
     }
-    if (status) status = co_await WritePieces(disk.device(), home, request);
-    if (status) status = co_await ZeroRanges(disk.device(), home, request);
+    const DataAccess access{{request.header.volume, request.priority}, home.entry.is_preallocated};
+    if (status) status = co_await WritePieces(disk.data(), home, request, access);
+    if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
-    if (status && (request.new_watermark || home.stage != Home::Stage::kStored ||
-                   disk.NeedsChecksumFlush())) {
+    if (status && (request.new_watermark || home.stage != Home::Stage::kStored)) {
       status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()));
     }
     co_return status;
   }
 
-  Task<Result<>> WritePieces(BlockDevice& device, Home& home, WriteHomeRequest& request) {
+  Task<Result<>> WritePieces(ChecksummedDevice& device, Home& home, WriteHomeRequest& request, DataAccess access) {
     if (!std::ranges::is_sorted(request.pieces, {}, &WritePiece::offset)) {
       std::ranges::sort(request.pieces, {}, &WritePiece::offset);
     }
@@ -245,7 +268,7 @@ class DiskExtentStore final : public ExtentStore {
       if (!status) co_return status;
       status = co_await TrackWrite(
           home, request.header.epoch, range,
-          device.WriteDurably(MapPieces(home, batch), {request.header.volume, request.priority}));
+          device.Write(MapPieces(home, batch), access));
       if (!status) co_return status;
     }
     co_return {};
@@ -264,7 +287,7 @@ class DiskExtentStore final : public ExtentStore {
     return device_pieces;
   }
 
-  Task<Result<>> ZeroRanges(BlockDevice& device, Home& home, const WriteHomeRequest& request) {
+  Task<Result<>> ZeroRanges(ChecksummedDevice& device, Home& home, const WriteHomeRequest& request, DataAccess access) {
     for (const ByteRange range : request.zero_ranges) {
       ByteRanges parts;
       home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });
@@ -273,7 +296,7 @@ class DiskExtentStore final : public ExtentStore {
         if (!status) co_return status;
         status =
             co_await TrackWrite(home, request.header.epoch, range,
-                                device.Discard(part, {request.header.volume, request.priority}));
+                                device.Zero(part, access));
         if (!status) co_return status;
       }
     }
@@ -294,10 +317,13 @@ std::unique_ptr<ExtentStore> MakeExtentStore(ExtentStoreOptions options) {
   return std::make_unique<DiskExtentStore>(options);
 }
 
+uint64_t GetHomeCapacity(uint64_t region_size, std::optional<uint64_t> format2_size,
+                         uint64_t extent_size) {
+  return HomeGeometry(region_size, format2_size).GetDataRange(extent_size).length;
+}
+
 uint64_t GetHomeCapacity(const DiskConfig& config) {
-  const DiskProfile profile = ResolveDiskProfile(config);
-  return HomeTable::GetDataRange(profile.capacity - profile.log_capacity, config.extent_size)
-      .length;
+  return GetHomeCapacity(GetHomeRegionSize(config), std::nullopt, config.extent_size);
 }
 
 }  // namespace spindown

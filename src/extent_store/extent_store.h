@@ -41,7 +41,7 @@ struct ExtentStoreOptions {
   RpcServer& server;
   EpochFence& fence;
   const Config& config;
-  std::vector<BlockDevice*> devices;  // Disk::GetHomeRegion of each disk.
+  std::vector<VersionedDevice*> devices;  // Disk::GetHomeRegion of each disk.
   // Called when a mount finds homes, and when a disk has no space for a new home: collect the
   // garbage of ListHomes soon. Must not call the ExtentStore inline.
   std::function<void()> request_garbage_collection;
@@ -50,7 +50,11 @@ struct ExtentStoreOptions {
 // Registers the request handlers. Performs no I/O.
 std::unique_ptr<ExtentStore> MakeExtentStore(ExtentStoreOptions options);
 
-// The value of NodeRecord::home_capacity: a multiple of config.extent_size.
+// The value of NodeRecord::home_capacity, a multiple of `extent_size`. The sizes are those of the
+// VersionedDevice.
+uint64_t GetHomeCapacity(uint64_t region_size, std::optional<uint64_t> format2_size,
+                         uint64_t extent_size);
+// Likewise, for a new disk.
 uint64_t GetHomeCapacity(const DiskConfig& config);
 
 }  // namespace spindown

@@ -4,6 +4,7 @@
 
 #include "device/disk.h"
 #include "device/superblock.h"
+#include "extent_store/home_geometry.h"
 #include "rpc/home_messages.h"
 #include "runtime/virtual/virtual_process.h"
 
@@ -59,6 +60,11 @@ class ExtentStoreTest : public testing::Test {
     if (!response) return ForwardError(response);
     return response->data.ToString();
   }
+  HomeGeometry GetGeometry() {
+    const VersionedDevice& region = server_->disks->GetDisk(0).GetHomeRegion();
+    return {region.GetSize(), region.GetFormat2Size()};
+  }
+  ByteRange GetDataRange() { return GetGeometry().GetDataRange(kExtentSize); }
   void KeepOnlyHome(HomeId id, HomeId next_home_id) {
     for (HomeId other_id = 1; other_id < next_home_id; ++other_id) {
       if (other_id != id) server_->store->DropHome(0, {.volume = 1, .id = other_id});
@@ -68,18 +74,17 @@ class ExtentStoreTest : public testing::Test {
   VirtualWorld world_;
   VirtualStorage storage_{world_};
   VirtualProcess client_{world_, "manager:1"};
-  // The table takes one extent and leaves four.
-  Config config_{.disk = {.capacity = 6 * kExtentSize,
-                          .log_capacity = kExtentSize,
-                          .extent_size = kExtentSize},
+  Config config_{.disk = {.capacity = 2 * kMiB, .log_capacity = kExtentSize, .extent_size = kExtentSize},
                  .node = {.disk_count = 1}};
   std::optional<Server> server_{*this};
   ManagerHeader header_{.volume = 1, .epoch = 1, .boot_id = 1};
   uint64_t sequence_ = 0;
 };
 
-TEST_F(ExtentStoreTest, FirstReadReachesTheDiskAndWritesNoTable) {
-  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('\0'));
+TEST_F(ExtentStoreTest, FirstReadOfAPreallocatedHomeReachesTheDiskAndWritesNoTable) {
+  HomeReference home = MakeHome(1);
+  home.is_preallocated = true;
+  EXPECT_EQ(Read(home).value(), MakeSector('\0'));
   const DiskUsage usage = server_->disks->GetDisk(0).GetUsage();
   EXPECT_EQ(usage.access_counts[std::to_underlying(IoPriority::kClientRead)], 1);
   EXPECT_EQ(usage.access_counts[std::to_underlying(IoPriority::kUrgentReclaim)], 0);
@@ -139,7 +144,7 @@ TEST_F(ExtentStoreTest, RollbackUnderACurrentTableIsDetected) {
   SparseContents& file = storage_.GetContents("disk00.homes");
   const SparseContents old_file = file;
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('b'), 2));
-  const uint64_t data_offset = Superblock::kAreaSize + kExtentSize;
+  const uint64_t data_offset = Superblock::kAreaSize + GetDataRange().offset;
 
   file.Write(data_offset, old_file.Read({data_offset, kSectorSize}));
   server_.emplace(*this);
@@ -150,7 +155,9 @@ TEST_F(ExtentStoreTest, RollbackUnderACurrentTableIsDetected) {
   server_.emplace(*this);
   EXPECT_EQ(Read(MakeHome(1, 1, 2)).value(), MakeSector('c'));
 
-  file.Write(data_offset, old_file.Read({data_offset, kGiB}));  // Includes the checksum area.
+  const ByteRange journal = GetGeometry().PlanLayout(kExtentSize).value().journal;
+  const uint64_t journal_offset = Superblock::kAreaSize + journal.offset;
+  file.Write(journal_offset, old_file.Read({journal_offset, journal.length}));
   server_.emplace(*this);
   EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 2)), ErrorCode::kStaleHome));
 }
@@ -189,7 +196,7 @@ TEST_F(ExtentStoreTest, ReadOfANewEpochWaitsForAnOverlappingAcceptedWrite) {
 }
 
 TEST_F(ExtentStoreTest, ReusedFragmentsFillTheDiskAndShowNoOldData) {
-  ASSERT_EQ(GetHomeCapacity(config_.disk), 4 * kExtentSize);
+  ASSERT_TRUE(Write(MakeHome(9, (GetDataRange().length / kExtentSize) - 4), MakeSector('a')));
   for (HomeId id = 1; id <= 4; ++id) {
     ASSERT_TRUE(Write(MakeHome(id), std::string(kExtentSize, 'a')));
   }
@@ -209,11 +216,22 @@ TEST_F(ExtentStoreTest, ReusedFragmentsFillTheDiskAndShowNoOldData) {
 
 TEST_F(ExtentStoreTest, DataOfAHomeThatWasNeverStoredStaysHidden) {
   ASSERT_TRUE(world_.RunToCompletion(server_->disks->GetDisk(0).GetHomeRegion().WriteDurably(
-      {{kExtentSize, Payload::FromBytes(std::string(1024, 'a'))}},
+      {{GetDataRange().offset, Payload::FromBytes(std::string(1024, 'a'))}},
       {.priority = IoPriority::kBackground})));
   EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('\0'));
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('b')));
   EXPECT_EQ(Read(MakeHome(1), {kGiB, 1024}).value(), MakeSector('b') + MakeSector('\0'));
+}
+
+TEST_F(ExtentStoreTest, OnlyUnitsWithDataAreListed) {
+  const HomeReference home = MakeHome(1, 4);
+  ASSERT_TRUE(Write(home, std::string((2 * kExtentSize) + 512, 'a')));
+  WriteHomeRequest request = MakeWrite(home, MakeSector('b'));
+  request.zero_ranges = {{kGiB + kExtentSize, kExtentSize}};
+  ASSERT_TRUE(world_.RunToCompletion(Call(request)));
+  server_.emplace(*this);
+  const std::vector<ByteRange> expected{{kGiB, kExtentSize}, {kGiB + (2 * kExtentSize), kExtentSize}};
+  EXPECT_EQ(world_.RunToCompletion(Call(ListHomeDataRequest{header_, home, home.run})).value().written_ranges, expected);
 }
 
 TEST_F(ExtentStoreTest, HomeDroppedDuringAReadIsNotFound) {

@@ -1,26 +1,34 @@
 #include "extent_store/home_disk.h"
 
-namespace spindown {
+#include <spdlog/spdlog.h>
 
-HomeDisk::HomeDisk(BlockDevice& device, uint64_t extent_size, Runtime& runtime,
+namespace spindown {
+namespace {
+
+// The pages of format 2 that are converted between two checkpoints.
+constexpr size_t kMaxUnsavedPageCount = 32;
+constexpr Duration kSpinPollInterval = 5s;
+
+}  // namespace
+
+HomeDisk::HomeDisk(VersionedDevice& device, uint64_t extent_size, Runtime& runtime,
                    std::function<void()> request_garbage_collection)
-    : raw_device_(device),
-      checksummed_device_(runtime.storage.HoldsTags()
-                              ? nullptr
-                              : std::make_unique<ChecksummedDevice>(device, runtime.probes)),
+    : device_(device),
+      model_clock_(runtime.model_clock),
       probes_(runtime.probes),
       request_garbage_collection_(std::move(request_garbage_collection)),
-      table_(device),
-      allocator_(HomeTable::GetDataRange(device.GetSize(), extent_size)) {}
+      data_({device, runtime, extent_size, [](ByteRange range) {
+               spdlog::warn("a home region is damaged at offset={} length={}", range.offset, range.length);
+             }}),
+      allocator_(table().geometry().GetDataRange(extent_size)) {}
 
 Task<Result<>> HomeDisk::Mount() {
   const Semaphore::Permit permit = co_await table_lock_.Acquire();
   if (is_mounted_) co_return {};
-  Result<std::vector<HomeEntry>> entries = co_await LoadEntries();
-  if (!entries) co_return ForwardError(entries);
+  if (const Result<> mounted = co_await table().Mount(); !mounted) co_return mounted;
 
   SpaceAllocator allocator = allocator_;
-  for (const HomeEntry& entry : *entries) {
+  for (const auto& [key, entry] : table().homes()) {
     if (!std::ranges::all_of(entry.fragments,
                              [&](ByteRange fragment) { return allocator.Reserve(fragment); })) {
       co_return MakeError(ErrorCode::kIoError,
@@ -29,8 +37,9 @@ Task<Result<>> HomeDisk::Mount() {
     }
   }
   allocator_ = std::move(allocator);
-  for (HomeEntry& entry : *entries) AddHome(std::move(entry), Home::Stage::kStored);
+  for (const auto& [key, entry] : table().homes()) AddHome(entry, Home::Stage::kStored);
   is_mounted_ = true;
+  tasks_.Spawn(LoadChecksums());
   if (!homes_.empty()) request_garbage_collection_();
   co_return {};
 }
@@ -52,53 +61,56 @@ Result<HomePtr> HomeDisk::OpenHome(const ManagerHeader& header, const HomeRefere
                      reference.id, volume, watermark.epoch(), watermark.sequence(),
                      reference.minimum_watermark.epoch(), reference.minimum_watermark.sequence());
   }
-  if (!home) return ReserveHome(key, reference.run);
+  if (!home) return ReserveHome(key, reference);
   if (home->entry.run != reference.run) {
     return MakeError(ErrorCode::kInvalidArgument, "home {} of volume {} has run {}+{}, not {}+{}",
                      reference.id, volume, home->entry.run.offset, home->entry.run.length,
                      reference.run.offset, reference.run.length);
   }
+  home->entry.is_preallocated = reference.is_preallocated;  // Format 2 did not store it.
   return home;
 }
 
 Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
   for (const ByteRange fragment : home.entry.fragments) {
-    const Result<> discarded = co_await device().Discard(fragment, {.priority = priority});
-    if (!discarded) co_return discarded;
+    const Result<> zeroed = co_await data_.Zero(fragment, {{home.entry.volume, priority}});
+    if (!zeroed) co_return zeroed;
   }
   home.stage = Home::Stage::kZeroed;
   co_return {};
 }
 
-Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const Home& home, ByteRange range,
-                                                          IoPriority priority) {
-  std::vector<ByteRange> damaged_ranges;
-  if (!checksummed_device_ || home.stage == Home::Stage::kReserved) co_return damaged_ranges;
-  ByteRanges parts;
-  home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });
-  uint64_t volume_offset = range.offset;
-  for (const ByteRange part : parts) {
-    const Result<ByteRanges> found = co_await checksummed_device_->FindDamage(part, priority);
+Task<Result<std::vector<ByteRange>>> HomeDisk::FindWrittenRanges(const Home& home, ByteRange range,
+                                                                 IoContext context) {
+  if (home.entry.is_preallocated) co_return std::vector{range};
+  ByteRanges written_ranges;
+  for (const ByteRange part : home.MapStoredRange(range)) {
+    const Result<ByteRanges> found = co_await table().units().FindWrittenRanges(part, context);
     if (!found) co_return ForwardError(found);
-    for (const auto [offset, length] : *found) {
-      damaged_ranges.push_back({volume_offset + (offset - part.offset), length});
-    }
-    volume_offset += part.length;
+    written_ranges.insert(written_ranges.end(), found->begin(), found->end());
   }
-  co_return damaged_ranges;
+  co_return home.MapToVolume(written_ranges);
+}
+
+Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const Home& home, ByteRange range,
+                                                          IoContext context) {
+  ByteRanges damaged_ranges;
+  for (const ByteRange part : home.MapStoredRange(range)) {
+    const Result<ByteRanges> found =
+        co_await data_.FindDamage(part, {context, home.entry.is_preallocated});
+    if (!found) co_return ForwardError(found);
+    damaged_ranges.insert(damaged_ranges.end(), found->begin(), found->end());
+  }
+  co_return home.MapToVolume(damaged_ranges);
 }
 
 Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
-  if (home.stage == Home::Stage::kStored && watermark <= home.durable_watermark &&
-      !checksummed_device_) {
-    co_return {};
+  if (home.is_dropped) co_return {};
+  if (home.stage != Home::Stage::kStored || watermark > home.entry.watermark) {
+    home.entry.watermark = std::max(home.entry.watermark, watermark);
+    table().PutHome(home.entry);
   }
-  home.entry.watermark = std::max(home.entry.watermark, watermark);
-  const uint64_t change_count = ++change_count_;
-  const Semaphore::Permit permit = co_await table_lock_.Acquire();
-  if (stored_change_count_ < change_count) {
-    if (const Result<> stored = co_await StoreTable(); !stored) co_return stored;
-  }
+  if (const Result<> committed = co_await table().Commit({}); !committed) co_return committed;
   home.stage = Home::Stage::kStored;
   home.durable_watermark = std::max(home.durable_watermark, watermark);
   co_return {};
@@ -119,6 +131,7 @@ void HomeDisk::DropHome(HomeKey key) {
   const HomePtr& home = entry.mapped();
   probes_.RecordHit("extent_store.home_dropped");
   home->is_dropped = true;
+  table().RemoveHome(key);
   table_size_ -= home->entry.GetMaxEncodedSize();
   dropped_homes_.push_back(home);
   dropped_keys_.insert(key);
@@ -139,8 +152,10 @@ Task<Result<>> HomeDisk::RelabelHome(HomeKey key, HomeKey new_key, Version new_w
     home.entry.id = new_key.id;
     home.entry.watermark = home.durable_watermark = new_watermark;
     dropped_keys_.insert(key);
+    table().RemoveHome(key);
+    if (home.stage != Home::Stage::kReserved) table().PutHome(home.entry);
   }
-  co_return co_await StoreTable();
+  co_return co_await table().Commit({});
 }
 
 Task<Result<>> HomeDisk::FreeDroppedHomes() {
@@ -149,7 +164,7 @@ Task<Result<>> HomeDisk::FreeDroppedHomes() {
   std::ranges::copy_if(dropped_homes_, std::back_inserter(unused_homes),
                        [](const HomePtr& home) { return home->use_count() == 1; });
   if (unused_homes.empty()) co_return {};
-  if (const Result<> stored = co_await StoreTable(); !stored) co_return stored;
+  if (const Result<> stored = co_await table().Commit({}); !stored) co_return stored;
   for (const HomePtr& home : unused_homes) {
     const Result<> zeroed = co_await ZeroHome(*home, IoPriority::kBackground);
     if (!zeroed) co_return zeroed;
@@ -159,27 +174,29 @@ Task<Result<>> HomeDisk::FreeDroppedHomes() {
   co_return {};
 }
 
-Task<Result<std::vector<HomeEntry>>> HomeDisk::LoadEntries() {
-  Result<HomeTable::Contents> table = co_await table_.Load();
-  if (!table) co_return ForwardError(table);
-  if (!checksummed_device_) co_return std::move(table->entries);
-  const Result<std::vector<ByteRange>> damaged_ranges =
-      co_await checksummed_device_->tree().Load(std::move(table->checksum_roots));
-  if (!damaged_ranges) co_return ForwardError(damaged_ranges);
-  std::erase_if(table->entries, [&](const HomeEntry& entry) {
-    return std::ranges::find_first_of(entry.fragments, *damaged_ranges, &ByteRange::Overlaps) !=
-           entry.fragments.end();
-  });
-  co_return std::move(table->entries);
+Task<> HomeDisk::LoadChecksums() {
+  UnitTable& units = table().units();
+  co_await Yield();  // The request that caused the mount comes first.
+  for (bool has_more_pages = true; has_more_pages;) {
+    while (!IsSpinning(device_.GetState())) co_await model_clock_.SleepFor(kSpinPollInterval);
+    has_more_pages = (co_await units.PrefetchPage({})).value_or(false);
+    if (units.CountUnsavedPages() >= (has_more_pages ? kMaxUnsavedPageCount : 1)) {
+      if (!co_await table().Checkpoint({})) co_return;
+      probes_.RecordHit("extent_store.converted_pages_stored");
+    }
+  }
 }
 
-Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, ByteRange run) {
+Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& reference) {
+  const ByteRange run = reference.run;
   HomeEntry entry{.volume = key.volume,
                   .id = key.id,
                   .run = run,
                   .fragments = allocator_.Allocate(run.length),
-                  .volume_nonce = key.volume_nonce};
-  if (!entry.fragments.empty() && table_size_ + entry.GetMaxEncodedSize() <= table_.GetCapacity()) {
+                  .volume_nonce = key.volume_nonce,
+.is_preallocated = reference.is_preallocated,
+.scrub = {.verified_time = model_clock_.GetWallTime()}};
+  if (!entry.fragments.empty() && table_size_ + entry.GetMaxEncodedSize() <= table().geometry().GetHomeListCapacity()) {
     return AddHome(std::move(entry), Home::Stage::kReserved);
   }
   for (const ByteRange fragment : entry.fragments) allocator_.Free(fragment);
@@ -197,24 +214,6 @@ HomePtr HomeDisk::AddHome(HomeEntry entry, Home::Stage stage) {
   home->entry = std::move(entry);
   home->stage = stage;
   return home;
-}
-
-Task<Result<>> HomeDisk::StoreTable() {
-  const uint64_t change_count = change_count_;
-  HomeTable::Contents table;
-  table.entries.reserve(homes_.size());
-  for (const auto& [key, home] : homes_) {
-    if (home->stage != Home::Stage::kReserved) table.entries.push_back(home->entry);
-  }
-  if (checksummed_device_) {
-    // No suspension precedes this, so the roots cover every write below the watermarks above.
-    Result<ChecksumTree::Roots> roots = co_await checksummed_device_->tree().Flush();
-    if (!roots) co_return ForwardError(roots);
-    table.checksum_roots = *std::move(roots);
-  }
-  const Result<> stored = co_await table_.Store(std::move(table));
-  if (stored) stored_change_count_ = change_count;
-  co_return stored;
 }
 
 }  // namespace spindown

@@ -1,65 +1,77 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <optional>
 #include <vector>
 
-#include "device/block_device.h"
-#include "device/envelope.h"
-#include "extent_store/checksum_tree.h"
-#include "runtime/task.h"
+#include "extent_store/home_journal.h"
+#include "extent_store/unit_table.h"
+#include "runtime/semaphore.h"
 
 namespace spindown {
 
-// Describes one home on a disk. Part of the stored format: append new fields at the end.
-struct HomeEntry {
-  VolumeId volume = 0;
-  HomeId id = 0;
-  ByteRange run;
-  Version watermark;
-  std::vector<ByteRange> fragments;  // Device ranges whose concatenation holds `run`.
-  VolumeNonce volume_nonce = 0;
-
-  HomeKey GetKey() const { return {volume, volume_nonce, id}; }
-  // An upper bound for any watermark.
-  uint64_t GetMaxEncodedSize() const { return 48 + (21 * fragments.size()); }
+// The referenced objects must outlive the HomeTable.
+struct HomeTableOptions {
+  VersionedDevice& device;
+  Runtime& runtime;
+  uint64_t extent_size = 0;
+  // Called with a device range whose damage no reader learns about.
+  std::function<void(ByteRange)> report_damage;
 };
 
-// The stored list of a disk's homes; see docs/formats/homes.md. Updates alternate between two
-// copies, so a torn or damaged copy yields the previous list.
+// The durable state of a home region: its homes and its units; see docs/formats/homes.md. Changes
+// take effect in memory, and a commit makes all earlier ones durable atomically. After a failed write
+// the disk's contents are unknown, so every later commit and write fails too.
 class HomeTable {
  public:
-  static constexpr EnvelopeFormat kFormat{.magic = "SPINHOME", .version = 2};
+  explicit HomeTable(HomeTableOptions options);
 
-  struct Contents {
-    std::vector<HomeEntry> entries;
-    ChecksumTree::Roots checksum_roots;
-  };
+  const HomeGeometry& geometry() const { return geometry_; }
+  // Loads the state, but no page, and completes the writes of saved sectors. A region without an
+  // intact state is empty. All methods below require its success, and it may be retried until then.
+  Task<Result<>> Mount();
 
-  // Returns the part of a home region that follows the table.
-  static ByteRange GetDataRange(uint64_t region_size, uint64_t extent_size);
+  UnitTable& units() { return *units_; }
+  const absl::btree_map<HomeKey, HomeEntry>& homes() const { return homes_; }
+  void PutHome(const HomeEntry& entry);
+  void RemoveHome(HomeKey key);
 
-  explicit HomeTable(BlockDevice& device);
+  // True if the caller must commit before it changes more units or writes data.
+  bool NeedsCommit() const;
+  Task<Result<>> Commit(IoContext context);
+  // A commit that also writes the unsaved pages.
+  Task<Result<>> Checkpoint(IoContext context);
 
-  // The bound on the sum of HomeEntry::GetMaxEncodedSize.
-  uint64_t GetCapacity() const;
-  // Returns the newest intact table, or an empty one.
-  Task<Result<Contents>> Load();
-  // Requires a successful Load, and no concurrent call.
-  Task<Result<>> Store(Contents contents);
+  Task<Result<>> WriteData(std::vector<WritePiece> pieces, IoContext context);
+  // Commits, and then writes `pieces`. `saved_sectors` are physical sectors of `pieces`. After a
+  // crash, Mount writes each of them again, unless a later change of its unit was committed.
+  Task<Result<>> CommitAndWriteData(std::vector<WritePiece> saved_sectors,
+                                    std::vector<WritePiece> pieces, IoContext context);
+  uint64_t GetMaxSavedSectorCount() const;
 
  private:
-  struct Copy {
-    static constexpr EnvelopeFormat kFormat = HomeTable::kFormat;
+  // Returns the state of a region that has no checkpoint.
+  Task<Result<HomeCheckpoint>> BuildFirstCheckpoint(HomeLayout layout);
+  Task<Result<>> ReplayJournal();
+  // Both require `lock_`.
+  Task<Result<>> AppendRecord(std::span<const WritePiece> saved_sectors, IoContext context);
+  Task<Result<>> StoreCheckpoint(IoContext context);
+  Result<> RecordStatus(Result<> status);
 
-    uint64_t generation = 0;
-    Contents contents;
-  };
-
-  // Fails with kCorrupt if the copy is absent or damaged.
-  Task<Result<Copy>> LoadCopy(uint64_t offset);
-
-  BlockDevice& device_;
-  uint64_t copy_size_;
-  uint64_t generation_ = 0;
+  HomeTableOptions options_;
+  HomeGeometry geometry_;
+  HomeJournal journal_;
+  std::optional<UnitTable> units_;
+  absl::btree_map<HomeKey, HomeEntry> homes_;
+  absl::btree_set<HomeKey> pending_homes_;
+  Semaphore lock_{1};
+  Result<> write_status_;
+  // A checkpoint empties the journal, so it waits for the writes that need its saved sectors.
+  uint64_t journaled_write_count_ = 0;
+  WaitQueue journaled_write_ended_;
 };
 
 }  // namespace spindown

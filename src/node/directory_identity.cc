@@ -4,7 +4,7 @@
 #include <string>
 
 #include "device/superblock.h"
-#include "extent_store/home_table.h"
+#include "extent_store/home_journal.h"
 #include "logger/log_format.h"
 
 namespace spindown {
@@ -12,7 +12,7 @@ namespace {
 
 // A node must refuse files of another format when it starts, not when their disk first spins.
 static_assert(kDirectoryFormatVersion == 2 && Superblock::kFormat.version == 2 &&
-                  HomeTable::kFormat.version == 2 && kLogFormatVersion == 2,
+                  HomeJournal::kCheckpointFormat.version == 3 && kLogFormatVersion == 2,
               "raise kDirectoryFormatVersion together with any format version of the disk files");
 
 // "SPDNNODE" in little-endian byte order.

@@ -14,8 +14,8 @@
 namespace spindown {
 namespace {
 
-std::vector<BlockDevice*> ListHomeRegions(DiskArray& disks) {
-  std::vector<BlockDevice*> regions(disks.GetDiskCount());
+std::vector<VersionedDevice*> ListHomeRegions(DiskArray& disks) {
+  std::vector<VersionedDevice*> regions(disks.GetDiskCount());
   for (uint32_t index = 0; index < regions.size(); ++index) {
     regions[index] = &disks.GetDisk(index).GetHomeRegion();
   }

@@ -73,7 +73,9 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   record.data_directory = options.data_directory;
   record.disk_count = options.disks.GetDiskCount();
   record.log_reset_boot_ids.resize(record.disk_count);
-  record.home_capacity = GetHomeCapacity(options.config.disk);
+  const VersionedDevice& home_region = options.disks.GetDisk(0).GetHomeRegion();
+  record.home_capacity = GetHomeCapacity(home_region.GetSize(), home_region.GetFormat2Size(),
+                                         options.config.disk.extent_size);
   record.log_capacity = options.disks.GetDisk(0).GetLogRegion().GetSize();
   record.power_state = NodePowerState::kOn;
   record.off_state = {};

@@ -22,6 +22,8 @@ struct HomeReference {
   HomeId id = 0;
   ByteRange run;
   Version minimum_watermark;
+  // The home counts as fully written: a request for its unwritten space accesses the disk too.
+  bool is_preallocated = false;
 };
 
 // A home as its disk lists it.
@@ -32,7 +34,7 @@ struct HomeSummary {
   bool operator==(const HomeSummary&) const = default;
 };
 
-// Always reads the disk. Fails with kCorrupt on a checksum mismatch, and with kNotFound if the home
+// Fails with kCorrupt on a checksum mismatch, and with kNotFound if the home
 // was dropped before the read completed.
 struct ReadHomeRequest {
   static constexpr Method kMethod = Method::kReadHome;
@@ -48,7 +50,8 @@ struct FindHomeDamageResponse {
   std::vector<ByteRange> damaged_ranges;  // In offset order.
 };
 
-// Like a ReadHomeRequest for `range`, but returns the sectors that fail their checksum.
+// Like a ReadHomeRequest for `range`, but returns the sectors that fail their checksum. They can
+// extend beyond `range`, to the ends of its checksum units.
 struct FindHomeDamageRequest {
   static constexpr Method kMethod = Method::kFindHomeDamage;
   using Response = FindHomeDamageResponse;
@@ -59,9 +62,25 @@ struct FindHomeDamageRequest {
   ByteRange range;
 };
 
+struct ListHomeDataResponse {
+  std::vector<ByteRange> written_ranges;  // In offset order.
+};
+
+// Returns the parts of `range` that may hold data. The others read as zeros. It reads no data.
+struct ListHomeDataRequest {
+  static constexpr Method kMethod = Method::kListHomeData;
+  static constexpr uint64_t kMaxLength = 256 * kMiB;
+  using Response = ListHomeDataResponse;
+
+  ManagerHeader header;
+  HomeReference home;
+  ByteRange range;
+};
+
 // Writes `pieces` and zeroes `zero_ranges`, all disjoint. If `new_watermark` is set, the request
 // then makes itself and the home's earlier writes durable, and raises the durable watermark to that
-// value if it is higher. Until then a restart can leave the written sectors damaged.
+// value if it is higher. Until then a restart can leave the written sectors damaged, but no others.
+// kCorrupt means that damage around the written sectors must be repaired first.
 //
 // The writes to one home are applied in `sequence` order: one whose sequence does not exceed the
 // last accepted one of its epoch gets kOutOfOrder.

@@ -47,7 +47,7 @@ class LoadDriverTest : public testing::Test {
     }
   }
 
-  // Reverts only the data and no watermark, so that the cluster cannot notice.
+  // Reverts only the data, and no watermark or checksum.
   void ReplaceStoredValue(WriteValue old_value, WriteValue new_value) {
     for (SimulatedServer& server : cluster_.servers()) {
       for (auto [name, contents] : server.storage().TakeSnapshot()) {
@@ -65,6 +65,10 @@ class LoadDriverTest : public testing::Test {
     return AuditStoredCopies(storages, checker_.lower_bounds(), {}).lost_range_count;
   }
 
+  uint64_t CountWrongReadBacks() {
+    return world_.RunToCompletion(ReadBackWrites(driver_, checker_.lower_bounds(), 1)).wrong_read_count;
+  }
+
   VirtualWorld world_;
   ReadChecker checker_{1};
   LatencyRecorder recorder_{1, {}};
@@ -74,7 +78,16 @@ class LoadDriverTest : public testing::Test {
   LoadDriver driver_{cluster_, checker_, recorder_};
 };
 
-TEST_F(LoadDriverTest, HomesThatRevertAfterReclaimCauseStaleReadAndLostWrite) {
+TEST_F(LoadDriverTest, AcknowledgedWriteThatNoServerHasCausesStaleReadAndLostWrite) {
+  WriteAndReclaimBlock();
+  checker_.RecordAcknowledgement(0, kBlock, checker_.BeginWrite(0, kBlock));
+  RunRequests({{.range = kBlock}});
+  EXPECT_EQ(driver_.stale_read_count(), 1);
+  EXPECT_EQ(CountLostRanges(), 1);
+  EXPECT_EQ(CountWrongReadBacks(), 1);
+}
+
+TEST_F(LoadDriverTest, HomesThatRevertAfterReclaimCauseFailedReadAndLostWrite) {
   WriteAndReclaimBlock();
   WriteAndReclaimBlock();
   RunRequests({{.range = kBlock}});
@@ -83,11 +96,10 @@ TEST_F(LoadDriverTest, HomesThatRevertAfterReclaimCauseStaleReadAndLostWrite) {
 
   ReplaceStoredValue(2, 1);
   RunRequests({{.range = kBlock}});
-  EXPECT_EQ(driver_.stale_read_count(), 1);
+  EXPECT_EQ(driver_.stale_read_count(), 0);
+  EXPECT_EQ(driver_.failed_read_counts().at(0), 1);
   EXPECT_EQ(CountLostRanges(), 1);
-  EXPECT_EQ(
-      world_.RunToCompletion(ReadBackWrites(driver_, checker_.lower_bounds(), 1)).wrong_read_count,
-      1);
+  EXPECT_EQ(CountWrongReadBacks(), 1);
 }
 
 TEST_F(LoadDriverTest, StalledReadDoesNotDelayTheStartOfLaterReads) {

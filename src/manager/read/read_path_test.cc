@@ -8,9 +8,11 @@ using testing::HasSubstr;
 
 class ReadPathTest : public ManagerFixture {
  protected:
-  void StartWithReclaimedBlock() {
+  static constexpr ByteRange kTwoUnits{0, 128 * kKiB};
+
+  void StartWithReclaimedBlock(ByteRange block = kBlock) {
     StartCluster();
-    Write(kBlock, 'a');
+    Write(block, 'a');
     ReclaimEverything();
   }
 };
@@ -267,29 +269,30 @@ TEST_F(ReadPathTest, LongBacklogOfMissesReadsEachRangeOnce) {
   EXPECT_EQ(CountAccesses(1, IoPriority::kClientRead) - initial_count, 3000);
 }
 
-TEST_F(ReadPathTest, DifferentCorruptSectorsOfBothHomesAreRepaired) {
-  StartWithReclaimedBlock();
-  CorruptSector(1, 'a', 2);
-  CorruptSector(2, 'a', 3);
-  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+TEST_F(ReadPathTest, DifferentCorruptUnitsOfBothHomesAreRepaired) {
+  StartWithReclaimedBlock(kTwoUnits);
+  CorruptSector(1, 'a', 127);
+  CorruptSector(2, 'a', 128);
+  EXPECT_EQ(Read(kTwoUnits), std::string(256, 'a'));
   world_.RunFor(10s);
   KillNode(1);
-  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  EXPECT_EQ(Read(kTwoUnits), std::string(256, 'a'));
 }
 
-TEST_F(ReadPathTest, SectorCorruptInEveryHomeFailsWithoutAffectingItsCacheBlock) {
+TEST_F(ReadPathTest, UnitCorruptInEveryHomeFailsWithoutAffectingItsCacheBlock) {
   config_.node.cache_size = 4 * kMiB;
-  StartWithReclaimedBlock();
-  CorruptSector(1, 'a', 2);
-  CorruptSector(2, 'a', 2);
-  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kBlock}), ErrorCode::kIoError));
+  config_.manager.cache_block_size = kTwoUnits.length;
+  StartWithReclaimedBlock(kTwoUnits);
+  CorruptSector(1, 'a', 130);
+  CorruptSector(2, 'a', 130);
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = kTwoUnits}), ErrorCode::kIoError));
   EXPECT_EQ(Read({0, 1024}), "aa");
   world_.RunFor(1min);
   const uint64_t failure_count = CountProbeHits("manager.corrupt_home");
   world_.RunFor(1min);
   EXPECT_EQ(CountProbeHits("manager.corrupt_home"), failure_count);
-  Write({1024, 512}, 'b');
-  EXPECT_EQ(Read(kBlock), "aabaaaaa");
+  Write({64 * kKiB, 64 * kKiB}, 'b');
+  EXPECT_EQ(Read(kTwoUnits), std::string(128, 'a') + std::string(128, 'b'));
 }
 
 TEST_F(ReadPathTest, TwoEmptyHomesGiveAnErrorInsteadOfZeros) {

@@ -1,5 +1,6 @@
 #include "manager/reclaim/home_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "manager/state/byte_ranges.h"
@@ -26,6 +27,17 @@ void HomeBatch::AddEntry(const Redirect& entry) {
   entries_.push_back(entry);
 }
 
+std::vector<ByteRange> HomeBatch::ListEndSectors() const {
+  std::vector<ByteRange> sectors;
+  for (const std::vector<ByteRange>* ranges : {&data_ranges_, &zero_ranges_}) {
+    for (const ByteRange range : *ranges) {
+      sectors.push_back({range.offset, kSectorSize});
+      sectors.push_back({range.end() - kSectorSize, kSectorSize});
+    }
+  }
+  return sectors;
+}
+
 HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority)
     : volume_(volume),
       run_(run),
@@ -47,6 +59,59 @@ Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) 
   }
   for (const ByteRange damaged : response->damaged_ranges) batch.AddRange(damaged);
   co_return {};
+}
+
+// The redirect map has every version that a readable home lacks.
+Task<std::vector<ByteRange>> HomeWriter::FindRangesToCopy(ByteRange range) {
+  std::vector<ByteRange> needed_ranges;
+  if (volume_.allocation.FindAllocated(range).empty()) co_return needed_ranges;
+  std::vector<ByteRange> written_ranges = co_await ListWrittenRanges(range);
+  run_.redirects().VisitRange(range, [&](const Redirect& entry) {
+    if (!entry.is_zero) written_ranges.push_back(IntersectRanges(entry.range(), range));
+    return true;
+  });
+  std::ranges::sort(written_ranges);
+  uint64_t offset = range.offset;
+  for (const ByteRange written : written_ranges) {
+    if (written.end() <= offset) continue;
+    const ByteRange remainder = MakeRange(std::max(offset, written.offset), written.end());
+    for (const ByteRange part : volume_.allocation.FindAllocated(remainder)) {
+      AppendMerged(needed_ranges, part);
+    }
+    offset = written.end();
+  }
+  co_return needed_ranges;
+}
+
+void HomeWriter::CountCopiedRange(ByteRange range) {
+  for (const ByteRange part : volume_.allocation.FindAllocated(range)) {
+    GetHome().copied_size += part.length;
+  }
+}
+
+Task<std::vector<ByteRange>> HomeWriter::ListWrittenRanges(ByteRange range) {
+  std::vector<HomeId> source_ids;
+  for (const Home& home : run_.homes()) {
+    source_ids.insert(home.status->IsSpinning() ? source_ids.begin() : source_ids.end(), home.id);
+  }
+  for (const HomeId source_id : source_ids) {
+    const Home* const source = run_.FindHome(source_id);
+    if (source == nullptr || !source->is_readable || !source->status->IsAvailable() ||
+        volume_.clock.GetTime() < source->status->unreachable_until) {
+      continue;
+    }
+    DiskStatus& disk = *source->status;
+    const ListHomeDataRequest request{.home = run_.MakeReference(*source), .range = range};
+    const auto call = volume_.CallNode(disk, disk.boot_id, request, GetTimeout(1));
+    while (!call.is_ready() && disk.IsAvailable()) {
+      co_await volume_.clock.WaitFor(call.completed(), kTargetPollInterval);
+    }
+    if (!call.is_ready()) continue;
+    Result<ListHomeDataResponse> response = co_await call;
+    if (response) co_return std::move(response->written_ranges);
+    volume_.HandleHomeError(run_, source_id, response.error());
+  }
+  co_return std::vector{range};
 }
 
 Duration HomeWriter::GetTimeout(size_t piece_count) const {
@@ -126,7 +191,7 @@ Task<Result<>> HomeWriter::AwaitResponse() {
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }
-    volume_.HandleHomeError(run_, home_id_, response.error());
+    volume_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
     // kOutOfOrder answers the second delivery of a duplicated request.
     if (attempt == kMaxAttemptCount ||
         (!HasError(response, ErrorCode::kTimeout) && !HasError(response, ErrorCode::kUnavailable) &&

@@ -27,6 +27,9 @@ class HomeBatch {
  private:
   friend class HomeWriter;
 
+  // Returns a sector of each checksum unit that the batch may cover only in part.
+  std::vector<ByteRange> ListEndSectors() const;
+
   BatchLimits limits_;
   std::vector<ByteRange> data_ranges_;
   std::vector<ByteRange> zero_ranges_;
@@ -51,6 +54,11 @@ class HomeWriter {
 
   // Adds the sectors of `range` that fail their checksum in the home to `batch`.
   Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
+  // Returns the parts of `range` that a copy of the run needs, in offset order. The others have held
+  // only zeros since the home was added. `range` is at most ListHomeDataRequest::kMaxLength long.
+  Task<std::vector<ByteRange>> FindRangesToCopy(ByteRange range);
+  // Adds the allocated parts of `range` to Home::copied_size.
+  void CountCopiedRange(ByteRange range);
 
   // Completes when `batch` is sent. After a failure, no other call is allowed.
   Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
@@ -58,6 +66,8 @@ class HomeWriter {
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
 
  private:
+  // Asks a readable home. If none answers, the result is all of `range`.
+  Task<std::vector<ByteRange>> ListWrittenRanges(ByteRange range);
   Task<Result<>> SendBatch(HomeBatch batch, std::optional<Version> new_watermark);
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
   void PlanBatch(HomeBatch& batch, RangeReader& reader);

@@ -180,21 +180,28 @@ Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
   Run& run = volume_.runs[run_index];
   const Version new_watermark = volume_.committed_version;
   run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
-  // A range that is allocated later holds only versions above `new_watermark`, and zeros.
-  for (const ByteRange allocated : volume_.allocation.FindAllocated(run.range())) {
-    const uint64_t batch_size = volume_.host.tuning.background_batch.data_size;
-    for (uint64_t offset = allocated.offset; offset < allocated.end(); offset += batch_size) {
-      if (std::ranges::count(volume_.record.runs[run_index].disks, writer.GetHome().disk) == 0) {
-        co_return MakeError(ErrorCode::kConflict, "the placement has changed");
+  const BatchLimits limits = volume_.host.tuning.background_batch;
+  HomeBatch batch(limits);
+  for (ByteRange window{run.range().offset, 0}; window.end() < run.range().end();) {
+    window = IntersectRanges(run.range(), {window.end(), ListHomeDataRequest::kMaxLength});
+    uint64_t copied_offset = window.offset;
+    // A range that is written later holds only versions above `new_watermark`, and zeros.
+    for (const ByteRange needed : co_await writer.FindRangesToCopy(window)) {
+      for (uint64_t offset = needed.offset; offset < needed.end(); offset = copied_offset) {
+        if (std::ranges::count(volume_.record.runs[run_index].disks, writer.GetHome().disk) == 0) {
+          co_return MakeError(ErrorCode::kConflict, "the placement has changed");
+        }
+        const ByteRange range = GetAlignedPrefix(MakeRange(offset, needed.end()), limits.data_size);
+        batch.AddRange(range);
+        writer.CountCopiedRange(MakeRange(std::exchange(copied_offset, range.end()), range.end()));
+        if (!batch.IsFull()) continue;
+        const Result<> sent = co_await writer.WriteBatch(std::exchange(batch, HomeBatch(limits)));
+        if (!sent) co_return sent;
       }
-      HomeBatch batch(volume_.host.tuning.background_batch);
-      const ByteRange range = IntersectRanges(allocated, {offset, batch_size});
-      batch.AddRange(range);
-      writer.GetHome().copied_size += range.length;
-      if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
     }
+    writer.CountCopiedRange(MakeRange(copied_offset, window.end()));
   }
-  const Result<> written = co_await writer.WriteLastBatch(HomeBatch(), new_watermark);
+  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
   if (!written) co_return written;
   writer.GetHome().is_readable = true;
   run.CompletePass(writer.GetHome());

@@ -85,6 +85,18 @@ TEST_P(MarkRaceTest, NoHomeIsAddedAfterTheMark) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, MarkRaceTest, testing::Range(0, 8));
 
+TEST_F(HomeReconcilerTest, MigrationCopiesOnlyWrittenUnitsAndLoggedData) {
+  Write({kMiB, 512}, 'b');
+  const uint64_t initial_count = CountAccesses(7, IoPriority::kBackground);
+  StartMigration();
+  ASSERT_TRUE(WaitUntil([&] { return GetHomes().size() == 2; }));
+  EXPECT_EQ(CountAccesses(7, IoPriority::kBackground) - initial_count, 5);
+  GetView(1).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+  KillNode(1);
+  EXPECT_EQ(Read({kMiB, 512}) + Read({6 * kMiB, 512}), "ba");
+}
+
 using MigrationUnderLoadTest = ManagerFixture;
 
 TEST_F(MigrationUnderLoadTest, ReplacedHomeIsDroppedDuringContinuousReclaim) {
@@ -220,11 +232,11 @@ TEST_F(HomeReconcilerTest, CorruptSectorOfTheOnlySourceDoesNotPreventTheRepair) 
   FailOver();
   ASSERT_EQ(GetStoredState().lost_ranges.size(), 1);
   const ByteRange lost_range = GetStoredState().lost_ranges[0];
-  EXPECT_EQ(lost_range.length, kSectorSize);
+  EXPECT_EQ(lost_range, (ByteRange{0, 64 * kKiB}));  // The checksum unit.
   EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = lost_range}), ErrorCode::kIoError));
   Write(lost_range, 'b');
   FailOver();
-  EXPECT_EQ(Read({lost_range.offset - kSectorSize, 4 * kKiB}), "abaaaaaa");
+  EXPECT_EQ(Read(kBlock) + Read({2 * kMiB, 512}), "bbbbbbbba");
 }
 
 TEST_F(HomeReconcilerTest, HomesOfAnAppendedRunAreReadableWithoutACopy) {

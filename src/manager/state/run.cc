@@ -35,7 +35,8 @@ HomeReference Run::MakeReference(const Home& home) const {
   return {.disk_index = home.disk.index,
           .id = home.id,
           .run = range_,
-          .minimum_watermark = home.is_readable ? home.watermark : Version{}};
+          .minimum_watermark = home.is_readable ? home.watermark : Version{},
+.is_preallocated = is_preallocated_};
 }
 
 void Run::LoadHomes(std::span<const HomeRecord> records, ClusterView& cluster) {

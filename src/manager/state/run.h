@@ -59,7 +59,7 @@ struct Backlog {
 // A placement run: its homes, and the committed log records that at least one of them lacks.
 class Run {
  public:
-  Run(ByteRange range, Backlog& backlog) : range_(range), backlog_(backlog) {}
+  Run(ByteRange range, Backlog& backlog, bool is_preallocated) : range_(range), backlog_(backlog), is_preallocated_(is_preallocated) {}
 
   ByteRange range() const { return range_; }
   const RedirectMap& redirects() const { return redirects_; }
@@ -114,6 +114,7 @@ class Run {
 
   ByteRange range_;
   Backlog& backlog_;
+  bool is_preallocated_;
   RedirectMap redirects_;
   absl::InlinedVector<LogLocation, 2> pins_;
   absl::InlinedVector<Home, 2> homes_;

@@ -1,0 +1,30 @@
+#include "extent_store/home.h"
+
+#include "base/byte_ranges.h"
+
+namespace spindown {
+
+ByteRanges Home::MapStoredRange(ByteRange range) const {
+  ByteRanges parts;
+  if (stage != Stage::kReserved) MapRange(range, [&](ByteRange part) { parts.push_back(part); });
+  return parts;
+}
+
+std::vector<ByteRange> Home::MapToVolume(std::span<const ByteRange> device_ranges) const {
+  std::vector<ByteRange> parts;
+  uint64_t volume_offset = entry.run.offset;
+  for (const ByteRange fragment : entry.fragments) {
+    for (const ByteRange range : device_ranges) {
+      if (!range.Overlaps(fragment)) continue;
+      const ByteRange part = IntersectRanges(range, fragment);
+      parts.push_back({volume_offset + (part.offset - fragment.offset), part.length});
+    }
+    volume_offset += fragment.length;
+  }
+  std::ranges::sort(parts);
+  std::vector<ByteRange> volume_ranges;
+  for (const ByteRange part : parts) AppendMerged(volume_ranges, part);
+  return volume_ranges;
+}
+
+}  // namespace spindown

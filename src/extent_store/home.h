@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "device/block_device.h"
+#include "metadata/home_records.h"
+#include "runtime/semaphore.h"
+
+namespace spindown {
+
+// A home in memory. Its space is not reused while a reference to it exists.
+struct Home : boost::intrusive_ref_counter<Home, boost::thread_unsafe_counter> {
+  enum class Stage : uint8_t {
+    kReserved,  // In memory only. It reads as zeros, but its fragments may hold old data.
+    kZeroed,
+    kStored,  // In the stored table.
+  };
+
+  // Calls `visit(device_range)` for the consecutive parts of `range`, which is within the run.
+  template <typename Visitor>
+  void MapRange(ByteRange range, Visitor visit) const {
+    uint64_t offset = range.offset - entry.run.offset;
+    for (auto fragment = entry.fragments.begin(); range.length > 0; ++fragment) {
+      if (offset >= fragment->length) {
+        offset -= fragment->length;
+        continue;
+      }
+      const uint64_t length = std::min(range.length, fragment->length - offset);
+      visit(ByteRange{fragment->offset + std::exchange(offset, 0), length});
+      range.length -= length;
+    }
+  }
+  // Returns the device ranges of `range`, or none while the home is reserved.
+  ByteRanges MapStoredRange(ByteRange range) const;
+  // Returns the volume ranges of the parts of `device_ranges` that are in this home, in offset order.
+  std::vector<ByteRange> MapToVolume(std::span<const ByteRange> device_ranges) const;
+
+  HomeEntry entry;
+  Version durable_watermark;
+  Stage stage = Stage::kReserved;
+  bool is_dropped = false;
+
+  std::pair<Epoch, uint64_t> last_accepted_write;  // Its epoch and sequence.
+  Semaphore write_lock{1};
+  // The device write in progress: its epoch, and a volume range that contains it.
+  Epoch active_write_epoch = 0;
+  ByteRange active_write_range;
+  WaitQueue active_write_completed;
+};
+
+using HomePtr = boost::intrusive_ptr<Home>;
+
+}  // namespace spindown
