@@ -29,7 +29,6 @@ REFERENCE_SIZES = {
     "manager.cache_block_size": 64 * KIB,
     "manager.read_ahead_size": 64 * KIB,
 }
-REFERENCE_SCRUB_INTERVAL_SECONDS = 30
 CONCURRENT_CALL_COUNT = 64
 PREPARATION_TIMEOUT_SECONDS = 900
 POLL_INTERVAL_SECONDS = 5
@@ -181,8 +180,6 @@ def run_client(host: Host, options: argparse.Namespace) -> None:
 def main() -> None:
     options = parse_arguments()
     settings = {key: size // options.size_divisor for key, size in REFERENCE_SIZES.items()}
-    scrub_interval = REFERENCE_SCRUB_INTERVAL_SECONDS * options.size_divisor
-    settings["manager.scrub_interval_seconds"] = scrub_interval
     with run_host(options, settings) as host:
         assert options.control not in host.gateway_hosts, "--control cannot run a client"
         if options.address == options.control:

@@ -712,7 +712,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [nodes, gateways, volumes, etcd_members, power, repair, single_rack,
+      required: [nodes, gateways, volumes, etcd_members, power, repair, scrub, single_rack,
                  capacity, policy, leader_url]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
@@ -721,6 +721,7 @@ components:
         etcd_members: {type: array, items: {$ref: "#/components/schemas/EtcdMember"}}
         power: {$ref: "#/components/schemas/Power"}
         repair: {$ref: "#/components/schemas/Repair"}
+        scrub: {$ref: "#/components/schemas/Scrub"}
         single_rack: {$ref: "#/components/schemas/SingleRackData"}
         capacity: {$ref: "#/components/schemas/Capacity"}
         policy: {$ref: "#/components/schemas/PolicyName"}
@@ -785,6 +786,16 @@ components:
         volume_count: {type: integer}
         home_bytes: {type: integer}
         record_count: {type: integer}
+    Scrub:
+      type: object
+      additionalProperties: false
+      required: [period_seconds, oldest_verification, unknown_disk_count]
+      properties:
+        period_seconds: {type: number, description: 0 if scrubbing is disabled.}
+        oldest_verification:
+          type: [string, "null"]
+          description: Every copy was verified or written after this time.
+        unknown_disk_count: {type: integer, description: Disks that oldest_verification omits.}
     Policy:
       type: object
       additionalProperties: false

@@ -104,6 +104,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Volumes reserve over 85% of the disks in service.
+      - alert: SpindownScrubOverdue
+        expr: >
+          (spindown_scrub_age_seconds > spindown_scrub_period_seconds
+          or spindown_scrub_unknown_disks offset 3d > 0 and spindown_scrub_unknown_disks > 0)
+          and spindown_scrub_period_seconds > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A copy was not verified within the scrub period.
       - alert: SpindownReadTargetMissed
         expr: >
           sum without (volume) (increase(spindown_volume_slow_reads_total[15m]))

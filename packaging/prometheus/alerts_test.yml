@@ -233,3 +233,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Only one controller is running."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_scrub_period_seconds', values: 3600x150}
+      - {series: 'spindown_scrub_age_seconds', values: 0+60x150}
+    alert_rule_test:
+      - {alertname: SpindownScrubOverdue, eval_time: 110m}
+      - alertname: SpindownScrubOverdue
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A copy was not verified within the scrub period."}

@@ -68,6 +68,16 @@ std::string FormatSingleRackData(const ApiJson& data) {
                      FormatValue(data.at("volume_count")));
 }
 
+std::string FormatScrub(const ApiJson& scrub) {
+  if (scrub.at("period_seconds") == 0) return "disabled";
+  const std::string time = FormatValue(scrub.at("oldest_verification"));
+  std::string text = time.empty() ? "no verification" : "oldest verification at " + time;
+  if (const ApiJson& count = scrub.at("unknown_disk_count"); count != 0) {
+    text += fmt::format(", unknown for {} disks", FormatValue(count));
+  }
+  return text;
+}
+
 std::string FormatCapacity(const ApiJson& capacity) {
   const std::string unlisted =
       capacity.at("unlisted_volume_count") == 0
@@ -135,6 +145,7 @@ void PrintStatus(const ApiJson& status) {
                                          {"Power policy", "policy"},
                                          {"Capacity", "capacity", FormatCapacity},
                                          {"Repair", "repair", FormatRepair},
+                                         {"Scrub", "scrub", FormatScrub},
                                          {"In one rack", "single_rack", FormatSingleRackData}}));
   PrintPowerSummary(status.at("power"));
   fmt::print("\n{}", FormatTable(status.at("gateways"), {{"GATEWAY", "address"}, {"PID", "pid"}}));

@@ -217,10 +217,10 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
     if (state) table_.units().SetState(units[index].index, *state);
     needs_commit |= state.has_value();
   }
-  const Result<> written = co_await (
-      needs_commit ? table_.CommitAndWriteData(std::move(plan->saved_sectors),
-                                               std::move(plan->pieces), access.context)
-                   : table_.WriteData(std::move(plan->pieces), access.context));
+  const Result<> written =
+      co_await (needs_commit ? table_.CommitAndWriteData(std::move(plan->saved_sectors),
+                                                         std::move(plan->pieces), access.context)
+                             : table_.WriteData(std::move(plan->pieces), access.context));
   if (!written) co_return written;
   for (size_t index = 0; index < units.size(); ++index) {
     table_.units().SetState(units[index].index, plan->transitions[index].final_state);

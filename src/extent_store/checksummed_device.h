@@ -16,8 +16,8 @@ struct DataAccess {
 };
 
 // Reads and writes the data of a home region under the checksums of its HomeTable, which must be
-// mounted. Offsets are device offsets. A write is durable once the table is committed. A crash before
-// that can damage the sectors that it overwrites, and no others.
+// mounted. Offsets are device offsets. A write is durable once the table is committed. A crash
+// before that can damage the sectors that it overwrites, and no others.
 class ChecksummedDevice {
  public:
   explicit ChecksummedDevice(const HomeTableOptions& options)
@@ -29,13 +29,13 @@ class ChecksummedDevice {
   HomeTable& table() { return table_; }
   uint64_t GetUnitSize() { return table_.units().layout().unit_size; }
 
-  // Returns the concatenated contents of `ranges`. Fails with kCorrupt unless each sector holds what
-  // was last written to it.
+  // Returns the concatenated contents of `ranges`. Fails with kCorrupt unless each sector holds
+  // what was last written to it.
   Task<Result<Payload>> Read(ByteRanges ranges, DataAccess access);
   // Returns the sectors for which Read fails, in the units that `range` overlaps.
   Task<Result<ByteRanges>> FindDamage(ByteRange range, DataAccess access);
-  // While too many units are partly valid, a write to part of a unit fails: with kCorrupt if that is
-  // damaged, and otherwise with kLimitExceeded.
+  // While too many units are partly valid, a write to part of a unit fails: with kCorrupt if that
+  // is damaged, and otherwise with kLimitExceeded.
   Task<Result<>> Write(std::vector<WritePiece> pieces, DataAccess access);
   // Makes `range` read as zeros. Its whole units become unwritten.
   Task<Result<>> Zero(ByteRange range, DataAccess access);

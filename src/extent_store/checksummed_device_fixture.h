@@ -24,8 +24,9 @@ class ChecksummedDeviceFixture : public testing::Test {
     disk_.CutPower();
     disk_.RestorePower();
     disk_.remaining_write_count = write_count;
-    device_.emplace(HomeTableOptions{disk_, process_.runtime(), extent_size_,
-                                     [this](ByteRange range) { reported_ranges_.push_back(range); }});
+    device_.emplace(
+        HomeTableOptions{disk_, process_.runtime(), extent_size_,
+                         [this](ByteRange range) { reported_ranges_.push_back(range); }});
     return world_.RunToCompletion(table().Mount());
   }
   Result<> Write(uint64_t offset, const Payload& data, DataAccess access = {}) {

@@ -18,7 +18,9 @@ class ChecksummedDeviceTest : public ChecksummedDeviceFixture {
 
   // Writes enough units for the next checkpoint to store their page.
   void FillPage(uint64_t tag) { Write(kOffset, Payload::FromTag(tag, 0, kGiB)).value(); }
-  Result<Payload> Read(ByteRange range) { return world_.RunToCompletion(device_->Read({range}, {})); }
+  Result<Payload> Read(ByteRange range) {
+    return world_.RunToCompletion(device_->Read({range}, {}));
+  }
   void DamageTableSlots() {
     for (const uint64_t offset : table().units().layout().slot_offsets) {
       disk_.contents.Write(offset, MakeSectors('?'));

@@ -25,7 +25,9 @@ class CrashingDevice final : public VersionedDevice {
   std::optional<uint64_t> GetFormat2Size() const override {
     return is_format2 ? std::optional(size_) : std::nullopt;
   }
-  Future<Result<uint64_t>> ReadGeneration() override { return MakeReadyFuture<Result<uint64_t>>(0); }
+  Future<Result<uint64_t>> ReadGeneration() override {
+    return MakeReadyFuture<Result<uint64_t>>(0);
+  }
   Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) override {
     return MakeReadyFuture<Result<uint64_t>>(lower_bound + 1);
   }
@@ -71,7 +73,9 @@ class CrashingDevice final : public VersionedDevice {
   std::vector<ByteRange> writes;
 
  private:
-  static std::unexpected<Error> MakePowerError() { return MakeError(ErrorCode::kIoError, "no power"); }
+  static std::unexpected<Error> MakePowerError() {
+    return MakeError(ErrorCode::kIoError, "no power");
+  }
 
   Clock::Awaiter SleepRandomly() {
     return world_.clock().SleepFor((1 + world_.random().DrawBelow(1000)) * 1us);

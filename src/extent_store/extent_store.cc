@@ -7,6 +7,7 @@
 #include "base/byte_ranges.h"
 #include "device/disk_profile.h"
 #include "extent_store/home_disk.h"
+#include "extent_store/scrubber.h"
 
 namespace spindown {
 namespace {
@@ -60,6 +61,10 @@ class DiskExtentStore final : public ExtentStore {
       disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size,
                                                   options.runtime,
                                                   options.request_garbage_collection));
+      scrubbers_.push_back(std::make_unique<Scrubber>(ScrubberOptions{
+          options.runtime, *disks_.back(),
+          ScrubSchedule(options.config.node.scrub_period, options.config.time_scale),
+          options.report_damage}));
     }
     options.server.RegisterTask<ReadHomeRequest>(
         requests_, [this](ReadHomeRequest request) { return ReadHome(std::move(request)); });
@@ -87,6 +92,10 @@ class DiskExtentStore final : public ExtentStore {
   Task<Result<>> RelabelHome(uint32_t disk_index, HomeKey key, HomeKey new_key,
                              Version new_watermark) override {
     return disks_.at(disk_index)->RelabelHome(key, new_key, new_watermark);
+  }
+
+  std::optional<WallTime> GetOldestVerificationTime(uint32_t disk_index) const override {
+    return scrubbers_.at(disk_index)->GetOldestVerificationTime();
   }
 
  private:
@@ -255,7 +264,8 @@ class DiskExtentStore final : public ExtentStore {
     co_return status;
   }
 
-  Task<Result<>> WritePieces(ChecksummedDevice& device, Home& home, WriteHomeRequest& request, DataAccess access) {
+  Task<Result<>> WritePieces(ChecksummedDevice& device, Home& home, WriteHomeRequest& request,
+                             DataAccess access) {
     if (!std::ranges::is_sorted(request.pieces, {}, &WritePiece::offset)) {
       std::ranges::sort(request.pieces, {}, &WritePiece::offset);
     }
@@ -266,9 +276,8 @@ class DiskExtentStore final : public ExtentStore {
                             GetRange(batch.back()).end() - batch.front().offset};
       Result<> status = co_await fence_.Admit(request.header);
       if (!status) co_return status;
-      status = co_await TrackWrite(
-          home, request.header.epoch, range,
-          device.Write(MapPieces(home, batch), access));
+      status = co_await TrackWrite(home, request.header.epoch, range,
+                                   device.Write(MapPieces(home, batch), access));
       if (!status) co_return status;
     }
     co_return {};
@@ -287,16 +296,15 @@ class DiskExtentStore final : public ExtentStore {
     return device_pieces;
   }
 
-  Task<Result<>> ZeroRanges(ChecksummedDevice& device, Home& home, const WriteHomeRequest& request, DataAccess access) {
+  Task<Result<>> ZeroRanges(ChecksummedDevice& device, Home& home, const WriteHomeRequest& request,
+                            DataAccess access) {
     for (const ByteRange range : request.zero_ranges) {
       ByteRanges parts;
       home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });
       for (const ByteRange part : parts) {
         Result<> status = co_await fence_.Admit(request.header);
         if (!status) co_return status;
-        status =
-            co_await TrackWrite(home, request.header.epoch, range,
-                                device.Zero(part, access));
+        status = co_await TrackWrite(home, request.header.epoch, range, device.Zero(part, access));
         if (!status) co_return status;
       }
     }
@@ -306,6 +314,7 @@ class DiskExtentStore final : public ExtentStore {
   EpochFence& fence_;
   Probes& probes_;
   std::vector<std::unique_ptr<HomeDisk>> disks_;
+  std::vector<std::unique_ptr<Scrubber>> scrubbers_;
   bool is_maintenance_requested_ = false;
   TaskScope maintenance_;
   TaskScope requests_;

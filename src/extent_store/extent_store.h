@@ -16,7 +16,7 @@ namespace spindown {
 
 // Serves rpc/home_messages.h for all disks of one node; see docs/formats/homes.md.
 //
-// The methods below are for garbage collection. Only MountDisk and RelabelHome wake a disk.
+// Of the methods below, only MountDisk and RelabelHome wake a disk.
 class ExtentStore {
  public:
   virtual ~ExtentStore() = default;
@@ -33,6 +33,9 @@ class ExtentStore {
   // already done. Fails with kNotFound if the disk has neither key.
   virtual Task<Result<>> RelabelHome(uint32_t disk_index, HomeKey key, HomeKey new_key,
                                      Version new_watermark) = 0;
+
+  // All data on the disk was verified or written after this time. Unknown until it is mounted.
+  virtual std::optional<WallTime> GetOldestVerificationTime(uint32_t disk_index) const = 0;
 };
 
 // The referenced objects must outlive the ExtentStore.
@@ -45,6 +48,8 @@ struct ExtentStoreOptions {
   // Called when a mount finds homes, and when a disk has no space for a new home: collect the
   // garbage of ListHomes soon. Must not call the ExtentStore inline.
   std::function<void()> request_garbage_collection;
+  // Called for damage in a volume range that no request has reported, until it succeeds.
+  std::function<Task<Result<>>(HomeKey, ByteRange)> report_damage;
 };
 
 // Registers the request handlers. Performs no I/O.

@@ -26,7 +26,8 @@ class ExtentStoreTest : public testing::Test {
                                  fence,
                                  test.config_,
                                  {&disks->GetDisk(0).GetHomeRegion()},
-                                 [this] { ++collection_request_count; }})) {}
+                                 [this] { ++collection_request_count; },
+                                 [](HomeKey, ByteRange) -> Task<Result<>> { co_return {}; }})) {}
 
     VirtualProcess process;
     RpcServer rpc{process.network()};
@@ -74,8 +75,9 @@ class ExtentStoreTest : public testing::Test {
   VirtualWorld world_;
   VirtualStorage storage_{world_};
   VirtualProcess client_{world_, "manager:1"};
-  Config config_{.disk = {.capacity = 2 * kMiB, .log_capacity = kExtentSize, .extent_size = kExtentSize},
-                 .node = {.disk_count = 1}};
+  Config config_{
+      .disk = {.capacity = 2 * kMiB, .log_capacity = kExtentSize, .extent_size = kExtentSize},
+      .node = {.disk_count = 1}};
   std::optional<Server> server_{*this};
   ManagerHeader header_{.volume = 1, .epoch = 1, .boot_id = 1};
   uint64_t sequence_ = 0;
@@ -230,8 +232,12 @@ TEST_F(ExtentStoreTest, OnlyUnitsWithDataAreListed) {
   request.zero_ranges = {{kGiB + kExtentSize, kExtentSize}};
   ASSERT_TRUE(world_.RunToCompletion(Call(request)));
   server_.emplace(*this);
-  const std::vector<ByteRange> expected{{kGiB, kExtentSize}, {kGiB + (2 * kExtentSize), kExtentSize}};
-  EXPECT_EQ(world_.RunToCompletion(Call(ListHomeDataRequest{header_, home, home.run})).value().written_ranges, expected);
+  const std::vector<ByteRange> expected{{kGiB, kExtentSize},
+                                        {kGiB + (2 * kExtentSize), kExtentSize}};
+  EXPECT_EQ(world_.RunToCompletion(Call(ListHomeDataRequest{header_, home, home.run}))
+                .value()
+                .written_ranges,
+            expected);
 }
 
 TEST_F(ExtentStoreTest, HomeDroppedDuringAReadIsNotFound) {

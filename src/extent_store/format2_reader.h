@@ -16,8 +16,8 @@ namespace spindown {
 Task<Result<Format2HomeTable::Contents>> LoadFormat2Table(BlockDevice& device, Format2Layout layout,
                                                           IoContext context);
 
-// Reads the tree of sector checksums that format 2 left on a disk. Nothing modifies that tree, so it
-// describes each unit until format 3 writes to the unit. The methods fail only if a read fails.
+// Reads the tree of sector checksums that format 2 left on a disk. Nothing modifies that tree, so
+// it describes each unit until format 3 writes to the unit. The methods fail only if a read fails.
 class Format2Reader {
  public:
   Format2Reader(BlockDevice& device, Format2Layout layout, std::vector<uint32_t> roots)
@@ -31,8 +31,8 @@ class Format2Reader {
   Task<Result<std::vector<uint32_t>>> ComputeTableValues(ByteRange range, uint64_t unit_size,
                                                          IoContext context);
   // The unit at `offset` holds `data`, which does not match `state`. Returns a state that matches,
-  // in which the sectors that pass their own checksum are valid. A power cut under format 2 can have
-  // torn single sectors, and no log holds the rest of their unit.
+  // in which the sectors that pass their own checksum are valid. A power cut under format 2 can
+  // have torn single sectors, and no log holds the rest of their unit.
   Task<Result<UnitState>> LocateDamage(uint64_t offset, Payload data, UnitState state,
                                        IoContext context);
 

@@ -35,7 +35,8 @@ struct Home : boost::intrusive_ref_counter<Home, boost::thread_unsafe_counter> {
   }
   // Returns the device ranges of `range`, or none while the home is reserved.
   ByteRanges MapStoredRange(ByteRange range) const;
-  // Returns the volume ranges of the parts of `device_ranges` that are in this home, in offset order.
+  // Returns the volume ranges of the parts of `device_ranges` that are in this home, in offset
+  // order.
   std::vector<ByteRange> MapToVolume(std::span<const ByteRange> device_ranges) const;
 
   HomeEntry entry;

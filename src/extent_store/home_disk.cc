@@ -1,6 +1,8 @@
 #include "extent_store/home_disk.h"
 
-#include <spdlog/spdlog.h>
+#include <algorithm>
+
+#include "base/byte_ranges.h"
 
 namespace spindown {
 namespace {
@@ -17,9 +19,7 @@ HomeDisk::HomeDisk(VersionedDevice& device, uint64_t extent_size, Runtime& runti
       model_clock_(runtime.model_clock),
       probes_(runtime.probes),
       request_garbage_collection_(std::move(request_garbage_collection)),
-      data_({device, runtime, extent_size, [](ByteRange range) {
-               spdlog::warn("a home region is damaged at offset={} length={}", range.offset, range.length);
-             }}),
+      data_({device, runtime, extent_size, [this](ByteRange range) { RecordDeviceDamage(range); }}),
       allocator_(table().geometry().GetDataRange(extent_size)) {}
 
 Task<Result<>> HomeDisk::Mount() {
@@ -40,6 +40,7 @@ Task<Result<>> HomeDisk::Mount() {
   for (const auto& [key, entry] : table().homes()) AddHome(entry, Home::Stage::kStored);
   is_mounted_ = true;
   tasks_.Spawn(LoadChecksums());
+  damage_recorded_.NotifyAll();
   if (!homes_.empty()) request_garbage_collection_();
   co_return {};
 }
@@ -77,6 +78,7 @@ Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
     if (!zeroed) co_return zeroed;
   }
   home.stage = Home::Stage::kZeroed;
+  home.entry.scrub.verified_time = model_clock_.GetWallTime();
   co_return {};
 }
 
@@ -114,6 +116,26 @@ Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
   home.stage = Home::Stage::kStored;
   home.durable_watermark = std::max(home.durable_watermark, watermark);
   co_return {};
+}
+
+void HomeDisk::UpdateEntry(const Home& home) {
+  if (table().homes().contains(home.entry.GetKey())) table().PutHome(home.entry);
+}
+
+void HomeDisk::RecordDamage(Home& home, ByteRange range) {
+  ByteRange& recorded = home.entry.scrub.damaged_range;
+  if (recorded.length == 0) recorded = range;
+  recorded =
+      MakeRange(std::min(recorded.offset, range.offset), std::max(recorded.end(), range.end()));
+  UpdateEntry(home);
+  damage_recorded_.NotifyAll();
+}
+
+void HomeDisk::RecordDeviceDamage(ByteRange device_range) {
+  for (const auto& [key, home] : homes_) {
+    if (home->stage == Home::Stage::kReserved) continue;
+    for (const ByteRange range : home->MapToVolume({&device_range, 1})) RecordDamage(*home, range);
+  }
 }
 
 std::vector<HomeSummary> HomeDisk::ListHomes() const {
@@ -194,9 +216,9 @@ Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& referenc
                   .run = run,
                   .fragments = allocator_.Allocate(run.length),
                   .volume_nonce = key.volume_nonce,
-.is_preallocated = reference.is_preallocated,
-.scrub = {.verified_time = model_clock_.GetWallTime()}};
-  if (!entry.fragments.empty() && table_size_ + entry.GetMaxEncodedSize() <= table().geometry().GetHomeListCapacity()) {
+                  .is_preallocated = reference.is_preallocated};
+  if (!entry.fragments.empty() &&
+      table_size_ + entry.GetMaxEncodedSize() <= table().geometry().GetHomeListCapacity()) {
     return AddHome(std::move(entry), Home::Stage::kReserved);
   }
   for (const ByteRange fragment : entry.fragments) allocator_.Free(fragment);

@@ -25,9 +25,11 @@ class HomeDisk {
   VersionedDevice& device() { return device_; }
   // For the data of homes that are not reserved.
   ChecksummedDevice& data() { return data_; }
+  HomeTable& table() { return data_.table(); }
+  const absl::btree_map<HomeKey, HomePtr>& homes() const { return homes_; }
   bool is_mounted() const { return is_mounted_; }
-  // Loads the table, unless that is done. Until then the disk has no homes. The checksums are loaded
-  // in the background, and on demand.
+  // Loads the table, unless that is done. Until then the disk has no homes. The checksums are
+  // loaded in the background, and on demand.
   Task<Result<>> Mount();
 
   // Requires a mounted disk. Reserves space for a new home, without I/O. Fails with kStaleHome,
@@ -38,10 +40,17 @@ class HomeDisk {
   // Both take and return volume ranges; see ListHomeDataRequest and FindHomeDamageRequest.
   Task<Result<std::vector<ByteRange>>> FindWrittenRanges(const Home& home, ByteRange range,
                                                          IoContext context);
-  Task<Result<std::vector<ByteRange>>> FindDamage(const Home& home, ByteRange range, IoContext context);
+  Task<Result<std::vector<ByteRange>>> FindDamage(const Home& home, ByteRange range,
+                                                  IoContext context);
   // Durably records a zeroed `home`, with at least `watermark`, and the checksums of all completed
   // writes.
   Task<Result<>> StoreHome(Home& home, Version watermark);
+  // The next commit of the table stores the changed entry of `home`, if that is a stored one.
+  void UpdateEntry(const Home& home);
+
+  // Adds the volume range `range` to ScrubProgress::damaged_range.
+  void RecordDamage(Home& home, ByteRange range);
+  WaitQueue& damage_recorded() { return damage_recorded_; }
 
   // See ExtentStore.
   std::vector<HomeSummary> ListHomes() const;
@@ -53,8 +62,8 @@ class HomeDisk {
   Task<Result<>> FreeDroppedHomes();
 
  private:
-  HomeTable& table() { return data_.table(); }
   Task<> LoadChecksums();
+  void RecordDeviceDamage(ByteRange device_range);
   Result<HomePtr> ReserveHome(HomeKey key, const HomeReference& reference);
   HomePtr AddHome(HomeEntry entry, Home::Stage stage);
 
@@ -71,6 +80,7 @@ class HomeDisk {
   std::vector<HomePtr> dropped_homes_;  // Their space is still allocated.
   // Since the boot. A delayed request must not create a dropped home again and read zeros.
   absl::btree_set<HomeKey> dropped_keys_;
+  WaitQueue damage_recorded_;
   TaskScope tasks_;
 };
 

@@ -22,9 +22,9 @@ HomeGeometry::HomeGeometry(uint64_t region_size, std::optional<uint64_t> format2
     : covered_size_(format2_size.value_or(region_size)), is_format2_(format2_size.has_value()) {}
 
 ByteRange HomeGeometry::GetDataRange(uint64_t extent_size) const {
-  const uint64_t offset = AlignUp(
-      is_format2_ ? Format2Layout(covered_size_).GetTableRange(1).end() : GetMetadataSize(),
-      extent_size);
+  const uint64_t offset =
+      AlignUp(is_format2_ ? Format2Layout(covered_size_).GetTableRange(1).end() : GetMetadataSize(),
+              extent_size);
   return {offset, AlignDown(covered_size_ - std::min(offset, covered_size_), extent_size)};
 }
 

@@ -50,14 +50,19 @@ TEST(HomeGeometryTest, LargestCheckpointFits) {
   for (const uint64_t size : {8 * kMiB, 2 * kTiB}) {
     const HomeGeometry geometry(size, {});
     const ByteRange range{1024 * kTiB, 1024 * kTiB};
-    const HomeEntry entry{UINT32_MAX, UINT32_MAX, range, {UINT64_MAX}, {range}, ~VolumeNonce{0}, true,
-                          {WallTime::min(), WallTime::min(), range.length, range}};
+    const HomeEntry entry{UINT32_MAX, UINT32_MAX,
+                          range,      {UINT64_MAX},
+                          {range},    ~VolumeNonce{0},
+                          true,       {WallTime::min(), WallTime::min(), range.length, range}};
     const uint64_t change_count = geometry.GetMaxChangeCount(kMinUnitSize);
     const HomeCheckpoint checkpoint{
-        UINT64_MAX, UINT64_MAX, geometry.PlanLayout(kMinUnitSize).value(),
+        UINT64_MAX,
+        UINT64_MAX,
+        geometry.PlanLayout(kMinUnitSize).value(),
         std::vector(geometry.GetHomeListCapacity() / entry.GetMaxEncodedSize(), entry),
         std::vector(size / (32 * kMiB), PageReference{1U << 25U, 1, 1U << 17U, UINT32_MAX, true}),
-        {std::vector(change_count, range.length / kMinUnitSize), std::vector(change_count, UINT32_MAX),
+        {std::vector(change_count, range.length / kMinUnitSize),
+         std::vector(change_count, UINT32_MAX),
          std::vector(geometry.GetMaxPartlyValidUnitCount(),
                      InvalidSectors{UINT64_MAX, UINT64_MAX, UINT64_MAX})},
         std::vector(size / Format2Layout::kDirectorySpan, UINT32_MAX)};

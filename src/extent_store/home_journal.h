@@ -36,7 +36,8 @@ class HomeJournal {
   bool needs_checkpoint() const { return needs_checkpoint_; }
   // Sets the generation and the ID of `checkpoint`, and empties the journal.
   Task<Result<>> StoreCheckpoint(HomeCheckpoint checkpoint, IoContext context);
-  // Sets the IDs and the fields for `saved_sectors`. Returns false, without I/O, if that does not fit.
+  // Sets the IDs and the fields for `saved_sectors`. Returns false, without I/O, if that does not
+  // fit.
   Task<Result<bool>> Append(HomeJournalRecord record, std::span<const WritePiece> saved_sectors,
                             IoContext context);
 

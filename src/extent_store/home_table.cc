@@ -42,9 +42,9 @@ Task<Result<>> HomeTable::Mount() {
   if (!has_checkpoint) checkpoint = co_await BuildFirstCheckpoint(*new_layout);
   if (!checkpoint) co_return ForwardError(checkpoint);
 
-  units_.emplace(UnitTableOptions{options_.device, options_.runtime.probes, geometry_,
-                                  options_.report_damage},
-                 *checkpoint);
+  units_.emplace(
+      UnitTableOptions{options_.device, options_.runtime.probes, geometry_, options_.report_damage},
+      *checkpoint);
   homes_.clear();
   for (const HomeEntry& entry : checkpoint->homes) homes_[entry.GetKey()] = entry;
   if (!has_checkpoint) co_return {};

@@ -23,8 +23,8 @@ struct HomeTableOptions {
 };
 
 // The durable state of a home region: its homes and its units; see docs/formats/homes.md. Changes
-// take effect in memory, and a commit makes all earlier ones durable atomically. After a failed write
-// the disk's contents are unknown, so every later commit and write fails too.
+// take effect in memory, and a commit makes all earlier ones durable atomically. After a failed
+// write the disk's contents are unknown, so every later commit and write fails too.
 class HomeTable {
  public:
   explicit HomeTable(HomeTableOptions options);

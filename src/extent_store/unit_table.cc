@@ -153,6 +153,8 @@ Task<Result<>> UnitTable::VerifyPages(ByteRange range, IoContext context) {
   for (uint64_t index = range.offset / page_span; index * page_span < range.end(); ++index) {
     Page* const page = FindPage(index);
     if (page == nullptr || !page->contents || page->reference.size == 0) continue;
+    if (std::exchange(verified_index_, index) == index && index * page_span < range.offset)
+      continue;
     const Result<TablePage> stored = co_await ReadPage(page->reference, context);
     if (stored) continue;
     if (!HasError(stored, ErrorCode::kCorrupt)) co_return ForwardError(stored);
@@ -245,20 +247,22 @@ std::vector<TablePage::Entry> UnitTable::MergeEntries(const Page& page, uint64_t
 
 // Concurrent callers each read the page, so that none waits for a read of a lower priority.
 Task<Result<>> UnitTable::LoadPage(Page& page, IoContext context) {
-  while (!page.contents) {
+  for (int attempt = 1; !page.contents; ++attempt) {
     const PageReference reference = page.reference;
-    Result<TablePage> contents = co_await (
-        reference.is_format2 ? ConvertPage(reference.page_index, context)
-                             : ReadPage(reference, context));
+    Result<TablePage> contents =
+        co_await (reference.is_format2 ? ConvertPage(reference.page_index, context)
+                                       : ReadPage(reference, context));
     if (page.contents || page.reference != reference) continue;
-    if (HasError(contents, ErrorCode::kCorrupt)) {
+    const bool is_damaged = HasError(contents, ErrorCode::kCorrupt);
+    if (is_damaged) {
+      if (attempt == 1) continue;  // The verdict is final, so one bad transfer must not cause it.
       options_.probes.RecordHit("extent_store.damaged_table_page");
       options_.report_damage(GetCoveredRange(reference.page_index));
       contents = MakePage(std::vector(layout_.page_unit_count, kDamagedValue));
     }
     if (!contents) co_return ForwardError(contents);
     SetContents(page, *std::move(contents));
-    page.is_unsaved = reference.is_format2;
+    page.is_unsaved = reference.is_format2 || is_damaged;
   }
   co_return {};
 }

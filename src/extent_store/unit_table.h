@@ -55,7 +55,8 @@ class UnitTable {
   Task<Result<bool>> PrefetchPage(IoContext context);
   // The number of pages that the next checkpoint writes even without changes.
   size_t CountUnsavedPages() const;
-  // Reads the stored pages of `range` that are also in memory. A damaged one becomes unsaved.
+  // Reads the stored pages of `range` that are also in memory. A damaged one becomes unsaved. It
+  // skips the page that the previous call ended with, unless `range` contains its start.
   Task<Result<>> VerifyPages(ByteRange range, IoContext context);
 
   // Writes pages until the remaining changes fit in `checkpoint`, and sets its fields that describe
@@ -100,6 +101,7 @@ class UnitTable {
   std::deque<Page*> loaded_pages_;  // In the order of eviction.
   uint64_t loaded_size_ = 0;
   uint64_t prefetch_index_ = 0;
+  uint64_t verified_index_ = UINT64_MAX;
 };
 
 }  // namespace spindown

@@ -1,7 +1,7 @@
 #pragma once
 
-// Plans the writes to units so that a power cut affects only the overwritten sectors; see "Writes" in
-// docs/formats/homes.md. Nothing here performs I/O.
+// Plans the writes to units so that a power cut affects only the overwritten sectors; see "Writes"
+// in docs/formats/homes.md. Nothing here performs I/O.
 
 #include <absl/container/inlined_vector.h>
 
@@ -36,8 +36,8 @@ struct UnitTransition {
 };
 
 struct WritePlan {
-  // The unit is in `state`, and holds `data`. That may be empty if `update` keeps no valid sector of
-  // a written unit. Zeros are written to an unwritten unit only if `should_write_zeros`.
+  // The unit is in `state`, and holds `data`. That may be empty if `update` keeps no valid sector
+  // of a written unit. Zeros are written to an unwritten unit only if `should_write_zeros`.
   void AddUpdate(const UnitUpdate& update, UnitState state, const Payload& data,
                  bool should_write_zeros);
 

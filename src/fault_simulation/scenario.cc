@@ -33,13 +33,14 @@ Config DrawConfig(Random& random) {
       .max_offloaded_size = DrawChoice(random, {64 * kKiB, kGiB, kGiB}),
       .lazy_reclaim_age = DrawDuration(random, 1s, 15min),
       .commit_interval = DrawDuration(random, 1s, 20s),
-      .scrub_interval = DrawChoice<Duration>(random, {0s, 5s, 30s}),
-      .write_buffer_fraction = DrawChoice(random, {0.0, 0.25}),
-      .cache_block_size = DrawChoice(random, {4 * kKiB, 64 * kKiB}),
-      .read_ahead_size = DrawChoice<uint64_t>(random, {0, kSectorSize, 8 * kKiB, 64 * kKiB}),
-      .max_reclaim_mib_per_second = DrawChoice(random, {0.0, 0.0, 0.25}),
-      .append_interval = DrawChoice<Duration>(random, {0ms, 0ms, 5ms}),
   };
+  config.node.scrub_period = DrawChoice<Duration>(random, {0s, 2min, 30min});
+  config.manager.write_buffer_fraction = DrawChoice(random, {0.0, 0.25});
+  config.manager.cache_block_size = DrawChoice(random, {4 * kKiB, 64 * kKiB});
+  config.manager.read_ahead_size =
+      DrawChoice<uint64_t>(random, {0, kSectorSize, 8 * kKiB, 64 * kKiB});
+  config.manager.max_reclaim_mib_per_second = DrawChoice(random, {0.0, 0.0, 0.25});
+  config.manager.append_interval = DrawChoice<Duration>(random, {0ms, 0ms, 5ms});
   config.policy.colocates_managers = random.DrawBernoulli(0.5);
   return config;
 }

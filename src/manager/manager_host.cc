@@ -20,6 +20,7 @@ class Host final : public ManagerHost {
     RegisterVolumeRequest<ReadVolumeRequest>();
     RegisterVolumeRequest<WriteVolumeRequest>();
     RegisterVolumeRequest<GetAllocationRequest>();
+    RegisterVolumeRequest<ReportHomeDamageRequest>();
     context_.server.RegisterCallback<ReleaseLogRequest>(
         [this](const ReleaseLogRequest& request, Reply<EmptyResponse> reply) {
           reply.Send(ReleaseLog(request));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "manager/recovery/recovery.h"
+#include "manager/repair/home_repair.h"
 #include "manager/state/volume_report.h"
 
 namespace spindown::manager {
@@ -57,7 +58,6 @@ Task<> VolumeManager::RecoverAndServe() {
   tasks_.Spawn(relogger_.RunLoop());
   tasks_.Spawn(verifier_.VerifyStreams());
   tasks_.Spawn(verifier_.VerifyHomes());
-  if (volume_.config().scrub_interval > 0s) tasks_.Spawn(verifier_.ScrubHomes());
 }
 
 Task<> VolumeManager::FollowVolumeRecord() {
@@ -111,6 +111,13 @@ Task<Result<GetAllocationResponse>> VolumeManager::BuildResponse(GetAllocationRe
   co_await barrier_.Pass();
   const auto allocated = volume_.allocation.FindAllocated(request.range);
   co_return GetAllocationResponse{{allocated.begin(), allocated.end()}};
+}
+
+Task<Result<EmptyResponse>> VolumeManager::BuildResponse(ReportHomeDamageRequest request) {
+  const Result<> scheduled = ScheduleScan(volume_, request);
+  if (!scheduled) co_return ForwardError(scheduled);
+  co_await committer_.Commit();
+  co_return EmptyResponse();
 }
 
 }  // namespace spindown::manager

@@ -70,6 +70,11 @@ class VolumeManager {
     }
   }
 
+  // A fence concerns only clients.
+  void ServeUnlessFenced(ReportHomeDamageRequest&& request, Reply<EmptyResponse> reply) {
+    ServeRequest(std::move(request), std::move(reply));
+  }
+
   void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {
     writer_.Prefetch();
     read_path_.Read(request.range, std::move(reply));
@@ -94,6 +99,7 @@ class VolumeManager {
   Task<Result<EmptyResponse>> BuildResponse(AttachVolumeRequest request);
   Task<Result<EmptyResponse>> BuildResponse(FenceVolumeRequest request);
   Task<Result<GetAllocationResponse>> BuildResponse(GetAllocationRequest request);
+  Task<Result<EmptyResponse>> BuildResponse(ReportHomeDamageRequest request);
 
   Volume volume_;
   StateCommitter committer_{volume_};

@@ -57,6 +57,8 @@ struct NodeRecord {
   BootId restart_boot_id = 0;
   // Set by the controller while every other rack has failed. Two such nodes may form a log pair.
   bool allows_same_rack_logs = false;
+  // For each disk: DiskReport::verified_time at the last power-off.
+  std::vector<std::optional<WallTime>> verified_times;
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.

@@ -4,6 +4,7 @@
 
 #include "extent_store/extent_store.h"
 #include "manager/manager_host.h"
+#include "node/damage_report.h"
 #include "node/garbage_collector.h"
 #include "node/heartbeat_sender.h"
 #include "node/journal_replicator.h"
@@ -54,7 +55,9 @@ class NodeServices {
              .fence = home_fence_,
              .config = options.config,
              .devices = ListHomeRegions(options.disks),
-             .request_garbage_collection = [this] { garbage_collector_.RequestAllVolumes(); }})),
+             .request_garbage_collection = [this] { garbage_collector_.RequestAllVolumes(); },
+             .report_damage = std::bind_front(SendDamageReport, std::ref(options.metadata),
+                                              std::ref(options.runtime.network))})),
         managers_(MakeManagerHost({.runtime = options.runtime,
                                    .metadata = options.metadata,
                                    .server = server_,
@@ -151,6 +154,7 @@ class NodeServices {
       DiskReport& disk = report.disks.emplace_back(options_.disks.GetDisk(index).BuildReport());
       disk.live_log_bytes = logger.GetLiveBytes();
       disk.log_fill_fraction = logger.GetFillFraction();
+      disk.verified_time = extent_store_->GetOldestVerificationTime(index);
       if (logger.failure()) disk.state = DiskState::kFailed;
     }
     return report;
@@ -183,7 +187,7 @@ class NodeServices {
   }
 
   Task<> PowerOff(Revision revision) {
-    if (co_await SwapToPoweredOff(options_, node_, boot_id_, revision)) {
+    if (co_await SwapToPoweredOff(options_, node_, boot_id_, revision, BuildReport().disks)) {
       outcome_.SetValue({});
     } else {
       options_.runtime.probes.RecordHit("node.power_off_cancelled");

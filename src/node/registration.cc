@@ -141,7 +141,7 @@ Task<Result<>> RenewDiskGenerations(const NodeOptions& options, NodeId node,
 }
 
 Task<Result<bool>> TrySwapToPoweredOff(MetadataStore& metadata, NodeId node, BootId boot_id,
-                                       Revision revision) {
+                                       Revision revision, std::span<const DiskReport> disks) {
   Result<Stored<NodeRecord>> stored = co_await GetRecord<NodeRecord>(metadata, node);
   if (!stored) co_return ForwardError(stored);
   NodePowerState& state = stored->record.power_state;
@@ -149,6 +149,10 @@ Task<Result<bool>> TrySwapToPoweredOff(MetadataStore& metadata, NodeId node, Boo
   if (state != NodePowerState::kDraining) co_return state == NodePowerState::kOff;
   if (stored->revision != revision) co_return false;
   state = NodePowerState::kOff;
+  stored->record.verified_times.resize(disks.size());
+  for (size_t index = 0; index < disks.size(); ++index) {
+    if (const auto time = disks[index].verified_time) stored->record.verified_times[index] = time;
+  }
   const Result<Revision> committed = co_await SwapRecord(metadata, node, *stored);
   if (!committed) co_return ForwardError(committed);
   co_return true;
@@ -190,13 +194,13 @@ Task<Result<Registration>> RegisterNode(const NodeOptions& options) {
 }
 
 Task<bool> SwapToPoweredOff(const NodeOptions& options, NodeId node, BootId boot_id,
-                            Revision revision) {
+                            Revision revision, std::vector<DiskReport> disks) {
   // Lets the next boot detect a rollback to any time in this one.
   const Result<> renewed = co_await RenewDiskGenerations(
       options, node, options.runtime.clock.GetTime() + kPowerOffSyncTimeout);
   if (!renewed) spdlog::warn("cannot store the disk generations: {}", renewed.error().message);
   const Result<bool> is_off = co_await RetryTransientErrors(options.runtime, [&] {
-    return TrySwapToPoweredOff(options.metadata, node, boot_id, revision);
+    return TrySwapToPoweredOff(options.metadata, node, boot_id, revision, disks);
   });
   if (!is_off) spdlog::error("cannot power off: {}", is_off.error().message);
   co_return is_off.value_or(false);

@@ -24,6 +24,6 @@ Task<Result<Registration>> RegisterNode(const NodeOptions& options);
 // Sets the NodeRecord to kOff if it is kDraining at `revision`. Returns whether it is kOff for this
 // boot. Retries until the outcome is known.
 Task<bool> SwapToPoweredOff(const NodeOptions& options, NodeId node, BootId boot_id,
-                            Revision revision);
+                            Revision revision, std::vector<DiskReport> disks);
 
 }  // namespace spindown

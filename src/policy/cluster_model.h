@@ -29,6 +29,7 @@ enum class NodeDemand : uint8_t {
   kNone,
   kCheck,
   kReserve,
+  kScrub,
   kReclaim,
   kSecondHome,
   kStandbyHome,
@@ -71,6 +72,7 @@ struct DiskModel {
   bool is_needed_for_homes = false;
   bool was_needed_for_homes = false;
   bool is_needed_for_log = false;
+  bool is_needed_for_scrub = false;
   bool has_steady_volume = false;  // It serves a volume that is likely to stay awake.
   bool is_copying = false;         // It is the source or target of a repair or migration.
   bool has_sleep_command = false;

@@ -99,9 +99,10 @@ class PolicyFixture : public testing::Test {
   std::unique_ptr<PowerPolicy> policy_;
   PowerPlan plan_;
   std::map<VolumeId, uint64_t> read_rates_;
+  bool should_scrub_ = true;  // Powered nodes report their disks as just verified.
 
  private:
-  static void FollowPlan(const NodePlan& plan, NodeObservation& node) {
+  void FollowPlan(const NodePlan& plan, NodeObservation& node) const {
     if (node.power_state == NodePowerState::kFailed) return;
     node.power_state = plan.should_be_powered ? NodePowerState::kOn : NodePowerState::kOff;
     for (size_t index = 0; index < node.disks.size(); ++index) {
@@ -111,6 +112,7 @@ class PolicyFixture : public testing::Test {
       if (!plan.should_be_powered) state = DiskState::kOff;
       if (IsSpinning(state) && !IsSpinning(disk.state)) ++disk.spin_up_count;
       disk.state = state;
+      if (plan.should_be_powered && should_scrub_) disk.verified_time = cluster_.wall_time;
     }
   }
 };

@@ -15,6 +15,7 @@
 #include "policy/sleep/disk_planner.h"
 #include "policy/sleep/node_planner.h"
 #include "policy/sleep/residency_planner.h"
+#include "policy/sleep/scrub_planner.h"
 #include "policy/sleep/volume_planner.h"
 
 namespace spindown {
@@ -29,6 +30,8 @@ std::string_view DescribeDemand(const NodeModel& node) {
       return "periodic check of a server that is off";
     case NodeDemand::kReserve:
       return "shed reserve";
+    case NodeDemand::kScrub:
+      return "scrub";
     case NodeDemand::kReclaim:
       return "reclaim turn";
     case NodeDemand::kSecondHome:
@@ -112,6 +115,7 @@ class PlanningPolicy final : public PowerPolicy {
     PlanRotationSlots(model_);
     PlanCoreNodes(model_);
     PlanReclaimTurns(model_);
+    PlanScrubs(model_);
     plan_.shed_reserve = PlanShedReserve(model_);
     // A check is too short to replace a server of the reserve.
     for (const auto& [id, observed] : cluster.nodes) {

@@ -27,6 +27,8 @@ struct DiskReport {
   Duration busy_time{};
   uint64_t live_log_bytes = 0;   // Of the records at or above their stream's start index.
   double log_fill_fraction = 0;  // Of the space that client writes may use.
+  // All data of its homes was verified or written after this time, if that is known.
+  std::optional<WallTime> verified_time;
 };
 
 // At this log_fill_fraction or backlog_fraction, managers slow writes down and force reclaim.

@@ -103,4 +103,17 @@ struct WriteHomeRequest {
   }
 };
 
+// From an extent store to the manager: the home has damage within `range`. Success means that the
+// manager has durably scheduled the repair, or that the volume has no such home.
+struct ReportHomeDamageRequest {
+  static constexpr Method kMethod = Method::kReportHomeDamage;
+  using Response = EmptyResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  VolumeNonce volume_nonce = 0;
+  HomeId home_id = 0;
+  ByteRange range;
+};
+
 }  // namespace spindown

@@ -33,6 +33,7 @@ enum class Method : uint8_t {
   kReadHome = 40,
   kWriteHome = 41,
   kFindHomeDamage = 42,
+  kReportHomeDamage = 45,
   kListHomeData = 46,
 
   // To a node: rpc/restore_messages.h.

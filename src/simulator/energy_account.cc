@@ -11,7 +11,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr double kJoulesPerKilowattHour = 3.6e6;
 constexpr auto kPriorityNames =
     std::to_array<const char*>({"client_read", "log_append", "urgent_reclaim", "background"});
 

@@ -9,6 +9,8 @@
 
 namespace spindown {
 
+inline constexpr double kJoulesPerKilowattHour = 3.6e6;
+
 // The meters of a whole cluster at one moment.
 struct MeterSnapshot {
   TimePoint time;

@@ -66,7 +66,8 @@ class LoadDriverTest : public testing::Test {
   }
 
   uint64_t CountWrongReadBacks() {
-    return world_.RunToCompletion(ReadBackWrites(driver_, checker_.lower_bounds(), 1)).wrong_read_count;
+    return world_.RunToCompletion(ReadBackWrites(driver_, checker_.lower_bounds(), 1))
+        .wrong_read_count;
   }
 
   VirtualWorld world_;

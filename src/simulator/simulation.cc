@@ -14,6 +14,7 @@
 #include "simulator/gates.h"
 #include "simulator/log_pruner.h"
 #include "simulator/power_checks.h"
+#include "simulator/scrub_account.h"
 
 namespace spindown {
 namespace {
@@ -270,6 +271,8 @@ class Simulation {
     report.update(ConvertToJson(recorder_.BuildReport()));
     Json hit_counts = Json::object();
     for (const auto& [name, count] : probes.hit_counts()) hit_counts[std::string(name)] = count;
+    AccountForScrub(cluster_, workload_.duration,
+                    kMiB * hit_counts.value("extent_store.mebibyte_scrubbed", uint64_t{0}), report);
     report.update({{"stale_read_count", driver_.stale_read_count()},
                    {"lost_write_count",
                     std::max(stored_copies_.lost_range_count, read_back_.wrong_read_count)},

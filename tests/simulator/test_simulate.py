@@ -74,7 +74,10 @@ def test_energy_is_the_timeline_plus_the_final_reclaim(tmp_path):
     assert int(rows[-1]["offloaded_bytes"]) > 0
     assert reclaim_kwh > 0
     assert report["unreclaimed_bytes"] == 0
-    assert report["disk_kwh"] == pytest.approx(run_kwh + reclaim_kwh, rel=1e-4)
+    missing_mib = (report["required_scrub_bytes"] - report["scrubbed_bytes"]) / 2**20
+    scrub_kwh = missing_mib / 160 * 8.7 / 3.6e6
+    assert report["disk_energy"]["scrub_shortfall_kwh"] == pytest.approx(scrub_kwh) != 0
+    assert report["disk_kwh"] == pytest.approx(run_kwh + reclaim_kwh + scrub_kwh, rel=1e-4)
 
 
 def test_read_of_sleeping_volume_fails_the_latency_gate(tmp_path):

@@ -11,7 +11,6 @@ struct ManagerConfig {
   uint64_t max_offloaded_size = 256 * kGiB;
   Duration lazy_reclaim_age = 15min;
   Duration commit_interval = 20s;
-  Duration scrub_interval = 30s;
   double write_buffer_fraction = 0.25;
   uint64_t cache_block_size = 64 * kKiB;
   uint64_t read_ahead_size = 64 * kKiB;
@@ -40,8 +39,6 @@ struct ManagerConfig {
                         "Rate at which the managers of a node may reclaim. 0 disables the limit.");
     visitor.VisitDuration("manager.commit_interval_seconds", commit_interval, {1s, 1h},
                           "Delay of log truncation after reclaim, unless a log needs the space.");
-    visitor.VisitDuration("manager.scrub_interval_seconds", scrub_interval, {0s, 24h},
-                          "Time between scrub reads of 1 MiB of a volume. 0 disables scrubbing.");
     visitor.VisitNumber("manager.write_buffer_fraction", write_buffer_fraction, {0, 1},
                         "Largest share of node.cache_size that holds writes awaiting reclaim.");
     visitor.VisitSize("manager.cache_block_size", cache_block_size, {4 * kKiB, kMiB},

@@ -14,6 +14,7 @@ struct NodeConfig {
   double off_watts = 10;
   Duration heartbeat_interval = 500ms;
   Duration garbage_collection_interval = 10min;
+  Duration scrub_period = 30 * 24h;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitCount("node.disk_count", disk_count, {1, 64}, "Disks in a server.");
@@ -32,6 +33,9 @@ struct NodeConfig {
     visitor.VisitDuration(
         "node.garbage_collection_interval_seconds", garbage_collection_interval, {1s, 24h},
         "Mean time between the checks of a node for unlisted log records and homes.");
+    visitor.VisitDuration(
+        "node.scrub_period_seconds", scrub_period, {0s, 365 * 24h},
+        "Time in which every copy of the data is verified. 0 disables scrubbing.");
   }
 };
 

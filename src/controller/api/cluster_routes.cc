@@ -7,6 +7,7 @@
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
+#include "controller/api/scrub_status.h"
 
 namespace spindown {
 namespace {
@@ -75,6 +76,13 @@ ApiJson SummarizeSingleRackData(const ApiJson& volumes) {
       {"volume_count", volume_count}, {"home_bytes", home_bytes}, {"record_count", record_count}};
 }
 
+ApiJson DescribeScrub(const ScrubStatus& scrub) {
+  const std::optional<WallTime> time = scrub.oldest_verified_time;
+  return {{"period_seconds", ToSeconds(scrub.period)},
+          {"oldest_verification", time ? ApiJson(FormatApiTime(*time)) : ApiJson()},
+          {"unknown_disk_count", scrub.unknown_disk_count}};
+}
+
 Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
   const ClusterCapacity capacity = SumCapacity(leader.context().cluster);
   // An ordered object copies its members when it grows, so the large ones are assigned last.
@@ -84,6 +92,7 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
                     {"power", DescribePower(leader)},
                     {"repair", nullptr},
+                    {"scrub", DescribeScrub(GetScrubStatus(leader.context()))},
                     {"single_rack", nullptr},
                     {"capacity",
                      {{"total_bytes", capacity.total_bytes},

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "controller/api/capacity.h"
+#include "controller/api/scrub_status.h"
 #include "controller/membership/node_status.h"
 #include "controller/volumes/volume_status.h"
 
@@ -147,6 +148,17 @@ void AddCapacityMetrics(MetricSet& metrics, const ClusterCapacity& capacity) {
                     capacity.placed_bytes);
 }
 
+void AddScrubMetrics(MetricSet& metrics, const LeaderContext& context) {
+  const ScrubStatus scrub = GetScrubStatus(context);
+  const WallTime now = context.runtime.clock.GetWallTime();
+  metrics.AddSample("scrub_period_seconds", "Time in which every copy should be verified.",
+                    ToSeconds(scrub.period));
+  metrics.AddSample("scrub_age_seconds", "Time since the oldest verification of any copy.",
+                    ToSeconds(now - scrub.oldest_verified_time.value_or(now)));
+  metrics.AddSample("scrub_unknown_disks", "Disks whose last verification is unknown.",
+                    scrub.unknown_disk_count);
+}
+
 void AddGatewayMetrics(MetricSet& metrics, const GatewayRegistry& registry) {
   for (const auto& [name, gateway] : registry.gateways()) {
     metrics.AddSample("gateway_up", "1 if the gateway sends heartbeats.",
@@ -185,6 +197,7 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health) {
   AddCapacityMetrics(metrics, SumCapacity(leader->context().cluster));
   metrics.AddSample("unlisted_volumes", "Former volumes whose data no volume lists.",
                     leader->unlisted().ListVolumes().size());
+  AddScrubMetrics(metrics, leader->context());
   AddGatewayMetrics(metrics, leader->gateways());
   AddLatencyMetrics(metrics, *leader);
   for (const auto& [type, count] : leader->context().events.event_counts()) {

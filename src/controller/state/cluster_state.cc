@@ -205,6 +205,11 @@ void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
   node.peer = runtime_.network.ResolvePeer(record.address);
   node.observation.disks.resize(
       record.disk_count, {.state = node.is_running() ? DiskState::kStandby : DiskState::kOff});
+  for (size_t index = 0; index < std::min<size_t>(record.disk_count, record.verified_times.size());
+       ++index) {
+    std::optional<WallTime>& time = node.observation.disks[index].verified_time;
+    time = std::max(time, record.verified_times[index]);
+  }
   node.occupancy.resize(std::max<size_t>(record.disk_count, node.occupancy.size()));
   changed_.Set();
 

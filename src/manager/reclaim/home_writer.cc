@@ -9,7 +9,7 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kBaseTimeout = 5s;
-constexpr Duration kTimeoutPerPiece = 30ms;  // Model time.
+constexpr Duration kTimeoutPerPiece = 150ms;  // Model time, for a read and a write.
 constexpr Duration kTargetPollInterval = 1s;
 constexpr Duration kLossConfirmationDelay = 20ms;
 constexpr int kMaxAttemptCount = 3;
@@ -96,7 +96,8 @@ Task<std::vector<ByteRange>> HomeWriter::ListWrittenRanges(ByteRange range) {
   }
   for (const HomeId source_id : source_ids) {
     const Home* const source = run_.FindHome(source_id);
-    if (source == nullptr || !source->is_readable || !source->status->IsAvailable() ||
+    if (source == nullptr || !source->is_readable || source->IsOutdated() ||
+        !source->status->IsAvailable() ||
         volume_.clock.GetTime() < source->status->unreachable_until) {
       continue;
     }

@@ -54,8 +54,9 @@ class HomeWriter {
 
   // Adds the sectors of `range` that fail their checksum in the home to `batch`.
   Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
-  // Returns the parts of `range` that a copy of the run needs, in offset order. The others have held
-  // only zeros since the home was added. `range` is at most ListHomeDataRequest::kMaxLength long.
+  // Returns the parts of `range` that a copy of the run needs, in offset order. The others have
+  // held only zeros since the home was added. `range` is at most ListHomeDataRequest::kMaxLength
+  // long.
   Task<std::vector<ByteRange>> FindRangesToCopy(ByteRange range);
   // Adds the allocated parts of `range` to Home::copied_size.
   void CountCopiedRange(ByteRange range);

@@ -6,26 +6,12 @@
 #include <vector>
 
 #include "manager/recovery/log_index.h"
-#include "manager/state/byte_ranges.h"
 
 namespace spindown::manager {
 namespace {
 
 constexpr Duration kRetryInterval = 2s;
 constexpr Duration kReadTimeout = 5s;
-constexpr uint64_t kScrubReadSize = kMiB;
-
-// Returns the parts of `range` that `home` must hold intact. A power cut during reclaim may have
-// torn the sectors that it is about to get from a log, which is no damage.
-RangeSet::Ranges FindIntactRanges(const Volume& volume, const Run& run, const Home& home,
-                                  ByteRange range) {
-  RangeSet skipped_ranges = volume.lost_ranges;
-  run.redirects().VisitRange(range, [&](const Redirect& entry) {
-    if (entry.version > home.watermark) skipped_ranges.Insert(entry.range());
-    return true;
-  });
-  return skipped_ranges.FindAbsent(range);
-}
 
 bool MayWakeForCheck(const Home& home) {
   return home.status->IsAvailable() && home.verified_boot_id < home.status->unplanned_boot_id;
@@ -50,11 +36,6 @@ bool NeedsWatermarkCheck(const Home& home) {
          home.watermark > Version{} &&
          (MayWakeForCheck(home) ||
           (disk.IsSpinning() && (disk.view.is_kept_spinning || disk.AllowsBackgroundIo())));
-}
-
-bool CanScrub(const Home& home) {
-  return home.is_readable && home.status->IsSpinning() && home.status->view.is_kept_spinning &&
-         home.status->AllowsBackgroundIo();
 }
 
 }  // namespace
@@ -109,7 +90,7 @@ Task<> CopyVerifier::VerifyHomes() {
     }
     bool is_verified = true;
     for (const auto& [run, home_id] : unverified_homes) {
-      is_verified &= co_await ReadHome(*run, home_id, {run->range().offset, 0});
+      is_verified &= co_await VerifyWatermark(*run, home_id);
     }
     InvalidateOutdatedHomes(volume_);
     if (!unverified_homes.empty()) committer_.ScheduleCommit();
@@ -117,7 +98,7 @@ Task<> CopyVerifier::VerifyHomes() {
   }
 }
 
-Task<bool> CopyVerifier::ReadHome(Run& run, HomeId home_id, ByteRange range) {
+Task<bool> CopyVerifier::VerifyWatermark(Run& run, HomeId home_id) {
   Home* home = run.FindHome(home_id);
   if (home == nullptr || !home->is_readable ||
       !(home->status->IsSpinning() || MayWakeForCheck(*home)) ||
@@ -126,40 +107,15 @@ Task<bool> CopyVerifier::ReadHome(Run& run, HomeId home_id, ByteRange range) {
   }
   const BootId boot_id = home->status->boot_id;
   const ReadHomeRequest request{.home = run.MakeReference(*home),
-                                .priority = IoPriority::kBackground,
-                                .ranges = FindIntactRanges(volume_, run, *home, range)};
+                                .priority = IoPriority::kBackground};
   const auto response = co_await volume_.CallNode(*home->status, boot_id, request, kReadTimeout);
   home = run.FindHome(home_id);
   if (response && home != nullptr) home->verified_boot_id = boot_id;
   // A timeout only shows that the disk has more urgent work.
   if (!response && !HasError(response, ErrorCode::kTimeout)) {
-    volume_.HandleHomeError(run, home_id, response.error(),
-                            {request.ranges.data(), request.ranges.size()});
+    volume_.HandleHomeError(run, home_id, response.error());
   }
   co_return response.has_value();
-}
-
-Task<> CopyVerifier::ScrubHomes() {
-  // A random start covers the whole volume even if its managers are short-lived.
-  uint64_t offset = AlignDown(volume_.host.runtime.random.DrawBelow(volume_.size), kScrubReadSize);
-  while (true) {
-    co_await volume_.model_clock.SleepFor(volume_.config().scrub_interval);
-    if (offset >= volume_.size) offset = 0;
-    const auto allocated = volume_.allocation.FindAllocated(MakeRange(offset, volume_.size));
-    if (allocated.empty()) {
-      offset = 0;
-      continue;
-    }
-    Run& run = volume_.FindRun(allocated.front().offset);
-    ByteRange range = IntersectRanges(allocated.front(), run.range());
-    range.length = std::min(range.length, kScrubReadSize);
-    std::vector<HomeId> home_ids;
-    for (const Home& home : run.homes()) {
-      if (CanScrub(home)) home_ids.push_back(home.id);
-    }
-    offset = home_ids.empty() ? run.range().end() : range.end();
-    for (const HomeId home_id : home_ids) co_await ReadHome(run, home_id, range);
-  }
 }
 
 }  // namespace spindown::manager

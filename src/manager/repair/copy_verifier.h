@@ -18,14 +18,11 @@ class CopyVerifier {
   // Checks the watermark of each home whose node has restarted, once its disk spins anyway. After
   // an unplanned boot it wakes the disk.
   Task<> VerifyHomes();
-  // Reads the allocated ranges cyclically from the homes on disks that are kept spinning.
-  Task<> ScrubHomes();
 
  private:
   // These return true if the check needs no retry.
   Task<bool> VerifyMember(StreamId stream_id, size_t member);
-  // An empty `range` checks only the watermark.
-  Task<bool> ReadHome(Run& run, HomeId home_id, ByteRange range);
+  Task<bool> VerifyWatermark(Run& run, HomeId home_id);
 
   Volume& volume_;
   StateCommitter& committer_;

@@ -7,7 +7,7 @@ namespace {
 class HomeReconcilerTest : public ManagerFixture {
  protected:
   void SetUp() override {
-    config_.manager.scrub_interval = 1s;
+    config_.node.scrub_period = 1h;
     StartCluster();
     for (uint64_t offset = 0; offset < kRunSize; offset += 2 * kMiB) Write({offset, 4 * kKiB}, 'a');
     ReclaimEverything();
@@ -268,12 +268,13 @@ TEST_F(HomeReconcilerTest, OneDamagedSectorStartsAScanThatSurvivesAFailover) {
   }
 }
 
-TEST_F(HomeReconcilerTest, ScrubRepairsOnlyDisksThatAreKeptSpinning) {
+TEST_F(HomeReconcilerTest, ScrubRepairsDamageThatNoClientReads) {
   CorruptSector(2, 'a');
+  GetView(2).reclaim_mode = ReclaimMode::kNone;
+  world_.RunFor(1h);
+  EXPECT_TRUE(GetHomes()[1].is_damaged);
+  FailOver();
   GetView(2).reclaim_mode = ReclaimMode::kLazy;
-  world_.RunFor(1min);
-  EXPECT_EQ(CountProbeHits("manager.corrupt_home"), 0);
-  GetView(2).is_kept_spinning = true;
   ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_repaired") == 1; }));
   KillNode(1);
   for (uint64_t offset = 0; offset < kRunSize; offset += 2 * kMiB) {

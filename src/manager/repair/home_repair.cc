@@ -46,6 +46,21 @@ Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer) {
   co_return written;
 }
 
+Result<> ScheduleScan(Volume& volume, const ReportHomeDamageRequest& report) {
+  if (report.volume_nonce != volume.record.nonce) return {};
+  for (Run& run : volume.runs) {
+    Home* const home = run.FindHome(report.home_id);
+    if (home == nullptr || !run.range().Contains(report.range)) continue;
+    if (!home->is_readable) {
+      return MakeError(ErrorCode::kUnavailable, "home {} is incomplete", report.home_id);
+    }
+    MarkDamaged(volume, *home);
+    home->scanned_size = std::min(home->scanned_size, report.range.offset - run.range().offset);
+    volume.reclaim_requested.Notify();
+  }
+  return {};
+}
+
 bool IsScanDue(const Run& run, const Home& home) {
   if (!home.is_damaged || !home.status->AllowsBackgroundIo()) return false;
   const auto is_source = [&](const Home& other) {
@@ -67,7 +82,8 @@ Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer)
   if (!status) co_return status;
 
   Home& home = writer.GetHome();
-  home.scanned_size += range.length;
+  // ScheduleScan may have moved the scan back meanwhile.
+  if (run.range().offset + home.scanned_size == range.offset) home.scanned_size += range.length;
   if (home.scanned_size < run.range().length) co_return {};
   volume.RecordProbe("manager.home_scanned");
   home.is_damaged = false;

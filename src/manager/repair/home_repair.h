@@ -12,6 +12,8 @@ bool IsRepairDue(const Home& home);
 // right. Requires IsRepairDue.
 Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer);
 
+// Marks the home of `report` as damaged. Fails with kUnavailable while it is being copied.
+Result<> ScheduleScan(Volume& volume, const ReportHomeDamageRequest& report);
 bool IsScanDue(const Run& run, const Home& home);
 // Repairs the next part of a damaged home, and clears the mark after the last one. Requires
 // IsScanDue.

@@ -36,7 +36,7 @@ HomeReference Run::MakeReference(const Home& home) const {
           .id = home.id,
           .run = range_,
           .minimum_watermark = home.is_readable ? home.watermark : Version{},
-.is_preallocated = is_preallocated_};
+          .is_preallocated = is_preallocated_};
 }
 
 void Run::LoadHomes(std::span<const HomeRecord> records, ClusterView& cluster) {

@@ -59,7 +59,8 @@ struct Backlog {
 // A placement run: its homes, and the committed log records that at least one of them lacks.
 class Run {
  public:
-  Run(ByteRange range, Backlog& backlog, bool is_preallocated) : range_(range), backlog_(backlog), is_preallocated_(is_preallocated) {}
+  Run(ByteRange range, Backlog& backlog, bool is_preallocated)
+      : range_(range), backlog_(backlog), is_preallocated_(is_preallocated) {}
 
   ByteRange range() const { return range_; }
   const RedirectMap& redirects() const { return redirects_; }

@@ -42,7 +42,8 @@ void Volume::AppendRuns(std::span<const RunState> stored_runs) {
       for (const DiskId disk : placement.disks) homes.push_back({next_home_id++, disk});
     }
     for (const HomeRecord& home : homes) home_disks.insert(home.disk);
-    runs.emplace_back(placement.range, backlog, record.is_preallocated).LoadHomes(homes, host.cluster);
+    runs.emplace_back(placement.range, backlog, record.is_preallocated)
+        .LoadHomes(homes, host.cluster);
     run_lookup_.push_back({placement.range.end(), &runs.back()});
     first_run_size_ = run_lookup_.front().end_offset;
   }

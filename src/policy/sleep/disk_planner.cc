@@ -91,7 +91,8 @@ void MarkTurnSourceLogs(ClusterModel& model, const VolumeObservation& volume) {
 }
 
 bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
-  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_copying || disk.turn_start) {
+  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_needed_for_scrub ||
+      disk.is_copying || disk.turn_start) {
     return true;
   }
   if (disk.has_sleep_command) return false;

@@ -190,7 +190,14 @@ TEST_F(ClusterCapTest, LastGoodHomeOfARecoveringVolumeStaysPowered) {
   GetHomeServer(1, 0).RestartProcess();
   SimulatedServer& good_home = GetHomeServer(1, 1);
   ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(good_home.id(), NodeAction::kRestart)));
-  EXPECT_FALSE(world_.RunUntil([&] { return !good_home.IsPowered(); }, 1min));
+  // Only the first run has data, so one copy completes the repair.
+  const auto is_rebuilt = [&] {
+    return world_.probes().hit_counts().contains("manager.home_copied");
+  };
+  ASSERT_FALSE(is_rebuilt());
+  ASSERT_TRUE(world_.RunUntil([&] { return !good_home.IsPowered() || is_rebuilt(); }, 5min));
+  EXPECT_TRUE(is_rebuilt());
+  EXPECT_TRUE(good_home.IsPowered());
   EXPECT_TRUE(Await(volumes_[0]->Read({0, kBlockSize}))->ToString() == block_.ToString());
 }
 

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/scrub_schedule.h"
+#include "extent_store/home_disk.h"
+
+namespace spindown {
+
+// The referenced objects must outlive the Scrubber.
+struct ScrubberOptions {
+  Runtime& runtime;
+  HomeDisk& disk;
+  ScrubSchedule schedule;
+  // See ExtentStoreOptions.
+  std::function<Task<Result<>>(HomeKey, ByteRange)> report_damage;
+};
+
+// Verifies the homes of one disk, and reports their damage; see "Scrub" in docs/protocol.md. It
+// never spins the disk up or postpones its spin-down, and has at most one read in progress.
+class Scrubber {
+ public:
+  static constexpr uint64_t kMaxReadSize = 4 * kMiB;
+
+  explicit Scrubber(ScrubberOptions options);
+
+  // Returns the current time for a disk without data, and nothing until the disk is mounted.
+  std::optional<WallTime> GetOldestVerificationTime() const;
+
+ private:
+  WallTime GetWallTime() const { return options_.runtime.model_clock.GetWallTime(); }
+  bool IsUrgent(const Home& home) const;
+  bool CanScrub(const Home& home) const;
+  // Returns null if no home is due.
+  HomePtr SelectHome() const;
+
+  Task<> RunLoop();
+  // Returns false if it has to stop before the end of the home.
+  Task<bool> ScrubHome(Home& home);
+  Task<Result<>> ScrubNextRange(Home& home);
+  Task<Result<>> StoreProgress();
+  Task<> ReportDamage();
+
+  ScrubberOptions options_;
+  uint64_t uncounted_size_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

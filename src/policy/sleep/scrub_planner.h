@@ -1,0 +1,11 @@
+#pragma once
+
+#include "policy/cluster_model.h"
+
+namespace spindown {
+
+// Powers the servers and spins the disks that have not spun for long enough to scrub their homes in
+// time. Requires the demands for volumes and for reclaim.
+void PlanScrubs(ClusterModel& model);
+
+}  // namespace spindown
