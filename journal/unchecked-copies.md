@@ -18,8 +18,8 @@ in the last of the 163 runs of one volume, on its surviving home. They had been 
 before the cut, so that run pinned no log record. The final reclaim ends when the logs are empty, and the
 audit ran before the repair had copied that run. No product code was wrong.
 
-The audit now waits for the repair, and skips the files of failed servers, which it used to count. It
-decides from the free space alone whether a repair fits. Asking the placement policy would have excused a
+The audit now waits for the repair, and skips the files of failed servers, which it used to count. The
+same command then reports 0. The audit decides from the free space alone whether a repair fits. Asking the placement policy would have excused a
 repair that the policy failed to plan.
 
 ## Servers that die while they are off
@@ -47,3 +47,8 @@ volume's writes stay in the logs until then.
 A copy from the current boot has the current disk generations, so only the original process can reveal it.
 Requiring a flag for every change of address was simpler, but would break the move of a stopped node.
 A new address is therefore accepted if the previous one refuses connections and the generations are current.
+
+## Can the fault simulation find these?
+
+Of the first 1,000 seeds, 158 fail without the probe of the previous address, and 3 without the monitor of
+servers that are off.

@@ -133,8 +133,9 @@ OffState OffNodeMonitor::BuildOffState(const NodeEntry& node) const {
       period.suspicion_time && clock.GetTime() - *period.suspicion_time >= repair_delay;
   state.failed_disks.clear();
   for (uint32_t index = 0; index < node.observation.disks.size(); ++index) {
-    if (node.observation.disks[index].state == DiskState::kFailed)
+    if (node.observation.disks[index].state == DiskState::kFailed) {
       state.failed_disks.push_back(index);
+    }
   }
   return state;
 }

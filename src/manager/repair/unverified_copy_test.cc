@@ -57,6 +57,23 @@ TEST_F(UnverifiedCopyTest, RebuiltHomeCountsOnlyOnceItIsStored) {
   EXPECT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }));
 }
 
+TEST_F(UnverifiedCopyTest, ErasedHomeDoesNotPermitTheDropOfAnIntactOne) {
+  KillNode(1);
+  GetStorage(1).EraseAllFiles();
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  ASSERT_TRUE(WaitUntil([&] { return HasStoredHomeOn(7); }));
+  GetView(1).reclaim_mode = ReclaimMode::kNone;
+  StartNode(1);
+  world_.RunFor(2min);
+  EXPECT_TRUE(HasStoredHomeOn(2));
+
+  GetView(1).reclaim_mode = ReclaimMode::kLazy;
+  ASSERT_TRUE(WaitUntil([&] { return !HasStoredHomeOn(2); }));
+  KillNode(7);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 TEST_F(UnverifiedCopyTest, LastHomeOnAnEmptyDirectoryServesAgainOnItsOwnFiles) {
   RemoveNode(2);
   const VirtualStorage::Snapshot files = RestartEmpty(1);

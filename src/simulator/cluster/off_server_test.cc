@@ -103,5 +103,22 @@ TEST_F(OffServerTest, CheckOfAWorkingServerTakesOneShortBoot) {
   EXPECT_EQ(GetNode().record().boot_id, boot_id + 1);
 }
 
+TEST_F(OffServerTest, CheckWaitsForRoomInACap) {
+  const auto count_boots = [&] {
+    uint32_t boot_count = 0;
+    for (const SimulatedServer& server : cluster_.servers()) boot_count += server.start_count();
+    return boot_count;
+  };
+  ASSERT_TRUE(
+      world_.RunToCompletion(cluster_.FindLeader()->SetCap({.cap = {.max_machine_count = 2}})));
+  world_.RunFor(30min);
+  const uint32_t boot_count = count_boots();
+  world_.RunFor(2 * kCheckInterval);
+  EXPECT_EQ(count_boots(), boot_count);
+
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->RestorePower()));
+  EXPECT_TRUE(WaitUntil([&] { return GetServer().IsPowered(); }, 20min));
+}
+
 }  // namespace
 }  // namespace spindown
