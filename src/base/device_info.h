@@ -46,6 +46,7 @@ struct DeviceInfo {
   uint64_t capacity = 0;
   // A write of part of a physical sector is slow, and a power cut can destroy all of that sector.
   uint64_t physical_sector_size = kMaxPhysicalSectorSize;
+  uint32_t queue_depth = 32;  // The most commands that may be outstanding.
   AccessCosts access;
   PowerCosts power;
   bool operator==(const DeviceInfo&) const = default;

@@ -25,6 +25,7 @@
 #include "runtime/posix/tcp.h"
 #include "simulator/hardware/bmc/bmc_agent.h"
 #include "simulator/hardware/bmc/bmc_simulator.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 namespace {
@@ -101,7 +102,7 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
   MemberProcess process;
   SPINDOWN_RETURN_IF_ERROR(process.Initialize(options, /*serves_rpc=*/true));
   Runtime& runtime = process.environment->runtime();
-  const std::unique_ptr<DiskArray> disks = MakeDiskArray(runtime, process.config);
+  const auto disks = std::make_unique<SimulatedDisks>(runtime, process.config);
   const std::unique_ptr<BmcAgent> bmc_agent = BmcAgent::Start(process.loop, *disks);
   const std::unique_ptr<Node> node =
       MakeJournaledNode({.runtime = runtime,

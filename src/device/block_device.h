@@ -15,14 +15,18 @@ namespace spindown {
 
 using ByteRanges = absl::InlinedVector<ByteRange, 1>;
 
-// A region of a disk, as its log or its extent store uses it. Offsets are relative to the region
-// and sector-aligned. Unwritten sectors read as zeros. A disk verifies nothing: a checksum that is
-// stored with its data cannot expose a lost write, so the caller keeps checksums elsewhere.
+// A log region is this much larger than disk.log_capacity.
+inline constexpr uint64_t kLogExtensionSize = 2 * kMiB;
+
+// A region of a disk, as its log or its extent store uses it. Offsets are relative to the region,
+// which starts at a physical sector, and are multiples of kSectorSize. A disk verifies nothing: a
+// checksum that is stored with its data cannot expose a lost write, so the caller keeps checksums
+// elsewhere. A sector with a medium error reads as garbage until it is written.
 //
-// An operation on a disk in standby spins it up and waits. kIoError means that the disk has failed.
-// Concurrent operations on overlapping ranges have no defined order. The scheduler reorders the
-// pieces of an operation and serves more urgent operations between them. An operation continues if
-// its future is destroyed.
+// A read or write of a disk in standby spins it up and waits. kIoError means that the disk has
+// failed. Concurrent operations on overlapping ranges have no defined order. The IoScheduler
+// reorders the pieces of an operation and serves other operations between them. Destroying the
+// future of a read drops its queued pieces; other operations continue.
 class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
@@ -34,15 +38,16 @@ class BlockDevice {
 
   // Returns the concatenated contents of `ranges`.
   virtual Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext context) = 0;
-  // After a power cut before completion, each sector of `pieces` is old, new or damaged. No other
-  // sector is affected.
+  // A power cut before completion can destroy each physical sector that `pieces` touch, and no
+  // other.
   virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoContext context) = 0;
-  // Durably zeroes `range` and frees its space on the host. Takes no mechanical time.
+  // A hint that frees space on the host. The contents of `range` are undefined afterwards. It takes
+  // no mechanical time and causes no spin-up.
   virtual Future<Result<>> Discard(ByteRange range, IoContext context) = 0;
 };
 
-// A region with a generation number, which exposes an empty or rolled-back file. These methods do
-// not spin the disk up.
+// A region with a generation number, which exposes an empty or rolled-back file. It also advances
+// before each spin-down.
 class VersionedDevice : public BlockDevice {
  public:
   // True if the disk spins and has served no client read or append for 10 s.
@@ -54,7 +59,8 @@ class VersionedDevice : public BlockDevice {
 
   // A new region has the generation 0.
   virtual Future<Result<uint64_t>> ReadGeneration() = 0;
-  // Durably sets a generation above the current one and above `lower_bound`, and returns it.
+  // Durably sets a generation above the current one and above `lower_bound`, and returns it. A
+  // stopped disk returns that of its spin-down instead, if that is at least `lower_bound`.
   virtual Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) = 0;
 };
 

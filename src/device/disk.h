@@ -1,45 +1,30 @@
 #pragma once
 
-#include <array>
 #include <memory>
 #include <vector>
 
-#include "base/config/config.h"
 #include "device/block_device.h"
-#include "device/disk_profile.h"
-#include "power/bmc_client.h"
+#include "device/device.h"
+#include "device/disk_health.h"
+#include "device/disk_layout.h"
+#include "device/io_statistics.h"
+#include "device/spin_up_limiter.h"
 #include "rpc/control_messages.h"
-#include "runtime/runtime.h"
-#include "runtime/task.h"
 
 namespace spindown {
 
-// An injected fault lasts until the process restarts.
-struct DiskFault {
-  bool is_failed = false;
-  bool is_spin_up_stuck = false;  // The next spin-up never ends, which fails the disk.
-  Duration access_delay{};        // Added to each access. From 500 ms it soon fails the disk.
-};
-
-// Cumulative since the construction of the disk.
-struct DiskUsage {
-  std::array<Duration, 7> state_times{};    // Indexed by DiskState.
-  std::array<Duration, 4> busy_times{};     // Indexed by IoPriority.
-  std::array<uint64_t, 4> access_counts{};  // Ranges read or written, indexed by IoPriority.
-};
-
-// A simulated disk; see docs/disks.md. It starts in standby and opens its files on first use.
+// A device with its scheduler, its spin control and its two regions; see docs/disks.md.
 //
-// It becomes kFailed, until the process restarts, after a host I/O error (including a failed sync
-// and a full file system), stalled host I/O, an overdue spin-up, persistently slow accesses, or if
-// its superblock names another disk or a newer format. Every operation then fails with kIoError.
+// It becomes kFailed, until the process restarts, after a device error other than a medium error,
+// an overdue request, persistently slow accesses, or if a superblock names another disk or a newer
+// format. Every operation then fails with kIoError.
 class Disk {
  public:
   virtual ~Disk() = default;
 
-  // DiskProfile::log_capacity bytes.
+  virtual const DeviceInfo& GetInfo() const = 0;
+  virtual const DiskLayout& GetLayout() const = 0;
   virtual VersionedDevice& GetLogRegion() = 0;
-  // The rest of DiskProfile::capacity.
   virtual VersionedDevice& GetHomeRegion() = 0;
 
   virtual DiskState GetState() const = 0;
@@ -47,36 +32,51 @@ class Disk {
   virtual void ApplyDirective(const DiskDirective& directive) = 0;
   // Starts a spin-up if necessary, with the priority of a client read, and restarts the idle timer.
   virtual void Wake() = 0;
-  // Sets every field except those that describe the log.
+  // Sets every field except those that describe the contents of a region.
   virtual DiskReport BuildReport() const = 0;
-  virtual DiskUsage GetUsage() const = 0;
-  virtual void InjectFault(const DiskFault& fault) = 0;
+  virtual const IoStatistics& GetStatistics() const = 0;
+};
+
+struct DiskArrayOptions {
+  uint64_t log_size = 0;  // Of each disk.
+  uint32_t max_concurrent_spin_ups = 0;
+  Duration failure_timeout{};
+  Duration target_read_latency{};
 };
 
 // The disks of one server. They must outlive the users of their regions.
 class DiskArray {
  public:
+  // `runtime` must outlive the array.
+  DiskArray(Runtime& runtime, const DiskArrayOptions& options)
+      : runtime_(runtime), options_(options), spin_up_limiter_(options.max_concurrent_spin_ups) {}
   virtual ~DiskArray() = default;
 
-  // Sets the owner that the superblocks must name. Call it before the first I/O.
-  virtual void SetOwner(uint64_t cluster_id, NodeId node) = 0;
+  // The disk gets the next index. Nothing is read or written before the first use of a region.
+  void AddDisk(std::unique_ptr<Device> device);
+  // Call these before the first use of a region; see DiskOwner.
+  void SetOwner(uint64_t cluster_id, NodeId node) {
+    owner_.cluster_id = cluster_id;
+    owner_.node = node;
+  }
+  void SetFormat2Size(bool has_format2_size) { owner_.has_format2_size = has_format2_size; }
 
-  virtual uint32_t GetDiskCount() const = 0;
-  virtual Disk& GetDisk(uint32_t index) = 0;
+  uint32_t GetDiskCount() const { return disks_.size(); }
+  Disk& GetDisk(uint32_t index) const { return *disks_.at(index); }
   // Applies `directive.disks` and `directive.max_concurrent_spin_ups`.
-  virtual void ApplyDirective(const NodeDirective& directive) = 0;
+  void ApplyDirective(const NodeDirective& directive);
   // Notified when a disk changes its state, other than between kActive and kIdle.
-  virtual WaitQueue& GetStateChangeQueue() = 0;
-  // One reading for each disk, cumulative since the construction of the array.
-  virtual std::vector<DiskMeterReading> ReadMeters() const = 0;
+  WaitQueue& GetStateChangeQueue() { return state_changed_; }
 
-  // Emulates a power cut in a real process, whose page cache would survive SIGKILL. No operation
-  // completes any more, queued writes are lost, and writes in progress are torn. The process must
-  // exit when the task completes.
-  virtual Task<> CutPower() = 0;
+ private:
+  class DeviceStack;
+
+  Runtime& runtime_;
+  DiskArrayOptions options_;
+  DiskOwner owner_;
+  SpinUpLimiter spin_up_limiter_;
+  WaitQueue state_changed_;
+  std::vector<std::unique_ptr<Disk>> disks_;
 };
-
-// Returns config.node.disk_count disks. Performs no I/O. The arguments must outlive the result.
-std::unique_ptr<DiskArray> MakeDiskArray(Runtime& runtime, const Config& config);
 
 }  // namespace spindown

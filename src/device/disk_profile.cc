@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "device/disk_layout.h"
 
 namespace spindown {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr uint64_t kGigabyte = 1'000'000'000;
 constexpr uint64_t kRegionAlignment = 4 * kKiB;
 constexpr uint64_t kMinLogCapacity = 64 * kKiB;
+constexpr uint64_t kMinHomeMetadataSize = kMiB;
 constexpr uint64_t kDefaultLogPercent = 5;
 constexpr double kMinRotationRpm = 1000;
 constexpr double kMinTransferMibPerSecond = 1;
@@ -72,7 +74,7 @@ DeviceInfo DiskProfile::DescribeDevice() const {
 
 uint64_t GetHomeRegionSize(const DiskConfig& config) {
   const DiskProfile profile = ResolveDiskProfile(config);
-  return profile.capacity - profile.log_capacity;
+  return profile.capacity - profile.log_capacity - DiskLayout::kReservedSize;
 }
 
 Result<> ValidateDiskConfig(const DiskConfig& config) {
@@ -99,10 +101,13 @@ Result<> ValidateDiskConfig(const DiskConfig& config) {
     return MakeError(kCode, "disk.log_capacity={} is below {}", profile.log_capacity,
                      kMinLogCapacity);
   }
-  if (profile.log_capacity + (2 * config.extent_size) > profile.capacity) {
+  const uint64_t min_home_size =
+      std::max(DiskLayout::kMinNominalHomeSize,
+               DiskLayout::kReservedSize + kMinHomeMetadataSize + (2 * config.extent_size));
+  if (profile.log_capacity + min_home_size > profile.capacity) {
     return MakeError(
-        kCode, "disk.capacity={} must hold disk.log_capacity={} and twice disk.extent_size={}",
-        profile.capacity, profile.log_capacity, config.extent_size);
+        kCode, "disk.capacity={} must exceed disk.log_capacity={} by {} with disk.extent_size={}",
+        profile.capacity, profile.log_capacity, min_home_size, config.extent_size);
   }
   return {};
 }

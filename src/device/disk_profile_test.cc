@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "device/disk_geometry.h"
-
 namespace spindown {
 namespace {
 
@@ -26,16 +24,6 @@ TEST(DiskProfileTest, ContradictorySettingsAreRejected) {
   EXPECT_FALSE(ValidateDiskConfig({.rotation_rpm = 0}));
   EXPECT_FALSE(ValidateDiskConfig({.track_seek_ms = 9}));
   EXPECT_FALSE(ValidateDiskConfig({.transfer_mib_per_second = 0}));
-}
-
-TEST(DiskProfileTest, SeekTimeGrowsWithTheSquareRootOfTheDistance) {
-  const DiskProfile profile = ResolveDiskProfile({});
-  const DiskGeometry geometry(profile);
-  const int64_t last_track = geometry.LocateSector((profile.capacity / kSectorSize) - 1).track;
-  EXPECT_EQ(geometry.GetSeekTime(7, 7), 0ms);
-  EXPECT_EQ(geometry.GetSeekTime(7, 6), 500us);
-  EXPECT_NEAR(geometry.GetSeekTime(0, last_track / 4) / 1.0ms, 4.25, 0.001);
-  EXPECT_NEAR(geometry.GetSeekTime(0, last_track) / 1.0ms, 8, 0.001);
 }
 
 }  // namespace

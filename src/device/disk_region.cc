@@ -1,226 +1,160 @@
 #include "device/disk_region.h"
 
 #include <algorithm>
-#include "base/prefetch.h"
+#include <utility>
 
 namespace spindown {
 namespace {
 
-constexpr Duration kStallCheckInterval = 1s;
+// The tables through which a log or an extent store finds its data are within this distance
+// of either end of its region.
+constexpr uint64_t kTableAreaSize = 8 * kMiB;
 
 }  // namespace
 
-DiskRegion::Operation::Operation(DiskRegion& owner, ByteRanges region_ranges)
-    : region(owner), ranges(std::move(region_ranges)) {
-  region.operations_.push_back(*this);
-  region.mechanism_.BeginOperation();
+DiskRegion::DiskRegion(const DiskRegionOptions& options, RegionKind kind)
+    : kind_(kind),
+      layout_(options.layout.GetRegion(kind, /*has_format2_size=*/false)),
+      options_(options),
+      superblocks_(options.scheduler, layout_.superblocks) {}
+
+uint64_t DiskRegion::GetSize() const {
+  if (kind_ == RegionKind::kLog || HasFormat2Size()) return options_.layout.GetNominalSize(kind_);
+  return options_.layout.GetRegion(kind_, HasFormat2Size()).GetSize();
 }
 
-DiskRegion::Operation::~Operation() {
-  region.operations_.erase(region.operations_.iterator_to(*this));
-  region.mechanism_.EndOperation();
+std::optional<uint64_t> DiskRegion::GetFormat2Size() const {
+  if (!HasFormat2Size()) return std::nullopt;
+  return options_.layout.GetNominalSize(kind_);
 }
 
-template <typename T>
-struct DiskRegion::TypedOperation final : Operation {
-  TypedOperation(DiskRegion& owner, ByteRanges region_ranges, Promise<Result<T>> result_promise)
-      : Operation(owner, std::move(region_ranges)), promise(std::move(result_promise)) {}
+bool DiskRegion::HasFormat2Size() const {
+  return is_mounted_ ? superblocks_.superblock().has_format2_size : options_.owner.has_format2_size;
+}
 
-  void Abort(const Error& error) override { promise.SetValue(std::unexpected(error)); }
+DiskState DiskRegion::GetState() const {
+  if (options_.health.failure()) return DiskState::kFailed;
+  const DiskState state = options_.spin.state();
+  return state == DiskState::kIdle && options_.scheduler.IsActive() ? DiskState::kActive : state;
+}
 
-  // An error of the host fails the disk: after a failed sync, the file's contents are unknown.
-  void Complete(Result<T> host_result) {
-    if (!host_result) region.mechanism_.Fail(host_result.error().message);
-    if (region.mechanism_.failure()) Abort(*region.mechanism_.failure());
-    promise.SetValue(std::move(host_result));
-  }
-
-  Promise<Result<T>> promise;
-};
-
-DiskRegion::DiskRegion(DiskEnclosure& enclosure, DiskMechanism& mechanism, RegionKind kind,
-                       ByteRange platter_range)
-    : enclosure_(enclosure),
-      mechanism_(mechanism),
-      platter_range_(platter_range),
-      file_(enclosure.runtime.storage, kind, platter_range.length) {
-  monitor_tasks_.Spawn(DetectStalledHostIo());
-  monitor_tasks_.Spawn(AbortOperationsOnFailure());
+std::array<ByteRange, 2> DiskRegion::MapRange(ByteRange range) const {
+  SPINDOWN_CHECK(range.offset % kSectorSize == 0 && range.length % kSectorSize == 0);
+  SPINDOWN_CHECK(ByteRange{0, layout_.GetSize()}.Contains(range));
+  const auto& [first, second] = layout_.parts;
+  const uint64_t split = std::clamp(first.length, range.offset, range.end());
+  return {ByteRange{first.offset + range.offset, split - range.offset},
+          ByteRange{second.offset + split - first.length, range.end() - split}};
 }
 
 template <typename T, typename Start>
-Future<Result<T>> DiskRegion::StartOperation(Start start) {
-  PrefetchObject(mechanism_);
+Future<Result<T>> DiskRegion::StartAfterMount(Start start) {
   const Promise<Result<T>> promise;
-  if (mechanism_.failure()) {
-    promise.SetValue(std::unexpected(*mechanism_.failure()));
-  } else if (has_power_) {
-    operation_tasks_.Spawn(start(promise));
-  }
+  tasks_.Spawn(RunAfterMount(std::move(start), promise));
   return promise.GetFuture();
 }
 
+template <typename T, typename Start>
+Task<> DiskRegion::RunAfterMount(Start start, Promise<Result<T>> promise) {
+  if (!is_mounted_) co_await Mount();
+  if (const auto& failure = options_.health.failure()) {
+    promise.SetValue(std::unexpected(*failure));
+  } else {
+    promise.SetValue(co_await start());
+  }
+}
+
 Future<Result<Payload>> DiskRegion::Read(std::span<const ByteRange> ranges, IoContext context) {
-  for (const ByteRange range : ranges) CheckRange(range);
-  return StartOperation<Payload>([&](const auto& promise) {
-    return RunRead(promise, ByteRanges(ranges.begin(), ranges.end()), context.priority);
-  });
+  if (!is_mounted_) {
+    return StartAfterMount<Payload>([this, copy = ByteRanges(ranges.begin(), ranges.end()),
+                                     context] { return Read(copy, context); });
+  }
+  PrefetchObject(options_.scheduler);
+  ByteRanges device_ranges;
+  for (const ByteRange range : ranges) {
+    for (const ByteRange part : MapRange(range)) {
+      if (part.length > 0) device_ranges.push_back(part);
+    }
+  }
+  return options_.scheduler.Read(device_ranges, context);
 }
 
 Future<Result<>> DiskRegion::WriteDurably(std::vector<WritePiece> pieces, IoContext context) {
-  return StartOperation<void>(
-      [&](const auto& promise) { return RunWrite(promise, std::move(pieces), context.priority); });
+  if (is_mounted_) return WriteParts(std::move(pieces), context);
+  return StartAfterMount<void>([this, pieces = std::move(pieces), context]() mutable {
+    return WriteParts(std::move(pieces), context);
+  });
 }
 
 Future<Result<>> DiskRegion::Discard(ByteRange range, IoContext context) {
-  return StartOperation<void>(
-      [&](const auto& promise) { return RunDiscard(promise, range, context.priority); });
+  return StartAfterMount<void>([this, range, context] { return DiscardParts(range, context); });
 }
 
 Future<Result<uint64_t>> DiskRegion::ReadGeneration() {
-  return StartOperation<uint64_t>([&](const auto& promise) { return RunReadGeneration(promise); });
+  return StartAfterMount<uint64_t>(
+      [this] { return MakeReadyFuture<Result<uint64_t>>(superblocks_.superblock().generation); });
 }
 
 Future<Result<uint64_t>> DiskRegion::AdvanceGeneration(uint64_t lower_bound) {
-  return StartOperation<uint64_t>(
-      [&](const auto& promise) { return RunAdvanceGeneration(promise, lower_bound); });
-}
-
-Task<> DiskRegion::CutPower() {
-  has_power_ = false;
-  mechanism_.Halt();
-  Random& random = enclosure_.runtime.random;
-  std::vector<Future<Result<>>> host_writes;
-  ByteRanges torn_ranges;
-  for (const Operation& operation : operations_) {
-    if (!operation.host_write) continue;
-    host_writes.push_back(*operation.host_write);
-    for (const ByteRange range : operation.ranges) {
-      // The sectors of a random prefix have reached the platter.
-      const uint64_t written_size = AlignDown(random.DrawBelow(range.length), kSectorSize);
-      torn_ranges.push_back({range.offset + written_size, range.length - written_size});
-    }
+  const bool was_advanced_at_spin_down = is_mounted_ && !options_.spin.is_ready();
+  if (was_advanced_at_spin_down && superblocks_.superblock().generation >= lower_bound) {
+    return ReadGeneration();
   }
-  operation_tasks_.CancelAll();
-  for (const Future<Result<>>& host_write : host_writes) std::ignore = co_await host_write;
-  if (!torn_ranges.empty()) std::ignore = co_await file_.DamageSectors(torn_ranges);
-}
-
-void DiskRegion::CheckRange(ByteRange range) const {
-  SPINDOWN_CHECK(range.offset % kSectorSize == 0 && range.length % kSectorSize == 0);
-  SPINDOWN_CHECK(ByteRange{0, file_.end_offset()}.Contains(range));
-}
-
-Task<> DiskRegion::RunRead(Promise<Result<Payload>> promise, ByteRanges ranges,
-                           IoPriority priority) {
-  TypedOperation<Payload> operation(*this, std::move(ranges), std::move(promise));
-  const Clock& clock = enclosure_.runtime.model_clock;
-  const TimePoint target_time = IsSpinning(GetState())
-                                    ? clock.GetTime() + enclosure_.config.policy.target_latency
-                                    : TimePoint::max();
-  if (!IsReady()) co_await WaitUntilReady(operation, priority);
-  if (operation.ranges.empty()) co_return operation.Complete(Payload());
-
-  const Future<Result<Payload>> host_read = file_.Read(operation.ranges);
-  if (!IsInChecksumArea(operation)) {
-    co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
-  }
-  if (!host_read.is_ready()) BeginHostWait(operation);
-  Result<Payload> data = co_await host_read;
-  if (priority == IoPriority::kClientRead) {
-    mechanism_.CountClientRead(clock.GetTime() > target_time);
-  }
-  operation.Complete(std::move(data));
-}
-
-Task<> DiskRegion::RunWrite(Promise<Result<>> promise, std::vector<WritePiece> pieces,
-                            IoPriority priority) {
-  TypedOperation<void> operation(*this, {}, std::move(promise));
-  operation.ranges.reserve(pieces.size());
-  for (const WritePiece& piece : pieces) {
-    CheckRange(operation.ranges.emplace_back(piece.offset, piece.data.size()));
-  }
-  if (!IsReady()) co_await WaitUntilReady(operation, priority);
-
-  operation.host_write = file_.WriteDurably(std::move(pieces));
-  if (!IsInChecksumArea(operation)) {
-    co_await mechanism_.Access(operation.ranges, platter_range_.offset, priority);
-  }
-  if (!operation.host_write->is_ready()) BeginHostWait(operation);
-  operation.Complete(co_await *operation.host_write);
-}
-
-Task<> DiskRegion::RunDiscard(Promise<Result<>> promise, ByteRange range, IoPriority priority) {
-  TypedOperation<void> operation(*this, {}, std::move(promise));
-  if (!IsReady()) co_await WaitUntilReady(operation, priority);
-
-  CheckRange(range);
-  const Future<Result<>> host_discard = file_.Discard(range);
-  if (!host_discard.is_ready()) BeginHostWait(operation);
-  operation.Complete(co_await host_discard);
-}
-
-Task<> DiskRegion::RunReadGeneration(Promise<Result<uint64_t>> promise) {
-  TypedOperation<uint64_t> operation(*this, {}, std::move(promise));
-  co_await WaitUntilMounted(operation);
-  operation.Complete(file_.superblock().generation());
-}
-
-Task<> DiskRegion::RunAdvanceGeneration(Promise<Result<uint64_t>> promise, uint64_t lower_bound) {
-  TypedOperation<uint64_t> operation(*this, {}, std::move(promise));
-  co_await WaitUntilMounted(operation);
-  BeginHostWait(operation);
-  operation.Complete(co_await file_.superblock().AdvanceGeneration(lower_bound));
-}
-
-Task<> DiskRegion::WaitUntilReady(Operation& operation, IoPriority priority) {
-  mechanism_.Wake(priority);
-  co_await WaitUntilMounted(operation);
-  while (!IsSpinning(GetState())) co_await mechanism_.state_changed().Wait();
-}
-
-// The mount takes no mechanical time.
-Task<> DiskRegion::WaitUntilMounted(Operation& operation) {
-  if (!std::exchange(has_started_mount_, true)) operation_tasks_.Spawn(Mount());
-  if (!is_mounted_) BeginHostWait(operation);
-  while (!is_mounted_) co_await mounted_.Wait();
-  operation.host_wait_time.reset();
+  return StartAfterMount<uint64_t>(
+      [this, lower_bound] { return superblocks_.AdvanceGeneration(lower_bound); });
 }
 
 Task<> DiskRegion::Mount() {
-  const Result<> mounted = co_await file_.Mount(enclosure_.cluster_id, mechanism_.GetId());
-  if (!mounted) co_return mechanism_.Fail(mounted.error().message);
-  // With a mechanical model, the page cache keeps the host's latency out of the modelled one.
-  if (enclosure_.config.disk.is_passthrough()) file_.EnableDirectIo();
-  is_mounted_ = true;
-  mounted_.NotifyAll();
-}
-
-void DiskRegion::BeginHostWait(Operation& operation) {
-  operation.host_wait_time = Duration::zero();
-  host_wait_started_.NotifyAll();
-}
-
-// Counts intervals instead of reading the clock, so that a pause of the process fails no disk.
-Task<> DiskRegion::DetectStalledHostIo() {
-  const auto is_waiting = [](const Operation& entry) { return entry.host_wait_time.has_value(); };
-  while (true) {
-    if (std::ranges::none_of(operations_, is_waiting)) co_await host_wait_started_.Wait();
-    co_await enclosure_.runtime.clock.SleepFor(kStallCheckInterval);
-    for (Operation& operation : operations_) {
-      if (!is_waiting(operation)) continue;
-      *operation.host_wait_time += kStallCheckInterval;
-      if (*operation.host_wait_time > enclosure_.config.disk.failure_timeout) {
-        mechanism_.Fail("host I/O has exceeded disk.failure_timeout_seconds");
-      }
-    }
+  const Semaphore::Permit permit = co_await mount_lock_.Acquire();
+  if (is_mounted_ || options_.health.failure()) co_return;
+  const DiskOwner& owner = options_.owner;
+  const RegionIdentity identity{owner.cluster_id,
+                                {owner.node, options_.disk_index},
+                                std::string(GetRegionName(kind_)),
+                                options_.layout.GetNominalSize(kind_)};
+  layout_ = options_.layout.GetRegion(kind_, owner.has_format2_size);
+  const Result<> mounted = co_await superblocks_.Mount(
+      {.identity = identity, .has_format2_size = owner.has_format2_size}, EraseContents());
+  if (!mounted) {
+    co_return options_.health.Fail(fmt::format("{}.{}: {}", GetInfo().identity,
+                                               identity.region_name, mounted.error().message));
   }
+  is_mounted_ = true;
+  layout_ = options_.layout.GetRegion(kind_, HasFormat2Size());
 }
 
-Task<> DiskRegion::AbortOperationsOnFailure() {
-  while (!mechanism_.failure()) co_await mechanism_.state_changed().Wait();
-  for (Operation& operation : operations_) operation.Abort(*mechanism_.failure());
-  operation_tasks_.CancelAll();
+Task<Result<>> DiskRegion::EraseContents() {
+  const IoContext context{.priority = IoPriority::kUrgentReclaim};
+  const Result<> discarded = co_await DiscardParts({0, layout_.GetSize()}, context);
+  if (!discarded) co_return discarded;
+  const uint64_t size = layout_.GetSize();
+  const uint64_t prefix_size = std::min(size, kTableAreaSize);
+  const uint64_t suffix_size = std::min(size - prefix_size, kTableAreaSize);
+  co_return co_await WriteParts(
+      {{0, Payload::FromZeros(prefix_size)}, {size - suffix_size, Payload::FromZeros(suffix_size)}},
+      context);
+}
+
+Task<Result<>> DiskRegion::DiscardParts(ByteRange range, IoContext context) {
+  for (const ByteRange part : MapRange(range)) {
+    const Result<> discarded = co_await options_.scheduler.Discard(part, context);
+    if (!discarded) co_return discarded;
+  }
+  co_return {};
+}
+
+Future<Result<>> DiskRegion::WriteParts(std::vector<WritePiece> pieces, IoContext context) {
+  PrefetchObject(options_.scheduler);
+  std::optional<WritePiece> split_piece;  // Only one of the disjoint pieces can span both parts.
+  for (WritePiece& piece : pieces) {
+    const auto [first, second] = MapRange({piece.offset, piece.data.size()});
+    piece.offset = first.length > 0 ? first.offset : second.offset;
+    if (first.length == 0 || second.length == 0) continue;
+    split_piece = {second.offset, piece.data.Slice(first.length, second.length)};
+    piece.data = piece.data.Slice(0, first.length);
+  }
+  if (split_piece) pieces.push_back(*std::move(split_piece));
+  return options_.scheduler.WriteDurably(std::move(pieces), context);
 }
 
 }  // namespace spindown

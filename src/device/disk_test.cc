@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "device/io_operation.h"
 #include "device/superblock.h"
 #include "runtime/virtual/virtual_process.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 namespace {
@@ -23,8 +25,21 @@ class DiskTest : public testing::Test {
   void Restart(uint64_t cluster_id = 1, NodeId node = 1) {
     disks_.reset();
     process_.emplace(world_, "n01:1", &storage_);
-    disks_ = MakeDiskArray(process_->runtime(), config_);
+    disks_ = std::make_unique<SimulatedDisks>(process_->runtime(), config_);
     disks_->SetOwner(cluster_id, node);
+    disks_->SetFormat2Size(false);
+  }
+
+  void StopDisks() {
+    disks_->ApplyDirective({.disks = {{0s}, {0s}, {0s}}});
+    world_.RunFor(5s);
+    disks_->ApplyDirective({.disks = {{1h}, {1h}, {1h}}});
+  }
+  uint64_t ReadGeneration() {
+    return world_.RunToCompletion(GetDisk().GetHomeRegion().ReadGeneration()).value();
+  }
+  RegionLayout GetHomeLayout() {
+    return GetDisk().GetLayout().GetRegion(RegionKind::kHomes, false);
   }
 
   Disk& GetDisk(uint32_t index = 0) { return disks_->GetDisk(index); }
@@ -67,17 +82,18 @@ class DiskTest : public testing::Test {
   VirtualStorage storage_;
   Config config_;
   std::optional<VirtualProcess> process_;
-  std::unique_ptr<DiskArray> disks_;
+  std::unique_ptr<SimulatedDisks> disks_;
 };
 
-TEST_F(DiskTest, BootLeavesDisksInStandbyAndUnmounted) {
+TEST_F(DiskTest, BootLeavesDisksSpinningAndUnmounted) {
   world_.RunFor(100s);
-  EXPECT_EQ(GetDisk().GetState(), DiskState::kStandby);
+  EXPECT_EQ(GetDisk().GetState(), DiskState::kIdle);
   EXPECT_TRUE(storage_.ListFiles().empty());
-  EXPECT_DOUBLE_EQ(disks_->ReadMeters()[0].joules, 200);
+  EXPECT_NEAR(disks_->ReadMeters()[0].joules, 460, 1e-6);
 }
 
 TEST_F(DiskTest, MeterCoversAWholePowerCycle) {
+  StopDisks();
   GetDisk().ApplyDirective({.idle_timeout = 60s});
   const auto read = StartRead({kGiB, kMiB});
   world_.RunFor(10s);
@@ -90,8 +106,9 @@ TEST_F(DiskTest, MeterCoversAWholePowerCycle) {
   EXPECT_EQ(report.slow_client_read_count, 0);
   EXPECT_GT(report.client_read_busy_time, 6ms);
   const double busy_seconds = ToSeconds(report.busy_time);
+  // The tolerance is for PlatterModel::kCommandOverhead.
   EXPECT_NEAR(disks_->ReadMeters()[0].joules,
-              (10 * 13) + (busy_seconds * 8.7) + (63 * 4.6) + ((27 - busy_seconds) * 2), 1e-6);
+              (10 * 13) + (busy_seconds * 8.7) + (66 * 4.6) + ((29 - busy_seconds) * 2), 1e-3);
 }
 
 TEST_F(DiskTest, SpinDownCompletesBeforeASpinUp) {
@@ -105,12 +122,14 @@ TEST_F(DiskTest, SpinDownCompletesBeforeASpinUp) {
 }
 
 TEST_F(DiskTest, DisksWakeInParallel) {
+  StopDisks();
   for (uint32_t index = 0; index < 3; ++index) GetDisk(index).Wake();
   world_.RunFor(10001ms);
   for (uint32_t index = 0; index < 3; ++index) EXPECT_TRUE(IsSpinning(GetDisk(index).GetState()));
 }
 
 TEST_F(DiskTest, SpinUpLimitAdmitsAClientReadFirst) {
+  StopDisks();
   disks_->ApplyDirective({.disks = {{}, {}, {}}, .max_concurrent_spin_ups = 1});
   world_.RunFor(1s);
   StartRead({0, kSectorSize}, 2);
@@ -128,14 +147,13 @@ TEST_F(DiskTest, PassthroughAddsNoDelay) {
   EXPECT_LT(world_.clock().GetTime() - start, 1ms);
 }
 
-TEST_F(DiskTest, HolesAndDiscardedSectorsReadAsZeros) {
-  ASSERT_TRUE(Write({512, 1536}, 'a'));
-  ASSERT_TRUE(world_.RunToCompletion(
-      GetDisk().GetHomeRegion().Discard({1024, 512}, {.priority = IoPriority::kBackground})));
-  Restart();
-  const std::string zeros(512, '\0');
-  const std::string data(512, 'a');
-  EXPECT_EQ(Read({0, 2560}).value(), zeros + data + zeros + data + zeros);
+TEST_F(DiskTest, DiscardFreesHostSpaceWithoutASpinUp) {
+  ASSERT_TRUE(Write({0, 8192}, 'a'));
+  StopDisks();
+  ASSERT_TRUE(world_.RunToCompletion(GetDisk().GetHomeRegion().Discard({4096, 4096}, {})));
+  EXPECT_EQ(GetDisk().GetState(), DiskState::kStandby);
+  EXPECT_EQ(GetLastStoredRange().end(), Superblock::kAreaSize + 4096);
+  EXPECT_EQ(Read({0, 4096}).value(), std::string(4096, 'a'));
 }
 
 TEST_F(DiskTest, LargeWriteOfZerosTakesDiskTimeButNoHostSpace) {
@@ -146,38 +164,138 @@ TEST_F(DiskTest, LargeWriteOfZerosTakesDiskTimeButNoHostSpace) {
   EXPECT_EQ(Read().value(), std::string(512, '\0'));
 }
 
-TEST_F(DiskTest, ChecksumAreaTakesNoMechanicalTime) {
-  const ByteRange range{GetChecksumArea(GetDisk().GetHomeRegion().GetSize()).offset, 4096};
-  ASSERT_TRUE(Write(range, 'a'));
-  EXPECT_EQ(Read(range).value(), std::string(4096, 'a'));
-  EXPECT_EQ(GetDisk().BuildReport().busy_time, 0s);
+TEST_F(DiskTest, NewDiskStoresEverythingWithinItsCapacity) {
+  std::vector<ByteRange> ranges;
+  for (const RegionKind kind : {RegionKind::kLog, RegionKind::kHomes}) {
+    const RegionLayout region = GetDisk().GetLayout().GetRegion(kind, false);
+    ranges.insert(ranges.end(), region.superblocks.begin(), region.superblocks.end());
+    ranges.insert(ranges.end(), region.parts.begin(), region.parts.end());
+  }
+  std::ranges::sort(ranges);
+  uint64_t end_offset = 0;
+  for (const ByteRange range : ranges) {
+    EXPECT_EQ(range.offset, std::exchange(end_offset, range.end()));
+    EXPECT_EQ(range.length % kMaxPhysicalSectorSize, 0);
+  }
+  EXPECT_EQ(end_offset, ResolveDiskProfile(config_.disk).capacity);
+  EXPECT_EQ(GetDisk().GetHomeRegion().GetSize(), GetHomeRegionSize(config_.disk));
 }
 
-TEST_F(DiskTest, GenerationNeedsNoSpinUpAndSurvivesATornUpdate) {
+TEST_F(DiskTest, HomeRegionIsContiguousAcrossTheLog) {
+  const uint64_t split_offset = GetHomeLayout().parts[0].length;
+  ASSERT_TRUE(Write({split_offset - 512, 1024}, 'a'));
+  EXPECT_EQ(Read({split_offset - 512, 1024}).value(), std::string(1024, 'a'));
+  const ByteRange file_range{Superblock::kAreaSize + split_offset - 512, 1024};
+  EXPECT_EQ(storage_.GetContents(kFileName).Read(file_range).ToString(), std::string(1024, 'a'));
+}
+
+TEST_F(DiskTest, GenerationSurvivesATornUpdate) {
   uint64_t generation = 0;
   for (int count = 0; count < 200; ++count) {
     VersionedDevice& region = GetDisk().GetHomeRegion();
-    ASSERT_GE(world_.RunToCompletion(region.ReadGeneration()).value(), generation);
+    ASSERT_GE(ReadGeneration(), generation);
     const uint64_t lower_bound = generation + (count % 3);
     generation = world_.RunToCompletion(region.AdvanceGeneration(lower_bound)).value();
     ASSERT_GT(generation, lower_bound);
-    ASSERT_EQ(GetDisk().GetState(), DiskState::kStandby);
     region.AdvanceGeneration(0);
-    storage_.CutPower();
+    disks_->CutPowerImmediately();
     Restart();
   }
 }
 
-TEST_F(DiskTest, PowerCutTearsOnlyTheWriteInProgress) {
-  ASSERT_TRUE(Write({0, 8192}, 'a'));
-  const auto write = StartWrite({512, 4096}, 'b');
+TEST_F(DiskTest, SuperblockNeedsASpinningDisk) {
+  StopDisks();
+  ReadGeneration();
+  EXPECT_EQ(GetDisk().BuildReport().spin_up_count, 1);
+  EXPECT_GT(GetDisk().BuildReport().busy_time, 6ms);
+}
+
+TEST_F(DiskTest, SpinDownAdvancesTheGenerationSoThatAPowerOffNeedsNoSpinUp) {
+  ASSERT_TRUE(Write({0, 4096}, 'a'));
+  const uint64_t generation = ReadGeneration();
+  StopDisks();
+  const uint64_t sealed =
+      world_.RunToCompletion(GetDisk().GetHomeRegion().AdvanceGeneration(generation)).value();
+  EXPECT_GT(sealed, generation);
+  EXPECT_EQ(GetDisk().GetState(), DiskState::kStandby);
+  Restart();
+  EXPECT_EQ(ReadGeneration(), sealed);
+}
+
+TEST_F(DiskTest, OptionalReadsDoNotPostponeASpinDown) {
+  ReadGeneration();
+  GetDisk().ApplyDirective({.idle_timeout = 5s});
+  const TimePoint start_time = world_.clock().GetTime();
+  const ByteRange range{0, kMiB};
+  for (int count = 0; count < 1000 && IsSpinning(GetDisk().GetState()); ++count) {
+    ASSERT_TRUE(world_.RunToCompletion(
+        GetDisk().GetHomeRegion().Read({&range, 1}, {.extends_idle_timeout = false})));
+  }
+  EXPECT_LT(world_.clock().GetTime() - start_time, 5100ms);
+  world_.RunFor(4s);
+  EXPECT_EQ(GetDisk().GetState(), DiskState::kStandby);
+}
+
+TEST_F(DiskTest, Format2IsConvertedAcrossPowerCutsAndKeepsItsSize) {
+  ASSERT_TRUE(Write({0, 512}, 'a'));
+  const uint64_t old_size = GetDisk().GetLayout().GetNominalSize(RegionKind::kHomes);
+  const RegionIdentity identity{1, {1, 0}, "homes", old_size};
+  for (Duration cut_delay = 0ms; cut_delay < 60ms; cut_delay += 2ms) {
+    Restart();
+    OverwriteFile({0, WrapRecord(Format2Superblock{identity, 6})});
+    OverwriteFile({2 * kMiB, WrapRecord(Format2Superblock{identity, 7})});
+    const auto read = StartRead();
+    world_.RunFor(cut_delay);
+    disks_->CutPowerImmediately();
+    Restart();
+    ASSERT_EQ(Read().value(), std::string(512, 'a'));
+    EXPECT_EQ(ReadGeneration(), 7);
+    EXPECT_EQ(GetDisk().GetHomeRegion().GetFormat2Size(), old_size);
+    EXPECT_TRUE(Write({old_size + (old_size / 60 / 4096 * 4096), 4096}, 'b'));
+    for (const uint64_t offset : {uint64_t{0}, 2 * kMiB}) {
+      const Payload copy = storage_.GetContents(kFileName).Read({offset, 512});
+      EXPECT_TRUE(HasError(UnwrapRecord<Format2Superblock>(copy), ErrorCode::kUnsupportedVersion));
+    }
+  }
+}
+
+TEST_F(DiskTest, PowerCutDestroysOnlyThePhysicalSectorOfTheWriteInProgress) {
+  ASSERT_TRUE(Write({0, 12288}, 'a'));
+  const auto write = StartWrite({4608, 512}, 'b');
   world_.RunToCompletion(disks_->CutPower());
   world_.RunFor(1s);
   EXPECT_FALSE(write.is_ready());
   Restart();
-  EXPECT_THAT(Read({512, 4096}).value(), testing::EndsWith("?"));
-  EXPECT_EQ(Read({0, 512}).value(), std::string(512, 'a'));
-  EXPECT_EQ(Read({4608, 512}).value(), std::string(512, 'a'));
+  const uint64_t sector_size = GetDisk().GetInfo().physical_sector_size;
+  EXPECT_EQ(Read({0, 12288}).value(),
+            std::string(12288, 'a').replace(AlignDown(4608, sector_size), sector_size, sector_size, '?'));
+}
+
+TEST_F(DiskTest, MediumErrorAffectsOnlyItsSectorsUntilTheyAreWritten) {
+  ASSERT_TRUE(Write({0, 16384}, 'a'));
+  disks_->InjectFault(0, {.unreadable_range = {GetHomeLayout().parts[0].offset + 4096, 8192}});
+  EXPECT_EQ(Read({512, 15360}).value(),
+            std::string(3584, 'a') + std::string(8192, kUnreadableByte) + std::string(3584, 'a'));
+  ASSERT_TRUE(Write({4096, 8192}, 'a'));
+  EXPECT_EQ(Read({0, 16384}).value(), std::string(16384, 'a'));
+}
+
+TEST_F(DiskTest, UnreadableSuperblockErasesNothing) {
+  ASSERT_TRUE(Write({0, 512}, 'a'));
+  storage_.FlipBit(kFileName, 0);
+  Restart();
+  disks_->InjectFault(0, {.unreadable_range = GetHomeLayout().superblocks[1]});
+  ExpectFailure("no copy of the superblock is readable");
+  Restart();
+  EXPECT_EQ(Read().value(), std::string(512, 'a'));
+}
+
+TEST_F(DiskTest, RegionOfAnUnknownOwnerIsErased) {
+  ASSERT_TRUE(Write({0, 512}, 'a'));
+  storage_.FlipBit(kFileName, 0);
+  storage_.FlipBit(kFileName, 2 * kMiB);
+  Restart();
+  EXPECT_EQ(Read().value(), std::string(512, '\0'));
 }
 
 TEST_F(DiskTest, ForeignAndSwappedDisksFailAndStayUnmodified) {
@@ -204,7 +322,7 @@ TEST_F(DiskTest, NewerFormatIsRefused) {
   const EnvelopeFormat newer{Superblock::kFormat.magic, Superblock::kFormat.version + 1};
   OverwriteFile({0, newer.Wrap("")});
   Restart();
-  ExpectFailure("format version 3, but this release supports version 2");
+  ExpectFailure("format version 4, but this release supports version 3");
 }
 
 TEST_F(DiskTest, FailedSyncFailsTheDisk) {
@@ -223,16 +341,18 @@ TEST_F(DiskTest, FullFileSystemFailsTheDisk) {
 }
 
 TEST_F(DiskTest, StuckSpinUpFailsTheDiskAndReleasesItsTicket) {
+  StopDisks();
   disks_->ApplyDirective({.max_concurrent_spin_ups = 1});
-  GetDisk().InjectFault({.is_spin_up_stuck = true});
+  disks_->InjectFault(0, {.is_spin_up_stuck = true});
   ExpectFailure("spin-up is overdue");
   EXPECT_TRUE(world_.RunToCompletion(StartRead({0, 512}, 1)));
 }
 
 TEST_F(DiskTest, PersistentlySlowDiskFails) {
-  GetDisk().InjectFault({.access_delay = 1s});
+  ReadGeneration();
+  disks_->InjectFault(0, {.access_delay = 1s});
   for (int count = 0; count < 15; ++count) ASSERT_TRUE(Read());
-  EXPECT_EQ(GetDisk().BuildReport().slow_client_read_count, 14);
+  EXPECT_EQ(GetDisk().BuildReport().slow_client_read_count, 15);
   ExpectFailure("consecutive accesses");
 }
 
@@ -240,7 +360,7 @@ TEST_F(DiskTest, FailureAbortsQueuedOperations) {
   ASSERT_TRUE(Read());
   const auto read = StartRead({kGiB, kMiB});
   const auto write = StartWrite({0, 512}, 'a');
-  GetDisk().InjectFault({.is_failed = true});
+  disks_->InjectFault(0, {.is_failed = true});
   EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kIoError));
   EXPECT_TRUE(HasError(world_.RunToCompletion(write), ErrorCode::kIoError));
 }
@@ -258,7 +378,7 @@ class StalledHostTest : public DiskTest {
   StalledHostTest() : DiskTest({.max_latency = 1000h}) {}
 };
 
-TEST_F(StalledHostTest, StalledHostIoFailsTheDisk) { ExpectFailure("host I/O has exceeded"); }
+TEST_F(StalledHostTest, StalledHostIoFailsTheDisk) { ExpectFailure("a command has exceeded"); }
 
 }  // namespace
 }  // namespace spindown

@@ -50,8 +50,9 @@ Payload EnvelopeFormat::Wrap(std::string_view body) const {
   magic.copy(header.magic.data(), header.magic.size());
   std::string stored(reinterpret_cast<const char*>(&header), sizeof(header));
   stored.append(body);
-  stored.resize(AlignUp(stored.size(), kSectorSize));
-  return Payload::FromBytes(stored);
+  Payload padded = Payload::FromBytes(stored);
+  padded.Append(Segment{.length = AlignUp(stored.size(), kSectorSize) - stored.size()});
+  return padded;
 }
 
 uint64_t EnvelopeFormat::GetStoredSize(const Payload& prefix) const {

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "device/disk.h"
 #include "logger/logger.h"
 #include "runtime/virtual/virtual_process.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 
@@ -17,7 +17,7 @@ namespace spindown {
 struct LoggerProcess {
   LoggerProcess(VirtualWorld& world, VirtualStorage& storage, const Config& config, BootId boot_id)
       : process(world, "logger:1", &storage),
-        disks(MakeDiskArray(process.runtime(), config)),
+        disks(std::make_unique<SimulatedDisks>(process.runtime(), config)),
         server(process.network()),
         fence(boot_id),
         logger({.runtime = process.runtime(),
@@ -33,7 +33,7 @@ struct LoggerProcess {
   }
 
   VirtualProcess process;
-  std::unique_ptr<DiskArray> disks;
+  std::unique_ptr<SimulatedDisks> disks;
   RpcServer server;
   EpochFence fence;
   WaitQueue log_filled;

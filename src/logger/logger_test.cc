@@ -113,7 +113,8 @@ TEST_P(LoggerTest, FreeingSegmentsOfASleepingDiskDoesNotWakeIt) {
   world_.RunFor(1min);
   logger().TruncateStream({kVolume, 1}, TruncateLogRequest::kRemoveStream);
   world_.RunFor(1min);
-  EXPECT_EQ(disk().BuildReport().spin_up_count, 1U);
+  EXPECT_EQ(disk().BuildReport().spin_up_count, 0U);
+  EXPECT_EQ(disk().GetState(), DiskState::kStandby);
   EXPECT_EQ(logger().GetLiveBytes(), 0U);
   EXPECT_LT(logger().GetFillFraction(), 0.1);
 }
@@ -186,7 +187,7 @@ TEST_P(LoggerTest, LargeIndexIsFetchedInPages) {
 
 TEST_P(LoggerTest, FailedWriteFailsQueuedAppendsAndTheIndex) {
   AppendRange(1, 0, 1);
-  disk().InjectFault({.is_failed = true});
+  node_->disks->InjectFault(0, {.is_failed = true});
   const auto first = StartAppend(MakeAppend(1, 1));
   EXPECT_TRUE(HasError(RunAppend(MakeAppend(1, 2)), ErrorCode::kIoError));
   EXPECT_TRUE(HasError(world_.RunToCompletion(first), ErrorCode::kIoError));

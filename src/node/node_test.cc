@@ -13,6 +13,7 @@
 #include "rpc/home_messages.h"
 #include "rpc/log_messages.h"
 #include "rpc/rpc.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 namespace {
@@ -27,7 +28,7 @@ struct NodeProcess {
               const Config& config, NodeId id)
       : process(world, "node:1", &storage),
         metadata(server, process),
-        disks(MakeDiskArray(process.runtime(), config)),
+        disks(std::make_unique<SimulatedDisks>(process.runtime(), config)),
         node(MakeNode({process.runtime(), metadata, config, *disks, id})) {
     tasks.Spawn(RunNode());
   }
@@ -35,7 +36,7 @@ struct NodeProcess {
 
   VirtualProcess process;
   MemoryMetadataStore metadata;
-  std::unique_ptr<DiskArray> disks;
+  std::unique_ptr<SimulatedDisks> disks;
   std::unique_ptr<Node> node;
   std::optional<Result<>> outcome;
   TaskScope tasks;

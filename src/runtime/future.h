@@ -51,6 +51,8 @@ class Promise {
  public:
   Future<T> GetFuture() const { return Future<T>(state_); }
   bool is_set() const { return state_->value.has_value(); }
+  // True if this is the only copy and no future is left.
+  bool is_abandoned() const { return state_->use_count() == 1; }
   // Hides the memory latency of a later SetValue.
   void Prefetch() const { PrefetchObject(*state_); }
 

@@ -30,6 +30,8 @@ class File {
   virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces) = 0;
   // Deallocates `range`, which then reads as zeros. Durable on completion.
   virtual Future<Result<>> Discard(ByteRange range) = 0;
+  // A hint that the contents of `range` are no longer needed, although it will be written again.
+  virtual void AdviseUnneeded(ByteRange /*range*/) {}
 
   // Bypasses the host's page cache, where the file system supports that. No operation may be in
   // progress, and all later reads and writes must cover whole sectors.
@@ -41,7 +43,8 @@ class Storage {
  public:
   virtual ~Storage() = default;
 
-  // Opens the file `name`, and creates it durably with `size` bytes if it does not exist.
+  // Opens the file `name`, and creates it durably with `size` bytes if it does not exist. Extends a
+  // shorter file.
   virtual Result<std::unique_ptr<File>> OpenFile(const std::string& name, uint64_t size) = 0;
   // True if volume data is represented by tags, which have no bytes to checksum.
   virtual bool HoldsTags() const = 0;

@@ -32,15 +32,16 @@ MeterSnapshot ReadClusterMeters(SimulatedCluster& cluster) {
   return snapshot;
 }
 
-void EnergyAccount::UsageTotals::AddDisks(DiskArray& disks) {
+void EnergyAccount::UsageTotals::AddDisks(SimulatedDisks& disks) {
   for (uint32_t disk_index = 0; disk_index < disks.GetDiskCount(); ++disk_index) {
-    const DiskUsage usage = disks.GetDisk(disk_index).GetUsage();
+    const DiskStateTimes state_times = disks.GetStateTimes(disk_index);
+    const IoStatistics& statistics = disks.GetDisk(disk_index).GetStatistics();
     for (size_t state = 0; state < state_seconds.size(); ++state) {
-      state_seconds[state] += ToSeconds(usage.state_times[state]);
+      state_seconds[state] += ToSeconds(state_times[state]);
     }
     for (size_t priority = 0; priority < busy_seconds.size(); ++priority) {
-      busy_seconds[priority] += ToSeconds(usage.busy_times[priority]);
-      access_counts[priority] += usage.access_counts[priority];
+      busy_seconds[priority] += ToSeconds(statistics.busy_times[priority]);
+      access_counts[priority] += statistics.access_counts[priority];
     }
   }
 }

@@ -40,11 +40,11 @@ class EnergyAccount {
  private:
   // The sum of many DiskUsage values, whose nanosecond counts would overflow.
   struct UsageTotals {
-    std::array<double, DiskUsage().state_times.size()> state_seconds{};
-    std::array<double, DiskUsage().busy_times.size()> busy_seconds{};
-    decltype(DiskUsage::access_counts) access_counts{};
+    std::array<double, DiskStateTimes().size()> state_seconds{};
+    std::array<double, IoStatistics().busy_times.size()> busy_seconds{};
+    decltype(IoStatistics::access_counts) access_counts{};
 
-    void AddDisks(DiskArray& disks);
+    void AddDisks(SimulatedDisks& disks);
   };
 
   UsageTotals SumDiskUsage();

@@ -4,7 +4,7 @@
 
 namespace spindown {
 
-// Components read the device parameters from ResolveDiskProfile (hardware/disk_profile.h).
+// Components read the device parameters from ResolveDiskProfile (device/disk_profile.h).
 struct DiskConfig {
   static constexpr double kProfileValue = -1;
 
@@ -25,8 +25,6 @@ struct DiskConfig {
   double spin_down_seconds = kProfileValue;
 
   uint32_t max_concurrent_spin_ups = 12;
-  uint32_t scheduler_window = 16;
-  Duration scheduler_slice = 4ms;
   Duration failure_timeout = 60s;
 
   bool is_passthrough() const { return profile == "passthrough"; }
@@ -44,12 +42,8 @@ struct DiskConfig {
     VisitProfileOverrides(visitor);
     visitor.VisitCount("disk.max_concurrent_spin_ups", max_concurrent_spin_ups, {1, 64},
                        "Disks of one server that may spin up at the same time.");
-    visitor.VisitCount("disk.scheduler_window", scheduler_window, {1, 256},
-                       "Queued transfers among which a disk selects the nearest one.");
-    visitor.VisitDuration("disk.scheduler_slice_ms", scheduler_slice, {1ms, 100ms},
-                          "Disk time after which a request yields to a more urgent one.");
     visitor.VisitDuration("disk.failure_timeout_seconds", failure_timeout, {1s, 1h},
-                          "Time after which an overdue spin-up or stalled host I/O fails a disk.");
+                          "Time after which an overdue spin-up or a stalled command fails a disk.");
   }
 
  private:

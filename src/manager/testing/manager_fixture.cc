@@ -18,7 +18,7 @@ Task<> RunNode(Node& node) { EXPECT_TRUE(co_await node.Run()); }
 ManagerFixture::NodeBoot::NodeBoot(ManagerFixture& fixture, NodeId id)
     : process(fixture.world_, GetNodeAddress(id), &fixture.GetStorage(id)),
       metadata(fixture.metadata_, process),
-      disks(MakeDiskArray(process.runtime(), fixture.config_)),
+      disks(std::make_unique<SimulatedDisks>(process.runtime(), fixture.config_)),
       node(MakeNode({process.runtime(), metadata, fixture.config_, *disks, id})) {
   tasks.Spawn(RunNode(*node));
 }
@@ -53,7 +53,7 @@ void ManagerFixture::StartCluster() {
     StartNode(node);
     if (node > 2) GetDisk(node).Wake();
   }
-  world_.RunFor(11s);
+  world_.RunFor(14s);
   StoreRecord();
   StartManager();
   tasks_.Spawn(RunController());
@@ -64,7 +64,11 @@ void ManagerFixture::StartCluster() {
 void ManagerFixture::StartNode(NodeId node) {
   Server& server = servers_.at(node);
   server.boot = std::make_unique<NodeBoot>(*this, node);
+  world_.RunFor(200ms);
+  // The disk stops after the boot. Once it has been woken, it keeps spinning.
+  GetDisk(node).ApplyDirective({0s});
   world_.RunFor(100ms);
+  GetDisk(node).ApplyDirective({Duration::max()});
   ++server.view.boot_id;
   if (server.view.power_state != NodePowerState::kOff) {
     server.view.unplanned_boot_id = server.view.boot_id;
@@ -83,7 +87,7 @@ void ManagerFixture::RemoveNode(NodeId node) {
 }
 
 uint64_t ManagerFixture::CountAccesses(NodeId node, IoPriority priority) {
-  return GetDisk(node).GetUsage().access_counts[std::to_underlying(priority)];
+  return GetDisk(node).GetStatistics().access_counts[std::to_underlying(priority)];
 }
 
 void ManagerFixture::CorruptSector(NodeId node, char byte, size_t sector_index) {

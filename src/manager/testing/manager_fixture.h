@@ -13,6 +13,7 @@
 #include "metadata/schema.h"
 #include "node/node.h"
 #include "rpc/volume_messages.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown::manager {
 
@@ -97,7 +98,7 @@ class ManagerFixture : public testing::Test {
   struct NodeBoot {
     VirtualProcess process;
     MemoryMetadataStore metadata;
-    std::unique_ptr<DiskArray> disks;
+    std::unique_ptr<SimulatedDisks> disks;
     std::unique_ptr<Node> node;
     TaskScope tasks;
     NodeBoot(ManagerFixture& fixture, NodeId id);

@@ -51,6 +51,12 @@ class VirtualStorage::Handle final : public File {
     return WriteDurably({{.offset = range.offset, .data = Payload::FromZeros(range.length)}});
   }
 
+  // Stale bytes stay, as in a real file, so that tests of recovery meet them.
+  void AdviseUnneeded(ByteRange range) override {
+    if (storage_.options_.holds_tags)
+      file_.contents.Write(range.offset, Payload::FromZeros(range.length));
+  }
+
  private:
   bool HasLatency() const { return storage_.options_.max_latency > 0ns; }
   void CheckBounds(ByteRange range) const {
@@ -69,7 +75,7 @@ Result<std::unique_ptr<File>> VirtualStorage::OpenFile(const std::string& name, 
     return MakeError(ErrorCode::kNoSpace, "cannot create {}: the file system is full", name);
   }
   StoredFile& file = files_[name];
-  if (file.size == 0) file.size = size;  // New, or created by RestoreSnapshot.
+  file.size = std::max(file.size, size);
   return std::make_unique<Handle>(*this, file);
 }
 

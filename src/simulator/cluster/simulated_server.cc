@@ -21,7 +21,7 @@ struct SimulatedServer::Instance {
   explicit Instance(SimulatedServer& server)
       : process(server.options_.world, server.address_, &server.storage_),
         metadata(server.options_.metadata, process),
-        disks(MakeDiskArray(process.runtime(), server.options_.config)),
+        disks(std::make_unique<SimulatedDisks>(process.runtime(), server.options_.config)),
         node(MakeSimulatedNode({.runtime = process.runtime(),
                                 .metadata = metadata,
                                 .config = server.options_.config,
@@ -35,7 +35,7 @@ struct SimulatedServer::Instance {
 
   VirtualProcess process;
   MemoryMetadataStore metadata;
-  std::unique_ptr<DiskArray> disks;
+  std::unique_ptr<SimulatedDisks> disks;
   std::unique_ptr<Node> node;
 };
 
@@ -54,7 +54,7 @@ bool SimulatedServer::IsPowered() const {
 
 VirtualProcess& SimulatedServer::GetProcess() { return instance_->process; }
 
-DiskArray& SimulatedServer::GetDisks() { return *instance_->disks; }
+SimulatedDisks& SimulatedServer::GetDisks() { return *instance_->disks; }
 
 void SimulatedServer::KillProcess() {
   if (!is_running()) return;
@@ -71,7 +71,7 @@ void SimulatedServer::RestartProcess() {
 
 void SimulatedServer::SetDiskFault(uint32_t disk_index, const DiskFault& fault) {
   disk_faults_[disk_index] = fault;
-  if (is_running()) GetDisks().GetDisk(disk_index).InjectFault(fault);
+  if (is_running()) GetDisks().InjectFault(disk_index, fault);
 }
 
 void SimulatedServer::ApplyBmcReset(ResetType type) {
@@ -85,7 +85,7 @@ void SimulatedServer::ApplyBmcReset(ResetType type) {
 uint32_t SimulatedServer::Start() {
   ++start_count_;
   instance_ = std::make_unique<Instance>(*this);
-  for (const auto& [index, fault] : disk_faults_) GetDisks().GetDisk(index).InjectFault(fault);
+  for (const auto& [index, fault] : disk_faults_) GetDisks().InjectFault(index, fault);
   supervisor_.Spawn(SuperviseNode());
   return start_count_;
 }

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "device/disk.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "runtime/virtual/virtual_process.h"
 #include "simulator/hardware/server_power_model.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 
@@ -57,7 +57,7 @@ class SimulatedServer final : private ServerProcess {
   uint32_t start_count() const { return start_count_; }  // Also the process ID.
   // Both require is_running().
   VirtualProcess& GetProcess();
-  DiskArray& GetDisks();
+  SimulatedDisks& GetDisks();
   // The last error of Node::Run.
   const std::optional<Error>& refusal() const { return refusal_; }
 
@@ -65,8 +65,8 @@ class SimulatedServer final : private ServerProcess {
   void KillProcess();
   // Kills the process if it is running, and starts a new one without the boot delay.
   void RestartProcess();
-  // Unlike Disk::InjectFault, the fault survives restarts. A failed disk whose fault is replaced by
-  // an empty one recovers at the next restart.
+  // Unlike SimulatedDisks::InjectFault, the fault survives restarts. A failed disk whose fault is
+  // replaced by an empty one recovers at the next restart.
   void SetDiskFault(uint32_t disk_index, const DiskFault& fault);
 
   void SetBmcResponsive(bool is_responsive) { is_bmc_responsive_ = is_responsive; }

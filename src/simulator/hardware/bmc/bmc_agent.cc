@@ -17,7 +17,7 @@ constexpr Duration kReportInterval = 1s;
 
 class FileBmcAgent final : public BmcAgent {
  public:
-  FileBmcAgent(EventLoop& loop, DiskArray& disks)
+  FileBmcAgent(EventLoop& loop, SimulatedDisks& disks)
       : clock_(loop.clock()), disks_(disks), power_signal_(loop, {SIGPWR}) {
     tasks_.Spawn(HandlePowerCut());
     if (const char* path = std::getenv(AgentReport::kPathVariable)) {
@@ -59,7 +59,7 @@ class FileBmcAgent final : public BmcAgent {
   }
 
   Clock& clock_;
-  DiskArray& disks_;
+  SimulatedDisks& disks_;
   SignalSet power_signal_;
   FileDescriptor report_file_;
   bool has_shut_down_ = false;
@@ -68,7 +68,7 @@ class FileBmcAgent final : public BmcAgent {
 
 }  // namespace
 
-std::unique_ptr<BmcAgent> BmcAgent::Start(EventLoop& loop, DiskArray& disks) {
+std::unique_ptr<BmcAgent> BmcAgent::Start(EventLoop& loop, SimulatedDisks& disks) {
   return std::make_unique<FileBmcAgent>(loop, disks);
 }
 

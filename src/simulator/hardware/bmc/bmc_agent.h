@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "device/disk.h"
 #include "runtime/posix/event_loop.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 
@@ -12,7 +12,7 @@ namespace spindown {
 class BmcAgent {
  public:
   // `disks` must outlive the agent.
-  static std::unique_ptr<BmcAgent> Start(EventLoop& loop, DiskArray& disks);
+  static std::unique_ptr<BmcAgent> Start(EventLoop& loop, SimulatedDisks& disks);
   virtual ~BmcAgent() = default;
 
   // Call it before a deliberate exit, to power the server off. Any other exit counts as a crash.

@@ -1,0 +1,21 @@
+#include "device/disk_layout.h"
+
+namespace spindown {
+
+RegionLayout DiskLayout::GetRegion(RegionKind kind, bool has_format2_size) const {
+  const uint64_t nominal_home_size = GetNominalSize(RegionKind::kHomes);
+  const ByteRange outer_homes{2 * kSuperblockSize, AlignDown(nominal_home_size / 2, kMiB)};
+  const ByteRange log{outer_homes.end() + (2 * kSuperblockSize), log_size_ + kLogExtensionSize};
+  const uint64_t superblock_offset = kind == RegionKind::kLog ? 0 : kSuperblockSize;
+  const std::array superblocks = {
+      ByteRange{superblock_offset, kSuperblockSize},
+      ByteRange{outer_homes.end() + superblock_offset, kSuperblockSize}};
+  if (kind == RegionKind::kLog) return {superblocks, {log, ByteRange{log.end(), 0}}};
+
+  const uint64_t home_size = has_format2_size ? AlignUp(nominal_home_size, kMiB) +
+                                                    AlignUp(nominal_home_size / 60, kMiB) + kMiB
+                                              : nominal_home_size - kReservedSize;
+  return {superblocks, {outer_homes, ByteRange{log.end(), home_size - outer_homes.length}}};
+}
+
+}  // namespace spindown

@@ -1,0 +1,113 @@
+#include "device/file_device.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/result_macros.h"
+#include "device/superblock.h"
+
+namespace spindown {
+namespace {
+
+// The writes that are outstanding together share one sync.
+constexpr uint32_t kQueueDepth = 256;
+constexpr uint64_t kRegionOffset = Superblock::kAreaSize;
+constexpr uint64_t kMinHoleSize = 64 * kKiB;
+
+bool IsAllZeros(const Payload& data) {
+  return std::ranges::all_of(data.segments(), [](const Segment& segment) {
+    if (!segment.buffer) return segment.is_zero();
+    const std::string_view bytes = segment.bytes();
+    return bytes.front() == 0 && bytes.starts_with(bytes.substr(1));
+  });
+}
+
+template <typename T>
+Task<> CompleteCommand(Future<Result<T>> operation, DeviceCommand& command,
+                       CommandObserver& observer) {
+  Result<T> result = co_await operation;
+  if (!result) {
+    command.error = std::move(result.error());
+  } else if constexpr (!std::is_void_v<T>) {
+    command.data = *std::move(result);
+  }
+  observer.HandleCompletion(command);
+}
+
+}  // namespace
+
+FileDevice::FileDevice(Storage& storage, const FileDeviceOptions& options)
+    : storage_(storage),
+      uses_direct_io_(options.uses_direct_io),
+      info_{.identity = options.name,
+            .capacity = options.capacity,
+            .physical_sector_size = kSectorSize,
+            .queue_depth = kQueueDepth} {
+  const DiskLayout layout(options.capacity, options.log_size);
+  for (const RegionKind kind : {RegionKind::kLog, RegionKind::kHomes}) {
+    const RegionLayout region = layout.GetRegion(kind, /*has_format2_size=*/true);
+    files_[std::to_underlying(kind)] = {
+        .size = kRegionOffset + layout.GetRegion(kind, /*has_format2_size=*/false).GetSize(),
+        .format2_size = kRegionOffset + region.GetSize()};
+    mappings_.insert(mappings_.begin(),
+                     {{region.parts[0], kRegionOffset, kind},
+                      {region.parts[1], kRegionOffset + region.parts[0].length, kind}});
+    mappings_.push_back({region.superblocks[0], 0, kind});
+    mappings_.push_back({region.superblocks[1], kRegionOffset / 2, kind});
+  }
+}
+
+template <typename Start>
+void FileDevice::Execute(DeviceCommand& command, CommandObserver& observer, Start start) {
+  const auto mapping = std::ranges::find_if(
+      mappings_, [&](const Mapping& entry) { return entry.device_range.Contains(command.range); });
+  SPINDOWN_CHECK(mapping != mappings_.end());
+  const ByteRange range{mapping->file_offset + command.range.offset - mapping->device_range.offset,
+                        command.range.length};
+  const RegionFile& region_file = files_[std::to_underlying(mapping->kind)];
+  if (range.end() > region_file.opened_size) {
+    if (const Result<> opened = OpenFile(mapping->kind, range.end()); !opened) {
+      command.error = opened.error();
+      return observer.HandleCompletion(command);
+    }
+  }
+  tasks_.Spawn(CompleteCommand(start(*region_file.file, range, mapping->kind), command, observer));
+}
+
+void FileDevice::Read(DeviceCommand& command, CommandObserver& observer) {
+  Execute(command, observer,
+          [](File& file, ByteRange range, RegionKind /*kind*/) { return file.Read({&range, 1}); });
+}
+
+void FileDevice::WriteDurably(DeviceCommand& command, CommandObserver& observer) {
+  Execute(command, observer, [&](File& file, ByteRange range, RegionKind kind) {
+    if (kind == RegionKind::kHomes && range.length >= kMinHoleSize && IsAllZeros(command.data)) {
+      return file.Discard(range);
+    }
+    std::vector<WritePiece> pieces;
+    pieces.push_back({range.offset, std::move(command.data)});
+    return file.WriteDurably(std::move(pieces));
+  });
+}
+
+void FileDevice::Discard(DeviceCommand& command, CommandObserver& observer) {
+  Execute(command, observer, [](File& file, ByteRange range, RegionKind kind) {
+    if (kind == RegionKind::kHomes) return file.Discard(range);
+    // A log reuses its space, and syncs faster if it keeps its blocks.
+    file.AdviseUnneeded(range);
+    return MakeReadyFuture(Result<>());
+  });
+}
+
+Result<> FileDevice::OpenFile(RegionKind kind, uint64_t min_size) {
+  RegionFile& region_file = files_[std::to_underlying(kind)];
+  const uint64_t size = min_size <= region_file.size ? region_file.size : region_file.format2_size;
+  SPINDOWN_ASSIGN_OR_RETURN(
+      region_file.file,
+      storage_.OpenFile(fmt::format("{}.{}", info_.identity, GetRegionName(kind)), size));
+  if (uses_direct_io_) region_file.file->EnableDirectIo();
+  region_file.opened_size = size;
+  return {};
+}
+
+}  // namespace spindown

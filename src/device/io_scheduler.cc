@@ -1,0 +1,338 @@
+#include "device/io_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+using Kind = IoOperation::Kind;
+
+// journal/device-layer.md has the measurements behind these values.
+
+constexpr uint64_t kMaxCommandSize = kMiB;
+// Reading through a gap of this size takes a tenth of the rotational delay of another command.
+constexpr uint64_t kMaxReadGapSize = 64 * kKiB;
+constexpr uint64_t kMaxDiscardSize = 1024 * kTiB;
+constexpr uint32_t kMaxDiscardCount = 8;
+
+// A volume has at most kSharedDepth client commands in the device while another volume has used the
+// disk within kSharingTime.
+constexpr uint32_t kSharedDepth = 4;
+constexpr Duration kSharingTime = 1s;
+
+// A client read can wait for one background command of this size, or for two contiguous ones.
+constexpr uint64_t kBackgroundCommandSize = 128 * kKiB;
+// Consecutive background commands of one volume are usually close to each other.
+constexpr uint32_t kBackgroundQuantum = 32;
+// The longest time in which a background priority submits nothing.
+constexpr Duration kUrgentStarvationTime = 100ms;
+constexpr Duration kBackgroundStarvationTime = 500ms;
+
+// After this time without client I/O, background commands fill the device's queue, up to a size.
+constexpr Duration kIdleTime = 10s;
+constexpr uint64_t kMaxIdleQueueSize = 2 * kMaxCommandSize;
+constexpr uint64_t kMaxSeeklessQueueSize = 16 * kMaxCommandSize;
+
+// Another append is expected for this time after one. Meanwhile the head leaves the log only for
+// bursts of commands.
+constexpr Duration kAnticipationTime = 25ms;
+constexpr uint32_t kBurstCommandCount = 3;
+constexpr Duration kBurstInterval = 100ms;
+constexpr Duration kAppendActivityTime = 1s;
+
+// The failure timeout is counted in intervals, so that a pause of the process uses up only one.
+constexpr uint32_t kStallIntervalCount = 8;
+
+bool IsForeground(IoPriority priority) { return priority <= IoPriority::kLogAppend; }
+
+bool IsClientRead(const IoOperation& operation) {
+  return operation.kind() == Kind::kRead && operation.context().priority == IoPriority::kClientRead;
+}
+
+}  // namespace
+
+IoScheduler::IoScheduler(const IoSchedulerOptions& options)
+    : options_(options),
+      clock_(options.runtime.model_clock),
+      queue_depth_(options.device.GetInfo().queue_depth),
+      has_seeks_(options.device.GetInfo().access.GetPositioningTime() > 0s),
+      max_overtaken_time_(2 * options.device.GetInfo().access.GetPositioningTime()) {
+  monitors_.Spawn(DetectStalledCommands());
+  monitors_.Spawn(AbortOperationsOnFailure());
+}
+
+IoScheduler::~IoScheduler() {
+  if (is_armed()) clock_.Disarm(*this);
+  commands_.clear_and_dispose(std::default_delete<Command>());
+  operations_.clear_and_dispose(std::default_delete<IoOperation>());
+}
+
+Future<Result<Payload>> IoScheduler::Read(std::span<const ByteRange> ranges, IoContext context) {
+  auto operation = std::make_unique<ReadOperation>(ranges, has_seeks_ ? kMaxReadGapSize : 0, context);
+  Future<Result<Payload>> result = operation->GetFuture();
+  StartOperation(std::move(operation));
+  return result;
+}
+
+Future<Result<>> IoScheduler::WriteDurably(std::vector<WritePiece> pieces, IoContext context) {
+  auto operation = std::make_unique<WriteOperation>(Kind::kWrite, std::move(pieces), context);
+  Future<Result<>> result = operation->GetFuture();
+  StartOperation(std::move(operation));
+  return result;
+}
+
+Future<Result<>> IoScheduler::Discard(ByteRange range, IoContext context) {
+  auto operation = std::make_unique<WriteOperation>(
+      Kind::kDiscard, std::vector<WritePiece>{{range.offset, Payload::FromZeros(range.length)}},
+      context);
+  Future<Result<>> result = operation->GetFuture();
+  StartOperation(std::move(operation));
+  return result;
+}
+
+bool IoScheduler::IsIdle(TimePoint now) const {
+  return foreground_count_ == 0 && now >= client_uses_[0].time + kIdleTime;
+}
+
+bool IoScheduler::TakesAppends() const {
+  return clock_.GetTime() < last_append_time_ + kAppendActivityTime;
+}
+
+void IoScheduler::StartOperation(std::unique_ptr<IoOperation> started) {
+  if (const auto& failure = options_.health.failure()) return started->Abort(*failure);
+  if (started->is_finished()) return started->SetResult();
+  IoOperation& operation = *started.release();
+  operations_.push_back(operation);
+  const TimePoint now = clock_.GetTime();
+  if (options_.spin.is_ready()) operation.target_time = now + options_.target_read_latency;
+  if (operation.kind() != Kind::kDiscard) options_.spin.BeginOperation(operation.context());
+  Enqueue(operation, now);
+  SubmitCommands(now);
+}
+
+void IoScheduler::FinishOperation(IoOperation& operation, TimePoint now) {
+  const std::unique_ptr<IoOperation> finished(&operation);
+  if (operation.kind() != Kind::kDiscard) options_.spin.EndOperation(operation.context(), now);
+  if (IsClientRead(operation)) {
+    ++statistics_.client_read_count;
+    if (now > operation.target_time) ++statistics_.slow_client_read_count;
+  }
+  operation.SetResult();
+}
+
+void IoScheduler::RecordClientUse(const IoOperation& operation, TimePoint now) {
+  const IoContext& context = operation.context();
+  if (!context.extends_idle_timeout) return;
+  if (context.volume != client_uses_[0].volume) client_uses_[1] = client_uses_[0];
+  client_uses_[0] = {context.volume, now};
+  if (operation.kind() == Kind::kWrite) last_append_time_ = now;
+}
+
+void IoScheduler::Enqueue(IoOperation& operation, TimePoint now) {
+  if (operation.kind() == Kind::kDiscard) return discards_.Push(operation);
+  const size_t index = std::to_underlying(operation.context().priority);
+  if (queues_[index].empty()) wait_start_times_[index] = now;
+  queues_[index].Push(operation);
+}
+
+void IoScheduler::SubmitCommands(TimePoint now) {
+  // A device can complete a command inline.
+  if (std::exchange(is_submitting_, true)) return;
+  while (commands_.size() < queue_depth_ && !options_.health.failure() && TrySubmitAny(now)) {
+  }
+  is_submitting_ = false;
+}
+
+bool IoScheduler::TrySubmitAny(TimePoint now) {
+  if (!discards_.empty() &&
+      commands_.size() - foreground_count_ - background_count_ < kMaxDiscardCount) {
+    SubmitCommand(discards_, 0, kMaxDiscardSize, now);
+    return true;
+  }
+  if (!options_.spin.is_ready()) return false;
+  for (const IoPriority priority : {IoPriority::kBackground, IoPriority::kUrgentReclaim}) {
+    if (IsStarved(priority, now) && TrySubmitBackground(priority, now)) return true;
+  }
+  return TrySubmitForeground(IoPriority::kLogAppend, now) ||
+         TrySubmitForeground(IoPriority::kClientRead, now) ||
+         TrySubmitBackground(IoPriority::kUrgentReclaim, now) ||
+         TrySubmitBackground(IoPriority::kBackground, now);
+}
+
+bool IoScheduler::TrySubmitForeground(IoPriority priority, TimePoint now) {
+  FairQueue& queue = queues_[std::to_underlying(priority)];
+  for (size_t index = 0; index < queue.GetVolumeCount(); ++index) {
+    if (!IsWithinShare(queue.GetFirst(index).context().volume, now)) continue;
+    SubmitCommand(queue, index, kMaxCommandSize, now);
+    return true;
+  }
+  return false;
+}
+
+// A drive serves the nearest command first, so a volume with many commands, or with sequential
+// ones, would delay those of the other volumes.
+bool IoScheduler::IsWithinShare(VolumeId volume, TimePoint now) const {
+  if (foreground_count_ == 0 || !has_seeks_) return true;
+  uint32_t own_count = 0;
+  uint32_t depth = queue_depth_;
+  if (now < client_uses_[client_uses_[0].volume == volume ? 1 : 0].time + kSharingTime) {
+    depth = kSharedDepth;
+  }
+  for (const Command& command : commands_) {
+    const IoContext& context = command.operation->context();
+    if (!IsForeground(context.priority) || command.operation->kind() == Kind::kDiscard) continue;
+    if (context.volume == volume) {
+      ++own_count;
+    } else if (now - command.submit_time > max_overtaken_time_) {
+      depth = 1;
+    }
+  }
+  return own_count < depth;
+}
+
+bool IoScheduler::IsStarved(IoPriority priority, TimePoint now) const {
+  const size_t index = std::to_underlying(priority);
+  return !queues_[index].empty() &&
+         now - wait_start_times_[index] >= (priority == IoPriority::kBackground
+                                                ? kBackgroundStarvationTime
+                                                : kUrgentStarvationTime);
+}
+
+bool IoScheduler::TrySubmitBackground(IoPriority priority, TimePoint now) {
+  FairQueue& queue = queues_[std::to_underlying(priority)];
+  if (queue.empty()) return false;
+  if (!has_seeks_ || IsIdle(now)) {
+    const bool has_room = has_seeks_ ? background_size_ < kMaxIdleQueueSize
+                                     : background_size_ < kMaxSeeklessQueueSize &&
+                                           background_count_ <= queue_depth_ / 2;
+    if (has_room) SubmitCommand(queue, 0, kMaxCommandSize, now);
+    return has_room;
+  }
+  if (foreground_count_ > 0 && !IsStarved(priority, now)) return false;
+  const uint64_t offset = queue.GetFirst(0).GetNextOffset();
+  if (now < last_append_time_ + kAnticipationTime && !options_.log_range.Contains({offset, 1})) {
+    return TrySubmitBurst(priority, now);
+  }
+  // Without a queued successor, a sequential transfer would lose a rotation after each command.
+  if (background_count_ > (offset == background_end_offset_ ? 1 : 0)) return false;
+  SubmitCommand(queue, 0, kBackgroundCommandSize, now);
+  return true;
+}
+
+bool IoScheduler::TrySubmitBurst(IoPriority priority, TimePoint now) {
+  if (background_count_ > 0) return false;
+  const size_t index = std::to_underlying(priority);
+  const TimePoint burst_time = wait_start_times_[index] + kBurstInterval;
+  // Urgent reclaim frees the space that the appends need, so it must keep up with them.
+  if (priority == IoPriority::kBackground && now < burst_time) {
+    if (!is_armed()) clock_.Arm(*this, std::min(burst_time, last_append_time_ + kAnticipationTime));
+    return false;
+  }
+  for (uint32_t count = 0;
+       count < kBurstCommandCount && !queues_[index].empty() && commands_.size() < queue_depth_ &&
+       background_size_ < 2 * kBackgroundCommandSize;
+       ++count) {
+    SubmitCommand(queues_[index], 0, kBackgroundCommandSize, now);
+  }
+  return true;
+}
+
+void IoScheduler::SubmitCommand(FairQueue& queue, size_t volume_index, uint64_t max_size,
+                                TimePoint now) {
+  IoOperation& operation = queue.GetFirst(volume_index);
+  const IoContext& context = operation.context();
+  if (operation.kind() == Kind::kRead &&
+      (operation.IsAbandoned() || options_.runtime.clock.GetTime() >= context.deadline)) {
+    operation.Abort(
+        {ErrorCode::kTimeout, "the read was still queued for the disk at its deadline"});
+    queue.Advance(volume_index, 1);
+    if (operation.is_finished()) FinishOperation(operation, now);
+    return;
+  }
+
+  Command& command = *std::make_unique<Command>().release();
+  commands_.push_back(command);
+  command.operation = &operation;
+  command.submit_time = now;
+  operation.FillCommand(command, max_size);
+  queue.Advance(volume_index, IsForeground(context.priority) ? 1 : kBackgroundQuantum);
+  command_submitted_.NotifyAll();
+  if (operation.kind() == Kind::kDiscard) return options_.device.Discard(command, *this);
+
+  wait_start_times_[std::to_underlying(context.priority)] = now;
+  ++statistics_.access_counts[std::to_underlying(context.priority)];
+  if (IsForeground(context.priority)) {
+    ++foreground_count_;
+    RecordClientUse(operation, now);
+  } else {
+    ++background_count_;
+    background_size_ += command.range.length;
+    background_end_offset_ = command.range.end();
+  }
+  if (operation.kind() == Kind::kRead) {
+    options_.device.Read(command, *this);
+  } else {
+    options_.device.WriteDurably(command, *this);
+  }
+}
+
+void IoScheduler::HandleCompletion(DeviceCommand& completed) {
+  const std::unique_ptr<Command> command(static_cast<Command*>(&completed));
+  commands_.erase(commands_.iterator_to(*command));
+  IoOperation& operation = *command->operation;
+  const TimePoint now = clock_.GetTime();
+  if (operation.kind() != Kind::kDiscard) {
+    const IoPriority priority = operation.context().priority;
+    if (IsForeground(priority)) {
+      --foreground_count_;
+      RecordClientUse(operation, now);
+    } else {
+      --background_count_;
+      background_size_ -= command->range.length;
+    }
+    statistics_.busy_times[std::to_underlying(priority)] += command->service_time;
+    options_.health.RecordServiceTime(command->service_time);
+  }
+  if (command->unreadable_range.length > 0) options_.runtime.probes.RecordHit("disk.medium_error");
+  if (command->error) options_.health.Fail(command->error->message);
+  if (options_.health.failure()) AbortOperations();
+
+  operation.CompleteCommand(*command);
+  if (operation.is_finished()) {
+    FinishOperation(operation, now);
+  } else if (operation.has_next_command() && !operation.is_linked()) {
+    Enqueue(operation, now);
+  }
+  SubmitCommands(now);
+}
+
+// An operation with outstanding commands stays allocated, because the device refers to those.
+void IoScheduler::AbortOperations() {
+  for (FairQueue& queue : queues_) queue.Clear();
+  discards_.Clear();
+  for (auto entry = operations_.begin(); entry != operations_.end();) {
+    IoOperation& operation = *entry++;
+    operation.Abort(*options_.health.failure());
+    if (operation.is_finished()) FinishOperation(operation, clock_.GetTime());
+  }
+}
+
+Task<> IoScheduler::AbortOperationsOnFailure() {
+  co_await options_.health.WaitForFailure();
+  AbortOperations();
+}
+
+Task<> IoScheduler::DetectStalledCommands() {
+  while (!options_.health.failure()) {
+    if (commands_.empty()) co_await command_submitted_.Wait();
+    co_await options_.runtime.clock.SleepFor(options_.failure_timeout / kStallIntervalCount);
+    for (Command& command : commands_) {
+      if (++command.stall_interval_count > kStallIntervalCount) {
+        options_.health.Fail("a command has exceeded disk.failure_timeout_seconds");
+      }
+    }
+  }
+}
+
+}  // namespace spindown

@@ -1,0 +1,144 @@
+#include "device/spin_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace spindown {
+namespace {
+
+// Prevents the overflow of a deadline.
+constexpr Duration kMaxIdleTimeout = std::chrono::years(10);
+// A timeout is counted in intervals, so that a pause of the process uses up only one.
+constexpr int kTimeoutIntervalCount = 4;
+
+}  // namespace
+
+void SpinController::Start() {
+  monitors_.Spawn(StopAfterFailure());
+  power_cycles_.Spawn(RunPowerCycles());
+}
+
+void SpinController::SetIdleTimeout(std::optional<Duration> timeout) {
+  idle_timeout_ = timeout;
+  if (!timeout && !is_ready_) RequestSpinUp(IoPriority::kBackground);
+  demand_changed_.NotifyAll();
+}
+
+void SpinController::Wake(IoPriority priority) {
+  last_use_time_ = options_.model_clock.GetTime();
+  if (!is_ready_) RequestSpinUp(priority);
+}
+
+void SpinController::BeginOperation(const IoContext& context) {
+  ++operation_count_;
+  if (context.extends_idle_timeout) ++extending_operation_count_;
+  if (!is_ready_) RequestSpinUp(context.priority);
+}
+
+void SpinController::EndOperation(const IoContext& context, TimePoint now) {
+  --operation_count_;
+  if (context.extends_idle_timeout) {
+    --extending_operation_count_;
+    last_use_time_ = now;
+  }
+  if (is_waiting_for_operations_) demand_changed_.NotifyAll();
+}
+
+void SpinController::SetState(DiskState state) {
+  if (std::exchange(state_, state) != state) options_.handle_state_change();
+}
+
+void SpinController::RequestSpinUp(IoPriority priority) {
+  wake_priority_ = std::min(priority, wake_priority_.value_or(priority));
+  demand_changed_.NotifyAll();
+}
+
+TimePoint SpinController::GetIdleDeadline() const {
+  return idle_timeout_ ? last_use_time_ + std::min(*idle_timeout_, kMaxIdleTimeout)
+                       : TimePoint::max();
+}
+
+bool SpinController::IsSpinDownDue() const {
+  return extending_operation_count_ == 0 && options_.model_clock.GetTime() >= GetIdleDeadline();
+}
+
+// Completes only with a success. Otherwise the disk fails, and StopAfterFailure cancels the caller.
+template <typename T>
+Task<Result<T>> SpinController::AwaitDevice(Future<Result<T>> request, std::string_view name,
+                                            Duration duration) {
+  const Duration interval = (duration + options_.failure_timeout) / kTimeoutIntervalCount;
+  for (int count = 0; count < kTimeoutIntervalCount && !request.is_ready(); ++count) {
+    co_await options_.model_clock.WaitFor(request.completed(), interval);
+  }
+  Result<T> result =
+      MakeError(ErrorCode::kTimeout, "its {} is overdue by disk.failure_timeout_seconds", name);
+  if (request.is_ready()) result = co_await request;
+  if (!result) {
+    options_.health.Fail(result.error().message);
+    co_await std::suspend_always();
+  }
+  co_return result;
+}
+
+Task<> SpinController::RunPowerCycles() {
+  Device& device = options_.device;
+  if (co_await AwaitDevice(device.GetPowerState(), "power state", 0s) ==
+      DevicePowerState::kStandby) {
+    co_await SpinUpOnDemand();
+  }
+  while (true) {
+    co_await SpinUntilIdle();
+    std::ignore =
+        co_await AwaitDevice(device.SpinDown(), "spin-down", device.GetInfo().power.spin_down_time);
+    SetState(DiskState::kStandby);
+    co_await SpinUpOnDemand();
+  }
+}
+
+Task<> SpinController::SpinUpOnDemand() {
+  while (!wake_priority_) co_await demand_changed_.Wait();
+  SpinUpLimiter::Ticket ticket(options_.limiter, *wake_priority_);
+  co_await ticket.WaitUntilGranted();
+  ++spin_up_count_;
+  SetState(DiskState::kSpinningUp);
+  Device& device = options_.device;
+  spin_up_ = device.SpinUp();
+  std::ignore = co_await AwaitDevice(*spin_up_, "spin-up", device.GetInfo().power.spin_up_time);
+  spin_up_.reset();
+}
+
+Task<> SpinController::SpinUntilIdle() {
+  Clock& clock = options_.model_clock;
+  is_ready_ = true;
+  wake_priority_.reset();
+  last_use_time_ = clock.GetTime();
+  std::optional<TimePoint> prepared_use_time;
+  while (true) {
+    const bool is_due = IsSpinDownDue();
+    SetState(is_due ? DiskState::kSpinningDown : DiskState::kIdle);
+    // The handler of the state change can complete operations.
+    if (is_due != IsSpinDownDue()) continue;
+    if (!is_due || operation_count_ > 0) {
+      const TimePoint deadline = GetIdleDeadline();
+      // A real clock can have passed the deadline only now.
+      is_waiting_for_operations_ = operation_count_ > 0 && clock.GetTime() >= deadline;
+      co_await clock.WaitUntil(demand_changed_,
+                               is_waiting_for_operations_ ? TimePoint::max() : deadline);
+    } else if (std::exchange(prepared_use_time, last_use_time_) != last_use_time_) {
+      co_await options_.prepare_spin_down();
+    } else {
+      break;
+    }
+  }
+  is_ready_ = false;
+}
+
+Task<> SpinController::StopAfterFailure() {
+  co_await options_.health.WaitForFailure();
+  power_cycles_.CancelAll();
+  const bool was_ready = std::exchange(is_ready_, false);
+  SetState(DiskState::kFailed);
+  if (was_ready || (spin_up_ && co_await *spin_up_)) options_.device.SpinDown();
+}
+
+}  // namespace spindown

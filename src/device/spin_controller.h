@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "device/device.h"
+#include "device/disk_health.h"
+#include "device/io_context.h"
+#include "device/spin_up_limiter.h"
+
+namespace spindown {
+
+// The referenced objects must outlive the SpinController.
+struct SpinControllerOptions {
+  Clock& model_clock;
+  Device& device;
+  DiskHealth& health;
+  SpinUpLimiter& limiter;
+  // A request that is overdue by this time fails the disk.
+  Duration failure_timeout{};
+  std::function<void()> handle_state_change;
+  // Runs before each spin-down. Its operations must not extend the idle timeout.
+  std::function<Task<>()> prepare_spin_down;
+};
+
+// Spins one device up for its operations, and down after its idle timeout or its failure.
+class SpinController {
+ public:
+  explicit SpinController(SpinControllerOptions options) : options_(std::move(options)) {}
+
+  // Asks the device for its power state. The functions of the options may be called from now on.
+  void Start();
+
+  // Never kActive. It is kSpinningDown from the expiry of the idle timeout, which tells optional
+  // work to stop.
+  DiskState state() const { return state_; }
+  // True while the device accepts reads and writes.
+  bool is_ready() const { return is_ready_; }
+  uint64_t spin_up_count() const { return spin_up_count_; }
+
+  // Without a timeout, the disk spins up and keeps spinning. Until the first call, it does neither.
+  void SetIdleTimeout(std::optional<Duration> timeout);
+  // Spins the disk up if necessary and restarts the idle timer.
+  void Wake(IoPriority priority);
+  // The disk spins up if necessary, and stays ready between these calls.
+  void BeginOperation(const IoContext& context);
+  void EndOperation(const IoContext& context, TimePoint now);
+
+ private:
+  void SetState(DiskState state);
+  void RequestSpinUp(IoPriority priority);
+  TimePoint GetIdleDeadline() const;
+  bool IsSpinDownDue() const;
+  template <typename T>
+  Task<Result<T>> AwaitDevice(Future<Result<T>> request, std::string_view name, Duration duration);
+  Task<> RunPowerCycles();
+  Task<> SpinUpOnDemand();
+  Task<> SpinUntilIdle();
+  Task<> StopAfterFailure();
+
+  DiskState state_ = DiskState::kStandby;
+  bool is_ready_ = false;
+  bool is_waiting_for_operations_ = false;
+  std::optional<IoPriority> wake_priority_;  // Set while a spin-up is required.
+  uint32_t operation_count_ = 0;
+  uint32_t extending_operation_count_ = 0;  // See IoContext::extends_idle_timeout.
+  TimePoint last_use_time_;
+  std::optional<Duration> idle_timeout_;
+  uint64_t spin_up_count_ = 0;
+  std::optional<Future<Result<>>> spin_up_;  // In progress.
+  WaitQueue demand_changed_;
+  SpinControllerOptions options_;
+  TaskScope power_cycles_;
+  TaskScope monitors_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,61 @@
+#include "simulator/hardware/simulated_disks.h"
+
+#include "device/file_device.h"
+
+namespace spindown {
+
+SimulatedDisks::SimulatedDisks(Runtime& runtime, const Config& config,
+                               const MediumWrapper& wrap_medium)
+    : DiskArray(runtime, {.log_size = ResolveDiskProfile(config.disk).log_capacity,
+                          .max_concurrent_spin_ups = config.disk.max_concurrent_spin_ups,
+                          .failure_timeout = config.disk.failure_timeout,
+                          .target_read_latency = config.policy.target_latency}) {
+  const DiskProfile profile = ResolveDiskProfile(config.disk);
+  for (uint32_t index = 0; index < config.node.disk_count; ++index) {
+    // The page cache keeps the host's latency out of the modelled one.
+    std::unique_ptr<Device> file = std::make_unique<FileDevice>(
+        runtime.storage, FileDeviceOptions{.name = fmt::format("disk{:02}", index),
+                                           .capacity = profile.capacity,
+                                           .log_size = profile.log_capacity,
+                                           .uses_direct_io = !profile.has_mechanics});
+    Device& medium = *file;
+    if (wrap_medium) file = wrap_medium(std::move(file));
+    auto model = std::make_unique<ModelledDevice>(std::move(file), runtime.model_clock, profile,
+                                                  runtime.random.DrawFraction());
+    models_.push_back(model.get());
+    auto device = std::make_unique<FaultDevice>(std::move(model), medium, runtime.model_clock,
+                                                runtime.random);
+    fault_devices_.push_back(device.get());
+    AddDisk(std::move(device));
+  }
+}
+
+std::vector<DiskMeterReading> SimulatedDisks::ReadMeters() const {
+  std::vector<DiskMeterReading> readings;
+  readings.reserve(GetDiskCount());
+  for (uint32_t index = 0; index < GetDiskCount(); ++index) {
+    DiskMeterReading& reading = readings.emplace_back(models_[index]->ReadMeter());
+    if (GetDisk(index).GetState() == DiskState::kFailed) {
+      reading.state = DiskState::kFailed;
+    }
+  }
+  return readings;
+}
+
+Task<> SimulatedDisks::CutPower() {
+  for (FaultDevice* device : fault_devices_) device->CutPower();
+  for (FaultDevice* device : fault_devices_) {
+    co_await device->WaitForWrites();
+    device->TearInterruptedWrites();
+  }
+  for (FaultDevice* device : fault_devices_) co_await device->WaitForWrites();
+}
+
+void SimulatedDisks::CutPowerImmediately() {
+  for (FaultDevice* device : fault_devices_) {
+    device->CutPower();
+    device->TearInterruptedWrites();
+  }
+}
+
+}  // namespace spindown

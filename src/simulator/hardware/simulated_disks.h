@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/config/config.h"
+#include "device/disk.h"
+#include "simulator/hardware/fault_device.h"
+#include "simulator/hardware/modelled_device.h"
+
+namespace spindown {
+
+// The disks of a server without real drives, in the simulator or in a real process. Each device is
+// a FaultDevice around a ModelledDevice around a FileDevice.
+class SimulatedDisks final : public DiskArray {
+ public:
+  // Is applied to each FileDevice.
+  using MediumWrapper = std::function<std::unique_ptr<Device>(std::unique_ptr<Device>)>;
+
+  // Has config.node.disk_count disks. `runtime` must outlive the object.
+  SimulatedDisks(Runtime& runtime, const Config& config, const MediumWrapper& wrap_medium = {});
+
+  void InjectFault(uint32_t disk_index, const DiskFault& fault) {
+    fault_devices_.at(disk_index)->InjectFault(fault);
+  }
+  // Both are cumulative since the construction.
+  std::vector<DiskMeterReading> ReadMeters() const;
+  DiskStateTimes GetStateTimes(uint32_t disk_index) const {
+    return models_.at(disk_index)->GetStateTimes();
+  }
+
+  // Emulates a power cut in a real process, whose page cache would survive SIGKILL. No operation
+  // completes any more, queued writes are lost, and those in a drive's queue are torn. The process
+  // must exit when the task completes.
+  Task<> CutPower();
+  // The same for a VirtualStorage, which applies the tears when the process is destroyed.
+  void CutPowerImmediately();
+
+ private:
+  std::vector<FaultDevice*> fault_devices_;
+  std::vector<ModelledDevice*> models_;
+};
+
+}  // namespace spindown
