@@ -15,7 +15,7 @@ struct DiskOwner {
   uint64_t cluster_id = 0;
   NodeId node = 0;
   // For a disk without a superblock; see DiskLayout::GetRegion.
-  bool has_format2_size = true;
+  bool has_format2_size = false;
 };
 
 // Records the failure of one disk, which lasts until the process restarts.

@@ -29,9 +29,8 @@ class DiskLayout {
   static constexpr uint64_t kSuperblockSize = kMaxPhysicalSectorSize;
   // The part of the home region's nominal size that other structures take.
   static constexpr uint64_t kReservedSize = (4 * kSuperblockSize) + kLogExtensionSize;
-  static constexpr uint64_t kMinNominalHomeSize = 2 * kReservedSize;
 
-  // Requires multiples of kMaxPhysicalSectorSize, and log_size + kMinNominalHomeSize <= capacity.
+  // Requires multiples of kMaxPhysicalSectorSize, and log_size + kReservedSize <= capacity.
   DiskLayout(uint64_t capacity, uint64_t log_size) : capacity_(capacity), log_size_(log_size) {}
 
   // The share of the capacity that the settings give to a region, which was its size in format 2.

@@ -102,8 +102,7 @@ Result<> ValidateDiskConfig(const DiskConfig& config) {
                      kMinLogCapacity);
   }
   const uint64_t min_home_size =
-      std::max(DiskLayout::kMinNominalHomeSize,
-               DiskLayout::kReservedSize + kMinHomeMetadataSize + (2 * config.extent_size));
+      DiskLayout::kReservedSize + kMinHomeMetadataSize + (2 * config.extent_size);
   if (profile.log_capacity + min_home_size > profile.capacity) {
     return MakeError(
         kCode, "disk.capacity={} must exceed disk.log_capacity={} by {} with disk.extent_size={}",

@@ -19,7 +19,7 @@ DiskRegion::DiskRegion(const DiskRegionOptions& options, RegionKind kind)
       superblocks_(options.scheduler, layout_.superblocks) {}
 
 uint64_t DiskRegion::GetSize() const {
-  if (kind_ == RegionKind::kLog || HasFormat2Size()) return options_.layout.GetNominalSize(kind_);
+  if (kind_ == RegionKind::kLog) return options_.layout.GetNominalSize(kind_);
   return options_.layout.GetRegion(kind_, HasFormat2Size()).GetSize();
 }
 

@@ -27,7 +27,6 @@ class DiskTest : public testing::Test {
     process_.emplace(world_, "n01:1", &storage_);
     disks_ = std::make_unique<SimulatedDisks>(process_->runtime(), config_);
     disks_->SetOwner(cluster_id, node);
-    disks_->SetFormat2Size(false);
   }
 
   void StopDisks() {

@@ -14,14 +14,6 @@ constexpr uint32_t kQueueDepth = 256;
 constexpr uint64_t kRegionOffset = Superblock::kAreaSize;
 constexpr uint64_t kMinHoleSize = 64 * kKiB;
 
-bool IsAllZeros(const Payload& data) {
-  return std::ranges::all_of(data.segments(), [](const Segment& segment) {
-    if (!segment.buffer) return segment.is_zero();
-    const std::string_view bytes = segment.bytes();
-    return bytes.front() == 0 && bytes.starts_with(bytes.substr(1));
-  });
-}
-
 template <typename T>
 Task<> CompleteCommand(Future<Result<T>> operation, DeviceCommand& command,
                        CommandObserver& observer) {
@@ -81,7 +73,7 @@ void FileDevice::Read(DeviceCommand& command, CommandObserver& observer) {
 
 void FileDevice::WriteDurably(DeviceCommand& command, CommandObserver& observer) {
   Execute(command, observer, [&](File& file, ByteRange range, RegionKind kind) {
-    if (kind == RegionKind::kHomes && range.length >= kMinHoleSize && IsAllZeros(command.data)) {
+    if (kind == RegionKind::kHomes && range.length >= kMinHoleSize && command.data.IsAllZeros()) {
       return file.Discard(range);
     }
     std::vector<WritePiece> pieces;

@@ -81,7 +81,6 @@ void BlockCache::Invalidate(OwnerId owner, ByteRange range) {
 
 void BlockCache::EvictExcessBlocks() {
   while (blocks_.size() * (block_size_ + kBlockOverhead) > capacity_) {
-    has_been_full_ = true;
     if (probation_queue_.size() * 100 >= blocks_.size() * kProbationPercent) {
       AdvanceProbationQueue();
     } else {

@@ -26,7 +26,6 @@ class BlockCache {
   explicit BlockCache(uint64_t block_size) : block_size_(block_size) {}
 
   uint64_t block_size() const { return block_size_; }
-  bool has_been_full() const { return has_been_full_; }
   OwnerId AllocateOwnerId() { return next_owner_id_++; }
   // Evicts blocks until they occupy at most `capacity` bytes.
   void SetCapacity(uint64_t capacity);
@@ -71,7 +70,6 @@ class BlockCache {
 
   uint64_t block_size_;
   uint64_t capacity_ = 0;
-  bool has_been_full_ = false;
   OwnerId next_owner_id_ = 0;
   absl::flat_hash_map<Key, Block, KeyHash> blocks_;
   std::deque<Key> probation_queue_;

@@ -36,10 +36,10 @@ void RangeReader::AddEntries(Run& run, std::span<const Redirect> entries) {
 }
 
 bool RangeReader::NeedsOnlySourceOf(ByteRange range) const {
-  const bool allows_log = volume_.host.tuning.read_ahead_size == 0;
   const auto* const needed = std::ranges::find_if(plan_, [&](const ReadPiece& piece) {
-    return (allows_log ? piece.source.disk != nullptr : piece.source.home != 0) &&
-           piece.range.Overlaps(range);
+    // Read-ahead in a log would need one access for each record.
+    const Source& source = piece.source;
+    return piece.range.Overlaps(range) && (source.home != 0 || (source.disk != nullptr && volume_.host.GetTuning(*source.disk).read_ahead_size == 0));
   });
   return needed != plan_.end() && std::ranges::all_of(plan_, [&](const ReadPiece& piece) {
            return !piece.data.empty() || piece.source == needed->source;

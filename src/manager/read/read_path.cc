@@ -16,12 +16,6 @@ constexpr uint64_t kMinPrefetchFactor = 4;
 constexpr uint32_t kMaxPrefetchCount = 16;
 // Prefetched blocks must not leave the cache's probationary queue before they are read.
 constexpr uint64_t kMinPrefetchDistancesPerCache = 32;
-// More would delay the client reads that share the home and the event loop with them.
-constexpr uint32_t kMaxWarmUpCount = 2;
-// A slower warm-up read competes with client reads for a core or the device. It suspends the
-// warm-up for kWarmUpPause.
-constexpr Duration kMaxWarmUpReadTime = 3ms;
-constexpr Duration kWarmUpPause = 200ms;
 // A miss that has waited longer for its disk is refused. Otherwise an overloaded disk serves only
 // reads that the gateway has already resent, and the overload outlasts its cause.
 constexpr Duration kMaxMissQueueTime = kFirstReadTimeout - 3s;
@@ -105,7 +99,6 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
   fill_reader.AddRange(fill_range);
   if (fill_reader.NeedsOnlySourceOf(range)) {
     if (const Result<Payload> data = co_await ReadIntoCache(fill_range, fill_reader, deadline)) {
-      if (fill_reader.has_read_home() && ShouldWarmUpCache()) tasks_.Spawn(WarmUpCache(range));
       co_return {data->Slice(range.offset - fill_range.offset, range.length),
                  fill_reader.has_read_home(), fill_reader.has_stalled()};
     }
@@ -133,15 +126,16 @@ Task<Result<Payload>> ReadPath::ReadIntoCache(ByteRange range, RangeReader& read
   if (!read) co_return ForwardError(read);
   Payload data = reader.TakeData();
   if (!volume_.FindRun(range.offset).MayHaveChanged(range, start_version)) {
-    volume_.host.cache_filler.InsertBlocks(volume_.cache_owner, range.offset, data);
+    volume_.host.cache.Insert(volume_.cache_owner, range.offset, data);
   }
   co_return data;
 }
 
 void ReadPath::ExtendPrefetch(Sequence& sequence) {
   const IoTuning& tuning = volume_.host.tuning;
+  if (sequence.range.length < kMinPrefetchFactor * tuning.cache_block_size) return;
   const uint64_t size =
-      AlignUp(tuning.read_ahead_size * kMaxReadAheadFactor, tuning.cache_block_size);
+      AlignUp(GetReadAheadSize(sequence.range.end() - 1) * kMaxReadAheadFactor, tuning.cache_block_size);
   const uint64_t distance =
       std::min({sequence.range.length / kMinPrefetchFactor, kMaxPrefetchCount * size,
                 volume_.host.config.node.cache_size / kMinPrefetchDistancesPerCache});
@@ -154,19 +148,6 @@ void ReadPath::ExtendPrefetch(Sequence& sequence) {
        offset += size) {
     tasks_.Spawn(Prefetch({offset, size}));
   }
-}
-
-bool ReadPath::ShouldWarmUpCache() const {
-  return volume_.host.tuning.warm_up_size > 0 && !volume_.host.cache.has_been_full() &&
-         prefetch_count_ < kMaxWarmUpCount && volume_.clock.GetTime() >= warm_up_resume_time_;
-}
-
-Task<> ReadPath::WarmUpCache(ByteRange missed_range) {
-  const TimePoint start_time = volume_.clock.GetTime();
-  co_await Prefetch(IntersectRanges(AlignOutward(missed_range, volume_.host.tuning.warm_up_size),
-                                    volume_.FindRun(missed_range.offset).range()));
-  const TimePoint end_time = volume_.clock.GetTime();
-  if (end_time - start_time > kMaxWarmUpReadTime) warm_up_resume_time_ = end_time + kWarmUpPause;
 }
 
 Task<> ReadPath::Prefetch(ByteRange range) {
@@ -194,15 +175,17 @@ uint64_t ReadPath::TrackSequence(ByteRange range) {
   return previous.range.length;
 }
 
+uint64_t ReadPath::GetReadAheadSize(uint64_t offset) const {
+  return volume_.host.GetTuning(*volume_.FindRun(offset).homes().front().status).read_ahead_size;
+}
+
 ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
   const HostContext& host = volume_.host;
   const IoTuning& tuning = host.tuning;
-  if (range.length > tuning.max_cached_request_size || host.cache_filler.IsPaused()) {
-    return {};
-  }
+  if (range.length > tuning.max_cached_request_size) return {};
   const ByteRange run = volume_.FindRun(range.offset).range();
-  const uint64_t read_ahead = std::clamp(sequential_length, tuning.read_ahead_size,
-                                         tuning.read_ahead_size * kMaxReadAheadFactor);
+  const uint64_t min_read_ahead = GetReadAheadSize(range.offset);
+  const uint64_t read_ahead = std::clamp(sequential_length, min_read_ahead, min_read_ahead * kMaxReadAheadFactor);
   const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
   const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), tuning.cache_block_size);
   return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};

@@ -49,11 +49,10 @@ class ReadPath {
   // Reads `range` with `reader` and caches it. Misses within `range` wait for the result.
   Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader, TimePoint deadline);
   void ExtendPrefetch(Sequence& sequence);
-  bool ShouldWarmUpCache() const;
-  Task<> WarmUpCache(ByteRange missed_range);
   Task<> Prefetch(ByteRange range);
   // Returns the length of the sequence of recent reads that `range` continues.
   uint64_t TrackSequence(ByteRange range);
+  uint64_t GetReadAheadSize(uint64_t offset) const;
   // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
   ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);
   void CountRead(const ReadResult& result, Duration latency);
@@ -62,7 +61,6 @@ class ReadPath {
   ReadBarrier& barrier_;
   uint32_t read_count_ = 0;
   uint32_t prefetch_count_ = 0;
-  TimePoint warm_up_resume_time_;
   std::array<Sequence, 8> recent_sequences_{};  // Most recently extended first.
   boost::intrusive::list<CacheFill, boost::intrusive::constant_time_size<false>> fills_;
   TaskScope tasks_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "device/disk_profile.h"
+
 namespace spindown::manager {
 namespace {
 
@@ -12,9 +14,8 @@ constexpr double kRelogBytesPerSecond = 2 * kMiB;
 HostContext::HostContext(ManagerHostOptions options)
     : ManagerHostOptions(std::move(options)),
       cluster(runtime),
-      tuning(SelectIoTuning(config)),
+      tuning(SelectIoTuning(config, ResolveDiskProfile(config.disk).DescribeDevice().access.GetBreakEvenSize())),
       cache(tuning.cache_block_size),
-      cache_filler(cache, runtime.clock, tuning.slow_insertion_time),
       memory(cache, config.node.cache_size, config.manager.write_buffer_fraction),
       relog_rate(runtime.model_clock, kRelogBytesPerSecond),
       reclaim_rate(runtime.clock, config.manager.max_reclaim_mib_per_second * kMiB) {}

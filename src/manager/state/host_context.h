@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "manager/cache/block_cache.h"
-#include "manager/cache/cache_filler.h"
 #include "manager/cache/write_buffer.h"
 #include "manager/manager_host.h"
 #include "manager/state/cluster_view.h"
@@ -22,10 +21,12 @@ struct HostContext : ManagerHostOptions {
     return FromSeconds(ToSeconds(model_duration) / config.time_scale);
   }
 
+  // For the reads and writes of `disk`.
+  const IoTuning& GetTuning(const DiskStatus& /*disk*/) const { return tuning; }
+
   ClusterView cluster;
-  IoTuning tuning;
+  IoTuning tuning;  // For the cache, which holds the blocks of all disks.
   BlockCache cache;
-  CacheFiller cache_filler;
   MemoryBudget memory;
 
   RateLimiter relog_rate;  // Of re-logging that nothing waits for.

@@ -7,6 +7,13 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kLimitedBatchInterval = 5ms;
+constexpr uint64_t kMinBlockSize = 4 * kKiB;
+// Up to this size, the fixed costs of a request exceed those of its bytes on any device.
+constexpr uint64_t kShortRequestSize = 128 * kKiB;
+// In multiples of the break-even size. The positioning is a small part of a longer request.
+constexpr uint64_t kMaxCachedRequestFactor = 8;
+constexpr uint64_t kMinBatchRangeCount = 64;
+constexpr uint64_t kMaxBatchRangeCount = 1024;
 
 // Under a rate limit, a batch holds about kLimitedBatchInterval of data.
 uint64_t LimitBatchSize(uint64_t size, const ManagerConfig& config) {
@@ -18,26 +25,18 @@ uint64_t LimitBatchSize(uint64_t size, const ManagerConfig& config) {
 
 }  // namespace
 
-IoTuning SelectIoTuning(const Config& config) {
-  const uint64_t block_size =
-      std::bit_floor(std::min(config.manager.cache_block_size, config.disk.extent_size));
-  if (config.disk.is_passthrough()) {
-    return {
-        .cache_block_size = 4 * kKiB,
-        .warm_up_size = 4 * block_size,
-        .max_cached_request_size = std::min(128 * kKiB, config.disk.extent_size),
-        .read_balancing_step = 32,
-        .slow_insertion_time = 1ms,
-        .max_unflushed_size = 64 * kMiB,
-        .background_batch = {.data_size = LimitBatchSize(kMiB, config.manager), .range_count = 64},
-        .max_reclaim_batch_size = LimitBatchSize(8 * kMiB, config.manager),
-        .hedges_only_stalls = true};
-  }
-  return {.cache_block_size = block_size,
-          .read_ahead_size = config.manager.read_ahead_size,
-          .background_batch = {.data_size = LimitBatchSize(512 * kKiB, config.manager),
-                               .range_count = 1024},
-          .stripes_appends = true};
+IoTuning SelectIoTuning(const Config& config, uint64_t break_even_size) {
+  const ManagerConfig& manager = config.manager;
+  const uint64_t size = std::bit_floor(break_even_size);
+  const uint64_t block_size = std::max(size, kMinBlockSize);
+  return {
+      .cache_block_size = std::bit_floor(std::min({block_size, manager.cache_block_size, config.disk.extent_size})),
+      .read_ahead_size = std::min(size, manager.read_ahead_size),
+      .max_cached_request_size = std::max(kMaxCachedRequestFactor * size, std::min(kShortRequestSize, config.disk.extent_size)),
+      .read_balancing_step = static_cast<uint32_t>(DivideRoundingUp(kShortRequestSize, block_size)),
+      .background_batch = {.data_size = LimitBatchSize(kMiB, manager),
+                           .range_count = std::clamp(size / kSectorSize, kMinBatchRangeCount, kMaxBatchRangeCount)},
+      .max_reclaim_batch_size = LimitBatchSize(8 * kMiB, manager)};
 }
 
 BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size,

@@ -106,7 +106,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
 void StreamAppender::CommitOldestBatch() {
   const TimePoint now = volume_.clock.GetTime();
   if (IsOverdue(now)) slow_until_ = now + DiskStatus::kPenaltyDuration;
-  if (volume_.host.tuning.hedges_only_stalls) progress_time_ = now;
+  progress_time_ = now;
   WatchFillFraction();
   failure_count_ = 0;
 

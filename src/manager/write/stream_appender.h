@@ -85,7 +85,7 @@ class StreamAppender {
   uint64_t next_index_ = 0;
   uint32_t failure_count_ = 0;  // Since the last commit.
   bool is_broken_ = false;
-  TimePoint progress_time_ = TimePoint::min();  // The last commit, if IoTuning::hedges_only_stalls.
+  TimePoint progress_time_ = TimePoint::min();  // The last commit.
   TimePoint slow_until_;
   WaitQueue batch_sent_;
   WaitQueue log_filled_;

@@ -312,9 +312,6 @@ void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
     cache.Update(volume_.cache_owner, record.range.offset, Payload::FromZeros(record.range.length));
   } else if (record.range.length > volume_.host.tuning.max_cached_request_size) {
     cache.Invalidate(volume_.cache_owner, record.range);
-    volume_.host.memory.LimitUnflushedSize(volume_.host.tuning.max_unflushed_size);
-    volume_.reclaim_deferral.RecordWrite(record.range, record.version,
-                                         volume_.model_clock.GetTime());
   } else {
     cache.Update(volume_.cache_owner, record.range.offset, record.data);
   }
