@@ -2,6 +2,7 @@
 
 #include <boost/endian/arithmetic.hpp>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -19,9 +20,12 @@ struct Header {
 };
 static_assert(sizeof(Header) == EnvelopeFormat::kHeaderSize);
 
+// Stale volume data of the simulator can be where an envelope is expected.
+bool HasTags(const Payload& data) { return std::ranges::any_of(data.segments(), &Segment::tag); }
+
 Header ParseHeader(const Payload& stored) {
   Header header{};
-  if (stored.size() >= sizeof(header)) {
+  if (stored.size() >= sizeof(header) && !HasTags(stored.Slice(0, sizeof(header)))) {
     stored.Slice(0, sizeof(header)).CopyTo({reinterpret_cast<char*>(&header), sizeof(header)});
   }
   return header;
@@ -51,7 +55,7 @@ Payload EnvelopeFormat::Wrap(std::string_view body) const {
   std::string stored(reinterpret_cast<const char*>(&header), sizeof(header));
   stored.append(body);
   Payload padded = Payload::FromBytes(stored);
-  padded.Append(Segment{.length = AlignUp(stored.size(), kSectorSize) - stored.size()});
+  padded.PadWithZeros(kSectorSize);
   return padded;
 }
 
@@ -63,7 +67,7 @@ uint64_t EnvelopeFormat::GetStoredSize(const Payload& prefix) const {
 
 Result<std::string> EnvelopeFormat::Unwrap(const Payload& stored) const {
   const uint64_t stored_size = GetStoredSize(stored);
-  if (stored_size == 0 || stored_size > stored.size()) {
+  if (stored_size == 0 || stored_size > stored.size() || HasTags(stored.Slice(0, stored_size))) {
     return MakeError(ErrorCode::kCorrupt, "no complete {} structure", magic);
   }
   const Header header = ParseHeader(stored);

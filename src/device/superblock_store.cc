@@ -80,7 +80,7 @@ Task<Result<uint64_t>> SuperblockStore::AdvanceGeneration(uint64_t lower_bound) 
 
 Future<Result<>> SuperblockStore::WriteCopy(size_t copy_index, const Superblock& superblock) {
   Payload data = WrapRecord(superblock);
-  data.Append(Segment{.length = kCopySize - data.size()});
+  data.PadWithZeros(kCopySize);
   return scheduler_.WriteDurably({{copy_ranges_[copy_index].offset, std::move(data)}}, kContext);
 }
 

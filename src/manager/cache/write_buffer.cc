@@ -15,17 +15,13 @@ MemoryBudget::MemoryBudget(BlockCache& cache, uint64_t total_size, double write_
   cache_.SetCapacity(total_size_);
 }
 
-void MemoryBudget::LimitUnflushedSize(uint64_t max_size) {
-  if (unflushed_size_ > max_size) {
-    std::ranges::max(buffers_, {}, &WriteBuffer::unflushed_size_)->RequestFlush();
-  }
-}
-
 void MemoryBudget::EnforceLimits() {
   while (buffered_size_ > max_buffered_size_) {
     std::ranges::max(buffers_, {}, &WriteBuffer::size_)->DropOldestRecord();
   }
-  LimitUnflushedSize(max_buffered_size_ / 2);
+  if (unflushed_size_ > max_buffered_size_ / 2) {
+    std::ranges::max(buffers_, {}, &WriteBuffer::unflushed_size_)->RequestFlush();
+  }
   cache_.SetCapacity(total_size_ - buffered_size_);
 }
 

@@ -22,8 +22,6 @@ class MemoryBudget {
  public:
   MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction);
 
-  // Asks the largest buffer to flush if more than `max_size` bytes of all buffers are unflushed.
-  void LimitUnflushedSize(uint64_t max_size);
 
  private:
   friend class WriteBuffer;

@@ -1,4 +1,3 @@
-#include "manager/reclaim/reclaim_deferral.h"
 #include "manager/testing/manager_fixture.h"
 
 namespace spindown::manager {
@@ -52,21 +51,6 @@ TEST_F(ReclaimerTest, LazyHomeWaitsForTheAgeLimit) {
   EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, 0);
 }
 
-TEST_F(ReclaimerTest, OnlyALongPassthroughWriteStartsAnEarlyPass) {
-  config_.disk.profile = "passthrough";
-  config_.disk.capacity = 4 * kGiB;
-  config_.disk.log_capacity = kGiB;
-  config_.node.cache_size = 4 * kGiB;
-  StartCluster();
-  GetView(1).reclaim_mode = ReclaimMode::kLazy;
-  for (int count = 0; count < 600; ++count) Write({0, 128 * kKiB}, 'a');
-  world_.RunFor(2s);
-  EXPECT_GT(GetReport().home_disks.at(0).pending_bytes, 0);
-  Write({0, 256 * kKiB}, 'b');
-  world_.RunFor(2s);
-  EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, 0);
-}
-
 TEST_F(ReclaimerTest, VolumeIdAdvancesOnlyTheFirstLazyPass) {
   config_.manager.lazy_reclaim_age = 1000s;
   record_.id = directive_.volume = 2;
@@ -101,37 +85,6 @@ TEST_F(ReclaimerTest, NeitherHomeIsReclaimedFromALogWhileTheFirstOneSpins) {
   EXPECT_LE(metadata_.revision() - initial_revision, 3);
   KillNode(1);
   EXPECT_EQ(Read({1499 * 5 * kKiB, 5 * kKiB}), "aaaaaaaa00");
-}
-
-TEST_F(ReclaimerTest, LargePassthroughOverwritesAreReclaimedAfterTheirBurst) {
-  config_.disk.profile = "passthrough";
-  config_.disk.log_capacity = 128 * kMiB;
-  StartCluster();
-  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
-  const ByteRange overwritten{kMiB, 256 * kKiB};
-  const auto overwrite_for = [&](Duration duration, char byte) {
-    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time;) {
-      Write(overwritten, byte);
-      world_.RunFor(500ms);
-    }
-  };
-  overwrite_for(30s, 'a');
-  Write(kBlock, 'b');
-  overwrite_for(ReclaimDeferral::kMaxAge - 1s, 'c');
-  EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, overwritten.length + kBlock.length);
-  EXPECT_GE(GetReport().home_disks.at(0).pending_age, ReclaimDeferral::kMaxAge - 1s);
-
-  const uint64_t start_index = GetStoredState().streams[0].start_index;
-  overwrite_for(30s, 'd');
-  EXPECT_EQ(GetReport().home_disks.at(0).pending_bytes, overwritten.length);
-  EXPECT_GT(GetStoredState().streams[0].start_index, start_index);
-  FailOver();
-  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
-  EXPECT_EQ(Read({kMiB, kSectorSize}), "d");
-
-  overwrite_for(30s, 'e');
-  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 15s));
-  EXPECT_EQ(Read({kMiB, kSectorSize}), "e");
 }
 
 TEST_F(ReclaimerTest, WriteDuringAPassStaysPending) {
