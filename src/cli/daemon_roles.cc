@@ -57,8 +57,8 @@ struct MemberProcess {
 
   Result<> Initialize(const DaemonOptions& options, bool serves_rpc) {
     SPINDOWN_ASSIGN_OR_RETURN(config, options.config.Apply());
-    // Only this profile transfers data fast enough for page faults to matter.
-    if (config.disk.is_passthrough()) {
+    // Only a disk without mechanics transfers data fast enough for page faults to matter.
+    if (!ResolveDiskProfile(config.disk).has_mechanics) {
       EnableHeapPrefaulting(2 * std::max(config.node.cache_size, config.gateway.buffer_size));
     }
     SPINDOWN_ASSIGN_OR_RETURN(credentials, DaemonCredentials::Load(options.credentials_directory));

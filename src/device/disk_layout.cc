@@ -4,7 +4,8 @@ namespace spindown {
 
 RegionLayout DiskLayout::GetRegion(RegionKind kind, bool has_format2_size) const {
   const uint64_t nominal_home_size = GetNominalSize(RegionKind::kHomes);
-  const ByteRange outer_homes{2 * kSuperblockSize, AlignDown((nominal_home_size - kReservedSize) / 2, kMiB)};
+  const ByteRange outer_homes{2 * kSuperblockSize,
+                              AlignDown((nominal_home_size - kReservedSize) / 2, kMiB)};
   const ByteRange log{outer_homes.end() + (2 * kSuperblockSize), log_size_ + kLogExtensionSize};
   const uint64_t superblock_offset = kind == RegionKind::kLog ? 0 : kSuperblockSize;
   const std::array superblocks = {

@@ -266,8 +266,9 @@ TEST_F(DiskTest, PowerCutDestroysOnlyThePhysicalSectorOfTheWriteInProgress) {
   EXPECT_FALSE(write.is_ready());
   Restart();
   const uint64_t sector_size = GetDisk().GetInfo().physical_sector_size;
-  EXPECT_EQ(Read({0, 12288}).value(),
-            std::string(12288, 'a').replace(AlignDown(4608, sector_size), sector_size, sector_size, '?'));
+  EXPECT_EQ(
+      Read({0, 12288}).value(),
+      std::string(12288, 'a').replace(AlignDown(4608, sector_size), sector_size, sector_size, '?'));
 }
 
 TEST_F(DiskTest, MediumErrorAffectsOnlyItsSectorsUntilTheyAreWritten) {

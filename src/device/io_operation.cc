@@ -36,7 +36,8 @@ void IoOperation::Abort(const Error& error) {
   SetError(error);
 }
 
-ReadOperation::ReadOperation(std::span<const ByteRange> ranges, uint64_t max_gap_size, IoContext context)
+ReadOperation::ReadOperation(std::span<const ByteRange> ranges, uint64_t max_gap_size,
+                             IoContext context)
     : IoOperation(Kind::kRead, context),
       ranges_(ranges.begin(), ranges.end()),
       unsubmitted_ranges_(ranges_) {

@@ -69,7 +69,8 @@ class IoOperation : public Pooled,
 
 class ReadOperation final : public IoOperation {
  public:
-  // `ranges` may be unsorted, and may overlap. Gaps of up to `max_gap_size` between them are read too.
+  // `ranges` may be unsorted, and may overlap. Gaps of up to `max_gap_size` between them are read
+  // too.
   ReadOperation(std::span<const ByteRange> ranges, uint64_t max_gap_size, IoContext context);
 
   Future<Result<Payload>> GetFuture() const { return promise_.GetFuture(); }

@@ -69,7 +69,8 @@ IoScheduler::~IoScheduler() {
 }
 
 Future<Result<Payload>> IoScheduler::Read(std::span<const ByteRange> ranges, IoContext context) {
-  auto operation = std::make_unique<ReadOperation>(ranges, has_seeks_ ? kMaxReadGapSize : 0, context);
+  auto operation =
+      std::make_unique<ReadOperation>(ranges, has_seeks_ ? kMaxReadGapSize : 0, context);
   Future<Result<Payload>> result = operation->GetFuture();
   StartOperation(std::move(operation));
   return result;

@@ -28,16 +28,19 @@ Result<Superblock> ParseCopy(const Payload& copy, const RegionIdentity& expected
                    FormatIdentity(actual->identity), FormatIdentity(expected));
 }
 
-bool IsFilledWith(const Payload& data, char byte) {
-  return data.ToString().find_first_not_of(byte) == std::string::npos;
+bool IsUnreadable(const Payload& data) {
+  return data.ToString().find_first_not_of(kUnreadableByte) == std::string::npos;
 }
 
 }  // namespace
 
 Task<Result<>> SuperblockStore::Mount(Superblock initial, Task<Result<>> erase_region) {
-  const Result<Payload> stored = co_await scheduler_.Read(copy_ranges_, kContext);
-  if (!stored) co_return ForwardError(stored);
-  const std::array copies = {stored->Slice(0, kCopySize), stored->Slice(kCopySize, kCopySize)};
+  std::array<Payload, 2> copies;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    Result<Payload> stored = co_await scheduler_.Read({&copy_ranges_[index], 1}, kContext);
+    if (!stored) co_return ForwardError(stored);
+    copies[index] = *std::move(stored);
+  }
 
   std::optional<Superblock> newest;
   for (size_t index = 0; index < copies.size(); ++index) {
@@ -48,9 +51,9 @@ Task<Result<>> SuperblockStore::Mount(Superblock initial, Task<Result<>> erase_r
     newest = *copy;
     newest_copy_index_ = index;
   }
-  if (!newest && !IsFilledWith(*stored, '\0')) {
+  if (!newest && !(copies[0].IsAllZeros() && copies[1].IsAllZeros())) {
     // A medium error can be transient, so it must not cause the erasure.
-    if (IsFilledWith(copies[0], kUnreadableByte) || IsFilledWith(copies[1], kUnreadableByte)) {
+    if (IsUnreadable(copies[0]) || IsUnreadable(copies[1])) {
       co_return MakeError(ErrorCode::kIoError, "no copy of the superblock is readable");
     }
     // The owner of the contents is unknown.

@@ -2,11 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "device/disk.h"
 #include "device/superblock.h"
 #include "extent_store/home_geometry.h"
 #include "rpc/home_messages.h"
 #include "runtime/virtual/virtual_process.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 namespace {
@@ -20,7 +20,7 @@ class ExtentStoreTest : public testing::Test {
   struct Server {
     explicit Server(ExtentStoreTest& test)
         : process(test.world_, "n01:1", &test.storage_),
-          disks(MakeDiskArray(process.runtime(), test.config_)),
+          disks(std::make_unique<SimulatedDisks>(process.runtime(), test.config_)),
           store(MakeExtentStore({process.runtime(),
                                  rpc,
                                  fence,
@@ -33,7 +33,7 @@ class ExtentStoreTest : public testing::Test {
     RpcServer rpc{process.network()};
     EpochFence fence{1};
     int collection_request_count = 0;
-    std::unique_ptr<DiskArray> disks;
+    std::unique_ptr<SimulatedDisks> disks;
     std::unique_ptr<ExtentStore> store;
   };
 
@@ -75,9 +75,10 @@ class ExtentStoreTest : public testing::Test {
   VirtualWorld world_;
   VirtualStorage storage_{world_};
   VirtualProcess client_{world_, "manager:1"};
-  Config config_{
-      .disk = {.capacity = 2 * kMiB, .log_capacity = kExtentSize, .extent_size = kExtentSize},
-      .node = {.disk_count = 1}};
+  Config config_{.disk = {.capacity = DiskLayout::kReservedSize + (2 * kMiB),
+                          .log_capacity = kExtentSize,
+                          .extent_size = kExtentSize},
+                 .node = {.disk_count = 1}};
   std::optional<Server> server_{*this};
   ManagerHeader header_{.volume = 1, .epoch = 1, .boot_id = 1};
   uint64_t sequence_ = 0;
@@ -87,7 +88,7 @@ TEST_F(ExtentStoreTest, FirstReadOfAPreallocatedHomeReachesTheDiskAndWritesNoTab
   HomeReference home = MakeHome(1);
   home.is_preallocated = true;
   EXPECT_EQ(Read(home).value(), MakeSector('\0'));
-  const DiskUsage usage = server_->disks->GetDisk(0).GetUsage();
+  const IoStatistics usage = server_->disks->GetDisk(0).GetStatistics();
   EXPECT_EQ(usage.access_counts[std::to_underlying(IoPriority::kClientRead)], 1);
   EXPECT_EQ(usage.access_counts[std::to_underlying(IoPriority::kUrgentReclaim)], 0);
 }

@@ -16,9 +16,9 @@ constexpr double kRewriteProbability = 0.05;
 constexpr uint64_t kRewriteSize = 5 * kKiB;
 constexpr uint64_t kRewrittenRangeCount = 3;
 constexpr int kRewriteCount = 24;
-// The first overwrites of a burst start the deferral of reclaim, and the others prolong it.
+// The first overwrites of a burst are back to back, and the others span reclaim passes.
 constexpr int kOverwriteBurstLength = 96;
-constexpr int kDeferralStartCount = 48;
+constexpr int kUndelayedOverwriteCount = 48;
 constexpr Duration kOverwriteInterval = 500ms;
 constexpr double kReconnectProbability = 0.1;      // After each burst.
 constexpr double kDelayedWriteProbability = 0.05;  // After each burst.
@@ -60,12 +60,13 @@ void ClientWorkload::StartClients() {
   if (random_.DrawBernoulli(kFenceProbability)) clients_.Spawn(FenceVolumes());
 }
 
-// Only passthrough disks defer reclaim, and only for records that are larger than an extent. The
+// On disks without mechanics, a record that is larger than an extent invalidates the cache. The
 // overwritten range is in the second half of the volume, so that it hides few other writes.
 void ClientWorkload::StartOverwriter(uint32_t client_id) {
   const DiskConfig& disk = context_.cluster.config().disk;
   const uint64_t length = disk.extent_size + kSectorSize;
-  if (!disk.is_passthrough() || length > GetMaxAppendSize(disk.log_capacity)) return;
+  if (ResolveDiskProfile(disk).has_mechanics || length > GetMaxAppendSize(disk.log_capacity))
+    return;
   for (VolumeId volume = 1; volume <= context_.scenario.volumes.size(); ++volume) {
     const uint64_t volume_size = context_.scenario.volumes[volume - 1].size;
     if (2 * length > volume_size) continue;
@@ -118,7 +119,7 @@ Task<> ClientWorkload::RunOverwriter(Client client, ByteRange range) {
       co_await Connect(client);
       co_await SendRequest(
           client, {.type = SessionRequest::Type::kWrite, .range = range, .value = ++last_value_});
-      if (count >= kDeferralStartCount) co_await context_.clock.SleepFor(kOverwriteInterval);
+      if (count >= kUndelayedOverwriteCount) co_await context_.clock.SleepFor(kOverwriteInterval);
     }
     co_await context_.clock.SleepFor(DrawDuration(random_, 1s, 1min));
   }
@@ -216,7 +217,7 @@ Task<> ClientWorkload::ScanVolume(const Client& client) {
   }
 }
 
-// Saturates small logs, and can cause a short deferral of reclaim.
+// Saturates small logs.
 Task<> ClientWorkload::RewriteRange(const Client& client, ByteRange range) {
   for (int count = 0; count < kRewriteCount; ++count) {
     co_await SendRequest(

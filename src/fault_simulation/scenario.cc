@@ -1,6 +1,7 @@
 #include "fault_simulation/scenario.h"
 
 #include "base/text.h"
+#include "device/disk_layout.h"
 #include "metadata/failure_domain.h"
 
 namespace spindown::fault_simulation {
@@ -17,7 +18,7 @@ Config DrawConfig(Random& random) {
   config.disk.profile = DrawChoice(random, {"sas-10k", "sas-10k", "nearline-7200", "passthrough"});
   config.disk.spin_up_seconds = DrawChoice(random, {DiskConfig::kProfileValue, 1.0});
   config.disk.log_capacity = DrawChoice(random, {64 * kKiB, 128 * kKiB, 512 * kKiB, 16 * kMiB});
-  config.disk.capacity = config.disk.log_capacity + kHomeRegionSize;
+  config.disk.capacity = config.disk.log_capacity + DiskLayout::kReservedSize + kHomeRegionSize;
   config.disk.extent_size = DrawChoice(random, {4 * kKiB, 16 * kKiB, 64 * kKiB});
   config.node.disk_count = DrawChoice(random, {1, 2, 3});
   config.node.cache_size = DrawChoice<uint64_t>(random, {0, 64 * kKiB, 64 * kMiB});

@@ -1,3 +1,3 @@
 spindown_add_module(manager
-                    DEPENDS spindown_device spindown_metadata spindown_rpc absl::flat_hash_map
+                    DEPENDS spindown_metadata spindown_rpc absl::flat_hash_map
                     TEST_DEPENDS spindown_manager_testing)

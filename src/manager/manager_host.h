@@ -35,6 +35,8 @@ struct ManagerHostOptions {
   BootId boot_id = 0;
   // Requests a prompt heartbeat with a report. Must not call the ManagerHost inline.
   std::function<void()> request_report;
+  // The highest AccessCosts::GetBreakEvenSize of the node's disks.
+  uint64_t break_even_size = 0;
 };
 
 std::unique_ptr<ManagerHost> MakeManagerHost(ManagerHostOptions options);

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/device_info.h"
 #include "base/identifiers.h"
 #include "base/units.h"
 #include "metadata/id_ranges.h"
@@ -59,6 +60,7 @@ struct NodeRecord {
   bool allows_same_rack_logs = false;
   // For each disk: DiskReport::verified_time at the last power-off.
   std::vector<std::optional<WallTime>> verified_times;
+  std::vector<DeviceInfo> devices;  // For each disk. Empty if release 0.1.0 ran the last boot.
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.

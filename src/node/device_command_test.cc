@@ -84,14 +84,17 @@ class StorageLoad {
   Task<> CallServer(Request request) {
     request.header = {.volume = 1, .epoch = 1, .boot_id = 1};
     Network& network = runtime_.network;
-    const auto response = co_await CallPeer(network, network.ResolvePeer(network.GetLocalAddress()), std::move(request), 1min);
+    const auto response = co_await CallPeer(network, network.ResolvePeer(network.GetLocalAddress()),
+                                            std::move(request), 1min);
     EXPECT_TRUE(response) << response.error().message;
   }
 
   Task<> AccessLog(uint64_t step, ByteRange range) {
-    const LogRecord record{.version = Version::Make(1, step + 1), .range = range, .data = MakeData(step, range)};
+    const LogRecord record{
+        .version = Version::Make(1, step + 1), .range = range, .data = MakeData(step, range)};
     co_await CallServer(AppendLogRequest{.stream = 1, .first_index = step, .records = {record}});
-    const ReadLogRequest read{.header = {.volume = 1, .epoch = 1, .boot_id = 1}, .stream = 1, .pieces = {{step, range}}};
+    const ReadLogRequest read{
+        .header = {.volume = 1, .epoch = 1, .boot_id = 1}, .stream = 1, .pieces = {{step, range}}};
     EXPECT_TRUE(co_await logger_.ReadRecords(read));
   }
   Task<> AccessHome(uint64_t step, ByteRange range) {
@@ -118,7 +121,8 @@ class StorageLoad {
   RpcServer server_{runtime_.network};
   EpochFence fence_{1};
   WaitQueue log_filled_;
-  Logger logger_{{runtime_, config_.logger, disks_.GetDisk(0).GetLogRegion(), fence_, log_filled_, [] {}}};
+  Logger logger_{
+      {runtime_, config_.logger, disks_.GetDisk(0).GetLogRegion(), fence_, log_filled_, [] {}}};
   std::unique_ptr<ExtentStore> extent_store_ = MakeExtentStore(
       {runtime_, server_, fence_, config_, {&disks_.GetDisk(0).GetHomeRegion()}, [] {}});
 };
@@ -136,7 +140,9 @@ TEST(DeviceCommandTest, SimulatorAndRealProcessIssueTheSameCommands) {
 
   const TemporaryDirectory directory;
   EventLoop loop;
-  const auto environment = PosixEnvironment::Create(loop, {.listen_address = "127.0.0.1:0", .data_directory = directory.path()}).value();
+  const auto environment = PosixEnvironment::Create(loop, {.listen_address = "127.0.0.1:0",
+                                                           .data_directory = directory.path()})
+                               .value();
   StorageLoad load(environment->runtime(), /*uses_tags=*/false);
   EXPECT_EQ(loop.Run(load.RunSteps()), simulated);
 }

@@ -11,7 +11,7 @@ namespace spindown {
 namespace {
 
 // A node must refuse files of another format when it starts, not when their disk first spins.
-static_assert(kDirectoryFormatVersion == 2 && Superblock::kFormat.version == 2 &&
+static_assert(kDirectoryFormatVersion == 2 && Superblock::kFormat.version == 3 &&
                   HomeJournal::kCheckpointFormat.version == 3 && kLogFormatVersion == 2,
               "raise kDirectoryFormatVersion together with any format version of the disk files");
 

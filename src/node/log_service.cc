@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kReleaseInterval = 1s;
 constexpr Duration kManagerCacheLifetime = 15s;
 
+uint64_t SelectMaxGroupSize(const LoggerConfig& config, const DeviceInfo& device) {
+  // A long write delays reads only if it occupies a head.
+  return device.access.GetPositioningTime() > 0s ? config.max_group_commit_size : kMaxGroupSize;
+}
+
 template <typename T>
 Task<Result<T>> MakeFailedTask(Error error) {
   co_return std::unexpected(std::move(error));
@@ -20,18 +25,16 @@ Task<Result<T>> MakeFailedTask(Error error) {
 
 LogService::LogService(LogServiceOptions options) : options_(std::move(options)) {
   const NodeOptions& node = options_.node;
-  // A long write delays reads only on a rotating disk.
-  const uint64_t max_group_size =
-      node.config.disk.is_passthrough() ? kMaxGroupSize : node.config.logger.max_group_commit_size;
   for (uint32_t disk_index = 0; disk_index < node.disks.GetDiskCount(); ++disk_index) {
-    loggers_.push_back(std::make_unique<Logger>(
-        LoggerOptions{.runtime = node.runtime,
-                      .config = node.config.logger,
-                      .device = node.disks.GetDisk(disk_index).GetLogRegion(),
-                      .fence = options_.fence,
-                      .log_filled = log_filled_,
-                      .handle_state_change = [this, disk_index] { HandleStateChange(disk_index); },
-                      .max_group_size = max_group_size}));
+    loggers_.push_back(std::make_unique<Logger>(LoggerOptions{
+        .runtime = node.runtime,
+        .config = node.config.logger,
+        .device = node.disks.GetDisk(disk_index).GetLogRegion(),
+        .fence = options_.fence,
+        .log_filled = log_filled_,
+        .handle_state_change = [this, disk_index] { HandleStateChange(disk_index); },
+        .max_group_size =
+            SelectMaxGroupSize(node.config.logger, node.disks.GetDisk(disk_index).GetInfo())}));
   }
   options_.server.RegisterCallback<AppendLogRequest>(
       [this](AppendLogRequest&& request, Reply<AppendLogResponse> reply) {

@@ -23,6 +23,14 @@ std::vector<VersionedDevice*> ListHomeRegions(DiskArray& disks) {
   return regions;
 }
 
+uint64_t GetMaxBreakEvenSize(const DiskArray& disks) {
+  uint64_t size = 0;
+  for (uint32_t index = 0; index < disks.GetDiskCount(); ++index) {
+    size = std::max(size, disks.GetDisk(index).GetInfo().access.GetBreakEvenSize());
+  }
+  return size;
+}
+
 // The components of a registered node. They serve from construction to destruction.
 class NodeServices {
  public:
@@ -64,7 +72,8 @@ class NodeServices {
                                    .config = options.config,
                                    .node = node_,
                                    .boot_id = boot_id_,
-                                   .request_report = [this] { heartbeats_.RequestReport(); }})) {
+                                   .request_report = [this] { heartbeats_.RequestReport(); },
+                                   .break_even_size = GetMaxBreakEvenSize(options.disks)})) {
     for (const auto& [page, revision] : registration.epoch_pages) RaiseEpochs(page);
     if (journal != nullptr) replicator_.emplace(options.runtime, server_, *journal, node_);
     RegisterHandlers();
@@ -138,11 +147,11 @@ class NodeServices {
 
   Task<> WatchDisks() {
     for (;;) {
-      co_await options_.disks.GetStateChangeQueue().Wait();
-      heartbeats_.RequestReport();
       for (const std::unique_ptr<Logger>& logger : log_service_.loggers()) {
         logger->ResumeDeferredWork();
       }
+      co_await options_.disks.GetStateChangeQueue().Wait();
+      heartbeats_.RequestReport();
     }
   }
 

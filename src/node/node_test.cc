@@ -135,13 +135,16 @@ TEST_F(NodeTest, CommitsWithUnknownOutcomeAllocateOneId) {
   EXPECT_EQ(controller_->heartbeats.back().boot_id, GetNodeRecord().boot_id);
 }
 
-TEST_F(NodeTest, DiskRolledBackDuringAPlannedPowerOffIsFoundWithoutASpinUp) {
+TEST_F(NodeTest, PowerOffNeedsNoSpinUpToExposeALaterRollback) {
   const auto power_off = [&] {
+    node_->disks->GetDisk(1).ApplyDirective({1s});
+    world_.RunFor(5s);
     ++controller_->response.version.sequence;
     controller_->response.directive = {.power_off_revision =
                                            SetPowerState(NodePowerState::kDraining)};
     world_.RunFor(2s);
     ASSERT_EQ(GetNodeRecord().power_state, NodePowerState::kOff);
+    EXPECT_EQ(node_->disks->GetDisk(1).GetState(), DiskState::kStandby);
     controller_->response.directive.reset();
   };
   StartNode();
@@ -160,7 +163,6 @@ TEST_F(NodeTest, DiskRolledBackDuringAPlannedPowerOffIsFoundWithoutASpinUp) {
   storage_.EraseFile("disk01.log");
   StartNode();
   EXPECT_THAT(GetNodeRecord().log_reset_boot_ids, testing::ElementsAre(0, 4));
-  EXPECT_EQ(node_->disks->GetDisk(1).GetState(), DiskState::kStandby);
 }
 
 TEST_F(NodeTest, RemovedNodeRefusesToStart) {
@@ -258,12 +260,13 @@ TEST_F(NodeTest, RemainingViewsAreRequestedAtOnce) {
 
 TEST_F(NodeTest, DirectiveOfALowerVersionIsIgnored) {
   StartNode();
-  controller_->response = {.version = {.term = 0}, .directive = NodeDirective{.disks = {{}, {}}}};
-  world_.RunFor(1min);
-  EXPECT_EQ(node_->disks->GetDisk(0).GetState(), DiskState::kStandby);
-  controller_->response.version.term = 2;
+  controller_->response = {.version = {.term = 0},
+                           .directive = NodeDirective{.disks = {{1s}, {1s}}}};
   world_.RunFor(1min);
   EXPECT_EQ(node_->disks->GetDisk(0).GetState(), DiskState::kIdle);
+  controller_->response.version.term = 2;
+  world_.RunFor(1min);
+  EXPECT_EQ(node_->disks->GetDisk(0).GetState(), DiskState::kStandby);
 }
 
 TEST_F(NodeTest, PowersOffOnlyAtTheRevisionOfTheCurrentDrain) {
@@ -303,7 +306,7 @@ TEST_F(NodeTest, GarbageCollectionKeepsStreamsNewerThanTheStateAndWakesNoDisk) {
   EXPECT_EQ(CountRecords(1), 0U);
   EXPECT_EQ(CountRecords(2), 1U);
   EXPECT_EQ(CountRecords(3), 2U);
-  EXPECT_EQ(node_->disks->GetDisk(0).BuildReport().spin_up_count, 1U);
+  EXPECT_EQ(node_->disks->GetDisk(0).BuildReport().spin_up_count, 0U);
   EXPECT_EQ(node_->disks->GetDisk(1).BuildReport().spin_up_count, 0U);
 }
 

@@ -10,6 +10,7 @@
 #include "metadata/cluster_record.h"
 #include "node/address_change.h"
 #include "node/directory_identity.h"
+#include "node/disk_description.h"
 #include "node/disk_generations.h"
 #include "node/metadata_retry.h"
 
@@ -73,10 +74,7 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   record.data_directory = options.data_directory;
   record.disk_count = options.disks.GetDiskCount();
   record.log_reset_boot_ids.resize(record.disk_count);
-  const VersionedDevice& home_region = options.disks.GetDisk(0).GetHomeRegion();
-  record.home_capacity = GetHomeCapacity(home_region.GetSize(), home_region.GetFormat2Size(),
-                                         options.config.disk.extent_size);
-  record.log_capacity = options.disks.GetDisk(0).GetLogRegion().GetSize();
+  DescribeDisks(options.disks, options.config.disk.extent_size, record);
   record.power_state = NodePowerState::kOn;
   record.off_state = {};
   ++record.boot_id;

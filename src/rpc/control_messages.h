@@ -123,6 +123,8 @@ struct DiskView {
   bool is_drain_urgent = false;   // A cap waits for it, although its node stays powered for now.
   bool is_kept_spinning = false;  // Its DiskDirective has no idle timeout.
   bool is_destroyed = false;      // An operator has given up its copies.
+  // The bit width of AccessCosts::GetBreakEvenSize. Unset if the device is unknown.
+  std::optional<uint8_t> break_even_bit_width;
   bool operator==(const DiskView&) const = default;
 };
 

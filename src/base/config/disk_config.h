@@ -27,8 +27,6 @@ struct DiskConfig {
   uint32_t max_concurrent_spin_ups = 12;
   Duration failure_timeout = 60s;
 
-  bool is_passthrough() const { return profile == "passthrough"; }
-
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitText("disk.profile", profile,
                       {"sas-10k", "sas-15k", "nearline-7200", "passthrough"},

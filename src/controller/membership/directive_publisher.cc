@@ -1,6 +1,7 @@
 #include "controller/membership/directive_publisher.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "metadata/copy_rule.h"
 
@@ -100,6 +101,10 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
                           .is_drain_urgent = plan.is_drain_urgent || is_restarting,
                           .is_kept_spinning = !plan.directive.idle_timeout,
                           .is_destroyed = IsDestroyed(record, index)});
+    if (index < record.devices.size()) {
+      view.disks.back().break_even_bit_width =
+          std::bit_width(record.devices[index].access.GetBreakEvenSize());
+    }
   }
   if (view == publication.view) return;
   publication.view = view;

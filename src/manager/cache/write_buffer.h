@@ -22,7 +22,6 @@ class MemoryBudget {
  public:
   MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction);
 
-
  private:
   friend class WriteBuffer;
 

@@ -39,7 +39,9 @@ bool RangeReader::NeedsOnlySourceOf(ByteRange range) const {
   const auto* const needed = std::ranges::find_if(plan_, [&](const ReadPiece& piece) {
     // Read-ahead in a log would need one access for each record.
     const Source& source = piece.source;
-    return piece.range.Overlaps(range) && (source.home != 0 || (source.disk != nullptr && volume_.host.GetTuning(*source.disk).read_ahead_size == 0));
+    return piece.range.Overlaps(range) &&
+           (source.home != 0 ||
+            (source.disk != nullptr && volume_.host.GetTuning(*source.disk).read_ahead_size == 0));
   });
   return needed != plan_.end() && std::ranges::all_of(plan_, [&](const ReadPiece& piece) {
            return !piece.data.empty() || piece.source == needed->source;

@@ -134,8 +134,8 @@ Task<Result<Payload>> ReadPath::ReadIntoCache(ByteRange range, RangeReader& read
 void ReadPath::ExtendPrefetch(Sequence& sequence) {
   const IoTuning& tuning = volume_.host.tuning;
   if (sequence.range.length < kMinPrefetchFactor * tuning.cache_block_size) return;
-  const uint64_t size =
-      AlignUp(GetReadAheadSize(sequence.range.end() - 1) * kMaxReadAheadFactor, tuning.cache_block_size);
+  const uint64_t size = AlignUp(GetReadAheadSize(sequence.range.end() - 1) * kMaxReadAheadFactor,
+                                tuning.cache_block_size);
   const uint64_t distance =
       std::min({sequence.range.length / kMinPrefetchFactor, kMaxPrefetchCount * size,
                 volume_.host.config.node.cache_size / kMinPrefetchDistancesPerCache});
@@ -185,7 +185,8 @@ ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length)
   if (range.length > tuning.max_cached_request_size) return {};
   const ByteRange run = volume_.FindRun(range.offset).range();
   const uint64_t min_read_ahead = GetReadAheadSize(range.offset);
-  const uint64_t read_ahead = std::clamp(sequential_length, min_read_ahead, min_read_ahead * kMaxReadAheadFactor);
+  const uint64_t read_ahead =
+      std::clamp(sequential_length, min_read_ahead, min_read_ahead * kMaxReadAheadFactor);
   const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
   const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), tuning.cache_block_size);
   return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};

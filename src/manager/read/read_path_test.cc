@@ -27,35 +27,32 @@ TEST_F(ReadPathTest, DeposedManagerDoesNotAnswerFromMemory) {
   EXPECT_TRUE(HasError(Call(OpenVolumeRequest{.epoch = 1}), ErrorCode::kNotManager));
 }
 
-TEST_F(ReadPathTest, LargePassthroughWriteInvalidatesTheBlocksOfAWarmUpFill) {
+TEST_F(ReadPathTest, WriteAboveTheCachedSizeInvalidatesItsBlocks) {
   config_.disk.profile = "passthrough";
   config_.node.cache_size = kMiB;
   StartWithReclaimedBlock();
-  EXPECT_EQ(Read({kBlock.end(), kSectorSize}), "0");
-  world_.RunFor(1s);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
   const uint64_t home_read_count = GetReport().counters.home_read_count;
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
-  EXPECT_EQ(Read({252 * kKiB, kSectorSize}), "0");
   EXPECT_EQ(GetReport().counters.home_read_count, home_read_count);
   Write({0, 256 * kKiB}, 'b');
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
-TEST_F(ReadPathTest, SlowWarmUpReadSuspendsTheWarmUp) {
-  config_.disk.profile = "passthrough";
+TEST_F(ReadPathTest, ReadAheadFollowsTheDiskOfTheHome) {
   config_.node.cache_size = kGiB;
   record_.is_preallocated = true;
-  StartWithReclaimedBlock();
-  world_.fabric().SetSendDelay(GetManagerAddress(1), 5ms);
-  const auto count_prefetches_after_miss = [&](uint64_t offset) {
+  StartCluster();
+  const auto count_misses = [&](uint64_t offset) {
+    world_.RunFor(1s);
+    const uint64_t initial_count = GetReport().counters.home_read_count;
     EXPECT_EQ(Read({offset, kSectorSize}), "0");
-    world_.RunFor(20ms);
-    return CountProbeHits("manager.range_prefetched");
+    EXPECT_EQ(Read({offset + (64 * kKiB), kSectorSize}), "0");
+    return GetReport().counters.home_read_count - initial_count;
   };
-  EXPECT_EQ(count_prefetches_after_miss(kMiB), 1);
-  EXPECT_EQ(count_prefetches_after_miss(2 * kMiB), 1);
-  world_.RunFor(1s);
-  EXPECT_EQ(count_prefetches_after_miss(3 * kMiB), 2);
+  EXPECT_EQ(count_misses(0), 1);
+  GetView(1).break_even_bit_width = 0;
+  EXPECT_EQ(count_misses(kMiB), 2);
 }
 
 TEST_F(ReadPathTest, LogReadIsCachedWithoutReadAheadAndReflectsWrites) {

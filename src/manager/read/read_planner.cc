@@ -88,11 +88,11 @@ void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& pla
 
 Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
                                  uint64_t length) const {
-  const IoTuning& tuning = volume_.host.tuning;
-  const uint32_t step = length > tuning.max_cached_request_size ? 1 : tuning.read_balancing_step;
   Source best;
   SourceCost best_cost;
   const auto consider_source = [&](const Source& source) {
+    const IoTuning& tuning = volume_.host.GetTuning(*source.disk);
+    const uint32_t step = length > tuning.max_cached_request_size ? 1 : tuning.read_balancing_step;
     // A logger reads and verifies whole blocks, which makes even short reads worth spreading.
     const SourceCost cost =
         GetSourceCost(RankSource(source), *source.disk, source.home != 0 ? step : 1);

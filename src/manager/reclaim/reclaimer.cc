@@ -78,8 +78,7 @@ bool Reclaimer::StartDueWorkers() {
       }
     }
   }
-  return needs_polling || volume_.IsUnderWritePressure() ||
-         volume_.reclaim_deferral.GetLimit(volume_.model_clock.GetTime());
+  return needs_polling || volume_.IsUnderWritePressure();
 }
 
 uint32_t Reclaimer::CountWorkers() const {
@@ -113,18 +112,11 @@ bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
   return home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
 }
 
-ReclaimLimit Reclaimer::SelectPassLimit(const Run& run, const Home& home) const {
-  const ReclaimLimit latest{volume_.committed_version, volume_.model_clock.GetTime()};
-  if (IsUrgent(run, home)) return latest;
-  return volume_.reclaim_deferral.GetLimit(latest.time).value_or(latest);
-}
-
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (!run.HasPendingData(home)) return false;
   if (volume_.IsReclaimForced(run, home)) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
-  if (SelectPassLimit(run, home).version <= home.pending_after) return false;
   return home.watermark < run.urgent_version ||
          home.pending_after < std::max(lazy_version_, volume_.write_buffer.flush_version()) ||
          (mode == ReclaimMode::kEager &&
@@ -186,14 +178,13 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   const Version watermark = writer.GetHome().watermark;
-  const auto [new_watermark, limit_time] = SelectPassLimit(run, writer.GetHome());
-  if (new_watermark < volume_.committed_version) volume_.RecordProbe("manager.reclaim_deferred");
-  run.BeginPass(writer.GetHome(), new_watermark, limit_time);
+  const Version new_watermark = volume_.committed_version;
+  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
-    HomeBatch batch(
-        SelectReclaimBatch(volume_.host.tuning, log_writer_.queued_size(), CountWorkers()));
+    HomeBatch batch(SelectReclaimBatch(volume_.host.GetTuning(*writer.GetHome().status),
+                                       log_writer_.queued_size(), CountWorkers()));
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
       batch.AddEntry(entry);

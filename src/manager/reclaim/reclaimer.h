@@ -10,7 +10,7 @@
 namespace spindown::manager {
 
 // Writes pending data to the readable homes of a volume, and rewrites their damaged ranges. A pass
-// covers the pending data of one home in offset order, except what ReclaimDeferral holds back.
+// covers the pending data of one home in offset order.
 // Different disks work in parallel.
 //
 // DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
@@ -31,7 +31,6 @@ class Reclaimer {
   void DropReclaimedBuffers();
   Duration GetEagerBatchAge(const DiskStatus& disk) const;
   bool IsUrgent(const Run& run, const Home& home) const;
-  ReclaimLimit SelectPassLimit(const Run& run, const Home& home) const;
   bool IsPassDue(const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
 

@@ -180,7 +180,7 @@ Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
   Run& run = volume_.runs[run_index];
   const Version new_watermark = volume_.committed_version;
   run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
-  const BatchLimits limits = volume_.host.tuning.background_batch;
+  const BatchLimits limits = volume_.host.GetTuning(*writer.GetHome().status).background_batch;
   HomeBatch batch(limits);
   for (ByteRange window{run.range().offset, 0}; window.end() < run.range().end();) {
     window = IntersectRanges(run.range(), {window.end(), ListHomeDataRequest::kMaxLength});

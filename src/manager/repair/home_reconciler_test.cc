@@ -117,7 +117,12 @@ TEST_F(MigrationUnderLoadTest, ReplacedHomeIsDroppedDuringContinuousReclaim) {
   write_for(2s);
   record_.runs[0].disks = {{1, 0}, {7, 0}};
   StoreRecord();
-  write_for(3min);
+  const auto has_migrated = [&] {
+    return CountProbeHits("manager.home_copied") > 0 && GetStoredState().runs[0].homes.size() == 2;
+  };
+  for (const TimePoint deadline = GetTime() + 3min; GetTime() < deadline && !has_migrated();) {
+    write_for(1ms);
+  }
   ASSERT_EQ(CountProbeHits("manager.home_copied"), 1);
   EXPECT_EQ(GetStoredState().runs[0].homes.size(), 2);
 }

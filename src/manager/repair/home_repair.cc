@@ -35,7 +35,7 @@ bool IsRepairDue(const Home& home) {
 
 Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer) {
   const ByteRange range = writer.GetHome().damaged_ranges.back();
-  HomeBatch batch(volume.host.tuning.background_batch);
+  HomeBatch batch(volume.host.GetTuning(*writer.GetHome().status).background_batch);
   const Result<> searched = co_await writer.AddDamagedSectors(range, batch);
   if (!searched) co_return searched;
   std::erase_if(writer.GetHome().damaged_ranges,
@@ -73,10 +73,11 @@ bool IsScanDue(const Run& run, const Home& home) {
 }
 
 Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer) {
-  const uint64_t batch_size = volume.host.tuning.background_batch.data_size;
+  const uint64_t batch_size =
+      volume.host.GetTuning(*writer.GetHome().status).background_batch.data_size;
   const ByteRange range = IntersectRanges(
       run.range(), {run.range().offset + writer.GetHome().scanned_size, batch_size});
-  HomeBatch batch(volume.host.tuning.background_batch);
+  HomeBatch batch(volume.host.GetTuning(*writer.GetHome().status).background_batch);
   Result<> status = co_await writer.AddDamagedSectors(range, batch);
   if (status) status = co_await RewriteSectors(volume, writer, std::move(batch));
   if (!status) co_return status;

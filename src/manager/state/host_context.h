@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "manager/cache/block_cache.h"
@@ -22,7 +24,11 @@ struct HostContext : ManagerHostOptions {
   }
 
   // For the reads and writes of `disk`.
-  const IoTuning& GetTuning(const DiskStatus& /*disk*/) const { return tuning; }
+  const IoTuning& GetTuning(const DiskStatus& disk) const {
+    const std::optional<uint8_t> bit_width = disk.view.break_even_bit_width;
+    return bit_width ? disk_tunings_[std::min<size_t>(*bit_width, disk_tunings_.size() - 1)]
+                     : tuning;
+  }
 
   ClusterView cluster;
   IoTuning tuning;  // For the cache, which holds the blocks of all disks.
@@ -36,6 +42,9 @@ struct HostContext : ManagerHostOptions {
   Semaphore reclaim_slots{48};
   Semaphore copy_slots{8};
   Semaphore index_fetch_slots{128};
+
+ private:
+  std::array<IoTuning, 26> disk_tunings_;  // Indexed by DiskView::break_even_bit_width.
 };
 
 }  // namespace spindown::manager

@@ -30,12 +30,15 @@ IoTuning SelectIoTuning(const Config& config, uint64_t break_even_size) {
   const uint64_t size = std::bit_floor(break_even_size);
   const uint64_t block_size = std::max(size, kMinBlockSize);
   return {
-      .cache_block_size = std::bit_floor(std::min({block_size, manager.cache_block_size, config.disk.extent_size})),
+      .cache_block_size =
+          std::bit_floor(std::min({block_size, manager.cache_block_size, config.disk.extent_size})),
       .read_ahead_size = std::min(size, manager.read_ahead_size),
-      .max_cached_request_size = std::max(kMaxCachedRequestFactor * size, std::min(kShortRequestSize, config.disk.extent_size)),
+      .max_cached_request_size = std::max(kMaxCachedRequestFactor * size,
+                                          std::min(kShortRequestSize, config.disk.extent_size)),
       .read_balancing_step = static_cast<uint32_t>(DivideRoundingUp(kShortRequestSize, block_size)),
       .background_batch = {.data_size = LimitBatchSize(kMiB, manager),
-                           .range_count = std::clamp(size / kSectorSize, kMinBatchRangeCount, kMaxBatchRangeCount)},
+                           .range_count = std::clamp(size / kSectorSize, kMinBatchRangeCount,
+                                                     kMaxBatchRangeCount)},
       .max_reclaim_batch_size = LimitBatchSize(8 * kMiB, manager)};
 }
 

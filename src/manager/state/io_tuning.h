@@ -13,8 +13,8 @@ struct BatchLimits {
   size_t range_count = 0;
 };
 
-// The limits that follow from the costs of a disk. Large blocks, batches and read-ahead amortize its
-// positioning time. Without that they only cost latency, memory and CPU time.
+// The limits that follow from the costs of a disk. Large blocks, batches and read-ahead amortize
+// its positioning time. Without that they only cost latency, memory and CPU time.
 struct IoTuning {
   uint64_t cache_block_size = 0;
   uint64_t read_ahead_size = 0;

@@ -22,7 +22,8 @@ TEST(IoTuningTest, ReclaimBatchesGrowWithTheWritesInProgress) {
 TEST(IoTuningTest, BlocksReadAheadAndBatchesGrowWithThePositioningTime) {
   const auto get_sizes = [](uint64_t break_even_size) {
     const IoTuning tuning = SelectIoTuning({}, break_even_size);
-    return std::vector<uint64_t>{tuning.cache_block_size, tuning.read_ahead_size, tuning.background_batch.range_count, tuning.read_balancing_step};
+    return std::vector<uint64_t>{tuning.cache_block_size, tuning.read_ahead_size,
+                                 tuning.background_batch.range_count, tuning.read_balancing_step};
   };
   EXPECT_THAT(get_sizes(0), testing::ElementsAre(4 * kKiB, 0, 64, 32));
   EXPECT_THAT(get_sizes(40 * kKiB), testing::ElementsAre(32 * kKiB, 32 * kKiB, 64, 4));

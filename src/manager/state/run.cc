@@ -132,11 +132,6 @@ void Run::BeginPass(Home& home, Version version, TimePoint model_time) const {
   home.pass_version = version;
   home.pass_size = home.pending_size;
   home.pass_start_time = model_time;
-  if (version >= last_version_) return;
-  redirects_.VisitRange(range_, [&](const Redirect& entry) {
-    if (entry.version > version) home.pass_size -= entry.data_size();
-    return true;
-  });
 }
 
 void Run::CompletePass(Home& home) {

@@ -8,7 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "manager/reclaim/reclaim_deferral.h"
 #include "manager/state/allocation_map.h"
 #include "manager/state/change_signal.h"
 #include "manager/state/host_context.h"
@@ -132,7 +131,6 @@ struct Volume {
   VolumeCounters counters;
   decltype(VolumeReport::read_latency_counts) read_latency_counts{};
   std::string last_wake_reason;
-  ReclaimDeferral reclaim_deferral;
 
  private:
   struct RunLookupEntry {

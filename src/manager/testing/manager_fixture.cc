@@ -28,7 +28,8 @@ ManagerFixture::ManagerProcess::ManagerProcess(ManagerFixture& fixture, Epoch ep
       metadata(fixture.metadata_, process),
       server(process.network()),
       host(MakeManagerHost(
-          {process.runtime(), metadata, server, fixture.config_, kManagerNode, epoch, [] {}})) {}
+          {process.runtime(), metadata, server, fixture.config_, kManagerNode, epoch, [] {},
+           ResolveDiskProfile(fixture.config_.disk).DescribeDevice().access.GetBreakEvenSize()})) {}
 
 ManagerFixture::ManagerFixture() {
   spdlog::set_level(spdlog::level::off);

@@ -267,8 +267,8 @@ StreamAppender& LogWriter::SelectStripeMember(StreamAppender& best, TimePoint no
   stripe_width_ = 1;
   const size_t max_width =
       std::min(kMaxStripeWidth, 1 + static_cast<size_t>(mean_queued_size_ / GetSaturationSize()));
-  if (max_width == 1 ||
-      best.GetHealth(now) != StreamHealth::kReady || best.fill_fraction() >= kThrottleThreshold) {
+  if (max_width == 1 || best.GetHealth(now) != StreamHealth::kReady ||
+      best.fill_fraction() >= kThrottleThreshold) {
     return best;
   }
   const StreamRank best_rank = RankStream(best, now);

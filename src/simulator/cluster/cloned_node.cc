@@ -1,6 +1,7 @@
 #include "simulator/cluster/cloned_node.h"
 
 #include "metadata/records.h"
+#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 
@@ -14,7 +15,7 @@ ClonedNode::ClonedNode(SimulatedCluster& cluster, NodeId original,
           .value_or(Stored<NodeRecord>())
           .record;
   storage_.RestoreSnapshot(files);
-  disks_ = MakeDiskArray(process_.runtime(), cluster.config());
+  disks_ = std::make_unique<SimulatedDisks>(process_.runtime(), cluster.config());
   node_ = MakeNode({.runtime = process_.runtime(),
                     .metadata = metadata_,
                     .config = cluster.config(),

@@ -26,7 +26,8 @@ class ClusterCapTest : public testing::Test {
     return world_.RunToCompletion(std::move(awaitable), timeout);
   }
   void StartCluster(uint32_t node_count, const std::vector<VolumeClass>& classes) {
-    config_.disk.capacity = config_.disk.log_capacity + kVolumeSize + (kVolumeSize / 16);
+    config_.disk.capacity =
+        config_.disk.log_capacity + DiskLayout::kReservedSize + kVolumeSize + (kVolumeSize / 16);
     cluster_ = std::make_unique<SimulatedCluster>(
         world_, SimulatedClusterOptions{.config = config_, .node_count = node_count});
     gateway_ = std::make_unique<SimulatedGateway>(*cluster_, "gateway:1");

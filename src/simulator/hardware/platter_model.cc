@@ -47,7 +47,8 @@ PlatterModel::Position PlatterModel::Locate(uint64_t offset) const {
 
 Duration PlatterModel::GetSeekTime(int64_t track_distance) const {
   if (track_distance == 0) return {};
-  return track_seek_time_ + Duration(static_cast<int64_t>(seek_coefficient_ns_ * std::sqrt(track_distance - 1)));
+  return track_seek_time_ +
+         Duration(static_cast<int64_t>(seek_coefficient_ns_ * std::sqrt(track_distance - 1)));
 }
 
 Duration PlatterModel::GetPositioningTime(const Entry& entry) const {
