@@ -32,11 +32,27 @@ void DropTrailingEmptyFields(std::vector<std::string_view>& fields) {
   while (!fields.empty() && fields.back().empty()) fields.pop_back();
 }
 
-// Accepts a decimal point and digits.
-std::optional<double> ParseFraction(std::string_view text) {
-  const Result<double> fraction = ParseNumber(text);
-  if (!fraction || !std::ranges::all_of(text.substr(1), absl::ascii_isdigit)) return std::nullopt;
-  return *fraction;
+struct Decimal {
+  uint64_t whole = 0;
+  double fraction = 0;
+};
+
+// Rejects an exponent that implies further digits, as in 1.58E+15: a spreadsheet has rounded it.
+std::optional<Decimal> ParseDecimal(std::string_view text) {
+  if (const Result<uint64_t> whole = ParseUnsigned(text)) return Decimal{*whole};
+  const std::string_view mantissa = text.substr(0, text.find_first_of("eE"));
+  std::string_view exponent_text = mantissa == text ? "0" : text.substr(mantissa.size() + 1);
+  if (exponent_text.starts_with('+')) exponent_text.remove_prefix(1);
+  const Result<uint64_t> exponent = ParseUnsigned(exponent_text);
+  const size_t point_index = std::min(mantissa.find('.'), mantissa.size());
+  const std::string digits = std::string(mantissa).erase(point_index, 1);
+  if (!exponent || *exponent > digits.size() - point_index ||
+      !std::ranges::all_of(digits, absl::ascii_isdigit)) {
+    return std::nullopt;
+  }
+  const Result<uint64_t> whole = ParseUnsigned(digits.substr(0, point_index + *exponent));
+  if (!whole) return std::nullopt;
+  return Decimal{*whole, ParseNumber("0." + digits.substr(point_index + *exponent)).value_or(0)};
 }
 
 bool IsNumber(std::string_view field) { return ParseNumber(field).has_value(); }
@@ -84,6 +100,7 @@ Result<bool> CsvReader::ReadRow() {
     has_data_row_ = has_data_row_ || std::ranges::any_of(fields_, IsNumber);
     if (has_data_row_) break;
     if (fields_.size() == 1) continue;
+    has_several_header_rows_ = !header_.empty();
     header_.assign(fields_.begin(), fields_.end());
     header_line_number_ = line_number_;
   }
@@ -140,7 +157,7 @@ bool CsvReader::HasHeading(const CsvColumn& column) const {
 
 Result<> CsvReader::SetColumns(std::span<const CsvColumn> columns) {
   const bool is_title =
-      header_.size() < fields_.size() &&
+      !has_several_header_rows_ && header_.size() < fields_.size() &&
       std::ranges::none_of(columns, [&](const CsvColumn& column) { return HasHeading(column); });
   if (is_title) header_.clear();
   Result<std::vector<CsvSource>> sources = MapHeader(header_, columns);
@@ -175,13 +192,11 @@ Result<> CsvReader::CheckFieldCount(size_t required_count) const {
 
 Result<uint64_t> CsvReader::GetUnsigned(size_t column, uint64_t maximum) const {
   const auto [multiplier, divisor] = sources_[column].scale;
-  const std::string_view field = fields_[column];
-  const size_t point_index = multiplier > 1 ? field.find('.') : std::string_view::npos;
-  const Result<uint64_t> whole = ParseUnsigned(field.substr(0, point_index));
-  std::optional<double> fraction = 0;
-  if (point_index != std::string_view::npos) fraction = ParseFraction(field.substr(point_index));
-  if (whole && fraction && *whole / divisor <= maximum / multiplier) {
-    const uint64_t value = (*whole / divisor * multiplier) + std::llround(*fraction * multiplier);
+  const std::optional<Decimal> number = ParseDecimal(fields_[column]);
+  if (number && (number->fraction == 0 || multiplier > 1) &&
+      number->whole / divisor <= maximum / multiplier) {
+    const uint64_t value =
+        (number->whole / divisor * multiplier) + std::llround(number->fraction * multiplier);
     if (value <= maximum) return value;
   }
   return MakeFieldError(
@@ -194,6 +209,8 @@ Result<std::string_view> CsvReader::GetIdentifier(size_t column) const {
     return absl::ascii_isalnum(character) || std::string_view("_-.").contains(character);
   };
   const std::string_view field = fields_[column];
+  const bool is_missing_value = EqualsIgnoringCase(field, "nan") || EqualsIgnoringCase(field, "inf");
+  if (is_missing_value || field.ends_with('.')) return MakeFieldError(column, "an identifier");
   if (!field.empty() && std::ranges::all_of(field, is_allowed)) return field;
   return MakeFieldError(column, "ASCII letters, digits, '_', '-' or '.'");
 }

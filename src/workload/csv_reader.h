@@ -61,6 +61,7 @@ class CsvReader {
   bool has_data_row_ = false;
   std::vector<std::string> header_;
   uint64_t header_line_number_ = 0;
+  bool has_several_header_rows_ = false;
   std::span<const CsvColumn> columns_;
   std::vector<CsvSource> sources_;
   std::vector<std::string_view> file_fields_;  // In the file's order.

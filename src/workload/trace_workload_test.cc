@@ -71,7 +71,7 @@ TEST_F(TraceWorkloadTest, MsrFilesAreMergedByTime) {
 
 TEST_F(TraceWorkloadTest, FormattingVariantsAreEquivalent) {
   for (const char* contents :
-       {"7,R,512,1024,5", "\uFEFF7,R,512,1024,5\r\n", "\r7;r;512;1024;5;;\r;;;;\r",
+       {"7,R,512,1024,5", "7,R,512.0,1.024E+03,5e0", "\uFEFF7,R,512,1024,5\r\n", "\r7;r;512;1024;5;;\r;;;;\r",
         "Title\nDevice_ID,opcode,offset,length,timestamp\n\n7, read, \"512\", 1024, 5\n",
         "# 1 row\n7\tR\t512\t1024\t5\n"}) {
     EXPECT_THAT(ReadTrace({{WriteFile(contents)}}),
@@ -111,6 +111,9 @@ TEST_F(TraceWorkloadTest, ErrorsNameFileLineAndCause) {
   for (const auto& [contents, expected] : std::vector<std::pair<std::string, std::string>>{
            {"", "1: no request"},
            {"0,R,0,512,1\r\n\r\n0,X,0,512,2\r\n", "3: opcode is \"X\""},
+           {"0,R,0,4.096,1\n", "1: length is \"4.096\""},
+           {"NaN,R,0,512,1\n", "1: device_id is \"NaN\""},
+           {"device,op,offset,length,time\n,,KiB\n0,R,4,512,1\n", "2: the header has the columns"},
            {"0,R,-1,512,1\n", "1: offset is \"-1\""},
            {"0,R,0,99999999999,1\n", "1: length is"},
            {"0,R,0,512,1\n0,R,0\n", "2: the row has 3 fields"},
