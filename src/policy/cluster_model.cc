@@ -12,10 +12,6 @@
 namespace spindown {
 namespace {
 
-// The share of a day's start/stop budget that a disk starts with. It repays that on its first day.
-constexpr double kInitialCycleShare = 0.4;
-// The share of the budget that accrues. The rest is left for spin-ups that no plan foresees.
-constexpr double kPlannedCycleShare = 0.95;
 constexpr double kUrgentBacklogFraction = 0.6;
 
 PolicyKind GetPolicyKind(std::string_view name) {
@@ -24,7 +20,7 @@ PolicyKind GetPolicyKind(std::string_view name) {
   return name == "offload" ? PolicyKind::kOffload : PolicyKind::kAdaptive;
 }
 
-void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, NodeModel& node) {
+void UpdateNode(const NodeObservation& observed, NodeModel& node) {
   const NodeRecord& record = observed.record;
   node.id = record.id;
   node.allows_same_rack_logs = record.allows_same_rack_logs;
@@ -35,9 +31,9 @@ void UpdateNode(const NodeObservation& observed, const PolicyConfig& policy, Nod
                    (node.can_power_off || observed.power_state != NodePowerState::kOff);
   node.is_evacuating = record.is_evacuating;
   node.is_restart_pending = IsRestartPending(record);
+  node.boot_id = record.boot_id;
   node.unplanned_boot_id = record.unplanned_boot_id;
-  node.disks.resize(record.disk_count,
-                    {.cycle_credit = kInitialCycleShare * policy.max_disk_cycles_per_day});
+  node.disks.resize(record.disk_count);
   for (uint32_t index = 0; index < record.disk_count; ++index) {
     DiskModel& disk = node.disks[index];
     disk.id = {record.id, index};
@@ -79,14 +75,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.demand = node.is_restart_pending ? NodeDemand::kReserve : NodeDemand::kNone;
   node.is_capped = false;
   node.is_power_off_deferred = false;
-  const double daily_cycles = model.config.policy.max_disk_cycles_per_day;
-  const double accrued_share = kPlannedCycleShare - (node.age < 24h ? kInitialCycleShare : 0);
-  const double accrued_cycles =
-      accrued_share * daily_cycles * ToSeconds(model.elapsed) / ToSeconds(24h);
   for (DiskModel& disk : node.disks) {
-    const auto cycle_count =
-        static_cast<double>(disk.spin_up_counter.TakeIncrement(disk.report.spin_up_count));
-    disk.cycle_credit = std::min(daily_cycles, disk.cycle_credit + accrued_cycles - cycle_count);
     disk.has_homes = false;
     disk.pending_bytes = 0;
     disk.pending_age = {};
@@ -181,6 +170,14 @@ Duration NodeModel::GetBacklogAge() const {
   return backlog_age;
 }
 
+double NodeModel::GetBootCredit() const {
+  double credit = std::numeric_limits<double>::infinity();
+  for (const DiskModel& disk : disks) {
+    if (disk.is_usable) credit = std::min(credit, disk.cycle_credit);
+  }
+  return credit;
+}
+
 uint64_t NodeModel::SumLiveLogBytes() const {
   uint64_t size = 0;
   for (const DiskModel& disk : disks) size += disk.report.live_log_bytes;
@@ -203,7 +200,7 @@ ClusterModel::ClusterModel(const Config& cluster_config)
 void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
   if (!cluster.nodes.empty()) nodes.resize(cluster.nodes.rbegin()->first + 1);
   for (const auto& [id, observed] : cluster.nodes) {
-    UpdateNode(observed, config.policy, nodes[id]);
+    UpdateNode(observed, nodes[id]);
     domains.SetNode(observed.record);
   }
   MarkDownRacks(domains, nodes);

@@ -55,7 +55,7 @@ struct DiskModel {
   bool is_retired = false;
   bool is_destroyed = false;  // As declared by an operator.
   bool has_homes = false;
-  double cycle_credit = 0;  // The spin-ups that its start/stop budget allows now.
+  double cycle_credit = 0;  // The spin-ups and boots that its start/stop budget allows now.
   CounterTracker spin_up_counter;
 
   // What its homes lack.
@@ -104,6 +104,7 @@ struct NodeModel {
   bool allows_same_rack_logs = false;
   // A node of its rack has failed and none runs, so that its own boot is likely to fail.
   bool is_rack_down = false;
+  BootId boot_id = 0;
   BootId unplanned_boot_id = 0;
   bool has_streams = false;
   bool has_recent_read = false;          // Of a sleeping volume.
@@ -131,6 +132,11 @@ struct NodeModel {
   std::optional<TimePoint> wait_start;
   std::optional<TimePoint> last_wait_time;
 
+  // See cycle_budget.h.
+  std::optional<BootId> charged_boot_id;
+  Duration budget_age{};
+  bool has_unsaved_cycles = false;
+
   bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
   bool has_busy_volume() const { return std::ranges::any_of(disks, &DiskModel::has_busy_volume); }
   // It joins the shed reserve, without a boot, whenever its volumes sleep.
@@ -152,6 +158,8 @@ struct NodeModel {
   // True if its homes lack only recent data, as at the end of a reclaim turn.
   bool has_caught_up() const { return GetBacklogAge() < 30s; }
   Duration GetBacklogAge() const;
+  // The boots that the start/stop budget of every usable disk allows.
+  double GetBootCredit() const;
   uint64_t SumLiveLogBytes() const;
   double SumReadRates() const;
   bool is_serving_volumes() const { return is_running() && (has_last_homes || has_busy_volume()); }
@@ -279,6 +287,7 @@ struct ClusterModel {
   FailureDomainMap domains;
   std::map<VolumeId, VolumeModel> volumes;
   StallBudget stall_budget;
+  std::map<NodeId, CycleBudgetRecord> stored_cycle_budgets;  // Until the node's first plan.
 };
 
 // Calls visit(disk, share) for the serving disk of each home group.

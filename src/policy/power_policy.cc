@@ -12,6 +12,7 @@
 #include "policy/placement/placement.h"
 #include "policy/placement/rack_separation.h"
 #include "policy/placement/replacement_planner.h"
+#include "policy/sleep/cycle_budget.h"
 #include "policy/sleep/disk_planner.h"
 #include "policy/sleep/node_planner.h"
 #include "policy/sleep/residency_planner.h"
@@ -99,6 +100,14 @@ class PlanningPolicy final : public PowerPolicy {
         .first->second.history.Restore(history);
   }
 
+  std::vector<CycleBudgetRecord> TakeChangedCycleBudgets() override {
+    return spindown::TakeChangedCycleBudgets(model_);
+  }
+
+  void RestoreCycleBudget(const CycleBudgetRecord& record) override {
+    model_.stored_cycle_budgets[record.id] = record;
+  }
+
  private:
   const PowerPlan& BuildPlan(const ClusterObservation& cluster,
                              const std::optional<PowerCap>& cap) {
@@ -109,6 +118,7 @@ class PlanningPolicy final : public PowerPolicy {
     std::erase_if(plan_.volumes,
                   [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
 
+    UpdateCycleBudgets(model_);
     ClassifyResidentVolumes(model_);
     PlanVolumeStates(model_);
     PlanNodeDemands(model_);
@@ -116,7 +126,7 @@ class PlanningPolicy final : public PowerPolicy {
     PlanCoreNodes(model_);
     PlanReclaimTurns(model_);
     PlanScrubs(model_);
-    plan_.shed_reserve = PlanShedReserve(model_);
+    plan_.shed_reserve = reserve_planner_.PlanShedReserve(model_);
     // A check is too short to replace a server of the reserve.
     for (const auto& [id, observed] : cluster.nodes) {
       if (observed.is_check_due) model_.nodes[id].RaiseDemand(NodeDemand::kCheck);
@@ -145,6 +155,7 @@ class PlanningPolicy final : public PowerPolicy {
   }
 
   ClusterModel model_;
+  ReservePlanner reserve_planner_;
   LogPlanner log_planner_;
   ManagerPlanner manager_planner_;
   PowerPlan plan_;

@@ -8,6 +8,7 @@
 
 #include "base/config/config.h"
 #include "base/result.h"
+#include "metadata/cycle_budget_record.h"
 #include "policy/observation.h"
 
 namespace spindown {
@@ -91,6 +92,11 @@ class PowerPolicy {
   // restores it after a failover, before the first UpdatePlan.
   virtual std::string SaveHistory(VolumeId volume) const = 0;
   virtual void RestoreHistory(VolumeId volume, const std::string& history) = 0;
+
+  // The start/stop budgets that have been charged since the previous call. The controller stores
+  // them every few minutes, and restores them like the histories.
+  virtual std::vector<CycleBudgetRecord> TakeChangedCycleBudgets() { return {}; }
+  virtual void RestoreCycleBudget(const CycleBudgetRecord& /*record*/) {}
 };
 
 // Returns the policy named by config.policy.name.

@@ -5,6 +5,8 @@
 
 #include "metadata/copy_rule.h"
 
+#include "policy/caps/peak_power.h"
+
 namespace spindown {
 namespace {
 
@@ -157,11 +159,14 @@ uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
   double headroom_watts = *cap->max_watts;
   double round_watts = 0;  // Of one more spin-up on every running node.
   for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (!context_.cluster.IsPowered(node)) {
-      if (!node.record().is_removed) headroom_watts -= server.off_watts;
+    if (node.record().is_removed) continue;
+    if (!node.is_running()) {
+      const bool may_boot = context_.cluster.IsPowered(node) || context_.planner.ShouldBePowered(id);
+      headroom_watts -= may_boot ? GetBootPeakWatts(server, profile, node.record().disk_count)
+                                 : server.off_watts;
       continue;
     }
-    headroom_watts -= node.is_running() ? server.idle_watts : server.boot_watts;
+    headroom_watts -= server.idle_watts;
     round_watts += profile.spin_up_watts - profile.standby_watts;
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
       const bool is_awake = context_.planner.ShouldSpin({id, index}) ||

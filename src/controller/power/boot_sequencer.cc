@@ -71,9 +71,12 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   if (!context_.cap) return std::nullopt;
   PowerCap cap = *context_.cap;
   for (const auto& [id, node] : context_.cluster.nodes()) {
+    if (cap.max_watts && node.is_running() && restarting_nodes_.contains(id)) {
+      *cap.max_watts -= meter_.GetReservedBootWatts(node) - meter_.GetReservedWatts(node);
+    }
     if (!NeedsUnplannedPower(node)) continue;
     if (cap.max_machine_count > 0) --*cap.max_machine_count;
-    if (cap.max_watts) *cap.max_watts -= meter_.GetReservedWatts(node);
+    if (cap.max_watts) *cap.max_watts -= meter_.GetReservedBootWatts(node);
   }
   return cap;
 }
@@ -86,7 +89,8 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
   const auto restart = InsertScoped(restarting_nodes_, node.id());
   if (Result<> verified = co_await meter_.VerifyBmc(node); !verified) co_return verified;
   const auto can_start = [&] {
-    const bool holds_slot =
+    // A boot draws more watts than a running server.
+    const bool holds_slot = !(context_.cap && context_.cap->max_watts) &&
         node.power_state() != NodePowerState::kOff && context_.cluster.IsPowered(node);
     return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };

@@ -85,5 +85,18 @@ TEST_F(BootTest, ServerThatStayedOffBehindASilentBmcTakesNoSlotOfTheCap) {
   EXPECT_TRUE(WaitForNodeState(6, NodePowerState::kOn, 2min));
 }
 
+TEST_F(BootTest, BootAndRestartWaitForTheWattsOfAllSpinUps) {
+  script.off_nodes = {2, 3, 4, 5, 6, 7, 8, 9, 10};
+  world.RunFor(20s);
+  constexpr double kBootWatts = 120 + (2 * 13);
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_watts = (9 * 10) + kBootWatts - 1}})));
+  EXPECT_FALSE(Await(GetLeader().ApplyNodeAction(1, NodeAction::kRestart)));
+  script.off_nodes = {1, 3, 4, 5, 6, 7, 8, 9, 10};
+  world.RunFor(2min);
+  EXPECT_EQ(CountPoweredServers(), 0);
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_watts = (9 * 10) + kBootWatts}})));
+  EXPECT_TRUE(WaitForNodeState(2, NodePowerState::kOn, 70s));
+}
+
 }  // namespace
 }  // namespace spindown

@@ -124,14 +124,22 @@ double PowerMeter::GetClusterWatts() const {
 
 double PowerMeter::GetBootWatts(const NodeEntry& node) const {
   return context_.config.node.boot_watts +
-         node.record().disk_count * context_.disk_profile.standby_watts;
+         node.record().disk_count * context_.disk_profile.spin_up_watts;
+}
+
+double PowerMeter::GetReservedBootWatts(const NodeEntry& node) const {
+  const NodeConfig& server = context_.config.node;
+  return GetBootPeakWatts(server, context_.disk_profile, node.record().disk_count) -
+         server.off_watts;
 }
 
 double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
+  if (node.pending_boot) return GetReservedBootWatts(node);
   const size_t disk_count = node.record().disk_count;
   size_t used_disk_count = 0;
   for (size_t index = 0; index < disk_count; ++index) {
-    if (node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state)) {
+    // The disks of a server whose node is not running may all spin.
+    if (!node.is_running() || node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state)) {
       ++used_disk_count;
     }
   }
@@ -149,7 +157,8 @@ bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
     if (!other.record().is_removed) watts += context_.config.node.off_watts;
     if (id != node.id() && !context_.cluster.IsPowered(other)) continue;
     ++machine_count;
-    if (cap->max_watts) watts += GetReservedWatts(other);
+    if (!cap->max_watts) continue;
+    watts += id == node.id() ? GetReservedBootWatts(node) : GetReservedWatts(other);
   }
   if (!cap->max_watts) return !cap->Allows(machine_count, watts);
   // A real server can draw more than the configured watts.

@@ -33,9 +33,11 @@ class PowerMeter {
   double GetNodeWatts(const NodeEntry& node) const;
   double GetClusterWatts() const;
   double GetBootWatts(const NodeEntry& node) const;
-  // The watts that a cap reserves for `node` beyond those of a server that is off.
+  // The watts that a cap reserves beyond those of a server that is off: for a powered `node` in its
+  // current state, and for a boot of it.
   double GetReservedWatts(const NodeEntry& node) const;
-  // True if there is a cap, and the powered servers together with `node` exceed it.
+  double GetReservedBootWatts(const NodeEntry& node) const;
+  // True if there is a cap, and the other powered servers and a boot of `node` exceed it.
   bool WouldExceedCap(const NodeEntry& node) const;
 
  private:

@@ -76,7 +76,23 @@ Task<Result<>> Planner::SetPolicy(std::string name) {
   co_return {};
 }
 
-Task<> Planner::SaveHistory() { co_await SaveHistoryAfter(0); }
+Task<> Planner::SaveHistory() {
+  co_await SaveHistoryAfter(0);
+  co_await SaveCycleBudgets();
+}
+
+Task<> Planner::SaveCycleBudgets() {
+  const Semaphore::Permit permit = co_await budget_mutex_.Acquire();
+  std::vector<CycleBudgetRecord> records = policy_->TakeChangedCycleBudgets();
+  while (!records.empty()) {
+    Transaction batch;
+    for (; !records.empty() && batch.puts.size() < kHistoryBatchSize; records.pop_back()) {
+      batch.puts.push_back(MakePut(records.back().id, records.back()));
+    }
+    const Result<Revision> saved = co_await store_.Write(std::move(batch));
+    if (!saved) spdlog::warn("cannot save the start/stop budgets: {}", saved.error().message);
+  }
+}
 
 // Returns the highest ID that it has visited.
 Task<VolumeId> Planner::SaveHistoryAfter(VolumeId last_id) {
@@ -121,8 +137,11 @@ bool Planner::ShouldSpin(DiskId disk) const {
 Task<Result<>> Planner::InstallPolicy(std::string name) {
   const auto histories = co_await store_.List<HistoryRecord>();
   if (!histories) co_return ForwardError(histories);
+  const auto budgets = co_await store_.List<CycleBudgetRecord>();
+  if (!budgets) co_return ForwardError(budgets);
   config_.policy.name = std::move(name);
   policy_ = make_policy_(config_);
+  for (const auto& stored : *budgets) policy_->RestoreCycleBudget(stored.record);
   for (const auto& stored : *histories) {
     policy_->RestoreHistory(stored.record.id, stored.record.history);
   }
@@ -136,6 +155,7 @@ Task<> Planner::SaveHistoryPeriodically() {
     co_await runtime_.model_clock.SleepFor(kNewHistorySaveInterval);
     last_saved_id =
         co_await SaveHistoryAfter(elapsed % kHistorySaveInterval == 0s ? 0 : last_saved_id);
+    co_await SaveCycleBudgets();
   }
 }
 

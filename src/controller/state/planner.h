@@ -43,6 +43,7 @@ class Planner {
  private:
   Task<Result<>> InstallPolicy(std::string name);
   Task<VolumeId> SaveHistoryAfter(VolumeId last_id);
+  Task<> SaveCycleBudgets();
   Task<> SaveHistoryPeriodically();
   void RecordVolumeEvents();
 
@@ -58,6 +59,7 @@ class Planner {
   std::map<VolumeId, VolumePowerState> volume_states_;
   WaitQueue planned_;
   Semaphore policy_mutex_{1};
+  Semaphore budget_mutex_{1};
   TaskScope tasks_;
 };
 

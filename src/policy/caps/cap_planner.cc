@@ -23,6 +23,9 @@ struct PowerUse {
 };
 
 double EstimatePoweredWatts(const ClusterModel& model, const NodeModel& node) {
+  if (!node.is_running_or_draining()) {
+    return GetBootPeakWatts(model.config.node, model.profile, node.disks.size());
+  }
   const size_t used_disk_count = std::ranges::count_if(node.disks, [](const DiskModel& disk) {
     return disk.has_homes || IsSpinning(disk.report.state);
   });

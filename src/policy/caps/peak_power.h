@@ -7,13 +7,20 @@
 
 namespace spindown {
 
-// What a watt cap reserves for a powered server: a boot, or one spin-up while `used_disk_count` of
-// its disks are active.
+// What a watt cap reserves for a running server: one spin-up while `used_disk_count` of its disks
+// are active.
 inline double GetPeakWatts(const NodeConfig& server, const DiskProfile& profile, size_t disk_count,
                            size_t used_disk_count) {
-  const double running_watts = server.idle_watts + (profile.spin_up_watts - profile.standby_watts) +
-                               (used_disk_count * (profile.active_watts - profile.standby_watts));
-  return std::max(running_watts, server.boot_watts) + (disk_count * profile.standby_watts);
+  return server.idle_watts + (profile.spin_up_watts - profile.standby_watts) +
+         (used_disk_count * (profile.active_watts - profile.standby_watts)) +
+         (disk_count * profile.standby_watts);
+}
+
+// What a watt cap reserves for a boot: all disks spin up together, and then all can be active.
+inline double GetBootPeakWatts(const NodeConfig& server, const DiskProfile& profile,
+                               size_t disk_count) {
+  return std::max(server.boot_watts + (disk_count * profile.spin_up_watts),
+                  GetPeakWatts(server, profile, disk_count, disk_count));
 }
 
 }  // namespace spindown

@@ -1,6 +1,7 @@
 #include "policy/caps/reserve_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 namespace spindown {
@@ -10,6 +11,12 @@ constexpr Duration kRecentReadTime = 10s;
 constexpr Duration kMinCapEndurance = 1h;
 // A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
 constexpr size_t kStandbyNodesPerUncountedNode = 8;
+// A stray burst takes a node out of the reserve for a spin-up and at most this time. A replacement
+// would finish its boot only afterwards.
+constexpr Duration kMaxBurstTime = 35s;
+// The required size often returns within minutes, and a boot costs the disks about as much energy
+// as this time in standby.
+constexpr Duration kReleaseDelay = 4min;
 
 bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
   const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
@@ -19,9 +26,16 @@ bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
                                                                         : has_started || !has_ended;
 }
 
+bool IsDrained(const NodeModel& node) {
+  return node.can_power_off && !node.is_core && !node.has_streams && node.manager_count == 0;
+}
+
 bool CanShed(const NodeModel& node) {
-  return node.can_power_off && !node.is_core && node.demand < NodeDemand::kCore &&
-         !node.has_streams && node.manager_count == 0 && !node.has_recent_read;
+  return IsDrained(node) && node.demand < NodeDemand::kCore && !node.has_recent_read;
+}
+
+Duration GetMaxBurstTime(const ClusterModel& model) {
+  return model.profile.spin_up_time + kMaxBurstTime;
 }
 
 // A read of a disk that spins for another reason does not wake its volume.
@@ -35,7 +49,8 @@ void MarkRecentlyReadNodes(ClusterModel& model) {
   }
 }
 
-// Prefers a node that is already powered, and then the one whose reclaim turn comes first.
+// Prefers a node that is already powered, then one whose disks can afford a boot and a spin-down,
+// and then the one whose reclaim turn comes first.
 std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
   std::vector<NodeModel*> candidates;
   for (NodeModel& node : model.nodes) {
@@ -45,7 +60,7 @@ std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
   }
   std::ranges::stable_sort(candidates, std::greater(), [](const NodeModel* node) {
     return std::tuple(
-        node->is_starting_or_running(), node->is_running(), !node->is_rack_down,
+        node->is_starting_or_running(), node->is_running(), !node->is_rack_down, std::min(std::floor(node->GetBootCredit()), 2.0),
         std::ranges::max_element(node->disks, {}, &DiskModel::pending_age)->pending_age);
   });
   return candidates;
@@ -61,7 +76,32 @@ bool NeedsRotationSlot(const ClusterModel& model) {
          model.CountFilledLogs(kMinCapEndurance) > disk_count;
 }
 
-void FillReserve(ClusterModel& model) {
+}  // namespace
+
+void ReservePlanner::TrackBursts(const ClusterModel& model) {
+  times_.resize(model.nodes.size());
+  for (const NodeModel& node : model.nodes) {
+    model.TrackStartTime(
+        node.is_standby_candidate() && node.is_running() && IsDrained(node) && !CanShed(node),
+        times_[node.id].burst_start);
+  }
+  for (const auto& [id, volume] : model.volumes) {
+    if (!volume.is_awake() || volume.stall_decision == StallDecision::kWithinBudget) continue;
+    // The volume stays awake, so the burst counts as overdue.
+    VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
+      std::optional<TimePoint>& start = times_[disk.id.node].burst_start;
+      if (start) start = model.time - GetMaxBurstTime(model);
+    });
+  }
+}
+
+// A node that has overdrawn its start/stop budget cannot be given the next boot.
+bool ReservePlanner::ShouldStayPowered(const ClusterModel& model, const NodeModel& node) const {
+  return node.is_starting_or_running() &&
+         (model.IsWithin(times_[node.id].last_need_time, kReleaseDelay) || node.GetBootCredit() < 0);
+}
+
+void ReservePlanner::FillReserve(ClusterModel& model) {
   size_t powered_count = 0;
   size_t sheddable_count = 0;
   size_t standby_count = 0;
@@ -73,7 +113,8 @@ void FillReserve(ClusterModel& model) {
       continue;
     }
     ++powered_count;
-    if (!CanShed(node)) continue;
+    const bool is_in_burst = model.IsWithin(times_[node.id].burst_start, GetMaxBurstTime(model));
+    if (!CanShed(node) && !is_in_burst) continue;
     ++sheddable_count;
     if (node.is_permanent) ++standby_count;
     if (!node.is_running()) ++booting_count;
@@ -83,17 +124,20 @@ void FillReserve(ClusterModel& model) {
   for (NodeModel* node : ListReserveCandidates(model)) {
     // A running node is released only once its replacement has booted.
     const size_t margin = slot_count + (node->is_running() ? booting_count : 0);
-    if (sheddable_count >= model.GetShedCount(powered_count) + margin) break;
+    if (sheddable_count < model.GetShedCount(powered_count) + margin) {
+      times_[node->id].last_need_time = model.time;
+    } else if (!ShouldStayPowered(model, *node)) {
+      continue;
+    }
     node->RaiseDemand(NodeDemand::kReserve);
     ++powered_count;
     ++sheddable_count;
   }
 }
 
-}  // namespace
-
-std::vector<NodeId> PlanShedReserve(ClusterModel& model) {
+std::vector<NodeId> ReservePlanner::PlanShedReserve(ClusterModel& model) {
   MarkRecentlyReadNodes(model);
+  TrackBursts(model);
   const PolicyConfig& policy = model.config.policy;
   if (!model.cap &&
       (IsReserveScheduled(policy, model.wall_time) ||

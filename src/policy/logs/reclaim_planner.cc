@@ -77,12 +77,12 @@ bool StartImmediateTurns(const ClusterModel& model, bool is_cluster_urgent, Node
   return is_node_urgent;
 }
 
-// Returns the highest relative age on `node`, or 0 if a disk cannot afford the spin-up.
+// Returns the highest relative age on `node`, or 0 if a disk cannot afford the boot.
 double GetTurnPriority(const ClusterModel& model, const NodeModel& node) {
+  if (node.GetBootCredit() < 1) return 0;
   double priority = 0;
   for (const DiskModel& disk : node.disks) {
     if (!disk.is_usable || disk.pending_bytes == 0) continue;
-    if (disk.cycle_credit < 1) return 0;
     priority = std::max(priority, GetRelativeAge(model, disk));
   }
   return priority;

@@ -107,7 +107,10 @@ BmcReading ServerPowerModel::ReadSensors() {
 }
 
 void ServerPowerModel::SetPowerState(BmcPowerState state) {
-  if (power_state_ == BmcPowerState::kOff && state != BmcPowerState::kOff) ++power_on_count_;
+  if (power_state_ == BmcPowerState::kOff && state != BmcPowerState::kOff) {
+    ++power_on_count_;
+    for (DiskAccount& disk : disks_) ++disk.spin_up_count;
+  }
   power_state_ = state;
   double watts = config_.idle_watts;
   if (state == BmcPowerState::kOff) {
@@ -115,7 +118,7 @@ void ServerPowerModel::SetPowerState(BmcPowerState state) {
     for (DiskAccount& disk : disks_) SetDiskState(disk, DiskState::kOff);
   } else if (state == BmcPowerState::kPoweringOn) {
     watts = config_.boot_watts;
-    for (DiskAccount& disk : disks_) SetDiskState(disk, DiskState::kStandby);
+    for (DiskAccount& disk : disks_) SetDiskState(disk, DiskState::kSpinningUp);
   }
   chassis_meter_.SetWatts(watts, clock_.GetTime());
 }
@@ -157,7 +160,10 @@ void ServerPowerModel::ForceOff() {
 
 Task<> ServerPowerModel::Boot() {
   SetPowerState(BmcPowerState::kPoweringOn);
-  co_await clock_.SleepFor(config_.boot_time);
+  const Duration spin_up_time = std::min(profile_.spin_up_time, config_.boot_time);
+  co_await clock_.SleepFor(spin_up_time);
+  for (DiskAccount& disk : disks_) SetDiskState(disk, DiskState::kIdle);
+  co_await clock_.SleepFor(config_.boot_time - spin_up_time);
   StartProcess();
 }
 

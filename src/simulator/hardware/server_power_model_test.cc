@@ -28,7 +28,7 @@ TEST_F(ServerPowerModelTest, MetersCoverOffBootRunAndShutdown) {
   world_.RunFor(17s);
 
   const BmcReading reading = model_.GetReading();
-  const double disk_joules = (60 * 2) + 500 + (7 * 4.6);
+  const double disk_joules = (10 * 13) + (50 * 4.6) + 500 + (7 * 4.6);
   EXPECT_EQ(reading.power_state, BmcPowerState::kOff);
   EXPECT_EQ(reading.watts, 10);
   EXPECT_EQ(reading.disks[0].state, DiskState::kOff);
@@ -37,7 +37,7 @@ TEST_F(ServerPowerModelTest, MetersCoverOffBootRunAndShutdown) {
 
   ServerPowerModel successor(world_.clock(), config_, process_, reading);
   EXPECT_NEAR(successor.GetReading().joules, reading.joules, 1e-6);
-  EXPECT_EQ(successor.GetReading().disks[0].spin_up_count, 2);
+  EXPECT_EQ(successor.GetReading().disks[0].spin_up_count, 3);
 }
 
 TEST_F(ServerPowerModelTest, PowerOnDuringAShutdownBootsAfterIt) {

@@ -58,7 +58,7 @@ TEST_F(RedfishTest, ClientPowersOnAndReadsTheMeters) {
   EXPECT_EQ(reading.process_id, 1);
   EXPECT_EQ(reading.watts, 108);
   EXPECT_EQ(reading.disks.at(0).state, DiskState::kSpinningUp);
-  EXPECT_EQ(reading.disks.at(0).joules, 125);
+  EXPECT_DOUBLE_EQ(reading.disks.at(0).joules, (10 * 13) + (50 * 4.6) + 5);
 }
 
 TEST_F(RedfishTest, ClientReadsTheChassisOfABmcWithoutTheExtension) {

@@ -1,0 +1,91 @@
+#include "policy/policy_test_fixture.h"
+
+namespace spindown {
+namespace {
+
+// Ten sleeping volumes, each on its own pair of servers.
+class BootBudgetTest : public PolicyFixture {
+ protected:
+  BootBudgetTest() {
+    config_.policy.shed_reserve_percent = 50;
+    StartCluster(20, 1);
+    for (int count = 0; count < 10; ++count) CreateVolume(kHomeCapacity / 16 * 15);
+    read_rates_[1] = 1000;  // Funds the stall budget.
+    RunFor(1h);
+  }
+
+  VolumeId FindReserveVolume() const {
+    for (const auto& [id, volume] : cluster_.volumes) {
+      if (IsInReserve(GetHome(id, 0).node)) return id;
+    }
+    return 0;
+  }
+  bool IsInReserve(NodeId node) const { return std::ranges::count(plan_.shed_reserve, node) > 0; }
+
+  NodeId FindNode(std::string_view reason) const {
+    for (const auto& [id, node] : plan_.nodes) {
+      if (node.reason == reason) return id;
+    }
+    return 0;
+  }
+
+  void ReplaceLeader() {
+    const std::unique_ptr<PowerPolicy> previous = std::exchange(policy_, MakePowerPolicy(config_));
+    for (const auto& budget : previous->TakeChangedCycleBudgets()) policy_->RestoreCycleBudget(budget);
+    for (const auto& [id, volume] : cluster_.volumes) {
+      policy_->RestoreHistory(id, previous->SaveHistory(id));
+    }
+  }
+};
+
+TEST_F(BootBudgetTest, StrayBurstBootsNoServer) {
+  const size_t powered_count = CountPoweredNodes();
+  const VolumeId volume = FindReserveVolume();
+  RecordReads(volume, 5);
+  RunFor(kStep);
+  ASSERT_FALSE(IsInReserve(GetHome(volume, 0).node));
+  for (Duration elapsed{}; elapsed < 2min; elapsed += kStep) {
+    ASSERT_EQ(CountPoweredNodes(), powered_count);
+    RunFor(kStep);
+  }
+}
+
+TEST_F(BootBudgetTest, LastingReadsBootAReplacementThatIsReleasedWithADelay) {
+  const size_t powered_count = CountPoweredNodes();
+  read_rates_[FindReserveVolume()] = 1;
+  RunFor(55s);
+  ASSERT_GT(CountPoweredNodes(), powered_count);
+  read_rates_ = {{1, 1000}};
+  RunFor(3min);
+  EXPECT_GT(CountPoweredNodes(), powered_count);
+  RunFor(30min);
+  EXPECT_EQ(CountPoweredNodes(), powered_count);
+}
+
+TEST_F(BootBudgetTest, BootsSpendABudgetThatSurvivesAChangeOfLeader) {
+  const DiskId disk = GetHome(FindReserveVolume(), 0);
+  cluster_.nodes.at(disk.node).record.boot_id += 2;
+  RunFor(kStep);
+  ASSERT_EQ(GetDisk(disk).state, DiskState::kStandby);
+  ReplaceLeader();
+  cluster_.nodes.at(disk.node).record.boot_id += 2;
+  RunFor(kStep);
+  GetDisk(disk).state = DiskState::kIdle;
+  RunFor(1h);
+  EXPECT_EQ(GetDisk(disk).state, DiskState::kIdle);
+  RunFor(12h);
+  EXPECT_EQ(GetDisk(disk).state, DiskState::kStandby);
+}
+
+TEST_F(BootBudgetTest, ReserveSkipsAServerWithoutBudget) {
+  const size_t powered_count = CountPoweredNodes();
+  const NodeId first_choice = FindNode("no volume needs it");
+  cluster_.nodes.at(first_choice).record.boot_id += 10;
+  read_rates_[FindReserveVolume()] = 1;
+  RunFor(2min);
+  EXPECT_GT(CountPoweredNodes(), powered_count);
+  EXPECT_FALSE(IsPowered(first_choice));
+}
+
+}  // namespace
+}  // namespace spindown
