@@ -580,6 +580,11 @@ paths:
   /v1/power/cap:
     put:
       operationId: setCap
+      parameters:
+        - {$ref: "#/components/parameters/PowerSource"}
+        - {$ref: "#/components/parameters/PowerHost"}
+        - {$ref: "#/components/parameters/PowerBootId"}
+        - {$ref: "#/components/parameters/PowerTime"}
       summary: Set the cap. Idempotent. Returns when it is met or cannot be approached further.
       x-role: power
       requestBody:
@@ -594,6 +599,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: clearCap
+      parameters:
+        - {$ref: "#/components/parameters/PowerSource"}
+        - {$ref: "#/components/parameters/PowerHost"}
+        - {$ref: "#/components/parameters/PowerBootId"}
+        - {$ref: "#/components/parameters/PowerTime"}
+        - {$ref: "#/components/parameters/PowerScope"}
       summary: Remove the cap.
       x-role: power
       responses:
@@ -605,6 +616,11 @@ paths:
   /v1/power/emergency:
     post:
       operationId: startEmergency
+      parameters:
+        - {$ref: "#/components/parameters/PowerSource"}
+        - {$ref: "#/components/parameters/PowerHost"}
+        - {$ref: "#/components/parameters/PowerBootId"}
+        - {$ref: "#/components/parameters/PowerTime"}
       summary: Shut every server down before a deadline.
       x-role: power
       requestBody:
@@ -619,6 +635,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: endEmergency
+      parameters:
+        - {$ref: "#/components/parameters/PowerSource"}
+        - {$ref: "#/components/parameters/PowerHost"}
+        - {$ref: "#/components/parameters/PowerBootId"}
+        - {$ref: "#/components/parameters/PowerTime"}
+        - {$ref: "#/components/parameters/PowerScope"}
       summary: End the emergency. Does not wait for the servers to boot.
       x-role: power
       responses:
@@ -649,6 +671,31 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    PowerSource:
+      name: source
+      in: query
+      description: The owner of the request. A DELETE without it applies to every source.
+      schema: {type: string}
+    PowerHost:
+      name: host
+      in: query
+      description: The name of the sending host.
+      schema: {type: string}
+    PowerBootId:
+      name: boot_id
+      in: query
+      description: Of the sending host. With it, a superseded request fails with 409.
+      schema: {type: string}
+    PowerTime:
+      name: monotonic_ns
+      in: query
+      description: The monotonic time of the first attempt.
+      schema: {type: integer}
+    PowerScope:
+      name: scope
+      in: query
+      description: Whose requests end.
+      schema: {enum: [source, all], default: source}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     Client: {name: client, in: path, required: true, schema: {type: string}}
     Index: {name: index, in: path, required: true, schema: {type: integer, minimum: 0}}
@@ -1036,6 +1083,7 @@ components:
         powered_machines: {type: integer}
         machine_count: {type: integer}
         is_emergency: {type: boolean}
+        emergency_sources: {type: array, items: {type: string}}
         cap: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Cap"}]}
         shed_reserve: {$ref: "#/components/schemas/ShedReserve"}
     Cap:
@@ -1046,6 +1094,7 @@ components:
         max_machines: {type: [integer, "null"]}
         max_watts: {type: [number, "null"]}
         soft: {type: boolean}
+        sources: {type: array, items: {type: string}}
         shed_percent: {type: [number, "null"]}
         expires_at: {type: [string, "null"], format: date-time}
         obstacle: {type: string}

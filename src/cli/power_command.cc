@@ -1,15 +1,22 @@
+#include <cmath>
+
 #include "base/config/policy_config.h"
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
+#include "cli/power_request.h"
 #include "cli/status_output.h"
 #include "cli/table.h"
 
 namespace spindown {
 namespace {
 
-struct CapOptions : ClientOptions {
+// The restore of a script outlasts the retries of the emergency that it ends.
+constexpr Duration kScriptRetryTimeout = 10min;
+constexpr Duration kInteractiveRetryTimeout = 30s;
+
+struct CapOptions : PowerRequestOptions {
   std::string shed_share;
   std::optional<uint32_t> max_machines;
   std::optional<double> max_watts;
@@ -18,11 +25,11 @@ struct CapOptions : ClientOptions {
   bool is_dry_run = false;
 };
 
-struct RestoreOptions : ClientOptions {
+struct RestoreOptions : PowerRequestOptions {
   std::string only_limit;
 };
 
-struct EmergencyOptions : ClientOptions {
+struct EmergencyOptions : PowerRequestOptions {
   double deadline_seconds = 0;
 };
 
@@ -52,7 +59,9 @@ Result<> ApplyCap(const CapOptions& options, ApiJson body) {
   body["soft"] = options.is_soft;
   body["dry_run"] = options.is_dry_run;
   if (options.expiry_seconds) body["expires_in_seconds"] = *options.expiry_seconds;
-  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome, options.Call({"PUT", "/v1/power/cap", body}));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const ApiJson outcome,
+      options.Call({"PUT", "/v1/power/cap" + options.MakeOriginQuery(), body}));
   if (options.is_dry_run) fmt::print(stderr, "Dry run: this plan was not applied.\n");
   options.Print(outcome, PrintCapOutcome);
   if (outcome.at("is_met") == true) return {};
@@ -87,10 +96,18 @@ Result<> CapPower(const CapOptions& options) {
 }
 
 Result<> RestorePower(const RestoreOptions& options) {
+  const std::string query =
+      options.MakeOriginQuery() + (options.HasNamedSource() ? "" : "&scope=all");
+  const Duration timeout = options.HasNamedSource() || !options.only_limit.empty()
+                               ? kScriptRetryTimeout
+                               : kInteractiveRetryTimeout;
   ApiJson power;
   for (const std::string limit : {"cap", "emergency"}) {
     if (!options.only_limit.empty() && options.only_limit != limit) continue;
-    SPINDOWN_ASSIGN_OR_RETURN(power, options.Call({"DELETE", "/v1/power/" + limit}));
+    const auto make_request = [&](Duration /*elapsed*/) {
+      return ApiRequest{"DELETE", fmt::format("/v1/power/{}{}", limit, query)};
+    };
+    SPINDOWN_ASSIGN_OR_RETURN(power, options.CallUntilDelivered(timeout, make_request));
   }
   options.Print(power, PrintPowerSummary);
   return {};
@@ -103,9 +120,15 @@ void PrintEmergencyOutcome(const ApiJson& outcome) {
 }
 
 Result<> DeclareEmergency(const EmergencyOptions& options) {
-  const ApiJson body = {{"deadline_seconds", options.deadline_seconds}};
+  const std::string target = "/v1/power/emergency" + options.MakeOriginQuery();
+  const auto make_request = [&](Duration elapsed) {
+    return ApiRequest{
+        "POST", target, {{"deadline_seconds", options.deadline_seconds - ToSeconds(elapsed)}}};
+  };
+  const Duration timeout = FromSeconds(
+      std::fmax(0, std::fmin(options.deadline_seconds, ToSeconds(kScriptRetryTimeout))));
   SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome,
-                            options.Call({"POST", "/v1/power/emergency", body}));
+                            options.CallUntilDelivered(timeout, make_request));
   options.Print(outcome, PrintEmergencyOutcome);
   if (outcome.at("is_complete") == true) return {};
   return MakeError(ErrorCode::kTimeout, "the shutdown is incomplete: {}",
@@ -182,7 +205,8 @@ void AddPowerCommand(Command root) {
   cap.command.AddOption("--watts", cap.options.max_watts, "Most watts of all servers.");
 
   auto restore =
-      AddClientCommand(group, "restore", RestorePower, "Remove the cap, and end an emergency.");
+      AddClientCommand(group, "restore", RestorePower,
+                       "End the cap and the emergency of one source, or by default of all.");
   restore.command
       .AddOption("--only", restore.options.only_limit, "End this limit, and keep the other.")
       .SetValueName("LIMIT")

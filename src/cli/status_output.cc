@@ -34,7 +34,8 @@ std::string FormatCap(const ApiJson& cap) {
   std::vector<std::string> parts = {cap.at("soft") == true ? "soft" : "hard"};
   for (const auto& [field, format] :
        {std::pair("max_machines", "{} machines"), std::pair("max_watts", "{} W"),
-        std::pair("expires_at", "until {}"), std::pair("obstacle", "not met: {}")}) {
+        std::pair("sources", "from {}"), std::pair("expires_at", "until {}"),
+        std::pair("obstacle", "not met: {}")}) {
     const std::string value = FormatValue(cap.at(field));
     if (!value.empty()) parts.push_back(fmt::format(fmt::runtime(format), value));
   }
@@ -203,6 +204,8 @@ void PrintPowerSummary(const ApiJson& power) {
                                         {"Cap", "cap", FormatCap},
                                         {"Shed reserve", "shed_reserve", FormatShedReserve},
                                         {"Emergency", "is_emergency"}}));
+  const std::string sources = FormatValue(power.at("emergency_sources"));
+  if (!sources.empty()) fmt::print("The emergency is held by {}.\n", sources);
 }
 
 }  // namespace spindown

@@ -147,15 +147,15 @@ Future<Result<std::vector<VolumeLoss>>> Leader::DeclareDestroyed(StorageUnit uni
 }
 
 Future<Result<CapOutcome>> Leader::SetCap(CapRequest request) {
-  return StartStoreOperation(caps_.SetCap(request));
+  return StartStoreOperation(caps_.SetCap(std::move(request)));
 }
 
 Future<Result<>> Leader::RestorePower(RestoreRequest request) {
-  return StartStoreOperation(EndPowerLimits(request));
+  return StartStoreOperation(EndPowerLimits(std::move(request)));
 }
 
-Future<Result<ShutdownOutcome>> Leader::StartEmergency(Duration deadline) {
-  return StartOperation(shutdown_.StartEmergency(deadline));
+Future<Result<ShutdownOutcome>> Leader::StartEmergency(Duration deadline, PowerOrigin origin) {
+  return StartOperation(shutdown_.StartEmergency(deadline, std::move(origin)));
 }
 
 Future<Result<ShutdownOutcome>> Leader::Quiesce() {
@@ -231,10 +231,10 @@ Task<Result<EnergyReport>> Leader::ReadLedger(EnergyLedger::Day first, EnergyLed
 
 Task<Result<>> Leader::EndPowerLimits(RestoreRequest request) {
   if (request.should_clear_cap) {
-    if (Result<> cleared = co_await caps_.ClearCap(); !cleared) co_return cleared;
+    if (Result<> cleared = co_await caps_.ClearCap(request); !cleared) co_return cleared;
   }
   if (!request.should_end_emergency) co_return {};
-  co_return co_await shutdown_.EndEmergency("restored by request");
+  co_return co_await shutdown_.WithdrawEmergency(request);
 }
 
 }  // namespace spindown

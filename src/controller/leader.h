@@ -82,7 +82,7 @@ class Leader {
   Future<Result<>> RestorePower(RestoreRequest request = {});
   // Completes when every server is off, or at `deadline` (unscaled, from now). It is the only
   // operation that does not need the metadata store.
-  Future<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
+  Future<Result<ShutdownOutcome>> StartEmergency(Duration deadline, PowerOrigin origin = {});
   // Stops writes and seals every stream. Writes resume after a minute or in the next term.
   Future<Result<ShutdownOutcome>> Quiesce();
   Future<Result<>> SetPolicy(std::string name);
@@ -104,6 +104,7 @@ class Leader {
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
   const Timeline& timeline() const { return timeline_; }
+  const ShutdownService& shutdown() const { return shutdown_; }
   bool is_emergency() const { return shutdown_.is_emergency(); }
 
  private:

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/copy_rule.h"
+#include "metadata/power_order_record.h"
 #include "policy/observation.h"
 
 namespace spindown {
@@ -67,11 +68,18 @@ struct CapRequest {
   std::optional<double> shed_percent;
   std::optional<Duration> expires_after;
   bool is_dry_run = false;
+  PowerOrigin origin;
 };
 
 struct RestoreRequest {
   bool should_clear_cap = true;
   bool should_end_emergency = true;
+  PowerOrigin origin;
+  bool is_for_all_sources = true;  // Otherwise it ends only the requests of `origin.source`.
+
+  bool EndsSource(const std::string& source) const {
+    return is_for_all_sources || source == origin.source;
+  }
 };
 
 struct CapOutcome {

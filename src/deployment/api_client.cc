@@ -110,7 +110,7 @@ Result<std::string> ApiClient::CallForText(const ApiRequest& request) {
     }
     if (!is_outcome_unknown && !HasError(body, ErrorCode::kNotLeader)) return body;
     const TimePoint now = std::chrono::steady_clock::now();
-    deadline = deadline.value_or(now + options_.retry_timeout);
+    deadline = deadline.value_or(now + request.retry_timeout.value_or(options_.retry_timeout));
     if (now >= *deadline) return body;
     std::this_thread::sleep_for(kRetryInterval);
   }

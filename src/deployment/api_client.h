@@ -29,6 +29,7 @@ struct ApiRequest {
   ApiJson body;  // Null: no body.
   // False if repeating the request after an unknown outcome could change its result.
   bool is_idempotent = true;
+  std::optional<Duration> retry_timeout;  // Overrides that of the ApiClientOptions.
 };
 
 // A blocking client of the HTTP API (docs/api.md). It finds the leader for each request, and never

@@ -46,8 +46,12 @@ class SuspendablePolicy final : public PowerPolicy {
   void RestoreHistory(VolumeId volume, const std::string& history) override {
     policy_->RestoreHistory(volume, history);
   }
-  std::vector<CycleBudgetRecord> TakeChangedCycleBudgets() override { return policy_->TakeChangedCycleBudgets(); }
-  void RestoreCycleBudget(const CycleBudgetRecord& record) override { policy_->RestoreCycleBudget(record); }
+  std::vector<CycleBudgetRecord> TakeChangedCycleBudgets() override {
+    return policy_->TakeChangedCycleBudgets();
+  }
+  void RestoreCycleBudget(const CycleBudgetRecord& record) override {
+    policy_->RestoreCycleBudget(record);
+  }
 
  private:
   std::unique_ptr<PowerPolicy> policy_;

@@ -209,7 +209,8 @@ Result<std::string_view> CsvReader::GetIdentifier(size_t column) const {
     return absl::ascii_isalnum(character) || std::string_view("_-.").contains(character);
   };
   const std::string_view field = fields_[column];
-  const bool is_missing_value = EqualsIgnoringCase(field, "nan") || EqualsIgnoringCase(field, "inf");
+  const bool is_missing_value =
+      EqualsIgnoringCase(field, "nan") || EqualsIgnoringCase(field, "inf");
   if (is_missing_value || field.ends_with('.')) return MakeFieldError(column, "an identifier");
   if (!field.empty() && std::ranges::all_of(field, is_allowed)) return field;
   return MakeFieldError(column, "ASCII letters, digits, '_', '-' or '.'");

@@ -71,7 +71,8 @@ TEST_F(TraceWorkloadTest, MsrFilesAreMergedByTime) {
 
 TEST_F(TraceWorkloadTest, FormattingVariantsAreEquivalent) {
   for (const char* contents :
-       {"7,R,512,1024,5", "7,R,512.0,1.024E+03,5e0", "\uFEFF7,R,512,1024,5\r\n", "\r7;r;512;1024;5;;\r;;;;\r",
+       {"7,R,512,1024,5", "7,R,512.0,1.024E+03,5e0", "\uFEFF7,R,512,1024,5\r\n",
+        "\r7;r;512;1024;5;;\r;;;;\r",
         "Title\nDevice_ID,opcode,offset,length,timestamp\n\n7, read, \"512\", 1024, 5\n",
         "# 1 row\n7\tR\t512\t1024\t5\n"}) {
     EXPECT_THAT(ReadTrace({{WriteFile(contents)}}),

@@ -1,5 +1,7 @@
+#include <absl/strings/ascii.h>
 #include <absl/time/civil_time.h>
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/result_macros.h"
@@ -141,8 +143,40 @@ ApiJson DescribeCapOutcome(const Leader& leader, const CapOutcome& outcome) {
           {"slept_volumes", std::move(slept_volumes)}};
 }
 
+Result<std::string> ParseLabel(std::string_view text) {
+  constexpr size_t kMaxLabelSize = 200;
+  if (!text.empty() && text.size() <= kMaxLabelSize &&
+      std::ranges::all_of(text, absl::ascii_isprint)) {
+    return std::string(text);
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "expected 1 to {} printable ASCII characters",
+                   kMaxLabelSize);
+}
+
+Result<PowerOrigin> ParseOrigin(const HttpTarget& target) {
+  PowerOrigin origin;
+  for (const auto& [name, value] :
+       {std::pair("source", &origin.source), std::pair("host", &origin.host),
+        std::pair("boot_id", &origin.boot_id)}) {
+    SPINDOWN_ASSIGN_OR_RETURN(*value, ReadQueryParameter(target, name, std::string(), ParseLabel));
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(origin.monotonic_ns,
+                            ReadQueryParameter(target, "monotonic_ns", uint64_t{0}, ParseUnsigned));
+  return origin;
+}
+
+Result<Future<Result<>>> RestorePower(Leader& leader, const ApiCall& call, RestoreRequest request) {
+  SPINDOWN_ASSIGN_OR_RETURN(request.origin, ParseOrigin(call.target));
+  SPINDOWN_ASSIGN_OR_RETURN(const bool is_for_all,
+                            ReadQuerySwitch(call.target, "scope", "source", "all"));
+  request.is_for_all_sources = is_for_all || request.origin.source.empty();
+  return leader.RestorePower(std::move(request));
+}
+
 Task<Result<HttpResponse>> SetCap(const ApiCall& call) {
-  CapRequest request;
+  const Result<PowerOrigin> origin = ParseOrigin(call.target);
+  if (!origin) co_return ForwardError(origin);
+  CapRequest request{.origin = *origin};
   BodyReader reader(call.body);
   reader.ReadOptional("shed_percent", request.shed_percent);
   reader.ReadOptional("max_machines", request.cap.max_machine_count);
@@ -158,12 +192,12 @@ Task<Result<HttpResponse>> SetCap(const ApiCall& call) {
   co_return MakeApiResponse(DescribeCapOutcome(**leader, *outcome));
 }
 
-Result<Future<Result<>>> ClearCap(Leader& leader, const ApiCall& /*call*/) {
-  return leader.RestorePower({.should_end_emergency = false});
+Result<Future<Result<>>> ClearCap(Leader& leader, const ApiCall& call) {
+  return RestorePower(leader, call, {.should_end_emergency = false});
 }
 
-Result<Future<Result<>>> EndEmergency(Leader& leader, const ApiCall& /*call*/) {
-  return leader.RestorePower({.should_clear_cap = false});
+Result<Future<Result<>>> EndEmergency(Leader& leader, const ApiCall& call) {
+  return RestorePower(leader, call, {.should_clear_cap = false});
 }
 
 Result<HttpResponse> RenderShutdown(const Result<ShutdownOutcome>& outcome) {
@@ -175,11 +209,13 @@ Result<HttpResponse> RenderShutdown(const Result<ShutdownOutcome>& outcome) {
 }
 
 Task<Result<HttpResponse>> StartEmergency(const ApiCall& call) {
+  const Result<PowerOrigin> origin = ParseOrigin(call.target);
+  if (!origin) co_return ForwardError(origin);
   Duration deadline{};
   BodyReader reader(call.body);
   reader.ReadRequired("deadline_seconds", deadline);
   if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
-  co_return RenderShutdown(co_await call.controller.leader()->StartEmergency(deadline));
+  co_return RenderShutdown(co_await call.controller.leader()->StartEmergency(deadline, *origin));
 }
 
 Task<Result<HttpResponse>> QuiesceCluster(const ApiCall& call) {

@@ -19,9 +19,12 @@ ApiJson DescribeMeter(const DiskMeterReading& disk) {
 
 ApiJson DescribeCap(const CapRecord& record, const Leader& leader) {
   const std::string& obstacle = leader.plan().cap_obstacle;
+  ApiJson sources = ApiJson::array();
+  for (const SourceCap& cap : record.sources) sources.push_back(cap.source);
   return {
       {"max_machines", ToNullable(record.cap.max_machine_count)},
       {"max_watts", ToNullable(record.cap.max_watts)},
+      {"sources", std::move(sources)},
       {"soft", record.cap.is_soft},
       {"shed_percent", ToNullable(record.shed_percent)},
       {"expires_at", record.expiry_time ? ApiJson(FormatApiTime(*record.expiry_time)) : ApiJson()},
@@ -127,6 +130,7 @@ ApiJson DescribePower(const Leader& leader) {
           {"powered_machines", cluster.CountPoweredNodes()},
           {"machine_count", machine_count},
           {"is_emergency", leader.is_emergency()},
+          {"emergency_sources", leader.shutdown().GetEmergencySources()},
           {"cap", cap ? DescribeCap(*cap, leader) : ApiJson()},
           {"shed_reserve",
            {{"machines", reserve.machine_count},

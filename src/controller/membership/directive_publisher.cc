@@ -161,9 +161,10 @@ uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
   for (const auto& [id, node] : context_.cluster.nodes()) {
     if (node.record().is_removed) continue;
     if (!node.is_running()) {
-      const bool may_boot = context_.cluster.IsPowered(node) || context_.planner.ShouldBePowered(id);
-      headroom_watts -= may_boot ? GetBootPeakWatts(server, profile, node.record().disk_count)
-                                 : server.off_watts;
+      const bool may_boot =
+          context_.cluster.IsPowered(node) || context_.planner.ShouldBePowered(id);
+      headroom_watts -=
+          may_boot ? GetBootPeakWatts(server, profile, node.record().disk_count) : server.off_watts;
       continue;
     }
     headroom_watts -= server.idle_watts;

@@ -91,7 +91,8 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
   const auto can_start = [&] {
     // A boot draws more watts than a running server.
     const bool holds_slot = !(context_.cap && context_.cap->max_watts) &&
-        node.power_state() != NodePowerState::kOff && context_.cluster.IsPowered(node);
+                            node.power_state() != NodePowerState::kOff &&
+                            context_.cluster.IsPowered(node);
     return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };
   const Duration timeout = GetBootTimeout(context_.config);

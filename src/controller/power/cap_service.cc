@@ -15,6 +15,7 @@ constexpr Duration kCapTimeout = 110s;  // Model time.
 constexpr Duration kCapTimeoutSlack = 10s;
 constexpr Duration kReadingTimeout = 250ms;
 constexpr Duration kExpiryCheckInterval = 1s;
+constexpr size_t kMaxSourceCount = 64;
 
 Result<> ValidateRequest(const CapRequest& request) {
   const PowerCap& cap = request.cap;
@@ -42,6 +43,34 @@ std::string DescribeCap(const CapRecord& record) {
     text += fmt::format(", to shed {}% of {}", *record.shed_percent, record.shed_base_count);
   }
   return text;
+}
+
+template <typename T>
+bool IsLowerLimit(const std::optional<T>& limit, const std::optional<T>& other) {
+  return limit && (!other || *limit < *other);
+}
+
+// Takes the lowest of each limit. The result is hard if any cap is, and expires with the last one.
+std::optional<CapRecord> CombineCaps(std::vector<SourceCap> sources, uint32_t shed_base_count) {
+  if (sources.empty()) return std::nullopt;
+  CapRecord record{.cap = {.is_soft = true}, .expiry_time = sources.front().expiry_time};
+  for (const auto& [source, cap, shed_percent, expiry_time] : sources) {
+    if (IsLowerLimit(cap.max_machine_count, record.cap.max_machine_count)) {
+      record.cap.max_machine_count = cap.max_machine_count;
+      record.shed_percent = shed_percent;
+    }
+    if (IsLowerLimit(cap.max_watts, record.cap.max_watts)) record.cap.max_watts = cap.max_watts;
+    if (!cap.is_soft) record.cap.is_soft = false;
+    if (shed_percent) record.shed_base_count = shed_base_count;
+    if (IsLowerLimit(record.expiry_time, expiry_time)) record.expiry_time = expiry_time;
+  }
+  record.sources = std::move(sources);
+  return record;
+}
+
+std::optional<PowerCap> FindSourceCap(const CapRecord& record, const std::string& source) {
+  const auto found = std::ranges::find(record.sources, source, &SourceCap::source);
+  return found == record.sources.end() ? std::nullopt : std::optional(found->cap);
 }
 
 std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan& after) {
@@ -81,6 +110,10 @@ bool HasConcurrentSpinUps(const ClusterState& cluster) {
 Task<Result<>> CapService::Load() {
   std::optional<CapRecord> record;
   if (Result<> loaded = co_await context_.store.LoadSingleton(record); !loaded) co_return loaded;
+  if (Result<> loaded = co_await order_.Load(); !loaded) co_return loaded;
+  if (record && record->sources.empty()) {
+    record->sources.push_back({"", record->cap, record->shed_percent, record->expiry_time});
+  }
   ApplyRecord(record);
   tasks_.Spawn(ExpireCaps());
   co_return {};
@@ -92,25 +125,37 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
   Semaphore::Permit permit = co_await mutex_.Acquire();
   co_await meter_.CollectReadings(context_.GetTime() + kReadingTimeout);
   const CapRecord record = MakeRecord(request);
-  CapOutcome outcome{.cap = record.cap,
+  if (record.sources.size() > kMaxSourceCount) {
+    co_return MakeError(ErrorCode::kConflict, "{} sources already hold a cap", kMaxSourceCount);
+  }
+  const std::string& source = request.origin.source;
+  CapOutcome outcome{.cap = *FindSourceCap(record, source),
                      .powered_before = context_.cluster.CountPoweredNodes(),
                      .watts_before = meter_.GetClusterWatts()};
   if (request.is_dry_run) {
-    PreviewCap(outcome);
+    PreviewCap(record.cap, outcome);
     co_return outcome;
   }
-  if (const Result<> committed = co_await CommitRecord(record, DescribeCap(record)); !committed) {
+  if (const Result<> admitted = order_.AdmitRequest(request.origin); !admitted) {
+    co_return ForwardError(admitted);
+  }
+  const std::string reason = DescribeCap(record) + DescribeSource(source);
+  if (const Result<> committed = co_await CommitRecord(record, reason); !committed) {
     co_return ForwardError(committed);
   }
   permit = {};
-  co_await WaitForCap(outcome);
+  co_await WaitForCap(source, outcome);
   outcome.elapsed = context_.runtime.model_clock.GetTime() - start_time;
   co_return outcome;
 }
 
-Task<Result<>> CapService::ClearCap() {
+Task<Result<>> CapService::ClearCap(RestoreRequest request) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  co_return co_await CommitRecord(std::nullopt, "restored by request");
+  if (Result<> admitted = order_.AdmitRequest(request.origin); !admitted) co_return admitted;
+  std::vector<SourceCap> sources = GetSourceCaps();
+  std::erase_if(sources, [&](const SourceCap& cap) { return request.EndsSource(cap.source); });
+  co_return co_await CommitRecord(CombineCaps(sources, record_ ? record_->shed_base_count : 0),
+                                  "restored by request" + DescribeSource(request.origin.source));
 }
 
 ShedReserve CapService::GetShedReserve() const {
@@ -133,24 +178,35 @@ std::string CapService::FindMeteringGap(const PowerCap& cap) const {
                      nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : "");
 }
 
+std::vector<SourceCap> CapService::GetSourceCaps() const {
+  return record_ ? record_->sources : std::vector<SourceCap>();
+}
+
+// All sheds count from one base, so that those of two sources do not compound.
 CapRecord CapService::MakeRecord(const CapRequest& request) const {
-  CapRecord record{.cap = request.cap, .shed_percent = request.shed_percent};
+  std::vector<SourceCap> sources = GetSourceCaps();
+  const bool has_shed = std::ranges::any_of(
+      sources, [](const SourceCap& cap) { return cap.shed_percent.has_value(); });
+  const uint32_t base_count = has_shed ? record_->shed_base_count : CountShedBase(context_);
+  SourceCap requested{request.origin.source, request.cap, request.shed_percent};
   if (request.expires_after) {
-    record.expiry_time = context_.runtime.clock.GetWallTime() + *request.expires_after;
+    requested.expiry_time = context_.runtime.clock.GetWallTime() + *request.expires_after;
   }
-  if (!request.shed_percent) return record;
-  record.shed_base_count =
-      record_ && record_->shed_percent ? record_->shed_base_count : CountShedBase(context_);
-  const double shed_count = std::ceil(record.shed_base_count * *request.shed_percent / 100);
-  record.cap.max_machine_count = record.shed_base_count - static_cast<uint32_t>(shed_count);
-  return record;
+  if (request.shed_percent) {
+    const double shed_count = std::ceil(base_count * *request.shed_percent / 100);
+    requested.cap.max_machine_count = base_count - static_cast<uint32_t>(shed_count);
+  }
+  std::erase_if(sources, [&](const SourceCap& cap) { return cap.source == requested.source; });
+  sources.push_back(std::move(requested));
+  std::ranges::sort(sources, {}, &SourceCap::source);
+  return *CombineCaps(std::move(sources), base_count);
 }
 
 Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::string reason) {
-  if (record == record_) co_return {};
-  if (const auto saved = co_await context_.store.SaveSingleton(record); !saved) {
+  if (const auto saved = co_await order_.SaveWithLimit(record); !saved) {
     co_return ForwardError(saved);
   }
+  if (record == record_) co_return {};
   context_.events.RecordEvent(record ? "cap_set" : "cap_cleared", kClusterSubject,
                               std::move(reason));
   ApplyRecord(record);
@@ -158,15 +214,14 @@ Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::st
 }
 
 void CapService::ApplyRecord(std::optional<CapRecord> record) {
-  record_ = record;
   context_.cap = record ? std::optional(record->cap) : std::nullopt;
+  record_ = std::move(record);
   context_.cluster.changed().Set();
   record_changed_.Set();
 }
 
-void CapService::PreviewCap(CapOutcome& outcome) const {
-  const PowerPlan plan =
-      context_.planner.policy().PreviewCap(context_.cluster.observation(), outcome.cap);
+void CapService::PreviewCap(const PowerCap& cap, CapOutcome& outcome) const {
+  const PowerPlan plan = context_.planner.policy().PreviewCap(context_.cluster.observation(), cap);
   outcome.watts_after = outcome.watts_before;
   for (const auto& [id, node_plan] : plan.nodes) {
     const NodeEntry& node = context_.cluster.nodes().at(id);
@@ -182,7 +237,7 @@ void CapService::PreviewCap(CapOutcome& outcome) const {
   outcome.obstacle = plan.cap_obstacle.empty() ? FindMeteringGap(outcome.cap) : plan.cap_obstacle;
 }
 
-Task<> CapService::WaitForCap(CapOutcome& outcome) {
+Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
   const ClusterState& cluster = context_.cluster;
   const PowerPlan plan_before = context_.planner.plan();
   for (const auto& [id, node] : cluster.nodes()) {
@@ -191,7 +246,9 @@ Task<> CapService::WaitForCap(CapOutcome& outcome) {
   const auto is_met = [&] {
     return outcome.cap.Allows(cluster.CountPoweredNodes(), meter_.GetClusterWatts());
   };
-  const auto is_replaced = [&] { return context_.cap != outcome.cap; };
+  const auto is_replaced = [&] {
+    return !record_ || FindSourceCap(*record_, source) != outcome.cap;
+  };
   co_await context_.planner.WaitUntil(
       [&] {
         // A watt cap is met durably only once the plan has been executed.
@@ -238,11 +295,16 @@ std::string CapService::FindObstacle() const {
 Task<> CapService::ExpireCaps() {
   Clock& clock = context_.runtime.clock;
   for (;;) {
-    while (!record_ || !record_->expiry_time) co_await record_changed_.WaitUntil(clock);
+    while (!record_) co_await record_changed_.WaitUntil(clock);
     co_await clock.SleepFor(kExpiryCheckInterval);
     const Semaphore::Permit permit = co_await mutex_.Acquire();
-    if (!record_ || record_->expiry_time.value_or(WallTime::max()) > clock.GetWallTime()) continue;
-    const Result<> cleared = co_await CommitRecord(std::nullopt, "the cap expired");
+    const auto has_expired = [&](const SourceCap& cap) {
+      return cap.expiry_time && *cap.expiry_time <= clock.GetWallTime();
+    };
+    std::vector<SourceCap> sources = GetSourceCaps();
+    if (std::erase_if(sources, has_expired) == 0) continue;
+    const Result<> cleared =
+        co_await CommitRecord(CombineCaps(sources, record_->shed_base_count), "the cap expired");
     if (!cleared) spdlog::error("cannot clear the expired cap: {}", cleared.error().message);
   }
 }

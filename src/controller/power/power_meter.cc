@@ -139,7 +139,8 @@ double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
   size_t used_disk_count = 0;
   for (size_t index = 0; index < disk_count; ++index) {
     // The disks of a server whose node is not running may all spin.
-    if (!node.is_running() || node.occupancy[index].home_count > 0 || IsSpinning(node.observation.disks[index].state)) {
+    if (!node.is_running() || node.occupancy[index].home_count > 0 ||
+        IsSpinning(node.observation.disks[index].state)) {
       ++used_disk_count;
     }
   }

@@ -15,6 +15,8 @@ constexpr Duration kReclaimMargin = 10s;
 constexpr Duration kSealMargin = 5s;
 constexpr Duration kPowerOffTimeout = 2s;
 constexpr Duration kMinSealTime = 1s;
+// Further sources count as the unnamed one, since an emergency is never refused.
+constexpr size_t kMaxSourceCount = 128;
 
 Task<> RequestGracefulShutdown(PowerMeter& meter, NodeEntry& node) {
   const Result<> sent = co_await meter.ResetServer(node, ResetType::kGracefulShutdown);
@@ -23,6 +25,17 @@ Task<> RequestGracefulShutdown(PowerMeter& meter, NodeEntry& node) {
 }
 
 }  // namespace
+
+Task<Result<>> ShutdownService::Load() {
+  if (Result<> loaded = co_await context_.store.LoadSingleton(emergency_); !loaded)
+    co_return loaded;
+  if (emergency_ && emergency_->sources.empty()) emergency_->sources = {""};
+  co_return co_await order_.Load();
+}
+
+std::vector<std::string> ShutdownService::GetEmergencySources() const {
+  return emergency_ ? emergency_->sources : std::vector<std::string>();
+}
 
 void ShutdownService::ResumeEmergency(WallTime process_start_time) {
   if (!emergency_) return;
@@ -67,19 +80,30 @@ Task<Result<ShutdownOutcome>> ShutdownService::Quiesce() {
   co_return MakeOutcome(start_time, FindUnsealedVolume());
 }
 
-Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline) {
+Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
+                                                              PowerOrigin origin) {
+  if (const Result<> admitted = order_.AdmitRequest(origin); !admitted) {
+    co_return ForwardError(admitted);
+  }
+  std::vector<std::string> sources = GetEmergencySources();
+  const std::string source = sources.size() < kMaxSourceCount ? origin.source : "";
+  if (std::ranges::count(sources, source) == 0) sources.push_back(source);
   const TimePoint start_time = context_.GetTime();
   const WallTime now = context_.runtime.clock.GetWallTime();
   if (!emergency_ || now + deadline < emergency_->deadline) {
     context_.events.RecordEvent("emergency_started", kClusterSubject,
-                                fmt::format("the deadline is in {} s", ToSeconds(deadline)));
-    emergency_ = {.start_time = now, .deadline = now + deadline};
+                                fmt::format("the deadline is in {} s{}", ToSeconds(deadline),
+                                            DescribeSource(origin.source)));
+    emergency_ = {.start_time = now, .deadline = now + deadline, .sources = sources};
     for (const auto& [id, node] : context_.cluster.nodes()) {
       emergency_->boots.push_back({id, node.record().boot_id});
     }
     tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
     procedure_.CancelAll();
     procedure_.Spawn(RunEmergency());
+  } else {
+    emergency_->sources = sources;
+    tasks_.Spawn(SaveState());
   }
   co_await context_.planner.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
                                       deadline);
@@ -88,10 +112,21 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline)
   co_return MakeOutcome(start_time, obstacle.empty() ? FindUnsealedVolume() : obstacle);
 }
 
+Task<Result<>> ShutdownService::WithdrawEmergency(RestoreRequest request) {
+  if (Result<> admitted = order_.AdmitRequest(request.origin); !admitted) co_return admitted;
+  if (emergency_) {
+    std::erase_if(emergency_->sources,
+                  [&](const std::string& source) { return request.EndsSource(source); });
+    if (!emergency_->sources.empty()) co_return co_await SaveEmergency();
+  }
+  co_return co_await EndEmergency("restored by request" + DescribeSource(request.origin.source));
+}
+
 Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
   procedure_.CancelAll();
   SetPhase(ShutdownPhase::kNone);
-  if (!std::exchange(emergency_, std::nullopt)) co_return {};
+  // A restore that ends nothing must still supersede an emergency that arrives late.
+  if (!std::exchange(emergency_, std::nullopt)) co_return co_await SaveEmergency();
   context_.cluster.observation().should_reclaim_all = false;
   context_.emergency_recovery_deadline =
       context_.GetTime() + GetShutdownTimeout(context_.config) +
@@ -149,7 +184,7 @@ Task<> ShutdownService::HandlePowerReturn(const char* evidence) {
 
 Task<Result<>> ShutdownService::SaveEmergency() {
   const Semaphore::Permit permit = co_await save_mutex_.Acquire();
-  const Result<Revision> saved = co_await context_.store.SaveSingleton(emergency_);
+  const Result<Revision> saved = co_await order_.SaveWithLimit(emergency_);
   if (!saved) co_return ForwardError(saved);
   co_return {};
 }

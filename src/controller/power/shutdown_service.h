@@ -3,9 +3,11 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "controller/operations.h"
 #include "controller/power/power_meter.h"
+#include "controller/power/request_order.h"
 #include "controller/state/leader_context.h"
 #include "controller/telemetry/energy_ledger.h"
 
@@ -13,23 +15,25 @@ namespace spindown {
 
 // Stops the whole cluster: for a power emergency, or before a planned shutdown.
 //
-// An emergency survives a failover. It ends with EndEmergency, or with evidence that power has
-// returned: a server boots without a command, a new controller process finds no node from before
-// the emergency, or the leader outlives the deadline by controller.emergency_hold_seconds.
+// An emergency survives a failover. It ends once every source has withdrawn it, or with evidence
+// that power has returned: a server boots without a command, a new controller process finds no node
+// from before the emergency, or the leader outlives the deadline by
+// controller.emergency_hold_seconds.
 class ShutdownService {
  public:
   ShutdownService(LeaderContext& context, PowerMeter& meter, EnergyLedger& ledger)
       : context_(context), meter_(meter), ledger_(ledger) {}
 
-  Task<Result<>> Load() { return context_.store.LoadSingleton(emergency_); }
+  Task<Result<>> Load();
   // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
   void ResumeEmergency(WallTime process_start_time);
   void ApplyPlan();
 
   Task<Result<ShutdownOutcome>> Quiesce();
   // `deadline` is unscaled time from now. A repeated call can only bring the deadline forward.
-  Task<Result<ShutdownOutcome>> StartEmergency(Duration deadline);
-  Task<Result<>> EndEmergency(std::string reason);
+  Task<Result<ShutdownOutcome>> StartEmergency(Duration deadline, PowerOrigin origin);
+  Task<Result<>> WithdrawEmergency(RestoreRequest request);
+  std::vector<std::string> GetEmergencySources() const;
   bool is_emergency() const { return emergency_.has_value(); }
 
  private:
@@ -44,9 +48,11 @@ class ShutdownService {
     WallTime start_time;
     WallTime deadline;
     std::vector<NodeBoot> boots;  // At `start_time`.
+    std::vector<std::string> sources;
   };
 
   void SetPhase(ShutdownPhase phase);
+  Task<Result<>> EndEmergency(std::string reason);
   Task<> RunEmergency();
   Task<> ResumeAfterQuiesce();
   Task<> HandlePowerReturn(const char* evidence);
@@ -62,6 +68,7 @@ class ShutdownService {
   PowerMeter& meter_;
   EnergyLedger& ledger_;
   std::optional<EmergencyRecord> emergency_;
+  RequestOrder order_{context_.store, "emergency"};
   std::set<NodeId> unpowered_nodes_;  // Seen off during this emergency.
   Semaphore save_mutex_{1};
   TaskScope tasks_;

@@ -98,7 +98,8 @@ void ReservePlanner::TrackBursts(const ClusterModel& model) {
 // A node that has overdrawn its start/stop budget cannot be given the next boot.
 bool ReservePlanner::ShouldStayPowered(const ClusterModel& model, const NodeModel& node) const {
   return node.is_starting_or_running() &&
-         (model.IsWithin(times_[node.id].last_need_time, kReleaseDelay) || node.GetBootCredit() < 0);
+         (model.IsWithin(times_[node.id].last_need_time, kReleaseDelay) ||
+          node.GetBootCredit() < 0);
 }
 
 void ReservePlanner::FillReserve(ClusterModel& model) {

@@ -15,9 +15,9 @@ constexpr Duration kDay = 24h;
 void AccrueCycles(const ClusterModel& model, Duration elapsed, NodeModel& node) {
   const double daily_cycles = model.config.policy.max_disk_cycles_per_day;
   const Duration repayment_time = std::clamp(kDay - node.budget_age, Duration::zero(), elapsed);
-  const double share =
-      ((kPlannedCycleShare * ToSeconds(elapsed)) - (kInitialCycleShare * ToSeconds(repayment_time))) /
-      ToSeconds(kDay);
+  const double share = ((kPlannedCycleShare * ToSeconds(elapsed)) -
+                        (kInitialCycleShare * ToSeconds(repayment_time))) /
+                       ToSeconds(kDay);
   node.budget_age = std::min(kDay, node.budget_age + elapsed);
   for (DiskModel& disk : node.disks) {
     // The lower bound keeps a crash loop of the node from costing weeks of sleep.

@@ -1,0 +1,53 @@
+#include "controller/power/request_order.h"
+
+#include <algorithm>
+
+namespace spindown {
+namespace {
+
+constexpr size_t kMaxSenderCount = 128;
+constexpr size_t kMaxEarlierBootCount = 4;
+
+template <typename T>
+void AppendBounded(std::vector<T>& values, T value, size_t max_size) {
+  if (values.size() >= max_size) values.erase(values.begin());
+  values.push_back(std::move(value));
+}
+
+}  // namespace
+
+Task<Result<>> RequestOrder::Load() {
+  Result<Stored<PowerOrderRecord>> stored = co_await store_.Get<PowerOrderRecord>(limit_name_);
+  if (!stored && !HasError(stored, ErrorCode::kNotFound)) co_return ForwardError(stored);
+  if (stored) record_ = std::move(stored->record);
+  co_return {};
+}
+
+Result<> RequestOrder::AdmitRequest(const PowerOrigin& origin) {
+  if (origin.boot_id.empty()) return {};
+  PowerOrderRecord::Sender sender{.last_origin = origin};
+  const auto known = std::ranges::find_if(record_.senders, [&](const auto& other) {
+    return other.last_origin.source == origin.source && other.last_origin.host == origin.host;
+  });
+  if (known != record_.senders.end()) {
+    const PowerOrigin& last = known->last_origin;
+    const bool is_same_boot = origin.boot_id == last.boot_id;
+    if (is_same_boot ? origin.monotonic_ns < last.monotonic_ns
+                     : std::ranges::count(known->earlier_boot_ids, origin.boot_id) > 0) {
+      return MakeError(ErrorCode::kConflict,
+                       "the request is ignored, because source {:?} has sent a later one",
+                       origin.source);
+    }
+    sender.earlier_boot_ids = known->earlier_boot_ids;
+    if (!is_same_boot) AppendBounded(sender.earlier_boot_ids, last.boot_id, kMaxEarlierBootCount);
+    record_.senders.erase(known);
+  }
+  AppendBounded(record_.senders, std::move(sender), kMaxSenderCount);
+  return {};
+}
+
+std::string DescribeSource(const std::string& source) {
+  return source.empty() ? "" : " for " + source;
+}
+
+}  // namespace spindown

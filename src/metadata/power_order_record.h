@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace spindown {
+
+// Who sent a power request, and when it was first attempted.
+struct PowerOrigin {
+  std::string source;  // Empty for a request that names none, such as one of release 0.1.0.
+  std::string host;
+  std::string boot_id;  // Of the host. Empty: the request is applied in the order of arrival.
+  uint64_t monotonic_ns = 0;
+  bool operator==(const PowerOrigin&) const = default;
+};
+
+// Keyed by "cap" or "emergency", and written together with that record.
+struct PowerOrderRecord {
+  static constexpr std::string_view kKeyPrefix = "power-order/";
+
+  struct Sender {
+    PowerOrigin last_origin;
+    std::vector<std::string> earlier_boot_ids;  // The oldest first.
+  };
+  std::vector<Sender> senders;  // The least recent first.
+};
+
+}  // namespace spindown
