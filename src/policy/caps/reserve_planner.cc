@@ -80,17 +80,18 @@ bool NeedsRotationSlot(const ClusterModel& model) {
 
 void ReservePlanner::TrackBursts(const ClusterModel& model) {
   times_.resize(model.nodes.size());
+  const TimePoint overdue_start = model.time - GetMaxBurstTime(model);
   for (const NodeModel& node : model.nodes) {
-    model.TrackStartTime(
-        node.is_standby_candidate() && node.is_running() && IsDrained(node) && !CanShed(node),
-        times_[node.id].burst_start);
+    std::optional<TimePoint>& start = times_[node.id].burst_start;
+    model.TrackStartTime(!CanShed(node), start);
+    if (!node.is_running() || !IsDrained(node)) start = overdue_start;
   }
   for (const auto& [id, volume] : model.volumes) {
-    if (!volume.is_awake() || volume.stall_decision == StallDecision::kWithinBudget) continue;
-    // The volume stays awake, so the burst counts as overdue.
+    const bool can_sleep_soon = volume.stall_decision == StallDecision::kWithinBudget &&
+                                volume.volume_class() != VolumeClass::kArchive;
+    if (!volume.is_awake() || can_sleep_soon) continue;
     VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-      std::optional<TimePoint>& start = times_[disk.id.node].burst_start;
-      if (start) start = model.time - GetMaxBurstTime(model);
+      times_[disk.id.node].burst_start = overdue_start;
     });
   }
 }
