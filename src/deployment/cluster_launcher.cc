@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kNodeSpawnTimeout = 15s;
+constexpr Duration kEmergencyEndTimeout = 30s;
 constexpr Duration kAddressReleaseTimeout = 2s;
 // A process that was killed just before the launcher was created can still hold its PID file.
 constexpr Duration kKilledProcessExitTime = 250ms;
@@ -169,12 +170,16 @@ Result<> ClusterLauncher::StartServices() {
 
 Result<> ClusterLauncher::WaitForNodes(const std::vector<NodeId>& nodes) {
   const TimePoint spawn_deadline = GetTime() + kNodeSpawnTimeout + (nodes.size() * 100ms);
+  const TimePoint emergency_deadline = GetTime() + kEmergencyEndTimeout;
   Result<> outcome;
   SPINDOWN_RETURN_IF_ERROR(WaitForStatus(kStartTimeout, [&](const ApiJson& status) -> Result<> {
     // The emergency ends when the controller notices the first server that has powered on.
     if (status.at("power").at("is_emergency") == true) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "a power emergency is in effect; `spindown power restore` ends it");
+      outcome = MakeError(ErrorCode::kUnavailable,
+                          "a power emergency is in effect; `spindown power restore` ends it");
+      if (GetTime() < emergency_deadline) return outcome;
+      started_.clear();  // The processes must keep running to receive that command.
+      return {};
     }
     outcome = {};
     for (const NodeId node : nodes) {

@@ -71,3 +71,12 @@ def test_http_shed_reaches_the_leader_through_any_controller(deployment, run_scr
         assert get_power(deployment)["cap"]["max_machines"] == 2
         deployment.run_client("power", "restore")
         wait_until(lambda: deployment.count_running_nodes() == 3, "every node has booted")
+
+
+def test_emergency_holds_until_every_ups_is_online(deployment, run_script):
+    for ups_name in ("a", "b"):
+        run_script(UPS_SCRIPT, NOTIFYTYPE="ONBATT", UPSNAME=ups_name)
+    run_script(UPS_SCRIPT, NOTIFYTYPE="ONLINE", UPSNAME="a")
+    assert get_power(deployment)["emergency_sources"] == [f"{os.uname().nodename}/b"]
+    run_script(UPS_SCRIPT, NOTIFYTYPE="ONLINE", UPSNAME="b")
+    assert not get_power(deployment)["is_emergency"]
