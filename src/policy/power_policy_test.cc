@@ -158,7 +158,11 @@ TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSlee
   for (auto& [id, volume] : cluster_.volumes) {
     volume.command = {.should_sleep = true, .time = cluster_.time};
   }
-  RunFor(5min);
+  RunFor(30s);
+  for (const auto& [id, volume] : plan_.volumes) {
+    EXPECT_TRUE(ListDisks(id, 0).contains({volume.manager, 0})) << "handover after a short sleep";
+  }
+  RunFor(270s);
   for (const auto& [id, volume] : plan_.volumes) servers.erase(volume.manager);
   EXPECT_EQ(servers.size(), 4);
 }

@@ -7,6 +7,9 @@ namespace spindown {
 namespace {
 
 constexpr Duration kRebalanceInterval = 2min;
+// A handover aborts a recovery or a write that waits for a spin-up. One for each change of a
+// volume's power state could keep that volume from ever serving.
+constexpr Duration kColocationHoldTime = 1min;
 // Reads per second attributed to every volume, which balances idle volumes by count.
 constexpr double kBaseLoad = 1;
 // A node hands over a volume if its load exceeds that of another by this factor and this rate.
@@ -70,13 +73,25 @@ void RebalanceVolumes(const ClusterModel& model, std::span<const VolumeId> volum
 
 }  // namespace
 
+std::optional<NodeId> ManagerPlanner::SelectColocatedHost(const ClusterModel& model, VolumeId volume) {
+  if (const std::optional<NodeId> host = FindServingHost(model, model.volumes.at(volume))) {
+    colocations_[volume] = {*host, model.time};
+  }
+  const auto found = colocations_.find(volume);
+  return found == colocations_.end() ? std::nullopt : std::optional(found->second.node);
+}
+
 void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
+  std::erase_if(colocations_, [&](const auto& entry) {
+    const auto& [node, last_time] = entry.second;
+    return !model.nodes[node].is_available() || !model.IsWithin(last_time, kColocationHoldTime);
+  });
   NodeLoads hosts = ListHosts(model);
   std::vector<VolumeId> movable;
   std::vector<VolumeId> unassigned;
   for (const auto& [id, volume] : model.volumes) {
     NodeId& manager = plan.volumes[id].manager;
-    if (const auto server = model.config.policy.colocates_managers ? FindServingHost(model, volume)
+    if (const auto server = model.config.policy.colocates_managers ? SelectColocatedHost(model, id)
                                                                    : std::nullopt) {
       manager = *server;
       if (hosts.contains(manager)) hosts[manager] += GetLoad(volume);

@@ -15,6 +15,14 @@ class ManagerPlanner {
   void PlanManagers(const ClusterModel& model, PowerPlan& plan);
 
  private:
+  struct Colocation {
+    NodeId node = 0;
+    TimePoint last_time;  // At which the node was the volume's serving host.
+  };
+
+  std::optional<NodeId> SelectColocatedHost(const ClusterModel& model, VolumeId volume);
+
+  std::map<VolumeId, Colocation> colocations_;
   std::optional<TimePoint> last_rebalance_time_;
 };
 
