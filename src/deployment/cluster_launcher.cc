@@ -178,7 +178,7 @@ Result<> ClusterLauncher::WaitForNodes(const std::vector<NodeId>& nodes) {
       outcome = MakeError(ErrorCode::kUnavailable,
                           "a power emergency is in effect; `spindown power restore` ends it");
       if (GetTime() < emergency_deadline) return outcome;
-      started_.clear();  // The processes must keep running to receive that command.
+      KeepRunning();  // The controllers must receive that command.
       return {};
     }
     outcome = {};

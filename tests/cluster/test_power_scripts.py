@@ -80,3 +80,15 @@ def test_emergency_holds_until_every_ups_is_online(deployment, run_script):
     assert get_power(deployment)["emergency_sources"] == [f"{os.uname().nodename}/b"]
     run_script(UPS_SCRIPT, NOTIFYTYPE="ONLINE", UPSNAME="b")
     assert not get_power(deployment)["is_emergency"]
+
+
+def test_emergency_is_retried_until_its_deadline_while_no_controller_runs(deployment):
+    result = run_program(
+        BINARY,
+        *("power", "emergency", "--deadline=1"),
+        f"--endpoint={deployment.get_url(HOSTS[0], 'api')}",
+        f"--token-file={deployment.credentials}/power.token",
+        f"--ca-file={deployment.credentials}/ca-cert.pem",
+        exit_code=1,
+    )
+    assert "Retrying for 1 s: cannot reach a controller" in result.stderr

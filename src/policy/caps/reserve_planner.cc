@@ -108,6 +108,7 @@ void ReservePlanner::FillReserve(ClusterModel& model) {
   size_t sheddable_count = 0;
   size_t standby_count = 0;
   size_t booting_count = 0;
+  size_t burst_count = 0;
   for (const NodeModel& node : model.nodes) {
     // A node that is not in demand stays powered while it drains.
     if (!node.is_planned_on() &&
@@ -118,10 +119,12 @@ void ReservePlanner::FillReserve(ClusterModel& model) {
     const bool is_in_burst = model.IsWithin(times_[node.id].burst_start, GetMaxBurstTime(model));
     if (!CanShed(node) && !is_in_burst) continue;
     ++sheddable_count;
+    if (is_in_burst) ++burst_count;
     if (node.is_permanent) ++standby_count;
     if (!node.is_running()) ++booting_count;
   }
-  sheddable_count -= DivideRoundingUp(standby_count, kStandbyNodesPerUncountedNode);
+  // Bursts use up the uncounted nodes before they cause a boot.
+  sheddable_count -= std::max<size_t>(burst_count, DivideRoundingUp(standby_count, kStandbyNodesPerUncountedNode));
   const size_t slot_count = NeedsRotationSlot(model) ? 1 : 0;
   for (NodeModel* node : ListReserveCandidates(model)) {
     // A running node is released only once its replacement has booted.
