@@ -194,6 +194,22 @@ TEST_F(ReadPathTest, ReadAcrossRunsWakesOneHomeOfEachInParallel) {
   EXPECT_EQ(GetReport().counters.stalled_read_count, 1);
 }
 
+TEST_F(ReadPathTest, EachLargeReadOfSleepingHomesWakesTheFirstHome) {
+  record_.is_preallocated = true;
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StartCluster();
+  for (const NodeId node : {1, 7}) GetDisk(node).ApplyDirective({1s});
+  for (uint64_t index = 0; index < 2; ++index) {
+    world_.RunFor(1min);
+    ASSERT_EQ(GetDisk(1).BuildReport().state, DiskState::kStandby);
+    auto read = Send(ReadVolumeRequest{.range = {index * kRunSize / 2, 256 * kKiB}});
+    world_.RunFor(5s);
+    EXPECT_EQ(GetDisk(1).BuildReport().state, DiskState::kSpinningUp);
+    EXPECT_EQ(GetDisk(7).BuildReport().state, DiskState::kStandby);
+    EXPECT_TRUE(world_.RunToCompletion(std::move(read)));
+  }
+}
+
 TEST_F(ReadPathTest, ReadRequestsABootOnlyIfNoPoweredNodeHasACopy) {
   StartWithReclaimedBlock();
   GetDisk(2).ApplyDirective({1s});
