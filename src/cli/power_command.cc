@@ -185,6 +185,7 @@ ClientCommand<CapOptions> AddCapCommand(Command group, const std::string& name,
                                         Result<> (*action)(const CapOptions&),
                                         const std::string& help) {
   auto [command, options] = AddClientCommand(group, name, action, help);
+  options.AddSourceOption(command);
   command.AddOption("--expires-in", options.expiry_seconds, "Remove the cap after this time.")
       .SetValueName("SECONDS");
   command.AddFlag("--soft", options.is_soft, "Exceed the cap rather than delay a request.");
@@ -207,6 +208,7 @@ void AddPowerCommand(Command root) {
   auto restore =
       AddClientCommand(group, "restore", RestorePower,
                        "End the cap and the emergency of one source, or by default of all.");
+  restore.options.AddSourceOption(restore.command);
   restore.command
       .AddOption("--only", restore.options.only_limit, "End this limit, and keep the other.")
       .SetValueName("LIMIT")
@@ -214,6 +216,7 @@ void AddPowerCommand(Command root) {
 
   auto emergency = AddClientCommand(group, "emergency", DeclareEmergency,
                                     "Stop writes, seal the logs and power off every server.");
+  emergency.options.AddSourceOption(emergency.command);
   emergency.command
       .AddOption("--deadline", emergency.options.deadline_seconds, "Time until power is lost.")
       .SetValueName("SECONDS")

@@ -23,8 +23,7 @@ std::string GetUpsName() {
 
 }  // namespace
 
-void PowerRequestOptions::AddTo(Command command) {
-  ClientOptions::AddTo(command);
+void PowerRequestOptions::AddSourceOption(Command command) {
   command
       .AddOption("--source", source,
                  "Owner of the request. Default: the host name, and $UPSNAME if set.")

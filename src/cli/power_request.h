@@ -12,7 +12,7 @@ namespace spindown {
 struct PowerRequestOptions : ClientOptions {
   std::string source;
 
-  void AddTo(Command command);
+  void AddSourceOption(Command command);
   // True with --source or $UPSNAME.
   bool HasNamedSource() const;
   // The query that names the source and the current time. Every attempt must use the same one.

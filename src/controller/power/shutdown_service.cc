@@ -27,8 +27,8 @@ Task<> RequestGracefulShutdown(PowerMeter& meter, NodeEntry& node) {
 }  // namespace
 
 Task<Result<>> ShutdownService::Load() {
-  if (Result<> loaded = co_await context_.store.LoadSingleton(emergency_); !loaded)
-    co_return loaded;
+  Result<> loaded = co_await context_.store.LoadSingleton(emergency_);
+  if (!loaded) co_return loaded;
   if (emergency_ && emergency_->sources.empty()) emergency_->sources = {""};
   co_return co_await order_.Load();
 }
