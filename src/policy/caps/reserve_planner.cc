@@ -14,9 +14,6 @@ constexpr size_t kStandbyNodesPerUncountedNode = 8;
 // A stray burst takes a node out of the reserve for a spin-up and at most this time. A replacement
 // would finish its boot only afterwards.
 constexpr Duration kMaxBurstTime = 35s;
-// The required size often returns within minutes, and a boot costs the disks about as much energy
-// as this time in standby.
-constexpr Duration kReleaseDelay = 4min;
 
 bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
   const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
@@ -79,10 +76,10 @@ bool NeedsRotationSlot(const ClusterModel& model) {
 }  // namespace
 
 void ReservePlanner::TrackBursts(const ClusterModel& model) {
-  times_.resize(model.nodes.size());
+  burst_starts_.resize(model.nodes.size());
   const TimePoint overdue_start = model.time - GetMaxBurstTime(model);
   for (const NodeModel& node : model.nodes) {
-    std::optional<TimePoint>& start = times_[node.id].burst_start;
+    std::optional<TimePoint>& start = burst_starts_[node.id];
     model.TrackStartTime(!CanShed(node), start);
     if (!node.is_running() || !IsDrained(node)) start = overdue_start;
   }
@@ -91,19 +88,12 @@ void ReservePlanner::TrackBursts(const ClusterModel& model) {
                                 volume.volume_class() != VolumeClass::kArchive;
     if (!volume.is_awake() || can_sleep_soon) continue;
     VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-      times_[disk.id.node].burst_start = overdue_start;
+      burst_starts_[disk.id.node] = overdue_start;
     });
   }
 }
 
-// A node that has overdrawn its start/stop budget cannot be given the next boot.
-bool ReservePlanner::ShouldStayPowered(const ClusterModel& model, const NodeModel& node) const {
-  return node.is_starting_or_running() &&
-         (model.IsWithin(times_[node.id].last_need_time, kReleaseDelay) ||
-          node.GetBootCredit() < 0);
-}
-
-void ReservePlanner::FillReserve(ClusterModel& model) {
+void ReservePlanner::FillReserve(ClusterModel& model) const {
   size_t powered_count = 0;
   size_t sheddable_count = 0;
   size_t standby_count = 0;
@@ -116,7 +106,7 @@ void ReservePlanner::FillReserve(ClusterModel& model) {
       continue;
     }
     ++powered_count;
-    const bool is_in_burst = model.IsWithin(times_[node.id].burst_start, GetMaxBurstTime(model));
+    const bool is_in_burst = model.IsWithin(burst_starts_[node.id], GetMaxBurstTime(model));
     if (!CanShed(node) && !is_in_burst) continue;
     ++sheddable_count;
     if (is_in_burst) ++burst_count;
@@ -129,9 +119,9 @@ void ReservePlanner::FillReserve(ClusterModel& model) {
   for (NodeModel* node : ListReserveCandidates(model)) {
     // A running node is released only once its replacement has booted.
     const size_t margin = slot_count + (node->is_running() ? booting_count : 0);
-    if (sheddable_count < model.GetShedCount(powered_count) + margin) {
-      times_[node->id].last_need_time = model.time;
-    } else if (!ShouldStayPowered(model, *node)) {
+    // A node that has overdrawn its start/stop budget could not afford its next boot.
+    const bool must_stay_powered = node->is_starting_or_running() && node->GetBootCredit() < 0;
+    if (sheddable_count >= model.GetShedCount(powered_count) + margin && !must_stay_powered) {
       continue;
     }
     node->RaiseDemand(NodeDemand::kReserve);

@@ -14,17 +14,11 @@ class ReservePlanner {
   std::vector<NodeId> PlanShedReserve(ClusterModel& model);
 
  private:
-  struct NodeTimes {
-    // Since then, reads of its idle volumes have kept the node out of the reserve.
-    std::optional<TimePoint> burst_start;
-    std::optional<TimePoint> last_need_time;  // At which the reserve needed the node.
-  };
-
   void TrackBursts(const ClusterModel& model);
-  bool ShouldStayPowered(const ClusterModel& model, const NodeModel& node) const;
-  void FillReserve(ClusterModel& model);
+  void FillReserve(ClusterModel& model) const;
 
-  std::vector<NodeTimes> times_;  // Indexed by node ID.
+  // By node ID: since when reads of idle volumes have kept the node out of the reserve.
+  std::vector<std::optional<TimePoint>> burst_starts_;
 };
 
 }  // namespace spindown

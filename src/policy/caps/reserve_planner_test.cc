@@ -51,14 +51,12 @@ TEST_F(BootBudgetTest, StrayBurstBootsNoServer) {
   }
 }
 
-TEST_F(BootBudgetTest, LastingReadsBootAReplacementThatIsReleasedWithADelay) {
+TEST_F(BootBudgetTest, LastingReadsBootAReplacement) {
   const size_t powered_count = CountPoweredNodes();
   read_rates_[FindReserveVolume()] = 1;
   RunFor(55s);
   ASSERT_GT(CountPoweredNodes(), powered_count);
   read_rates_ = {{1, 1000}};
-  RunFor(3min);
-  EXPECT_GT(CountPoweredNodes(), powered_count);
   RunFor(30min);
   EXPECT_EQ(CountPoweredNodes(), powered_count);
 }
