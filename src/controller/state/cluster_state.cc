@@ -104,7 +104,9 @@ bool ClusterState::IsDiskReachable(DiskId disk) const {
 bool ClusterState::IsPowered(const NodeEntry& node) const {
   if (node.record().is_removed) return false;
   if (node.power_state() == NodePowerState::kOn || node.pending_boot) return true;
-  if (const auto state = node.GetBmcPowerState()) return *state != BmcPowerState::kOff;
+  const std::optional<BmcPowerState> state = node.GetBmcPowerState();
+  const bool is_outdated = state == BmcPowerState::kPoweringOff && node.is_bmc_silent;
+  if (state && !is_outdated) return *state != BmcPowerState::kOff;
   if (node.record().commanded_boot_id > node.record().boot_id) return true;
   // A node that has committed kOff shuts down even if its BMC is silent.
   return node.power_state() != NodePowerState::kOff ||

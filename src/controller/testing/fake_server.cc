@@ -52,6 +52,11 @@ void FakeServer::CutPower() {
   StopProcess();
 }
 
+std::vector<DiskMeterReading> FakeServer::ReadDiskMeters() {
+  return {config_.node.disk_count,
+          {.state = DiskState::kStandby, .watts = ResolveDiskProfile(config_.disk).standby_watts}};
+}
+
 void FakeServer::Crash() {
   StopProcess();
   power_.HandleCrash();

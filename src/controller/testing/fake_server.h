@@ -35,7 +35,7 @@ class FakeServer final : public ServerProcess {
   uint32_t Start() override;
   void RequestShutdown() override;
   void CutPower() override;
-  std::vector<DiskMeterReading> ReadDiskMeters() override { return {}; }
+  std::vector<DiskMeterReading> ReadDiskMeters() override;
   void Crash();
 
   const std::string& address() const { return address_; }

@@ -33,7 +33,8 @@ struct SourceCost {
 // A home that the policy keeps spinning takes the reads that would queue on a preferred one.
 SourceCost GetSourceCost(SourceRank rank, const DiskStatus& disk, uint32_t balancing_step) {
   const bool takes_overflow = rank == SourceRank::kSpinningHome && disk.view.is_kept_spinning;
-  // Waking a second home would cost a spin-up, and a boot to replace its server in the shed reserve.
+  // Waking a second home would cost a spin-up, and a boot to replace its server in the shed
+  // reserve.
   const bool should_alternate = balancing_step == 1 && rank != SourceRank::kStandbyHome;
   return {takes_overflow ? SourceRank::kPreferredHome : rank,
           disk.outstanding_read_count / balancing_step, rank,

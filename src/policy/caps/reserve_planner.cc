@@ -57,7 +57,8 @@ std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
   }
   std::ranges::stable_sort(candidates, std::greater(), [](const NodeModel* node) {
     return std::tuple(
-        node->is_starting_or_running(), node->is_running(), !node->is_rack_down, std::min(std::floor(node->GetBootCredit()), 2.0),
+        node->is_starting_or_running(), node->is_running(), !node->is_rack_down,
+        std::min(std::floor(node->GetBootCredit()), 2.0),
         std::ranges::max_element(node->disks, {}, &DiskModel::pending_age)->pending_age);
   });
   return candidates;
@@ -114,7 +115,8 @@ void ReservePlanner::FillReserve(ClusterModel& model) const {
     if (!node.is_running()) ++booting_count;
   }
   // Bursts use up the uncounted nodes before they cause a boot.
-  sheddable_count -= std::max<size_t>(burst_count, DivideRoundingUp(standby_count, kStandbyNodesPerUncountedNode));
+  sheddable_count -=
+      std::max<size_t>(burst_count, DivideRoundingUp(standby_count, kStandbyNodesPerUncountedNode));
   const size_t slot_count = NeedsRotationSlot(model) ? 1 : 0;
   for (NodeModel* node : ListReserveCandidates(model)) {
     // A running node is released only once its replacement has booted.

@@ -73,7 +73,8 @@ void RebalanceVolumes(const ClusterModel& model, std::span<const VolumeId> volum
 
 }  // namespace
 
-std::optional<NodeId> ManagerPlanner::SelectColocatedHost(const ClusterModel& model, VolumeId volume) {
+std::optional<NodeId> ManagerPlanner::SelectColocatedHost(const ClusterModel& model,
+                                                          VolumeId volume) {
   if (const std::optional<NodeId> host = FindServingHost(model, model.volumes.at(volume))) {
     colocations_[volume] = {*host, model.time};
   }

@@ -79,8 +79,7 @@ BmcReading ServerPowerModel::GetReading() {
                      .joules = chassis_meter_.GetJoules(now),
                      .process_id = process_id_};
   if (process_id_ != 0) reading.disks = process_.ReadDiskMeters();
-  reading.disks.resize(disks_.size(),
-                       {.state = DiskState::kStandby, .watts = profile_.standby_watts});
+  reading.disks.resize(disks_.size(), {.state = DiskState::kIdle, .watts = profile_.idle_watts});
   for (size_t index = 0; index < disks_.size(); ++index) {
     const DiskAccount& account = disks_[index];
     DiskMeterReading& disk = reading.disks[index];
@@ -139,7 +138,7 @@ void ServerPowerModel::StartProcess() {
 void ServerPowerModel::DetachProcess() {
   if (std::exchange(process_id_, 0) == 0) return;
   std::vector<DiskMeterReading> readings = process_.ReadDiskMeters();
-  readings.resize(disks_.size(), {.state = DiskState::kStandby});
+  readings.resize(disks_.size(), {.state = DiskState::kIdle});
   for (size_t index = 0; index < disks_.size(); ++index) {
     const DiskMeterReading& reading = readings[index];
     const bool is_spinning = IsSpinning(reading.state) || reading.state == DiskState::kSpinningUp;
