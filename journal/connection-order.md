@@ -43,7 +43,32 @@ the manager compares it with the `VolumeRecord`. A fence took 0.1 s on four idle
 | Connections in gateway heartbeats | Races with a handshake, and a silent gateway looks idle. |
 | The leader asks every gateway to block the volume | One dead hypervisor prevents every deletion, and an unlisted gateway is missed. |
 | The manager stores the connections | A delayed duplicate of an open revives a closed connection, so it needs tombstones. |
-| Gateways write one record for each volume, which the deletion compares (chosen) | Exact. It costs a commit for each open and each close, and nothing while a connection lasts. |
+| Gateways write one record for each volume, which the deletion compares (chosen) | Exact. It costs a commit for each open and each close. |
 
 A gateway that already has an entry may open further connections without etcd. Its first one now needs a
 writable etcd, and not only a readable one.
+
+## Gateways with the same name
+
+At first a gateway replaced all entries with its name. Two cloned hypervisors then erased each other's
+connections at each start, open and close, and `volume delete` destroyed a volume in use.
+
+| Option | Result |
+| --- | --- |
+| Never remove the entries of another process | Each crash of a gateway would require `--force` for its volumes. |
+| Add the machine ID to the name | Clones of one image share that too. |
+| Entries carry a random ID of the process. A starting gateway announces the IDs that it will remove, and a running owner marks its entries (chosen) | One read every 4 s for each gateway. After a crash, `volume delete` waits up to 12 s. |
+
+A duplicate name remains harmful only while its gateway cannot reach etcd, from the other's start to the deletion.
+
+## Resending on an older connection
+
+The cluster sees: O opens, N opens, O writes, N writes for the first time. That is a live migration if N's write
+is new, and a stale write if it was delayed. NBD requests carry no time or sequence number that tells them apart.
+
+| Option | Result |
+| --- | --- |
+| A write also fences newer connections that have not written | Exact, but QEMU without `reconnect-delay` returns `EIO` after each live migration. |
+| Refuse a first write that equals a write of an older connection | Needs a checksum of every write for as long as a newer connection is idle, also across failovers. A migration target can repeat a write of its source. |
+
+Neither was built.

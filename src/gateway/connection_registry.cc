@@ -1,7 +1,10 @@
 #include "gateway/connection_registry.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/text.h"
 #include "metadata/records.h"
@@ -21,6 +24,7 @@ ConnectionRegistry::Registration::Registration(ConnectionRegistry& registry, Vol
                                                ClientConnection connection)
     : registry_(registry), volume_(volume), number_(connection.number) {
   connection.gateway_name = registry.gateway_name_;
+  connection.gateway_instance_id = registry.instance_id_;
   connection.open_time = registry.runtime_.clock.GetWallTime();
   registry.volumes_[volume].by_number.emplace(number_, std::move(connection));
   registry.RecordChange(volume);
@@ -45,27 +49,58 @@ Task<Result<>> ConnectionRegistry::Registration::WaitUntilStored() {
 
 ConnectionRegistry::ConnectionRegistry(Runtime& runtime, MetadataStore& metadata,
                                        std::string gateway_name)
-    : runtime_(runtime), metadata_(metadata), gateway_name_(std::move(gateway_name)) {
+    : runtime_(runtime),
+      metadata_(metadata),
+      gateway_name_(std::move(gateway_name)),
+      instance_id_(runtime.random()) {
   tasks_.Spawn(RemoveStaleEntries());
+  tasks_.Spawn(DetectSharedName());
 }
 
 Task<> ConnectionRegistry::RemoveStaleEntries() {
+  while (!co_await TryRemoveStaleEntries()) co_await runtime_.clock.SleepFor(kMaxRetryDelay);
+}
+
+Task<Result<>> ConnectionRegistry::TryRemoveStaleEntries() {
   const std::string prefix(ConnectionListRecord::kKeyPrefix);
-  Result<std::vector<KeyValue>> entries = co_await metadata_.List(prefix);
-  while (!entries) {
-    co_await runtime_.clock.SleepFor(kMaxRetryDelay);
-    entries = co_await metadata_.List(prefix);
-  }
+  const Result<std::vector<KeyValue>> entries = co_await metadata_.List(prefix);
+  if (!entries) co_return ForwardError(entries);
+  std::set<VolumeId> volumes;
+  std::set<uint64_t> instance_ids;
   for (const KeyValue& entry : *entries) {
     const auto stored = DecodeRecord<ConnectionListRecord>(entry);
     const Result<uint64_t> volume = ParseUnsigned(entry.key.substr(prefix.size()));
-    if (stored && volume &&
-        std::ranges::count(stored->record.connections, gateway_name_,
-                           &ClientConnection::gateway_name) > 0) {
-      runtime_.probes.RecordHit("gateway.stale_connection_removed");
-      RecordChange(*volume);
+    if (!stored || !volume) continue;
+    for (const ClientConnection& connection : stored->record.connections) {
+      if (connection.gateway_name == gateway_name_ &&
+          connection.gateway_instance_id != instance_id_) {
+        volumes.insert(*volume);
+        instance_ids.insert(connection.gateway_instance_id);
+      }
     }
   }
+  if (volumes.empty()) co_return {};
+
+  GatewayRestartRecord restart{{instance_ids.begin(), instance_ids.end()}};
+  const Result<Revision> committed = co_await metadata_.Commit(
+      {.puts = {{MakeKey<GatewayRestartRecord>(gateway_name_), EncodeRecord(restart)}}});
+  if (!committed) co_return ForwardError(committed);
+  co_await runtime_.clock.SleepFor(GatewayRestartRecord::kRemovalDelay);
+  runtime_.probes.RecordHit("gateway.stale_connection_removed");
+  restart_ = std::move(restart);
+  for (const VolumeId volume : volumes) RecordChange(volume);
+  co_return {};
+}
+
+// This also restores the entries if they were removed while the metadata store was unreachable.
+Task<> ConnectionRegistry::DetectSharedName() {
+  while (!is_name_shared_) {
+    co_await runtime_.clock.SleepFor(GatewayRestartRecord::kPollInterval);
+    const auto restart = co_await GetRecord<GatewayRestartRecord>(metadata_, gateway_name_);
+    is_name_shared_ = restart && restart->record.ReplacesInstance(instance_id_);
+  }
+  spdlog::error("another gateway has the name {}; give each a unique --name", gateway_name_);
+  for (const auto& [volume, local] : volumes_) RecordChange(volume);
 }
 
 void ConnectionRegistry::RecordChange(VolumeId volume) {
@@ -125,7 +160,9 @@ Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnect
 Result<> ConnectionRegistry::MergeEntries(const VolumeConnections& local,
                                           ConnectionListRecord& record) const {
   std::vector<ClientConnection>& entries = record.connections;
-  std::erase_if(entries, [&](const auto& entry) { return entry.gateway_name == gateway_name_; });
+  std::erase_if(entries, [&](const auto& entry) {
+    return entry.gateway_instance_id == instance_id_ || restart_.RemovesEntry(entry);
+  });
   if (local.by_number.empty()) return {};
 
   // The gateway of a fenced connection may never return to remove its entry.
@@ -138,6 +175,7 @@ Result<> ConnectionRegistry::MergeEntries(const VolumeConnections& local,
   auto connection = local.by_number.rbegin();
   do {
     entries.push_back(connection->second);
+    entries.back().is_gateway_name_shared = is_name_shared_;
   } while (++connection != local.by_number.rend() &&
            entries.size() < ConnectionListRecord::kMaxDetailedCount);
   return {};

@@ -12,7 +12,7 @@
 namespace spindown {
 
 // Keeps one gateway's entries in each ConnectionListRecord equal to its open connections. It starts
-// by removing the entries that an earlier process of the same name has left.
+// by removing the entries that an ended process of the same name has left.
 class ConnectionRegistry {
  public:
   // Lists a connection for the lifetime of this object, which must not outlive the registry.
@@ -48,6 +48,8 @@ class ConnectionRegistry {
   };
 
   Task<> RemoveStaleEntries();
+  Task<Result<>> TryRemoveStaleEntries();
+  Task<> DetectSharedName();
   void RecordChange(VolumeId volume);
   Task<> StoreChanges(VolumeId volume);
   Task<Result<>> ReplaceEntries(VolumeId volume, VolumeConnections& local);
@@ -56,6 +58,9 @@ class ConnectionRegistry {
   Runtime& runtime_;
   MetadataStore& metadata_;
   std::string gateway_name_;
+  uint64_t instance_id_;
+  bool is_name_shared_ = false;
+  GatewayRestartRecord restart_;  // Empty until its kRemovalDelay has passed.
   std::map<VolumeId, VolumeConnections> volumes_;
   TaskScope tasks_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -16,13 +17,16 @@ struct ClientConnection {
   std::string client_address;
   std::string client_name;  // The common name of its TLS certificate, or empty.
   WallTime open_time;
+  uint64_t gateway_instance_id = 0;  // Random, for each gateway process.
+  // Another running gateway has `gateway_name`, so no restart proves that this entry is stale.
+  bool is_gateway_name_shared = false;
 };
 
 // Keyed by volume ID. Gateways write it by compare-and-swap, and it is deleted with its volume.
 //
 // A gateway completes a handshake only while it has an entry, so a transaction that compares the
 // revision of an empty list proves that no client is connected. The entries of a failed gateway
-// stay until it restarts.
+// stay until it restarts; see GatewayRestartRecord.
 struct ConnectionListRecord {
   static constexpr std::string_view kKeyPrefix = "connections/";
   // Beyond this count, each gateway lists only its newest connection.
@@ -30,6 +34,24 @@ struct ConnectionListRecord {
   static constexpr size_t kMaxCount = 2048;
 
   std::vector<ClientConnection> connections;
+};
+
+// Keyed by gateway name. A starting gateway stores the instances that have entries under its name,
+// and removes those entries after kRemovalDelay. An instance that is still running finds its ID
+// here, and sets ClientConnection::is_gateway_name_shared.
+struct GatewayRestartRecord {
+  static constexpr std::string_view kKeyPrefix = "gateway-restarts/";
+  static constexpr Duration kPollInterval = 4s;
+  static constexpr Duration kRemovalDelay = 3 * kPollInterval;
+
+  std::vector<uint64_t> replaced_instance_ids;
+
+  bool ReplacesInstance(uint64_t instance_id) const {
+    return std::ranges::count(replaced_instance_ids, instance_id) > 0;
+  }
+  bool RemovesEntry(const ClientConnection& entry) const {
+    return !entry.is_gateway_name_shared && ReplacesInstance(entry.gateway_instance_id);
+  }
 };
 
 }  // namespace spindown

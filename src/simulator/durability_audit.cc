@@ -126,7 +126,7 @@ Task<> ReadBackRanges(LoadDriver& driver, uint32_t volume_index, std::vector<Byt
     const ReadOutcome outcome = co_await driver.ReadRange(volume_index, range);
     ++audit.read_count;
     if (outcome != ReadOutcome::kCorrect) ++audit.wrong_read_count;
-    // Each further read of an unavailable volume would take manager.request_timeout_seconds.
+    // Each further read of an unavailable volume would take the whole timeout of ReadRange.
     if (outcome == ReadOutcome::kFailed) break;
   }
 }

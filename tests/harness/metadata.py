@@ -28,7 +28,7 @@ def create_unlisted_volume(cluster: Cluster, data: bytes) -> str:
     cluster.run("metadata", "restore", backup_path, *flags)
     cluster.start()
     wait_until(
-        lambda: cluster.get_status()["capacity"]["unlisted_bytes"] == 2 * 2**26,
+        lambda: int(cluster.get_status()["capacity"]["unlisted_bytes"]) == 2 * 2**26,
         "both homes of the omitted volume are unlisted",
     )
     (unlisted,) = cluster.run_json("unlisted", "list")["unlisted"]

@@ -98,13 +98,23 @@ Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
       const Result<> deleted = co_await volumes_.DeleteVolume(id, {is_unchanged});
       if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
     } else if (context_.GetTime() >= deadline) {
+      const std::string name = context_.cluster.FindVolume(id)->record().name;
+      if (context_.GetTime() < deadline + GatewayRestartRecord::kRemovalDelay &&
+          co_await IsRemovalPending(connections.back())) {
+        continue;
+      }
       co_return MakeError(ErrorCode::kConflict,
                           "volume {} is in use: it has {} connection(s), the newest from client {} "
                           "through gateway {}; disconnect its clients, or use --force",
-                          context_.cluster.FindVolume(id)->record().name, connections.size(),
-                          connections.back().client_address, connections.back().gateway_name);
+                          name, connections.size(), connections.back().client_address,
+                          connections.back().gateway_name);
     }
   }
+}
+
+Task<bool> ConnectionService::IsRemovalPending(const ClientConnection& entry) {
+  const auto restart = co_await context_.store.Get<GatewayRestartRecord>(entry.gateway_name);
+  co_return restart && restart->record.RemovesEntry(entry);
 }
 
 // A missing record yields revision 0. The volume exists when this succeeds.

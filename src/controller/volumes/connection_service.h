@@ -25,6 +25,7 @@ class ConnectionService {
 
  private:
   Task<Result<uint64_t>> ReplaceFenceToken(VolumeId id);
+  Task<bool> IsRemovalPending(const ClientConnection& entry);
   Task<Result<Stored<ConnectionListRecord>>> ReadUnfencedConnections(VolumeId id);
   Task<> ReadConnectionList(VolumeId id, Promise<Result<VolumeConnectionList>> list);
 

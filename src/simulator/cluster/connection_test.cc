@@ -87,6 +87,29 @@ TEST_F(ClusterConnectionTest, SilentGatewayPreventsDeletionUntilItRestarts) {
   EXPECT_TRUE(DeleteVolume());
 }
 
+TEST_F(ClusterConnectionTest, GatewayWithTheSameNameDoesNotPermitDeletion) {
+  Connect();
+  SimulatedGateway host(cluster_, "gateway:2");
+  host.client = MakeVolumeClient(host.process.runtime(), host.metadata, "gateway:1");
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+  world_.RunFor(1min);
+  EXPECT_TRUE(Await(host.client->Open("share")));
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+  connection_.reset();
+  EXPECT_TRUE(DeleteVolume());
+}
+
+TEST_F(ClusterConnectionTest, IsolatedGatewayRestoresEntriesThatOneWithTheSameNameRemoved) {
+  Connect();
+  world_.fabric().Isolate("gateway:1");
+  SimulatedGateway host(cluster_, "gateway:2");
+  host.client = MakeVolumeClient(host.process.runtime(), host.metadata, "gateway:1");
+  world_.RunFor(1min);
+  world_.fabric().Reconnect("gateway:1");
+  world_.RunFor(1min);
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+}
+
 TEST_F(ClusterConnectionTest, FencedConnectionDoesNotPreventDeletion) {
   Connect();
   KillGateway();
