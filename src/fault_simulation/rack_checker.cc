@@ -60,6 +60,7 @@ void RackChecker::ObserveLeader() {
 void RackChecker::CheckNodes() {
   const std::vector<NodeRecord> nodes = context_.ListMetadata<NodeRecord>();
   for (const NodeRecord& node : nodes) {
+    has_destroyed_disk_ |= context_.IsDamaged(node.id) && (node.is_removed || !node.destroyed_disks.empty());
     if (node.is_removed || node.is_evacuating || !node.retired_disks.empty())
       unusable_nodes_.insert(node.id);
   }
@@ -84,6 +85,16 @@ void RackChecker::CheckPlacement(const VolumeRecord& volume) {
     std::vector<NodeId> nodes(run.disks.size());
     std::ranges::transform(run.disks, nodes.begin(), &DiskId::node);
     if (const auto rack = FindSharedRack(context_, nodes)) CheckRelaxation(*rack, "homes of a run");
+    if (nodes.size() == 1) CheckSingleHome(volume.id, nodes.front());
+  }
+}
+
+// Requires a declared destruction, and that no other node has always had space.
+void RackChecker::CheckSingleHome(VolumeId volume, NodeId home_node) {
+  if (!context_.single_home_volumes.insert(volume).second) return;
+  for (NodeId node = 1; node <= context_.scenario.cluster.node_count; ++node) {
+    if (has_destroyed_disk_ && (node == home_node || unusable_nodes_.contains(node))) continue;
+    context_.ReportViolation("P1: a run of volume {} is reduced to one home without cause", volume);
   }
 }
 

@@ -23,10 +23,12 @@ class RackChecker {
   void CheckNodes();
   void CheckRelaxation(const std::string& rack, std::string_view subject);
   void CheckPlacement(const VolumeRecord& volume);
+  void CheckSingleHome(VolumeId volume, NodeId home_node);
   void CheckState(const VolumeState& state);
 
   SimulationContext& context_;
   Revision checked_revision_ = 0;
+  bool has_destroyed_disk_ = false;  // As declared by the operator.
   std::set<NodeId> unusable_nodes_;   // The node, or a disk of it, has ever failed or been drained.
   std::vector<NodeId> joined_nodes_;  // Known to the leader, and not removed.
   // The labels that all of those once had. Managers learn of a second rack only with a delay.

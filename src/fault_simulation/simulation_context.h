@@ -74,6 +74,7 @@ struct SimulationContext {
   std::set<NodeId> destroyed_rack_nodes;  // Set if its whole rack was destroyed with it.
   // The racks that have been allowed to hold all copies of some data. RackChecker maintains it.
   std::set<std::string> relaxed_racks;
+  std::set<VolumeId> single_home_volumes;  // Likewise: the repair of some run has not fitted.
   // Set once a forced shutdown has been requested, to which promise P3 does not apply.
   bool is_emergency_possible = false;
   bool is_metadata_rolled_back = false;  // Nodes must then refuse to run.

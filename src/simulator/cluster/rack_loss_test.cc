@@ -15,7 +15,8 @@ class RackLossTest : public testing::Test {
 
   auto Await(auto awaitable) { return world_.RunToCompletion(std::move(awaitable), 15min); }
 
-  void StartCluster(const std::vector<std::string>& racks) {
+  // AddServer gives out the last `later_node_count` labels.
+  void StartCluster(const std::vector<std::string>& racks, size_t later_node_count = 0) {
     Config config;
     config.node.disk_count = 1;
     config.node.cache_size = 0;
@@ -25,7 +26,7 @@ class RackLossTest : public testing::Test {
     cluster_ = std::make_unique<SimulatedCluster>(
         world_,
         SimulatedClusterOptions{
-            .config = config, .node_count = static_cast<uint32_t>(racks.size()), .racks = racks});
+            .config = config, .node_count = static_cast<uint32_t>(racks.size() - later_node_count), .racks = racks});
     gateway_ = std::make_unique<SimulatedGateway>(*cluster_, "gateway:1");
     ASSERT_TRUE(Await(cluster_->CreateVolumes({{.name = "volume", .size = kVolumeSize}})));
     volume_ = Await(gateway_->client->Open("volume")).value();
@@ -120,6 +121,19 @@ TEST_F(RackLossTest, DataOfTheLastRunningRackIsReportedAndMovesWhenAnotherReturn
   DestroyRack("a");
   EXPECT_EQ(ReadFirstByte(0), 'b');
   EXPECT_EQ(ReadFirstByte(kBlockSize), 'c');
+}
+
+TEST_F(RackLossTest, HomesAndLogRecordsOfASingleRackMoveWhenASecondRackJoins) {
+  StartCluster({"a", "a", "a", "a", "b", "b"}, /*later_node_count=*/2);
+  ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(1, true)));
+  WriteBlock(0, 'b');
+  EXPECT_EQ(GetStatus().single_rack_home_bytes, 0);
+  cluster_->AddServer();
+  cluster_->AddServer();
+  ASSERT_TRUE(world_.RunUntil([&] { return GetStatus().single_rack_home_bytes == kVolumeSize; }, 1min));
+  ASSERT_TRUE(WaitUntilSeparated());
+  DestroyRack("a");
+  EXPECT_EQ(ReadFirstByte(0), 'b');
 }
 
 TEST_F(RackLossTest, RunsWhoseRepairDoesNotFitPinNoLogs) {
