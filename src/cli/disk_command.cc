@@ -80,9 +80,10 @@ void AddDiskCommand(Command root) {
   command.AddOption("DISK", options.disk_index, "Index of the disk in `disk list`.").Require();
   command.AddFlag("--done", options.is_done,
                   "Return the exchanged disk to service, or cancel its replacement.");
-  command.AddFlag("--destroyed", options.is_destroyed,
-                  "The disk never returns: give up its copies instead of moving them, and list the "
-                  "volumes that lose one.");
+  command.AddFlag(
+      "--destroyed", options.is_destroyed,
+      "The disk never returns: give up its copies instead of moving them, and list the "
+      "volumes that lose one. Without space for a repair, new writes lack that copy too.");
 }
 
 }  // namespace spindown

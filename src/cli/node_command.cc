@@ -112,9 +112,10 @@ void AddNodeCommand(Command root) {
       "Cancel a drain, a removal or a pending restart, so that the node holds data again.");
   auto remove =
       AddNamedCommand(group, "remove", RemoveNode, "Drain a node, and then remove it permanently.");
-  remove.command.AddFlag("--destroyed", remove.options.is_destroyed,
-                         "The node never returns: give up its copies instead of draining it, and "
-                         "list the volumes that lose one.");
+  remove.command.AddFlag(
+      "--destroyed", remove.options.is_destroyed,
+      "The node never returns: give up its copies instead of draining it, and "
+      "list the volumes that lose one. Without space for a repair, new writes lack that copy too.");
   AddNamedCommand(group, "restart", RestartNode, "Power-cycle a node and wait until it rejoins.");
   auto rolling = AddClientCommand(group, "rolling-restart", RunRollingRestart,
                                   "Restart each powered node, once it holds no needed copy.");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -19,17 +20,32 @@ class RackChecker {
   void CheckChanges();
 
  private:
+  // Values of `active_time_`.
+  struct NodeHistory {
+    std::optional<Duration> failure_time;  // It, or one of its disks, last counted as failed.
+    std::optional<Duration> drain_time;
+  };
+
   void ObserveLeader();
+  void ObserveNodeRecord(const NodeRecord& node);
+  bool IsRecent(std::optional<Duration> time) const;
+  bool WasRecentlyUnusable(NodeId node);
   void CheckNodes();
-  void CheckRelaxation(const std::string& rack, std::string_view subject);
+  void CheckRelaxation(const std::string& rack, bool is_for_homes);
   void CheckPlacement(const VolumeRecord& volume);
   void CheckSingleHome(VolumeId volume, NodeId home_node);
   void CheckState(const VolumeState& state);
 
   SimulationContext& context_;
   Revision checked_revision_ = 0;
+  TimePoint checked_time_;
+  Duration active_time_{};  // Omits outages of the store, which delay a decided relaxation.
+  bool was_store_replaced_ = false;  // A backup can hold an obsolete relaxation.
   bool has_destroyed_disk_ = false;  // As declared by the operator.
-  std::set<NodeId> unusable_nodes_;   // The node, or a disk of it, has ever failed or been drained.
+  std::map<NodeId, NodeHistory> histories_;
+  // As of `checked_revision_`.
+  std::map<NodeId, bool> is_node_relaxed_;
+  std::map<std::pair<VolumeId, uint64_t>, bool> is_run_relaxed_;  // By the run's offset.
   std::vector<NodeId> joined_nodes_;  // Known to the leader, and not removed.
   // The labels that all of those once had. Managers learn of a second rack only with a delay.
   std::set<std::string> sole_racks_;

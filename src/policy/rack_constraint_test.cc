@@ -175,6 +175,26 @@ TEST_F(RackConstraintTest, UnfinishedRepairWithinOneRackIsReverted) {
   EXPECT_EQ(cluster_.volumes.at(volume).record.runs, original_runs);
 }
 
+TEST_F(RackConstraintTest, NodeThatBootsForAForcedReclaimStaysOnUntilItEnds) {
+  config_.policy.shed_reserve_percent = 0;
+  StartRacks(9, 3, 1);
+  const VolumeId volume = CreateVolume(kGiB);
+  const DiskId home = GetHome(volume, 1);
+  RunFor(1h);
+  ASSERT_FALSE(IsPowered(home.node));
+  VolumeReport& report = cluster_.volumes.at(volume).report;
+  report.phase = ManagerPhase::kServing;
+  report.home_disks = {{.disk = home, .pending_bytes = kMiB, .pending_age = 10min}};
+  report.needed_nodes = {home.node};
+  RunFor(kStep);
+  report.needed_nodes.clear();
+  RunFor(1min);
+  EXPECT_TRUE(IsPowered(home.node));
+  report.home_disks.clear();
+  RunFor(1min);
+  EXPECT_FALSE(IsPowered(home.node));
+}
+
 // Release 0.1.0 mirrored the first rack to the second, and the third to itself.
 TEST_F(RackConstraintTest, HomesOfOneRackAreSeparatedAlthoughTheOtherRacksAreFull) {
   StartCluster(8, 2);

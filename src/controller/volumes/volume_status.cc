@@ -1,6 +1,9 @@
 #include "controller/volumes/volume_status.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <span>
 
 #include "base/text.h"
 #include "metadata/copy_rule.h"
@@ -76,34 +79,55 @@ uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& str
   return stream.is_damaged ? std::min(count, 1U) : count;
 }
 
-bool IsInSingleRack(const ClusterState& cluster, const std::vector<NodeId>& nodes) {
+// If every copy has failed, as before the nodes of a cluster start, it counts those that may
+// return.
+bool IsInSingleRack(const ClusterState& cluster, std::span<const DiskId> copies) {
+  const auto is_working = [&](DiskId disk) {
+    return cluster.nodes().contains(disk.node) && !IsLost(cluster, disk);
+  };
+  const bool is_any_working = std::ranges::any_of(copies, is_working);
+  absl::InlinedVector<NodeId, 4> nodes;
+  for (const DiskId disk : copies) {
+    if (!is_any_working || is_working(disk)) nodes.push_back(disk.node);
+  }
   return !nodes.empty() && !cluster.domains().SpansTwoDomains(nodes);
 }
 
-void AddRackStatus(const ClusterState& cluster, const VolumeObservation& volume,
-                   VolumeStatus& status) {
-  std::vector<NodeId> nodes;
-  for (size_t index = 0; index < std::min(volume.record.runs.size(), volume.state.runs.size());
-       ++index) {
-    const RunPlacement& desired = volume.record.runs[index];
-    nodes.clear();
-    for (const HomeRecord& home : volume.state.runs[index].homes) {
-      if (IsIntact(cluster, home) && !home.is_damaged) nodes.push_back(home.disk.node);
+uint64_t CountSingleRackRecords(const ClusterState& cluster, const VolumeEntry& volume) {
+  uint64_t record_count = 0;
+  if (cluster.IsServing(volume)) {
+    for (const StreamCopies& stream : volume.observation.report.stream_copies) {
+      if (stream.is_damaged || IsInSingleRack(cluster, stream.disks)) {
+        record_count += stream.record_count;
+      }
     }
-    if (IsInSingleRack(cluster, nodes)) status.single_rack_home_bytes += desired.range.length;
+    return record_count;
+  }
+  // Only a recovery finds the end of an open stream.
+  for (const StreamRecord& stream : volume.observation.state.streams) {
+    if (IsInSingleRack(cluster, std::array{stream.members[0].disk, stream.members[1].disk})) {
+      record_count += std::max<uint64_t>(1, stream.committed_end_index - stream.start_index);
+    }
+  }
+  return record_count;
+}
+
+void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume, VolumeStatus& status) {
+  const VolumeRecord& record = volume.record();
+  const std::vector<RunState>& runs = volume.observation.state.runs;
+  for (size_t index = 0; index < std::min(record.runs.size(), runs.size()); ++index) {
+    const RunPlacement& desired = record.runs[index];
+    absl::InlinedVector<DiskId, 4> copies;
+    for (const HomeRecord& home : runs[index].homes) {
+      if (home.is_readable && !home.is_damaged) copies.push_back(home.disk);
+    }
+    if (IsInSingleRack(cluster, copies)) status.single_rack_home_bytes += desired.range.length;
     const size_t placed_count = std::ranges::count_if(desired.disks, [&](DiskId disk) {
       return !IsDestroyed(cluster.nodes().at(disk.node).record(), disk.index);
     });
-    status.unplaced_bytes += (volume.record.replica_count - placed_count) * desired.range.length;
+    status.unplaced_bytes += (record.replica_count - placed_count) * desired.range.length;
   }
-  for (const StreamCopies& stream : volume.report.stream_copies) {
-    nodes.clear();
-    for (const DiskId disk : stream.disks) {
-      if (cluster.nodes().contains(disk.node) && !IsLost(cluster, disk)) nodes.push_back(disk.node);
-    }
-    if (stream.is_damaged || IsInSingleRack(cluster, nodes))
-      status.single_rack_record_count += stream.record_count;
-  }
+  status.single_rack_record_count = CountSingleRackRecords(cluster, volume);
 }
 
 bool HasConverged(const RunState& actual, const RunPlacement& desired) {
@@ -163,7 +187,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
   }
   status.has_lost_records = !report.lost_streams.empty();
   if (status.has_lost_records) status.redundancy = 0;
-  AddRackStatus(context.cluster, volume.observation, status);
+  AddRackStatus(context.cluster, volume, status);
   status.logger_nodes = FindLoggerNodes(context.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;

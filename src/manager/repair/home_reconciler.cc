@@ -58,9 +58,14 @@ Task<> HomeReconciler::RunLoop() {
 // Until a home in a second rack replaces it, an unreadable home keeps new writes in a log pair.
 bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) const {
   const FailureDomainMap& domains = volume_.host.cluster.domains();
+  const std::vector<RunState>& stored_runs = committer_.stored_state().runs;
   std::vector<NodeId> other_nodes;
   for (const Home& other : volume_.runs[run_index].homes()) {
-    if (other.id != home.id) other_nodes.push_back(other.disk.node);
+    // A new home is removed again if the commit that lists it fails.
+    const bool is_stored =
+        run_index < stored_runs.size() &&
+        std::ranges::count(stored_runs[run_index].homes, other.id, &HomeRecord::id) > 0;
+    if (other.id != home.id && is_stored) other_nodes.push_back(other.disk.node);
   }
   if (domains.SpansTwoDomains(other_nodes)) return false;
   other_nodes.push_back(home.disk.node);

@@ -73,6 +73,11 @@ void DemandWaitedNodes(ClusterModel& model, const VolumeReport& report) {
       report.phase == ManagerPhase::kServing ? NodeDemand::kForcedReclaim : NodeDemand::kRequest;
   for (const NodeId node : report.needed_nodes) model.nodes.at(node).RaiseDemand(demand);
   for (const HomeDiskReport& disk : report.home_disks) {
+    // A node is listed only until it runs. Without a turn it would power off before its reclaim.
+    if (demand == NodeDemand::kForcedReclaim && disk.waiting_request_count == 0 &&
+        std::ranges::count(report.needed_nodes, disk.disk.node) > 0) {
+      model.GetDisk(disk.disk).StartTurn(model.time);
+    }
     if (disk.waiting_request_count > 0) {
       model.nodes[disk.disk.node].RaiseDemand(NodeDemand::kRequest);
     }

@@ -24,9 +24,10 @@ class RackLossTest : public testing::Test {
     config.disk.extent_size = kMiB;
     config.disk.capacity = config.disk.log_capacity + kVolumeSize + (4 * kMiB);
     cluster_ = std::make_unique<SimulatedCluster>(
-        world_,
-        SimulatedClusterOptions{
-            .config = config, .node_count = static_cast<uint32_t>(racks.size() - later_node_count), .racks = racks});
+        world_, SimulatedClusterOptions{
+                    .config = config,
+                    .node_count = static_cast<uint32_t>(racks.size() - later_node_count),
+                    .racks = racks});
     gateway_ = std::make_unique<SimulatedGateway>(*cluster_, "gateway:1");
     ASSERT_TRUE(Await(cluster_->CreateVolumes({{.name = "volume", .size = kVolumeSize}})));
     volume_ = Await(gateway_->client->Open("volume")).value();
@@ -130,7 +131,8 @@ TEST_F(RackLossTest, HomesAndLogRecordsOfASingleRackMoveWhenASecondRackJoins) {
   EXPECT_EQ(GetStatus().single_rack_home_bytes, 0);
   cluster_->AddServer();
   cluster_->AddServer();
-  ASSERT_TRUE(world_.RunUntil([&] { return GetStatus().single_rack_home_bytes == kVolumeSize; }, 1min));
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return GetStatus().single_rack_home_bytes == kVolumeSize; }, 1min));
   ASSERT_TRUE(WaitUntilSeparated());
   DestroyRack("a");
   EXPECT_EQ(ReadFirstByte(0), 'b');
