@@ -7,6 +7,7 @@
 #include <functional>
 #include <sstream>
 
+#include "base/config/released_defaults.h"
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "base/text.h"
@@ -119,20 +120,22 @@ class SettingCollector final : public SettingVisitor {
 };
 
 std::string FormatTomlValue(const toml::node& node) {
+  // toml++ would print 0.7 with 17 digits.
+  if (const auto* number = node.as_floating_point()) return fmt::to_string(number->get());
   std::ostringstream stream;
   stream << toml::toml_formatter(node, toml::format_flags::none);
   return stream.str();
 }
 
-Result<> ApplyTomlTable(Config& config, const toml::table& table, const std::string& key_prefix,
-                        std::string_view source_name) {
+Result<> ApplyTomlTable(Config& config, const toml::table& table, const std::string& key_prefix, std::string_view source_name, ReleasedDefaults released_defaults) {
   for (const auto& [name, node] : table) {
     const std::string key = key_prefix + std::string(name.str());
     if (const toml::table* section = node.as_table()) {
-      SPINDOWN_RETURN_IF_ERROR(ApplyTomlTable(config, *section, key + ".", source_name));
+      SPINDOWN_RETURN_IF_ERROR(ApplyTomlTable(config, *section, key + ".", source_name, released_defaults));
       continue;
     }
     const std::string value = node.is_string() ? node.as_string()->get() : FormatTomlValue(node);
+    if (released_defaults == ReleasedDefaults::kSkip && FindReleasedDefault(key) == value) continue;
     if (const Result<> applied = ApplySetting(config, key, value); !applied) {
       return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {}", source_name,
                        node.source().begin.line, applied.error().message);
@@ -151,6 +154,10 @@ Result<> ApplySetting(Config& config, std::string_view key, std::string_view val
     if (assigned) return {};
     return MakeError(ErrorCode::kInvalidArgument, "{}: {}", key, assigned.error().message);
   }
+  if (FindReleasedDefault(key)) {
+    fmt::print(stderr, "Warning: the setting {} no longer exists and has no effect\n", key);
+    return {};
+  }
   return MakeError(ErrorCode::kInvalidArgument,
                    "{}: unknown setting; `spindown config list` lists the settings", key);
 }
@@ -168,18 +175,18 @@ Result<> ApplyAssignments(Config& config, std::span<const std::string> assignmen
   return {};
 }
 
-Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name) {
+Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name, ReleasedDefaults released_defaults) {
   try {
-    return ApplyTomlTable(config, toml::parse(document), "", source_name);
+    return ApplyTomlTable(config, toml::parse(document), "", source_name, released_defaults);
   } catch (const toml::parse_error& error) {
     return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {}", source_name,
                      error.source().begin.line, error.description());
   }
 }
 
-Result<> ApplyTomlFile(Config& config, const std::string& path) {
+Result<> ApplyTomlFile(Config& config, const std::string& path, ReleasedDefaults released_defaults) {
   SPINDOWN_ASSIGN_OR_RETURN(const std::string document, ReadFile(path));
-  return ApplyToml(config, document, path);
+  return ApplyToml(config, document, path, released_defaults);
 }
 
 Result<> ValidateConfig(const Config& config) {
@@ -202,7 +209,9 @@ std::vector<SettingDescription> DescribeSettings(Config config) {
 
 std::string FormatToml(const Config& config) {
   std::string document;
-  for (const SettingDescription& setting : DescribeSettings(config)) {
+  const std::vector<SettingDescription> defaults = DescribeSettings({});
+  for (size_t index = 0; const SettingDescription& setting : DescribeSettings(config)) {
+    if (setting.value == defaults[index++].value) continue;
     document += fmt::format(
         "{} = {}\n", setting.key,
         setting.is_quoted_in_toml ? FormatTomlValue(toml::value(setting.value)) : setting.value);

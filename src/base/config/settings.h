@@ -14,12 +14,16 @@
 
 namespace spindown {
 
+// Release 0.1.0 saved every setting. kSkip omits those at its defaults, which nobody chose.
+enum class ReleasedDefaults : uint8_t { kApply, kSkip };
+
+// A key that was deleted since release 0.1.0 only prints a warning.
 Result<> ApplySetting(Config& config, std::string_view key, std::string_view value);
 // Applies assignments of the form KEY=VALUE in order.
 Result<> ApplyAssignments(Config& config, std::span<const std::string> assignments);
 // `source_name` prefixes error messages.
-Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name);
-Result<> ApplyTomlFile(Config& config, const std::string& path);
+Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name, ReleasedDefaults released_defaults = ReleasedDefaults::kApply);
+Result<> ApplyTomlFile(Config& config, const std::string& path, ReleasedDefaults released_defaults = ReleasedDefaults::kApply);
 
 // Checks the constraints between settings, except for those of ValidateDiskConfig.
 Result<> ValidateConfig(const Config& config);
@@ -34,7 +38,7 @@ struct SettingDescription {
 
 std::vector<SettingDescription> DescribeSettings(Config config);
 
-// Returns a TOML document with every setting of `config`.
+// Returns a TOML document with the settings of `config` that differ from their defaults.
 std::string FormatToml(const Config& config);
 
 }  // namespace spindown

@@ -61,6 +61,32 @@ TEST(SettingsTest, FormattedTomlRestoresEverySetting) {
   EXPECT_EQ(restored.node.boot_time, 1100ms);
 }
 
+TEST(SettingsTest, FormattedTomlOmitsDefaults) {
+  Config config;
+  config.policy.name = "offload";
+  EXPECT_EQ(FormatToml(config), "policy.name = \"offload\"\n");
+}
+
+TEST(SettingsTest, DeletedSettingIsAccepted) {
+  Config config;
+  EXPECT_TRUE(ApplySetting(config, "gateway.multi_conn", "true"));
+  EXPECT_EQ(FormatToml(config), "");
+}
+
+TEST(SettingsTest, SavedDefaultsOfTheFirstReleaseDoNotOverrideNewerOnes) {
+  Config config;
+  config.logger.release_fill_fraction = 0.5;
+  config.manager.cache_block_size = 4 * kKiB;
+  ASSERT_TRUE(ApplyToml(config,
+                        "logger.release_fill_fraction = 0.7\n"
+                        "manager.cache_block_size = '64K'\n"
+                        "node.boot_seconds = 5\n",
+                        "saved", ReleasedDefaults::kSkip));
+  EXPECT_EQ(config.logger.release_fill_fraction, 0.5);
+  EXPECT_EQ(config.manager.cache_block_size, 4 * kKiB);
+  EXPECT_EQ(config.node.boot_time, 5s);
+}
+
 TEST(SettingsTest, KeysAreUniqueAndDefaultsAreValid) {
   std::set<std::string> keys;
   for (const SettingDescription& setting : DescribeSettings({})) {
