@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "device/block_device.h"
 #include "rpc/log_messages.h"
 
 namespace spindown {
@@ -20,6 +21,10 @@ constexpr uint64_t kMinRecordCountPerSegment = 4;
 constexpr uint64_t kMaxTableHeaderSize = 48;
 constexpr uint64_t kMaxSegmentDescriptorSize = 28;
 constexpr uint64_t kFrameBufferSize = 16 * kKiB;
+constexpr uint64_t kTableCount = uint64_t{LogGeometry::kTableSlotCount} * LogGeometry::kTableCopyCount;
+// The segments of a smaller log have too few physical sectors. Larger ones in the region's
+// extension replace them.
+constexpr uint64_t kMinInPlaceCapacity = kMiB;
 
 struct FramePrefix {
   uint64_t nonce;
@@ -30,16 +35,46 @@ static_assert(sizeof(FramePrefix) == 16 && std::endian::native == std::endian::l
 
 }  // namespace
 
-LogGeometry::LogGeometry(uint64_t capacity) : max_record_size_(GetMaxAppendSize(capacity)) {
+LogGeometry::LogGeometry(uint64_t capacity) : capacity_(capacity), max_record_size_(GetMaxAppendSize(capacity)) {
   SPINDOWN_CHECK(capacity >= kMinCapacity);
   const uint64_t used_capacity = std::min(capacity, kMaxUsedCapacity);
   const uint64_t preferred_segment_size =
       std::clamp(used_capacity / kPreferredSegmentCount,
                  kMinRecordCountPerSegment * max_record_size_, kMaxSegmentSize);
   segment_count_ = used_capacity / preferred_segment_size;
-  table_size_ =
-      AlignUp(kMaxTableHeaderSize + (segment_count_ * kMaxSegmentDescriptorSize), kSectorSize);
-  segment_size_ = AlignDown((used_capacity - GetTableAreaSize()) / segment_count_, kSectorSize);
+  const uint64_t table_size = kMaxTableHeaderSize + (segment_count_ * kMaxSegmentDescriptorSize);
+  unaligned_table_area_ = {0, kTableCount * AlignUp(table_size, kSectorSize)};
+  unaligned_segment_size_ =
+      AlignDown((used_capacity - unaligned_table_area_.length) / segment_count_, kSectorSize);
+
+  // SegmentDescriptor::is_aligned takes one more byte.
+  table_area_ = {capacity,
+                 kTableCount * AlignUp(table_size + segment_count_, kMaxPhysicalSectorSize)};
+  if (capacity >= kMinInPlaceCapacity) {
+    first_segment_offset_ = unaligned_table_area_.end();
+    segment_stride_ = unaligned_segment_size_;
+    segment_size_ = AlignDown(segment_stride_ - (kMaxPhysicalSectorSize - kSectorSize),
+                              kMaxPhysicalSectorSize);
+  } else {
+    first_segment_offset_ = table_area_.end();
+    segment_stride_ =
+        AlignUp(unaligned_segment_size_, kMaxPhysicalSectorSize) + (2 * kMaxGroupPaddingSize);
+    segment_size_ = segment_stride_;
+  }
+  SPINDOWN_CHECK(std::max(table_area_.end(), GetSegmentRange(segment_count_ - 1).end()) <=
+                 capacity + kLogExtensionSize);
+}
+
+ByteRange LogGeometry::GetTableRange(uint64_t table_sequence, uint32_t copy_index) const {
+  const uint64_t table_size = table_area_.length / kTableCount;
+  const uint64_t table_index = ((table_sequence % kTableSlotCount) * kTableCopyCount) + copy_index;
+  return {table_area_.offset + (table_index * table_size), table_size};
+}
+
+ByteRange LogGeometry::GetStoredRange(const SegmentDescriptor& segment) const {
+  if (segment.is_aligned) return GetSegmentRange(segment.index);
+  return {unaligned_table_area_.end() + (segment.index * unaligned_segment_size_),
+          unaligned_segment_size_};
 }
 
 LogChecksums ComputeLogChecksums(const Payload& data) {
@@ -78,8 +113,8 @@ std::optional<LogFrame> ParseFrame(std::string_view bytes, uint64_t nonce) {
   return LogFrame{.body = body, .size = sizeof(prefix) + body.size()};
 }
 
-Payload PadToSector(Payload payload) {
-  payload.Append(Segment{.length = AlignUp(payload.size(), kSectorSize) - payload.size()});
+Payload PadToSector(Payload payload, uint64_t sector_size) {
+  payload.Append(Segment{.length = AlignUp(payload.size(), sector_size) - payload.size()});
   return payload;
 }
 

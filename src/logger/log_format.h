@@ -10,13 +10,16 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/device_info.h"
 #include "base/identifiers.h"
 #include "base/payload.h"
 #include "base/units.h"
 
 namespace spindown {
 
-inline constexpr uint32_t kLogFormatVersion = 2;
+inline constexpr uint32_t kLogFormatVersion = 3;
+// Of release 0.1.0, whose groups, segments and tables share physical sectors.
+inline constexpr uint32_t kUnalignedLogFormatVersion = 2;
 // "SPDNLOG\0" in little-endian byte order.
 inline constexpr uint64_t kSegmentTableNonce = 0x00474F4C4E445053;
 // Bounds the distance between two group trailers of a segment.
@@ -29,7 +32,16 @@ inline constexpr unsigned kRecordSectorCountBits = 22;
 
 using LogChecksums = absl::InlinedVector<uint32_t, 4>;
 
-// Divides a log into copies of the segment table, followed by segments of equal size.
+struct SegmentDescriptor {
+  uint32_t index = 0;
+  uint64_t nonce = 0;  // Drawn for each use of the segment. It starts each frame in the segment.
+  ByteRange summary;   // In the log. Empty if the segment has none, as while it is open.
+  bool is_aligned = false;  // False if it was opened in kUnalignedLogFormatVersion.
+};
+
+// Divides a log region into segments of equal size and copies of the segment table, which share no
+// physical sector. Nor does one of them share a physical sector with an unaligned table, or with
+// an unaligned segment of another index, so a log converts one segment at a time.
 class LogGeometry {
  public:
   static constexpr uint64_t kMinCapacity = 64 * kKiB;
@@ -38,34 +50,37 @@ class LogGeometry {
   static constexpr uint32_t kTableSlotCount = 2;
   static constexpr uint32_t kTableCopyCount = 2;
 
-  // Requires capacity >= kMinCapacity.
+  // Requires a multiple of kMaxPhysicalSectorSize of at least kMinCapacity. The region has
+  // kLogExtensionSize more bytes.
   explicit LogGeometry(uint64_t capacity);
 
+  uint64_t capacity() const { return capacity_; }
   uint64_t max_record_size() const { return max_record_size_; }
   uint64_t segment_size() const { return segment_size_; }
   uint32_t segment_count() const { return segment_count_; }
 
-  ByteRange GetTableRange(uint64_t table_sequence, uint32_t copy_index) const {
-    const uint64_t slot_index = table_sequence % kTableSlotCount;
-    return {((slot_index * kTableCopyCount) + copy_index) * table_size_, table_size_};
-  }
+  // Each holds all copies of all slots, in equal parts.
+  ByteRange table_area() const { return table_area_; }
+  ByteRange unaligned_table_area() const { return unaligned_table_area_; }
+
+  ByteRange GetTableRange(uint64_t table_sequence, uint32_t copy_index) const;
   ByteRange GetSegmentRange(uint32_t segment_index) const {
-    return {GetTableAreaSize() + (segment_index * segment_size_), segment_size_};
+    return {AlignUp(first_segment_offset_ + (segment_index * segment_stride_),
+                    kMaxPhysicalSectorSize),
+            segment_size_};
   }
+  ByteRange GetStoredRange(const SegmentDescriptor& segment) const;
 
  private:
-  uint64_t GetTableAreaSize() const { return table_size_ * kTableSlotCount * kTableCopyCount; }
-
+  uint64_t capacity_;
   uint64_t max_record_size_;
-  uint64_t table_size_;
-  uint64_t segment_size_;
   uint32_t segment_count_;
-};
-
-struct SegmentDescriptor {
-  uint32_t index = 0;
-  uint64_t nonce = 0;  // Drawn for each use of the segment. It starts each frame in the segment.
-  ByteRange summary;   // In the log. Empty while the segment is open.
+  ByteRange table_area_;
+  uint64_t first_segment_offset_;
+  uint64_t segment_stride_;
+  uint64_t segment_size_;
+  ByteRange unaligned_table_area_;
+  uint64_t unaligned_segment_size_;
 };
 
 struct SegmentTable {
@@ -98,8 +113,8 @@ struct RecordDescriptor {
   LogChecksums data_checksums;
 };
 
-// A group is the data of `records` followed by one frame with this body, padded to a sector. The
-// summary of a segment is the concatenation of the frames of its groups.
+// A group is the data of `records` followed by one frame with this body, padded to a physical
+// sector. The summary of a segment is the concatenation of the frames of its groups.
 struct GroupTrailer {
   uint64_t log_sector = 0;  // Of the group's frame.
   std::vector<RecordDescriptor> records;
@@ -116,10 +131,12 @@ constexpr uint64_t GetMaxDescriptorSize(uint64_t data_size) {
   return 112 + (5 * (data_size / kLogBlockSize));
 }
 
-// An upper bound of the segment space that a record takes, including its part of the summary.
+// An upper bound of the segment space that a record takes in its group and in the summary. The
+// padding of the group comes on top.
 constexpr uint64_t GetMaxStoredSize(uint64_t data_size) {
-  return data_size + kSectorSize + GetMaxDescriptorSize(data_size);
+  return data_size + (2 * GetMaxDescriptorSize(data_size));
 }
+inline constexpr uint64_t kMaxGroupPaddingSize = kMaxPhysicalSectorSize;
 
 // Returns the DataChecksum of each block of `data`.
 LogChecksums ComputeLogChecksums(const Payload& data);
@@ -150,6 +167,6 @@ struct LogFrame {
 // Returns the frame at the start of `bytes`, unless it is damaged, incomplete or of another nonce.
 std::optional<LogFrame> ParseFrame(std::string_view bytes, uint64_t nonce);
 
-Payload PadToSector(Payload payload);
+Payload PadToSector(Payload payload, uint64_t sector_size = kSectorSize);
 
 }  // namespace spindown

@@ -38,8 +38,9 @@ Task<Result<std::string>> ReadBytes(BlockDevice& device, std::vector<ByteRange> 
   co_return bytes;
 }
 
-// Returns nothing if any frame of `summary` is damaged.
+// Returns nothing if `summary` is empty or has a damaged frame.
 std::optional<GroupList> ParseSummary(std::string_view summary, uint64_t nonce) {
+  if (summary.empty()) return std::nullopt;
   GroupList groups;
   while (!summary.empty()) {
     const std::optional<LogFrame> frame = ParseFrame(summary, nonce);
@@ -136,7 +137,10 @@ class LogRecovery {
       : device_(device), geometry_(device.GetSize()), index_(index), probes_(probes) {}
 
   Task<Result<LogHead>> Run() {
-    const Result<SegmentTable> table = co_await ReadNewestTable();
+    Result<SegmentTable> table = co_await ReadNewestTable(geometry_.table_area());
+    if (table && table->sequence == 0) {
+      table = co_await ReadNewestTable(geometry_.unaligned_table_area());
+    }
     if (!table) co_return ForwardError(table);
     if (table->segments.empty()) co_return LogHead{.table_sequence = table->sequence};
 
@@ -153,6 +157,9 @@ class LogRecovery {
     if (!scanner) co_return ForwardError(scanner);
     RestoreSegment(open_segment, scanner->groups());
     LogHead head{.table_sequence = table->sequence, .offset = scanner->end_offset()};
+    // Nothing is written to an unaligned segment, not even its summary.
+    if (!open_segment.is_aligned) co_return head;
+    head.offset = AlignUp(head.offset, kMaxPhysicalSectorSize);
     FrameEncoder encoder;
     for (const GroupTrailer& group : scanner->groups()) {
       head.summary.Append(encoder.EncodeFrame(open_segment.nonce, group));
@@ -161,12 +168,11 @@ class LogRecovery {
   }
 
  private:
-  Task<Result<SegmentTable>> ReadNewestTable() {
-    const ByteRange area{0, geometry_.GetSegmentRange(0).offset};
+  Task<Result<SegmentTable>> ReadNewestTable(ByteRange area) {
     const Result<std::string> bytes = co_await ReadBytes(device_, {area});
     if (!bytes) co_return ForwardError(bytes);
     SegmentTable newest;
-    const uint64_t table_size = geometry_.GetTableRange(0, 0).length;
+    const uint64_t table_size = area.length / LogGeometry::kTableSlotCount / LogGeometry::kTableCopyCount;
     for (uint64_t offset = 0; offset < area.length; offset += table_size) {
       const auto frame = ParseFrame(std::string_view(*bytes).substr(offset), kSegmentTableNonce);
       if (!frame) continue;
@@ -180,19 +186,19 @@ class LogRecovery {
   Result<SegmentTable> DecodeTable(std::string_view body) const {
     Decoder decoder(body);
     SegmentTable table = decoder.Read<SegmentTable>();
-    if (table.format_version != kLogFormatVersion) {
+    if (table.format_version != kLogFormatVersion && table.format_version != kUnalignedLogFormatVersion) {
       return MakeVersionError("the log", table.format_version, kLogFormatVersion);
     }
     if (const Result<> finished = decoder.Finish(); !finished) return ForwardError(finished);
-    if (table.capacity != device_.GetSize()) {
+    if (table.capacity != geometry_.capacity()) {
       return MakeError(ErrorCode::kCorrupt, "the log was written with disk.log_capacity={}, not {}",
-                       table.capacity, device_.GetSize());
+                       table.capacity, geometry_.capacity());
     }
     std::set<uint32_t> indexes;
     for (const SegmentDescriptor& segment : table.segments) {
       const bool is_open = &segment == &table.segments.back();
       const bool has_summary = segment.summary.offset % kSectorSize == 0 &&
-                               geometry_.GetSegmentRange(segment.index).Contains(segment.summary);
+                               geometry_.GetStoredRange(segment).Contains(segment.summary);
       if (segment.index >= geometry_.segment_count() || !indexes.insert(segment.index).second ||
           (!is_open && !has_summary)) {
         return MakeError(ErrorCode::kCorrupt, "the segment table has an invalid entry for index={}",
@@ -228,7 +234,7 @@ class LogRecovery {
   }
 
   Task<Result<SegmentScanner>> ScanSegment(SegmentDescriptor segment) {
-    SegmentScanner scanner(geometry_.GetSegmentRange(segment.index), segment.nonce);
+    SegmentScanner scanner(geometry_.GetStoredRange(segment), segment.nonce);
     while (scanner.GetNextRange().length > 0) {
       const std::array ranges = {scanner.GetNextRange()};
       const Result<Payload> contents =
@@ -244,19 +250,19 @@ class LogRecovery {
     index_.segments().RestoreSegment(segment);
     for (const GroupTrailer& group : groups) {
       for (const RecordDescriptor& record : group.records) {
-        if (!IsPlausible(record, segment.index)) continue;
+        if (!IsPlausible(record, segment)) continue;
         index_.FindOrAddStream(record.key).index.AddRecord(record, index_.segments());
       }
     }
   }
 
   // Guards memory and the device against a frame that has a valid checksum and invalid contents.
-  bool IsPlausible(const RecordDescriptor& record, uint32_t segment_index) const {
+  bool IsPlausible(const RecordDescriptor& record, const SegmentDescriptor& segment) const {
     const ByteRange data{record.data_sector * kSectorSize, record.range.length};
     return IsValidRecordRange(record.range) && record.index >= record.start_index &&
-           record.index - record.start_index < device_.GetSize() / kMinStoredRecordSize &&
+           record.index - record.start_index < geometry_.capacity() / kMinStoredRecordSize &&
            (record.data_sector == 0 ||
-            (geometry_.GetSegmentRange(segment_index).Contains(data) &&
+            (geometry_.GetStoredRange(segment).Contains(data) &&
              record.data_checksums.size() == DivideRoundingUp(data.length, kLogBlockSize)));
   }
 

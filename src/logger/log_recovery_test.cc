@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "device/superblock.h"
 #include "logger/logger_fixture.h"
 
@@ -19,11 +20,11 @@ class LogRecoveryTest : public LoggerFixture {
         {{offset, PadToSector(std::move(data))}}, {.priority = IoPriority::kLogAppend})));
   }
   void WriteTable(const SegmentTable& table) {
-    OverwriteLog(0, FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
+    OverwriteLog(GetGeometry().table_area().offset, FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
   }
   // Of record 1, which follows the data and the trailer of record 0.
   uint64_t GetSecondGroupOffset() const {
-    return GetGeometry().GetSegmentRange(0).offset + kKiB + kSectorSize;
+    return GetGeometry().GetSegmentRange(0).offset + kMaxPhysicalSectorSize;
   }
 };
 
@@ -165,6 +166,32 @@ TEST_P(LogRecoveryTest, PowerCutsLoseNoAcknowledgedRecordAndRevealNoTornOne) {
   EXPECT_GT(GetHitCount("logger.torn_record"), 0U);
 }
 
+TEST_P(LogRecoveryTest, DestroyingEachPhysicalSectorOfTheLastAppendLosesNoEarlierRecord) {
+  AppendRange(1, 0, 1);
+  for (StreamId stream = 2; stream < 30; ++stream) {
+    ASSERT_TRUE(FetchIndex(1));
+    const ByteRange area{Superblock::kAreaSize, kMiB};
+    const auto compute_checksums = [&] {
+      std::vector<uint32_t> checksums;
+      VisitBlockChecksums(storage_.GetContents("disk00.log").Read(area), kMaxPhysicalSectorSize,
+                          [&](uint32_t checksum) { checksums.push_back(checksum); });
+      return checksums;
+    };
+    const std::vector<uint32_t> before = compute_checksums();
+    AppendRange(1000 + stream, 0, 1);
+    const std::vector<uint32_t> after = compute_checksums();
+    for (size_t index = 0; index < before.size(); ++index) {
+      if (before[index] == after[index]) continue;
+      OverwriteLog(index * kMaxPhysicalSectorSize, Payload::FromZeros(kMaxPhysicalSectorSize));
+    }
+    RestartLogger();
+    for (StreamId earlier = 1; earlier < stream; ++earlier) {
+      ASSERT_THAT(ListVerifiedIndexes(earlier), ElementsAre(0)) << "stream=" << earlier;
+    }
+    AppendRange(stream, 0, 1);
+  }
+}
+
 TEST_P(LogRecoveryTest, NewerFormatIsRefused) {
   WriteTable({.format_version = kLogFormatVersion + 1});
   EXPECT_THAT(FetchIndex(1).error().message, HasSubstr("upgrade spindown"));
@@ -198,8 +225,8 @@ TEST_P(LogRecoveryTest, FuzzedFramesWithValidChecksumsAreSurvived) {
     OverwriteLog(segment.offset, frame);
     WriteTable({.sequence = 1,
                 .capacity = config_.disk.log_capacity,
-                .segments = {{0, 1, {mutate(segment.offset), mutate(frame.size())}},
-                             {static_cast<uint32_t>(mutate(1)), 3}}});
+                .segments = {{0, 1, {mutate(segment.offset), mutate(frame.size())}, true},
+                             {static_cast<uint32_t>(mutate(1)), 3, {}, true}}});
     RestartLogger();
     const auto index = FetchIndex(1).value_or(FetchLogIndexResponse{});
     ASSERT_LE(index.entries.size(), group.records.size());

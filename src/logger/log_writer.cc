@@ -13,13 +13,24 @@ constexpr uint32_t kRecoveryReserveDivisor = 64;
 constexpr uint32_t kRelocationReserveDivisor = 16;
 constexpr uint64_t kMaxFreedSegmentCountInTable = 8;
 
+Payload PadToPhysicalSector(Payload payload) {
+  return PadToSector(std::move(payload), kMaxPhysicalSectorSize);
+}
+
 }  // namespace
 
-LogWriter::LogWriter(uint64_t capacity, uint64_t max_group_size, LogIndex& index, Runtime& runtime)
-    : capacity_(capacity),
-      geometry_(capacity),
+uint64_t GetMaxStoredSize(const AppendLogRequest& request) {
+  if (request.records.empty()) return 0;
+  uint64_t size = 0;
+  for (const LogRecord& record : request.records) size += GetMaxStoredSize(record.data.size());
+  // A group that ends inside the append ends its segment, or exceeds half of kMaxGroupSize.
+  return size + ((1 + (size / (kMaxGroupSize / 2))) * kMaxGroupPaddingSize);
+}
+
+LogWriter::LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index, Runtime& runtime)
+    : geometry_(geometry),
       max_group_size_(std::min(max_group_size, kMaxGroupSize)),
-      max_stored_record_size_(GetMaxStoredSize(geometry_.max_record_size())),
+      max_stored_record_size_(GetMaxStoredSize(geometry_.max_record_size()) + kMaxGroupPaddingSize),
       index_(index),
       runtime_(runtime) {}
 
@@ -39,8 +50,8 @@ uint64_t LogWriter::GetTotalSize(AppendClass append_class) const {
 bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
   const uint64_t stored_size = group_stored_size_ + GetMaxStoredSize(data.size());
   if (group_.records.empty()) {
-    if (stored_size > GetOpenSegmentSpace()) SwitchSegment();
-  } else if (stored_size > std::min(GetOpenSegmentSpace(), max_group_size_)) {
+    if (stored_size + kMaxGroupPaddingSize > GetOpenSegmentSpace()) SwitchSegment();
+  } else if (stored_size + kMaxGroupPaddingSize > std::min(GetOpenSegmentSpace(), kMaxGroupSize)) {
     return false;
   }
   if (!data.empty()) {
@@ -57,11 +68,10 @@ std::vector<WritePiece> LogWriter::FinishGroup() {
   group_.log_sector = (head_.offset + group_data_.size()) / kSectorSize;
   const Payload frame = encoder_.EncodeFrame(index_.segments().open_segment()->nonce, group_);
   // The frame is stored twice: after the data, and in the summary.
-  SPINDOWN_CHECK(group_data_.size() + AlignUp(frame.size(), kSectorSize) + frame.size() <=
-                 group_stored_size_);
+  SPINDOWN_CHECK(group_data_.size() + (2 * frame.size()) <= group_stored_size_);
   head_.summary.Append(frame);
   group_data_.Append(frame);
-  group_pieces_.push_back({head_.offset, PadToSector(std::exchange(group_data_, {}))});
+  group_pieces_.push_back({head_.offset, PadToPhysicalSector(std::exchange(group_data_, {}))});
   head_.offset += group_pieces_.back().data.size();
   return std::exchange(group_pieces_, {});
 }
@@ -83,9 +93,9 @@ bool LogWriter::IsTableStale() const {
 std::vector<WritePiece> LogWriter::EncodeTable() {
   freed_count_in_table_ = index_.segments().freed_count();
   const SegmentTable table{.sequence = ++head_.table_sequence,
-                           .capacity = capacity_,
+                           .capacity = geometry_.capacity(),
                            .segments = index_.segments().ListSegments()};
-  const Payload frame = PadToSector(FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
+  const Payload frame = PadToPhysicalSector(FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
   std::vector<WritePiece> pieces;
   for (uint32_t copy_index = 0; copy_index < LogGeometry::kTableCopyCount; ++copy_index) {
     const ByteRange range = geometry_.GetTableRange(table.sequence, copy_index);
@@ -97,7 +107,7 @@ std::vector<WritePiece> LogWriter::EncodeTable() {
 
 uint64_t LogWriter::GetOpenSegmentSpace() const {
   const std::optional<SegmentDescriptor>& segment = index_.segments().open_segment();
-  if (!segment) return 0;
+  if (!segment || !segment->is_aligned) return 0;
   return geometry_.GetSegmentRange(segment->index).end() - head_.offset - head_.summary.size();
 }
 
@@ -113,7 +123,7 @@ uint64_t LogWriter::GetReservedSegmentCount(AppendClass append_class) const {
 // The summary, the table and the first group of the new segment form one disk write. If it tears,
 // recovery either uses the previous table or scans the segment whose summary is damaged.
 void LogWriter::SwitchSegment() {
-  const WritePiece summary{head_.offset, PadToSector(head_.summary)};
+  const WritePiece summary{head_.offset, PadToPhysicalSector(head_.summary)};
   if (index_.segments().open_segment()) {
     index_.segments().SealSegment({head_.offset, head_.summary.size()});
     if (++sealed_count_ % geometry_.segment_count() == 0) {

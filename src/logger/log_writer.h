@@ -10,23 +10,31 @@
 
 namespace spindown {
 
+// An upper bound of the segment space that the records of `request` take.
+uint64_t GetMaxStoredSize(const AppendLogRequest& request);
+
 // Lays records out in groups and segments, and accounts for the free space. It performs no I/O: the
 // caller makes the pieces of each group or table durable before it starts the next one.
 class LogWriter {
  public:
-  LogWriter(uint64_t capacity, uint64_t max_group_size, LogIndex& index, Runtime& runtime);
+  LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index, Runtime& runtime);
 
   void SetHead(LogHead head) { head_ = std::move(head); }
   const LogGeometry& geometry() const { return geometry_; }
 
-  // Records whose GetMaxStoredSize adds up to at most this always fit, and leave the reserves of
+  // Appends whose GetMaxStoredSize adds up to at most this always fit, and leave the reserves of
   // the classes after `append_class` free.
   uint64_t GetAvailableSize(AppendClass append_class) const;
   // The available size of an empty log.
   uint64_t GetTotalSize(AppendClass append_class) const;
 
-  // Adds a record to the current group and completes its descriptor. Returns false if the group is
-  // full, which an empty one never is. Requires that the record is within the available size.
+  // False if the current group must end before an append with the GetMaxStoredSize `stored_size`.
+  bool HasGroupSpace(uint64_t stored_size) const {
+    return !HasGroup() || group_stored_size_ + stored_size <= max_group_size_;
+  }
+  // Adds a record to the current group and completes its descriptor. Returns false if the group
+  // fills its segment, which an empty one never does. Requires that the record's append is within
+  // the available size.
   bool TryAddRecord(RecordDescriptor descriptor, const Payload& data);
   bool HasGroup() const { return !group_.records.empty(); }
   // Returns the writes of the current group. Requires HasGroup().
@@ -43,7 +51,6 @@ class LogWriter {
   uint64_t GetReservedSegmentCount(AppendClass append_class) const;
   void SwitchSegment();
 
-  uint64_t capacity_;
   LogGeometry geometry_;
   uint64_t max_group_size_;
   uint64_t max_stored_record_size_;  // Bounds the unused space at the end of a segment.

@@ -41,7 +41,7 @@ std::unexpected<Error> MakeMissingRecordError(StreamKey key, uint64_t index) {
 Logger::Logger(LoggerOptions options)
     : options_(std::move(options)),
       index_(LogGeometry(options_.device.GetSize())),
-      writer_(options_.device.GetSize(), options_.max_group_size, index_, options_.runtime) {}
+      writer_(LogGeometry(options_.device.GetSize()), options_.max_group_size, index_, options_.runtime) {}
 
 void Logger::AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
   PrefetchObject(*this);
@@ -169,14 +169,12 @@ Task<Result<>> Logger::WaitUntilServable(ManagerHeader header) {
 Result<DataResponse> Logger::ExtractPieces(const ReadLogRequest& request,
                                            std::span<const PieceBlocks> piece_blocks,
                                            const Payload& data) const {
-  // The simulator erases the superseded tags of a block to save memory.
-  const bool should_verify = !options_.runtime.storage.HoldsTags();
   DataResponse response;
   PayloadCursor cursor(data);
   for (size_t index = 0; index < piece_blocks.size(); ++index) {
     const LogPiece& piece = request.pieces[index];
     const auto& [log_range, piece_offset, checksums] = piece_blocks[index];
-    if (should_verify &&
+    if (
         ComputeLogChecksums(PayloadCursor(cursor).Take(log_range.length)) != checksums) {
       options_.runtime.probes.RecordHit("logger.checksum_mismatch");
       return MakeError(ErrorCode::kCorrupt, "checksum mismatch in volume={} stream={} index={}",
@@ -234,12 +232,11 @@ Result<> Logger::AcceptRecords(AppendLogRequest& request) {
     request.first_index = *next_index;
   }
 
-  uint64_t queued_size = queued_size_;
   for (const LogRecord& record : request.records) {
     Result<> valid = ValidateRecord(record, writer_.geometry().max_record_size());
     if (!valid) return valid;
-    queued_size += GetMaxStoredSize(record.data.size());
   }
+  const uint64_t queued_size = queued_size_ + GetMaxStoredSize(request);
   const uint64_t size_limit =
       std::min(writer_.GetAvailableSize(request.append_class), options_.config.max_queued_size);
   if ((!request.records.empty() && queued_size > size_limit) ||
@@ -316,6 +313,8 @@ size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
     const AppendLogRequest& request = writing_appends_[append_index].request;
     const StreamKey key = GetStreamKey(request);
     const LogStream* stream = index_.FindStream(key);
+    const uint64_t stored_size = GetMaxStoredSize(request);
+    if (!writer_.HasGroupSpace(stored_size)) break;
     for (; record_index < request.records.size(); ++record_index) {
       const LogRecord& record = request.records[record_index];
       RecordDescriptor descriptor{
@@ -326,18 +325,15 @@ size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
           .version = record.version,
           .range = record.range};
       if (!writer_.TryAddRecord(std::move(descriptor), record.data)) return append_index;
-      queued_size_ -= GetMaxStoredSize(record.data.size());
     }
+    queued_size_ -= stored_size;
   }
   return append_index;
 }
 
 Task<Result<>> Logger::ReleaseFreedSegments() {
   released_segment_count_ = index_.segments().freed_count();
-  // Discarding frees the simulator's memory. A real file syncs faster if it keeps its blocks.
-  while (options_.runtime.storage.HoldsTags()) {
-    const std::optional<uint32_t> segment_index = index_.segments().TakeFreedSegment();
-    if (!segment_index) break;
+  while (const std::optional<uint32_t> segment_index = index_.segments().TakeFreedSegment()) {
     const Result<> discarded = co_await options_.device.Discard(
         writer_.geometry().GetSegmentRange(*segment_index), {.priority = IoPriority::kLogAppend});
     if (!discarded) co_return discarded;

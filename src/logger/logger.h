@@ -20,7 +20,7 @@ namespace spindown {
 struct LoggerOptions {
   Runtime& runtime;
   const LoggerConfig& config;
-  BlockDevice& device;  // Of at least LogGeometry::kMinCapacity bytes.
+  BlockDevice& device;
   EpochFence& fence;
   WaitQueue& log_filled;  // Notified when Logger::IsShortOfSpace becomes true.
   // Called once the index has been rebuilt, and when the log fails.
@@ -95,7 +95,7 @@ class Logger {
 
   std::vector<PendingAppend> queued_appends_;
   std::vector<PendingAppend> writing_appends_;
-  uint64_t queued_size_ = 0;  // GetMaxStoredSize of the accepted records that are in no group yet.
+  uint64_t queued_size_ = 0;  // GetMaxStoredSize of the appends with a record in no group yet.
   uint64_t released_segment_count_ = 0;
   WaitQueue loaded_;
   WaitQueue work_available_;

@@ -9,6 +9,7 @@ namespace spindown {
 namespace {
 
 constexpr uint64_t kCapacity = LogGeometry::kMinCapacity;
+constexpr uint64_t kRegionSize = kCapacity + kLogExtensionSize;
 constexpr uint64_t kNonce = 1;
 
 class ReadOnlyImage final : public BlockDevice {
@@ -26,7 +27,7 @@ class ReadOnlyImage final : public BlockDevice {
   Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext) override {
     Payload contents;
     for (const ByteRange range : ranges) {
-      SPINDOWN_CHECK(ByteRange{0, kCapacity}.Contains(range));
+      SPINDOWN_CHECK(ByteRange{0, kRegionSize}.Contains(range));
       SPINDOWN_CHECK((range.offset | range.length) % kSectorSize == 0);
       contents.Append(Payload::FromBytes(bytes_.substr(range.offset, range.length)));
     }
@@ -41,7 +42,7 @@ class ReadOnlyImage final : public BlockDevice {
 
  private:
   DeviceInfo info_;
-  std::string bytes_ = std::string(kCapacity, '\0');
+  std::string bytes_ = std::string(kRegionSize, '\0');
 };
 
 enum BodyIndex { kTableBody, kSummaryBody, kTrailerBody, kBodyCount };
@@ -68,21 +69,21 @@ Bodies MakeValidBodies() {
   const ByteRange summary = ReadOnlyImage().StoreFrame(GetFrameOffset(0), kNonce, EncodeGroup(0));
   const SegmentTable table{.sequence = 1,
                            .capacity = kCapacity,
-                           .segments = {{.index = 0, .nonce = kNonce, .summary = summary},
-                                        {.index = 1, .nonce = kNonce}}};
+                           .segments = {{.index = 0, .nonce = kNonce, .summary = summary, .is_aligned = true},
+                                        {.index = 1, .nonce = kNonce, .is_aligned = true}}};
   return {EncodeToString(table), EncodeGroup(0), EncodeGroup(1)};
 }
 
 // Returns whether recovery found no damage.
 bool RecoverImage(const Bodies& bodies) {
   ReadOnlyImage image;
-  image.StoreFrame(0, kSegmentTableNonce, bodies[kTableBody]);
+  image.StoreFrame(LogGeometry(kCapacity).table_area().offset, kSegmentTableNonce, bodies[kTableBody]);
   image.StoreFrame(GetFrameOffset(0), kNonce, bodies[kSummaryBody]);
   image.StoreFrame(GetFrameOffset(1), kNonce, bodies[kTrailerBody]);
   VirtualWorld world;
   LogIndex index{LogGeometry(kCapacity)};
   const Result<LogHead> head = world.RunToCompletion(RecoverLog(image, index, world.probes()));
-  SPINDOWN_CHECK(!head || head->offset <= kCapacity);
+  SPINDOWN_CHECK(!head || head->offset <= kRegionSize);
   return head && head->offset > GetFrameOffset(1) && world.probes().hit_counts().empty();
 }
 
