@@ -760,7 +760,7 @@ components:
       type: object
       additionalProperties: false
       required: [nodes, gateways, volumes, etcd_members, power, repair, scrub, single_rack,
-                 capacity, policy, leader_url]
+                 capacity, policy, feature_level, outdated_members, leader_url]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
@@ -772,6 +772,11 @@ components:
         single_rack: {$ref: "#/components/schemas/SingleRackData"}
         capacity: {$ref: "#/components/schemas/Capacity"}
         policy: {$ref: "#/components/schemas/PolicyName"}
+        feature_level: {type: integer, description: The level that every member supports.}
+        outdated_members:
+          type: array
+          items: {type: string}
+          description: Members whose release has a lower feature level than the leader's.
         leader_url: {type: string}
     Capacity:
       type: object

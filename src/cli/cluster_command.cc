@@ -64,7 +64,7 @@ Result<> TolerateDamage(Result<> outcome, bool is_new_cluster) {
 
 Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
                        const std::vector<NodeId>& nodes) {
-  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(directory.GetConfigPath(), FormatToml(config)));
+  SPINDOWN_RETURN_IF_ERROR(directory.SaveSettings(config));
   // Existing definitions are rewritten, because the directory or the binary may have moved.
   for (const NodeId node : nodes) SPINDOWN_RETURN_IF_ERROR(DefineNode(directory, node));
   const bool is_new_cluster = exists(directory.GetBootstrapMarkerPath());
@@ -139,8 +139,7 @@ Result<> RestartCluster(const UpOptions& options, const ClusterDirectory& direct
                      "{} holds a cluster with {} labelled racks; restart it without --racks",
                      options.directory, topology.CountRacks());
   }
-  Config saved;
-  SPINDOWN_RETURN_IF_ERROR(ApplyTomlFile(saved, directory.GetConfigPath()));
+  SPINDOWN_ASSIGN_OR_RETURN(const Config saved, directory.LoadSettings());
   SPINDOWN_ASSIGN_OR_RETURN(const Config config, options.config.Apply(saved));
   SPINDOWN_RETURN_IF_ERROR(CheckConfigChange(directory, saved, config));
   SPINDOWN_RETURN_IF_ERROR(LaunchCluster(directory, config, nodes));

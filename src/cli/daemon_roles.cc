@@ -18,6 +18,7 @@
 #include "deployment/server_definition.h"
 #include "gateway/nbd/nbd_server.h"
 #include "http/http_server.h"
+#include "metadata/feature_level.h"
 #include "node/journaled_node.h"
 #include "power/system_uuid.h"
 #include "runtime/posix/address.h"
@@ -77,10 +78,14 @@ struct MemberProcess {
   }
 };
 
-// Controllers and gateways retry silently, which would hide a wrong --etcd or certificate.
-Task<> ReportUnreachableStore(MetadataStore& metadata) {
-  const Result<KeyValue> read = co_await metadata.Get("readiness-probe");
-  if (!read) spdlog::warn("waiting for the metadata store: {}", read.error().message);
+// Completes only if this release is too old for the cluster. Controllers and gateways retry
+// silently, so it also reports a wrong --etcd or certificate.
+Task<Result<>> MonitorFeatureLevel(MetadataStore& metadata, Clock& clock) {
+  for (;; co_await clock.SleepFor(1min)) {
+    const Result<> checked = co_await CheckFeatureLevel(metadata);
+    if (HasError(checked, ErrorCode::kUnsupportedVersion)) co_return checked;
+    if (!checked) spdlog::warn("waiting for the metadata store: {}", checked.error().message);
+  }
 }
 
 // Returns an empty string if the UUID is unknown.
@@ -152,7 +157,7 @@ Result<> RunControllerDaemon(const ControllerDaemonOptions& options) {
           process.loop, {.listen_address = options.api_listen_address, .tls = credentials.tls()},
           [&api](HttpRequest request) { return api.HandleRequest(std::move(request)); }));
   DaemonTasks tasks(process.loop);
-  tasks.Spawn(ReportUnreachableStore(*process.metadata));
+  tasks.SpawnMain(MonitorFeatureLevel(*process.metadata, process.environment->runtime().clock));
   tasks.Spawn(etcd_monitor.ProbeMembers());
   return tasks.Run();
 }
@@ -175,13 +180,14 @@ Result<> RunGatewayDaemon(const GatewayDaemonOptions& options) {
   }
   SPINDOWN_ASSIGN_OR_RETURN(const auto listener, ListenTcp(process.loop, options.listen_address));
   DaemonTasks tasks(process.loop);
-  tasks.Spawn(ReportUnreachableStore(*process.metadata));
+  tasks.SpawnMain(MonitorFeatureLevel(*process.metadata, process.environment->runtime().clock));
   tasks.Spawn(ServeNbd({runtime, *process.metadata, process.config, *listener, tls, name}));
   tasks.Spawn(SendGatewayHeartbeats(runtime, *process.metadata,
                                     {.nbd_address = process.advertised_address,
                                      .process_id = static_cast<uint32_t>(getpid()),
                                      .requires_tls = tls.has_value(),
-                                     .name = name}));
+                                     .name = name,
+                                     .feature_level = kSupportedFeatureLevel}));
   return tasks.Run();
 }
 

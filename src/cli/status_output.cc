@@ -143,6 +143,8 @@ void PrintStatusSection(const ApiJson& status, const StatusSection& section) {
 void PrintStatus(const ApiJson& status) {
   fmt::print("{}", FormatFields(status, {{"Leader", "leader_url"},
                                          {"etcd members", "etcd_members", FormatEtcdHealth},
+                                         {"Feature level", "feature_level"},
+                                         {"Not upgraded", "outdated_members", FormatShortList},
                                          {"Power policy", "policy"},
                                          {"Capacity", "capacity", FormatCapacity},
                                          {"Repair", "repair", FormatRepair},

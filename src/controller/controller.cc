@@ -35,8 +35,9 @@ Controller::Controller(ControllerOptions options)
       server_(options_.runtime.network) {
   RegisterHeartbeatHandler<HeartbeatRequest>();
   RegisterHeartbeatHandler<GatewayHeartbeatRequest>();
-  server_.RegisterCallback<ProbeLeaderRequest>([this](auto /*request*/, auto reply) {
+  server_.RegisterCallback<ProbeLeaderRequest>([this](auto request, auto reply) {
     if (leader_ == nullptr) return reply.Send(MakeStandbyError());
+    leader_->HandleProbe(request);
     reply.Send(EmptyResponse{});
   });
   tasks_.Spawn(RunTerms());

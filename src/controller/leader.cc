@@ -179,10 +179,18 @@ Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
 }
 
 Task<Result<>> Leader::Load() {
-  std::array steps = {context_.events.Load(), context_.cluster.Load(), context_.planner.Load(),
-                      gateways_.Load(),       ledger_.Load(),          caps_.Load(),
-                      volumes_.Load(),        sleeps_.Load(),          shutdown_.Load(),
-                      history_.Load(),        unlisted_.Load()};
+  std::array steps = {feature_level_.Load(),
+                      context_.events.Load(),
+                      context_.cluster.Load(),
+                      context_.planner.Load(),
+                      gateways_.Load(),
+                      ledger_.Load(),
+                      caps_.Load(),
+                      volumes_.Load(),
+                      sleeps_.Load(),
+                      shutdown_.Load(),
+                      history_.Load(),
+                      unlisted_.Load()};
   for (Task<Result<>>& step : steps) {
     if (Result<> loaded = co_await step; !loaded) co_return loaded;
   }

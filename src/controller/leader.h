@@ -5,6 +5,7 @@
 
 #include "controller/membership/directive_publisher.h"
 #include "controller/membership/failure_detector.h"
+#include "controller/membership/feature_level_tracker.h"
 #include "controller/membership/gateway_registry.h"
 #include "controller/membership/heartbeat_service.h"
 #include "controller/membership/history_gate.h"
@@ -44,6 +45,7 @@ class Leader {
   // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
   Task<Result<>> Start(WallTime process_start_time);
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
+  void HandleProbe(ProbeLeaderRequest probe) { feature_level_.RecordStandby(probe.feature_level); }
   void HandleHeartbeat(GatewayHeartbeatRequest request, Reply<EmptyResponse> reply);
 
   // Completes when the volume serves requests.
@@ -100,6 +102,7 @@ class Leader {
   const LeaderContext& context() const { return context_; }
   const PowerMeter& meter() const { return meter_; }
   const CapService& caps() const { return caps_; }
+  const FeatureLevelTracker& feature_level() const { return feature_level_; }
   const GatewayRegistry& gateways() const { return gateways_; }
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
@@ -130,6 +133,7 @@ class Leader {
   HistoryGate history_{context_};
   RackMonitor rack_monitor_{context_};
   GatewayRegistry gateways_{context_};
+  FeatureLevelTracker feature_level_{context_, gateways_};
   EnergyLedger ledger_{context_};
   PowerMeter meter_{context_, ledger_};
   Timeline timeline_{context_, meter_};

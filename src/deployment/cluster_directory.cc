@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/config/settings.h"
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "deployment/credentials.h"
@@ -22,7 +23,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kTopologyFile = "cluster.json";
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
+constexpr int kFirstFormatVersion = 1;  // Its settings include the defaults of release 0.1.0.
 
 // Offsets from ClusterTopology::internal_base_port. An etcd member has two consecutive ports.
 constexpr uint32_t kApiPortOffset = 0;
@@ -60,13 +62,16 @@ Result<ClusterDirectory> ClusterDirectory::Open(const fs::path& path) {
   SPINDOWN_RETURN_IF_ERROR(text);
   try {
     auto document = nlohmann::json::parse(*text);
-    if (document.at("format_version") != kFormatVersion) {
+    const int version = document.at("format_version");
+    if (version < kFirstFormatVersion || version > kFormatVersion) {
       return MakeError(ErrorCode::kUnsupportedVersion,
                        "{} does not have format version {}; upgrade spindown",
                        topology_path.string(), kFormatVersion);
     }
     document.emplace("racks", nlohmann::json::array());  // Release 0.1.0 did not store it.
-    return ClusterDirectory(path, document.get<ClusterTopology>());
+    ClusterDirectory directory(path, document.get<ClusterTopology>());
+    directory.has_saved_defaults_ = version == kFirstFormatVersion;
+    return directory;
   } catch (const nlohmann::json::exception& error) {
     return MakeError(ErrorCode::kCorrupt, "{}: {}", topology_path.string(), error.what());
   }
@@ -96,6 +101,23 @@ Result<> ClusterDirectory::CreateFiles() const {
   }
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(GetBootstrapMarkerPath().parent_path()));
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(GetBootstrapMarkerPath(), ""));
+  return WriteTopology();
+}
+
+Result<Config> ClusterDirectory::LoadSettings() const {
+  Config config;
+  SPINDOWN_RETURN_IF_ERROR(
+      ApplyTomlFile(config, GetConfigPath(),
+                    has_saved_defaults_ ? ReleasedDefaults::kSkip : ReleasedDefaults::kApply));
+  return config;
+}
+
+Result<> ClusterDirectory::SaveSettings(const Config& config) const {
+  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(GetConfigPath(), FormatToml(config)));
+  return WriteTopology();
+}
+
+Result<> ClusterDirectory::WriteTopology() const {
   nlohmann::json document = topology_;
   document["format_version"] = kFormatVersion;
   return WritePrivateFile(path_ / kTopologyFile, document.dump(2) + "\n");

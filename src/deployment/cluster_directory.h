@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/config/config.h"
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "runtime/posix/file_descriptor.h"
@@ -42,6 +43,10 @@ class ClusterDirectory {
   // Undoes Create, and deletes all data. Keeps the logs.
   void Delete() const;
 
+  Result<Config> LoadSettings() const;
+  // Also converts the directory to the current format version.
+  Result<> SaveSettings(const Config& config) const;
+
   const std::filesystem::path& path() const { return path_; }
   const ClusterTopology& topology() const { return topology_; }
 
@@ -74,9 +79,11 @@ class ClusterDirectory {
   std::string GetInternalHost() const;
   std::string GetInternalAddress(uint32_t port_offset) const;
   Result<> CreateFiles() const;
+  Result<> WriteTopology() const;
 
   std::filesystem::path path_;
   ClusterTopology topology_;
+  bool has_saved_defaults_ = false;
 };
 
 // Excludes the other commands that start or stop the processes of the cluster in `directory`, until

@@ -21,7 +21,8 @@ constexpr uint64_t kMinRecordCountPerSegment = 4;
 constexpr uint64_t kMaxTableHeaderSize = 48;
 constexpr uint64_t kMaxSegmentDescriptorSize = 28;
 constexpr uint64_t kFrameBufferSize = 16 * kKiB;
-constexpr uint64_t kTableCount = uint64_t{LogGeometry::kTableSlotCount} * LogGeometry::kTableCopyCount;
+constexpr uint64_t kTableCount =
+    uint64_t{LogGeometry::kTableSlotCount} * LogGeometry::kTableCopyCount;
 // The segments of a smaller log have too few physical sectors. Larger ones in the region's
 // extension replace them.
 constexpr uint64_t kMinInPlaceCapacity = kMiB;
@@ -35,7 +36,8 @@ static_assert(sizeof(FramePrefix) == 16 && std::endian::native == std::endian::l
 
 }  // namespace
 
-LogGeometry::LogGeometry(uint64_t capacity) : capacity_(capacity), max_record_size_(GetMaxAppendSize(capacity)) {
+LogGeometry::LogGeometry(uint64_t capacity)
+    : capacity_(capacity), max_record_size_(GetMaxAppendSize(capacity)) {
   SPINDOWN_CHECK(capacity >= kMinCapacity);
   const uint64_t used_capacity = std::min(capacity, kMaxUsedCapacity);
   const uint64_t preferred_segment_size =
@@ -53,8 +55,8 @@ LogGeometry::LogGeometry(uint64_t capacity) : capacity_(capacity), max_record_si
   if (capacity >= kMinInPlaceCapacity) {
     first_segment_offset_ = unaligned_table_area_.end();
     segment_stride_ = unaligned_segment_size_;
-    segment_size_ = AlignDown(segment_stride_ - (kMaxPhysicalSectorSize - kSectorSize),
-                              kMaxPhysicalSectorSize);
+    segment_size_ =
+        AlignDown(segment_stride_ - (kMaxPhysicalSectorSize - kSectorSize), kMaxPhysicalSectorSize);
   } else {
     first_segment_offset_ = table_area_.end();
     segment_stride_ =

@@ -65,9 +65,9 @@ class LogGeometry {
 
   ByteRange GetTableRange(uint64_t table_sequence, uint32_t copy_index) const;
   ByteRange GetSegmentRange(uint32_t segment_index) const {
-    return {AlignUp(first_segment_offset_ + (segment_index * segment_stride_),
-                    kMaxPhysicalSectorSize),
-            segment_size_};
+    return {
+        AlignUp(first_segment_offset_ + (segment_index * segment_stride_), kMaxPhysicalSectorSize),
+        segment_size_};
   }
   ByteRange GetStoredRange(const SegmentDescriptor& segment) const;
 

@@ -172,7 +172,8 @@ class LogRecovery {
     const Result<std::string> bytes = co_await ReadBytes(device_, {area});
     if (!bytes) co_return ForwardError(bytes);
     SegmentTable newest;
-    const uint64_t table_size = area.length / LogGeometry::kTableSlotCount / LogGeometry::kTableCopyCount;
+    const uint64_t table_size =
+        area.length / LogGeometry::kTableSlotCount / LogGeometry::kTableCopyCount;
     for (uint64_t offset = 0; offset < area.length; offset += table_size) {
       const auto frame = ParseFrame(std::string_view(*bytes).substr(offset), kSegmentTableNonce);
       if (!frame) continue;
@@ -186,7 +187,8 @@ class LogRecovery {
   Result<SegmentTable> DecodeTable(std::string_view body) const {
     Decoder decoder(body);
     SegmentTable table = decoder.Read<SegmentTable>();
-    if (table.format_version != kLogFormatVersion && table.format_version != kUnalignedLogFormatVersion) {
+    if (table.format_version != kLogFormatVersion &&
+        table.format_version != kUnalignedLogFormatVersion) {
       return MakeVersionError("the log", table.format_version, kLogFormatVersion);
     }
     if (const Result<> finished = decoder.Finish(); !finished) return ForwardError(finished);

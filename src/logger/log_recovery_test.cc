@@ -20,7 +20,8 @@ class LogRecoveryTest : public LoggerFixture {
         {{offset, PadToSector(std::move(data))}}, {.priority = IoPriority::kLogAppend})));
   }
   void WriteTable(const SegmentTable& table) {
-    OverwriteLog(GetGeometry().table_area().offset, FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
+    OverwriteLog(GetGeometry().table_area().offset,
+                 FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
   }
   // Of record 1, which follows the data and the trailer of record 0.
   uint64_t GetSecondGroupOffset() const {

@@ -32,13 +32,14 @@ class LogUpgradeTest : public LoggerFixture {
  private:
   WritePiece EncodeGroup(const SegmentDescriptor& segment, uint64_t offset, uint64_t index) const {
     LogRecord record = MakeRecord(1, index);
-    const GroupTrailer group{.log_sector = (offset + record.data.size()) / kSectorSize,
-                             .records = {{.key = {kVolume, 1},
-                                          .index = index,
-                                          .version = record.version,
-                                          .range = record.range,
-                                          .data_sector = static_cast<uint32_t>(offset / kSectorSize),
-                                          .data_checksums = ComputeLogChecksums(record.data)}}};
+    const GroupTrailer group{
+        .log_sector = (offset + record.data.size()) / kSectorSize,
+        .records = {{.key = {kVolume, 1},
+                     .index = index,
+                     .version = record.version,
+                     .range = record.range,
+                     .data_sector = static_cast<uint32_t>(offset / kSectorSize),
+                     .data_checksums = ComputeLogChecksums(record.data)}}};
     record.data.Append(FrameEncoder().EncodeFrame(segment.nonce, group));
     return {offset, PadToSector(record.data)};
   }

@@ -27,7 +27,8 @@ uint64_t GetMaxStoredSize(const AppendLogRequest& request) {
   return size + ((1 + (size / (kMaxGroupSize / 2))) * kMaxGroupPaddingSize);
 }
 
-LogWriter::LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index, Runtime& runtime)
+LogWriter::LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index,
+                     Runtime& runtime)
     : geometry_(geometry),
       max_group_size_(std::min(max_group_size, kMaxGroupSize)),
       max_stored_record_size_(GetMaxStoredSize(geometry_.max_record_size()) + kMaxGroupPaddingSize),

@@ -17,7 +17,8 @@ uint64_t GetMaxStoredSize(const AppendLogRequest& request);
 // caller makes the pieces of each group or table durable before it starts the next one.
 class LogWriter {
  public:
-  LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index, Runtime& runtime);
+  LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index,
+            Runtime& runtime);
 
   void SetHead(LogHead head) { head_ = std::move(head); }
   const LogGeometry& geometry() const { return geometry_; }

@@ -41,7 +41,8 @@ std::unexpected<Error> MakeMissingRecordError(StreamKey key, uint64_t index) {
 Logger::Logger(LoggerOptions options)
     : options_(std::move(options)),
       index_(LogGeometry(options_.device.GetSize())),
-      writer_(LogGeometry(options_.device.GetSize()), options_.max_group_size, index_, options_.runtime) {}
+      writer_(LogGeometry(options_.device.GetSize()), options_.max_group_size, index_,
+              options_.runtime) {}
 
 void Logger::AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
   PrefetchObject(*this);
@@ -174,8 +175,7 @@ Result<DataResponse> Logger::ExtractPieces(const ReadLogRequest& request,
   for (size_t index = 0; index < piece_blocks.size(); ++index) {
     const LogPiece& piece = request.pieces[index];
     const auto& [log_range, piece_offset, checksums] = piece_blocks[index];
-    if (
-        ComputeLogChecksums(PayloadCursor(cursor).Take(log_range.length)) != checksums) {
+    if (ComputeLogChecksums(PayloadCursor(cursor).Take(log_range.length)) != checksums) {
       options_.runtime.probes.RecordHit("logger.checksum_mismatch");
       return MakeError(ErrorCode::kCorrupt, "checksum mismatch in volume={} stream={} index={}",
                        request.header.volume, request.stream, piece.index);

@@ -28,7 +28,8 @@ TEST(LogGeometryTest, EveryCapacityHoldsItsLargestRecordInEachSegment) {
     const LogGeometry geometry(capacity);
     EXPECT_GE(geometry.segment_count(), 16U) << capacity;
     EXPECT_GE(geometry.segment_size(), 2 * GetMaxStoredSize(geometry.max_record_size()));
-    EXPECT_LE(geometry.GetSegmentRange(geometry.segment_count() - 1).end(), capacity + kLogExtensionSize);
+    EXPECT_LE(geometry.GetSegmentRange(geometry.segment_count() - 1).end(),
+              capacity + kLogExtensionSize);
   }
 }
 

@@ -24,7 +24,9 @@ SegmentSequence SegmentAllocator::FindOldestSealed(uint64_t count) const {
 
 void SegmentAllocator::OpenSegment(uint64_t nonce) {
   const auto free_segment = std::ranges::find(is_used_, false);
-  RestoreSegment({.index = static_cast<uint32_t>(free_segment - is_used_.begin()), .nonce = nonce, .is_aligned = true});
+  RestoreSegment({.index = static_cast<uint32_t>(free_segment - is_used_.begin()),
+                  .nonce = nonce,
+                  .is_aligned = true});
 }
 
 void SegmentAllocator::RestoreSegment(const SegmentDescriptor& descriptor) {

@@ -13,9 +13,10 @@ Task<Result<>> CheckFeatureLevel(MetadataStore& metadata) {
 
 Result<> CheckFeatureLevel(uint32_t cluster_level, uint32_t supported_level) {
   if (cluster_level <= supported_level) return {};
-  return MakeError(ErrorCode::kUnsupportedVersion,
-                   "the cluster has feature level {}, but this release supports level {}; upgrade spindown",
-                   cluster_level, supported_level);
+  return MakeError(
+      ErrorCode::kUnsupportedVersion,
+      "the cluster has feature level {}, but this release supports level {}; upgrade spindown",
+      cluster_level, supported_level);
 }
 
 }  // namespace spindown

@@ -61,6 +61,7 @@ struct NodeRecord {
   // For each disk: DiskReport::verified_time at the last power-off.
   std::vector<std::optional<WallTime>> verified_times;
   std::vector<DeviceInfo> devices;  // For each disk. Empty if release 0.1.0 ran the last boot.
+  uint32_t feature_level = 1;  // Of the release that last booted; see metadata/feature_level.h.
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.

@@ -11,8 +11,8 @@ namespace spindown {
 namespace {
 
 // A node must refuse files of another format when it starts, not when their disk first spins.
-static_assert(kDirectoryFormatVersion == 2 && Superblock::kFormat.version == 3 &&
-                  HomeJournal::kCheckpointFormat.version == 3 && kLogFormatVersion == 2,
+static_assert(kDirectoryFormatVersion == 3 && Superblock::kFormat.version == 3 &&
+                  HomeJournal::kCheckpointFormat.version == 3 && kLogFormatVersion == 3,
               "raise kDirectoryFormatVersion together with any format version of the disk files");
 
 // "SPDNNODE" in little-endian byte order.
@@ -36,7 +36,8 @@ Task<Result<std::optional<DirectoryIdentity>>> ReadDirectoryIdentity(Storage& st
   if (!frame) co_return std::nullopt;
   Decoder decoder(frame->body);
   const auto identity = decoder.Read<DirectoryIdentity>();
-  if (identity.format_version != kDirectoryFormatVersion) {
+  if (identity.format_version < kMinDirectoryFormatVersion ||
+      identity.format_version > kDirectoryFormatVersion) {
     co_return MakeVersionError("the data directory", identity.format_version,
                                kDirectoryFormatVersion);
   }

@@ -9,7 +9,8 @@
 
 namespace spindown {
 
-inline constexpr uint32_t kDirectoryFormatVersion = 2;
+inline constexpr uint32_t kDirectoryFormatVersion = 3;
+inline constexpr uint32_t kMinDirectoryFormatVersion = 2;
 
 // The contents of the file `identity`, which binds a data directory to one node of one cluster.
 struct DirectoryIdentity {
@@ -19,7 +20,7 @@ struct DirectoryIdentity {
 };
 
 // Returns nothing if the file is empty or damaged. Fails with kUnsupportedVersion for a directory
-// of another format version.
+// of an unsupported format version.
 Task<Result<std::optional<DirectoryIdentity>>> ReadDirectoryIdentity(Storage& storage);
 Task<Result<>> WriteDirectoryIdentity(Storage& storage, DirectoryIdentity identity);
 

@@ -8,6 +8,7 @@
 
 #include "extent_store/extent_store.h"
 #include "metadata/cluster_record.h"
+#include "metadata/feature_level.h"
 #include "node/address_change.h"
 #include "node/directory_identity.h"
 #include "node/disk_description.h"
@@ -22,6 +23,8 @@ constexpr Duration kPowerOffSyncTimeout = 500ms;
 
 Task<Result<uint64_t>> JoinCluster(const NodeOptions& options,
                                    std::optional<DirectoryIdentity> identity) {
+  const Result<> supported = co_await CheckFeatureLevel(options.metadata);
+  if (!supported) co_return ForwardError(supported);
   const auto cluster = co_await GetRecord<ClusterRecord>(options.metadata, std::string());
   if (!cluster && !HasError(cluster, ErrorCode::kNotFound)) co_return ForwardError(cluster);
   const uint64_t cluster_id = cluster ? cluster->record.id : 0;
@@ -69,6 +72,7 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
   NodeRecord record = previous;
   record.address = options.runtime.network.GetLocalAddress();
   record.rack = options.rack;
+  record.feature_level = kSupportedFeatureLevel;
   record.bmc_url = options.bmc_url;
   record.system_uuid = options.system_uuid;
   record.data_directory = options.data_directory;

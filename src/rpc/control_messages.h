@@ -232,6 +232,8 @@ struct RequestHeartbeatRequest {
 struct ProbeLeaderRequest {
   static constexpr Method kMethod = Method::kProbeLeader;
   using Response = EmptyResponse;
+
+  uint32_t feature_level = 1;
 };
 
 // From a gateway, for `status` and NBD URIs only. Fails with kNotLeader on a standby controller.
@@ -243,6 +245,7 @@ struct GatewayHeartbeatRequest {
   uint32_t process_id = 0;
   bool requires_tls = false;
   std::string name;  // Unique in the cluster, unlike `nbd_address`.
+  uint32_t feature_level = 1;
   bool operator==(const GatewayHeartbeatRequest&) const = default;
 };
 

@@ -67,17 +67,19 @@ std::string EncodeGroup(uint32_t segment_index) {
 
 Bodies MakeValidBodies() {
   const ByteRange summary = ReadOnlyImage().StoreFrame(GetFrameOffset(0), kNonce, EncodeGroup(0));
-  const SegmentTable table{.sequence = 1,
-                           .capacity = kCapacity,
-                           .segments = {{.index = 0, .nonce = kNonce, .summary = summary, .is_aligned = true},
-                                        {.index = 1, .nonce = kNonce, .is_aligned = true}}};
+  const SegmentTable table{
+      .sequence = 1,
+      .capacity = kCapacity,
+      .segments = {{.index = 0, .nonce = kNonce, .summary = summary, .is_aligned = true},
+                   {.index = 1, .nonce = kNonce, .is_aligned = true}}};
   return {EncodeToString(table), EncodeGroup(0), EncodeGroup(1)};
 }
 
 // Returns whether recovery found no damage.
 bool RecoverImage(const Bodies& bodies) {
   ReadOnlyImage image;
-  image.StoreFrame(LogGeometry(kCapacity).table_area().offset, kSegmentTableNonce, bodies[kTableBody]);
+  image.StoreFrame(LogGeometry(kCapacity).table_area().offset, kSegmentTableNonce,
+                   bodies[kTableBody]);
   image.StoreFrame(GetFrameOffset(0), kNonce, bodies[kSummaryBody]);
   image.StoreFrame(GetFrameOffset(1), kNonce, bodies[kTrailerBody]);
   VirtualWorld world;

@@ -127,11 +127,13 @@ std::string FormatTomlValue(const toml::node& node) {
   return stream.str();
 }
 
-Result<> ApplyTomlTable(Config& config, const toml::table& table, const std::string& key_prefix, std::string_view source_name, ReleasedDefaults released_defaults) {
+Result<> ApplyTomlTable(Config& config, const toml::table& table, const std::string& key_prefix,
+                        std::string_view source_name, ReleasedDefaults released_defaults) {
   for (const auto& [name, node] : table) {
     const std::string key = key_prefix + std::string(name.str());
     if (const toml::table* section = node.as_table()) {
-      SPINDOWN_RETURN_IF_ERROR(ApplyTomlTable(config, *section, key + ".", source_name, released_defaults));
+      SPINDOWN_RETURN_IF_ERROR(
+          ApplyTomlTable(config, *section, key + ".", source_name, released_defaults));
       continue;
     }
     const std::string value = node.is_string() ? node.as_string()->get() : FormatTomlValue(node);
@@ -175,7 +177,8 @@ Result<> ApplyAssignments(Config& config, std::span<const std::string> assignmen
   return {};
 }
 
-Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name, ReleasedDefaults released_defaults) {
+Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name,
+                   ReleasedDefaults released_defaults) {
   try {
     return ApplyTomlTable(config, toml::parse(document), "", source_name, released_defaults);
   } catch (const toml::parse_error& error) {
@@ -184,7 +187,8 @@ Result<> ApplyToml(Config& config, std::string_view document, std::string_view s
   }
 }
 
-Result<> ApplyTomlFile(Config& config, const std::string& path, ReleasedDefaults released_defaults) {
+Result<> ApplyTomlFile(Config& config, const std::string& path,
+                       ReleasedDefaults released_defaults) {
   SPINDOWN_ASSIGN_OR_RETURN(const std::string document, ReadFile(path));
   return ApplyToml(config, document, path, released_defaults);
 }

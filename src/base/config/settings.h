@@ -22,8 +22,10 @@ Result<> ApplySetting(Config& config, std::string_view key, std::string_view val
 // Applies assignments of the form KEY=VALUE in order.
 Result<> ApplyAssignments(Config& config, std::span<const std::string> assignments);
 // `source_name` prefixes error messages.
-Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name, ReleasedDefaults released_defaults = ReleasedDefaults::kApply);
-Result<> ApplyTomlFile(Config& config, const std::string& path, ReleasedDefaults released_defaults = ReleasedDefaults::kApply);
+Result<> ApplyToml(Config& config, std::string_view document, std::string_view source_name,
+                   ReleasedDefaults released_defaults = ReleasedDefaults::kApply);
+Result<> ApplyTomlFile(Config& config, const std::string& path,
+                       ReleasedDefaults released_defaults = ReleasedDefaults::kApply);
 
 // Checks the constraints between settings, except for those of ValidateDiskConfig.
 Result<> ValidateConfig(const Config& config);

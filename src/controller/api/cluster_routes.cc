@@ -100,6 +100,8 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                       {"unlisted_bytes", capacity.unlisted_bytes},
                       {"unlisted_volume_count", leader.unlisted().ListVolumes().size()}}},
                     {"policy", leader.context().planner.policy_name()},
+                    {"feature_level", leader.feature_level().level()},
+                    {"outdated_members", leader.feature_level().ListOutdatedMembers()},
                     {"leader_url", call.controller.api_url()}};
   status["nodes"] = DescribeNodes(leader);
   status["volumes"] = DescribeVolumes(leader);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "metadata/feature_level.h"
 #include "metadata/history_records.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc.h"
@@ -63,7 +64,8 @@ Task<> Election::ProbeLeader() {
   for (;; co_await runtime_.clock.SleepFor(GetPollInterval())) {
     if (leader_.revision == 0) continue;
     const PeerId peer = runtime_.network.ResolvePeer(leader_.record.address);
-    if (co_await CallPeer(runtime_.network, peer, ProbeLeaderRequest{}, GetSilenceTimeout())) {
+    if (co_await CallPeer(runtime_.network, peer, ProbeLeaderRequest{kSupportedFeatureLevel},
+                          GetSilenceTimeout())) {
       leader_activity_time_ = runtime_.clock.GetTime();
     }
   }

@@ -25,6 +25,7 @@ uint32_t FakeServer::Start() {
   record.id = id_;
   record.address = address_;
   record.bmc_url = bmc_url;
+  record.feature_level = feature_level;
   record.system_uuid = system_uuid;
   record.disk_count = config_.node.disk_count;
   record.boot_id = ++start_count;

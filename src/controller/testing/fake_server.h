@@ -44,7 +44,8 @@ class FakeServer final : public ServerProcess {
   VirtualProcess& process() { return *process_; }
 
   // Set by tests.
-  std::string bmc_url;      // Starts with the ID of the server that it reaches.
+  std::string bmc_url;  // Starts with the ID of the server that it reaches.
+  uint32_t feature_level = 1;
   std::string system_uuid;  // As the node publishes it.
   bool can_start = true;
   bool is_bmc_silent = false;
