@@ -149,6 +149,10 @@ def test_reported_power_state_is_real_after_restarts(start_cluster):
     cluster = start_cluster(policy="offload", disks_per_node=4, time_scale=time_scale)
     connection = create_sleeping_volume(cluster)
     cluster.run("node", "restart", cluster.get_volume("share")["homes"][0])
+    wait_until(
+        lambda: set(get_home_states(cluster, "share")) == {"standby"},
+        "the disks have spun down after the boot",
+    )
     for name in ("controller1", "controller2", "bmc"):
         cluster.kill_process(name)
     cluster.start()

@@ -6,10 +6,10 @@
 
 #include "base/config/config.h"
 #include "device/disk_profile.h"
-#include "device/energy_meter.h"
 #include "power/bmc_client.h"
 #include "runtime/clock.h"
 #include "runtime/task.h"
+#include "simulator/hardware/energy_meter.h"
 
 namespace spindown {
 
