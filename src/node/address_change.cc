@@ -8,6 +8,14 @@ namespace {
 
 constexpr Duration kProbeTimeout = 5s;
 
+// kUnavailable also covers a missing route, a failed name lookup and a failed TLS handshake, which
+// say nothing about the process. Only its message distinguishes a refused connection.
+bool ProvesProcessEnd(const Error& error) {
+  return error.code == ErrorCode::kWrongBoot ||
+         (error.code == ErrorCode::kUnavailable &&
+          (error.message.contains("Connection refused") || error.message.contains("connection refused")));
+}
+
 }  // namespace
 
 Task<Result<>> CheckPreviousProcessEnded(const NodeOptions& options, const NodeRecord& previous) {
@@ -23,7 +31,7 @@ Task<Result<>> CheckPreviousProcessEnded(const NodeOptions& options, const NodeR
                         "node {} is running at {}, so it cannot also start on data_directory={}",
                         FormatNodeName(previous.id), previous.address, options.data_directory);
   }
-  if (HasError(response, ErrorCode::kTimeout) && !options.should_take_over) {
+  if (!ProvesProcessEnd(response.error()) && !options.should_take_over) {
     co_return MakeError(ErrorCode::kPermissionDenied,
                         "node {} may still be running at {}, which does not answer; if that "
                         "machine is gone, start once with --take-over",

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "metadata/records.h"
+#include "rpc/rpc.h"
+#include "rpc/storage_messages.h"
 
 namespace spindown {
 namespace {
@@ -79,6 +81,17 @@ TEST_F(ClonedNodeTest, CurrentDirectoryOfAStoppedNodeMovesAndIsVerified) {
   StartClone();
   EXPECT_EQ(GetRecord().address, "clone:1");
   EXPECT_EQ(GetRecord().unplanned_boot_id, GetRecord().boot_id);
+}
+
+TEST_F(ClonedNodeTest, MissingRouteDoesNotProveThatTheNodeHasStopped) {
+  original_.KillProcess();
+  VirtualProcess router(world_, original_.address());
+  RpcServer server(router.network());
+  server.RegisterCallback<ConfirmEpochRequest>([](auto /*request*/, auto reply) {
+    reply.Send(MakeError(ErrorCode::kUnavailable, "No route to host"));
+  });
+  StartClone();
+  ExpectRefusal("may still be running");
 }
 
 }  // namespace
