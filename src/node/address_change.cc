@@ -12,8 +12,8 @@ constexpr Duration kProbeTimeout = 5s;
 // say nothing about the process. Only its message distinguishes a refused connection.
 bool ProvesProcessEnd(const Error& error) {
   return error.code == ErrorCode::kWrongBoot ||
-         (error.code == ErrorCode::kUnavailable &&
-          (error.message.contains("Connection refused") || error.message.contains("connection refused")));
+         (error.code == ErrorCode::kUnavailable && (error.message.contains("Connection refused") ||
+                                                    error.message.contains("connection refused")));
 }
 
 }  // namespace

@@ -223,5 +223,18 @@ TEST_F(RecoveryTest, EpochIsNotStartedTwice) {
   EXPECT_TRUE(HasError(Call(MakeWrite(kBlock, 'a')), ErrorCode::kNotManager));
 }
 
+TEST_F(RecoveryTest, LongTailIsReadFromASlowDisk) {
+  StartCluster();
+  std::vector<PendingCall<EmptyResponse>> writes;
+  while (writes.size() < 64) {
+    writes.push_back(Send(MakeWrite({writes.size() * kBlock.length, kBlock.length}, 'a')));
+  }
+  ASSERT_TRUE(world_.RunToCompletion(std::move(writes.back())));
+  KillNode(3);
+  SetDiskFault(4, {.access_delay = 300ms});
+  FailOver();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 }  // namespace
 }  // namespace spindown::manager

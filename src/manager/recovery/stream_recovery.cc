@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRetryDelay = 250ms;
 // The second index is worth a short wait: it proves the tail committed, which saves re-logging it.
 constexpr Duration kSecondIndexTimeout = 100ms;
+constexpr int kMaxReadTimeoutFactor = 64;
 constexpr Duration kReadTimeout = 3s;
 
 }  // namespace
@@ -151,7 +152,11 @@ Task<Result<std::vector<LogRecord>>> StreamRecovery::ReadTail(
   }
   co_await reads.Join();
   for (size_t index = 0; index < entries.size(); ++index) {
-    if (HasError(results[index], ErrorCode::kUnavailable)) co_return ForwardError(results[index]);
+    if (HasError(results[index], ErrorCode::kUnavailable)) {
+      // A slow disk may never serve a long tail within a fixed timeout.
+      read_timeout_factor_ = std::min(2 * read_timeout_factor_, kMaxReadTimeoutFactor);
+      co_return ForwardError(results[index]);
+    }
     if (results[index]) {
       records.push_back({entries[index].version, entries[index].range, *results[index]});
     } else {
@@ -172,7 +177,8 @@ Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& resu
       const ReadLogRequest request{.disk_index = disk.id.index,
                                    .stream = stream_.id,
                                    .pieces = {{entry.index, entry.range}}};
-      auto response = co_await volume_.CallNode(disk, disk.boot_id, request, kReadTimeout);
+      auto response = co_await volume_.CallNode(disk, disk.boot_id, request,
+                                                kReadTimeout * read_timeout_factor_);
       if (response && response->data.size() == entry.range.length) {
         result = std::move(response->data);
         co_return;

@@ -51,6 +51,7 @@ class StreamRecovery {
 
   Volume& volume_;
   Stream& stream_;
+  int read_timeout_factor_ = 1;
   std::array<std::optional<LogIndex>, 2> indexes_;
   // The member's log was emptied or rolled back after the stream opened, so its index does not
   // show where the stream ends.

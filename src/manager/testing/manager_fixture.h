@@ -41,6 +41,9 @@ class ManagerFixture : public testing::Test {
   VirtualProcess& GetProcess(NodeId node) { return servers_.at(node).boot->process; }
   VirtualStorage& GetStorage(NodeId node) { return *servers_.at(node).storage; }
   Disk& GetDisk(NodeId node) { return servers_.at(node).boot->disks->GetDisk(0); }
+  void SetDiskFault(NodeId node, const DiskFault& fault) {
+    servers_.at(node).boot->disks->InjectFault(0, fault);
+  }
   // Changes reach the manager within 50 ms, as do those of `directive_`.
   DiskView& GetView(NodeId node, uint32_t disk_index = 0) {
     return servers_.at(node).view.disks[disk_index];
