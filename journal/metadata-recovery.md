@@ -68,7 +68,8 @@ is not enough at a restart: etcd rebuilds its index from the stored keys, and a 
 missing or old, with nothing to check. `daemon etcd` therefore walks the database first, and treats a corrupt
 member like an empty one. Reading everything from two members was rejected because it doubles etcd's read
 load. Damage that leaves a well-formed tree of valid records, such as a smaller element count in a page or a
-changed deletion marker, is not detected.
+changed deletion marker, was not detected at first. The walk now checks the offsets of the elements, which exposes
+both; an older, valid page remains undetected.
 
 The first version ended the log at any bad record. etcd repairs only a torn one, so after one flipped bit
 the member was admitted, exited, and left the other two waiting for it. Both now use the same criterion.

@@ -98,6 +98,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A log of node {{ $labels.node }} is almost full."
+      - alert: SpindownUnlistedData
+        expr: spindown_unlisted_volumes > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes hold data that no volume lists.
       - alert: SpindownCapacityLow
         expr: spindown_placed_bytes > 0.85 * spindown_capacity_bytes
         for: 30m

@@ -203,6 +203,16 @@ tests:
             exp_annotations: {summary: "Gateway m1/10.0.0.1:10809 is down."}
   - interval: 1m
     input_series:
+      - {series: 'spindown_unlisted_volumes', values: 0x9 1x40}
+    alert_rule_test:
+      - {alertname: SpindownUnlistedData, eval_time: 35m}
+      - alertname: SpindownUnlistedData
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Nodes hold data that no volume lists."}
+  - interval: 1m
+    input_series:
       - {series: 'spindown_capacity_bytes', values: 100x90}
       - {series: 'spindown_placed_bytes', values: 80x39 90x50}
     alert_rule_test:

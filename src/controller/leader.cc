@@ -97,12 +97,12 @@ Future<Result<>> Leader::UpdateVolume(VolumeId volume, VolumeUpdate update) {
 }
 
 Future<Result<>> Leader::DeleteVolume(VolumeId volume, bool is_forced) {
-  return StartStoreOperation(is_forced ? volumes_.DeleteVolume(volume, {})
-                                       : connections_.DeleteUnusedVolume(volume));
+  return StartVolumeOperation(is_forced ? volumes_.DeleteVolume(volume, {})
+                                        : connections_.DeleteUnusedVolume(volume));
 }
 
 Future<Result<>> Leader::FenceVolume(VolumeId volume) {
-  return StartStoreOperation(connections_.FenceVolume(volume));
+  return StartVolumeOperation(connections_.FenceVolume(volume));
 }
 
 Future<Result<VolumeConnectionList>> Leader::ListConnections(VolumeId volume) {

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <functional>
 #include <stdexcept>
+#include <utility>
 
 #include "base/files.h"
 #include "deployment/protobuf_fields.h"
@@ -115,12 +116,24 @@ class BoltFile {
           fmt::format("page {} at depth {} has type {}", header.id, depth, header.type));
     }
     static_assert(sizeof(BranchElement) == sizeof(LeafElement));
+    // Keys and values follow the elements without gaps, which exposes a changed count or size.
+    size_t data_offset = header.element_count * sizeof(LeafElement);
+    const auto skip_data = [&](size_t index, size_t offset, size_t size) {
+      if ((index * sizeof(LeafElement)) + offset !=
+          std::exchange(data_offset, data_offset + size)) {
+        throw std::invalid_argument(
+            fmt::format("element {} of page {} is misplaced", index, header.id));
+      }
+    };
     for (size_t index = 0; index < header.element_count; ++index) {
       const std::string_view bytes = page.substr(sizeof(header) + (index * sizeof(LeafElement)));
       if (is_branch) {
-        VisitTree(GetPage(LoadStruct<BranchElement>(bytes).page_id), visit, depth + 1);
+        const auto branch = LoadStruct<BranchElement>(bytes);
+        skip_data(index, branch.key_offset, branch.key_size);
+        VisitTree(GetPage(branch.page_id), visit, depth + 1);
       } else {
         const auto leaf = LoadStruct<LeafElement>(bytes);
+        skip_data(index, leaf.key_offset, size_t{leaf.key_size} + leaf.value_size);
         const std::string_view entry = bytes.substr(leaf.key_offset);
         visit(entry.substr(0, leaf.key_size), entry.substr(leaf.key_size, leaf.value_size));
       }
@@ -135,7 +148,7 @@ class BoltFile {
 // is the message KeyValue{1: key, 3: mod_revision, 5: value}.
 void VerifyRecord(std::string_view revision_key, std::string_view record) {
   constexpr size_t kDeletionKeySize = 18;
-  if (revision_key.size() == kDeletionKeySize) return;
+  if (revision_key.size() == kDeletionKeySize && revision_key.back() == 't') return;
   const uint64_t revision = std::byteswap(LoadStruct<uint64_t>(revision_key));
   const ProtobufFields fields = ParseProtobufFields(record);
   if (fields.integers[3] != revision || HasWrongEtcdChecksum(fields.bytes[1], fields.bytes[5])) {

@@ -36,12 +36,18 @@ Task<> MetadataFaultInjector::RunTenantsAndBackups() {
 
 Task<> MetadataFaultInjector::InjectFaultAndRestore() {
   Random& random = context_.random;
+  // Servers that stay off do not witness the commits that a rollback loses.
+  const bool should_shed = random.DrawBernoulli(0.3);
+  if (should_shed) {
+    Leader* const leader = co_await context_.cluster.WaitForLeader();
+    std::ignore = co_await leader->SetCap({.shed_percent = 30, .expires_after = 5min});
+  }
   co_await context_.clock.SleepFor(DrawDuration(random, 1s, 2min));
   if (random.DrawBernoulli(0.3)) co_await TakeBackup();
   const MemoryMetadataServer::Contents old_contents = server_.CopyContents();
   const std::optional<TenantVolumes::Tenant> tenant = co_await tenants_.RecreateVolume();
   // As if every journal with the volume's records were lost.
-  const bool should_omit_tenant = tenant && random.DrawBernoulli(0.3);
+  const bool should_omit_tenant = tenant && !should_shed && random.DrawBernoulli(0.4);
   if (should_omit_tenant) co_await tenants_.ReclaimAndRelease(*tenant);
   workload_.StartClients();
   co_await context_.clock.SleepFor(DrawDuration(random, kCheckpointDelay, 20s));
@@ -95,8 +101,7 @@ Task<> MetadataFaultInjector::ExpectRefusal(MemoryMetadataServer::Contents old_c
   std::vector<NodeId> witnesses;
   for (const NodeRecord& node : context_.ListMetadata<NodeRecord>()) {
     domains.SetNode(node);
-    if (witness_ids.Contains(node.id) && node.power_state != NodePowerState::kOff &&
-        !node.is_removed) {
+    if (witness_ids.Contains(node.id) && !node.is_removed) {
       witnesses.push_back(node.id);
     }
   }
@@ -119,21 +124,24 @@ Task<> MetadataFaultInjector::ExpectRefusal(MemoryMetadataServer::Contents old_c
 
 MergeOptions MetadataFaultInjector::DrawMissingJournals(const std::vector<NodeRecord>& nodes,
                                                         NodeId manager) {
-  if (context_.damaged_node != 0) return {.nodes_without_journal = {context_.damaged_node}};
-  if (context_.random.DrawBernoulli(0.5)) return {};
-  context_.damaged_node = manager;
-  VirtualStorage& storage = context_.cluster.GetServer(manager).storage();
+  if (context_.random.DrawBernoulli(0.5)) {
+    if (context_.damaged_node == 0) return {};
+    return {.nodes_without_journal = {context_.damaged_node}};
+  }
+  if (context_.damaged_node == 0) context_.damaged_node = manager;
+  const NodeId node = context_.damaged_node;
+  VirtualStorage& storage = context_.cluster.GetServer(node).storage();
   const size_t node_count = std::ranges::count(nodes, false, &NodeRecord::is_removed);
   if (node_count >= kMinNodeCountForRemoval && context_.random.DrawBernoulli(0.5)) {
-    context_.world.probes().RecordHit("fault.lose_metadata_and_manager");
+    context_.world.probes().RecordHit("fault.lose_metadata_and_machine");
     storage.EraseAllFiles();
-    return {.removed_nodes = {manager}};
+    return {.removed_nodes = {node}};
   }
   context_.world.probes().RecordHit("fault.lose_metadata_and_journal");
   for (const std::string& name : storage.ListFiles()) {
     if (name.ends_with(".journal")) storage.EraseFile(name);
   }
-  return {.nodes_without_journal = {manager}};
+  return {.nodes_without_journal = {node}};
 }
 
 Task<> MetadataFaultInjector::Restore(std::vector<NodeRecord> nodes, MergeOptions options,

@@ -35,8 +35,8 @@ struct RollbackRecord {
   }
 };
 
-// Under the key MakeKey<WitnessRecord>(""): the nodes that the leader last saw running. Any later
-// history of the store is in their journals.
+// Under the key MakeKey<WitnessRecord>(""): the nodes that the leader last saw running, before
+// any emergency. Any later history of the store is in their journals.
 struct WitnessRecord {
   static constexpr std::string_view kKeyPrefix = "witnesses";
 

@@ -53,8 +53,9 @@ void JournalReplicator::ReplicateCommit(const MetadataSnapshot& changes) {
   for (const auto& state :
        changes.ListRecords<VolumeState>().value_or(std::vector<VolumeState>())) {
     MetadataSnapshot records;
-    for (const std::string& key : ListVolumeKeys(state.id))
+    for (const std::string& key : ListVolumeKeys(state.id)) {
       records.MergeKey(store_.snapshot(), key);
+    }
     const auto previous = records.FindRecord<VolumeState>(state.id).value_or(VolumeState());
     records.Merge(changes);
     const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(records)};
@@ -71,8 +72,9 @@ std::set<NodeId> JournalReplicator::SelectTargets(const VolumeState& previous,
     if (running_peers_.contains(disk.node)) targets.insert(disk.node);
   };
   const auto& streams = state.streams.empty() ? previous.streams : state.streams;
-  if (!streams.empty())
+  if (!streams.empty()) {
     std::ranges::for_each(streams.back().members, add_target, &StreamMember::disk);
+  }
   for (const RunState& run : state.runs) {
     for (const HomeRecord& home : run.homes) {
       if (home.id >= previous.next_home_id) add_target(home.disk);

@@ -3,6 +3,7 @@
 import base64
 import json
 import shutil
+import struct
 import subprocess
 import urllib.request
 from contextlib import suppress
@@ -133,6 +134,22 @@ def test_member_with_a_corrupt_key_is_replaced(start_cluster, file_pattern):
     logs = cluster.read_logs()
     assert [name for name, log in logs.items() if "replacing the member" in log] == ["etcd1"]
     assert cluster.connect("share").pread(512, 0) == bytes(512)
+
+
+def test_member_with_a_lower_element_count_is_replaced(members):
+    damaged = members[0]
+    path = damaged.directory / "member/snap/db"
+    damaged.write_value(b"new" * 400)  # Moves the records to a page of their own.
+    wait_until(lambda: b"newnew" in path.read_bytes(), f"the member has written {path}")
+    damaged.kill()
+    contents = bytearray(path.read_bytes())
+    count_offset = contents.index(b"newnew") // 4096 * 4096 + 10
+    (element_count,) = struct.unpack_from("<H", contents, count_offset)
+    struct.pack_into("<H", contents, count_offset, element_count - 1)
+    path.write_bytes(contents)
+
+    damaged.start()
+    assert damaged.read_value() == b"new" * 400
 
 
 def test_member_whose_database_predates_its_snapshot_is_replaced(members):

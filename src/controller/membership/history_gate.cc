@@ -13,9 +13,24 @@ constexpr Duration kConfirmationTimeout = 5s;
 constexpr Duration kMinWitnessUpdateSpacing = 1s;
 constexpr size_t kMaxNamedNodeCount = 8;
 
+std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
+  if (missing_nodes.empty()) return {};
+  std::vector<std::string> names;
+  for (const NodeId id : missing_nodes) {
+    if (names.size() < kMaxNamedNodeCount) names.push_back(FormatNodeName(id));
+  }
+  return fmt::format("nodes that can confirm that etcd was not rolled back: {}{}",
+                     fmt::join(names, ", "),
+                     names.size() < missing_nodes.size() ? " and others" : "");
+}
+
 }  // namespace
 
 Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
+  // A process that has outlived a restore is one of these, and has a position in the lost store.
+  const NodeEntry* const node = context_.cluster.FindNode(request.node);
+  if (node == nullptr || node->record().is_removed || request.boot_id < node->record().boot_id)
+    return {};
   if (!request.position) return {};
   const TermPosition& position = *request.position;
   if (context_.store.leader().HasReached(position, std::numeric_limits<Revision>::max())) {
@@ -33,7 +48,7 @@ Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
 void HistoryGate::Update() {
   if (!context_.is_history_confirmed) CountWitnesses();
   if (!context_.is_history_confirmed) return;
-  SetBlockedReason({});
+  SetMissingNodes({});
   if (!witness_update_.empty() || context_.is_shutting_down()) return;
   WitnessRecord running;
   for (const auto& [id, node] : context_.cluster.nodes()) {
@@ -50,7 +65,8 @@ Task<Result<>> HistoryGate::WaitUntilConfirmed() {
   if (is_confirmed() || co_await context_.planner.WaitUntil(is_confirmed, kConfirmationTimeout)) {
     co_return {};
   }
-  co_return MakeError(ErrorCode::kUnavailable, "the cluster waits for {}", blocked_reason_);
+  co_return MakeError(ErrorCode::kUnavailable, "the cluster waits for {}",
+                      FormatBlockedReason(missing_nodes_));
 }
 
 void HistoryGate::CountWitnesses() {
@@ -62,7 +78,9 @@ void HistoryGate::CountWitnesses() {
     if (node.record().is_removed || (witnesses_ && !witnesses_->nodes.Contains(id))) continue;
     if (node.heartbeat_boot_id != 0) {
       ++confirmed_count;
-    } else if (node.record().power_state != NodePowerState::kOff) {
+    } else if (node.record().power_state != NodePowerState::kOff ||
+               !context_.cluster.volumes().empty()) {
+      // After an emergency, every witness is off. SetMissingNodes has them booted.
       missing_nodes.push_back(id);
     }
   }
@@ -70,22 +88,18 @@ void HistoryGate::CountWitnesses() {
       confirmed_count > missing_nodes.size() || !domains.SpansTwoDomains(missing_nodes);
   if (context_.is_history_confirmed) return;
   context_.runtime.probes.RecordHit("controller.history_unconfirmed");
-  std::vector<std::string> names;
-  for (const NodeId id : missing_nodes) {
-    if (names.size() < kMaxNamedNodeCount) names.push_back(FormatNodeName(id));
-  }
-  SetBlockedReason(fmt::format("nodes that can confirm that etcd was not rolled back: {}{}",
-                               fmt::join(names, ", "),
-                               names.size() < missing_nodes.size() ? " and others" : ""));
+  SetMissingNodes(std::move(missing_nodes));
 }
 
-// No manager runs while the gate is closed, so the reports are free to carry the reason.
-void HistoryGate::SetBlockedReason(std::string reason) {
-  if (reason == blocked_reason_) return;
-  blocked_reason_ = std::move(reason);
-  for (auto& [id, volume] : context_.cluster.observation().volumes) {
-    volume.report.blocked_reason = blocked_reason_;
-  }
+// No manager runs while the gate is closed, so the volumes' reports are free to tell `status` the
+// reason, and to tell the policy which nodes to boot.
+void HistoryGate::SetMissingNodes(std::vector<NodeId> nodes) {
+  if (nodes == missing_nodes_) return;
+  missing_nodes_ = std::move(nodes);
+  const std::string reason = FormatBlockedReason(missing_nodes_);
+  auto& volumes = context_.cluster.observation().volumes;
+  for (auto& [id, volume] : volumes) volume.report.blocked_reason = reason;
+  if (!volumes.empty()) volumes.begin()->second.report.needed_nodes = missing_nodes_;
 }
 
 Task<> HistoryGate::StoreWitnesses(WitnessRecord record) {

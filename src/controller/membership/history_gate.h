@@ -25,13 +25,13 @@ class HistoryGate {
 
  private:
   void CountWitnesses();
-  void SetBlockedReason(std::string reason);
+  void SetMissingNodes(std::vector<NodeId> nodes);
   Task<> StoreWitnesses(WitnessRecord record);
   Task<> StoreRollback(RollbackRecord record);
 
   LeaderContext& context_;
   std::optional<WitnessRecord> witnesses_;  // Unset: every node is a witness.
-  std::string blocked_reason_;
+  std::vector<NodeId> missing_nodes_;
   TaskScope witness_update_;
   TaskScope rollback_update_;
 };

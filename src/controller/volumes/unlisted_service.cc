@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "controller/volumes/volume_wait.h"
+#include "metadata/copy_rule.h"
 #include "rpc/restore_messages.h"
 #include "rpc/rpc.h"
 #include "rpc/storage_messages.h"
@@ -35,8 +36,9 @@ void UnlistedService::HandleHeartbeat(const HeartbeatRequest& request) {
 }
 
 void UnlistedService::ApplyPlan() {
-  for (const VolumeId id : std::exchange(pending_adoptions_, {}))
+  for (const VolumeId id : std::exchange(pending_adoptions_, {})) {
     tasks_.Spawn(CompleteAdoption(id));
+  }
 }
 
 std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes() const {
@@ -50,8 +52,9 @@ std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes() const {
   for (const auto& [node, stored] : records_) {
     if (context_.cluster.nodes().at(node).record().is_removed) continue;
     for (const UnlistedData& data : stored.record.entries) {
-      if (data.is_discarded || adopted_homes.contains({{node, data.disk_index}, data.key}))
+      if (data.is_discarded || adopted_homes.contains({{node, data.disk_index}, data.key})) {
         continue;
+      }
       volumes[FormatUnlistedId(data.key)].parts.push_back({node, data});
     }
   }
@@ -122,6 +125,12 @@ Task<Result<VolumeId>> UnlistedService::StoreAdoption(const AdoptionRequest& req
                         "--accept-gaps to let reads of those ranges fail",
                         FormatSize(source->CountMissingBytes()), request.unlisted_id);
   }
+  for (const auto& [node, home] : source->SelectNewestHomes()) {
+    if (!IsLeaving(context_.cluster.nodes().at(node).record(), home.disk_index)) continue;
+    co_return MakeError(ErrorCode::kConflict,
+                        "a home of {} is on disk {} of {}; cancel its drain first",
+                        request.unlisted_id, home.disk_index, FormatNodeName(node));
+  }
   co_return co_await creator_.CreateAdoptedRecord(request.name, *source);
 }
 
@@ -163,7 +172,8 @@ Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
   }
   volume->observation.report.needed_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
   for (const PendingCall<EmptyResponse>& call : calls) std::ignore = co_await call;
-  co_return awaited_nodes.empty();
+  const bool is_complete = awaited_nodes.empty();
+  co_return is_complete;
 }
 
 // Fails with kConflict if the record has changed.

@@ -127,6 +127,15 @@ TEST_F(MetadataRestoreTest, MissingJournalRequiresRemovalOfItsNode) {
   EXPECT_TRUE(GetRestored<NodeRecord>(2).is_removed);
 }
 
+TEST_F(MetadataRestoreTest, OldBackupGivesUpNoCopy) {
+  AddRecord(kBackup, 1,
+            NodeRecord{.id = 1, .boot_id = 1, .is_removal_pending = true, .destroyed_disks = {0}},
+            2);
+  ASSERT_TRUE(Restore());
+  EXPECT_FALSE(GetRestored<NodeRecord>(1).is_removal_pending);
+  EXPECT_TRUE(GetRestored<NodeRecord>(1).destroyed_disks.empty());
+}
+
 TEST_F(MetadataRestoreTest, JournalFromAnEarlierBootIsRejected) {
   AddRecord(1, 2, NodeRecord{.id = 2, .boot_id = 2}, 5);
   EXPECT_THAT(Restore().error().message, HasSubstr("node n02"));

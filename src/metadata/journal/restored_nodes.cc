@@ -84,6 +84,9 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
       missing_names.push_back(FormatNodeName(id));
     }
     node.is_removed |= options.removed_nodes.contains(id);
+    // No journal records a cancellation, and the node or disk can hold new copies since then.
+    node.is_removal_pending = false;
+    node.destroyed_disks.clear();
     node.disk_count = std::max(node.disk_count, disk_count);
     node.log_reset_boot_ids.resize(node.disk_count);
     merged.ReplaceRecord(id, node);

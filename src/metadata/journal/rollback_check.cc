@@ -20,8 +20,9 @@ std::set<std::string> SelectNewestKeys(const MetadataSnapshot& journal, NodeId n
        {VolumeRecord::kKeyPrefix, EpochRecord::kKeyPrefix, VolumeState::kKeyPrefix}) {
     std::tuple<uint64_t, Revision, std::string_view> newest;
     for (const auto& [key, value] : journal.values()) {
-      if (key.starts_with(prefix))
+      if (key.starts_with(prefix)) {
         newest = std::max(newest, {value.generation, value.revision, key});
+      }
     }
     keys.emplace(std::get<std::string_view>(newest));
   }

@@ -1,0 +1,64 @@
+# Rolled-back etcd, and data without a record
+
+## Problem
+
+Four reproductions on release 0.1.0:
+
+| Case | Result | Cause |
+| --- | --- | --- |
+| etcd and a manager are lost | The volume vanishes, and the next new volume reads its data | Only the manager had journaled the volume's record. The ID counter ignored the other journals' states. |
+| A node joins after the backup and is lost | Every controller aborts | Volumes named a node without a record. Its journal was not demanded either. |
+| Old etcd directories | A silent stale read; homes of newer volumes are erased | Nothing compared the store with the journals. A missing epoch counted as a deletion. |
+| 1,750 volumes created and deleted | A node exits with a full journal | A node that only managed a volume never learned of its deletion. |
+
+The options below were compared by reasoning, except where a number is given.
+
+## Detecting a rollback
+
+| Option | Assessment |
+| --- | --- |
+| Compare the store's revision with the journal's | Renewals overtake it; the unit test waits until they have. Registrations of other nodes do too. |
+| Compare every journaled key | Exact for that node, but thousands of reads at each boot, and most nodes have journaled nothing recent. Kept for five keys; this also covers journals of 0.1.0. |
+| A random term ID and the revision of a renewal | Chosen. A term never renews after a rollback, and its successor stores where it ended, so nothing overtakes the position. |
+
+A position for every renewal would sync each journal several times a second forever. The leader publishes one only
+if the revision advanced by more than its own renewals, and at most once a second.
+
+Renewals now overlap. Drawing the term ID changed the random sequence of a test with 50% commit timeouts, and showed
+that three timeouts in a row left a healthy term unconfirmed for over 5 s.
+
+## Whom a cold start waits for
+
+| Option | Assessment |
+| --- | --- |
+| Most nodes whose record says "on" | A dead node's record says that forever. After an emergency, two long-dead nodes are the only such nodes, and block the start. The loss of one of two racks blocks it too. |
+| Most nodes that have booted | Servers that were off have seen nothing, and outvote those that have. |
+| All outside one rack | Exact, because a write's metadata is journaled in two racks. But two of 600 servers failing to boot would need an operator. |
+| A stored set of the running nodes; most of them, or all outside one rack | Chosen. The gap is a rollback of under 2 s whose participants are all absent. |
+
+The first version exempted witnesses whose record says "off". A review showed that a copy of etcd from after an
+emergency then needs no confirmation at all, so the leader now boots them.
+
+## The record of a deletion
+
+A tombstone that each node confirms was the first design. It fails for logs: truncation is not durable, so a
+stream reappears at a later boot, after the confirmation, and would be kept as unlisted. Ranges of deleted IDs stay
+forever, need no confirmation, and have at most one gap for each existing volume or restore. They also let a
+journal drop deleted volumes without a marker for each.
+
+Within a volume, the ID counters of the state are the record. A restore raises them, and stores the skipped range
+in the volume's record, so that a home which it did not know is kept.
+
+## More than one journal
+
+| Option | Assessment |
+| --- | --- |
+| Loggers read the state before each truncation | Two more etcd reads for each commit. |
+| The manager waits for a second journal | Exact, but a paused peer delays a failover. It matters only when etcd and that node are lost together. |
+| The manager sends each commit to its loggers and new homes | Chosen. No etcd load and no delay. The restore still requires a flag. |
+
+## Adoption
+
+Reusing the old identity needs no relabelling, but fails when that volume still exists. Two homes with equal
+watermarks can differ above them, so only one is adopted. A run with that single home would have let the manager
+truncate logs with one copy, so the second home exists, unreadable, from the first transaction.

@@ -1,0 +1,136 @@
+// Cold starts of a whole cluster, on current and on rolled-back metadata.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/history_records.h"
+#include "simulator/cluster/simulated_cluster.h"
+
+namespace spindown {
+namespace {
+
+using testing::HasSubstr;
+
+class MetadataRollbackTest : public testing::Test {
+ protected:
+  static SimulatedClusterOptions MakeOptions() {
+    SimulatedClusterOptions options{.node_count = 8, .racks = {"a", "b"}};
+    options.config.policy.name = "always-on";
+    options.config.node.disk_count = 1;
+    options.config.node.boot_time = 1s;
+    return options;
+  }
+
+  MetadataRollbackTest() {
+    CreateVolume("first");
+    old_contents_ = cluster_.metadata().CopyContents();
+    CreateVolume("second");
+  }
+
+  void CreateVolume(const std::string& name) {
+    EXPECT_TRUE(world_.RunToCompletion(cluster_.CreateVolumes({{.name = name, .size = kGiB}})));
+    world_.RunFor(5s);
+  }
+  void RestartWithout(std::initializer_list<NodeId> absent_nodes) {
+    cluster_.SetMainsPower(false);
+    cluster_.SetMainsPower(true);
+    for (const NodeId id : absent_nodes) cluster_.GetServer(id).power().SetMainsPower(false);
+  }
+  bool WaitUntilServing(Duration timeout) {
+    const auto is_serving = [&] {
+      const Leader* const leader = cluster_.FindLeader();
+      if (leader == nullptr) return false;
+      return leader->context().cluster.IsServing(leader->context().cluster.volumes().at(1));
+    };
+    return world_.RunUntil(is_serving, timeout);
+  }
+  void ExpectEveryNodeToRefuse() {
+    for (const SimulatedServer& server : cluster_.servers()) {
+      EXPECT_THAT(server.refusal().value_or(Error()).message, HasSubstr("metadata restore"));
+    }
+    EXPECT_EQ(cluster_.FindLeader(), nullptr);
+  }
+
+  VirtualWorld world_;
+  SimulatedCluster cluster_{world_, MakeOptions()};
+  MemoryMetadataServer::Contents old_contents_;
+};
+
+TEST_F(MetadataRollbackTest, ColdStartWithoutOneOfTwoRacksServesAfterOneSpinUp) {
+  // An open stream would wait for its absent member.
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
+  RestartWithout({1, 3, 5, 7});
+  EXPECT_TRUE(WaitUntilServing(20s));
+}
+
+TEST_F(MetadataRollbackTest, ColdStartDoesNotWaitForNodesThatHadFailedBefore) {
+  const std::initializer_list<NodeId> failed_nodes = {3, 4, 6, 7, 8};
+  for (const NodeId id : failed_nodes) {
+    cluster_.GetServer(id).power().SetMainsPower(false);
+    world_.RunFor(1min);
+  }
+  RestartWithout(failed_nodes);
+  EXPECT_TRUE(WaitUntilServing(20s));
+}
+
+TEST_F(MetadataRollbackTest, MinorityOfTheWitnessesNeitherServesNorChangesVolumes) {
+  RestartWithout({3, 4, 7, 8});
+  EXPECT_FALSE(WaitUntilServing(1min));
+  const Result<> deleted = world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true));
+  ASSERT_FALSE(deleted);
+  EXPECT_THAT(deleted.error().message, HasSubstr("n03, n04, n07, n08"));
+  for (const NodeId id : {3, 4, 7, 8}) cluster_.GetServer(id).power().SetMainsPower(true);
+  EXPECT_TRUE(WaitUntilServing(20s));
+}
+
+TEST_F(MetadataRollbackTest, WitnessesThatAnEmergencyPoweredOffAreBootedAndAwaited) {
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->SetPolicy("adaptive")));
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->StartEmergency(1min)));
+  RestartWithout({3, 4, 5, 6, 7, 8});
+  EXPECT_FALSE(WaitUntilServing(1min));
+
+  RestartWithout({});
+  for (SimulatedServer& server : cluster_.servers()) server.power().Reset(ResetType::kForceOff);
+  EXPECT_TRUE(WaitUntilServing(1min));
+}
+
+TEST_F(MetadataRollbackTest, EachNodeFindsARollbackWithinOneTermAfterRenewalsHaveOvertakenIt) {
+  const Revision lost_revision = cluster_.metadata().revision();
+  for (SimulatedServer& server : cluster_.servers()) {
+    RestartWithout({1, 2, 3, 4, 5, 6, 7, 8});
+    cluster_.metadata().ReplaceContents(old_contents_);
+    ASSERT_TRUE(world_.RunUntil([&] { return cluster_.metadata().revision() > lost_revision; }));
+    server.power().SetMainsPower(true);
+    EXPECT_FALSE(WaitUntilServing(10s));
+  }
+  ExpectEveryNodeToRefuse();
+}
+
+TEST_F(MetadataRollbackTest, RunningNodesStopWhenTheControllerRestartsOnOldMetadata) {
+  cluster_.KillController(0);
+  cluster_.metadata().ReplaceContents(old_contents_);
+  cluster_.StartController(0);
+  world_.RunFor(10s);
+  ExpectEveryNodeToRefuse();
+}
+
+// A restore removes a node that is merely cut off, and the node's process returns.
+TEST_F(MetadataRollbackTest, PositionOfARemovedNodeIsNoEvidence) {
+  cluster_.KillController(0);
+  cluster_.GetServer(8).power().SetMainsPower(false);
+  const std::string key = MakeKey<NodeRecord>(8);
+  NodeRecord record = DecodeRecord<NodeRecord>(cluster_.metadata().Get(key)).value().record;
+  record.is_removed = true;
+  ASSERT_TRUE(cluster_.metadata().Commit({.puts = {{key, EncodeRecord(record)}}}));
+  cluster_.StartController(0);
+  ASSERT_TRUE(WaitUntilServing(20s));
+
+  VirtualProcess process(world_, "removed:1");
+  const HeartbeatRequest request{.node = 8, .boot_id = 1, .position = TermPosition{.term = 9}};
+  CallPeer(process.network(), process.network().ResolvePeer("controller1:7000"), request, 1s);
+  world_.RunFor(10s);
+  EXPECT_EQ(cluster_.metadata().Get(MakeKey<RollbackRecord>("")).revision, 0);
+}
+
+}  // namespace
+}  // namespace spindown
