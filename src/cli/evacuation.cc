@@ -10,7 +10,14 @@ Result<> WaitUntilEvacuated(const ClientOptions& options, const std::string& pro
   constexpr Duration kPollInterval = 250ms;
   SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
   for (std::string printed_line;; std::this_thread::sleep_for(kPollInterval)) {
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson progress, client->Call({.target = progress_target}));
+    const Result<ApiJson> response = client->Call({.target = progress_target});
+    if (HasError(response, ErrorCode::kConflict)) return ForwardError(response);
+    if (!response) {
+      return MakeError(response.error().code,
+                       "{}; the operation is stored, so repeat the command to wait for it",
+                       response.error().message);
+    }
+    const ApiJson& progress = *response;
     if (progress.at("is_complete") == true) return {};
     if (printed_line.empty()) {
       fmt::print(stderr, "The migration continues if this command is interrupted.\n");

@@ -84,6 +84,23 @@ void UnitReferences::AddVolume(const VolumeRecord& record, const VolumeState& st
   }
 }
 
+Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_generation,
+                             StorageUnit unit) {
+  if (record.scanned_generation < restore_generation) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} must run to search its disks for unlisted data after the restore",
+                     FormatNodeName(unit.node));
+  }
+  for (const UnlistedData& data : record.entries) {
+    if (data.is_discarded || !unit.Contains({unit.node, data.disk_index})) continue;
+    return MakeError(ErrorCode::kConflict,
+                     "it holds unlisted data of the former volume {}; adopt or discard that first, "
+                     "see `unlisted list`",
+                     data.key.volume);
+  }
+  return {};
+}
+
 std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit unit,
                                          const std::function<bool(DiskId)>& is_counted) {
   const auto is_in_unit = [&](DiskId disk) { return unit.Contains(disk); };
@@ -105,6 +122,28 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
     add_count(std::ranges::count_if(stream.members, is_other, &StreamMember::disk));
   }
   return min_count;
+}
+
+std::map<HomeKey, uint32_t> CountOtherUnlistedCopies(
+    std::span<const Stored<UnlistedDataRecord>> records, StorageUnit unit,
+    const std::function<bool(DiskId)>& is_counted) {
+  std::map<std::pair<HomeKey, uint64_t>, RunState> runs;  // By volume and offset.
+  for (const auto& [record, revision] : records) {
+    for (const UnlistedData& data : record.entries) {
+      if (data.is_discarded || !data.is_home()) continue;
+      HomeKey volume = data.key;
+      volume.id = 0;
+      runs[{volume, data.run.offset}].homes.push_back({.disk = {record.id, data.disk_index}});
+    }
+  }
+  std::map<HomeKey, uint32_t> counts;
+  for (const auto& [key, run] : runs) {
+    if (const auto count = CountOtherCopies({.runs = {run}}, unit, is_counted)) {
+      uint32_t& min_count = counts.try_emplace(key.first, *count).first->second;
+      min_count = std::min(min_count, *count);
+    }
+  }
+  return counts;
 }
 
 }  // namespace spindown

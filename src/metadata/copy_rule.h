@@ -6,11 +6,14 @@
 
 #include <compare>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 
 #include "base/result.h"
+#include "metadata/records.h"
+#include "metadata/retention_records.h"
 #include "metadata/schema.h"
 
 namespace spindown {
@@ -72,9 +75,18 @@ struct UnitReferences {
   bool operator==(const UnitReferences&) const = default;
 };
 
+// Fails with kConflict if `unit` holds unlisted data, which no drain moves, or if its node has not
+// searched for such data since the restore of the metadata with `restore_generation`.
+Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_generation,
+                             StorageUnit unit);
+
 // Returns the fewest copies that any run or stream with a copy on `unit` has elsewhere, on disks
 // that satisfy `is_counted`. Unset if `unit` holds no copy of the volume.
 std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit unit,
                                          const std::function<bool(DiskId)>& is_counted);
+// Likewise for the unlisted homes on `unit`, by a key whose home ID is 0. They may differ in age.
+std::map<HomeKey, uint32_t> CountOtherUnlistedCopies(
+    std::span<const Stored<UnlistedDataRecord>> records, StorageUnit unit,
+    const std::function<bool(DiskId)>& is_counted);
 
 }  // namespace spindown

@@ -54,6 +54,26 @@ TEST(UnitReferencesTest, RunWithoutStateIsUnknown) {
   EXPECT_FALSE(references.IsEmpty());
 }
 
+TEST(UnlistedDataTest, BlocksItsDiskUntilItIsDiscarded) {
+  UnlistedDataRecord record{.id = 1, .scanned_generation = 1, .entries = {{.disk_index = 2}}};
+  EXPECT_TRUE(CheckNoUnlistedData(record, 1, {1, 0}));
+  EXPECT_FALSE(CheckNoUnlistedData(record, 2, {1, 0}));
+  EXPECT_FALSE(CheckNoUnlistedData(record, 1, {1, 2}));
+  EXPECT_FALSE(CheckNoUnlistedData(record, 1, {1}));
+  record.entries[0].is_discarded = true;
+  EXPECT_TRUE(CheckNoUnlistedData(record, 1, {1}));
+}
+
+TEST(UnlistedDataTest, RunWithoutAnotherHomeHasNoOtherCopy) {
+  const UnlistedData first{.key = {7, 9, 1}, .run = {0, kMiB}};
+  const UnlistedData second{.key = {7, 9, 2}, .run = {kMiB, kMiB}};
+  const std::vector<Stored<UnlistedDataRecord>> records = {{{.id = 1, .entries = {first, second}}},
+                                                           {{.id = 2, .entries = {first}}}};
+  const auto is_counted = [](DiskId /*disk*/) { return true; };
+  EXPECT_EQ(CountOtherUnlistedCopies(records, {1}, is_counted).at({7, 9, 0}), 0);
+  EXPECT_EQ(CountOtherUnlistedCopies(records, {2}, is_counted).at({7, 9, 0}), 1);
+}
+
 TEST(CountOtherCopiesTest, ReturnsTheMinimumOverRunsAndStreams) {
   const VolumeState state{.streams = {{.members = {{{{1, 1}}, {{4, 0}}}}}},
                           .runs = {{{{1, {1, 0}}, {2, {2, 0}}, {3, {3, 0}}}}}};

@@ -47,7 +47,7 @@ def test_disk_is_replaced_by_an_empty_one(cluster):
 def test_only_destroyed_gives_up_the_last_copy_and_names_its_volume(start_cluster):
     settings = {"controller.reset_delay_seconds": 3600}
     cluster = start_cluster(nodes=5, policy="always-on", settings=settings)
-    cluster.create_volume("share")
+    cluster.run("volume", "create", "share", "--size=64M", "--preallocate")
     first, second = cluster.get_volume("share")["homes"]
     for node in (first, second):
         cluster.run("node", "power-cut", node)

@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "controller/membership/evacuation_fit.h"
+#include "controller/volumes/unlisted_volume.h"
+#include "metadata/history_records.h"
 
 namespace spindown {
 namespace {
@@ -59,9 +62,19 @@ bool IsRemovalDue(const NodeEntry& node) {
 }
 
 bool HasFailed(const ClusterState& cluster, StorageUnit unit) {
-  return cluster.nodes().at(unit.node).power_state() == NodePowerState::kFailed ||
+  const NodeEntry& node = cluster.nodes().at(unit.node);
+  return node.power_state() == NodePowerState::kFailed || node.record().off_state.is_lost ||
          (unit.disk_index &&
           cluster.GetDiskState({unit.node, *unit.disk_index}) == DiskState::kFailed);
+}
+
+bool IsRemaining(const ClusterState& cluster, DiskId disk) {
+  const auto node = cluster.nodes().find(disk.node);
+  return node != cluster.nodes().end() && !IsDestroyed(node->second.record(), disk.index);
+}
+
+bool IsWorking(const ClusterState& cluster, DiskId disk) {
+  return IsRemaining(cluster, disk) && !HasFailed(cluster, {disk.node, disk.index});
 }
 
 // Returns the names of the volumes that would have no working copy of some data.
@@ -150,6 +163,8 @@ Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationReques
                               .stream_count = references.stream_count};
   if (const Result<> has_sources = CheckSourcesExist(unit); !has_sources) {
     progress.blocked_reason = has_sources.error().message;
+  } else if (const Result<> unlisted = co_await CheckUnlistedData(unit); !unlisted) {
+    progress.blocked_reason = unlisted.error().message;
   } else if (context_.is_shutting_down()) {
     progress.blocked_reason = "the cluster is shutting down";
   } else if (references.unknown_volume_count > 0) {
@@ -184,13 +199,10 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   const Result<NodeEntry*> found = GetNode(unit);
   if (!found) co_return ForwardError(found);
   NodeEntry& node = **found;
-  const auto is_declarable = [&] {
-    return !node.is_running() || HasFailed(context_.cluster, unit) ||
-           FormatLastCopies(FindLosses(unit)).empty();
-  };
-  if (!is_declarable()) {
+  const auto is_down = [&] { return !node.is_running() || HasFailed(context_.cluster, unit); };
+  if (!is_down()) {
     // The failure may be too recent to have been detected.
-    co_await context_.planner.WaitUntil(is_declarable,
+    co_await context_.planner.WaitUntil(is_down,
                                         2 * context_.config.controller.failure_timeout);
   }
 
@@ -199,9 +211,12 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
     co_return ForwardError(refreshed);
   }
   std::vector<VolumeLoss> losses = FindLosses(unit);
+  if (const Result<> added = co_await AddUnlistedLosses(unit, losses); !added) {
+    co_return ForwardError(added);
+  }
   if (IsGivenUp(node.record(), unit)) co_return losses;
   const std::string last_copies = FormatLastCopies(losses);
-  if (!is_declarable()) {
+  if (!is_down() && !last_copies.empty()) {
     co_return MakeError(ErrorCode::kConflict,
                         "{} still works and holds the last working copy of data of these volumes: "
                         "{}; omit --destroyed to move that data first",
@@ -239,12 +254,8 @@ UnitReferences EvacuationService::CountReferences(StorageUnit unit) const {
 
 std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
   const ClusterState& cluster = context_.cluster;
-  const auto is_remaining = [&](DiskId disk) {
-    return !IsDestroyed(cluster.nodes().at(disk.node).record(), disk.index);
-  };
-  const auto is_working = [&](DiskId disk) {
-    return is_remaining(disk) && !HasFailed(cluster, {disk.node, disk.index});
-  };
+  const auto is_remaining = std::bind_front(IsRemaining, std::cref(cluster));
+  const auto is_working = std::bind_front(IsWorking, std::cref(cluster));
   std::vector<VolumeLoss> losses;
   for (const auto& [id, volume] : cluster.volumes()) {
     const VolumeState& state = volume.observation.state;
@@ -254,6 +265,30 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
     }
   }
   return losses;
+}
+
+Task<Result<>> EvacuationService::AddUnlistedLosses(StorageUnit unit,
+                                                    std::vector<VolumeLoss>& losses) {
+  const auto records = co_await context_.store.List<UnlistedDataRecord>();
+  if (!records) co_return ForwardError(records);
+  const auto count_copies = [&](auto is_counted) {
+    return CountOtherUnlistedCopies(*records, unit,
+                                    std::bind_front(is_counted, std::cref(context_.cluster)));
+  };
+  const std::map<HomeKey, uint32_t> working_counts = count_copies(IsWorking);
+  for (const auto& [key, count] : count_copies(IsRemaining)) {
+    losses.push_back({FormatUnlistedId(key) + " (unlisted)", count, working_counts.at(key)});
+  }
+  co_return {};
+}
+
+Task<Result<>> EvacuationService::CheckUnlistedData(StorageUnit unit) {
+  std::optional<RestoreRecord> restore;
+  if (Result<> loaded = co_await context_.store.LoadSingleton(restore); !loaded) co_return loaded;
+  const auto stored = co_await context_.store.Get<UnlistedDataRecord>(unit.node);
+  if (!stored && !HasError(stored, ErrorCode::kNotFound)) co_return ForwardError(stored);
+  co_return CheckNoUnlistedData(stored ? stored->record : UnlistedDataRecord(),
+                                restore ? restore->generation : 0, unit);
 }
 
 Result<> EvacuationService::CheckSourcesExist(StorageUnit unit) const {
@@ -289,11 +324,17 @@ std::vector<StorageUnit> EvacuationService::FindCompletableUnits() const {
 
 Task<> EvacuationService::CompleteEvacuations() {
   const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  std::set<StorageUnit> checked_units;
+  for (const StorageUnit unit : FindCompletableUnits()) {
+    if (co_await CheckUnlistedData(unit)) checked_units.insert(unit);
+  }
+  if (checked_units.empty()) co_return;
   if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeStates(); !refreshed) {
     spdlog::error("cannot verify a drain: {}", refreshed.error().message);
     co_return;
   }
   for (const StorageUnit unit : FindCompletableUnits()) {
+    if (!checked_units.contains(unit)) continue;
     evacuated_units_.insert(unit);
     NodeEntry& node = context_.cluster.nodes().at(unit.node);
     if (unit.disk_index || !IsRemovalDue(node)) continue;

@@ -15,7 +15,7 @@ namespace spindown {
 //
 //  1. Commit the mark. From then on no transaction adds a placement, a home or a stream there.
 //  2. The RepairScheduler and the managers move the data.
-//  3. Once the cache lists nothing on the unit, read every VolumeState again and check that too.
+//  3. Once the cache lists nothing on the unit, check its unlisted data and every VolumeState.
 //  4. For a removal, commit `is_removed`, comparing the revision of the marked record.
 //
 // Marks change, and steps 3 and 4 run, only under the placement mutex.
@@ -40,6 +40,9 @@ class EvacuationService {
   Result<NodeEntry*> GetNode(StorageUnit unit) const;
   UnitReferences CountReferences(StorageUnit unit) const;
   std::vector<VolumeLoss> FindLosses(StorageUnit unit) const;
+  Task<Result<>> AddUnlistedLosses(StorageUnit unit, std::vector<VolumeLoss>& losses);
+  // Applies CheckNoUnlistedData to the stored records.
+  Task<Result<>> CheckUnlistedData(StorageUnit unit);
   // Fails if `unit` has failed and holds the last copy of some data.
   Result<> CheckSourcesExist(StorageUnit unit) const;
   // Returns the marked units whose next step the cache permits.

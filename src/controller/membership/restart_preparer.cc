@@ -4,6 +4,7 @@
 
 #include "controller/volumes/volume_status.h"
 #include "metadata/copy_rule.h"
+#include "metadata/failure_domain.h"
 
 namespace spindown {
 namespace {
@@ -25,22 +26,27 @@ Result<> CheckRedundancy(const LeaderContext& context) {
   return {};
 }
 
-Result<> CheckOtherNodes(const ClusterState& cluster, NodeId restarting_node) {
-  uint32_t log_host_count = 0;
+Result<> CheckLogsCanMove(const ClusterState& cluster, NodeId restarting_node) {
+  FailureDomainMap domains;
+  std::vector<NodeId> log_hosts;
   for (const auto& [id, node] : cluster.nodes()) {
-    if (id == restarting_node || node.record().is_removed) continue;
-    if (IsRestartPending(node.record())) {
-      return MakeError(ErrorCode::kConflict,
-                       "the restart of {0} is pending; `node undrain {0}` cancels it",
-                       FormatNodeName(id));
+    const NodeRecord& record = node.record();
+    domains.SetNode(record);
+    if (id != restarting_node && !record.is_removed && !record.is_evacuating &&
+        !record.off_state.is_lost && node.power_state() != NodePowerState::kFailed) {
+      log_hosts.push_back(id);
     }
-    if (!node.record().is_evacuating) ++log_host_count;
   }
-  if (log_host_count >= 2 || cluster.volumes().empty()) return {};
+  if (domains.SpansTwoDomains(log_hosts) || cluster.volumes().empty()) return {};
   return MakeError(ErrorCode::kNoSpace,
-                   "its log records need 2 other nodes, but there are {}; `node restart` does not "
-                   "move them",
-                   log_host_count);
+                   "its log records need 2 other working nodes{}; `node restart` does not move them",
+                   domains.has_racks() ? " in separate racks" : "");
+}
+
+const NodeEntry* FindMarkedNode(const ClusterState& cluster) {
+  const auto entry = std::ranges::find_if(
+      cluster.nodes(), [](const auto& node) { return IsRestartPending(node.second.record()); });
+  return entry == cluster.nodes().end() ? nullptr : &entry->second;
 }
 
 bool NeedsPoweredHome(const LeaderContext& context, const VolumeEntry& volume) {
@@ -78,6 +84,17 @@ Result<> CheckUnneeded(const LeaderContext& context, const NodeEntry& node) {
 
 }  // namespace
 
+void RestartPreparer::ApplyPlan() {
+  const NodeEntry* const node = FindMarkedNode(context_.cluster);
+  if (node != nullptr && cancellation_.empty() && !CheckLogsCanMove(context_.cluster, node->id())) {
+    cancellation_.Spawn(AbortRestart(*node));
+  }
+}
+
+Task<> RestartPreparer::AbortRestart(const NodeEntry& node) {
+  std::ignore = co_await CancelRestart(node);
+}
+
 Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node) {
   Result<> status = CheckRedundancy(context_);
   co_await context_.planner.WaitUntil(
@@ -101,7 +118,12 @@ Task<Result<>> RestartPreparer::CancelRestart(const NodeEntry& node) {
 Task<Result<>> RestartPreparer::AddMark(const NodeEntry& node) {
   const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
   if (IsRestartPending(node.record())) co_return {};
-  if (Result<> possible = CheckOtherNodes(context_.cluster, node.id()); !possible) {
+  if (const NodeEntry* const other = FindMarkedNode(context_.cluster)) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "the restart of {0} is pending; `node undrain {0}` cancels it",
+                        FormatNodeName(other->id()));
+  }
+  if (Result<> possible = CheckLogsCanMove(context_.cluster, node.id()); !possible) {
     co_return possible;
   }
   co_return co_await context_.cluster.UpdateNodeRecord(
@@ -119,7 +141,7 @@ Task<Result<>> RestartPreparer::WaitUntilUnneeded(const NodeEntry& node, TimePoi
     Result<> status = co_await context_.cluster.RefreshVolumeStates();
     if (!status || IsOff(node)) co_return status;
     if (has_ended()) {
-      co_return MakeError(ErrorCode::kConflict, "it has booted meanwhile, or was undrained");
+      co_return MakeError(ErrorCode::kConflict, "it has booted or was undrained meanwhile, or another node has failed");
     }
     status = CheckUnneeded(context_, node);
     if (status || !is_in_time) co_return status;

@@ -11,17 +11,22 @@ class RestartPreparer {
  public:
   explicit RestartPreparer(LeaderContext& context) : context_(context) {}
 
+  // Removes the mark if failures have left the logs no other nodes, so that writes continue.
+  void ApplyPlan();
+
   // Completes when `node` is off, or holds no needed copy while every volume has all its copies.
   // After a timeout it removes the mark and names the cause.
   Task<Result<>> PrepareRestart(const NodeEntry& node);
   Task<Result<>> CancelRestart(const NodeEntry& node);
 
  private:
+  Task<> AbortRestart(const NodeEntry& node);
   Task<Result<>> AddMark(const NodeEntry& node);
   Task<Result<>> WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline);
 
   LeaderContext& context_;
   Semaphore mark_mutex_{1};
+  TaskScope cancellation_;
 };
 
 }  // namespace spindown

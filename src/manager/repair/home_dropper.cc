@@ -83,10 +83,14 @@ Result<> HomeDropper::CheckRule(const Drop& drop, bool is_confirmation_assumed) 
       remaining.confirmed_boot_id = drop.confirmed_boot_ids.at(home.id);
     }
   }
+  const DiskStatus& source = *GetHome(drop).status;
+  const OffState& off_state = drop.source_node.off_state;
+  const bool is_source_lost = source.IsLost() || off_state.is_lost ||
+                              std::ranges::count(off_state.failed_disks, source.id.index) > 0;
   return CheckHomeDrop({.replica_count = static_cast<uint32_t>(drop.desired_disks.size()),
                         .remaining_homes = remaining_homes,
                         .source_node = drop.source_node,
-                        .is_source_lost = GetHome(drop).status->IsLost()});
+                        .is_source_lost = is_source_lost});
 }
 
 Task<> HomeDropper::DropHome(Drop drop) {

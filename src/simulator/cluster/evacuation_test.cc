@@ -90,14 +90,31 @@ TEST_F(EvacuationTest, RemovalsSurviveAPauseAnEmergencyAndANewLeader) {
   ExpectRemovalsKeepTheData(nodes);
 }
 
+TEST_F(EvacuationTest, RemovalsSurviveAShed) {
+  StartCluster(6);
+  const std::vector<NodeId> nodes = GetHomeNodes();
+  for (const NodeId node : nodes) ASSERT_TRUE(StartRemoval(node));
+  ASSERT_TRUE(Await(GetLeader().SetCap({.shed_percent = 30})));
+  world_.RunFor(20min);
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  ExpectRemovalsKeepTheData(nodes);
+}
+
+TEST_F(EvacuationTest, PreparedRestartIsCancelledIfWritesNeedItsNode) {
+  StartCluster(3);
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(3, NodeAction::kPrepareRestart)));
+  DestroyServer(2);
+  EXPECT_TRUE(Await(volume_->Write(0, Payload::FromBytes(block_))));
+}
+
 TEST_F(EvacuationTest, DrainThatCannotFitIsRefusedWithItsCause) {
   StartCluster(3);
-  ASSERT_TRUE(Await(cluster_->CreateVolumes({{"second", kVolumeSize / 4}})));
-  cluster_->GetServer(3).power().SetMainsPower(false);
-  world_.RunFor(10s);
+  for (int count = 0; Await(GetLeader().CreateVolume({fmt::format("filler{}", count), 4 * kMiB}));) {
+    ++count;
+  }
   const Result<> started = Await(GetLeader().StartEvacuation({.unit = {1}}));
   ASSERT_TRUE(HasError(started, ErrorCode::kNoSpace));
-  EXPECT_THAT(started.error().message, HasSubstr("free for a home of volume share"));
+  EXPECT_THAT(started.error().message, HasSubstr("free for a home of volume"));
   EXPECT_FALSE(GetLeader().observation().nodes.at(1).record.is_evacuating);
 }
 
