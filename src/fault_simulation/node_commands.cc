@@ -35,8 +35,7 @@ std::vector<DiskId> DrawDisks(SimulationContext& context) {
 
 // The server boots again with empty disks, as after their exchange.
 void DestroyUnit(SimulationContext& context, const EvacuationRequest& request) {
-  spdlog::info("destroy the released {}", FormatStorageUnit(request.unit));
-  context.world.probes().RecordHit("operator.released_unit_destroyed");
+  spdlog::info("destroy {}", FormatStorageUnit(request.unit));
   SimulatedServer& server = context.cluster.GetServer(request.unit.node);
   const bool was_powered = server.IsPowered();
   if (was_powered) server.power().Reset(ResetType::kForceOff);
@@ -59,7 +58,8 @@ Task<> SlowDownDisk(SimulationContext& context, DiskId disk) {
   if (disk.node != context.damaged_node) server.SetDiskFault(disk.index, {});
 }
 
-Task<> EvacuateAndDestroy(SimulationContext& context, EvacuationRequest request) {
+// Returns true if the command has released the unit.
+Task<bool> RunEvacuation(SimulationContext& context, EvacuationRequest request) {
   spdlog::info("{} {}", request.should_remove ? "remove" : "drain",
                FormatStorageUnit(request.unit));
   const CancellationCounts& cancellations = context.cancellations[request.unit];
@@ -71,22 +71,66 @@ Task<> EvacuateAndDestroy(SimulationContext& context, EvacuationRequest request)
     Leader* const leader = co_await context.cluster.WaitForLeader();
     if (!is_started) {
       const Result<> started = co_await leader->StartEvacuation(request);
-      if (!started && !IsRetryable(started)) co_return;
+      if (!started && !IsRetryable(started)) co_return false;
       is_started = started && context.random.DrawBernoulli(0.8);  // Else the response is lost.
       continue;
     }
     const Result<EvacuationProgress> progress = co_await leader->GetEvacuationProgress(request);
-    if (!progress && !IsRetryable(progress)) co_return;
+    if (!progress && !IsRetryable(progress)) co_return false;
     if (!progress || !progress->is_complete) continue;
     // A concurrent cancellation may take effect after a drain, but never after a removal.
-    if (request.should_remove || cancellations.started_count == ended_cancellation_count) {
-      DestroyUnit(context, request);
-    }
+    co_return request.should_remove || cancellations.started_count == ended_cancellation_count;
+  }
+  co_return false;
+}
+
+Task<> EvacuateAndDestroy(SimulationContext& context, EvacuationRequest request) {
+  if (!co_await RunEvacuation(context, request)) co_return;
+  context.world.probes().RecordHit("operator.released_unit_destroyed");
+  DestroyUnit(context, request);
+}
+
+// Erases the machine of the home that stays, once the first run of a volume migrates. Its source
+// has no mark yet, so it must not be dropped while the erased home counts as a copy.
+Task<> EraseRemainingHome(SimulationContext& context, VolumeId volume) {
+  const auto get_homes = [&] {
+    const auto state = context.GetMetadata<VolumeState>(volume);
+    return state.runs.empty() ? std::vector<HomeRecord>() : state.runs.front().homes;
+  };
+  std::vector<HomeRecord> homes;
+  do {
+    co_await context.clock.SleepFor(kPollInterval);
+    homes = get_homes();
+  } while (homes.size() != 3 || std::ranges::count_if(homes, &HomeRecord::is_readable) != 2);
+  std::erase_if(homes, [](const HomeRecord& home) { return !home.is_readable; });
+  // The manager sorts the undesired home last.
+  const HomeRecord erased = homes.front();
+  const HomeRecord source = homes.back();
+  if (context.damaged_node != 0 || erased.watermark == Version{} || source.is_leaving) {
     co_return;
+  }
+  context.world.probes().RecordHit("fault.erase_remaining_home");
+  context.damaged_node = erased.disk.node;
+  DestroyUnit(context, {.unit = {erased.disk.node}});
+  const auto is_counted = [&](const HomeRecord& home) {
+    return home.id == erased.id && home.is_readable;
+  };
+  for (; std::ranges::any_of(homes, is_counted); homes = get_homes()) {
+    if (homes.size() == 2 && std::ranges::count(homes, source.id, &HomeRecord::id) == 0) {
+      context.ReportViolation("P1: volume {} has dropped home {} in favour of the erased home {}",
+                              volume, source.id, erased.id);
+    }
+    co_await context.clock.SleepFor(kPollInterval);
   }
 }
 
 Task<> EvacuateRandomUnits(SimulationContext& context, bool is_whole_node, bool should_remove) {
+  TaskScope erasures;
+  if (context.random.DrawBernoulli(0.5)) {
+    for (const VolumeState& volume : context.ListMetadata<VolumeState>()) {
+      erasures.Spawn(EraseRemainingHome(context, volume.id));
+    }
+  }
   TaskScope commands;
   for (const DiskId disk : DrawDisks(context)) {
     if (should_remove) {
