@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "controller/membership/directive_publisher.h"
 #include "controller/membership/evacuation_fit.h"
 #include "controller/volumes/unlisted_volume.h"
 #include "metadata/history_records.h"
@@ -127,9 +128,14 @@ Task<Result<>> EvacuationService::StartEvacuation(EvacuationRequest request) {
 }
 
 Task<Result<>> EvacuationService::CancelEvacuation(StorageUnit unit) {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
   const Result<NodeEntry*> node = GetNode(unit);
   if (!node) co_return ForwardError(node);
+  // The server may just have been stopped for an exchange of disks. A stream that opened on its
+  // ended boot would later seem to have lost its records.
+  if (IsStored((*node)->record(), {unit})) {
+    if (Result<> confirmed = co_await ConfirmNodeState(**node); !confirmed) co_return confirmed;
+  }
+  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
   if ((*node)->record().is_removed) co_return MakeMissingNodeError(unit.node);
   if (!IsStored((*node)->record(), {unit})) co_return {};
   evacuated_units_.erase(unit);
@@ -320,6 +326,19 @@ std::vector<StorageUnit> EvacuationService::FindCompletableUnits() const {
     }
   }
   return units;
+}
+
+Task<Result<>> EvacuationService::ConfirmNodeState(const NodeEntry& node) {
+  const TimePoint deadline = context_.GetTime() + (4 * context_.config.controller.failure_timeout);
+  while (node.is_running()) {
+    if (co_await RequestHeartbeat(context_, node)) break;
+    if (context_.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "node {} sends heartbeats, but does not answer",
+                          FormatNodeName(node.id()));
+    }
+    co_await context_.runtime.clock.SleepFor(kPollInterval);
+  }
+  co_return {};
 }
 
 Task<> EvacuationService::CompleteEvacuations() {

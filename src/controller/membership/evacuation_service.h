@@ -48,6 +48,8 @@ class EvacuationService {
   // Returns the marked units whose next step the cache permits.
   std::vector<StorageUnit> FindCompletableUnits() const;
 
+  // Completes when `node` answers a request, or no longer counts as running.
+  Task<Result<>> ConfirmNodeState(const NodeEntry& node);
   Task<> CompleteEvacuations();
   Task<> ShutDownRemovedNode(NodeEntry& node);
 

@@ -107,6 +107,16 @@ TEST_F(EvacuationTest, PreparedRestartIsCancelledIfWritesNeedItsNode) {
   EXPECT_TRUE(Await(volume_->Write(0, Payload::FromBytes(block_))));
 }
 
+TEST_F(EvacuationTest, UndrainDoesNotReturnAnEndedBootToService) {
+  StartCluster(3);
+  ASSERT_TRUE(Await(GetLeader().StartEvacuation({.unit = {3}})));
+  world_.RunFor(1min);
+  ASSERT_TRUE(Await(GetLeader().GetEvacuationProgress({.unit = {3}}))->is_complete);
+  DestroyServer(3);
+  ASSERT_TRUE(Await(GetLeader().CancelEvacuation({3})));
+  EXPECT_EQ(GetLeader().observation().nodes.at(3).power_state, NodePowerState::kFailed);
+}
+
 TEST_F(EvacuationTest, DrainThatCannotFitIsRefusedWithItsCause) {
   StartCluster(3);
   for (int count = 0; Await(GetLeader().CreateVolume({fmt::format("filler{}", count), 4 * kMiB}));) {
