@@ -72,7 +72,7 @@ Result<> CheckHomeDrop(const HomeDrop& drop) {
 void UnitReferences::AddVolume(const VolumeRecord& record, const VolumeState& state,
                                StorageUnit unit) {
   const auto is_in_unit = [&](DiskId disk) { return unit.Contains(disk); };
-  if (state.runs.size() < record.runs.size()) ++unknown_volume_count;
+  if (state.runs.size() < record.runs.size()) unknown_volume_name = record.name;
   for (const RunPlacement& run : record.runs) {
     placement_count += std::ranges::count_if(run.disks, is_in_unit);
   }

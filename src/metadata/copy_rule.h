@@ -66,9 +66,9 @@ struct UnitReferences {
   uint32_t home_count = 0;
   uint32_t placement_count = 0;  // Desired homes.
   uint32_t stream_count = 0;
-  // Volumes with a run that no VolumeState lists yet. Its manager can still create the homes of
+  // A volume with a run that no VolumeState lists yet. Its manager can still create the homes of
   // that run from a placement that predates the mark.
-  uint32_t unknown_volume_count = 0;
+  std::string unknown_volume_name;
 
   void AddVolume(const VolumeRecord& record, const VolumeState& state, StorageUnit unit);
   bool IsEmpty() const { return *this == UnitReferences(); }

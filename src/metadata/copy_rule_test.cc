@@ -48,7 +48,7 @@ TEST_F(HomeDropTest, OnlyALostHomeMayLeaveTheRunInOneRack) {
 }
 
 TEST(UnitReferencesTest, RunWithoutStateIsUnknown) {
-  const VolumeRecord record{.runs = {{{0, kMiB}, {{1, 0}, {2, 0}}}}};
+  const VolumeRecord record{.name = "share", .runs = {{{0, kMiB}, {{1, 0}, {2, 0}}}}};
   UnitReferences references;
   references.AddVolume(record, VolumeState(), {.node = 3});
   EXPECT_FALSE(references.IsEmpty());

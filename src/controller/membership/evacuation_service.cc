@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kRemovalTimeout = 10min;
 constexpr Duration kPollInterval = 250ms;
+constexpr int kShutdownAttemptCount = 12;
+constexpr Duration kShutdownRetryDelay = 5s;
 constexpr size_t kMaxNamedVolumeCount = 20;
 // Never written. Its deletion sends the comparisons of a transaction through etcd's log.
 constexpr const char* kBarrierKey = "evacuation-barrier";
@@ -67,6 +69,13 @@ bool HasFailed(const ClusterState& cluster, StorageUnit unit) {
   return node.power_state() == NodePowerState::kFailed || node.record().off_state.is_lost ||
          (unit.disk_index &&
           cluster.GetDiskState({unit.node, *unit.disk_index}) == DiskState::kFailed);
+}
+
+// The machine of a removed node can join again as a new node.
+bool IsBmcInUse(const ClusterState& cluster, const std::string& bmc_url) {
+  return std::ranges::any_of(cluster.nodes(), [&](const auto& entry) {
+    return !entry.second.record().is_removed && entry.second.record().bmc_url == bmc_url;
+  });
 }
 
 bool IsRemaining(const ClusterState& cluster, DiskId disk) {
@@ -173,9 +182,9 @@ Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationReques
     progress.blocked_reason = unlisted.error().message;
   } else if (context_.is_shutting_down()) {
     progress.blocked_reason = "the cluster is shutting down";
-  } else if (references.unknown_volume_count > 0) {
-    progress.blocked_reason = fmt::format("{} volumes have not finished their creation or resize",
-                                          references.unknown_volume_count);
+  } else if (!references.unknown_volume_name.empty()) {
+    progress.blocked_reason = fmt::format("volume {} has not finished its creation or resize",
+                                          references.unknown_volume_name);
   } else if (references.placement_count > 0) {
     progress.blocked_reason =
         fmt::format("{} homes have no target disk yet", references.placement_count);
@@ -205,7 +214,10 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   const Result<NodeEntry*> found = GetNode(unit);
   if (!found) co_return ForwardError(found);
   NodeEntry& node = **found;
-  const auto is_down = [&] { return !node.is_running() || HasFailed(context_.cluster, unit); };
+  const auto is_down = [&] { 
+    return HasFailed(context_.cluster, unit) || IsGivenUp(node.record(), unit) ||
+           (!node.is_running() && (node.is_bmc_silent || !node.reading));
+  };
   if (!is_down()) {
     // The failure may be too recent to have been detected.
     co_await context_.planner.WaitUntil(is_down,
@@ -225,7 +237,7 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   if (!is_down() && !last_copies.empty()) {
     co_return MakeError(ErrorCode::kConflict,
                         "{} still works and holds the last working copy of data of these volumes: "
-                        "{}; omit --destroyed to move that data first",
+                        "{}; omit --destroyed to move that data first, or test the server with `node restart`",
                         FormatStorageUnit(unit), last_copies);
   }
   const Result<> stored = co_await context_.cluster.UpdateNodeRecord(
@@ -367,8 +379,16 @@ Task<> EvacuationService::CompleteEvacuations() {
 
 Task<> EvacuationService::ShutDownRemovedNode(NodeEntry& node) {
   if (node.record().bmc_url.empty()) co_return;
-  const Result<> stopped = co_await meter_.ResetServer(node, ResetType::kGracefulShutdown);
-  if (!stopped) spdlog::warn("cannot shut down a removed node: {}", stopped.error().message);
+  Result<> stopped;
+  for (int attempt = 0; attempt < kShutdownAttemptCount; ++attempt) {
+    if (attempt > 0) co_await context_.runtime.clock.SleepFor(kShutdownRetryDelay);
+    if (IsBmcInUse(context_.cluster, node.record().bmc_url)) co_return;
+    stopped = co_await meter_.ResetServer(node, ResetType::kGracefulShutdown);
+    if (stopped) co_return;
+  }
+  context_.events.RecordEvent(
+      "shutdown_failed", FormatNodeName(node.id()),
+      "the removed server may still draw power, which no cap counts: " + stopped.error().message);
 }
 
 }  // namespace spindown

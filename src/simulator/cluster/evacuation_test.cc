@@ -153,6 +153,28 @@ TEST_F(EvacuationTest, WorkingNodeWithTheLastCopyCannotBeDeclaredDestroyed) {
   EXPECT_TRUE(HasError(Await(GetLeader().DeclareDestroyed({nodes[1]})), ErrorCode::kConflict));
 }
 
+TEST_F(EvacuationTest, NodeThatIsOnlyOffKeepsTheLastCopy) {
+  StartCluster(8);
+  world_.RunFor(1h);
+  const std::vector<NodeId> nodes = GetHomeNodes();
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 2}})));
+  ASSERT_FALSE(cluster_->GetServer(nodes[1]).IsPowered());
+  ASSERT_TRUE(Await(GetLeader().DeclareDestroyed({nodes[0]})));
+  EXPECT_TRUE(HasError(Await(GetLeader().DeclareDestroyed({nodes[1]})), ErrorCode::kConflict));
+}
+
+TEST_F(EvacuationTest, ShutdownOfARemovedServerOutlastsASilentBmc) {
+  StartCluster(4);
+  SimulatedServer& server = cluster_->GetServer(4);
+  server.SetBmcResponsive(false);
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(server.id(), NodeAction::kRemove)));
+  world_.RunFor(20s);
+  ASSERT_TRUE(server.IsPowered());
+  server.SetBmcResponsive(true);
+  world_.RunFor(1min);
+  EXPECT_FALSE(server.IsPowered());
+}
+
 TEST_F(EvacuationTest, GracefulRestartMovesTheLogsAndBootsAnotherHomeFirst) {
   StartCluster(8);
   world_.RunFor(1h);
