@@ -214,14 +214,13 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   const Result<NodeEntry*> found = GetNode(unit);
   if (!found) co_return ForwardError(found);
   NodeEntry& node = **found;
-  const auto is_down = [&] { 
+  const auto is_down = [&] {
     return HasFailed(context_.cluster, unit) || IsGivenUp(node.record(), unit) ||
            (!node.is_running() && (node.is_bmc_silent || !node.reading));
   };
   if (!is_down()) {
     // The failure may be too recent to have been detected.
-    co_await context_.planner.WaitUntil(is_down,
-                                        2 * context_.config.controller.failure_timeout);
+    co_await context_.planner.WaitUntil(is_down, 2 * context_.config.controller.failure_timeout);
   }
 
   const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
@@ -235,10 +234,11 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   if (IsGivenUp(node.record(), unit)) co_return losses;
   const std::string last_copies = FormatLastCopies(losses);
   if (!is_down() && !last_copies.empty()) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "{} still works and holds the last working copy of data of these volumes: "
-                        "{}; omit --destroyed to move that data first, or test the server with `node restart`",
-                        FormatStorageUnit(unit), last_copies);
+    co_return MakeError(
+        ErrorCode::kConflict,
+        "{} still works and holds the last working copy of data of these volumes: "
+        "{}; omit --destroyed to move that data first, or test the server with `node restart`",
+        FormatStorageUnit(unit), last_copies);
   }
   const Result<> stored = co_await context_.cluster.UpdateNodeRecord(
       node, [&](NodeRecord& record) { MarkGivenUp(record, unit); });

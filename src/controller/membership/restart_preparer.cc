@@ -11,6 +11,7 @@ namespace {
 
 // Of the wait for full redundancy, and of the wait after the mark.
 constexpr Duration kStepTimeout = 10min;
+constexpr Duration kSupervisionInterval = 5s;
 
 bool IsOff(const NodeEntry& node) { return node.power_state() == NodePowerState::kOff; }
 
@@ -27,20 +28,20 @@ Result<> CheckRedundancy(const LeaderContext& context) {
 }
 
 Result<> CheckLogsCanMove(const ClusterState& cluster, NodeId restarting_node) {
-  FailureDomainMap domains;
+  const FailureDomainMap& domains = cluster.domains();
   std::vector<NodeId> log_hosts;
   for (const auto& [id, node] : cluster.nodes()) {
     const NodeRecord& record = node.record();
-    domains.SetNode(record);
     if (id != restarting_node && !record.is_removed && !record.is_evacuating &&
         !record.off_state.is_lost && node.power_state() != NodePowerState::kFailed) {
       log_hosts.push_back(id);
     }
   }
   if (domains.SpansTwoDomains(log_hosts) || cluster.volumes().empty()) return {};
-  return MakeError(ErrorCode::kNoSpace,
-                   "its log records need 2 other working nodes{}; `node restart` does not move them",
-                   domains.has_racks() ? " in separate racks" : "");
+  return MakeError(
+      ErrorCode::kNoSpace,
+      "its log records need 2 other working nodes{}; `node restart` does not move them",
+      domains.has_racks() ? " in separate racks" : "");
 }
 
 const NodeEntry* FindMarkedNode(const ClusterState& cluster) {
@@ -84,15 +85,17 @@ Result<> CheckUnneeded(const LeaderContext& context, const NodeEntry& node) {
 
 }  // namespace
 
-void RestartPreparer::ApplyPlan() {
-  const NodeEntry* const node = FindMarkedNode(context_.cluster);
-  if (node != nullptr && cancellation_.empty() && !CheckLogsCanMove(context_.cluster, node->id())) {
-    cancellation_.Spawn(AbortRestart(*node));
-  }
+RestartPreparer::RestartPreparer(LeaderContext& context) : context_(context) {
+  supervision_.Spawn(SuperviseMark());
 }
 
-Task<> RestartPreparer::AbortRestart(const NodeEntry& node) {
-  std::ignore = co_await CancelRestart(node);
+Task<> RestartPreparer::SuperviseMark() {
+  while (true) {
+    co_await context_.runtime.clock.SleepFor(kSupervisionInterval);
+    const NodeEntry* const node = FindMarkedNode(context_.cluster);
+    if (node == nullptr || CheckLogsCanMove(context_.cluster, node->id())) continue;
+    std::ignore = co_await CancelRestart(*node);
+  }
 }
 
 Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node) {
@@ -141,7 +144,8 @@ Task<Result<>> RestartPreparer::WaitUntilUnneeded(const NodeEntry& node, TimePoi
     Result<> status = co_await context_.cluster.RefreshVolumeStates();
     if (!status || IsOff(node)) co_return status;
     if (has_ended()) {
-      co_return MakeError(ErrorCode::kConflict, "it has booted or was undrained meanwhile, or another node has failed");
+      co_return MakeError(ErrorCode::kConflict,
+                          "it has booted or was undrained meanwhile, or another node has failed");
     }
     status = CheckUnneeded(context_, node);
     if (status || !is_in_time) co_return status;

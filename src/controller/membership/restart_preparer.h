@@ -9,10 +9,7 @@ namespace spindown {
 // mark lapses with the node's next boot. At most one node has it.
 class RestartPreparer {
  public:
-  explicit RestartPreparer(LeaderContext& context) : context_(context) {}
-
-  // Removes the mark if failures have left the logs no other nodes, so that writes continue.
-  void ApplyPlan();
+  explicit RestartPreparer(LeaderContext& context);
 
   // Completes when `node` is off, or holds no needed copy while every volume has all its copies.
   // After a timeout it removes the mark and names the cause.
@@ -20,13 +17,14 @@ class RestartPreparer {
   Task<Result<>> CancelRestart(const NodeEntry& node);
 
  private:
-  Task<> AbortRestart(const NodeEntry& node);
+  // Removes the mark if failures have left the logs no other nodes, so that writes continue.
+  Task<> SuperviseMark();
   Task<Result<>> AddMark(const NodeEntry& node);
   Task<Result<>> WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline);
 
   LeaderContext& context_;
   Semaphore mark_mutex_{1};
-  TaskScope cancellation_;
+  TaskScope supervision_;
 };
 
 }  // namespace spindown

@@ -118,8 +118,9 @@ TEST_F(EvacuationTest, UndrainDoesNotReturnAnEndedBootToService) {
 }
 
 TEST_F(EvacuationTest, DrainThatCannotFitIsRefusedWithItsCause) {
-  StartCluster(3);
-  for (int count = 0; Await(GetLeader().CreateVolume({fmt::format("filler{}", count), 4 * kMiB}));) {
+  StartCluster(4);
+  for (int count = 0;
+       Await(GetLeader().CreateVolume({fmt::format("filler{}", count), 4 * kMiB}));) {
     ++count;
   }
   const Result<> started = Await(GetLeader().StartEvacuation({.unit = {1}}));
