@@ -53,6 +53,13 @@ A boot peaks at 276 W on the reference server, and a running server at up to 210
 server would fit 24% fewer under a cap, so only a server that is not yet running reserves it. `node restart`
 therefore waits for room under a hard watt cap.
 
+## What remains
+
+At `061c4b5`, with the strict drive model, scrubbing and the rule for giving up a copy, the same run holds every gate:
+10.8 cycles a day, 12.79 kWh, and 11 boots for the reserve. But it has 73 new boots for "repair or migration", 34 of them
+within 5 minutes of the server's power-off. They coincide with 387 consolidating moves, and probably verify the second
+home before each drop. Batching those drops by server should remove most of them.
+
 ## Not tried
 
 A boot spins every disk, so a reclaim turn at that time needs no further spin-up.
