@@ -153,8 +153,9 @@ Task<Result<>> UnitTable::VerifyPages(ByteRange range, IoContext context) {
   for (uint64_t index = range.offset / page_span; index * page_span < range.end(); ++index) {
     Page* const page = FindPage(index);
     if (page == nullptr || !page->contents || page->reference.size == 0) continue;
-    if (std::exchange(verified_index_, index) == index && index * page_span < range.offset)
+    if (std::exchange(verified_index_, index) == index && index * page_span < range.offset) {
       continue;
+    }
     const Result<TablePage> stored = co_await ReadPage(page->reference, context);
     if (stored) continue;
     if (!HasError(stored, ErrorCode::kCorrupt)) co_return ForwardError(stored);
