@@ -29,7 +29,7 @@ void AccountForScrub(SimulatedCluster& cluster, Duration duration, uint64_t scru
   report["disk_energy"]["scrub_shortfall_kwh"] = kwh;
   for (const char* field : {"disk_kwh", "cluster_kwh"}) {
     report[field] = report[field].get<double>() + kwh;
-}
+  }
 }
 
 }  // namespace spindown
