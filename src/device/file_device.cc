@@ -15,15 +15,18 @@ constexpr uint64_t kRegionOffset = Superblock::kAreaSize;
 constexpr uint64_t kMinHoleSize = 64 * kKiB;
 
 template <typename T>
-Task<> CompleteCommand(Future<Result<T>> operation, DeviceCommand& command,
-                       CommandObserver& observer) {
-  Result<T> result = co_await operation;
+void CompleteCommand(Result<T> result, DeviceCommand& command, CommandObserver& observer) {
   if (!result) {
     command.error = std::move(result.error());
   } else if constexpr (!std::is_void_v<T>) {
     command.data = *std::move(result);
   }
   observer.HandleCompletion(command);
+}
+
+template <typename T>
+Task<> AwaitCommand(Future<Result<T>> operation, DeviceCommand& command, CommandObserver& observer) {
+  CompleteCommand(co_await operation, command, observer);
 }
 
 }  // namespace
@@ -63,7 +66,12 @@ void FileDevice::Execute(DeviceCommand& command, CommandObserver& observer, Star
       return observer.HandleCompletion(command);
     }
   }
-  tasks_.Spawn(CompleteCommand(start(*region_file.file, range, mapping->kind), command, observer));
+  auto operation = start(*region_file.file, range, mapping->kind);
+  if (operation.is_ready()) {
+    CompleteCommand(operation.operator co_await().await_resume(), command, observer);
+  } else {
+    tasks_.Spawn(AwaitCommand(std::move(operation), command, observer));
+  }
 }
 
 void FileDevice::Read(DeviceCommand& command, CommandObserver& observer) {

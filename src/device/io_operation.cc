@@ -53,6 +53,7 @@ ReadOperation::ReadOperation(std::span<const ByteRange> ranges, uint64_t max_gap
       }
     }
     unsubmitted_ranges_.resize(count);
+    results_.reserve(count);
     std::ranges::reverse(unsubmitted_ranges_);
   }
   for (const ByteRange range : unsubmitted_ranges_) AddUnsubmittedSize(range.length);
@@ -86,13 +87,17 @@ void ReadOperation::SetResult() {
   if (ranges_.size() == 1 && results_.size() == 1) {
     return promise_.SetValue(std::move(results_.front().data));
   }
-  std::ranges::sort(results_, {}, &WritePiece::offset);
+  // Pointers sort faster than payloads.
+  absl::InlinedVector<const WritePiece*, 4> sorted(results_.size());
+  std::ranges::transform(results_, sorted.begin(), [](const WritePiece& result) { return &result; });
+  std::ranges::sort(sorted, {}, &WritePiece::offset);
   Payload data;
   for (const ByteRange range : ranges_) {
     if (range.length == 0) continue;
-    const auto* result =
-        std::ranges::upper_bound(results_, range.offset, {}, &WritePiece::offset) - 1;
-    for (uint64_t offset = range.offset; offset < range.end(); ++result) {
+    const auto* entry =
+        std::ranges::upper_bound(sorted, range.offset, {}, &WritePiece::offset) - 1;
+    for (uint64_t offset = range.offset; offset < range.end(); ++entry) {
+      const WritePiece* const result = *entry;
       const uint64_t end = std::min(range.end(), result->offset + result->data.size());
       PayloadCursor(result->data).Skip(offset - result->offset).AppendTo(data, end - offset);
       offset = end;

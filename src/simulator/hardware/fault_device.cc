@@ -67,6 +67,10 @@ Task<> FaultDevice::ForwardAfterDelay(PendingCommand pending) {
 }
 
 void FaultDevice::Forward(PendingCommand pending) {
+  // A read that no fault affects may as well complete after a power cut.
+  if (!pending.is_write && pending.added_delay == Duration::zero() && unreadable_offsets_.empty()) {
+    return device_->Read(*pending.command, *pending.observer);
+  }
   pending_commands_.push_back(pending);
   if (pending.is_write) {
     device_->WriteDurably(*pending.command, *this);

@@ -45,7 +45,7 @@ class FaultDevice final : public Device, private CommandObserver {
   // Replaces the previous fault.
   void InjectFault(const DiskFault& fault);
 
-  // No read or write starts or completes any more. The two methods below require it.
+  // No command starts and no write completes any more. The two methods below require it.
   void CutPower();
   // Starts to overwrite physical sectors of each interrupted write with garbage.
   void TearInterruptedWrites();

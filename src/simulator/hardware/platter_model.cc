@@ -54,6 +54,10 @@ Duration PlatterModel::GetSeekTime(int64_t track_distance) const {
 Duration PlatterModel::GetPositioningTime(const Entry& entry) const {
   const Duration seek_time = GetSeekTime(std::abs(entry.start.track - head_.track));
   Duration positioning_time = entry.start.angle - head_.angle;
+  // The first iterations are unpredictable, so they avoid a branch.
+  for (int count = 0; count < 2; ++count) {
+    positioning_time += rotation_time_ * static_cast<int>(positioning_time < seek_time);
+  }
   while (positioning_time < seek_time) positioning_time += rotation_time_;
   return positioning_time;
 }
