@@ -1,5 +1,7 @@
 # Disk model and sector format
 
+A strict model and a host scheduler have replaced this one; see [device-layer.md](device-layer.md).
+
 ## Scheduling
 
 Reclaim writes thousands of scattered pieces, at active power, on disks that also serve client reads.

@@ -1,5 +1,7 @@
 # Reclaim beside large writes
 
+The deferral has since been deleted; see [device-layer.md](device-layer.md).
+
 ## Problem
 
 With `passthrough` disks, 1 MiB writes at depth 32 ran at 0.6 to 1.0 times Ceph's rate. fio alone wrote and

@@ -15,7 +15,7 @@ namespace spindown {
 
 using ByteRanges = absl::InlinedVector<ByteRange, 1>;
 
-// A log region is this much larger than disk.log_capacity.
+// A log region accepts offsets up to this far beyond its size, which is disk.log_capacity.
 inline constexpr uint64_t kLogExtensionSize = 2 * kMiB;
 
 // A region of a disk, as its log or its extent store uses it. Offsets are relative to the region,
@@ -64,8 +64,7 @@ class VersionedDevice : public BlockDevice {
   virtual Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) = 0;
 };
 
-// The offsets after a home region of `region_size` bytes that hold its checksums. An operation on
-// them takes no mechanical time, and must not include other offsets.
+// The offsets in which disk format 2 stored the checksums of a home region of `region_size` bytes.
 constexpr ByteRange GetChecksumArea(uint64_t region_size) {
   return {AlignUp(region_size, kMiB), AlignUp(region_size / 60, kMiB) + kMiB};
 }

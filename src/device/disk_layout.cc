@@ -13,8 +13,7 @@ RegionLayout DiskLayout::GetRegion(RegionKind kind, bool has_format2_size) const
       ByteRange{outer_homes.end() + superblock_offset, kSuperblockSize}};
   if (kind == RegionKind::kLog) return {superblocks, {log, ByteRange{log.end(), 0}}};
 
-  const uint64_t home_size = has_format2_size ? AlignUp(nominal_home_size, kMiB) +
-                                                    AlignUp(nominal_home_size / 60, kMiB) + kMiB
+  const uint64_t home_size = has_format2_size ? GetChecksumArea(nominal_home_size).end()
                                               : nominal_home_size - kReservedSize;
   return {superblocks, {outer_homes, ByteRange{log.end(), home_size - outer_homes.length}}};
 }

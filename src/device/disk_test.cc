@@ -265,10 +265,8 @@ TEST_F(DiskTest, PowerCutDestroysOnlyThePhysicalSectorOfTheWriteInProgress) {
   world_.RunFor(1s);
   EXPECT_FALSE(write.is_ready());
   Restart();
-  const uint64_t sector_size = GetDisk().GetInfo().physical_sector_size;
-  EXPECT_EQ(
-      Read({0, 12288}).value(),
-      std::string(12288, 'a').replace(AlignDown(4608, sector_size), sector_size, sector_size, '?'));
+  const std::string intact(4096, 'a');
+  EXPECT_EQ(Read({0, 12288}).value(), intact + std::string(4096, '?') + intact);
 }
 
 TEST_F(DiskTest, MediumErrorAffectsOnlyItsSectorsUntilTheyAreWritten) {

@@ -25,7 +25,8 @@ void CompleteCommand(Result<T> result, DeviceCommand& command, CommandObserver& 
 }
 
 template <typename T>
-Task<> AwaitCommand(Future<Result<T>> operation, DeviceCommand& command, CommandObserver& observer) {
+Task<> AwaitCommand(Future<Result<T>> operation, DeviceCommand& command,
+                    CommandObserver& observer) {
   CompleteCommand(co_await operation, command, observer);
 }
 
@@ -34,10 +35,7 @@ Task<> AwaitCommand(Future<Result<T>> operation, DeviceCommand& command, Command
 FileDevice::FileDevice(Storage& storage, const FileDeviceOptions& options)
     : storage_(storage),
       uses_direct_io_(options.uses_direct_io),
-      info_{.identity = options.name,
-            .capacity = options.capacity,
-            .physical_sector_size = kSectorSize,
-            .queue_depth = kQueueDepth} {
+      info_{.identity = options.name, .capacity = options.capacity, .queue_depth = kQueueDepth} {
   const DiskLayout layout(options.capacity, options.log_size);
   for (const RegionKind kind : {RegionKind::kLog, RegionKind::kHomes}) {
     const RegionLayout region = layout.GetRegion(kind, /*has_format2_size=*/true);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/identifiers.h"
 #include "base/units.h"
 
@@ -15,5 +17,13 @@ struct IoContext {
   // False for work that must not postpone a spin-down. It still spins up a disk in standby.
   bool extends_idle_timeout = true;
 };
+
+// Returns the context of a manager's read request that arrives at `now`.
+template <typename Request>
+IoContext MakeReadContext(const Request& request, TimePoint now) {
+  // A peer can send any timeout.
+  return {request.header.volume, request.priority,
+          now + std::clamp<Duration>(request.timeout, 0s, 24h)};
+}
 
 }  // namespace spindown

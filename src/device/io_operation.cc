@@ -89,13 +89,13 @@ void ReadOperation::SetResult() {
   }
   // Pointers sort faster than payloads.
   absl::InlinedVector<const WritePiece*, 4> sorted(results_.size());
-  std::ranges::transform(results_, sorted.begin(), [](const WritePiece& result) { return &result; });
+  std::ranges::transform(results_, sorted.begin(),
+                         [](const WritePiece& result) { return &result; });
   std::ranges::sort(sorted, {}, &WritePiece::offset);
   Payload data;
   for (const ByteRange range : ranges_) {
     if (range.length == 0) continue;
-    const auto* entry =
-        std::ranges::upper_bound(sorted, range.offset, {}, &WritePiece::offset) - 1;
+    const auto* entry = std::ranges::upper_bound(sorted, range.offset, {}, &WritePiece::offset) - 1;
     for (uint64_t offset = range.offset; offset < range.end(); ++entry) {
       const WritePiece* const result = *entry;
       const uint64_t end = std::min(range.end(), result->offset + result->data.size());

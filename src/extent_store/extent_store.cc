@@ -56,7 +56,7 @@ Task<Result<>> TrackWrite(Home& home, Epoch epoch, ByteRange range, Task<Result<
 class DiskExtentStore final : public ExtentStore {
  public:
   explicit DiskExtentStore(const ExtentStoreOptions& options)
-      : fence_(options.fence), probes_(options.runtime.probes) {
+      : fence_(options.fence), clock_(options.runtime.clock), probes_(options.runtime.probes) {
     for (VersionedDevice* device : options.devices) {
       disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size,
                                                   options.runtime,
@@ -172,7 +172,7 @@ class DiskExtentStore final : public ExtentStore {
     }
     const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
     if (!valid) co_return ForwardError(valid);
-    const DataAccess access{{request.header.volume, request.priority}, home.entry.is_preallocated};
+    const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
     const bool is_reserved = home.stage == Home::Stage::kReserved;
     Result<Payload> data;
     if (!is_reserved) {
@@ -312,6 +312,7 @@ class DiskExtentStore final : public ExtentStore {
   }
 
   EpochFence& fence_;
+  const Clock& clock_;
   Probes& probes_;
   std::vector<std::unique_ptr<HomeDisk>> disks_;
   std::vector<std::unique_ptr<Scrubber>> scrubbers_;

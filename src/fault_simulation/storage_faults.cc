@@ -155,6 +155,24 @@ Task<> FailDisk(FaultState& state) {
   server.SetDiskFault(index, {});
 }
 
+// The sectors are in the first 2 MiB of either region, where its tables and most of its data are.
+Task<> InjectMediumErrors(FaultState& state) {
+  SimulatedServer& server = state.GetDamagedServer();
+  const uint32_t index = state.random.DrawBelow(state.cluster.config().node.disk_count);
+  const DiskProfile profile = ResolveDiskProfile(state.cluster.config().disk);
+  const RegionLayout region =
+      DiskLayout(profile.capacity, profile.log_capacity)
+          .GetRegion(DrawChoice(state.random, {RegionKind::kLog, RegionKind::kHomes}),
+                     /*has_format2_size=*/false);
+  const uint64_t distance = state.random.DrawBelow(DrawChoice(state.random, {64 * kKiB, 2 * kMiB}));
+  server.SetDiskFault(index,
+                      {.unreadable_range = {region.parts[0].offset + distance,
+                                            DrawChoice(state.random, {4 * kKiB, 128 * kKiB})}});
+  if (state.random.DrawBernoulli(0.5)) co_return;
+  co_await state.WaitForFaultEnd();
+  server.SetDiskFault(index, {});
+}
+
 Task<> FailHostStorage(FaultState& state) {
   VirtualStorage& storage = state.GetDamagedServer().storage();
   storage.SetFull(state.random.DrawBernoulli(0.3));
@@ -215,6 +233,7 @@ std::vector<FaultType> ListStorageFaults() {
       {"fault.erase_machines_in_turn", EraseMachinesInTurn},
       {"fault.insert_foreign_disk", InsertForeignDisk},
       {"fault.fail_disk", FailDisk},
+      {"fault.medium_errors", InjectMediumErrors},
       {"fault.fail_host_storage", FailHostStorage},
       {"fault.unmount_directory", UnmountDirectory},
       {"fault.destroy_machine", DestroyMachine},

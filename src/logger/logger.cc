@@ -84,8 +84,8 @@ Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {
   }
 
   const uint64_t generation = stream->generation;
-  Result<Payload> data =
-      co_await options_.device.Read(ranges, {request.header.volume, request.priority});
+  Result<Payload> data = co_await options_.device.Read(
+      ranges, MakeReadContext(request, options_.runtime.clock.GetTime()));
   stream = index_.FindStream(key);
   if (stream == nullptr || stream->generation != generation ||
       stream->index.start_index() > lowest_index) {

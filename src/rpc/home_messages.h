@@ -44,6 +44,8 @@ struct ReadHomeRequest {
   HomeReference home;
   IoPriority priority = IoPriority::kClientRead;
   absl::InlinedVector<ByteRange, 1> ranges;
+  // The manager waits this long, so a read that is then still queued for the disk is dropped.
+  Duration timeout = std::chrono::hours(1);
 };
 
 struct FindHomeDamageResponse {

@@ -97,6 +97,7 @@ struct ReadLogRequest {
   StreamId stream = 0;
   IoPriority priority = IoPriority::kClientRead;
   absl::InlinedVector<LogPiece, 1> pieces;
+  Duration timeout = std::chrono::hours(1);  // See ReadHomeRequest.
 };
 
 // Drops the records below `start_index`. Sent only after the metadata store has committed that

@@ -26,7 +26,7 @@ class File {
   // Returns the concatenated contents of `ranges`, which need not outlive the call.
   virtual Future<Result<Payload>> Read(std::span<const ByteRange> ranges) = 0;
   // Writes disjoint `pieces` and syncs them. After an error, or a power cut before completion,
-  // each affected sector holds old, new or damaged contents.
+  // each physical sector that they touch holds old, new or damaged contents.
   virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces) = 0;
   // Deallocates `range`, which then reads as zeros. Durable on completion.
   virtual Future<Result<>> Discard(ByteRange range) = 0;
@@ -46,8 +46,6 @@ class Storage {
   // Opens the file `name`, and creates it durably with `size` bytes if it does not exist. Extends a
   // shorter file.
   virtual Result<std::unique_ptr<File>> OpenFile(const std::string& name, uint64_t size) = 0;
-  // True if volume data is represented by tags, which have no bytes to checksum.
-  virtual bool HoldsTags() const = 0;
 };
 
 }  // namespace spindown

@@ -141,13 +141,15 @@ RangeReader::SourceRead RangeReader::SendRead(const Source& source) {
   RecordSpinUp(read);
   if (IsClientRead() && disk.view.is_kept_spinning) disk.last_client_read_time = read.send_time;
   if (source.home == 0) {
+    log_request.timeout = timeout;
     read.call = volume_.CallNode(disk, disk.boot_id, std::move(log_request), timeout);
     return read;
   }
   has_read_home_ = true;
   ReadHomeRequest request{.home = source.run->MakeReference(*source.run->FindHome(source.home)),
                           .priority = priority_,
-                          .ranges = read.ranges};
+                          .ranges = read.ranges,
+                          .timeout = timeout};
   read.call = volume_.CallNode(disk, disk.boot_id, std::move(request), timeout);
   return read;
 }

@@ -20,7 +20,6 @@ class PosixStorage final : public Storage {
 
   // Fails unless OpenDirectory has succeeded. Extends a file that is shorter than `size`.
   Result<std::unique_ptr<File>> OpenFile(const std::string& name, uint64_t size) override;
-  bool HoldsTags() const override { return false; }
 
  private:
   EventLoop& loop_;

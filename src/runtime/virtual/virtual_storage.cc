@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/device_info.h"
+
 namespace spindown {
 namespace {
 
@@ -187,6 +189,14 @@ void VirtualStorage::TearWrite(const PendingWrite& write) {
         FlipStoredBit(contents, offset + random_.DrawBelow(length));
       }
       offset += length;
+    }
+  }
+  for (const WritePiece& piece : write.pieces) {
+    for (uint64_t offset = AlignDown(piece.offset, kMaxPhysicalSectorSize);
+         offset < piece.offset + piece.data.size(); offset += kMaxPhysicalSectorSize) {
+      if (!random_.DrawBernoulli(kDamageProbability)) continue;
+      const uint64_t length = std::min(kMaxPhysicalSectorSize, write.file->size - offset);
+      contents.Write(offset, Payload::FromBytes(std::string(length, '?')));
     }
   }
 }

@@ -36,7 +36,6 @@ class VirtualStorage final : public Storage {
   explicit VirtualStorage(VirtualWorld& world, VirtualStorageOptions options = {});
 
   Result<std::unique_ptr<File>> OpenFile(const std::string& name, uint64_t size) override;
-  bool HoldsTags() const override { return options_.holds_tags; }
 
   // Drops, tears or applies each write in flight. No operation in flight completes.
   void CutPower();

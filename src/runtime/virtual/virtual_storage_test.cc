@@ -35,18 +35,22 @@ TEST_F(VirtualStorageTest, WriteInFlightSurvivesProcessDeath) {
   EXPECT_EQ(ReadBytes({0, 4}), "data");
 }
 
-TEST_F(VirtualStorageTest, PowerCutDropsTearsOrAppliesWriteAndChangesNoOtherByte) {
+TEST_F(VirtualStorageTest, PowerCutDropsTearsOrAppliesWriteAndChangesNoOtherPhysicalSector) {
   const std::string old_bytes(2000, 'o');
   const std::string new_bytes(2000, 'n');
   std::set<std::string> outcomes;
+  std::set<std::string> neighbour_outcomes;
   for (int attempt = 0; attempt < 100; ++attempt) {
-    ASSERT_TRUE(WriteBytes(0, '<' + old_bytes + '>'));
-    const Future<Result<>> write = StartWrite(1, new_bytes);
+    ASSERT_TRUE(WriteBytes(4095, "[<" + old_bytes + '>'));
+    ASSERT_TRUE(WriteBytes(8192, "]"));
+    const Future<Result<>> write = StartWrite(4097, new_bytes);
     storage_.CutPower();
-    outcomes.insert(ReadBytes({1, 2000}));
-    ASSERT_EQ(ReadBytes({0, 1}) + ReadBytes({2001, 1}), "<>");
+    outcomes.insert(ReadBytes({4097, 2000}));
+    neighbour_outcomes.insert(ReadBytes({4096, 1}) + ReadBytes({6097, 1}));
+    ASSERT_EQ(ReadBytes({4095, 1}) + ReadBytes({8192, 1}), "[]");
     ASSERT_FALSE(write.is_ready());
   }
+  EXPECT_EQ(neighbour_outcomes, (std::set<std::string>{"<>", "??"}));
   EXPECT_TRUE(outcomes.contains(old_bytes));
   EXPECT_TRUE(outcomes.contains(new_bytes));
   EXPECT_GT(outcomes.size(), 16);  // More than the combinations of four old or new sectors.

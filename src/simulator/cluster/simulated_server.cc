@@ -11,8 +11,8 @@ namespace spindown {
 namespace {
 
 // The long simulations, which store tags, never lose their metadata and save the journal's cost.
-std::unique_ptr<Node> MakeSimulatedNode(const NodeOptions& options) {
-  return options.runtime.storage.HoldsTags() ? MakeNode(options) : MakeJournaledNode(options);
+std::unique_ptr<Node> MakeSimulatedNode(bool holds_tags, const NodeOptions& options) {
+  return holds_tags ? MakeNode(options) : MakeJournaledNode(options);
 }
 
 }  // namespace
@@ -22,7 +22,8 @@ struct SimulatedServer::Instance {
       : process(server.options_.world, server.address_, &server.storage_),
         metadata(server.options_.metadata, process),
         disks(std::make_unique<SimulatedDisks>(process.runtime(), server.options_.config)),
-        node(MakeSimulatedNode({.runtime = process.runtime(),
+        node(MakeSimulatedNode(server.options_.storage.holds_tags,
+                               {.runtime = process.runtime(),
                                 .metadata = metadata,
                                 .config = server.options_.config,
                                 .disks = *disks,
@@ -100,6 +101,8 @@ void SimulatedServer::CutPower() {
   options_.world.fabric().SetPowered(address_, false);
   if (!is_running()) return;
   storage_.CutPower();
+  // Otherwise the writes that the storage has already applied survive their interruption.
+  if (GetProcess().runtime().random.DrawBernoulli(0.75)) GetDisks().CutPowerImmediately();
   supervisor_.CancelAll();
   DestroyProcess(reset_cause_);
 }
