@@ -6,8 +6,9 @@
 namespace spindown {
 namespace {
 
-// The tables through which a log or an extent store finds its data are within this distance
-// of either end of its region.
+// The tables through which a log or an extent store finds its data are within this distance of
+// either end of its region. Only the home region of a converted disk has others, and it is a file,
+// in which a discard leaves zeros.
 constexpr uint64_t kTableAreaSize = 8 * kMiB;
 
 }  // namespace

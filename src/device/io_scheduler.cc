@@ -210,7 +210,7 @@ bool IoScheduler::TrySubmitBackground(IoPriority priority, TimePoint now) {
     if (has_room) SubmitCommand(queue, 0, kMaxCommandSize, now);
     return has_room;
   }
-  if (foreground_count_ > 0 && !IsStarved(priority, now)) return false;
+  if (foreground_count_ > 0) return IsStarved(priority, now) && TrySubmitBurst(priority, now);
   const uint64_t offset = queue.GetFirst(0).GetNextOffset();
   if (now < last_append_time_ + kAnticipationTime && !options_.log_range.Contains({offset, 1})) {
     return TrySubmitBurst(priority, now);

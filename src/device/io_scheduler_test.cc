@@ -135,6 +135,14 @@ TEST_F(IoSchedulerTest, ClientReadsDelayBackgroundWorkButDoNotStarveIt) {
   EXPECT_EQ(CountCommands(2), 1);
 }
 
+TEST_F(IoSchedulerTest, StarvedBackgroundWorkGetsABurst) {
+  StartScatteredRead(2, kClientRead);
+  StartScatteredRead(100, {2, IoPriority::kBackground});
+  world_.RunFor(500ms);
+  device_.CompleteCommand();
+  EXPECT_EQ(CountCommands(2), 3);
+}
+
 TEST_F(IoSchedulerTest, DiskWithAppendsGetsThreeHomeCommandsIn100Milliseconds) {
   RunAppend();
   StartScatteredRead(1000, kBackground);

@@ -127,6 +127,13 @@ TEST_F(MetadataRestoreTest, MissingJournalRequiresRemovalOfItsNode) {
   EXPECT_TRUE(GetRestored<NodeRecord>(2).is_removed);
 }
 
+TEST_F(MetadataRestoreTest, NodeWithoutAJournalDoesNotCountAsPoweredOff) {
+  sources[2] = {};
+  AddRecord(kBackup, 2, NodeRecord{.id = 2, .boot_id = 1, .power_state = NodePowerState::kOff}, 9);
+  ASSERT_TRUE(Restore({.nodes_without_journal = {2}}));
+  EXPECT_EQ(GetRestored<NodeRecord>(2).power_state, NodePowerState::kOn);
+}
+
 TEST_F(MetadataRestoreTest, OldBackupGivesUpNoCopy) {
   AddRecord(kBackup, 1,
             NodeRecord{.id = 1, .boot_id = 1, .is_removal_pending = true, .destroyed_disks = {0}},

@@ -80,6 +80,8 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
       exempted_nodes.insert(id);
       node.boot_id += kSkippedBootCount;
       node.unplanned_boot_id = node.boot_id;
+      // The record can precede a boot, in which the node took log records.
+      node.power_state = NodePowerState::kOn;
     } else if (!node.is_removed) {
       missing_names.push_back(FormatNodeName(id));
     }
