@@ -1,0 +1,63 @@
+# Racks as a constraint
+
+## Problem
+
+In 0.1.0 a rack was only a cost. On 12 servers in three racks the whole core was in the first rack, so every
+log pair was too, and its loss destroyed acknowledged writes of a volume with three replicas. Placement
+mirrored the first rack to the second, and beyond 67% full it mirrored the third rack to itself.
+
+## Decisions
+
+**The permission for a pair within a rack is a flag in each `NodeRecord`.** A manager already reads both
+members' records and compares their revisions when it opens a stream, so a revocation is atomic with that.
+A cluster-wide record would need another read and comparison. A flag in the directive alone is not committed,
+and a deposed leader could send it. The price is one write for each node of the rack. Neither was built.
+
+**A server that is off has not failed.** It must first fail to boot. If no second rack runs, all servers of the
+other racks boot together, since one boot timeout is 110 s. Two racks keep two core servers each, so that one
+crash does not stop writes for a boot.
+
+**Placement.** Taking mirrors from the rack with the most empty servers is exact only in whole servers: three
+racks of one server would stop at 67%, and of three at 89%. So a rack with half of all free bytes also gets a
+home of every run. Three equal racks of 1 to 30 servers now fill to 97% in the unit test.
+
+**Old clusters need evictions.** At 78% the two mirrored racks are full, so no home can leave the third. Other
+runs first move a home into it. Six real nodes that 0.1.0 had filled to 78% were separated in 85 s.
+
+**A repair that does not fit shortens the run's list of disks.** The manager then drops the lost home and
+truncates without a new rule. New writes of that run end on one machine, as its old data already has. The
+alternative keeps them in two logs until those fill and refuse the writes of every volume. The first version
+waited for `controller.repair_delay_seconds` unless the node pinned logs. A removed node reports no pending
+bytes, so writes timed out first. It now waits one minute.
+
+## What the fault simulation found
+
+- The manager dropped a lost home, which holds back truncation, as soon as any other copy started, also one in
+  the rack of the remaining home: 4 of 3,000 seeds.
+- After that fix it still relied on a replacement whose commit could fail: 1 of 20,000 seeds.
+- The first checker accepted a relaxation if the other racks had ever failed or been drained. It missed
+  `drain-into-one-rack` in 1,000 seeds. With a recent failure required, 20 catch it.
+
+## Energy
+
+`simulate --workload office-week --nodes 24 --start-hour 67 --hours 8`: one night in virtual time, `sas-10k`,
+at 3ad9852, before the strict drive model. Disk kWh; 288 idle disks take 10.6.
+
+| Variant | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| One rack | 3.30 | 3.26 | 3.44 |
+| **Three racks** | 3.25 | 3.33 | 3.52 |
+| Three racks, with a core in all three but not interleaved | 3.29 | 3.41 | 3.44 |
+| Three racks, where servers of resident volumes may exceed their rack's share | 3.25 | 3.33 | 3.40 |
+| Three racks, without the costs that spread log groups over racks | 3.25 | 3.33 | 3.51 |
+
+Racks cost 0.3 points of saving on average, from -0.5 to 0.8. Whole-cluster energy changed by -0.4%, 4.2% and
+3.9%: in two seeds nearly one more server was powered. No variant gains more than the seeds differ, and both
+looser cores failed the shed reserve gate in seed 3.
+
+## Rack loss
+
+`rack-loss` at 3ad9852 with 16 GiB disks and 1% to 2% of the load lost no write on 24 and on 90 servers, and
+left nothing unreclaimed. Reads waited up to 15 minutes for a slot under the cap, and three on 24 servers timed
+out. The partition outlasts the repair delay, so most of a rack is copied although it returns. Only a repair
+within one rack is reverted.
