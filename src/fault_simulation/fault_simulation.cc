@@ -52,8 +52,9 @@ class FaultSimulation {
     RunPhase("the detection of a destroyed machine", WaitUntilDestructionIsDetected(context_));
     RunPhase("reclaim and repair", WaitForConvergence());
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
-    if (has_metadata_faults_)
+    if (has_metadata_faults_) {
       RunPhase("a restore of the metadata", metadata_faults_.InjectFaultAndRestore());
+    }
 
     SeedResult result{seed_, context_.violation, workload_.history().size(),
                       context_.GetElapsedTime()};

@@ -95,8 +95,9 @@ void RackChecker::CheckNodes() {
   for (const NodeRecord& node : nodes) ObserveNodeRecord(node);
   for (const NodeRecord& node : nodes) {
     const bool was_relaxed = std::exchange(is_node_relaxed_[node.id], node.allows_same_rack_logs);
-    if (node.allows_same_rack_logs && !was_relaxed)
+    if (node.allows_same_rack_logs && !was_relaxed) {
       CheckRelaxation(node.rack, /*is_for_homes=*/false);
+    }
   }
 }
 
@@ -109,8 +110,9 @@ void RackChecker::CheckRelaxation(const std::string& rack, bool is_for_homes) {
     if (server.rack() == rack) continue;
     has_failure |= IsRecent(histories_[server.id()].failure_time);
     // The leader may not have heard from an added node yet.
-    if (server.id() > context_.scenario.cluster.node_count || WasRecentlyUnusable(server.id()))
+    if (server.id() > context_.scenario.cluster.node_count || WasRecentlyUnusable(server.id())) {
       continue;
+    }
     context_.ReportViolation("P1: rack {} may hold all copies although {} is usable", rack,
                              FormatNodeName(server.id()));
   }
@@ -173,8 +175,9 @@ std::string FindSingleRackData(SimulationContext& context) {
   std::vector<NodeId> usable_nodes;
   for (const auto& [id, node] : context.cluster.FindLeader()->observation().nodes) {
     for (uint32_t index = 0; index < node.disks.size(); ++index) {
-      if (node.disks[index].state == DiskState::kFailed || IsDestroyed(node.record, index))
+      if (node.disks[index].state == DiskState::kFailed || IsDestroyed(node.record, index)) {
         continue;
+      }
       usable_nodes.push_back(id);
     }
   }

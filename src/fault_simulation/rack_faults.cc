@@ -31,8 +31,9 @@ Task<> PartitionRacks(FaultState& state) {
   spdlog::info("partition the rack of {} from the other servers", rack.front()->address());
   for (const SimulatedServer& other : state.cluster.servers()) {
     if (std::ranges::count(rack, &other) > 0) continue;
-    for (const SimulatedServer* server : rack)
+    for (const SimulatedServer* server : rack) {
       state.fabric.Partition(server->address(), other.address());
+    }
   }
   co_await state.WaitForFaultEnd();
   spdlog::info("reconnect the rack of {}", rack.front()->address());

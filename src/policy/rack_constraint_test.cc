@@ -29,8 +29,9 @@ class RackConstraintTest : public PolicyFixture {
 
   size_t CountRuns(auto is_counted) const {
     size_t count = 0;
-    for (const auto& [id, volume] : cluster_.volumes)
+    for (const auto& [id, volume] : cluster_.volumes) {
       count += std::ranges::count_if(volume.record.runs, is_counted);
+    }
     return count;
   }
   size_t CountSingleRackRuns() const {
@@ -70,8 +71,9 @@ class RackConstraintTest : public PolicyFixture {
   void ExpectSeparateLogPairs() const {
     for (const auto& [id, volume] : plan_.volumes) {
       EXPECT_FALSE(volume.log_pairs.empty());
-      for (const auto& [first, second] : volume.log_pairs)
+      for (const auto& [first, second] : volume.log_pairs) {
         EXPECT_NE(GetRack(first), GetRack(second));
+      }
     }
   }
 };

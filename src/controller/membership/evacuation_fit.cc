@@ -37,8 +37,9 @@ void MoveMarkedHomes(PowerPolicy& policy, ClusterObservation& cluster) {
   for (bool has_moved = true; std::exchange(has_moved, false);) {
     for (const HomeMove& move : policy.PlanMoves(cluster, retired_disks)) {
       if (!move.source || !move.target || !IsMarked(cluster, *move.source) ||
-          IsMarked(cluster, *move.target))
+          IsMarked(cluster, *move.target)) {
         continue;
+      }
       VolumeObservation& volume = cluster.volumes.at(move.volume);
       if (!ApplyMove(volume.record, move)) continue;
       ++volume.change_count;

@@ -19,8 +19,9 @@ bool CanHoldLogs(const NodeEntry& node) {
     return false;
   }
   for (uint32_t index = 0; index < record.disk_count; ++index) {
-    if (node.observation.disks[index].state != DiskState::kFailed && !IsLeaving(record, index))
+    if (node.observation.disks[index].state != DiskState::kFailed && !IsLeaving(record, index)) {
       return true;
+    }
   }
   return false;
 }

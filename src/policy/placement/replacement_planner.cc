@@ -114,8 +114,10 @@ class ReplacementPlanner {
       return home.is_readable && !model_.GetDisk(home.disk).is_destroyed;
     });
     for (const DiskId disk : std::vector(run.disks)) {
-      if (!model_.GetDisk(disk).is_destroyed || run.disks.size() <= std::max<size_t>(1, copy_count))
+      if (!model_.GetDisk(disk).is_destroyed ||
+          run.disks.size() <= std::max<size_t>(1, copy_count)) {
         continue;
+      }
       std::erase(run.disks, disk);
       moves_.push_back({run.volume->record.id, run.index, disk, std::nullopt,
                         "its disk is destroyed, and no other disk has space"});

@@ -76,8 +76,9 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
       best;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const NodeSpace& node = nodes_[id];
-    if (!is_eligible(id) || std::ranges::count(request.other_homes, id, &DiskId::node) > 0)
+    if (!is_eligible(id) || std::ranges::count(request.other_homes, id, &DiskId::node) > 0) {
       continue;
+    }
     const bool shares_rack = !IsSeparate(id, request.other_homes);
     // `always-on` gains nothing from packing, so it spreads the load over the nodes.
     auto rank = std::tuple(

@@ -150,8 +150,9 @@ TEST_F(RackLossTest, RunsWhoseRepairDoesNotFitPinNoLogs) {
   cluster_->AddServer();
   ASSERT_TRUE(WaitUntilSeparated());
   EXPECT_EQ(GetStatus().unplaced_bytes, 0);
-  for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize)
+  for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize) {
     ASSERT_EQ(ReadFirstByte(offset), 'b');
+  }
 }
 
 }  // namespace
