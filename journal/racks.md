@@ -61,3 +61,6 @@ looser cores failed the shed reserve gate in seed 3.
 left nothing unreclaimed. Reads waited up to 15 minutes for a slot under the cap, and three on 24 servers timed
 out. The partition outlasts the repair delay, so most of a rack is copied although it returns. Only a repair
 within one rack is reverted.
+
+After the partition, servers that booted for a forced reclaim powered off again before it began. They now get a
+reclaim turn. On 90 servers, power-offs in those ten minutes fell from 142 to 30; the drive model changed too.

@@ -36,7 +36,6 @@ std::optional<std::string> FindSharedRack(SimulationContext& context,
 }  // namespace
 
 void RackChecker::CheckChanges() {
-  if (context_.scenario.cluster.racks.empty()) return;
   ObserveLeader();
   const Revision revision = context_.cluster.metadata().revision();
   was_store_replaced_ |= revision < checked_revision_;

@@ -37,7 +37,8 @@ bool ReportsAllCopies(const Leader* leader, NodeId node, BootId damaged_boot_id)
   return std::ranges::all_of(cluster.volumes(), [&](const auto& volume) {
     const VolumeStatus status = GetVolumeStatus(leader->context(), volume.second);
     return status.condition != VolumeCondition::kRecovering &&
-           status.redundancy == volume.second.record().replica_count;
+           status.redundancy == volume.second.record().replica_count &&
+           status.single_rack_home_bytes == 0 && status.single_rack_record_count == 0;
   });
 }
 
