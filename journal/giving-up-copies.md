@@ -43,3 +43,5 @@ the remaining home during a migration, and checks that the source stays.
   destroyed, the recovery saw lost records. A cancellation now waits until the node answers or counts as failed.
 - Under a 30% shed of six servers, two removals made no progress for 200 s, because the cap had powered off a
   copy target. They wait and say so. Moving the target to a powered server is not built.
+- The first version counted a removed server as off at once, and exempted it in the cap checker. A review found
+  that one lost BMC command left it on for good. The removal now stays pending until the BMC reports it off.

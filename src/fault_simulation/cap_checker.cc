@@ -50,8 +50,6 @@ CapChecker::PowerSample CapChecker::MeasurePower() {
   PowerSample sample;
   for (SimulatedServer& server : context_.cluster.servers()) {
     sample.external_boot_count += server.external_boot_count();
-    // A cap counts only the members of the cluster.
-    if (context_.GetMetadata<NodeRecord>(server.id()).is_removed) continue;
     const BmcReading reading = server.power().GetReading();
     if (reading.power_state != BmcPowerState::kOff) ++sample.machine_count;
     sample.has_concurrent_spin_ups |=

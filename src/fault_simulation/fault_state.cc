@@ -29,6 +29,8 @@ void FaultState::PowerOn(SimulatedServer& server) {
   if (server.power().power_state() != BmcPowerState::kOff || !has_mains_power || is_destroyed) {
     return;
   }
+  // The operator unplugs a removed server.
+  if (context.GetMetadata<NodeRecord>(server.id()).is_removed) return;
   spdlog::info("power on {}", server.address());
   if (random.DrawBernoulli(0.5)) {
     server.power().PowerOnImmediately();

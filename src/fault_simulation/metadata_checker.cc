@@ -42,6 +42,7 @@ void MetadataChecker::CheckChanges() {
     CheckEpoch(std::exchange(epochs_[epoch.id], epoch), epoch);
   }
   for (const VolumeState& state : context_.ListMetadata<VolumeState>()) {
+    states_[state.id].id = state.id;
     CheckVolumeState(std::exchange(states_[state.id], state), state);
   }
 }
@@ -98,6 +99,7 @@ void MetadataChecker::CheckStream(const VolumeState& previous_state, const Strea
   const auto previous = std::ranges::find(previous_state.streams, stream.id, &StreamRecord::id);
   if (previous == previous_state.streams.end()) {
     Require(stream.id >= previous_state.next_stream_id, volume, "stream IDs are not reused");
+    if (!opened_streams_.emplace(volume, stream.epoch, stream.id).second) return;
     for (const StreamMember& member : stream.members) {
       Require(
           context_.GetMetadata<NodeRecord>(member.disk.node).power_state != NodePowerState::kOff,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <tuple>
 
 #include "fault_simulation/simulation_context.h"
 
@@ -25,6 +27,8 @@ class MetadataChecker {
   Revision checked_revision_ = 0;
   std::map<VolumeId, EpochRecord> epochs_;
   std::map<VolumeId, VolumeState> states_;
+  // Outlasts a restore, which brings streams back without opening them.
+  std::set<std::tuple<VolumeId, Epoch, StreamId>> opened_streams_;
 };
 
 }  // namespace spindown::fault_simulation

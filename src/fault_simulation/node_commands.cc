@@ -33,7 +33,7 @@ std::vector<DiskId> DrawDisks(SimulationContext& context) {
   return random.DrawBernoulli(0.4) ? disks : std::vector{DrawElement(random, disks)};
 }
 
-// The server boots again with empty disks, as after their exchange.
+// Unless it is removed, the server boots again with empty disks, as after their exchange.
 void DestroyUnit(SimulationContext& context, const EvacuationRequest& request) {
   spdlog::info("destroy {}", FormatStorageUnit(request.unit));
   SimulatedServer& server = context.cluster.GetServer(request.unit.node);
@@ -44,7 +44,8 @@ void DestroyUnit(SimulationContext& context, const EvacuationRequest& request) {
   for (const std::string& name : server.storage().ListFiles()) {
     if (name.starts_with(prefix)) server.storage().EraseFile(name);
   }
-  if (was_powered && !request.should_remove) server.power().Reset(ResetType::kOn);
+  if (request.should_remove) return server.power().SetMainsPower(false);
+  if (was_powered) server.power().Reset(ResetType::kOn);
 }
 
 // Makes the copies from `disk` last long enough to overlap other faults.

@@ -159,7 +159,7 @@ uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
   double headroom_watts = *cap->max_watts;
   double round_watts = 0;  // Of one more spin-up on every running node.
   for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (node.record().is_removed) continue;
+    if (node.record().is_removed && !node.record().is_removal_pending) continue;
     if (!node.is_running()) {
       const bool may_boot =
           context_.cluster.IsPowered(node) || context_.planner.ShouldBePowered(id);

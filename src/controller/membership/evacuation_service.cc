@@ -15,8 +15,8 @@ namespace {
 
 constexpr Duration kRemovalTimeout = 10min;
 constexpr Duration kPollInterval = 250ms;
-constexpr int kShutdownAttemptCount = 12;
-constexpr Duration kShutdownRetryDelay = 5s;
+constexpr Duration kShutdownTimeout = 10min;
+constexpr Duration kShutdownPollInterval = 1s;
 constexpr size_t kMaxNamedVolumeCount = 20;
 // Never written. Its deletion sends the comparisons of a transaction through etcd's log.
 constexpr const char* kBarrierKey = "evacuation-barrier";
@@ -48,20 +48,23 @@ bool IsGivenUp(const NodeRecord& node, StorageUnit unit) {
   return unit.disk_index ? IsDestroyed(node, *unit.disk_index) : node.is_removed;
 }
 
-void MarkGivenUp(NodeRecord& node, StorageUnit unit) {
+void MarkGivenUp(NodeRecord& node, StorageUnit unit, bool needs_shutdown) {
   if (IsGivenUp(node, unit)) return;
   if (unit.disk_index) {
     AddMark(node, {unit});
     node.destroyed_disks.push_back(*unit.disk_index);
   } else {
     node.is_removed = true;
+    node.is_removal_pending = needs_shutdown && !node.bmc_url.empty();
     node.power_state = NodePowerState::kOff;
   }
 }
 
-// A handover of its managers delays clients less than the failover that a removal would cause.
+// A handover of its managers delays clients less than the failover that a removal would cause. A
+// server that boots would ignore its shutdown.
 bool IsRemovalDue(const NodeEntry& node) {
-  return node.record().is_removal_pending && (node.manager_count == 0 || !node.is_running());
+  return node.record().is_removal_pending && !node.pending_boot &&
+         (node.manager_count == 0 || !node.is_running());
 }
 
 bool HasFailed(const ClusterState& cluster, StorageUnit unit) {
@@ -107,6 +110,12 @@ std::unexpected<Error> MakeMissingNodeError(NodeId id) {
 }  // namespace
 
 void EvacuationService::ApplyPlan() {
+  for (auto& [id, node] : context_.cluster.nodes()) {
+    if (node.record().is_removed && node.record().is_removal_pending &&
+        stopped_nodes_.insert(id).second) {
+      shutdowns_.Spawn(ShutDownRemovedNode(node));
+    }
+  }
   if (completion_.empty() && !FindCompletableUnits().empty()) {
     completion_.Spawn(CompleteEvacuations());
   }
@@ -213,7 +222,7 @@ Task<Result<>> EvacuationService::RemoveNode(NodeId id) {
 Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(StorageUnit unit) {
   const Result<NodeEntry*> found = GetNode(unit);
   if (!found) co_return ForwardError(found);
-  NodeEntry& node = **found;
+  const NodeEntry& node = **found;
   const auto is_down = [&] {
     return HasFailed(context_.cluster, unit) || IsGivenUp(node.record(), unit) ||
            (!node.is_running() && (node.is_bmc_silent || !node.reading));
@@ -240,15 +249,17 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
         "{}; omit --destroyed to move that data first, or test the server with `node restart`",
         FormatStorageUnit(unit), last_copies);
   }
+  // The BMC of a destroyed machine never confirms a shutdown.
+  const bool needs_shutdown =
+      node.is_running() || (context_.cluster.IsPowered(node) && !node.is_bmc_silent);
   const Result<> stored = co_await context_.cluster.UpdateNodeRecord(
-      node, [&](NodeRecord& record) { MarkGivenUp(record, unit); });
+      node, [&](NodeRecord& record) { MarkGivenUp(record, unit, needs_shutdown); });
   if (!stored) co_return ForwardError(stored);
   context_.events.RecordEvent(
       "declared_destroyed", FormatNodeName(unit.node),
       fmt::format("{} held copies of {} volumes; without another working copy: {}",
                   FormatStorageUnit(unit), losses.size(),
                   last_copies.empty() ? "none" : last_copies));
-  if (!unit.disk_index) shutdowns_.Spawn(ShutDownRemovedNode(node));
   co_return losses;
 }
 
@@ -367,28 +378,33 @@ Task<> EvacuationService::CompleteEvacuations() {
   for (const StorageUnit unit : FindCompletableUnits()) {
     if (!checked_units.contains(unit)) continue;
     evacuated_units_.insert(unit);
-    NodeEntry& node = context_.cluster.nodes().at(unit.node);
+    const NodeEntry& node = context_.cluster.nodes().at(unit.node);
     if (unit.disk_index || !IsRemovalDue(node)) continue;
     NodeRecord record = node.record();
-    MarkGivenUp(record, unit);
+    MarkGivenUp(record, unit, context_.cluster.IsPowered(node));
     // After a conflict, the next plan repeats the step.
     std::ignore = co_await context_.cluster.SwapNodeRecord(std::move(record));
-    if (node.record().is_removed) shutdowns_.Spawn(ShutDownRemovedNode(node));
   }
 }
 
 Task<> EvacuationService::ShutDownRemovedNode(NodeEntry& node) {
-  if (node.record().bmc_url.empty()) co_return;
-  Result<> stopped;
-  for (int attempt = 0; attempt < kShutdownAttemptCount; ++attempt) {
-    if (attempt > 0) co_await context_.runtime.clock.SleepFor(kShutdownRetryDelay);
-    if (IsBmcInUse(context_.cluster, node.record().bmc_url)) co_return;
-    stopped = co_await meter_.ResetServer(node, ResetType::kGracefulShutdown);
-    if (stopped) co_return;
+  const TimePoint deadline = context_.GetTime() + kShutdownTimeout;
+  while (!IsBmcInUse(context_.cluster, node.record().bmc_url)) {
+    co_await meter_.ReadNode(node);
+    const std::optional<BmcPowerState> state = node.GetBmcPowerState();
+    if (state == BmcPowerState::kOff) break;
+    if (context_.GetTime() >= deadline) {
+      context_.events.RecordEvent("shutdown_failed", FormatNodeName(node.id()),
+                                  "the removed server may still draw power; no cap counts it now");
+      break;
+    }
+    if (state != BmcPowerState::kPoweringOff) {
+      std::ignore = co_await meter_.ResetServer(node, ResetType::kGracefulShutdown);
+    }
+    co_await context_.runtime.clock.SleepFor(kShutdownPollInterval);
   }
-  context_.events.RecordEvent(
-      "shutdown_failed", FormatNodeName(node.id()),
-      "the removed server may still draw power, which no cap counts: " + stopped.error().message);
+  std::ignore = co_await context_.cluster.UpdateNodeRecord(
+      node, [](NodeRecord& record) { record.is_removal_pending = false; });
 }
 
 }  // namespace spindown

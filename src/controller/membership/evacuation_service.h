@@ -17,6 +17,7 @@ namespace spindown {
 //  2. The RepairScheduler and the managers move the data.
 //  3. Once the cache lists nothing on the unit, check its unlisted data and every VolumeState.
 //  4. For a removal, commit `is_removed`, comparing the revision of the marked record.
+//  5. Shut the server down. Caps count it until that clears `is_removal_pending`.
 //
 // Marks change, and steps 3 and 4 run, only under the placement mutex.
 class EvacuationService {
@@ -56,6 +57,7 @@ class EvacuationService {
   LeaderContext& context_;
   PowerMeter& meter_;
   std::set<StorageUnit> evacuated_units_;
+  std::set<NodeId> stopped_nodes_;  // Removed nodes whose shutdown this term has started.
   TaskScope completion_;
   TaskScope shutdowns_;
 };

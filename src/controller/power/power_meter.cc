@@ -45,7 +45,7 @@ Task<Result<>> PowerMeter::ResetServer(NodeEntry& node, ResetType type) {
 Task<> PowerMeter::PollNode(NodeEntry& node) {
   const NodeRecord& record = node.record();
   const TimePoint start_time = poll_times_[record.id] = context_.GetTime();
-  if (record.is_removed) co_return;
+  if (record.is_removed && !record.is_removal_pending) co_return;
   ledger_.CountUnmeteredTime(node);
   if (record.bmc_url.empty()) {
     node.bmc_error.clear();
@@ -105,7 +105,7 @@ std::vector<NodeId> PowerMeter::FindUnmeteredNodes() const {
 }
 
 double PowerMeter::GetNodeWatts(const NodeEntry& node) const {
-  if (node.record().is_removed) return 0;
+  if (node.record().is_removed && !node.record().is_removal_pending) return 0;
   if (node.pending_boot) return GetBootWatts(node);
   if (node.GetBmcPowerState() && node.is_metered()) return node.reading->watts;
   if (!context_.cluster.IsPowered(node)) return context_.config.node.off_watts;
@@ -155,7 +155,8 @@ bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
   size_t machine_count = 0;
   double watts = 0;
   for (const auto& [id, other] : context_.cluster.nodes()) {
-    if (!other.record().is_removed) watts += context_.config.node.off_watts;
+    if (other.record().is_removed && !other.record().is_removal_pending) continue;
+    watts += context_.config.node.off_watts;
     if (id != node.id() && !context_.cluster.IsPowered(other)) continue;
     ++machine_count;
     if (!cap->max_watts) continue;

@@ -102,7 +102,8 @@ bool ClusterState::IsDiskReachable(DiskId disk) const {
 }
 
 bool ClusterState::IsPowered(const NodeEntry& node) const {
-  if (node.record().is_removed) return false;
+  // A removal stays pending until the server has shut down.
+  if (node.record().is_removed) return node.record().is_removal_pending;
   if (node.power_state() == NodePowerState::kOn || node.pending_boot) return true;
   const std::optional<BmcPowerState> state = node.GetBmcPowerState();
   const bool is_outdated = state == BmcPowerState::kPoweringOff && node.is_bmc_silent;

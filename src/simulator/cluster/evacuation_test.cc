@@ -164,16 +164,20 @@ TEST_F(EvacuationTest, NodeThatIsOnlyOffKeepsTheLastCopy) {
   EXPECT_TRUE(HasError(Await(GetLeader().DeclareDestroyed({nodes[1]})), ErrorCode::kConflict));
 }
 
-TEST_F(EvacuationTest, ShutdownOfARemovedServerOutlastsASilentBmc) {
+TEST_F(EvacuationTest, ShutdownOfARemovedServerOutlastsASilentBmcAndItsLeader) {
   StartCluster(4);
   SimulatedServer& server = cluster_->GetServer(4);
   server.SetBmcResponsive(false);
   ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(server.id(), NodeAction::kRemove)));
   world_.RunFor(20s);
   ASSERT_TRUE(server.IsPowered());
+  cluster_->KillController(0);
+  cluster_->StartController(0);
+  EXPECT_EQ(GetLeader().context().cluster.CountPoweredNodes(), 4);
   server.SetBmcResponsive(true);
   world_.RunFor(1min);
   EXPECT_FALSE(server.IsPowered());
+  EXPECT_EQ(GetLeader().context().cluster.CountPoweredNodes(), 3);
 }
 
 TEST_F(EvacuationTest, GracefulRestartMovesTheLogsAndBootsAnotherHomeFirst) {
