@@ -104,12 +104,24 @@ Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
     for (const ByteRange written : *written_ranges) {
       VisitAlignedParts(written, unit_size, [&](ByteRange unit) {
         table_.units().SetState(unit.offset / unit_size, {});
+        unrepaired_units_.erase(unit.offset / unit_size);
       });
     }
     if (table_.NeedsCommit()) status = co_await table_.Commit(access.context);
   }
   if (!status || begin == end) co_return status;
   co_return co_await device_.Discard(MakeRange(begin, end), access.context);
+}
+
+ByteRanges ChecksummedDevice::TakeUnrepairedUnits(ByteRange range) {
+  const uint64_t unit_size = GetUnitSize();
+  ByteRanges units;
+  for (auto index = unrepaired_units_.lower_bound(range.offset / unit_size);
+       index != unrepaired_units_.end() && *index * unit_size < range.end();
+       index = unrepaired_units_.erase(index)) {
+    units.push_back({*index * unit_size, unit_size});
+  }
+  return units;
 }
 
 ChecksummedDevice::UnitReads ChecksummedDevice::ListUnits(std::span<const ByteRange> ranges) {
@@ -197,7 +209,11 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
     units[index].index = unit.offset / unit.length;
     units[index].needed_sectors = MakeSectorMask({0, unit.length}) & ~updates[index].sectors;
   }
-  if (const Result<> read = co_await ReadUnits(units, access); !read) co_return read;
+  Result<> read = co_await ReadUnits(units, access);
+  // The write makes damage final, so one bad transfer must not cause it.
+  if (read && std::ranges::any_of(units, &UnitRead::HasNewDamage))
+    read = co_await ReadUnits(units, access);
+  if (!read) co_return read;
   Result<WritePlan> plan = PlanWrite(updates, units, access);
   if (!plan) co_return ForwardError(plan);
 
@@ -223,7 +239,13 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
                              : table_.WriteData(std::move(plan->pieces), access.context));
   if (!written) co_return written;
   for (size_t index = 0; index < units.size(); ++index) {
-    table_.units().SetState(units[index].index, plan->transitions[index].final_state);
+    const UnitState& state = plan->transitions[index].final_state;
+    table_.units().SetState(units[index].index, state);
+    if (!state.is_partly_valid()) {
+      unrepaired_units_.erase(units[index].index);
+    } else if (units[index].HasNewDamage()) {
+      unrepaired_units_.insert(units[index].index);
+    }
   }
   co_return {};
 }
@@ -236,10 +258,7 @@ Result<WritePlan> ChecksummedDevice::PlanWrite(std::span<const UnitUpdate> updat
   plan.pieces.reserve(updates.size());
   for (size_t index = 0; index < updates.size(); ++index) {
     UnitRead& unit = units[index];
-    if (unit.state != unit.table_state) {
-      probes_.RecordHit("extent_store.damage_found_by_write");
-      report_damage_(updates[index].unit);
-    }
+    if (unit.HasNewDamage()) probes_.RecordHit("extent_store.damage_found_by_write");
     // Only a repair reduces the count after damage, so half of the space is kept for intact units.
     if (unit.state == kDamagedUnit && table_.units().partly_valid_unit_count() >= max_count / 2) {
       return MakeError(ErrorCode::kCorrupt, "the unit at offset={} must be repaired first",

@@ -1,8 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <boost/intrusive/list.hpp>
-
-#include <functional>
 
 #include "extent_store/home_table.h"
 #include "extent_store/unit_update.h"
@@ -21,10 +20,7 @@ struct DataAccess {
 class ChecksummedDevice {
  public:
   explicit ChecksummedDevice(const HomeTableOptions& options)
-      : device_(options.device),
-        probes_(options.runtime.probes),
-        report_damage_(options.report_damage),
-        table_(options) {}
+      : device_(options.device), probes_(options.runtime.probes), table_(options) {}
 
   HomeTable& table() { return table_; }
   uint64_t GetUnitSize() { return table_.units().layout().unit_size; }
@@ -39,6 +35,9 @@ class ChecksummedDevice {
   Task<Result<>> Write(std::vector<WritePiece> pieces, DataAccess access);
   // Makes `range` read as zeros. Its whole units become unwritten.
   Task<Result<>> Zero(ByteRange range, DataAccess access);
+  // Returns the units that overlap `range`, in which a write has found damage since the last call,
+  // and that still have some. Reclaim by itself heals the units that a crash has torn.
+  ByteRanges TakeUnrepairedUnits(ByteRange range);
 
  private:
   struct UnitRead {
@@ -49,6 +48,7 @@ class ChecksummedDevice {
     Payload data;  // Empty unless the unit was read.
     bool is_read = false;
 
+    bool HasNewDamage() const { return state != table_state; }
     bool HasFailed() const { return (needed_sectors & state.invalid_sectors) != 0; }
   };
   using UnitReads = absl::InlinedVector<UnitRead, 2>;
@@ -71,10 +71,10 @@ class ChecksummedDevice {
 
   BlockDevice& device_;
   Probes& probes_;
-  std::function<void(ByteRange)> report_damage_;
   HomeTable table_;
   boost::intrusive::list<Modification, boost::intrusive::constant_time_size<false>> modifications_;
   WaitQueue modification_ended_;
+  absl::btree_set<uint64_t> unrepaired_units_;  // A subset of the partly valid ones.
   // An upper bound of the units that the writes in progress make partly valid.
   uint64_t reserved_unit_count_ = 0;
 };

@@ -33,7 +33,7 @@ TEST_F(ChecksummedDeviceTest, VerifiedReadTakesOneAccessOnceThePagesAreLoaded) {
   ASSERT_TRUE(Checkpoint());
   disk_.reads.clear();
   ASSERT_TRUE(Restart());
-  EXPECT_EQ(disk_.reads.size(), 3);  // Two checkpoint copies and the journal, but no page.
+  EXPECT_EQ(disk_.reads.size(), 4);  // Two for the checkpoint and the journal each, but no page.
   while (world_.RunToCompletion(table().units().PrefetchPage({})).value()) {
   }
   disk_.reads.clear();
@@ -96,12 +96,20 @@ TEST_F(ChecksummedDeviceTest, WriteToADamagedUnitValidatesOnlyItsOwnSectors) {
   ASSERT_TRUE(Write(kOffset, MakeSectors('a', 3)));
   disk_.contents.Write(kOffset, MakeSectors('?'));
   ASSERT_TRUE(Write(kOffset + 512, MakeSectors('b')));
-  EXPECT_THAT(reported_ranges_, ElementsAre(ByteRange{kOffset, kUnitSize}));
+  EXPECT_THAT(device_->TakeUnrepairedUnits({kOffset, kGiB}),
+              ElementsAre(ByteRange{kOffset, kUnitSize}));
   ASSERT_TRUE(Checkpoint() && Restart());
   EXPECT_EQ(ReadSectors(kOffset, 3), "!b!");
   ASSERT_TRUE(Write(kOffset, MakeSectors('c')) && Write(kOffset + 1024, MakeSectors('c', 126)));
   EXPECT_EQ(ReadSectors(kOffset, 3), "cbc");
   EXPECT_EQ(table().units().partly_valid_unit_count(), 0);
+}
+
+TEST_F(ChecksummedDeviceTest, TornUnitThatIsRewrittenInPartsNeedsNoRepair) {
+  ASSERT_TRUE(Write(kOffset, MakeSectors('a', 128)) && Commit());
+  ASSERT_TRUE(Write(kOffset, MakeSectors('b', 128)) && Restart());
+  ASSERT_TRUE(Write(kOffset, MakeSectors('b')) && Write(kOffset + 512, MakeSectors('b', 127)));
+  EXPECT_TRUE(device_->TakeUnrepairedUnits({kOffset, kGiB}).empty());
 }
 
 TEST_F(ChecksummedDeviceTest, UnwrittenSpaceShowsNoEarlierData) {

@@ -68,6 +68,7 @@ class CrashingDevice final : public VersionedDevice {
   bool takes_appends = false;
   bool is_format2 = false;
   uint64_t remaining_write_count = UINT64_MAX;  // The write after these cuts the power.
+  uint64_t remaining_read_count = UINT64_MAX;   // The read after these returns garbage.
   SparseContents contents;
   std::vector<ByteRange> reads;
   std::vector<ByteRange> writes;
@@ -88,6 +89,7 @@ class CrashingDevice final : public VersionedDevice {
       EXPECT_LE(range.end(), GetSize());
       contents.Read(range, data);
     }
+    if (remaining_read_count-- == 0) data = MakeGarbage(data.size());
     co_await SleepRandomly();
     promise.SetValue(has_power_ ? Result<Payload>(data) : MakePowerError());
   }

@@ -250,6 +250,12 @@ class DiskExtentStore final : public ExtentStore {
 
   Task<Result<>> ApplyWrite(HomeDisk& disk, Home& home, WriteHomeRequest& request) {
     const Semaphore::Permit permit = co_await home.write_lock.Acquire();
+    // The manager has given this request up, and its retries must not queue behind it.
+    if (const auto [epoch, sequence] = home.last_accepted_write;
+        epoch == request.header.epoch && sequence != request.sequence) {
+      co_return MakeError(ErrorCode::kOutOfOrder, "sequence={} was superseded by {}",
+                          request.sequence, sequence);
+    }
     Result<> status;
     if (home.stage == Home::Stage::kReserved) {
       status = co_await disk.ZeroHome(home, request.priority);

@@ -190,6 +190,15 @@ TEST_F(ExtentStoreTest, OvertakenAndFencedWritesAreRejected) {
   EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('d'));
 }
 
+TEST_F(ExtentStoreTest, QueuedWriteIsDroppedOnceItsRetryArrives) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a')));
+  Call(MakeWrite(MakeHome(1), MakeSector('b')));
+  const auto queued = Call(MakeWrite(MakeHome(1), MakeSector('c')));
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('d')));
+  EXPECT_TRUE(HasError(world_.RunToCompletion(queued), ErrorCode::kOutOfOrder));
+  EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('d'));
+}
+
 TEST_F(ExtentStoreTest, ReadOfANewEpochWaitsForAnOverlappingAcceptedWrite) {
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('a')));
   Call(MakeWrite(MakeHome(1), MakeSector('b')));

@@ -24,6 +24,8 @@ constexpr uint32_t kSlotMask = 1;
 
 bool IsStored(uint32_t reference) { return (reference & ~kSlotMask) != 0; }
 
+std::vector<uint32_t> MakeDamagedLeaf() { return std::vector(kPageEntryCount, kUnknownChecksum); }
+
 // Returns no entries unless `stored` matches `reference`.
 std::vector<uint32_t> ParsePage(const Payload& stored, uint32_t reference) {
   std::vector<uint32_t> entries(kPageEntryCount);
@@ -55,11 +57,12 @@ UnitState CombineChecksums(std::span<const uint32_t> checksums, SectorMask inval
 Task<Result<Format2HomeTable::Contents>> LoadFormat2Table(BlockDevice& device, Format2Layout layout,
                                                           IoContext context) {
   const std::array ranges{layout.GetTableRange(0), layout.GetTableRange(1)};
-  const Result<Payload> copies = co_await device.Read(ranges, context);
-  if (!copies) co_return ForwardError(copies);
   Format2HomeTable newest;
-  for (const ByteRange range : ranges) {
-    const Result<std::string> body = kTableFormat.Unwrap(copies->Slice(range.offset, range.length));
+  // Each copy is read twice, so that one bad transfer does not roll the disk back.
+  for (const ByteRange range : {ranges[0], ranges[1], ranges[0], ranges[1]}) {
+    const Result<Payload> stored = co_await device.Read({&range, 1}, context);
+    if (!stored) co_return ForwardError(stored);
+    const Result<std::string> body = kTableFormat.Unwrap(*stored);
     if (HasError(body, ErrorCode::kCorrupt)) continue;
     if (!body) co_return ForwardError(body);
     Result<Format2HomeTable> table = DecodeFromString<Format2HomeTable>(*body);
@@ -82,7 +85,12 @@ Task<Result<std::vector<uint32_t>>> Format2Reader::ComputeTableValues(ByteRange 
   std::vector<uint32_t> values;
   for (uint64_t offset = range.offset; offset < range.end();) {
     const ByteRange part = GetAlignedPrefix(MakeRange(offset, range.end()), kDirectorySpan);
-    const Result<std::vector<Entries>> leaves = co_await ReadLeaves(part, context);
+    Result<std::vector<Entries>> leaves = co_await ReadLeaves(part, context);
+    // The conversion makes damage final, so one bad transfer must not cause it.
+    if (leaves && std::ranges::count(*leaves, MakeDamagedLeaf()) > 0) {
+      cached_directories_.clear();
+      leaves = co_await ReadLeaves(part, context);
+    }
     if (!leaves) co_return ForwardError(leaves);
     for (; offset < part.end(); offset += unit_size) {
       const Entries& leaf = (*leaves)[(offset / kLeafSpan) - (part.offset / kLeafSpan)];
@@ -119,7 +127,7 @@ Task<Result<std::vector<Format2Reader::Entries>>> Format2Reader::ReadLeaves(Byte
                                                                             IoContext context) {
   const uint64_t first_index = range.offset / kLeafSpan;
   const uint64_t leaf_count = DivideRoundingUp(range.end(), kLeafSpan) - first_index;
-  const Entries damaged_leaf(kPageEntryCount, kUnknownChecksum);
+  const Entries damaged_leaf = MakeDamagedLeaf();
   const Result<Entries> directory = co_await ReadDirectory(range.offset / kDirectorySpan, context);
   if (!directory) co_return ForwardError(directory);
   if (directory->empty()) co_return std::vector(leaf_count, damaged_leaf);

@@ -94,6 +94,20 @@ TEST_F(Format2Test, DamagedLeafOrDirectoryDamagesItsUnits) {
   EXPECT_EQ(ReadSectors(kOffsets[0]) + ReadSectors(kOffsets[1]) + ReadSectors(kOffsets[2]), "!!a");
 }
 
+TEST_F(Format2Test, OneBadTransferAtEachReadOfEitherFormatLosesNothing) {
+  const SparseContents old_contents = disk_.contents;
+  for (uint64_t read_count = 0; read_count <= disk_.reads.size(); ++read_count) {
+    disk_.contents = old_contents;
+    disk_.reads.clear();
+    disk_.remaining_read_count = read_count;
+    ASSERT_TRUE(Restart() && ConvertPages() && Write(kOffsets[0], MakeSectors('b')) && Commit() &&
+                Restart());
+    ASSERT_EQ(ReadSectors(kOffsets[0], 2) + ReadSectors(kOffsets[1]) + ReadSectors(kOffsets[2]),
+              "baaa")
+        << "read_count=" << read_count;
+  }
+}
+
 TEST_F(Format2Test, PowerCutAtEachWriteOfTheUpgradeLosesNothing) {
   for (const uint64_t offset : kOffsets) disk_.contents.Write(offset, MakeSectors('?'));
   const SparseContents old_contents = disk_.contents;

@@ -108,6 +108,9 @@ Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const Home& home, Byte
 
 Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
   if (home.is_dropped) co_return {};
+  for (const ByteRange fragment : home.entry.fragments) {
+    for (const ByteRange unit : data_.TakeUnrepairedUnits(fragment)) RecordDeviceDamage(unit);
+  }
   if (home.stage != Home::Stage::kStored || watermark > home.entry.watermark) {
     home.entry.watermark = std::max(home.entry.watermark, watermark);
     table().PutHome(home.entry);

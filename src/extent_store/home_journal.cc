@@ -34,7 +34,8 @@ Task<Result<std::optional<HomeCheckpoint>>> HomeJournal::LoadCheckpoint(IoContex
   needs_checkpoint_ = true;
   for (const size_t index : {0, 1}) {
     Result<HomeCheckpoint> copy = co_await LoadCopy(index, context);
-    if (HasError(copy, ErrorCode::kCorrupt)) continue;
+    if (HasError(copy, ErrorCode::kCorrupt)) copy = co_await LoadCopy(index, context);
+    if (HasError(copy, ErrorCode::kCorrupt) || HasError(copy, ErrorCode::kNotFound)) continue;
     if (!copy) co_return ForwardError(copy);
     needs_checkpoint_ = !newest || newest->id != copy->id;
     if (newest && newest->generation >= copy->generation) continue;
@@ -46,10 +47,18 @@ Task<Result<std::optional<HomeCheckpoint>>> HomeJournal::LoadCheckpoint(IoContex
 }
 
 Task<Result<std::vector<HomeJournal::Entry>>> HomeJournal::LoadEntries(IoContext context) {
-  const Result<Payload> journal = co_await device_.Read({&free_range_, 1}, context);
-  if (!journal) co_return ForwardError(journal);
   std::vector<Entry> entries;
-  PayloadCursor cursor(*journal);
+  // The next record overwrites the end of the journal, so a second read confirms that.
+  for (int attempt = 0; attempt < 2 && free_range_.length > 0; ++attempt) {
+    const Result<Payload> journal = co_await device_.Read({&free_range_, 1}, context);
+    if (!journal) co_return ForwardError(journal);
+    ParseEntries(*journal, entries);
+  }
+  co_return entries;
+}
+
+void HomeJournal::ParseEntries(const Payload& journal, std::vector<Entry>& entries) {
+  PayloadCursor cursor(journal);
   while (free_range_.length > 0) {
     const Payload prefix = PayloadCursor(cursor).Take(EnvelopeFormat::kHeaderSize);
     const uint64_t size = AlignUp(kRecordFormat.GetStoredSize(prefix), kMaxPhysicalSectorSize);
@@ -69,7 +78,6 @@ Task<Result<std::vector<HomeJournal::Entry>>> HomeJournal::LoadEntries(IoContext
     last_id_ = entry.record.id;
     free_range_ = MakeRange(free_range_.offset + size + saved_size, free_range_.end());
   }
-  co_return entries;
 }
 
 Task<Result<>> HomeJournal::StoreCheckpoint(HomeCheckpoint checkpoint, IoContext context) {
@@ -114,6 +122,7 @@ Task<Result<HomeCheckpoint>> HomeJournal::LoadCopy(size_t copy_index, IoContext 
   ByteRange range{bounds.offset, kFirstReadSize};
   Result<Payload> stored = co_await device_.Read({&range, 1}, context);
   if (!stored) co_return ForwardError(stored);
+  if (stored->IsAllZeros()) co_return MakeError(ErrorCode::kNotFound, "no checkpoint");
   range.length = std::min(kCheckpointFormat.GetStoredSize(*stored), bounds.length);
   if (range.length > kFirstReadSize) stored = co_await device_.Read({&range, 1}, context);
   if (!stored) co_return ForwardError(stored);

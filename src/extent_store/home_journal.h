@@ -42,8 +42,10 @@ class HomeJournal {
                             IoContext context);
 
  private:
-  // Fails with kCorrupt if the copy is absent or damaged.
+  // Fails with kNotFound if the copy is blank, and with kCorrupt if it is damaged.
   Task<Result<HomeCheckpoint>> LoadCopy(size_t copy_index, IoContext context);
+  // `journal` is the contents of `free_range_`, which shrinks by the entries that are added.
+  void ParseEntries(const Payload& journal, std::vector<Entry>& entries);
   void StartJournal(const HomeCheckpoint& checkpoint);
 
   BlockDevice& device_;

@@ -18,7 +18,7 @@ struct HomeTableOptions {
   VersionedDevice& device;
   Runtime& runtime;
   uint64_t extent_size = 0;
-  // Called with a device range whose damage no reader learns about.
+  // See UnitTableOptions.
   std::function<void(ByteRange)> report_damage;
 };
 

@@ -13,6 +13,25 @@ constexpr Duration kTimeoutPerPiece = 150ms;  // Model time, for a read and a wr
 constexpr Duration kTargetPollInterval = 1s;
 constexpr Duration kLossConfirmationDelay = 20ms;
 constexpr int kMaxAttemptCount = 3;
+constexpr uint64_t kLossSearchSize = 4 * kMiB;
+
+std::vector<HomeId> ListReadableHomes(const Run& run) {
+  std::vector<HomeId> ids;
+  for (const Home& home : run.homes()) {
+    if (home.is_readable && !home.status->is_removed) ids.push_back(home.id);
+  }
+  return ids;
+}
+
+// Returns the part of `range` before its first entry in the redirect map.
+ByteRange GetUnloggedPrefix(const Run& run, ByteRange range) {
+  ByteRange prefix = range;
+  run.redirects().VisitRange(range, [&](const Redirect& entry) {
+    prefix.length = IntersectRanges(entry.range(), range).offset - range.offset;
+    return false;
+  });
+  return prefix;
+}
 
 }  // namespace
 
@@ -48,6 +67,19 @@ HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority
       priority_(priority) {
   SPINDOWN_CHECK(!home.has_writer);
   home.has_writer = true;
+}
+
+Task<Result<uint64_t>> HomeWriter::SkipUnwrittenSpace(uint64_t offset) {
+  const ListHomeDataRequest request{
+      .home = reference_,
+      .range = IntersectRanges(run_.range(), {offset, ListHomeDataRequest::kMaxLength})};
+  const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
+  if (!response) {
+    volume_.HandleHomeError(run_, home_id_, response.error());
+    co_return ForwardError(response);
+  }
+  co_return response->written_ranges.empty() ? request.range.end()
+                                             : response->written_ranges.front().offset;
 }
 
 Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) {
@@ -150,10 +182,32 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
     // A loss is final, and one checksum failure can also be due to a concurrent repair.
     if (std::exchange(suspected_range, lost_range) != lost_range) {
       co_await volume_.clock.SleepFor(kLossConfirmationDelay);
-    } else if (!volume_.MarkLost(*lost_range)) {
-      co_return ForwardError(read);
+      continue;
     }
+    const std::optional<ByteRange> extended = co_await ExtendLostRange(*lost_range);
+    if (!extended || !volume_.MarkLost(*extended)) co_return ForwardError(read);
   }
+}
+
+Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
+  const ByteRange window = IntersectRanges(run_.range(), {range.offset, kLossSearchSize});
+  ByteRange extended = GetUnloggedPrefix(run_, window);
+  const std::vector<HomeId> home_ids = ListReadableHomes(run_);
+  if (extended.length <= range.length || home_ids.empty()) co_return range;
+  for (const HomeId id : home_ids) {
+    const Home& home = *run_.FindHome(id);
+    const FindHomeDamageRequest request{
+        .home = run_.MakeReference(home), .priority = priority_, .range = extended};
+    const auto response =
+        co_await volume_.CallNode(*home.status, home.status->boot_id, request, GetTimeout(1));
+    if (!response || ListReadableHomes(run_) != home_ids) co_return std::nullopt;
+    const auto damaged = std::ranges::find_if(
+        response->damaged_ranges, [&](ByteRange other) { return other.Contains(range); });
+    if (damaged == response->damaged_ranges.end()) co_return std::nullopt;
+    extended = GetUnloggedPrefix(run_, IntersectRanges(extended, *damaged));
+    if (extended.length < range.length) co_return std::nullopt;
+  }
+  co_return extended;
 }
 
 void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {

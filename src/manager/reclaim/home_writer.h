@@ -52,6 +52,9 @@ class HomeWriter {
   // A home with a writer is never dropped.
   Home& GetHome() const { return *run_.FindHome(home_id_); }
 
+  // Returns an offset of the run, or its end, such that the home has no data from `offset` up to
+  // it.
+  Task<Result<uint64_t>> SkipUnwrittenSpace(uint64_t offset);
   // Adds the sectors of `range` that fail their checksum in the home to `batch`.
   Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
   // Returns the parts of `range` that a copy of the run needs, in offset order. The others have
@@ -71,6 +74,9 @@ class HomeWriter {
   Task<std::vector<ByteRange>> ListWrittenRanges(ByteRange range);
   Task<Result<>> SendBatch(HomeBatch batch, std::optional<Version> new_watermark);
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
+  // Extends `range`, which has no intact copy, over the following sectors that have none either.
+  // Returns nothing if the loss of `range` is no longer certain.
+  Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range);
   void PlanBatch(HomeBatch& batch, RangeReader& reader);
   void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();

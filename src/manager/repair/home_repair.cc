@@ -73,18 +73,19 @@ bool IsScanDue(const Run& run, const Home& home) {
 }
 
 Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer) {
-  const uint64_t batch_size =
-      volume.host.GetTuning(*writer.GetHome().status).background_batch.data_size;
-  const ByteRange range = IntersectRanges(
-      run.range(), {run.range().offset + writer.GetHome().scanned_size, batch_size});
-  HomeBatch batch(volume.host.GetTuning(*writer.GetHome().status).background_batch);
+  const BatchLimits limits = volume.host.GetTuning(*writer.GetHome().status).background_batch;
+  const uint64_t scanned_size = writer.GetHome().scanned_size;
+  const auto offset = co_await writer.SkipUnwrittenSpace(run.range().offset + scanned_size);
+  if (!offset) co_return ForwardError(offset);
+  const ByteRange range{*offset, std::min(limits.data_size, run.range().end() - *offset)};
+  HomeBatch batch(limits);
   Result<> status = co_await writer.AddDamagedSectors(range, batch);
   if (status) status = co_await RewriteSectors(volume, writer, std::move(batch));
   if (!status) co_return status;
 
   Home& home = writer.GetHome();
   // ScheduleScan may have moved the scan back meanwhile.
-  if (run.range().offset + home.scanned_size == range.offset) home.scanned_size += range.length;
+  if (home.scanned_size == scanned_size) home.scanned_size = range.end() - run.range().offset;
   if (home.scanned_size < run.range().length) co_return {};
   volume.RecordProbe("manager.home_scanned");
   home.is_damaged = false;

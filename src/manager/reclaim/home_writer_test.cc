@@ -1,0 +1,51 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+class HomeWriterTest : public ManagerFixture {
+ protected:
+  static constexpr uint64_t kUnitSize = 64 * kKiB;
+
+  void SetUp() override {
+    StartCluster();
+    Write({0, 4 * kUnitSize}, 'a');
+    ReclaimEverything();
+  }
+};
+
+TEST_F(HomeWriterTest, SectorWrittenToAUnitThatIsDamagedInEveryHomeIsReadable) {
+  for (const NodeId node : {1, 2}) CorruptSector(node, 'a', 2);
+  Write({1024, 512}, 'b');
+  ReclaimEverything();
+  world_.RunFor(5min);
+  FailOver();
+  EXPECT_EQ(Read({1024, 512}) + Read({kUnitSize, 512}), "ba");
+  EXPECT_TRUE(HasError(Call(ReadVolumeRequest{.range = {0, 512}}), ErrorCode::kIoError));
+}
+
+TEST_F(HomeWriterTest, DamageThatAWriteFindsIsRepairedByAScanOfOnlyTheWrittenSpace) {
+  CorruptSector(1, 'a', 100);
+  Write({1024, 512}, 'b');
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_repaired") == 1; }));
+  world_.RunFor(60ms);
+  EXPECT_EQ(CountProbeHits("manager.home_scanned"), 1);
+  KillNode(2);
+  EXPECT_EQ(Read(kBlock), "aabaaaaa");
+}
+
+TEST_F(HomeWriterTest, CopyMarksAdjacentDamagedUnitsAsLostAtOnceExceptLoggedSectors) {
+  for (const size_t unit_index : {2, 1, 0}) CorruptSector(1, 'a', unit_index * 128);
+  Write({2 * kUnitSize, 512}, 'b');
+  RemoveNode(2);
+  GetView(7).reclaim_mode = ReclaimMode::kLazy;
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_copied") == 1; }));
+  EXPECT_LE(CountProbeHits("manager.range_lost"), 4);  // The copy and a repair can each mark both.
+  EXPECT_EQ(Read({2 * kUnitSize, 512}) + Read({3 * kUnitSize, 512}), "ba");
+}
+
+}  // namespace
+}  // namespace spindown::manager
