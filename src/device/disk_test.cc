@@ -138,6 +138,32 @@ TEST_F(DiskTest, SpinUpLimitAdmitsAClientReadFirst) {
   EXPECT_EQ(GetDisk(2).GetState(), DiskState::kSpinningUp);
 }
 
+Task<> ReadRandomly(BlockDevice& device, Random& random, VolumeId volume, int count) {
+  for (; count > 0; --count) {
+    const ByteRange range{AlignDown(random.DrawBelow(100 * kGiB), 4096), 4096};
+    EXPECT_TRUE(co_await device.Read({&range, 1}, {volume, IoPriority::kClientRead}));
+  }
+}
+
+TEST_F(DiskTest, VolumeWith256QueuedReadsBarelyDelaysItsNeighbour) {
+  ReadGeneration();
+  BlockDevice& region = GetDisk().GetHomeRegion();
+  const auto measure_read = [&] {
+    const TimePoint start_time = world_.clock().GetTime();
+    world_.RunToCompletion(ReadRandomly(region, world_.random(), 2, 1));
+    return (world_.clock().GetTime() - start_time) / 1.0ms;
+  };
+  measure_read();
+  TaskScope readers;
+  for (int count = 0; count < 256; ++count) readers.Spawn(ReadRandomly(region, world_.random(), 1, 1000));
+  double max_latency_ms = 0;
+  for (int count = 0; count < 500; ++count) {
+    world_.RunFor(100ms);
+    max_latency_ms = std::max(max_latency_ms, measure_read());
+  }
+  EXPECT_LT(max_latency_ms, 1);
+}
+
 TEST_F(DiskTest, PassthroughAddsNoDelay) {
   config_.disk.profile = "passthrough";
   Restart();

@@ -190,8 +190,9 @@ TEST_F(IoSchedulerTest, UnsortedAndOverlappingRangesShareCommandsAndKeepTheirOrd
   device_.CompleteAllCommands();
   const Payload data = world_.RunToCompletion(read).value();
   std::vector<ByteRange> actual;
-  for (const Segment& segment : data.segments())
+  for (const Segment& segment : data.segments()) {
     actual.push_back({segment.position, segment.length});
+  }
   EXPECT_THAT(actual, ElementsAre(ranges[0], ranges[1], ranges[3]));
 }
 

@@ -63,8 +63,9 @@ Task<Result<>> SuperblockStore::Mount(Superblock initial, Task<Result<>> erase_r
   const bool is_newest_current = UnwrapRecord<Superblock>(copies[newest_copy_index_]).has_value();
   for (const size_t index : {1 - newest_copy_index_, newest_copy_index_}) {
     if (is_newest_current && UnwrapRecord<Superblock>(copies[index])) continue;
-    if (const Result<> written = co_await WriteCopy(index, superblock_); !written)
+    if (const Result<> written = co_await WriteCopy(index, superblock_); !written) {
       co_return written;
+    }
   }
   co_return {};
 }

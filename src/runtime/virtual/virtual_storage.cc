@@ -55,8 +55,9 @@ class VirtualStorage::Handle final : public File {
 
   // Stale bytes stay, as in a real file, so that tests of recovery meet them.
   void AdviseUnneeded(ByteRange range) override {
-    if (storage_.options_.holds_tags)
+    if (storage_.options_.holds_tags) {
       file_.contents.Write(range.offset, Payload::FromZeros(range.length));
+    }
   }
 
  private:
