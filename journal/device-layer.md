@@ -24,6 +24,13 @@ Each row adds to the previous one. Seeds 1 / 2 / 3:
 The last two rows also contain unrelated changes of the policy. On seed 1 the third row spun up 24 more disks, and
 idle power explains more of its step than active power does, so such a short run does not measure the format's energy.
 
+A whole weekday (`--start-hour 48 --hours 24`, seed 1), before boots were charged their spin-ups:
+
+| Model | Read p99, ms | Write p99, ms | Disk kWh | Background work, kWh | CPU seconds |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 15.0 | 21.7 | 7.50 | 0.30 | 484 |
+| The third row | 16.7 | 23.5 | 7.81 | 0.63 | 779 |
+
 ## What each rule of the scheduler wins
 
 Each row changes one value of the third row above, on seed 1:
@@ -43,7 +50,8 @@ Each row changes one value of the third row above, on seed 1:
 
 The background depth is the only large effect. Commands of 64 KiB gain little for a quarter more commands. The last
 four rules change nothing on this load. Bursts and the two limits are for a disk that is shared, and only unit tests
-cover them. Reading through gaps was not planned: without it, re-logging 4,096 adjacent records of 4 KiB took 8.2 s
+cover them: beside a volume with 256 queued reads, the longest of 500 reads of its neighbour took 42 ms.
+Reading through gaps was not planned: without it, re-logging 4,096 adjacent records of 4 KiB took 8.2 s
 instead of under 1 s, because each trailer between two records cost a rotation.
 
 ## Interface
@@ -51,6 +59,8 @@ instead of under 1 s, because each trailer between two records cost a rotation.
 - A command completes through an observer, not a future, so that a wrapper needs no allocation or coroutine.
 - The device reports each command's service time. Deriving it from completion times would fail every file disk of an
   overloaded host as slow.
+- The model first passed each write to the files at its submission, so a power cut never dropped a queued write. It now
+  does so when the drive starts the command.
 - A medium error becomes garbage in the named sectors. Every caller verifies checksums, so none needs a second error path.
   The superblock is the exception: an unreadable one must not cause a format.
 - A disk reports `spinning_down` as soon as its timeout expires. Otherwise a scrub would keep it spinning forever.

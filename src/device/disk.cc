@@ -89,7 +89,7 @@ class DiskArray::DeviceStack final : public Disk {
 void DiskArray::AddDisk(std::unique_ptr<Device> device) {
   const DeviceInfo& info = device->GetInfo();
   SPINDOWN_CHECK(kMaxPhysicalSectorSize % info.physical_sector_size == 0 && info.queue_depth > 0);
-  SPINDOWN_CHECK(options_.log_size + DiskLayout::kReservedSize <= info.capacity);
+  SPINDOWN_CHECK(options_.log_size < info.capacity);
   disks_.push_back(std::make_unique<DeviceStack>(*this, disks_.size(), std::move(device)));
 }
 

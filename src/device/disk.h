@@ -61,6 +61,7 @@ class DiskArray {
   }
   void SetFormat2Size(bool has_format2_size) { owner_.has_format2_size = has_format2_size; }
 
+  const DiskOwner& owner() const { return owner_; }
   uint32_t GetDiskCount() const { return disks_.size(); }
   Disk& GetDisk(uint32_t index) const { return *disks_.at(index); }
   // Applies `directive.disks` and `directive.max_concurrent_spin_ups`.

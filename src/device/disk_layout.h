@@ -30,7 +30,7 @@ class DiskLayout {
   // The part of the home region's nominal size that other structures take.
   static constexpr uint64_t kReservedSize = (4 * kSuperblockSize) + kLogExtensionSize;
 
-  // Requires multiples of kMaxPhysicalSectorSize, and log_size + kReservedSize <= capacity.
+  // Requires multiples of kMaxPhysicalSectorSize, and log_size < capacity.
   DiskLayout(uint64_t capacity, uint64_t log_size) : capacity_(capacity), log_size_(log_size) {}
 
   // The share of the capacity that the settings give to a region, which was its size in format 2.

@@ -14,7 +14,6 @@ namespace {
 constexpr uint64_t kGigabyte = 1'000'000'000;
 constexpr uint64_t kRegionAlignment = 4 * kKiB;
 constexpr uint64_t kMinLogCapacity = 64 * kKiB;
-constexpr uint64_t kMinHomeMetadataSize = kMiB;
 constexpr uint64_t kDefaultLogPercent = 5;
 constexpr double kMinRotationRpm = 1000;
 constexpr double kMinTransferMibPerSecond = 1;
@@ -74,7 +73,9 @@ DeviceInfo DiskProfile::DescribeDevice() const {
 
 uint64_t GetHomeRegionSize(const DiskConfig& config) {
   const DiskProfile profile = ResolveDiskProfile(config);
-  return profile.capacity - profile.log_capacity - DiskLayout::kReservedSize;
+  return DiskLayout(profile.capacity, profile.log_capacity)
+      .GetRegion(RegionKind::kHomes, /*has_format2_size=*/false)
+      .GetSize();
 }
 
 Result<> ValidateDiskConfig(const DiskConfig& config) {
@@ -101,12 +102,10 @@ Result<> ValidateDiskConfig(const DiskConfig& config) {
     return MakeError(kCode, "disk.log_capacity={} is below {}", profile.log_capacity,
                      kMinLogCapacity);
   }
-  const uint64_t min_home_size =
-      DiskLayout::kReservedSize + kMinHomeMetadataSize + (2 * config.extent_size);
-  if (profile.log_capacity + min_home_size > profile.capacity) {
+  if (profile.log_capacity + (2 * config.extent_size) > profile.capacity) {
     return MakeError(
-        kCode, "disk.capacity={} must exceed disk.log_capacity={} by {} with disk.extent_size={}",
-        profile.capacity, profile.log_capacity, min_home_size, config.extent_size);
+        kCode, "disk.capacity={} must hold disk.log_capacity={} and twice disk.extent_size={}",
+        profile.capacity, profile.log_capacity, config.extent_size);
   }
   return {};
 }

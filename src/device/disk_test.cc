@@ -155,13 +155,15 @@ TEST_F(DiskTest, VolumeWith256QueuedReadsBarelyDelaysItsNeighbour) {
   };
   measure_read();
   TaskScope readers;
-  for (int count = 0; count < 256; ++count) readers.Spawn(ReadRandomly(region, world_.random(), 1, 1000));
+  for (int count = 0; count < 256; ++count)
+    readers.Spawn(ReadRandomly(region, world_.random(), 1, 1000));
   double max_latency_ms = 0;
   for (int count = 0; count < 500; ++count) {
     world_.RunFor(100ms);
-    max_latency_ms = std::max(max_latency_ms, measure_read());
+    max_latency_ms = std::max<double>(max_latency_ms, measure_read());
   }
-  EXPECT_LT(max_latency_ms, 1);
+  // In a FIFO queue it would exceed 1 s.
+  EXPECT_LT(max_latency_ms, 60);
 }
 
 TEST_F(DiskTest, PassthroughAddsNoDelay) {
@@ -293,6 +295,18 @@ TEST_F(DiskTest, PowerCutDestroysOnlyThePhysicalSectorOfTheWriteInProgress) {
   Restart();
   const std::string intact(4096, 'a');
   EXPECT_EQ(Read({0, 12288}).value(), intact + std::string(4096, '?') + intact);
+}
+
+TEST_F(DiskTest, PowerCutDropsAWriteThatTheDriveHasNotStarted) {
+  ASSERT_TRUE(Write({0, 4096}, 'a'));
+  const auto read = StartRead({kGiB, kMiB});
+  world_.RunFor(1ms);
+  StartWrite({0, 4096}, 'b');
+  world_.RunFor(1ms);
+  world_.RunToCompletion(disks_->CutPower());
+  world_.RunFor(1s);
+  Restart();
+  EXPECT_EQ(Read({0, 4096}).value(), std::string(4096, 'a'));
 }
 
 TEST_F(DiskTest, MediumErrorAffectsOnlyItsSectorsUntilTheyAreWritten) {

@@ -22,9 +22,13 @@ uint64_t GetMinHomeCapacity(const DiskArray& disks, uint64_t extent_size, bool h
 }  // namespace
 
 void DescribeDisks(DiskArray& disks, uint64_t extent_size, NodeRecord& record) {
-  const bool has_format2_size =
-      record.home_capacity == GetMinHomeCapacity(disks, extent_size, true) &&
-      record.home_capacity != GetMinHomeCapacity(disks, extent_size, false);
+  const uint64_t new_capacity = GetMinHomeCapacity(disks, extent_size, false);
+  const bool was_format2 =
+      record.home_capacity == 0
+          ? disks.owner().has_format2_size
+          : record.home_capacity > new_capacity &&
+                record.home_capacity == GetMinHomeCapacity(disks, extent_size, true);
+  const bool has_format2_size = was_format2 || new_capacity == 0;
   disks.SetFormat2Size(has_format2_size);
   record.home_capacity = GetMinHomeCapacity(disks, extent_size, has_format2_size);
   record.log_capacity = disks.GetDisk(0).GetLayout().GetNominalSize(RegionKind::kLog);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "extent_store/extent_store.h"
 #include "metadata/cluster_record.h"
 #include "metadata/leader_record.h"
 #include "metadata/memory/memory_metadata_store.h"
@@ -188,6 +189,37 @@ TEST_F(NodeTest, NewerDirectoryFormatIsRefused) {
       WriteDirectoryIdentity(storage_, {.format_version = kDirectoryFormatVersion + 1})));
   StartNode();
   EXPECT_THAT(GetRefusal(), HasSubstr("upgrade spindown"));
+}
+
+TEST_F(NodeTest, Format2DirectoryKeepsItsCapacityWithoutEitherItsRecordOrItsFiles) {
+  PutRecord("", ClusterRecord{.id = 1});
+  ASSERT_TRUE(world_.RunToCompletion(
+      WriteDirectoryIdentity(storage_, {.format_version = 2, .cluster_id = 1, .node = 1})));
+  for (const BootId boot_id : {1, 2}) {
+    StartNode(1);
+    EXPECT_EQ(GetNodeRecord().boot_id, boot_id);
+    EXPECT_GT(GetNodeRecord().home_capacity, GetHomeCapacity(config_.disk));
+    EXPECT_TRUE(node_->disks->GetDisk(0).GetHomeRegion().GetFormat2Size());
+    node_.reset();
+    storage_.EraseAllFiles();
+  }
+}
+
+TEST_F(NodeTest, DiskSmallerThanItsMetadataStoresAHome) {
+  config_.disk = {.capacity = 76 * kKiB, .log_capacity = 64 * kKiB, .extent_size = 4 * kKiB};
+  ASSERT_TRUE(ValidateDiskConfig(config_.disk));
+  PutRecord(kVolume, EpochRecord{.id = kVolume, .epoch = 1});
+  StartNode();
+  EXPECT_EQ(GetNodeRecord().home_capacity, 4 * kKiB);
+  const HomeReference home{.id = 1, .run = {0, 4 * kKiB}};
+  const std::string bytes(kSectorSize, 'a');
+  ASSERT_TRUE(CallNode(WriteHomeRequest{.home = home,
+                                        .sequence = 1,
+                                        .pieces = {{0, Payload::FromBytes(bytes)}},
+                                        .new_watermark = Version{1}}));
+  StartNode();
+  EXPECT_EQ(CallNode(ReadHomeRequest{.home = home, .ranges = {kSector}}).value().data.ToString(),
+            bytes);
 }
 
 TEST_F(NodeTest, ChangedCapacityIsRefused) {

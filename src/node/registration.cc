@@ -174,6 +174,7 @@ Task<Result<Registration>> RegisterNode(const NodeOptions& options) {
                         options.data_directory, FormatNodeName(node), FormatNodeName(options.id));
   }
 
+  options.disks.SetFormat2Size(identity && identity->format_version == 2);
   const Result<uint64_t> cluster_id =
       co_await RetryTransientErrors(runtime, [&] { return JoinCluster(options, identity); });
   if (!cluster_id) co_return ForwardError(cluster_id);

@@ -36,7 +36,10 @@ def test_old_directory_keeps_all_data(old_cluster):
     expected_contents = {name: build_expected_contents(name) for name in VOLUME_NAMES}
     old_cluster.run("cluster", "up")
     verify_volumes(old_cluster, expected_contents)
-    assert "off" in [node["power_state"] for node in old_cluster.get_nodes().values()]
+    wait_until(
+        lambda: "off" in [node["power_state"] for node in old_cluster.get_nodes().values()],
+        "the stored cap has powered a server off",
+    )
 
     old_cluster.run("power", "restore")
     for name, expected in expected_contents.items():

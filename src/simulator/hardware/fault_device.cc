@@ -20,9 +20,10 @@ void FaultDevice::InjectFault(const DiskFault& fault) {
   }
 }
 
-void FaultDevice::CutPower() {
+void FaultDevice::CutPower(absl::FunctionRef<void()> drop_queued_writes) {
   has_power_ = false;
   tasks_.CancelAll();
+  drop_queued_writes();
   const uint64_t sector_size = GetInfo().physical_sector_size;
   for (const PendingCommand& pending : pending_commands_) {
     if (!pending.is_write) continue;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <set>
 #include <vector>
@@ -46,7 +48,8 @@ class FaultDevice final : public Device, private CommandObserver {
   void InjectFault(const DiskFault& fault);
 
   // No command starts and no write completes any more. The two methods below require it.
-  void CutPower();
+  // `drop_queued_writes` completes the writes that have not touched the medium.
+  void CutPower(absl::FunctionRef<void()> drop_queued_writes);
   // Starts to overwrite physical sectors of each interrupted write with garbage.
   void TearInterruptedWrites();
   // Completes when the medium has executed the interrupted writes, and any that tear them.

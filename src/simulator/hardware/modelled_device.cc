@@ -25,31 +25,42 @@ ModelledDevice::~ModelledDevice() {
 }
 
 void ModelledDevice::Read(DeviceCommand& command, CommandObserver& observer) {
-  if (CommandObserver* next = StartAccess(command, observer, /*is_write=*/false)) {
-    medium_->Read(command, *next);
-  }
+  Submit(command, observer, /*is_write=*/false);
 }
 
 void ModelledDevice::WriteDurably(DeviceCommand& command, CommandObserver& observer) {
-  if (CommandObserver* next = StartAccess(command, observer, /*is_write=*/true)) {
-    medium_->WriteDurably(command, *next);
-  }
+  Submit(command, observer, /*is_write=*/true);
 }
 
-CommandObserver* ModelledDevice::StartAccess(DeviceCommand& command, CommandObserver& observer,
-                                             bool is_write) {
+void ModelledDevice::Submit(DeviceCommand& command, CommandObserver& observer, bool is_write) {
   if (state_ != DiskState::kIdle) {
     command.error = MakeError(ErrorCode::kIoError, "{} is not spinning", info_.identity).error();
-    observer.HandleCompletion(command);
-    return nullptr;
+    return observer.HandleCompletion(command);
   }
-  if (!platter_) return &observer;
-  pending_commands_.push_back({&command, &observer});
-  if (platter_->Enqueue(command, is_write, clock_.GetTime())) {
-    if (is_armed()) clock_.Disarm(*this);
-    clock_.Arm(*this, platter_->current_access().end_time);
+  if (!platter_) {
+    return is_write ? medium_->WriteDurably(command, observer) : medium_->Read(command, observer);
   }
-  return this;
+  pending_commands_.push_back({&command, &observer, is_write});
+  if (!is_write) medium_->Read(command, *this);
+  if (platter_->Enqueue(command, is_write, clock_.GetTime())) StartAccess();
+}
+
+void ModelledDevice::StartAccess() {
+  const PlatterModel::Access& access = platter_->current_access();
+  if (is_armed()) clock_.Disarm(*this);
+  clock_.Arm(*this, access.end_time);
+  const auto pending =
+      std::ranges::find(pending_commands_, access.command, &PendingCommand::command);
+  if (std::exchange(pending->is_queued_write, false)) medium_->WriteDurably(*access.command, *this);
+}
+
+void ModelledDevice::DropQueuedWrites() {
+  for (PendingCommand& pending : pending_commands_) {
+    // Without the step of the medium, the entry never completes again.
+    if (std::exchange(pending.is_queued_write, false)) {
+      pending.observer->HandleCompletion(*pending.command);
+    }
+  }
 }
 
 void ModelledDevice::HandleCompletion(DeviceCommand& command) {
@@ -66,7 +77,7 @@ void ModelledDevice::HandleCompletion(DeviceCommand& command) {
 void ModelledDevice::Fire() {
   const PlatterModel::Access access = platter_->current_access();
   platter_->FinishAccess();
-  if (!platter_->empty()) clock_.Arm(*this, platter_->current_access().end_time);
+  if (!platter_->empty()) StartAccess();
   access.command->service_time = access.end_time - access.start_time;
   busy_time_ += access.command->service_time;
   HandleCompletion(*access.command);

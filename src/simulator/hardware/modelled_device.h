@@ -18,7 +18,8 @@ using DiskStateTimes = std::array<Duration, 7>;  // Indexed by DiskState.
 // Adds the timing, the power states and the energy meter of a disk profile to a device that holds
 // the data; see docs/disks.md. It spins at its construction, as after the boot of its server.
 //
-// A command goes to `medium` at once, and completes when both that and its modelled access have.
+// A read goes to `medium` at once, and a write when the drive starts it. A command completes when
+// both that and its modelled access have.
 class ModelledDevice final : public Device, private CommandObserver, private Timer {
  public:
   // `model_clock` must outlive the device. See PlatterModel for `initial_angle`.
@@ -37,6 +38,10 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
   Future<Result<>> SpinDown() override;
   Future<Error> WaitForRemoval() override { return medium_->WaitForRemoval(); }
 
+  // For a power cut: completes the writes that have not started, without executing them. Their
+  // commands must stay allocated.
+  void DropQueuedWrites();
+
   // Both are cumulative since the construction.
   DiskMeterReading ReadMeter() const;
   DiskStateTimes GetStateTimes() const;
@@ -45,11 +50,12 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
   struct PendingCommand {
     DeviceCommand* command = nullptr;
     CommandObserver* observer = nullptr;
+    bool is_queued_write = false;
     uint32_t remaining_step_count = 2;  // The medium and the modelled access.
   };
 
-  // Returns the observer for the medium, or null if the command has failed.
-  CommandObserver* StartAccess(DeviceCommand& command, CommandObserver& observer, bool is_write);
+  void Submit(DeviceCommand& command, CommandObserver& observer, bool is_write);
+  void StartAccess();
   void HandleCompletion(DeviceCommand& command) override;
   void Fire() override;
   void SetState(DiskState state);

@@ -43,7 +43,7 @@ std::vector<DiskMeterReading> SimulatedDisks::ReadMeters() const {
 }
 
 Task<> SimulatedDisks::CutPower() {
-  for (FaultDevice* device : fault_devices_) device->CutPower();
+  InterruptCommands();
   for (FaultDevice* device : fault_devices_) {
     co_await device->WaitForWrites();
     device->TearInterruptedWrites();
@@ -52,9 +52,13 @@ Task<> SimulatedDisks::CutPower() {
 }
 
 void SimulatedDisks::CutPowerImmediately() {
-  for (FaultDevice* device : fault_devices_) {
-    device->CutPower();
-    device->TearInterruptedWrites();
+  InterruptCommands();
+  for (FaultDevice* device : fault_devices_) device->TearInterruptedWrites();
+}
+
+void SimulatedDisks::InterruptCommands() {
+  for (uint32_t index = 0; index < GetDiskCount(); ++index) {
+    fault_devices_[index]->CutPower([&] { models_[index]->DropQueuedWrites(); });
   }
 }
 

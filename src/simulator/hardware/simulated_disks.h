@@ -31,13 +31,15 @@ class SimulatedDisks final : public DiskArray {
   }
 
   // Emulates a power cut in a real process, whose page cache would survive SIGKILL. No operation
-  // completes any more, queued writes are lost, and those in a drive's queue are torn. The process
+  // completes any more, queued writes are lost, and those in progress are torn. The process
   // must exit when the task completes.
   Task<> CutPower();
   // The same for a VirtualStorage, which applies the tears when the process is destroyed.
   void CutPowerImmediately();
 
  private:
+  void InterruptCommands();
+
   std::vector<FaultDevice*> fault_devices_;
   std::vector<ModelledDevice*> models_;
 };
