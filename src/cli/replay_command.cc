@@ -63,6 +63,7 @@ Result<ReplayOptions> BuildReplayOptions(const ReplayCommandOptions& options) {
                        .certificate_directory = options.certificate_directory,
                        .client_name = options.client_name,
                        .keeps_volumes = options.keeps_volumes,
+                       .aging_seed = workload.GetAgingSeed(),
                        .on_sample = PrintProgress};
   if (workload.workload_name.empty()) {
     replay.make_workload = std::bind_front(OpenTraceWorkload, workload.BuildTraceOptions());
@@ -71,6 +72,12 @@ Result<ReplayOptions> BuildReplayOptions(const ReplayCommandOptions& options) {
     replay.make_workload = std::bind_front(MakeNamedWorkload, workload.workload_name,
                                            workload.BuildSyntheticOptions(cluster_size));
   }
+  replay.make_workload =
+      [&workload,
+       make_labelled = std::move(replay.make_workload)]() -> Result<std::unique_ptr<Workload>> {
+    SPINDOWN_ASSIGN_OR_RETURN(std::unique_ptr<Workload> labelled, make_labelled());
+    return workload.ApplyClassOption(std::move(labelled));
+  };
   return replay;
 }
 

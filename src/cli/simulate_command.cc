@@ -99,7 +99,7 @@ std::vector<std::string> ListPolicies(const SimulateOptions& options, std::strin
   return policies;
 }
 
-std::string DescribeWorkload(const WorkloadOptions& workload) {
+std::string DescribeRequests(const WorkloadOptions& workload) {
   if (workload.trace_paths.empty()) {
     const std::string load = workload.load_factor == 1
                                  ? ""
@@ -110,6 +110,12 @@ std::string DescribeWorkload(const WorkloadOptions& workload) {
   names.reserve(workload.trace_paths.size());
   for (const std::filesystem::path path : workload.trace_paths) names.push_back(path.filename());
   return fmt::format("Trace {}", fmt::join(names, ", "));
+}
+
+std::string DescribeWorkload(const WorkloadOptions& workload) {
+  return fmt::format("{}{}{}", DescribeRequests(workload),
+                     workload.ignores_classes ? ", unlabelled" : "",
+                     workload.is_aged ? ", aged" : "");
 }
 
 Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& config) {
@@ -126,6 +132,8 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
   } else {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.workload, OpenTraceWorkload(workload.BuildTraceOptions()));
   }
+  scenario.workload = workload.ApplyClassOption(std::move(scenario.workload));
+  scenario.aging_seed = workload.GetAgingSeed();
   scenario.should_keep_logs = options.should_keep_logs;
   if (options.rack_count) {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.racks,

@@ -1,5 +1,7 @@
 #include "cli/workload_options.h"
 
+#include "workload/unlabelled_workload.h"
+
 namespace spindown {
 namespace {
 
@@ -29,6 +31,8 @@ void WorkloadOptions::AddTo(Command command, const std::vector<std::string_view>
   command.AddOption("--load-factor", load_factor, "Multiplier of the synthetic request rates.")
       .RequireRange(0.0001, 1000)
       .Exclude(trace);
+  command.AddFlag("--ignore-classes", ignores_classes, "Create every volume with class standard.");
+  command.AddFlag("--aged", is_aged, "Resize, delete and recreate the volumes before the run.");
 }
 
 Result<> WorkloadOptions::Validate() const {
@@ -36,6 +40,15 @@ Result<> WorkloadOptions::Validate() const {
     return MakeError(ErrorCode::kInvalidArgument, "--workload or --trace is required");
   }
   return {};
+}
+
+std::optional<uint64_t> WorkloadOptions::GetAgingSeed() const {
+  return is_aged ? std::optional(seed) : std::nullopt;
+}
+
+std::unique_ptr<Workload> WorkloadOptions::ApplyClassOption(
+    std::unique_ptr<Workload> workload) const {
+  return ignores_classes ? MakeUnlabelledWorkload(std::move(workload)) : std::move(workload);
 }
 
 TraceOptions WorkloadOptions::BuildTraceOptions() const {

@@ -157,7 +157,7 @@ Result<ApiJson> RunReplay(const ReplayOptions& options) {
     SPINDOWN_ASSIGN_OR_RETURN(workload, options.make_workload());
   }
   ReplayVolumes volumes(options.connect_api, workloads.front()->description().volumes);
-  Result<> created = volumes.CreateAll();
+  Result<> created = volumes.CreateAll(options.aging_seed);
   if (created && !options.client_name.empty()) created = volumes.GrantAll(options.client_name);
   Result<ApiJson> report =
       created ? Replay(options, workloads).RunLoad(volumes.nbd_uris()) : ForwardError(created);

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "replay/replay_volumes.h"
@@ -21,6 +22,7 @@ struct ReplayOptions {
   std::string certificate_directory;
   std::string client_name;  // If not empty, it is granted access to the volumes.
   bool keeps_volumes = false;
+  std::optional<uint64_t> aging_seed;  // See PlanVolumeSetup.
   // Receives each element of the report's "timeline" as it is measured.
   std::function<void(const ApiJson& sample)> on_sample;
 };

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -54,7 +55,8 @@ struct Scenario {
   // Turns the LogPruner off, which makes log recovery after a planned boot exact and can triple the
   // memory. Use it to confirm a result; see journal/simulator-memory.md.
   bool should_keep_logs = false;
-  std::vector<std::string> racks;  // The label of each server. Empty without labels.
+  std::vector<std::string> racks;      // The label of each server. Empty without labels.
+  std::optional<uint64_t> aging_seed;  // See PlanVolumeSetup.
 };
 
 // The workloads of workload/catalog.h, and those that include caps or faults.

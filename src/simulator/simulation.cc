@@ -12,6 +12,7 @@
 #include "simulator/final_reclaim.h"
 #include "simulator/final_repair.h"
 #include "simulator/gates.h"
+#include "simulator/initial_volumes.h"
 #include "simulator/log_pruner.h"
 #include "simulator/power_checks.h"
 #include "simulator/scrub_account.h"
@@ -118,15 +119,8 @@ class Simulation {
   }
 
   Task<Result<>> SetUpCluster() {
-    std::vector<VolumeSpecification> volumes;
-    volumes.reserve(workload_.volumes.size());
-    for (const WorkloadVolume& volume : workload_.volumes) {
-      volumes.push_back({.name = volume.name,
-                         .size = volume.size,
-                         .volume_class = volume.volume_class,
-                         .is_preallocated = true});
-    }
-    Result<> result = co_await cluster_.CreateVolumes(std::move(volumes));
+    Result<> result =
+        co_await CreateInitialVolumes(cluster_, workload_.volumes, scenario_.aging_seed);
     if (result) result = co_await driver_.OpenVolumes(workload_.volumes);
     const TimePoint start_time(GetSetupDuration(scenario_));
     if (result && scenario_.preparation) {

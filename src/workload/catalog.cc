@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "workload/late_workers.h"
 #include "workload/office_week.h"
 #include "workload/stress_workloads.h"
 
@@ -17,6 +18,7 @@ struct CatalogEntry {
 
 constexpr auto kCatalog = std::to_array<CatalogEntry>({
     {"office-week", MakeOfficeWeekModel},
+    {"late-workers", MakeLateWorkersModel},
     {"shifting-schedule", MakeShiftingScheduleModel},
     {"moving-hot-set", MakeMovingHotSetModel},
     {"night-pollers", MakeNightPollersModel},

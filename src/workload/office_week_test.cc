@@ -8,6 +8,7 @@
 
 #include "workload/access_pattern.h"
 #include "workload/catalog.h"
+#include "workload/unlabelled_workload.h"
 
 namespace spindown {
 namespace {
@@ -99,6 +100,19 @@ TEST(OfficeWeekTest, EveryWorkloadIsDeterministicOrderedAndInBounds) {
       ASSERT_EQ((range.offset | range.length) % kSectorSize, 0) << name;
     }
   }
+}
+
+TEST(OfficeWeekTest, UnlabelledWorkloadHasStandardVolumesAndTheSameRequests) {
+  const SyntheticOptions options{.node_count = 6, .duration = 24h, .load_factor = 1e-3};
+  const auto labelled = *MakeNamedWorkload("office-week", options);
+  const auto unlabelled = MakeUnlabelledWorkload(*MakeNamedWorkload("office-week", options));
+  const auto count_standard_volumes = [](const Workload& workload) {
+    return std::ranges::count(workload.description().volumes, VolumeClass::kStandard,
+                              &WorkloadVolume::volume_class);
+  };
+  EXPECT_EQ(count_standard_volumes(*labelled), 19);
+  EXPECT_EQ(count_standard_volumes(*unlabelled), 24);
+  EXPECT_TRUE(ReadAllRequests(*labelled) == ReadAllRequests(*unlabelled));
 }
 
 TEST(AccessPatternTest, ZipfFrequenciesFollowTheExponent) {

@@ -1,6 +1,7 @@
 """`spindown replay` against a running cluster."""
 
 import json
+import re
 
 from harness.commands import run_spindown
 
@@ -36,3 +37,20 @@ def test_synthetic_load_equals_that_of_the_simulator(shared_cluster):
 
     for field in ("read_count", "write_count"):
         assert replayed[field] == simulated[field] > 0
+
+
+def test_aged_unlabelled_volume_has_its_whole_size(shared_cluster, tmp_path):
+    size = 8 << 20
+    (tmp_path / "volumes.csv").write_text(f"aged,{size},archive\n")
+    (tmp_path / "trace.csv").write_text(f"aged,R,{size - 512},512,0\n")
+    load = ["--trace", tmp_path / "trace.csv", "--volumes", tmp_path / "volumes.csv"]
+
+    report = shared_cluster.run_json(
+        "replay", *load, "--aged", "--ignore-classes", "--keep-volumes"
+    )
+
+    assert (report["read_count"], report["failed_read_count"]) == (1, 0)
+    volume = shared_cluster.run_json("volume", "show", "aged")
+    assert (volume["size_bytes"], volume["class"]) == (size, "standard")
+    assert re.search(r"volume_deleted\W+aged", shared_cluster.run("events").stdout)
+    shared_cluster.run("volume", "delete", "aged", "--force")

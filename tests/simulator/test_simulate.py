@@ -43,6 +43,22 @@ def test_log_pruning_changes_no_result():
     assert run_simulation(*arguments) == run_simulation(*arguments, "--keep-logs")
 
 
+def test_aged_and_unlabelled_volumes_get_the_same_requests(tmp_path):
+    event_log = tmp_path / "events"
+    expected = run_simulation(*OFFICE_HOUR, "--event-log", event_log)
+    assert "class archive" in event_log.read_text()
+
+    report = run_simulation(*OFFICE_HOUR, "--aged", "--ignore-classes", "--event-log", event_log)
+
+    for field in ("volume_count", "read_count", "write_count"):
+        assert report[field] == expected[field]
+    assert report["failed_read_count"] == report["refused_write_count"] == 0
+    events = event_log.read_text()
+    assert "class archive" not in events
+    assert events.count("volume_updated") == 4 * report["volume_count"]
+    assert events.count("volume_deleted") == 10
+
+
 def test_log_pruning_before_a_power_cut_changes_no_result(tmp_path):
     events = write_rows(
         tmp_path / "events.csv", "2000000000,power_cut,0", "2010000000,restart_node,0"
