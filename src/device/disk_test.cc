@@ -155,8 +155,9 @@ TEST_F(DiskTest, VolumeWith256QueuedReadsBarelyDelaysItsNeighbour) {
   };
   measure_read();
   TaskScope readers;
-  for (int count = 0; count < 256; ++count)
+  for (int count = 0; count < 256; ++count) {
     readers.Spawn(ReadRandomly(region, world_.random(), 1, 1000));
+  }
   double max_latency_ms = 0;
   for (int count = 0; count < 500; ++count) {
     world_.RunFor(100ms);
