@@ -211,8 +211,9 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
   }
   Result<> read = co_await ReadUnits(units, access);
   // The write makes damage final, so one bad transfer must not cause it.
-  if (read && std::ranges::any_of(units, &UnitRead::HasNewDamage))
+  if (read && std::ranges::any_of(units, &UnitRead::HasNewDamage)) {
     read = co_await ReadUnits(units, access);
+  }
   if (!read) co_return read;
   Result<WritePlan> plan = PlanWrite(updates, units, access);
   if (!plan) co_return ForwardError(plan);
