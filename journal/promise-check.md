@@ -233,3 +233,41 @@ has no powered home at all, which used to fail. Both fit the design's definition
 shows that a valid set of servers exists, not that a shed at that instant would select it. Fractions from
 before and after are not comparable. The tolerance of 99.9% is the project's own: the reference says
 only that the reserve was held.
+
+## Racks, removals, restores and the upgrade from 0.1.0
+
+A model that wrote none of the product checked `51e51fb` and `25ce998` with a new libnbd client and checker,
+which are kept outside the repository. Real clusters of 3 to 12 nodes in three racks ran on one overloaded host,
+in tmpfs. Each sector names its volume, offset and write. Requests had 512 bytes to 32 MiB, mostly unaligned, and
+included trims. Half of each volume got each write only once, so that no overwrite hid a loss.
+
+| Promise | Check |
+| --- | --- |
+| P1 | Destroy a rack: under a shed, with servers off, during a drain, or with a site power cut. Erase, roll back, swap, clone or corrupt one node's files. |
+| P2 | The write ID of a sector never decreases, through kills, pauses, power cuts, leader changes and emergencies. |
+| P3 | Under caps, `status` never shows live log bytes on a server that is off, or a `latency` volume with all homes off. |
+| P4 | No read fails. A write fails only with `ENOSPC`. |
+| A command that gives up copies is safe | Destroy the node or disk as soon as a concurrent, interrupted `remove`, `drain` or `replace` exits with 0. |
+| A restore loses and leaks nothing | Old backups, recreated volumes, old etcd directories and adoption. A new volume reads as zeros. |
+| Connection order, `fence`, `delete` | Delayed writes through a proxy never take effect. A volume in use is not deleted. |
+| Data of 0.1.0 opens whole | Live records, servers off, drains, corruption, rollbacks, and power cuts during the first starts. |
+| Without any copy, reads fail | Destroy both homes, or both members of a log pair. |
+
+The checker reported all eight injected kinds of error, and the delayed write that 0.1.0 accepts.
+
+48 scenarios ran about 230 times, with 890,000 requests and 3,300 injected faults. No read returned stale, foreign
+or corrupt data, and no acknowledged write was lost within the fault model. These findings cost only availability:
+
+| Finding | Runs |
+| --- | --- |
+| Loggers that crash just before or during a hard cap are not booted, although recoveries wait for them. One was forced off and stayed off for 67 model minutes, until `power restore`. Others were neither reset nor forced off. `status` advises `--destroyed`. | 1 random, 3 of 3 directed |
+| After the loss of both members of a log pair, a read that overlaps an unresolved write waits instead of failing. | Every run under load |
+| `metadata restore` demands `--missing-journal` for an undamaged node that was stopped during its boot. | 1 |
+| A site power cut with the failure of one node's disks needs `disk replace --destroyed`. The guarantees say so, but the design's fault model allows only a delay. | 1 |
+
+Two scenarios now take the documented operator step in the last two cases, and then check the data.
+
+One wrong guess: disks of 1 MiB/s were meant to lengthen migrations, but the detection of slow disks failed them,
+including those with the last copy. 5 MiB/s and a lower time scale work.
+
+Not covered: partitions other than pauses, clock jumps, TLS, and unsynced writes of etcd. The P3 check trusts `status`.
