@@ -5,6 +5,7 @@
 
 #include "base/result_macros.h"
 #include "deployment/cluster_access.h"
+#include "deployment/etcd_memory_lock.h"
 
 namespace spindown {
 namespace {
@@ -58,6 +59,9 @@ Result<> StopCluster(const ClusterDirectory& directory) {
                                StopProcesses({GetBmcProcess(directory)}, SIGTERM),
                                StopProcesses(ListNodeProcesses(directory), SIGTERM),
                                StopProcesses(ListEtcdProcesses(directory), SIGKILL)};
+  for (size_t index = 0; index < directory.GetEtcdAddresses().size(); ++index) {
+    WaitForEtcdMemoryUnlock(directory.GetEtcdDirectory(index));
+  }
   for (const Result<>& outcome : outcomes) SPINDOWN_RETURN_IF_ERROR(outcome);
   return {};
 }

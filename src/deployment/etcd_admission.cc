@@ -10,7 +10,7 @@
 #include "base/result_macros.h"
 #include "deployment/etcd_database.h"
 #include "deployment/etcd_log.h"
-#include "http/http_client.h"
+#include "deployment/etcd_peer_client.h"
 #include "http/http_server.h"
 
 namespace spindown {
@@ -18,15 +18,13 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kProbeTimeout = 2s;
-constexpr Duration kRequestTimeout = 5s;
+// etcd aborts a transfer to a restarting member after an election timeout, without a response.
+constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kWarningInterval = 5s;
-// A waiting member returns its EtcdLogPosition, and etcd returns status 404.
-constexpr const char* kLogEndTarget = "/spindown/log-end";
 
 Task<HttpResponse> ServeLogEnd(HttpRequest request, EtcdLogPosition end) {
-  if (request.target != kLogEndTarget) co_return HttpResponse{.status = 503};
+  if (request.target != EtcdPeerClient::kLogEndTarget) co_return HttpResponse{.status = 503};
   co_return HttpResponse{.body = EncodeToString(end)};
 }
 
@@ -47,7 +45,7 @@ class EtcdAdmission {
       : clock_(loop.clock()),
         options_(options),
         log_(log),
-        http_(HttpClient::Create(loop, options.credentials.tls())) {}
+        client_(loop, options) {}
 
   Task<> WaitUntilAdmitted() {
     for (TimePoint warning_time = clock_.GetTime();; co_await clock_.SleepFor(kRetryInterval)) {
@@ -96,11 +94,8 @@ class EtcdAdmission {
     Survey survey;
     for (const std::string& address : options_.member_addresses) {
       if (address == options_.address) continue;
-      const Result<HttpResponse> response = co_await http_->Send(
-          options_.GetPeerUrl(address), {.target = kLogEndTarget}, kProbeTimeout);
-      const unsigned status = response ? response->status : 0;
-      const auto end = DecodeFromString<EtcdLogPosition>(status == 200 ? response->body : "");
-      if (status == 404) {
+      const auto [is_running, end] = co_await client_.ProbeProcess(address);
+      if (is_running) {
         survey.running.push_back(address);
       } else if (end && std::tie(*end, address) > std::tie(log_.end, options_.address)) {
         survey.waiting_with_newer_log.push_back(address);
@@ -114,9 +109,9 @@ class EtcdAdmission {
   Task<Result<>> JoinQuorum(std::vector<std::string> addresses) {
     // A linearizable read makes the term and the member list of that member current.
     const std::string address = addresses[attempt_count_++ % addresses.size()];
-    Result<json> read = co_await CallMember(address, "kv/range", {{"key", "AA=="}});
+    Result<json> read = co_await client_.CallMethod(address, "kv/range", {{"key", "AA=="}});
     if (!read) co_return ForwardError(read);
-    Result<json> list = co_await CallMember(address, "cluster/member/list", json::object());
+    Result<json> list = co_await client_.CallMethod(address, "cluster/member/list", json::object());
     if (!list) co_return ForwardError(list);
     const auto is_this_member = [&](json& member) {
       return member["ID"] == std::to_string(log_.member_id);
@@ -131,7 +126,8 @@ class EtcdAdmission {
     // Only the leader accepts the request. If that is `address`, the next attempt succeeds.
     const json transfer = {{"targetID", header["member_id"]}};
     for (const std::string& leader_address : addresses) {
-      if (co_await CallMember(leader_address, "maintenance/transfer-leadership", transfer)) break;
+      const Result<json> transferred = co_await client_.CallMethod(leader_address, "maintenance/transfer-leadership", transfer, kTransferTimeout);
+      if (transferred) break;
     }
     co_return MakeError(ErrorCode::kUnavailable, "the other members have not begun a new term");
   }
@@ -142,11 +138,11 @@ class EtcdAdmission {
     for (json& member : members) {
       if (member["peerURLs"] != peer_urls) continue;
       const Result<json> removed =
-          co_await CallMember(address, "cluster/member/remove", {{"ID", member["ID"]}});
+          co_await client_.CallMethod(address, "cluster/member/remove", {{"ID", member["ID"]}});
       if (!removed) co_return ForwardError(removed);
     }
     const Result<json> added =
-        co_await CallMember(address, "cluster/member/add", {{"peerURLs", peer_urls}});
+        co_await client_.CallMethod(address, "cluster/member/add", {{"peerURLs", peer_urls}});
     if (!added) co_return ForwardError(added);
     spdlog::warn("{} has no intact data of a current etcd member; replacing the member",
                  options_.data_directory.string());
@@ -157,28 +153,17 @@ class EtcdAdmission {
                         options_.data_directory.string(), error.message());
   }
 
-  Task<Result<json>> CallMember(std::string address, std::string method, json body) {
-    const Result<HttpResponse> response = co_await http_->Send(
-        options_.credentials.MakeUrl(address),
-        {.method = "POST", .target = "/v3/" + method, .body = body.dump()}, kRequestTimeout);
-    if (!response) co_return ForwardError(response);
-    json parsed = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-    if (response->status == 200 && parsed.is_object()) co_return parsed;
-    co_return MakeError(ErrorCode::kUnavailable, "{} at {} failed: {}", method, address,
-                        response->body);
-  }
-
   Clock& clock_;
   const EtcdMemberOptions& options_;
   EtcdLogSummary log_;
-  std::unique_ptr<HttpClient> http_;
+  EtcdPeerClient client_;
   json first_term_;  // In which the other members first answered a linearizable read.
   size_t attempt_count_ = 0;
 };
 
 }  // namespace
 
-Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options) {
+Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options, bool is_damaged) {
   EventLoop loop;
   EtcdLogSummary log;
   // Holding the port also proves that no earlier process of this member still runs.
@@ -190,7 +175,9 @@ Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options) {
            .tls = options.credentials.tls(),
            .client_authentication = ClientAuthentication::kMemberCertificate},
           [&log](HttpRequest request) { return ServeLogEnd(std::move(request), log.end); }));
-  SPINDOWN_ASSIGN_OR_RETURN(log, InspectDirectory(options.data_directory));
+  if (!is_damaged) {
+    SPINDOWN_ASSIGN_OR_RETURN(log, InspectDirectory(options.data_directory));
+  }
   spdlog::info("the log of etcd member {:x} ends at term={} index={}", log.member_id, log.end.term,
                log.end.index);
   loop.Run(EtcdAdmission(loop, options, log).WaitUntilAdmitted());

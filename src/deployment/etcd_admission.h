@@ -16,7 +16,7 @@ namespace spindown {
 //    committed entry unless two members have lost data.
 //
 // Meanwhile it reports the end of its log on its peer port. It fails only if that port or a file
-// is inaccessible.
-Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options);
+// is inaccessible. With `is_damaged`, the member counts as one without intact data.
+Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options, bool is_damaged);
 
 }  // namespace spindown

@@ -160,7 +160,13 @@ void VerifyRecord(std::string_view revision_key, std::string_view record) {
 uint64_t VerifyContents(std::string_view contents) {
   if (contents.empty()) return 0;
   const BoltFile file(contents);
-  file.VisitBucket("key", VerifyRecord);
+  std::string_view previous_key;
+  file.VisitBucket("key", [&](std::string_view key, std::string_view record) {
+    if (key <= std::exchange(previous_key, key)) {
+      throw std::invalid_argument("the revisions are out of order");
+    }
+    VerifyRecord(key, record);
+  });
   uint64_t applied_index = 0;
   file.VisitBucket("meta", [&](std::string_view key, std::string_view value) {
     if (key == "consistent_index") applied_index = std::byteswap(LoadStruct<uint64_t>(value));
@@ -170,8 +176,12 @@ uint64_t VerifyContents(std::string_view contents) {
 
 }  // namespace
 
+std::filesystem::path GetEtcdDatabasePath(const std::filesystem::path& data_directory) {
+  return data_directory / "member" / "snap" / "db";
+}
+
 Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory, uint64_t snapshot_index) {
-  const std::filesystem::path path = data_directory / "member" / "snap" / "db";
+  const std::filesystem::path path = GetEtcdDatabasePath(data_directory);
   // etcd installs a database that it received from the leader just before it stopped.
   const auto received_path = path.parent_path() / fmt::format("{:016x}.snap.db", snapshot_index);
   const Result<std::string> contents = ReadFile(path);

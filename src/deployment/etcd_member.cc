@@ -1,6 +1,7 @@
 #include "deployment/etcd_member.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@
 #include "base/result_macros.h"
 #include "deployment/etcd_admission.h"
 #include "deployment/etcd_log.h"
+#include "deployment/etcd_memory_lock.h"
+#include "deployment/etcd_verification.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/detached_process.h"
 
@@ -54,13 +57,13 @@ void AppendTlsArguments(const TlsFiles& files, std::vector<std::string>& argumen
   }
 }
 
-std::vector<std::string> BuildArguments(const EtcdMemberOptions& options, bool is_new_cluster) {
+std::vector<std::string> BuildArguments(const EtcdMemberOptions& options, const std::string& client_address, bool is_new_cluster) {
   const DaemonCredentials& credentials = options.credentials;
   std::vector<std::string> members = options.member_addresses;
   for (std::string& member : members) member += "=" + options.GetPeerUrl(member);
   std::vector<std::string> arguments = {
       "etcd", "--name=" + options.address, "--data-dir=" + options.data_directory.string(),
-      "--listen-client-urls=" + credentials.MakeUrl(options.listen_address),
+      "--listen-client-urls=" + credentials.MakeUrl(client_address),
       "--advertise-client-urls=" + credentials.MakeUrl(options.address),
       "--listen-peer-urls=" + options.GetPeerUrl(options.listen_address),
       "--initial-advertise-peer-urls=" + options.GetPeerUrl(options.address),
@@ -78,6 +81,27 @@ std::vector<std::string> BuildArguments(const EtcdMemberOptions& options, bool i
   return arguments;
 }
 
+std::unexpected<Error> ExecuteEtcd(std::vector<std::string> arguments) {
+  // etcd exits if an ETCD_* variable of the environment duplicates one of its arguments.
+  const std::array<char*, 1> empty_environment = {nullptr};
+  execvpe("etcd", MakeArgumentPointers(arguments).data(), empty_environment.data());
+  return MakeFileError("execute", "etcd");
+}
+
+Result<> AdmitAndVerifyMember(const EtcdMemberOptions& options) {
+  const auto execute_etcd = [&](const std::string& client_address) {
+    const auto failure = ExecuteEtcd(BuildArguments(options, client_address, /*is_new_cluster=*/false));
+    spdlog::error("{}", failure.error().message);
+  };
+  for (bool is_damaged = false;; is_damaged = true) {
+    SPINDOWN_RETURN_IF_ERROR(WaitForEtcdAdmission(options, is_damaged));
+    if (options.member_addresses.size() == 1) return {};
+    Result<> verified = VerifyEtcdMember(options, execute_etcd);
+    if (!HasError(verified, ErrorCode::kCorrupt)) return verified;
+    spdlog::error("{}", verified.error().message);
+  }
+}
+
 }  // namespace
 
 std::string GetEtcdPeerAddress(const std::string& address) {
@@ -92,12 +116,9 @@ Result<> ExecuteEtcdMember(const EtcdMemberOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory));
   // The admission can empty the data directory, after which the member must not bootstrap.
   const bool is_new_cluster = options.should_bootstrap && !HasEtcdData(options.data_directory);
-  if (!is_new_cluster) SPINDOWN_RETURN_IF_ERROR(WaitForEtcdAdmission(options));
-  std::vector<std::string> arguments = BuildArguments(options, is_new_cluster);
-  // etcd exits if an ETCD_* variable of the environment duplicates one of its arguments.
-  const std::array<char*, 1> empty_environment = {nullptr};
-  execvpe("etcd", MakeArgumentPointers(arguments).data(), empty_environment.data());
-  return MakeFileError("execute", "etcd");
+  SPINDOWN_RETURN_IF_ERROR(StartEtcdMemoryLock(options.data_directory));
+  if (!is_new_cluster) SPINDOWN_RETURN_IF_ERROR(AdmitAndVerifyMember(options));
+  return ExecuteEtcd(BuildArguments(options, options.listen_address, is_new_cluster));
 }
 
 }  // namespace spindown

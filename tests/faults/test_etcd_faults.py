@@ -2,11 +2,13 @@
 
 import base64
 import json
+import re
 import shutil
 import struct
 import subprocess
 import urllib.request
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +18,7 @@ from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
 KEY = base64.b64encode(b"key").decode()
+PAGE_SIZE = 4096
 
 
 class Member:
@@ -24,6 +27,7 @@ class Member:
         self.address = address
         self.member_addresses = member_addresses
         self.log_path = directory.with_suffix(".log")
+        self.database_path = directory / "member/snap/db"
         self.process = None
 
     def start(self, *arguments):
@@ -60,6 +64,30 @@ class Member:
     def read_value(self):
         response = wait_until(lambda: self.call_method("range"), f"{self.address} serves")
         return base64.b64decode(response["kvs"][0]["value"])
+
+    def find_page(self, value):
+        """Return the offset and the contents of the database page with value."""
+        self.commit_database()
+        contents = self.database_path.read_bytes()
+        offset = contents.index(value) // PAGE_SIZE * PAGE_SIZE
+        return offset, contents[offset : offset + PAGE_SIZE]
+
+    def commit_database(self):
+        """Return once the database file holds every applied write; a hash request forces that."""
+        url = f"http://{self.address}/v3/maintenance/hash"
+        urllib.request.urlopen(url, b"{}", timeout=30).close()
+
+    def lose_page_write(self, value):
+        """Commit value, kill the member, and revert the page with value to its previous records."""
+        previous_value = b"old" * 400  # Moves the records to a page of their own.
+        self.write_value(previous_value)
+        _, previous_page = self.find_page(previous_value)
+        self.write_value(value)
+        offset, _ = self.find_page(value)
+        self.kill()
+        with self.database_path.open("r+b") as database:
+            database.seek(offset + 8)  # After the page ID.
+            database.write(previous_page[8:])
 
 
 @pytest.fixture
@@ -164,6 +192,93 @@ def test_member_whose_database_predates_its_snapshot_is_replaced(members):
     for member in members:
         member.start()
     assert [member.read_value() for member in members] == [b"new"] * 3
+
+
+@pytest.mark.parametrize("is_cold_start", [False, True])
+def test_member_with_a_lost_page_write_is_replaced_before_it_serves(members, is_cold_start):
+    *intact_members, damaged = members
+    damaged.lose_page_write(b"newest")
+    if is_cold_start:
+        for member in intact_members:
+            member.kill()
+        for member in intact_members:
+            member.start()
+
+    damaged.start()
+    assert damaged.read_value() == b"newest"
+    assert "is damaged; it differs from that of" in damaged.log_path.read_text()
+    for member in intact_members:
+        assert member.read_value() == b"newest"
+        assert "replacing the member" not in member.log_path.read_text()
+
+
+def test_two_members_with_different_databases_serve_only_after_the_third_returns(members):
+    damaged, intact, absent = members
+    damaged.lose_page_write(b"newest")
+    intact.kill()
+    absent.kill()
+    for member in (damaged, intact):
+        member.start(f"--destroyed-member={absent.address}")
+    wait_until(
+        lambda: damaged.call_method("range") or "it differs" in damaged.log_path.read_text(),
+        "the damaged member serves, or reports the difference",
+    )
+    assert [member.call_method("range") for member in members] == [None] * 3
+
+    absent.start()
+    assert [member.read_value() for member in members] == [b"newest"] * 3
+
+
+def test_last_independent_database_serves_beside_an_empty_and_a_lagging_member(members):
+    erased, lagging, intact = members
+    lagging.kill()
+    while not any(intact.directory.rglob("*.snap")):
+        intact.write_value(b"old")
+    intact.write_value(b"new")
+    intact.kill()
+    erased.kill()
+    shutil.rmtree(erased.directory)
+
+    for member in members:
+        member.start()
+    assert [member.read_value() for member in members] == [b"new"] * 3
+
+
+def test_growing_database_stays_locked_in_memory(members):
+    member = members[0]
+    member.write_value(bytes(512 * 1024))
+    member.commit_database()
+
+    def get_locked_size():
+        for path in Path("/proc").glob("[0-9]*/status"):
+            with suppress(OSError):
+                status = path.read_text()
+                if f"PPid:\t{member.process.pid}\n" in status:
+                    return int(re.search(r"VmLck:\s*(\d+)", status)[1]) * 1024
+        return 0
+
+    wait_until(
+        lambda: get_locked_size() >= member.database_path.stat().st_size, "the database is locked"
+    )
+
+
+@pytest.mark.parametrize("rolled_back_count", [1, 2])
+def test_last_commit_survives_a_cold_start_while_one_member_has_it(members, rolled_back_count):
+    rolled_back_members = members[-rolled_back_count:]
+    for member in rolled_back_members:
+        member.save_directory()
+        member.start()
+        assert member.read_value() == b"old"
+    members[0].write_value(b"new")
+    assert [member.read_value() for member in members] == [b"new"] * 3
+    for member in members:
+        member.kill()
+    for member in rolled_back_members:
+        member.roll_back_directory()
+
+    for member in reversed(members):
+        member.start()
+    assert [member.read_value() for member in reversed(members)] == [b"new"] * 3
 
 
 def test_two_members_restart_once_the_third_is_declared_destroyed(members):

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "deployment/etcd_log.h"
+#include "deployment/etcd_member.h"
+#include "http/http_client.h"
+
+namespace spindown {
+
+// The requests that a starting etcd member sends to the other members.
+class EtcdPeerClient {
+ public:
+  static constexpr Duration kProbeTimeout = 2s;
+  static constexpr Duration kRequestTimeout = 5s;
+  // On the peer port, a waiting member returns its EtcdLogPosition, and etcd returns status 404.
+  static constexpr const char* kLogEndTarget = "/spindown/log-end";
+  // A member whose database is not verified yet serves only requests with this header.
+  static constexpr const char* kUnverifiedHeader = "spindown-accept-unverified";
+
+  // Neither field is set if the member does not answer.
+  struct ProcessState {
+    bool is_running = false;
+    std::optional<EtcdLogPosition> log_end;  // Of a member that waits for its admission.
+  };
+
+  // `options` must outlive this object.
+  EtcdPeerClient(EventLoop& loop, const EtcdMemberOptions& options);
+
+  Task<ProcessState> ProbeProcess(std::string address);
+  // Sends `request` to the client listener at `address`.
+  Task<Result<HttpResponse>> SendRequest(std::string address, HttpRequest request,
+                                         Duration timeout);
+  // Calls /v3/`method`, also at an unverified member.
+  Task<Result<nlohmann::json>> CallMethod(std::string address, std::string method,
+                                          nlohmann::json body, Duration timeout = kRequestTimeout);
+
+ private:
+  const EtcdMemberOptions& options_;
+  std::unique_ptr<HttpClient> http_;
+};
+
+}  // namespace spindown
