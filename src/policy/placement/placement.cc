@@ -18,9 +18,16 @@ bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volum
   return model.kind == PolicyKind::kAdaptive && volume.volume_class != VolumeClass::kArchive;
 }
 
+// A node that is off then boots only in an exchange, which some caps never allow.
+bool IsHardCapReached(const ClusterModel& model) {
+  const size_t powered_count = std::ranges::count_if(model.nodes, &NodeModel::is_planned_on);
+  return model.cap && !model.cap->is_soft &&
+         powered_count >= model.cap_state.machine_count.value_or(0);
+}
+
 // Places a run of at most `range.length` bytes. A shorter one fills its disks exactly.
 std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeRecord& volume,
-                                     ByteRange range, SpaceMap& space) {
+                                     ByteRange range, bool needs_powered_home, SpaceMap& space) {
   const uint64_t extent_size = model.config.disk.extent_size;
   RunPlacement run = {.range = range};
   const auto build_request = [&](size_t gear) {
@@ -33,7 +40,9 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
   };
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     const HomeRequest request = build_request(gear);
-    const std::optional<DiskId> disk = space.FindDisk(request);
+    const std::optional<DiskId> disk = space.FindDisk(request, [&](NodeId node) {
+      return gear > 0 || !needs_powered_home || model.nodes[node].is_planned_on();
+    });
     if (!disk) return std::nullopt;
     uint64_t free_size = space.GetFreeSize(*disk);
     if (free_size >= request.min_size + space.max_run_size()) free_size -= space.max_run_size();
@@ -55,11 +64,15 @@ Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
   const uint64_t end = AlignUp(volume.size, extent_size);
   const uint64_t run_size = std::min(
       space.max_run_size(), AlignUp(std::max(kMinRunSize, end / kPreferredRunCount), extent_size));
+  const bool needs_powered_home = IsHardCapReached(model);
   std::vector<RunPlacement> runs;
   for (uint64_t offset = volume.runs.empty() ? 0 : volume.runs.back().range.end(); offset < end;
        offset = runs.back().range.end()) {
-    std::optional<RunPlacement> run =
-        PlaceRun(model, volume, {offset, std::min(run_size, end - offset)}, space);
+    const ByteRange range = {offset, std::min(run_size, end - offset)};
+    std::optional<RunPlacement> run = PlaceRun(model, volume, range, needs_powered_home, space);
+    if (!run && needs_powered_home) {
+      run = PlaceRun(model, volume, range, /*needs_powered_home=*/false, space);
+    }
     if (!run) {
       return MakeError(ErrorCode::kNoSpace,
                        "size={} exceeds the {} that fit with {} replicas on separate nodes{}",

@@ -44,6 +44,31 @@ TEST_F(PlacementTest, OnePlacerForManyVolumesEqualsOneForEach) {
   }
 }
 
+TEST_F(PlacementTest, NewRunsUnderAHardCapHaveAPoweredHomeWhileOneFits) {
+  StartCluster(6, 1);
+  CreateVolume(kGiB);
+  cluster_.cap = {.max_machine_count = 2};
+  RunFor(5min);
+  const auto has_powered_home = [&](const RunPlacement& run) {
+    return plan_.nodes.at(run.disks[0].node).should_be_powered;
+  };
+  VolumeRecord archive{.id = 2, .size = kGiB, .volume_class = VolumeClass::kArchive};
+  const auto place_runs = [&] { return policy_->MakeRunPlacer(cluster_)(archive).value(); };
+  EXPECT_TRUE(std::ranges::all_of(place_runs(), has_powered_home));
+
+  archive.size = 5 * kHomeCapacity / 2;
+  EXPECT_FALSE(has_powered_home(place_runs().back()));
+}
+
+TEST_F(PlacementTest, CapWithRoomForABootKeepsArchivesOnTheirOwnServers) {
+  StartCluster(6, 1);
+  CreateVolume(kGiB);
+  cluster_.cap = {.max_machine_count = 5};
+  RunFor(2h);
+  const VolumeRecord archive{.id = 2, .size = kGiB, .volume_class = VolumeClass::kArchive};
+  EXPECT_GT(policy_->MakeRunPlacer(cluster_)(archive).value().front().disks[0].node, 2);
+}
+
 TEST_F(PlacementTest, FullServersKeepOnePartner) {
   StartCluster(8, 12);
   for (uint64_t size = 7 * kGiB; size < 2 * kTiB; size += 71 * kGiB) {
