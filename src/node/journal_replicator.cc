@@ -17,6 +17,7 @@ JournalReplicator::JournalReplicator(Runtime& runtime, RpcServer& server, Journa
       node_(node),
       cluster_id_(store.snapshot().FindRecord<ClusterRecord>("").value_or(ClusterRecord()).id) {
   store.SetCommitObserver([this](const MetadataSnapshot& changes) { ReplicateCommit(changes); });
+  store.SetReadObserver([this](const MetadataSnapshot& changes) { ReplicateFence(changes); });
   server.RegisterCallback<ReplicateJournalRequest>(
       [this](const ReplicateJournalRequest& request, Reply<EmptyResponse> reply) {
         std::string_view bytes = request.frame;
@@ -52,16 +53,29 @@ void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
 void JournalReplicator::ReplicateCommit(const MetadataSnapshot& changes) {
   for (const auto& state :
        changes.ListRecords<VolumeState>().value_or(std::vector<VolumeState>())) {
-    MetadataSnapshot records;
-    for (const std::string& key : ListVolumeKeys(state.id)) {
-      records.MergeKey(store_.snapshot(), key);
+    ReplicateVolume(state.id, changes);
+  }
+}
+
+// The fence of an idle volume causes no commit by its manager.
+void JournalReplicator::ReplicateFence(const MetadataSnapshot& changes) {
+  for (const auto& record : changes.ListRecords<VolumeRecord>().value_or(std::vector<VolumeRecord>())) {
+    const auto previous = store_.snapshot().FindRecord<VolumeRecord>(record.id);
+    if (record.fence_token > (previous ? previous->fence_token : 0)) {
+      ReplicateVolume(record.id, changes);
     }
-    const auto previous = records.FindRecord<VolumeState>(state.id).value_or(VolumeState());
-    records.Merge(changes);
-    const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(records)};
-    for (const NodeId target : SelectTargets(previous, state)) {
-      CallPeer(runtime_.network, running_peers_.at(target), request, kReplicationTimeout);
-    }
+  }
+}
+
+void JournalReplicator::ReplicateVolume(VolumeId volume, const MetadataSnapshot& changes) {
+  MetadataSnapshot records;
+  for (const std::string& key : ListVolumeKeys(volume)) records.MergeKey(store_.snapshot(), key);
+  const auto previous = records.FindRecord<VolumeState>(volume).value_or(VolumeState{.id = volume});
+  records.Merge(changes);
+  const auto state = changes.FindRecord<VolumeState>(volume).value_or(previous);
+  const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(records)};
+  for (const NodeId target : SelectTargets(previous, state)) {
+    CallPeer(runtime_.network, running_peers_.at(target), request, kReplicationTimeout);
   }
 }
 

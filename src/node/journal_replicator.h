@@ -16,19 +16,21 @@ namespace spindown {
 // rollback does not depend on one of them. It delays no commit.
 //
 // Each committed VolumeState goes, with the other records of its volume, to the members of its
-// newest stream and to the nodes of its new homes. Each node also journals a CheckpointRecord.
+// newest stream and to the nodes of its new homes. So does a new fence token. Each node also journals a CheckpointRecord.
 class JournalReplicator {
  public:
   // The arguments must outlive the replicator.
   JournalReplicator(Runtime& runtime, RpcServer& server, JournaledStore& store, NodeId node);
   JournalReplicator(const JournalReplicator&) = delete;
   JournalReplicator& operator=(const JournalReplicator&) = delete;
-  ~JournalReplicator() { store_.SetCommitObserver(nullptr); }
+  ~JournalReplicator() { store_.SetCommitObserver(nullptr); store_.SetReadObserver(nullptr); }
 
   void ApplyResponse(const HeartbeatResponse& response);
 
  private:
   void ReplicateCommit(const MetadataSnapshot& changes);
+  void ReplicateFence(const MetadataSnapshot& changes);
+  void ReplicateVolume(VolumeId volume, const MetadataSnapshot& changes);
   std::set<NodeId> SelectTargets(const VolumeState& previous, const VolumeState& state) const;
 
   Runtime& runtime_;

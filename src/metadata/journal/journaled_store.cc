@@ -1,6 +1,8 @@
 #include "metadata/journal/journaled_store.h"
 
+#include "metadata/journal/boot_intent.h"
 #include "metadata/retention_records.h"
+#include "metadata/schema.h"
 
 namespace spindown {
 namespace {
@@ -63,6 +65,20 @@ Task<> JournaledStore::WaitUntilJournaled(MetadataSnapshot changes) {
 Task<> JournaledStore::JournalEntry(const KeyValue& entry) {
   MetadataSnapshot changes;
   changes.Merge(entry.key, {*generation_, entry.revision, entry.value});
+  if (read_observer_ && !snapshot().Covers(entry.key, changes.values().at(entry.key))) {
+    read_observer_(changes);
+  }
+  return WaitUntilJournaled(std::move(changes));
+}
+
+Task<> JournaledStore::JournalBootIntent(const Transaction& transaction) {
+  MetadataSnapshot changes;
+  for (const auto& [key, value] : transaction.puts) {
+    if (!key.starts_with(NodeRecord::kKeyPrefix)) continue;
+    const NodeRecord node = DecodeRecord<NodeRecord>({key, value, 1}).value().record;
+    changes.Merge(MakeKey<BootIntentRecord>(node.id),
+                  {*generation_, static_cast<Revision>(node.boot_id), EncodeRecord(BootIntentRecord{node.boot_id})});
+  }
   return WaitUntilJournaled(std::move(changes));
 }
 
@@ -86,6 +102,7 @@ Task<Result<std::vector<KeyValue>>> JournaledStore::List(std::string prefix) {
 
 Task<Result<Revision>> JournaledStore::Commit(Transaction transaction) {
   if (const Result<> loaded = co_await LoadGeneration(); !loaded) co_return ForwardError(loaded);
+  co_await JournalBootIntent(transaction);
   const Result<Revision> revision = co_await store_.Commit(transaction);
   if (!revision) co_return revision;
   MetadataSnapshot changes;

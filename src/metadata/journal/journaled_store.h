@@ -36,11 +36,16 @@ class JournaledStore final : public MetadataStore {
   void SetCommitObserver(std::function<void(const MetadataSnapshot&)> observer) {
     commit_observer_ = std::move(observer);
   }
+  // `observer` receives each read value that is new to the journal, before snapshot() has it.
+  void SetReadObserver(std::function<void(const MetadataSnapshot&)> observer) {
+    read_observer_ = std::move(observer);
+  }
 
  private:
   Task<> RefreshDeletedVolumes();
   Task<Result<>> LoadGeneration();
   Task<> JournalEntry(const KeyValue& entry);
+  Task<> JournalBootIntent(const Transaction& transaction);
   Task<> WaitUntilJournaled(MetadataSnapshot changes);
 
   MetadataStore& store_;
@@ -50,6 +55,7 @@ class JournaledStore final : public MetadataStore {
   Promise<bool> pending_append_;
   WaitQueue changes_added_;
   std::function<void(const MetadataSnapshot&)> commit_observer_;
+  std::function<void(const MetadataSnapshot&)> read_observer_;
 };
 
 }  // namespace spindown

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/cluster_record.h"
 #include "metadata/journal/journaled_store.h"
+#include "metadata/journal/metadata_restore.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
 #include "metadata/retention_records.h"
@@ -33,6 +35,10 @@ class MetadataJournalTest : public testing::Test {
     has_returned = true;
   }
 
+  static Task<> CommitNode(MetadataStore& store, NodeRecord node) {
+    std::ignore = co_await store.Commit({.puts = {{MakeKey<NodeRecord>(node.id), EncodeRecord(node)}}});
+  }
+
   VirtualWorld world{1};
   VirtualStorage storage{world};
   VirtualProcess process{world, "n01:1", &storage};
@@ -53,6 +59,29 @@ TEST_F(MetadataJournalTest, CompactionKeepsOldKeysAndBoundsTheFiles) {
   EXPECT_FALSE(journal.is_damaged());
   EXPECT_EQ(journal.snapshot().values().at("old").value, "kept");
   EXPECT_EQ(journal.snapshot().values().at("hot").revision, kLastRevision);
+}
+
+TEST_F(MetadataJournalTest, NodeThatStopsDuringItsRegistrationNeedsNoRestoreFlag) {
+  MetadataJournal journal = OpenJournal();
+  AppendValue(journal, MakeKey<NodeRecord>(1),
+              {.revision = 1, .value = EncodeRecord(NodeRecord{.id = 1, .boot_id = 1})});
+  const MetadataSnapshot previous_boot = journal.snapshot();
+  const Revision revision = server.Commit({.puts = {{MakeKey<ClusterRecord>(""), EncodeRecord(ClusterRecord{.id = 9})}}}).value();
+  {
+    JournaledStore store(metadata, std::move(journal));
+    Result<> outcome;
+    TaskScope tasks;
+    tasks.Spawn(RunStore(store, outcome));
+    tasks.Spawn(CommitNode(store, {.id = 1, .boot_id = 2}));
+    ASSERT_TRUE(world.RunUntil([&] { return server.revision() > revision; }, 1s));
+  }
+  std::array sources = {SnapshotFrame{0, world.RunToCompletion(ReadBackup(metadata)).value()},
+                        SnapshotFrame{1, OpenJournal().snapshot()}};
+  ASSERT_EQ(sources[1].snapshot.FindRecord<NodeRecord>(1).value().boot_id, 1);
+  EXPECT_EQ(MergeForRestore(sources, {}).value().snapshot.FindRecord<NodeRecord>(1).value().boot_id, 2);
+
+  sources[1].snapshot = previous_boot;
+  EXPECT_TRUE(HasError(MergeForRestore(sources, {}), ErrorCode::kConflict));
 }
 
 TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {

@@ -6,6 +6,7 @@
 #include "metadata/cluster_record.h"
 #include "metadata/connection_list.h"
 #include "metadata/history_records.h"
+#include "metadata/journal/boot_intent.h"
 #include "metadata/journal/restored_nodes.h"
 #include "metadata/journal/restored_volumes.h"
 
@@ -29,7 +30,7 @@ Result<> CheckSameCluster(std::span<const SnapshotFrame> sources) {
 // These keys describe processes and the history of the lost store.
 bool IsTransientKey(const std::string& key, const SnapshotValue& /*value*/) {
   return key == MakeKey<CheckpointRecord>("") || key == MakeKey<RollbackRecord>("") ||
-         key == MakeKey<WitnessRecord>("") || key.starts_with(ConnectionListRecord::kKeyPrefix);
+         key == MakeKey<WitnessRecord>("") || key.starts_with(ConnectionListRecord::kKeyPrefix) || key.starts_with(BootIntentRecord::kKeyPrefix);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "base/result_macros.h"
 #include "metadata/history_records.h"
+#include "metadata/journal/boot_intent.h"
 #include "metadata/schema.h"
 
 namespace spindown {
@@ -51,12 +52,13 @@ Result<std::map<NodeId, uint32_t>> FindMentionedNodes(const MetadataSnapshot& me
 }
 
 // Returns the record of `node` in its own journal.
-Result<NodeRecord> FindOwnRecord(std::span<const SnapshotFrame> sources, NodeId node) {
+template <typename Record>
+Result<Record> FindOwnRecord(std::span<const SnapshotFrame> sources, NodeId node) {
   MetadataSnapshot journals;
   for (const SnapshotFrame& source : sources) {
-    if (source.source_node == node) journals.MergeKey(source.snapshot, MakeKey<NodeRecord>(node));
+    if (source.source_node == node) journals.MergeKey(source.snapshot, MakeKey<Record>(node));
   }
-  return journals.FindRecord<NodeRecord>(node);
+  return journals.FindRecord<Record>(node);
 }
 
 }  // namespace
@@ -71,9 +73,10 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
   for (const auto [id, disk_count] : disk_counts) {
     NodeRecord node = merged.FindRecord<NodeRecord>(id).value_or(NodeRecord{.id = id});
     node.is_removed |= checkpoint.removed_nodes.Contains(id);
-    const Result<NodeRecord> own_record = FindOwnRecord(sources, id);
+    const Result<NodeRecord> own_record = FindOwnRecord<NodeRecord>(sources, id);
+    const auto intent = FindOwnRecord<BootIntentRecord>(sources, id).value_or(BootIntentRecord());
     // A journal that lacks the latest boot of its node was rolled back.
-    if (own_record && own_record->boot_id >= node.boot_id) {
+    if (own_record && std::max(own_record->boot_id, intent.boot_id) >= node.boot_id) {
       // A boot on a rolled-back store can have a lower revision than the boot before it.
       if (own_record->boot_id > node.boot_id && !node.is_removed) node = *own_record;
     } else if (options.removed_nodes.contains(id) || options.nodes_without_journal.contains(id)) {
