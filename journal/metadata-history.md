@@ -39,6 +39,33 @@ that three timeouts in a row left a healthy term unconfirmed for over 5 s.
 The first version exempted witnesses whose record says "off". A review showed that a copy of etcd from after an
 emergency then needs no confirmation at all, so the leader now boots them.
 
+That gap needs damage in two racks. A commit is synced in two members' logs. Without a running quorum, no member starts
+until all three have answered, and the newest log starts first, so a commit vanishes only if both of its logs lose it or
+the operator passes `--destroyed-member`. A test rolls back one and then two members across a cold start, and keeps the commit.
+
+## Reads under the scenario's shed
+
+The scenario's 30% shed first had an expiry of 5 minutes, which hid timeouts. Without it, and with the shed forced in every
+seed, 4 of 500 seeds timed out. In the three that were traced, a volume created under a cap of two machines got both homes on
+the servers that the cap kept off. The product should have served: placement now takes a powered server for the first home while
+a hard cap is reached. The expiry is gone.
+
+After that fix, 1 of about 1,400 forced seeds timed out. Three servers were capped to two, and a read then found old bit flips in the
+only powered home. Booting the other home first exceeds the hard cap. Powering a server off first leaves one machine, which cannot
+acknowledge a write (P1); and a log record cannot be truncated while one of its homes is off, so a server with any such record
+cannot leave (P3). With empty logs an exchange would be legal, but would stop all writes for a boot; the policy never
+takes the last two servers. The scenario's operator therefore ends the cap after 15 minutes, only if it allows two machines and an
+older volume has no undamaged powered home. A new volume, or any larger cap, must still serve.
+
+## Loss during other faults
+
+Losing the store at the end of the fault phase found that a restore without the manager's journal undid the fence of an idle volume
+(1 of 700 seeds): only commits were replicated. A node now also replicates a new fence token.
+
+On real processes, a node that stopped between the commit of its boot and the journal's sync looked rolled back, so a crash alone
+demanded `--missing-journal`. Tolerating a journal that is one boot behind would accept real rollbacks. The node instead journals
+the boot ID before the commit, for one more sync in each boot.
+
 ## The record of a deletion
 
 A tombstone that each node confirms was the first design. It fails for logs: truncation is not durable, so a

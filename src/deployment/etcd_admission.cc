@@ -42,10 +42,7 @@ Result<EtcdLogSummary> InspectDirectory(const std::filesystem::path& data_direct
 class EtcdAdmission {
  public:
   EtcdAdmission(EventLoop& loop, const EtcdMemberOptions& options, EtcdLogSummary log)
-      : clock_(loop.clock()),
-        options_(options),
-        log_(log),
-        client_(loop, options) {}
+      : clock_(loop.clock()), options_(options), log_(log), client_(loop, options) {}
 
   Task<> WaitUntilAdmitted() {
     for (TimePoint warning_time = clock_.GetTime();; co_await clock_.SleepFor(kRetryInterval)) {
@@ -126,7 +123,8 @@ class EtcdAdmission {
     // Only the leader accepts the request. If that is `address`, the next attempt succeeds.
     const json transfer = {{"targetID", header["member_id"]}};
     for (const std::string& leader_address : addresses) {
-      const Result<json> transferred = co_await client_.CallMethod(leader_address, "maintenance/transfer-leadership", transfer, kTransferTimeout);
+      const Result<json> transferred = co_await client_.CallMethod(
+          leader_address, "maintenance/transfer-leadership", transfer, kTransferTimeout);
       if (transferred) break;
     }
     co_return MakeError(ErrorCode::kUnavailable, "the other members have not begun a new term");

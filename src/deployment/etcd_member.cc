@@ -57,7 +57,8 @@ void AppendTlsArguments(const TlsFiles& files, std::vector<std::string>& argumen
   }
 }
 
-std::vector<std::string> BuildArguments(const EtcdMemberOptions& options, const std::string& client_address, bool is_new_cluster) {
+std::vector<std::string> BuildArguments(const EtcdMemberOptions& options,
+                                        const std::string& client_address, bool is_new_cluster) {
   const DaemonCredentials& credentials = options.credentials;
   std::vector<std::string> members = options.member_addresses;
   for (std::string& member : members) member += "=" + options.GetPeerUrl(member);
@@ -90,7 +91,8 @@ std::unexpected<Error> ExecuteEtcd(std::vector<std::string> arguments) {
 
 Result<> AdmitAndVerifyMember(const EtcdMemberOptions& options) {
   const auto execute_etcd = [&](const std::string& client_address) {
-    const auto failure = ExecuteEtcd(BuildArguments(options, client_address, /*is_new_cluster=*/false));
+    const auto failure =
+        ExecuteEtcd(BuildArguments(options, client_address, /*is_new_cluster=*/false));
     spdlog::error("{}", failure.error().message);
   };
   for (bool is_damaged = false;; is_damaged = true) {

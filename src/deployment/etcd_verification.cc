@@ -124,8 +124,8 @@ class EtcdVerification {
     }
     // A member can have installed a snapshot during the comparison.
     const bool are_states_current = co_await GetPeerStates() == states;
-    const EtcdVerdict verdict =
-        are_states_current ? DecideEtcdVerdict(GetOwnState(), comparisons) : EtcdVerdict::kUndecided;
+    const EtcdVerdict verdict = are_states_current ? DecideEtcdVerdict(GetOwnState(), comparisons)
+                                                   : EtcdVerdict::kUndecided;
     if (verdict == EtcdVerdict::kIntact) co_return {};
     const bool is_damaged = verdict == EtcdVerdict::kDamaged;
     co_return MakeError(is_damaged ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,

@@ -19,7 +19,8 @@ namespace {
 
 constexpr Duration kPhaseTimeout = 30min;
 constexpr double kMetadataFaultProbability = 0.25;
-constexpr int kDurabilityCheckCount = 20;  // In the fault phase.
+constexpr double kOverlappingLossProbability = 0.5;  // Given metadata faults.
+constexpr int kDurabilityCheckCount = 20;            // In the fault phase.
 // Exceeds the interval between the reports of a node.
 constexpr Duration kConvergenceCheckInterval = 6s;
 
@@ -112,6 +113,9 @@ class FaultSimulation {
       durability_.CheckTwoCopies();
     }
     command_sender.CancelAll();
+    if (has_metadata_faults_ && context_.random.DrawBernoulli(kOverlappingLossProbability)) {
+      co_await metadata_faults_.LoseStoreDuringFaults(faults_, commands_);
+    }
     co_await faults_.Stop();
     co_await context_.clock.SleepFor(DrawDuration(context_.random, 10ms, 20s));
     workload_.StopClients();

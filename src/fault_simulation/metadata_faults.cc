@@ -13,6 +13,8 @@ namespace {
 // Within this time every running node journals a position after the latest commit.
 constexpr Duration kCheckpointDelay = 4s;
 constexpr Duration kWitnessDelay = 30s;
+constexpr Duration kMaxMessageLifetime = 30s;
+constexpr Duration kBlockedReadTimeout = 15min;
 constexpr size_t kMinNodeCountForRemoval = 5;
 
 Revision GetLastVolumeRevision(const MemoryMetadataServer& server) {
@@ -21,6 +23,24 @@ Revision GetLastVolumeRevision(const MemoryMetadataServer& server) {
     if (ParseVolumeKey(entry.key) != 0) revision = std::max(revision, entry.revision);
   }
   return revision;
+}
+
+// A cap of two machines allows no exchange; see docs/power-control.md. The operator ends one that
+// keeps off every undamaged home of a run, but only for the `volumes` that predate the cap.
+Task<> EndBlockingCap(SimulationContext& context, std::vector<VolumeRecord> volumes) {
+  co_await context.clock.SleepFor(kBlockedReadTimeout);
+  const auto caps = context.ListMetadata<CapRecord>();
+  if (caps.empty() || caps.front().cap.max_machine_count > 2) co_return;
+  const auto can_serve = [&](const HomeRecord& home) {
+    return home.is_readable && !context.IsDamaged(home.disk.node) &&
+           context.cluster.GetServer(home.disk.node).IsPowered();
+  };
+  for (const VolumeRecord& volume : volumes) {
+    const auto state = context.GetMetadata<VolumeState>(volume.id);
+    for (const RunState& run : state.runs) {
+      if (std::ranges::none_of(run.homes, can_serve)) co_return co_await RestoreCluster(context);
+    }
+  }
 }
 
 }  // namespace
@@ -38,14 +58,17 @@ Task<> MetadataFaultInjector::InjectFaultAndRestore() {
   Random& random = context_.random;
   // Servers that stay off do not witness the commits that a rollback loses.
   const bool should_shed = random.DrawBernoulli(0.3);
+  TaskScope cap_operator;
   if (should_shed) {
+    cap_operator.Spawn(EndBlockingCap(context_, context_.ListMetadata<VolumeRecord>()));
     Leader* const leader = co_await context_.cluster.WaitForLeader();
-    std::ignore = co_await leader->SetCap({.shed_percent = 30, .expires_after = 5min});
+    std::ignore = co_await leader->SetCap({.shed_percent = 30});
   }
   co_await context_.clock.SleepFor(DrawDuration(random, 1s, 2min));
   if (random.DrawBernoulli(0.3)) co_await TakeBackup();
   const MemoryMetadataServer::Contents old_contents = server_.CopyContents();
   const std::optional<TenantVolumes::Tenant> tenant = co_await tenants_.RecreateVolume();
+  cap_operator.CancelAll();
   // As if every journal with the volume's records were lost.
   const bool should_omit_tenant = tenant && !should_shed && random.DrawBernoulli(0.4);
   if (should_omit_tenant) co_await tenants_.ReclaimAndRelease(*tenant);
@@ -67,6 +90,38 @@ Task<> MetadataFaultInjector::InjectFaultAndRestore() {
   co_await workload_.VerifyVolumes(/*should_write=*/true);
 }
 
+Task<> MetadataFaultInjector::LoseStoreDuringFaults(FaultInjector& faults, TaskScope& commands) {
+  context_.world.probes().RecordHit("fault.lose_metadata_during_faults");
+  spdlog::info("the metadata store fails");
+  server_.SetFaults({.is_unavailable = true});
+  co_await context_.clock.SleepFor(DrawDuration(context_.random, 1ms, 10s));
+  co_await faults.Stop();
+  commands.CancelAll();
+  StopProcesses();
+  context_.requested_resets.clear();
+  co_await context_.clock.SleepFor(kMaxMessageLifetime);
+
+  const auto nodes = context_.ListMetadata<NodeRecord>();
+  MergeOptions options;
+  for (const NodeId node : context_.ListDestroyedNodes()) {
+    context_.cluster.GetServer(node).storage().EraseAllFiles();
+  }
+  for (const NodeRecord& node : nodes) {
+    if (node.is_removed) options.removed_nodes.insert(node.id);  // No journal may know that yet.
+    // An added machine, or one that was erased after a drain, has no journal before it registers.
+    const bool can_be_empty = node.id > context_.scenario.cluster.node_count ||
+                              context_.cancellations.contains({node.id});
+    const auto journal = co_await ReadNodeJournal(context_.cluster.GetServer(node.id).storage());
+    const bool has_journal = journal && journal->source_node == node.id &&
+                             journal->snapshot.FindRecord<NodeRecord>(node.id);
+    if (context_.IsDamaged(node.id) || (can_be_empty && !has_journal)) {
+      options.nodes_without_journal.insert(node.id);
+    }
+  }
+  co_await Restore(nodes, options, /*omitted_volume=*/0);
+  StartCluster();
+}
+
 Task<> MetadataFaultInjector::TakeBackup() {
   Result<MetadataSnapshot> backup = co_await ReadBackup(store_);
   if (backup) backup_ = *std::move(backup);
@@ -78,6 +133,10 @@ Task<> MetadataFaultInjector::StopCluster() {
   co_await context_.clock.SleepFor(DrawDuration(context_.random, 1ms, 1s));
   server_.SetFaults({.is_unavailable = true});
   co_await context_.clock.SleepFor(DrawDuration(context_.random, 200ms, 10s));
+  StopProcesses();
+}
+
+void MetadataFaultInjector::StopProcesses() {
   server_.SetFaults({});
   workload_.StopClients();
   for (GatewayHost& gateway : workload_.gateways()) gateway.Kill();
@@ -86,6 +145,9 @@ Task<> MetadataFaultInjector::StopCluster() {
 
 void MetadataFaultInjector::StartCluster() {
   context_.cluster.SetMainsPower(true);
+  for (const NodeId node : context_.ListDestroyedNodes()) {
+    context_.cluster.GetServer(node).power().SetMainsPower(false);
+  }
   for (GatewayHost& gateway : workload_.gateways()) gateway.Start();
 }
 

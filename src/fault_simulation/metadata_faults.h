@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "fault_simulation/client_workload.h"
+#include "fault_simulation/fault_injector.h"
 #include "fault_simulation/tenant_volumes.h"
 #include "metadata/journal/metadata_restore.h"
 
@@ -19,10 +20,14 @@ class MetadataFaultInjector {
   Task<> RunTenantsAndBackups();
   // Requires a converged cluster, and leaves one that serves.
   Task<> InjectFaultAndRestore();
+  // Loses the store while `faults` and `commands` are in progress, ends both, and restores it
+  // before the cluster has recovered from them.
+  Task<> LoseStoreDuringFaults(FaultInjector& faults, TaskScope& commands);
 
  private:
   Task<> TakeBackup();
   Task<> StopCluster();
+  void StopProcesses();
   void StartCluster();
   Task<> ExpectRefusal(MemoryMetadataServer::Contents old_contents);
   MergeOptions DrawMissingJournals(const std::vector<NodeRecord>& nodes, NodeId manager);

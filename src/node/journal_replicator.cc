@@ -59,7 +59,8 @@ void JournalReplicator::ReplicateCommit(const MetadataSnapshot& changes) {
 
 // The fence of an idle volume causes no commit by its manager.
 void JournalReplicator::ReplicateFence(const MetadataSnapshot& changes) {
-  for (const auto& record : changes.ListRecords<VolumeRecord>().value_or(std::vector<VolumeRecord>())) {
+  for (const auto& record :
+       changes.ListRecords<VolumeRecord>().value_or(std::vector<VolumeRecord>())) {
     const auto previous = store_.snapshot().FindRecord<VolumeRecord>(record.id);
     if (record.fence_token > (previous ? previous->fence_token : 0)) {
       ReplicateVolume(record.id, changes);

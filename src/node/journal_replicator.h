@@ -16,14 +16,18 @@ namespace spindown {
 // rollback does not depend on one of them. It delays no commit.
 //
 // Each committed VolumeState goes, with the other records of its volume, to the members of its
-// newest stream and to the nodes of its new homes. So does a new fence token. Each node also journals a CheckpointRecord.
+// newest stream and to the nodes of its new homes. So does a new fence token. Each node also
+// journals a CheckpointRecord.
 class JournalReplicator {
  public:
   // The arguments must outlive the replicator.
   JournalReplicator(Runtime& runtime, RpcServer& server, JournaledStore& store, NodeId node);
   JournalReplicator(const JournalReplicator&) = delete;
   JournalReplicator& operator=(const JournalReplicator&) = delete;
-  ~JournalReplicator() { store_.SetCommitObserver(nullptr); store_.SetReadObserver(nullptr); }
+  ~JournalReplicator() {
+    store_.SetCommitObserver(nullptr);
+    store_.SetReadObserver(nullptr);
+  }
 
   void ApplyResponse(const HeartbeatResponse& response);
 

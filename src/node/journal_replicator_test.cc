@@ -43,7 +43,8 @@ TEST(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManager
   view.power_state = NodePowerState::kOn;
   manager.replicator.ApplyResponse(response);
 
-  ASSERT_TRUE(server.Commit({.puts = {{MakeKey<VolumeRecord>(1), EncodeRecord(VolumeRecord{.id = 1, .fence_token = 7})}}}));
+  ASSERT_TRUE(server.Commit({.puts = {{MakeKey<VolumeRecord>(1),
+                                       EncodeRecord(VolumeRecord{.id = 1, .fence_token = 7})}}}));
   ASSERT_TRUE(world.RunToCompletion(GetRecord<VolumeRecord>(manager.store, 1)));
   world.RunFor(1s);
   EXPECT_EQ(peer.store.snapshot().FindRecord<VolumeRecord>(1).value().fence_token, 7);

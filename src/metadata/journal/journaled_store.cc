@@ -77,7 +77,8 @@ Task<> JournaledStore::JournalBootIntent(const Transaction& transaction) {
     if (!key.starts_with(NodeRecord::kKeyPrefix)) continue;
     const NodeRecord node = DecodeRecord<NodeRecord>({key, value, 1}).value().record;
     changes.Merge(MakeKey<BootIntentRecord>(node.id),
-                  {*generation_, static_cast<Revision>(node.boot_id), EncodeRecord(BootIntentRecord{node.boot_id})});
+                  {*generation_, static_cast<Revision>(node.boot_id),
+                   EncodeRecord(BootIntentRecord{node.boot_id})});
   }
   return WaitUntilJournaled(std::move(changes));
 }

@@ -36,7 +36,8 @@ class MetadataJournalTest : public testing::Test {
   }
 
   static Task<> CommitNode(MetadataStore& store, NodeRecord node) {
-    std::ignore = co_await store.Commit({.puts = {{MakeKey<NodeRecord>(node.id), EncodeRecord(node)}}});
+    std::ignore =
+        co_await store.Commit({.puts = {{MakeKey<NodeRecord>(node.id), EncodeRecord(node)}}});
   }
 
   VirtualWorld world{1};
@@ -66,7 +67,9 @@ TEST_F(MetadataJournalTest, NodeThatStopsDuringItsRegistrationNeedsNoRestoreFlag
   AppendValue(journal, MakeKey<NodeRecord>(1),
               {.revision = 1, .value = EncodeRecord(NodeRecord{.id = 1, .boot_id = 1})});
   const MetadataSnapshot previous_boot = journal.snapshot();
-  const Revision revision = server.Commit({.puts = {{MakeKey<ClusterRecord>(""), EncodeRecord(ClusterRecord{.id = 9})}}}).value();
+  const Revision revision =
+      server.Commit({.puts = {{MakeKey<ClusterRecord>(""), EncodeRecord(ClusterRecord{.id = 9})}}})
+          .value();
   {
     JournaledStore store(metadata, std::move(journal));
     Result<> outcome;
@@ -78,7 +81,8 @@ TEST_F(MetadataJournalTest, NodeThatStopsDuringItsRegistrationNeedsNoRestoreFlag
   std::array sources = {SnapshotFrame{0, world.RunToCompletion(ReadBackup(metadata)).value()},
                         SnapshotFrame{1, OpenJournal().snapshot()}};
   ASSERT_EQ(sources[1].snapshot.FindRecord<NodeRecord>(1).value().boot_id, 1);
-  EXPECT_EQ(MergeForRestore(sources, {}).value().snapshot.FindRecord<NodeRecord>(1).value().boot_id, 2);
+  EXPECT_EQ(MergeForRestore(sources, {}).value().snapshot.FindRecord<NodeRecord>(1).value().boot_id,
+            2);
 
   sources[1].snapshot = previous_boot;
   EXPECT_TRUE(HasError(MergeForRestore(sources, {}), ErrorCode::kConflict));

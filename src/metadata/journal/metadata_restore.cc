@@ -30,7 +30,8 @@ Result<> CheckSameCluster(std::span<const SnapshotFrame> sources) {
 // These keys describe processes and the history of the lost store.
 bool IsTransientKey(const std::string& key, const SnapshotValue& /*value*/) {
   return key == MakeKey<CheckpointRecord>("") || key == MakeKey<RollbackRecord>("") ||
-         key == MakeKey<WitnessRecord>("") || key.starts_with(ConnectionListRecord::kKeyPrefix) || key.starts_with(BootIntentRecord::kKeyPrefix);
+         key == MakeKey<WitnessRecord>("") || key.starts_with(ConnectionListRecord::kKeyPrefix) ||
+         key.starts_with(BootIntentRecord::kKeyPrefix);
 }
 
 }  // namespace

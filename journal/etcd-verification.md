@@ -1,0 +1,35 @@
+# A lost write in one etcd member
+
+## Problem
+
+A test replaces the last leaf page of one member's database with its previous contents. The tree is well formed and every
+checksum holds, but the applied index is ahead of the records, so etcd never replays them. With release 0.1.0 that member
+answered a linearizable read with the older value, beside a quorum and after a cold start.
+
+## Options
+
+Only the chosen option was built. The behaviour of etcd's own checks is from its issues, not from experiments.
+
+| Option | Assessment |
+| --- | --- |
+| `--experimental-initial-corrupt-check` | It compares hashes only at equal revisions, and has passed on members whose revisions had diverged (etcd-io/etcd#13766). |
+| The periodic corruption check | The member serves until it runs. It skips a store that was just compacted (#14325), and its alarm stops all members. The later compaction check at first always blamed a follower (#14828). |
+| Compare the files before the start | Members stop at different indexes, so a lost last record looks like a member that lags. |
+| Clients ask two members | Covers an external etcd too, but doubles the reads, adds one to each commit, and repairs nothing. |
+| Run without clients, commit a marker, compare all keys | Chosen. No cost while serving. The marker makes a diverged revision visible. |
+
+Ranges are compared instead of `HashKV`, because a hash also depends on the compacted revision.
+
+Three members served 1.2 to 1.9 s after a cold start before, and 1.7 to 2.7 s now (six runs each, one key, a busy host).
+One run first took 7.3 s; a shorter timeout for a leadership transfer to a restarting member was followed by no such run.
+
+## Snapshots copy damage
+
+A plain majority is wrong: a damaged leader can send its database to a lagging member, and the two then outvote the
+intact one. A hard link to the database exposes a snapshot's rename, and such a member does not count as independent. That
+case now stops and needs a restore. Requiring an independent witness always would block the start beside one empty and one
+lagging member, so agreement of all existing databases suffices too.
+
+A running member keeps its index in memory, but sends snapshots from the file. etcd 3.4 has no option to lock the file in
+memory, and `exec` drops mappings, so a child process holds the lock. A supervising parent would have
+changed which process a signal reaches.
