@@ -56,6 +56,7 @@ Task<> HomeReconciler::RunLoop() {
 }
 
 // Until a home in a second rack replaces it, an unreadable home keeps new writes in a log pair.
+// Only a placement within the rack of the other homes permits a run in that rack alone.
 bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) const {
   const FailureDomainMap& domains = volume_.host.cluster.domains();
   const std::vector<RunState>& stored_runs = committer_.stored_state().runs;
@@ -68,9 +69,11 @@ bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) con
     if (other.id != home.id && is_stored) other_nodes.push_back(other.disk.node);
   }
   if (domains.SpansTwoDomains(other_nodes)) return false;
-  other_nodes.push_back(home.disk.node);
-  return domains.SpansTwoDomains(other_nodes) &&
-         domains.SpansTwoDomains(volume_.record.runs[run_index].disks, &DiskId::node);
+  const auto is_in_second_rack = [&](DiskId disk) {
+    return !other_nodes.empty() && domains.AreSeparate(other_nodes.front(), disk.node);
+  };
+  return is_in_second_rack(home.disk) &&
+         std::ranges::any_of(volume_.record.runs[run_index].disks, is_in_second_rack);
 }
 
 void HomeReconciler::NormalizeHomes(size_t run_index) {

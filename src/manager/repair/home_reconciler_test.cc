@@ -97,6 +97,73 @@ TEST_F(HomeReconcilerTest, MigrationCopiesOnlyWrittenUnitsAndLoggedData) {
   EXPECT_EQ(Read({kMiB, 512}) + Read({6 * kMiB, 512}), "ba");
 }
 
+// The first run has readable homes on the nodes 1 and 7 of rack "a", and a lost one on node 2.
+class LostHomeInSecondRackTest : public HomeReconcilerTest {
+ protected:
+  void SetUp() override {
+    for (NodeId node = 1; node <= kNodeCount; ++node) racks_[node] = node % 2 == 1 ? "a" : "b";
+    HomeReconcilerTest::SetUp();
+    RemoveNode(2);
+    SetPlacement(7, 2);
+    ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_copied") == 1; }));
+    GetView(1).reclaim_mode = GetView(7).reclaim_mode = ReclaimMode::kEager;
+    Write(kBlock, 'b');
+    world_.RunFor(1min);
+    ASSERT_THAT(ListHomeNodes(), testing::UnorderedElementsAre(1, 2, 7));
+  }
+
+  void SetPlacement(NodeId first_node, NodeId second_node) {
+    record_.runs[0].disks = {{first_node, 0}, {second_node, 0}};
+    StoreRecord();
+    ASSERT_TRUE(
+        world_.RunUntil([&] { return GetReport().record_revision == directive_.record_revision; }));
+  }
+
+  std::vector<NodeId> ListHomeNodes() {
+    std::vector<NodeId> nodes;
+    for (const HomeRecord& home : GetHomes()) nodes.push_back(home.disk.node);
+    return nodes;
+  }
+};
+
+TEST_F(LostHomeInSecondRackTest, PlacementWithinTheSecondRackHoldsBackTruncation) {
+  SetPlacement(4, 6);
+  world_.RunFor(1min);
+  EXPECT_THAT(ListHomeNodes(), testing::UnorderedElementsAre(1, 2, 7));
+  EXPECT_EQ(GetReport().offloaded_bytes, kBlock.length);
+
+  GetView(4).reclaim_mode = GetView(6).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+  for (const NodeId node : {1, 3, 5, 7}) KillNode(node);
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
+TEST_F(LostHomeInSecondRackTest, PlacementWithinTheFirstRackPermitsTruncation) {
+  SetPlacement(1, 7);
+  world_.RunFor(1min);
+  EXPECT_THAT(ListHomeNodes(), testing::ElementsAre(1, 7));
+  EXPECT_EQ(GetReport().offloaded_bytes, 0);
+}
+
+// The parameter is the time in milliseconds from the new placement to the mark of its target.
+class ReplacementRaceTest : public LostHomeInSecondRackTest,
+                            public testing::WithParamInterface<int> {};
+
+TEST_P(ReplacementRaceTest, LostHomeStaysIfTheCommitOfItsReplacementFails) {
+  GetView(4).reclaim_mode = ReclaimMode::kLazy;
+  metadata_.SetFaults({.max_extra_latency = 200ms});
+  SetPlacement(7, 4);
+  // Each change of a view starts a pass of the reconciler, also during the commit.
+  for (int elapsed_ms = 0; elapsed_ms < 1000; elapsed_ms += 50) {
+    if (elapsed_ms == GetParam()) MarkEvacuating(4);
+    GetView(1).reclaim_mode = elapsed_ms % 100 == 0 ? ReclaimMode::kLazy : ReclaimMode::kEager;
+    world_.RunFor(50ms);
+    ASSERT_THAT(ListHomeNodes(), testing::Contains(testing::AnyOf(2, 4)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, ReplacementRaceTest, testing::Range(0, 400, 50));
+
 using MigrationUnderLoadTest = ManagerFixture;
 
 TEST_F(MigrationUnderLoadTest, ReplacedHomeIsDroppedDuringContinuousReclaim) {

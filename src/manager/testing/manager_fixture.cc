@@ -19,7 +19,8 @@ ManagerFixture::NodeBoot::NodeBoot(ManagerFixture& fixture, NodeId id)
     : process(fixture.world_, GetNodeAddress(id), &fixture.GetStorage(id)),
       metadata(fixture.metadata_, process),
       disks(std::make_unique<SimulatedDisks>(process.runtime(), fixture.config_)),
-      node(MakeNode({process.runtime(), metadata, fixture.config_, *disks, id})) {
+      node(MakeNode(
+          {process.runtime(), metadata, fixture.config_, *disks, id, fixture.racks_[id]})) {
   tasks.Spawn(RunNode(*node));
 }
 
@@ -51,6 +52,7 @@ void ManagerFixture::StartCluster() {
                                .address = GetNodeAddress(node),
                                .log_capacity = config_.disk.log_capacity,
                                .disks = std::vector<DiskView>(config_.node.disk_count)}};
+    servers_[node].view.rack = racks_[node];
     StartNode(node);
     if (node > 2) GetDisk(node).Wake();
   }

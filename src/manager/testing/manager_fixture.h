@@ -92,6 +92,7 @@ class ManagerFixture : public testing::Test {
   static std::string GetNodeAddress(NodeId node) { return fmt::format("node:{}", node); }
 
   Config config_;
+  std::map<NodeId, std::string> racks_;  // Labels. Set them before StartCluster.
   VolumeRecord record_;
   VolumeDirective directive_;
   VirtualWorld world_;
