@@ -51,7 +51,12 @@ CapChecker::PowerSample CapChecker::MeasurePower() {
   for (SimulatedServer& server : context_.cluster.servers()) {
     sample.external_boot_count += server.external_boot_count();
     const BmcReading reading = server.power().GetReading();
-    if (reading.power_state != BmcPowerState::kOff) ++sample.machine_count;
+    if (reading.power_state != BmcPowerState::kOff) {
+      ++sample.machine_count;
+    } else if (const auto node = context_.GetMetadata<NodeRecord>(server.id());
+               node.is_removed && !node.is_removal_pending) {
+      continue;  // The standby power of a former member is outside the cap.
+    }
     sample.has_concurrent_spin_ups |=
         std::ranges::count(reading.disks, DiskState::kSpinningUp, &DiskMeterReading::state) > 1;
     sample.watts += reading.watts;
