@@ -10,6 +10,9 @@ namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kMaxReadAheadFactor = 8;
+// A read continues a sequence if it starts within this many of its own lengths from the end.
+constexpr uint64_t kReorderWindowReadCount = 32;
+constexpr uint64_t kMaxReorderWindowSize = 2 * kMiB;
 // A sequence of this many maximal read-aheads starts to be prefetched, by 1/kMinPrefetchFactor of
 // its length. With several prefetches queued, a disk loses no rotation between them.
 constexpr uint64_t kMinPrefetchFactor = 4;
@@ -19,6 +22,10 @@ constexpr uint64_t kMinPrefetchDistancesPerCache = 32;
 // A miss that has waited longer for its disk is refused. Otherwise an overloaded disk serves only
 // reads that the gateway has already resent, and the overload outlasts its cause.
 constexpr Duration kMaxMissQueueTime = kFirstReadTimeout - 3s;
+
+uint64_t GetReorderWindowSize(ByteRange range) {
+  return std::min(kReorderWindowReadCount * range.length, kMaxReorderWindowSize);
+}
 
 }  // namespace
 
@@ -39,20 +46,22 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   const ScopedCount count = IncrementScoped(read_count_);
   const TimePoint arrival_time = volume_.model_clock.GetTime();
   const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
-  const uint64_t sequential_length = TrackSequence(range);
+  const Sequence sequence = TrackSequence(range);
+  // Random reads of a small hot range also form a sequence, but it never outgrows the window.
+  const bool is_scan =
+      sequence.read_size > (range.offset == sequence.range.end() ? 0 : GetReorderWindowSize(range));
   // Under load, forwarding a long range from a home is cheaper than assembling it from blocks.
   const bool should_skip_cache =
       range.length > volume_.host.tuning.max_cached_request_size && read_count_ > 1;
   std::optional<Payload> cached =
-      should_skip_cache
-          ? std::nullopt
-          : volume_.host.cache.Read(volume_.cache_owner, range, sequential_length > 0);
+      should_skip_cache ? std::nullopt
+                        : volume_.host.cache.Read(volume_.cache_owner, range, is_scan);
   ExtendPrefetch(recent_sequences_.front());
   ReadResult result;
   if (cached) {
     result.data = *std::move(cached);
   } else {
-    result = co_await ServeMiss(range, sequential_length,
+    result = co_await ServeMiss(range, sequence.read_size,
                                 arrival_time + volume_.config().request_timeout);
   }
   while (!barrier_.HasPassed(ticket)) co_await barrier_.round_passed().Wait();
@@ -133,11 +142,11 @@ Task<Result<Payload>> ReadPath::ReadIntoCache(ByteRange range, RangeReader& read
 
 void ReadPath::ExtendPrefetch(Sequence& sequence) {
   const IoTuning& tuning = volume_.host.tuning;
-  if (sequence.range.length < kMinPrefetchFactor * tuning.cache_block_size) return;
+  if (sequence.read_size < kMinPrefetchFactor * tuning.cache_block_size) return;
   const uint64_t size = AlignUp(GetReadAheadSize(sequence.range.end() - 1) * kMaxReadAheadFactor,
                                 tuning.cache_block_size);
   const uint64_t distance =
-      std::min({sequence.range.length / kMinPrefetchFactor, kMaxPrefetchCount * size,
+      std::min({sequence.read_size / kMinPrefetchFactor, kMaxPrefetchCount * size,
                 volume_.host.config.node.cache_size / kMinPrefetchDistancesPerCache});
   if (size == 0 || distance < size) return;
   const uint64_t run_end = volume_.FindRun(sequence.range.end() - 1).range().end();
@@ -162,17 +171,22 @@ Task<> ReadPath::Prefetch(ByteRange range) {
   std::ignore = co_await ReadIntoCache(range, reader, volume_.model_clock.GetTime());
 }
 
-uint64_t ReadPath::TrackSequence(ByteRange range) {
+ReadPath::Sequence ReadPath::TrackSequence(ByteRange range) {
+  const uint64_t window_size = GetReorderWindowSize(range);
   const auto is_continued = [&](const Sequence& other) {
-    return other.range.end() == range.offset;
+    return other.range.length > 0 && range.offset <= other.range.end() + window_size &&
+           other.range.end() <= range.offset + window_size;
   };
   auto* const replaced =
       std::find_if(recent_sequences_.begin(), recent_sequences_.end() - 1, is_continued);
   const Sequence previous = is_continued(*replaced) ? *replaced : Sequence{{range.offset, 0}};
   std::shift_right(recent_sequences_.begin(), replaced + 1, 1);
-  recent_sequences_.front() = {MakeRange(previous.range.offset, range.end()),
+  const ByteRange extended = MakeRange(std::min(previous.range.offset, range.offset),
+                                       std::max(previous.range.end(), range.end()));
+  recent_sequences_.front() = {extended,
+                               std::min(previous.read_size + range.length, extended.length),
                                previous.prefetch_end};
-  return previous.range.length;
+  return previous;
 }
 
 uint64_t ReadPath::GetReadAheadSize(uint64_t offset) const {

@@ -37,9 +37,11 @@ class ReadPath {
     WaitQueue completed;
   };
 
-  // Recent reads that each began at the end of the previous one.
+  // Recent reads that each began near the end of the earlier ones. Concurrent reads of a scan
+  // arrive slightly out of order.
   struct Sequence {
     ByteRange range;
+    uint64_t read_size = 0;  // Excludes gaps, and is at most `range.length`.
     uint64_t prefetch_end = 0;
   };
 
@@ -50,8 +52,8 @@ class ReadPath {
   Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader, TimePoint deadline);
   void ExtendPrefetch(Sequence& sequence);
   Task<> Prefetch(ByteRange range);
-  // Returns the length of the sequence of recent reads that `range` continues.
-  uint64_t TrackSequence(ByteRange range);
+  // Returns the sequence that `range` continues, as it was before. A new one has `read_size` 0.
+  Sequence TrackSequence(ByteRange range);
   uint64_t GetReadAheadSize(uint64_t offset) const;
   // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
   ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);

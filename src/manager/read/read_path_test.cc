@@ -105,6 +105,21 @@ TEST_F(PrefetchTest, ContinuationOfASequenceHitsTheCacheAndReflectsWrites) {
   EXPECT_GT(CountProbeHits("manager.range_prefetched"), 0);
 }
 
+TEST_F(PrefetchTest, ReorderedScanIsPrefetched) {
+  for (uint64_t index = 0; index < 96; ++index) ReadSequence({(index ^ 3) * kReadSize, kReadSize});
+  world_.RunFor(1s);
+  EXPECT_GT(CountProbeHits("manager.range_prefetched"), 0);
+  const uint64_t home_read_count = GetReport().counters.home_read_count;
+  Read({(6 * kMiB) + (768 * kKiB), kBlock.length});
+  EXPECT_EQ(GetReport().counters.home_read_count, home_read_count);
+}
+
+TEST_F(PrefetchTest, StridedAndRepeatedReadsAreNotPrefetched) {
+  for (uint64_t index = 0; index < 7; ++index) ReadSequence({index * kMiB, kReadSize});
+  for (int count = 0; count < 100; ++count) ReadSequence({0, kReadSize});
+  EXPECT_EQ(CountProbeHits("manager.range_prefetched"), 0);
+}
+
 TEST_F(PrefetchTest, CachedSequenceWakesNoDisk) {
   for (const uint64_t offset : {2 * kMiB, kMiB, uint64_t{0}}) ReadSequence({offset, kMiB});
   for (const NodeId node : {1, 2}) GetDisk(node).ApplyDirective({1s});
