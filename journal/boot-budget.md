@@ -53,12 +53,25 @@ A boot peaks at 276 W on the reference server, and a running server at up to 210
 server would fit 24% fewer under a cap, so only a server that is not yet running reserves it. `node restart`
 therefore waits for room under a hard watt cap.
 
-## What remains
+## Boots for migrations
 
-At `061c4b5`, with the strict drive model, scrubbing and the rule for giving up a copy, the same run holds every gate:
-10.8 cycles a day, 12.79 kWh, and 11 boots for the reserve. But it has 73 new boots for "repair or migration", 34 of them
-within 5 minutes of the server's power-off. They coincide with 387 consolidating moves, and probably verify the second
-home before each drop. Batching those drops by server should remove most of them.
+With the rule for giving up a copy, every move ends by verifying the run's second home. Consolidation chose about eight
+unrelated moves at a time, so each drop booted a server, and the shed reserve released the previous one. The same run,
+with the strict drive model and scrubbing:
+
+| Variant | Boots for migration | Within 5 minutes of a power-off | All boots | Moves | Most cycles a day | Disk kWh | Violated windows |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `51e51fb` | 78 | 36 | 121 | 372 | 11.6 | 12.87 | 1 |
+| **Moves batched by the servers of their second homes** | 36 | 1 | 88 | 265 | 10.8 | 11.66 | 1 |
+
+Consolidation is slower, and has not finished at the end of the run, so part of that energy is only deferred. Two
+options were rejected without a run:
+
+- Deferring drops to the next reclaim turn. The core's disks are full: 174 of 387 moves were evictions, whose space
+  is free only after the drop. Each disk would advance by one move for each boot.
+- Keeping every involved server powered. There were eight, more than the reserve needs.
+
+Repairs, drains and spreading moves do not wait for a batch.
 
 ## Not tried
 

@@ -131,6 +131,7 @@ struct NodeModel {
   // The first and the last plan in which reads or a recovery waited for its boot under a cap.
   std::optional<TimePoint> wait_start;
   std::optional<TimePoint> last_wait_time;
+  std::optional<TimePoint> last_migration_time;  // Set while it is in the migration batch.
 
   // See cycle_budget.h.
   std::optional<BootId> charged_boot_id;

@@ -9,6 +9,7 @@
 #include "policy/logs/rotation_planner.h"
 #include "policy/placement/load_balancer.h"
 #include "policy/placement/manager_planner.h"
+#include "policy/placement/migration_batch.h"
 #include "policy/placement/placement.h"
 #include "policy/placement/rack_separation.h"
 #include "policy/placement/replacement_planner.h"
@@ -122,6 +123,7 @@ class PlanningPolicy final : public PowerPolicy {
     ClassifyResidentVolumes(model_);
     PlanVolumeStates(model_);
     PlanNodeDemands(model_);
+    PlanMigrationBatch(model_);
     PlanRotationSlots(model_);
     PlanCoreNodes(model_);
     PlanReclaimTurns(model_);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "policy/placement/migration_batch.h"
+
 namespace spindown {
 namespace {
 
@@ -39,7 +41,19 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
   return target;
 }
 
-std::optional<HomeMove> ConsolidateRun(const ClusterModel& model, const SpaceMap& space,
+// Returns the nodes of the homes that stay in `run`, and in the run of `move` if that evicts one.
+std::vector<NodeId> ListOtherHomeNodes(const ClusterModel& model, const RunLoad& run,
+                                       const HomeMove& move) {
+  std::vector<NodeId> nodes;
+  for (const RunLoad& moved : {run, RunLoad{&model.volumes.at(move.volume), move.run_index}}) {
+    for (const DiskId disk : std::span(moved.placement().disks).subspan(1)) {
+      nodes.push_back(disk.node);
+    }
+  }
+  return nodes;
+}
+
+std::optional<HomeMove> ConsolidateRun(ClusterModel& model, const SpaceMap& space,
                                        const RunLoad& run, DiskLoad& source,
                                        std::span<DiskLoad* const> targets) {
   const auto can_evict = [&](const RunLoad& other) {
@@ -52,7 +66,10 @@ std::optional<HomeMove> ConsolidateRun(const ClusterModel& model, const SpaceMap
     if (auto move = StartMove(model, space, run, source, *target, can_evict,
                               run.volume->is_resident ? "its volume is awake around the clock"
                                                       : "its volume is often awake off-peak")) {
-      return move;
+      if (AddToMigrationBatch(model, ListOtherHomeNodes(model, run, *move))) return move;
+      // The run waits for a later batch, because from a worse target it would move again.
+      target->can_start_move = true;
+      break;
     }
   }
   return std::nullopt;
@@ -76,7 +93,7 @@ void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, Cluste
 }
 
 // Runs move only toward the front of one order of the disks, so the moves end.
-void PlanConsolidatingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
+void PlanConsolidatingMoves(ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
                             std::vector<HomeMove>& moves) {
   if (model.kind != PolicyKind::kAdaptive || !model.config.policy.can_sleep_volumes || model.cap ||
       !model.IsMostlyIdle()) {

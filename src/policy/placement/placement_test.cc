@@ -151,24 +151,51 @@ TEST_F(PlacementTest, IsolatedReadBurstStartsNoMove) {
   EXPECT_EQ(ApplyMoves(), 0);
 }
 
-TEST_F(PlacementTest, VolumesOverTheStallBudgetMoveToTheCoreAndMovesStop) {
-  StartCluster(20, 2);
-  read_rates_[CreateVolume(50 * kGiB)] = 13;
-  std::vector<VolumeId> idle_volumes;
-  for (int index = 0; index < 8; ++index) {
-    for (const uint64_t size : {20 * kGiB, 20 * kGiB, 1450 * kGiB}) {
-      idle_volumes.push_back(CreateVolume(size));
+class ConsolidationTest : public PlacementTest {
+ protected:
+  void SetUp() override {
+    StartCluster(20, 2);
+    read_rates_[CreateVolume(50 * kGiB)] = 13;
+    std::vector<VolumeId> idle_volumes;
+    for (int index = 0; index < 8; ++index) {
+      for (const uint64_t size : {20 * kGiB, 20 * kGiB, 1450 * kGiB}) {
+        idle_volumes.push_back(CreateVolume(size));
+      }
+    }
+    for (size_t index = 0; index < 144; ++index) {
+      RecordReads(idle_volumes[index % idle_volumes.size()], 30);
+      RunFor(15min);
     }
   }
-  for (size_t index = 0; index < 144; ++index) {
-    RecordReads(idle_volumes[index % idle_volumes.size()], 30);
-    RunFor(15min);
-  }
+};
+
+TEST_F(ConsolidationTest, VolumesOverTheStallBudgetMoveToTheCoreAndMovesStop) {
   const size_t initial_count = CountPoweredNodes();
   int round_count = 0;
   while (ApplyMoves() > 0) ASSERT_LT(++round_count, 1000);
   RunFor(15min);
   EXPECT_LE(CountPoweredNodes(), initial_count - 2);
+}
+
+TEST_F(ConsolidationTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
+  const size_t initial_count = CountPoweredNodes();
+  std::set<NodeId> second_nodes;
+  for (const HomeMove& move : policy_->PlanMoves(cluster_, {})) {
+    second_nodes.insert(cluster_.volumes.at(move.volume).record.runs[move.run_index].disks[1].node);
+  }
+  ASSERT_FALSE(second_nodes.empty());
+  RunFor(9min);
+  EXPECT_EQ(CountPoweredNodes(), initial_count);
+  for (const NodeId id : second_nodes) EXPECT_EQ(plan_.nodes.at(id).reason, "repair or migration");
+  RunFor(2min);
+  for (const NodeId id : second_nodes) EXPECT_NE(plan_.nodes.at(id).reason, "repair or migration");
+}
+
+TEST_F(ConsolidationTest, CapEndsTheMigrationBatch) {
+  ASSERT_GT(ApplyMoves(), 0);
+  cluster_.cap = {.max_machine_count = 20};
+  RunFor(kStep);
+  for (const auto& [id, node] : plan_.nodes) EXPECT_NE(node.reason, "repair or migration");
 }
 
 }  // namespace
