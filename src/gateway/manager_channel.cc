@@ -60,6 +60,7 @@ std::unexpected<Error> ManagerChannel::MakeTimeoutError() const {
 Task<> ManagerChannel::WaitBeforeRetry(ErrorCode code, CallState& call) {
   runtime_.probes.RecordHit("gateway.retry");
   StartRouteRefresh();
+  if (code == ErrorCode::kIoError) io_error_retried_.NotifyAll();
   if (code == ErrorCode::kTimeout) {
     call.attempt_timeout = std::min(call.attempt_timeout * 2, kMaxAttemptTimeout);
   }

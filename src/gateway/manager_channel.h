@@ -26,6 +26,8 @@ class ManagerChannel : public AutoUnlinkHook {
       : runtime_(runtime), metadata_(metadata), watchdog_(watchdog), volume_(volume) {}
 
   VolumeId volume() const { return volume_; }
+  // Notified each time that a request is retried after kIoError.
+  WaitQueue& io_error_retried() { return io_error_retried_; }
 
   // Reads the EpochRecord. It must succeed once before the first call.
   Task<Result<>> LoadRoute();
@@ -97,6 +99,7 @@ class ManagerChannel : public AutoUnlinkHook {
   TimePoint route_change_time_;
   AutoUnlinkList<CallState> calls_;  // Oldest first.
   WaitQueue route_changed_;
+  WaitQueue io_error_retried_;
   TaskScope scope_;
 };
 

@@ -266,6 +266,35 @@ TEST_F(VolumeClientTest, OnlyNoSpaceEndsTheRetriesOfWrite) {
   EXPECT_TRUE(HasError(Await(write), ErrorCode::kNoSpace));
 }
 
+TEST_F(VolumeClientTest, LostRecordsFailQueriesThatOverlapAnUnresolvedWrite) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  has_lost_records = true;
+  const auto write = connection->Write(0, MakeData('b'));
+  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 2s), ErrorCode::kIoError));
+  connection = OpenVolume(gateway);
+  world.RunFor(1min);
+  EXPECT_TRUE(HasError(Await(connection->Read({0, 2 * kMiB}), 2s), ErrorCode::kIoError));
+  EXPECT_TRUE(HasError(Await(connection->GetAllocation(kFirstSector), 2s), ErrorCode::kIoError));
+  EXPECT_FALSE(write.is_ready());
+
+  has_lost_records = false;
+  EXPECT_EQ(ReadFirstByte(*connection), 'b');
+}
+
+TEST_F(VolumeClientTest, LostRecordsFailAReadThatOverlapsTheFirstWriteOfAConnection) {
+  has_lost_records = true;
+  connection->Write(0, MakeData('a'));
+  EXPECT_TRUE(HasError(Await(connection->Read(kFirstSector), 2s), ErrorCode::kIoError));
+}
+
+TEST_F(VolumeClientTest, ReadReturnsNoDataWhileAnOverlappingWriteIsRetried) {
+  write_error = ErrorCode::kIoError;
+  connection->Write(0, MakeData('a'));
+  EXPECT_TRUE(HasError(Await(connection->ReadWithin(kFirstSector, 1min)), ErrorCode::kTimeout));
+  write_error.reset();
+  EXPECT_EQ(ReadFirstByte(*connection), 'a');
+}
+
 TEST_F(VolumeClientTest, ClientCanBeDestroyedWithRequestsInFlight) {
   manager().Pause();
   const auto write = connection->Write(0, MakeData('a', 3 * kMiB));

@@ -105,6 +105,43 @@ Task<> RunWrite(boost::local_shared_ptr<ConnectionState> connection, ByteRange r
   }
 }
 
+using Conflicts = std::vector<UnresolvedWrites::Resolution>;
+
+Task<> ReportResolution(Conflicts conflicts, Promise<Result<>> outcome) {
+  for (const UnresolvedWrites::Resolution& conflict : conflicts) co_await conflict;
+  outcome.SetValue({});
+}
+
+// A successful response is discarded, because it may precede an unresolved write.
+template <typename SendQuery>
+Task<> ReportDataLoss(ManagerChannel& channel, SendQuery send_query, Promise<Result<>> outcome) {
+  while (true) {
+    co_await channel.io_error_retried().Wait();
+    const auto response = co_await send_query();
+    if (!HasError(response, ErrorCode::kIoError)) continue;
+    outcome.SetValue(ForwardError(response));
+    co_return;
+  }
+}
+
+// Delays a query until `conflicts` are resolved, or until `deadline` in model time. After a data
+// loss, writes wait for an operator, so this fails as soon as `send_query()` fails with kIoError.
+template <typename SendQuery>
+Task<Result<>> WaitForConflicts(VolumeSession& session, Conflicts conflicts, TimePoint deadline,
+                                SendQuery send_query) {
+  const Promise<Result<>> promise;
+  const Future<Result<>> outcome = promise.GetFuture();
+  TaskScope scope;
+  scope.Spawn(ReportResolution(std::move(conflicts), promise));
+  scope.Spawn(ReportDataLoss(session.channel, send_query, promise));
+  if (!outcome.is_ready() &&
+      !co_await session.runtime.model_clock.WaitUntil(outcome.completed(), deadline)) {
+    co_return MakeError(ErrorCode::kTimeout, "an overlapping write to volume {} is unresolved",
+                        session.channel.volume());
+  }
+  co_return co_await outcome;
+}
+
 class SessionConnection final : public VolumeConnection {
  public:
   SessionConnection(const OpenedVolume& opened,
@@ -124,20 +161,19 @@ class SessionConnection final : public VolumeConnection {
 
   Task<Result<Payload>> ReadWithin(ByteRange range, Duration timeout) override {
     if (!IsValidRange(range)) co_return MakeRangeError(range);
-    Clock& clock = session_.runtime.model_clock;
-    const TimePoint issue_time = clock.GetTime();
-    for (const auto& conflict : session_.unresolved_writes.ListConflicts(range)) {
+    const TimePoint issue_time = session_.runtime.model_clock.GetTime();
+    const auto send_query = [&] {
+      const auto send = range.length <= kMaxVolumeRequestSize ? SendRead : SendSplitRead;
+      return send(session_.channel, range, {fence_token_, issue_time, timeout});
+    };
+    if (Conflicts conflicts = session_.unresolved_writes.ListConflicts(range); !conflicts.empty()) {
       const TimePoint deadline =
           timeout == Duration::max() ? TimePoint::max() : issue_time + timeout;
-      if (!conflict.is_ready() && !co_await clock.WaitUntil(conflict.completed(), deadline)) {
-        co_return MakeError(ErrorCode::kTimeout,
-                            "a write that overlaps the read at offset {} is still unresolved",
-                            range.offset);
-      }
+      const Result<> resolved =
+          co_await WaitForConflicts(session_, std::move(conflicts), deadline, send_query);
+      if (!resolved) co_return ForwardError(resolved);
     }
-    const auto send = range.length <= kMaxVolumeRequestSize ? SendRead : SendSplitRead;
-    Result<ReadVolumeResponse> response =
-        co_await send(session_.channel, range, {fence_token_, issue_time, timeout});
+    Result<ReadVolumeResponse> response = co_await send_query();
     if (!response) co_return ForwardError(response);
     co_return std::move(response->data);
   }
@@ -151,9 +187,16 @@ class SessionConnection final : public VolumeConnection {
 
   Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) override {
     if (!IsValidRange(range)) co_return MakeRangeError(range);
-    for (const auto& conflict : session_.unresolved_writes.ListConflicts(range)) co_await conflict;
-    auto response = co_await session_.channel.Call(
-        GetAllocationRequest{.range = range, .fence_token = fence_token_}, kQueryRetryPolicy);
+    const auto send_query = [&] {
+      return session_.channel.Call(
+          GetAllocationRequest{.range = range, .fence_token = fence_token_}, kQueryRetryPolicy);
+    };
+    if (Conflicts conflicts = session_.unresolved_writes.ListConflicts(range); !conflicts.empty()) {
+      const Result<> resolved =
+          co_await WaitForConflicts(session_, std::move(conflicts), TimePoint::max(), send_query);
+      if (!resolved) co_return ForwardError(resolved);
+    }
+    auto response = co_await send_query();
     if (!response) co_return ForwardError(response);
     co_return std::move(response->allocated);
   }

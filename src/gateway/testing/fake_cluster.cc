@@ -21,6 +21,9 @@ void FakeCluster::RegisterMethod(Manager& manager) {
       manager.scope, [this](Request request) -> Task<Result<typename Request::Response>> {
         if (request.epoch != epoch_) co_return MakeError(ErrorCode::kNotManager, "stale epoch");
         if (request.fence_token != fence_token) co_return MakeError(ErrorCode::kDetached, "fenced");
+        if (has_lost_records && !std::is_same_v<Request, OpenVolumeRequest>) {
+          co_return MakeError(ErrorCode::kIoError, "log records are lost");
+        }
         co_return co_await HandleRequest(std::move(request));
       });
 }

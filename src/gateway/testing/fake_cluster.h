@@ -33,6 +33,7 @@ class FakeCluster {
   Duration read_delay{};
   Duration write_delay{};  // Sampled when a write arrives.
   std::optional<ErrorCode> write_error;
+  bool has_lost_records = false;  // Every request except an opening fails with kIoError.
   std::vector<ByteRange> received_reads;
   std::vector<WriteVolumeRequest> received_writes;
 

@@ -131,7 +131,7 @@ Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
   }
   if (volume_.lost_ranges.ranges().size() >= kMaxLostRangeCount &&
       volume_.lost_ranges.Contains({request.range.offset - 1, request.range.length + 2})) {
-    return MakeError(ErrorCode::kUnavailable,
+    return MakeError(ErrorCode::kIoError,
                      "a write at offset={} would split one of too many lost ranges of volume {}",
                      request.range.offset, volume_.id());
   }
