@@ -1,8 +1,10 @@
 #include "base/result_macros.h"
+#include "cli/blocking_session.h"
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
-#include "cli/evacuation.h"
+#include "cli/loss_output.h"
 #include "cli/table.h"
+#include "deployment/evacuation.h"
 
 namespace spindown {
 namespace {
@@ -41,11 +43,9 @@ Result<> ReplaceDisk(const ReplaceOptions& options) {
   if (options.is_done && options.is_destroyed) {
     return MakeError(ErrorCode::kInvalidArgument, "--done excludes --destroyed");
   }
-  const std::string disk_target = fmt::format(
-      "/v1/nodes/{}/disks/{}", EncodeUrlComponent(options.node_name), options.disk_index);
-  const std::string target = disk_target + "/replacement";
+  const std::string disk_target = GetDiskTarget(options.node_name, options.disk_index);
   if (options.is_done) {
-    return options.CallAndPrint({"DELETE", target}, [&](const ApiJson&) {
+    return options.CallAndPrint({"DELETE", disk_target + "/replacement"}, [&](const ApiJson&) {
       fmt::print("Disk {} of {} is in service.\n", options.disk_index, options.node_name);
     });
   }
@@ -53,8 +53,9 @@ Result<> ReplaceDisk(const ReplaceOptions& options) {
   if (options.is_destroyed) {
     SPINDOWN_ASSIGN_OR_RETURN(response, options.Call({"POST", disk_target + "/destroyed"}));
   } else {
-    SPINDOWN_RETURN_IF_ERROR(options.Call({"PUT", target}));
-    SPINDOWN_RETURN_IF_ERROR(WaitUntilEvacuated(options, target));
+    SPINDOWN_RETURN_IF_ERROR(RunInSession(options, [&](ApiSession& session) {
+      return RunDiskDrain(session, options.node_name, options.disk_index);
+    }));
   }
   SPINDOWN_ASSIGN_OR_RETURN(const ApiJson disk, options.Call({.target = disk_target}));
   response.update(disk);

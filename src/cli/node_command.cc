@@ -1,12 +1,17 @@
+#include <cstdlib>
+
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "cli/blocking_session.h"
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
-#include "cli/evacuation.h"
-#include "cli/rolling_restart.h"
+#include "cli/loss_output.h"
 #include "cli/status_output.h"
 #include "deployment/cluster_access.h"
 #include "deployment/cluster_launcher.h"
+#include "deployment/evacuation.h"
+#include "deployment/rolling_restart.h"
+#include "runtime/posix/address.h"
 
 namespace spindown {
 namespace {
@@ -22,10 +27,6 @@ struct NodeCommandOptions : ClientOptions {
 struct RollingRestartOptions : ClientOptions {
   std::string restart_command;
 };
-
-std::string GetNodeTarget(const std::string& name) {
-  return "/v1/nodes/" + EncodeUrlComponent(name);
-}
 
 void PrintNode(const ApiJson& node) { PrintNodeTable({{"nodes", ApiJson::array({node})}}); }
 
@@ -52,13 +53,12 @@ Result<> AddNode(const ClientOptions& options) {
 
 Result<> DrainNode(const NodeCommandOptions& options) {
   const std::string target = GetNodeTarget(options.name);
-  SPINDOWN_ASSIGN_OR_RETURN(ApiJson node, options.Call({"POST", target + "/drain"}));
-  if (!options.should_return_immediately) {
-    SPINDOWN_RETURN_IF_ERROR(WaitUntilEvacuated(options, target + "/drain"));
-    SPINDOWN_ASSIGN_OR_RETURN(node, options.Call({.target = target}));
+  if (options.should_return_immediately) {
+    return options.CallAndPrint({"POST", target + "/drain"}, PrintNode);
   }
-  options.Print(node, PrintNode);
-  return {};
+  SPINDOWN_RETURN_IF_ERROR(RunInSession(
+      options, [&](ApiSession& session) { return RunNodeDrain(session, options.name); }));
+  return options.CallAndPrint({.target = target}, PrintNode);
 }
 
 Result<> UndrainNode(const NodeCommandOptions& options) {
@@ -71,8 +71,8 @@ Result<> RemoveNode(const NodeCommandOptions& options) {
   if (options.is_destroyed) {
     SPINDOWN_ASSIGN_OR_RETURN(response, options.Call({"POST", target + "/destroyed"}));
   } else {
-    SPINDOWN_RETURN_IF_ERROR(options.Call({"DELETE", target + "?wait=false"}));
-    SPINDOWN_RETURN_IF_ERROR(WaitUntilEvacuated(options, target + "/drain?removal=true"));
+    SPINDOWN_RETURN_IF_ERROR(RunInSession(
+        options, [&](ApiSession& session) { return RunNodeRemoval(session, options.name); }));
   }
   options.Print(response, [&](const ApiJson&) {
     if (options.is_destroyed) PrintLosses(response);
@@ -92,9 +92,23 @@ Result<> CutNodePower(const NodeCommandOptions& options) {
   return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/power-cut"}, PrintNode);
 }
 
+Result<> RunRestartCommand(const std::string& command, const ApiJson& node) {
+  SPINDOWN_ASSIGN_OR_RETURN(const HostPort address,
+                            ParseHostPort(node.at("address").get<std::string>()));
+  setenv("SPINDOWN_HOST", address.host.c_str(), 1);
+  // NOLINTNEXTLINE(bugprone-command-processor): the user supplies the whole command.
+  if (std::system(("exec >&2; " + command).c_str()) == 0) return {};
+  return MakeError(ErrorCode::kIoError, "--command failed for node {} on {}",
+                   node.at("name").get<std::string>(), address.host);
+}
+
 Result<> RunRollingRestart(const RollingRestartOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
-  SPINDOWN_RETURN_IF_ERROR(RestartNodesInTurn(*client, options.restart_command));
+  DaemonRestarter restart_daemon;
+  if (!options.restart_command.empty()) {
+    restart_daemon = std::bind_front(RunRestartCommand, options.restart_command);
+  }
+  SPINDOWN_RETURN_IF_ERROR(RunInSession(
+      options, [&](ApiSession& session) { return RestartNodesInTurn(session, restart_daemon); }));
   return ListNodes(options);
 }
 

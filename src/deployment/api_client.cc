@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/result_macros.h"
+#include "deployment/api_response.h"
 #include "deployment/credentials.h"
 
 namespace spindown {
@@ -12,37 +13,6 @@ namespace {
 constexpr Duration kHealthTimeout = 1s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr size_t kMaxEndpointCount = 16;
-
-Result<ApiJson> ParseObject(const std::string& text) {
-  ApiJson parsed = ApiJson::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (parsed.is_object()) return parsed;
-  return MakeError(ErrorCode::kCorrupt, "the server's response is not a JSON object");
-}
-
-ErrorCode GetErrorCode(unsigned status) {
-  switch (status) {
-    case 307:
-      return ErrorCode::kNotLeader;
-    case 400:
-      return ErrorCode::kInvalidArgument;
-    case 401:
-    case 403:
-      return ErrorCode::kPermissionDenied;
-    case 404:
-      return ErrorCode::kNotFound;
-    case 503:
-      return ErrorCode::kUnavailable;
-    default:
-      return ErrorCode::kConflict;
-  }
-}
-
-std::unexpected<Error> DecodeError(const HttpResponse& response) {
-  const ApiJson::json_pointer message_pointer("/error/message");
-  const ApiJson body = ParseObject(response.body).value_or(ApiJson::object());
-  return MakeError(GetErrorCode(response.status), "{}",
-                   body.value(message_pointer, fmt::format("HTTP status {}", response.status)));
-}
 
 }  // namespace
 
@@ -68,7 +38,7 @@ Result<std::string> ApiClient::FindLeader() {
       last_error = response.error();
       continue;
     }
-    SPINDOWN_ASSIGN_OR_RETURN(ApiJson health, ParseObject(response->body));
+    SPINDOWN_ASSIGN_OR_RETURN(ApiJson health, ParseApiObject(response->body));
     if (health["is_leader"] == true) return endpoints[index];
     if (const ApiJson& refusal = health["refusal"]; refusal.is_string() && refusal != "") {
       return MakeError(ErrorCode::kPermissionDenied, "{}", refusal.get<std::string>());
@@ -94,8 +64,7 @@ Result<std::string> ApiClient::CallLeader(const std::string& leader, const ApiRe
   }
   SPINDOWN_ASSIGN_OR_RETURN(HttpResponse response,
                             Send(leader, std::move(message), options_.response_timeout));
-  if (response.status / 100 != 2) return DecodeError(response);
-  return std::move(response.body);
+  return TakeApiBody(std::move(response));
 }
 
 Result<std::string> ApiClient::CallForText(const ApiRequest& request) {
@@ -118,7 +87,7 @@ Result<std::string> ApiClient::CallForText(const ApiRequest& request) {
 
 Result<ApiJson> ApiClient::Call(const ApiRequest& request) {
   SPINDOWN_ASSIGN_OR_RETURN(const std::string body, CallForText(request));
-  return ParseObject(body);
+  return ParseApiObject(body);
 }
 
 }  // namespace spindown

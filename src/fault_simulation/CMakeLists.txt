@@ -1,2 +1,2 @@
 spindown_add_module(fault_simulation DEPENDS spindown_simulator_cluster spindown_workload
-                                             absl::flat_hash_map)
+                                             spindown_controller_api absl::flat_hash_map)

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
+#include "deployment/evacuation.h"
+#include "deployment/rolling_restart.h"
+#include "fault_simulation/simulated_session.h"
+
 namespace spindown::fault_simulation {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
-
-bool IsRetryable(const auto& result) {
-  return HasError(result, ErrorCode::kNotLeader) || HasError(result, ErrorCode::kUnavailable);
-}
 
 template <typename T>
 const T& DrawElement(Random& random, const std::vector<T>& elements) {
@@ -59,36 +59,33 @@ Task<> SlowDownDisk(SimulationContext& context, DiskId disk) {
   if (disk.node != context.damaged_node) server.SetDiskFault(disk.index, {});
 }
 
-// Returns true if the command has released the unit.
-Task<bool> RunEvacuation(SimulationContext& context, EvacuationRequest request) {
+Task<Result<>> RunEvacuationCommand(ApiSession& session, const EvacuationRequest& request) {
+  const std::string name = FormatNodeName(request.unit.node);
+  if (request.unit.disk_index) return RunDiskDrain(session, name, *request.unit.disk_index);
+  return request.should_remove ? RunNodeRemoval(session, name) : RunNodeDrain(session, name);
+}
+
+Task<> EvacuateAndDestroy(SimulationContext& context, EvacuationRequest request) {
   spdlog::info("{} {}", request.should_remove ? "remove" : "drain",
                FormatStorageUnit(request.unit));
   const CancellationCounts& cancellations = context.cancellations[request.unit];
   const uint32_t ended_cancellation_count = cancellations.ended_count;
-  const TimePoint interruption_time =
-      context.clock.GetTime() + DrawChoice<Duration>(context.random, {1s, 10min, 10min, 10min});
-  for (bool is_started = false; context.clock.GetTime() < interruption_time;
-       co_await context.clock.SleepFor(kPollInterval)) {
-    Leader* const leader = co_await context.cluster.WaitForLeader();
-    if (!is_started) {
-      const Result<> started = co_await leader->StartEvacuation(request);
-      if (!started && !IsRetryable(started)) co_return false;
-      is_started = started && context.random.DrawBernoulli(0.8);  // Else the response is lost.
-      continue;
-    }
-    const Result<EvacuationProgress> progress = co_await leader->GetEvacuationProgress(request);
-    if (!progress && !IsRetryable(progress)) co_return false;
-    if (!progress || !progress->is_complete) continue;
-    // A concurrent cancellation may take effect after a drain, but never after a removal.
-    co_return request.should_remove || cancellations.started_count == ended_cancellation_count;
-  }
-  co_return false;
-}
-
-Task<> EvacuateAndDestroy(SimulationContext& context, EvacuationRequest request) {
-  if (!co_await RunEvacuation(context, request)) co_return;
+  SimulatedSession session(context);
+  if (!co_await RunEvacuationCommand(session, request)) co_return;
+  // A concurrent cancellation may take effect after a drain, but never after a removal.
+  if (!request.should_remove && cancellations.started_count != ended_cancellation_count) co_return;
   context.world.probes().RecordHit("operator.released_unit_destroyed");
   DestroyUnit(context, request);
+}
+
+Task<> RunUntilInterrupted(SimulationContext& context, Task<> command) {
+  const TimePoint interruption_time =
+      context.clock.GetTime() + DrawChoice<Duration>(context.random, {1s, 10min, 10min, 10min});
+  TaskScope scope;
+  scope.Spawn(std::move(command));
+  while (!scope.empty() && context.clock.GetTime() < interruption_time) {
+    co_await context.clock.SleepFor(kPollInterval);
+  }
 }
 
 // Erases the machine of the home that stays, once the first run of a volume migrates. Its source
@@ -141,9 +138,24 @@ Task<> EvacuateRandomUnits(SimulationContext& context, bool is_whole_node, bool 
     }
     if (context.random.DrawBernoulli(0.4)) commands.Spawn(SlowDownDisk(context, disk));
     const StorageUnit unit{disk.node, is_whole_node ? std::nullopt : std::optional(disk.index)};
-    commands.Spawn(EvacuateAndDestroy(context, {unit, should_remove}));
+    commands.Spawn(
+        RunUntilInterrupted(context, EvacuateAndDestroy(context, {unit, should_remove})));
   }
   co_await commands.Join();
+}
+
+// One step of `node rolling-restart`, with or without --command.
+Task<> RunRollingRestartStep(SimulationContext& context, NodeId node) {
+  DaemonRestarter restart_daemon;
+  if (context.random.DrawBernoulli(0.5)) {
+    restart_daemon = [&server = context.cluster.GetServer(node)](const ApiJson&) -> Result<> {
+      if (!server.IsPowered()) return MakeError(ErrorCode::kIoError, "the host is off");
+      server.ApplyBmcReset(ResetType::kForceRestart);
+      return {};
+    };
+  }
+  SimulatedSession session(context);
+  std::ignore = co_await RestartNodeGracefully(session, FormatNodeName(node), restart_daemon);
 }
 
 }  // namespace
@@ -201,7 +213,11 @@ Task<> ResetNode(SimulationContext& context, Leader& leader) {
       DrawChoice(context.random, {kRestart, kPowerCut, kRestartGracefully, kRestartGracefully});
   if (!context.requested_resets.emplace(node, action).second) co_return;
   spdlog::info("reset {} with action {}", FormatNodeName(node), std::to_underlying(action));
-  std::ignore = co_await leader.ApplyNodeAction(node, action);
+  if (action == kRestartGracefully) {
+    co_await RunRollingRestartStep(context, node);
+  } else {
+    std::ignore = co_await leader.ApplyNodeAction(node, action);
+  }
   context.requested_resets.erase(node);
 }
 

@@ -66,6 +66,7 @@ struct SimulatedCluster::ControllerProcess {
   MemoryMetadataStore metadata;
   SimulatedBmcClient bmc;
   Controller controller;
+  TaskScope tasks;
 };
 
 SimulatedCluster::SimulatedCluster(VirtualWorld& world, SimulatedClusterOptions options)
@@ -118,15 +119,26 @@ void SimulatedCluster::StartController(uint32_t index) {
   if (!controllers_[index]) controllers_[index] = std::make_unique<ControllerProcess>(*this, index);
 }
 
-Leader* SimulatedCluster::FindLeader() {
+SimulatedCluster::ControllerProcess* SimulatedCluster::FindElectedProcess() {
   const auto elected = DecodeRecord<LeaderRecord>(metadata_.Get(MakeKey<LeaderRecord>("")));
   if (!elected) return nullptr;
   for (const std::unique_ptr<ControllerProcess>& candidate : controllers_) {
     if (candidate && candidate->process.network().GetLocalAddress() == elected->record.address) {
-      return candidate->controller.leader();
+      return candidate.get();
     }
   }
   return nullptr;
+}
+
+Leader* SimulatedCluster::FindLeader() {
+  ControllerProcess* const elected = FindElectedProcess();
+  return elected == nullptr ? nullptr : elected->controller.leader();
+}
+
+void SimulatedCluster::SpawnOnLeader(const std::function<Task<>(Controller&)>& make_task) {
+  ControllerProcess* const elected = FindElectedProcess();
+  SPINDOWN_CHECK(elected != nullptr);
+  elected->tasks.Spawn(make_task(elected->controller));
 }
 
 Task<Leader*> SimulatedCluster::WaitForLeader() {

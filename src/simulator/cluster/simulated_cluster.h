@@ -53,6 +53,8 @@ class SimulatedCluster {
   Leader* FindLeader();
   // The result is valid until the caller's next suspension.
   Task<Leader*> WaitForLeader();
+  // Runs a task that is cancelled if its controller is killed. Requires a leader.
+  void SpawnOnLeader(const std::function<Task<>(Controller&)>& make_task);
 
   // Waits until the leader knows every server, creates `volumes` in order and waits until they
   // serve. Call it before any fault is injected.
@@ -65,6 +67,7 @@ class SimulatedCluster {
  private:
   struct ControllerProcess;
 
+  ControllerProcess* FindElectedProcess();
   Task<> BootControlPlane();
 
   VirtualWorld& world_;

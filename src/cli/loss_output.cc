@@ -1,0 +1,19 @@
+#include "cli/loss_output.h"
+
+namespace spindown {
+
+void PrintLosses(const ApiJson& response) {
+  for (const ApiJson& volume : response.at("volumes")) {
+    const std::string name = volume.at("name");
+    const uint32_t working_count = volume.at("working_copies");
+    if (volume.at("remaining_copies") == 0) {
+      fmt::print("Volume {} has lost data: no copy remains.\n", name);
+    } else if (working_count == 0) {
+      fmt::print("Volume {} has lost a copy; the others are on failed nodes or disks.\n", name);
+    } else {
+      fmt::print("Volume {} has lost a copy; working copies left: {}.\n", name, working_count);
+    }
+  }
+}
+
+}  // namespace spindown
