@@ -28,6 +28,17 @@ with one read that waits for a boot would notice a failover up to 2 s late. The 
 times the latency of the last read, at most 1 s, so it grows only when etcd is slow. A unit test covers it;
 its effect on 600 nodes was not measured.
 
+## A read behind a write that waits for `accept-loss`
+
+With both members of a log pair destroyed under load, a read that overlapped a write in progress got no
+reply within 60 s. Only the last option was built.
+
+| Option | Result |
+| --- | --- |
+| Fail the write | Writes are documented to wait, and an earlier attempt could still take effect. |
+| Send every delayed read after a timeout | Adds reads while full logs already delay the writes. |
+| Send the delayed reads when a write is retried after `kIoError`, and discard all results but `kIoError` | Chosen. It costs no message without a loss, and returns no data early. |
+
 ## Wrong guesses
 
 To save an etcd write, a new connection first skipped the takeover if its gateway already held the
