@@ -15,6 +15,8 @@
 namespace spindown {
 namespace {
 
+constexpr std::array<std::string_view, 3> kLayoutKeys = {"disk.profile", "disk.extent_size", "node.disk_count"};
+
 struct Setting {
   SettingDescription description;
   std::function<Result<>(std::string_view text)> assign;
@@ -215,7 +217,8 @@ std::string FormatToml(const Config& config) {
   std::string document;
   const std::vector<SettingDescription> defaults = DescribeSettings({});
   for (size_t index = 0; const SettingDescription& setting : DescribeSettings(config)) {
-    if (setting.value == defaults[index++].value) continue;
+    const bool is_default = setting.value == defaults[index++].value;
+    if (is_default && std::ranges::count(kLayoutKeys, setting.key) == 0) continue;
     document += fmt::format(
         "{} = {}\n", setting.key,
         setting.is_quoted_in_toml ? FormatTomlValue(toml::value(setting.value)) : setting.value);

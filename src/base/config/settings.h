@@ -40,7 +40,8 @@ struct SettingDescription {
 
 std::vector<SettingDescription> DescribeSettings(Config config);
 
-// Returns a TOML document with the settings of `config` that differ from their defaults.
+// Returns a TOML document with the settings of `config` that differ from their defaults or fix
+// the layout of its disks.
 std::string FormatToml(const Config& config);
 
 }  // namespace spindown

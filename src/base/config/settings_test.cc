@@ -61,16 +61,18 @@ TEST(SettingsTest, FormattedTomlRestoresEverySetting) {
   EXPECT_EQ(restored.node.boot_time, 1100ms);
 }
 
-TEST(SettingsTest, FormattedTomlOmitsDefaults) {
+TEST(SettingsTest, FormattedTomlOmitsDefaultsExceptForTheDiskLayout) {
   Config config;
   config.policy.name = "offload";
-  EXPECT_EQ(FormatToml(config), "policy.name = \"offload\"\n");
+  EXPECT_THAT(FormatToml(config), HasSubstr("policy.name = \"offload\"\n"));
+  EXPECT_THAT(FormatToml(config), HasSubstr("disk.extent_size"));
+  EXPECT_THAT(FormatToml(config), testing::Not(HasSubstr("manager.")));
 }
 
 TEST(SettingsTest, DeletedSettingIsAccepted) {
   Config config;
   EXPECT_TRUE(ApplySetting(config, "gateway.multi_conn", "true"));
-  EXPECT_EQ(FormatToml(config), "");
+  EXPECT_EQ(FormatToml(config), FormatToml({}));
 }
 
 TEST(SettingsTest, SavedDefaultsOfTheFirstReleaseDoNotOverrideNewerOnes) {
