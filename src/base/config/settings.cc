@@ -15,7 +15,8 @@
 namespace spindown {
 namespace {
 
-constexpr std::array<std::string_view, 3> kLayoutKeys = {"disk.profile", "disk.extent_size", "node.disk_count"};
+constexpr std::array<std::string_view, 3> kLayoutKeys = {"disk.profile", "disk.extent_size",
+                                                         "node.disk_count"};
 
 struct Setting {
   SettingDescription description;
