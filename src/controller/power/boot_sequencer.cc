@@ -54,6 +54,7 @@ bool HoldsIrreplaceableLog(const ClusterState& cluster, NodeId node) {
 
 void BootSequencer::ApplyPlan() {
   for (auto& [id, node] : context_.cluster.nodes()) {
+    if (node.is_running() || node.pending_boot) unpowered_failed_nodes_.erase(id);
     if (node.is_running() || node.record().is_removed) {
       backoffs_.erase(id);
     } else if (commanded_nodes_.contains(id)) {
@@ -129,6 +130,15 @@ void BootSequencer::SuperviseBoot(NodeEntry& node) {
 
 void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
   const std::optional<BmcPowerState> state = node.GetBmcPowerState();
+  if (state == BmcPowerState::kOff && node.power_state() == NodePowerState::kFailed &&
+      backoffs_.contains(node.id())) {
+    unpowered_failed_nodes_.insert(node.id());
+  } else if ((state == BmcPowerState::kPoweringOn || state == BmcPowerState::kOn) &&
+             unpowered_failed_nodes_.erase(node.id()) > 0) {
+    // Its power has returned, and the next reset would interrupt the boot. The node stays kFailed.
+    node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
+    return;
+  }
   // Many BMCs report kOn during a boot.
   const bool is_on_after_shutdown =
       state == BmcPowerState::kOn && node.power_state() == NodePowerState::kOff &&

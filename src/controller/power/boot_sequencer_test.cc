@@ -53,6 +53,18 @@ TEST_F(BootTest, ServerThatDoesNotBootIsRetriedWithBackoff) {
   EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kOn, 10min));
 }
 
+TEST_F(BootTest, ResetDoesNotInterruptTheBootAfterPowerReturns) {
+  GetServer(4).power().SetMainsPower(false);
+  ASSERT_TRUE(world.RunUntil([&] { return CountEvents("boot_failed") > 0; }, 5min));
+  world.RunFor(10s);
+  const uint32_t power_cut_count = GetServer(4).power_cut_count;
+  const auto reset_count = CountEvents("node_reset");
+  GetServer(4).power().SetMainsPower(true);
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kOn, 5min));
+  EXPECT_EQ(CountEvents("node_reset"), reset_count);
+  EXPECT_EQ(GetServer(4).power_cut_count, power_cut_count);
+}
+
 TEST_F(BootTest, NextLeaderDoesNotInterruptBoot) {
   GetServer(4).Crash();
   world.RunFor(40s);
