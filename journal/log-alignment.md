@@ -17,8 +17,12 @@ The first accounting charged the padding to every record, as before. A batch of 
 now charged once for each append, and `logger.max_group_commit_size` ends a group only between appends.
 
 A 64 KiB log has segments of 3.5 KiB, which hold no aligned group. Raising the minimum would have refused
-existing directories, and would have removed the fault simulation's tightest logs. Segments of logs below
+existing directories, and would have removed the fault simulation's tightest logs. Segments of logs up to
 1 MiB therefore move to the extension, sized for about as many groups as before.
+
+The first bound excluded exactly 1 MiB. Such a log had segments of 56 KiB, which hold two groups of a 16 KiB
+record instead of three, so two pairs held about 752 KiB, and a test of full logs passed only through a fallback
+pair. Its 16 segments of 72 KiB and the tables take 1,168 KiB of the 2 MiB extension.
 
 The logger skipped the verification of reads in the simulator. That was no longer needed: the pruner
 erases only the data of volumes without a live record in the segment.

@@ -23,9 +23,9 @@ constexpr uint64_t kMaxSegmentDescriptorSize = 28;
 constexpr uint64_t kFrameBufferSize = 16 * kKiB;
 constexpr uint64_t kTableCount =
     uint64_t{LogGeometry::kTableSlotCount} * LogGeometry::kTableCopyCount;
-// The segments of a smaller log have too few physical sectors. Larger ones in the region's
-// extension replace them.
-constexpr uint64_t kMinInPlaceCapacity = kMiB;
+// The segments of a log up to this capacity have too few physical sectors. Larger ones in the
+// region's extension replace them.
+constexpr uint64_t kMaxRelocatedCapacity = kMiB;
 
 struct FramePrefix {
   uint64_t nonce;
@@ -52,7 +52,7 @@ LogGeometry::LogGeometry(uint64_t capacity)
   // SegmentDescriptor::is_aligned takes one more byte.
   table_area_ = {capacity,
                  kTableCount * AlignUp(table_size + segment_count_, kMaxPhysicalSectorSize)};
-  if (capacity >= kMinInPlaceCapacity) {
+  if (capacity > kMaxRelocatedCapacity) {
     first_segment_offset_ = unaligned_table_area_.end();
     segment_stride_ = unaligned_segment_size_;
     segment_size_ =

@@ -49,7 +49,7 @@ INSTANTIATE_TEST_SUITE_P(HoldsTags, LogUpgradeTest, testing::Values(false));
 
 TEST_P(LogUpgradeTest, FullLogConvertsAsItsSegmentsAreFreed) {
   record_size_unit_ = kSectorSize;
-  for (const uint64_t capacity : {256 * kKiB, 1028 * kKiB}) {
+  for (const uint64_t capacity : {256 * kKiB, kMiB, 1028 * kKiB}) {
     node_.reset();
     storage_.EraseAllFiles();
     config_.disk.log_capacity = capacity;
@@ -64,6 +64,12 @@ TEST_P(LogUpgradeTest, FullLogConvertsAsItsSegmentsAreFreed) {
     EXPECT_EQ(ListVerifiedIndexes(1), MakeIndexes(start_index, end_index));
     EXPECT_EQ(ListVerifiedIndexes(2), MakeIndexes(0, 12));
   }
+}
+
+TEST(LogGeometryTest, SegmentOfAOneMebibyteLogHoldsThreeGroupsOfTheLargestRecord) {
+  const LogGeometry geometry(kMiB);
+  const uint64_t group_size = geometry.max_record_size() + kMaxPhysicalSectorSize;
+  EXPECT_GT(geometry.GetSegmentRange(0).length, 3 * group_size);
 }
 
 TEST(LogGeometryTest, NoStructureSharesAPhysicalSectorWithAnotherOneOfEitherVersion) {
