@@ -121,3 +121,20 @@ of three hosts did not fit, and all three stayed `draining` for the rest of the 
 clusters with logs down to `1M`, 25 missed a target, with 83,743 refused writes. Keeping hosts whose records do
 not fit left 23 and 79,531. Also logging on every node but the slot left 22 and 74,621. Most of the rest have
 a cap of two machines, or logs of at most `16M`.
+
+## A crashed logger that never returned
+
+With 9 nodes, a logger crashed while a cap of 3 was being applied, and was forced off because 4 servers were
+still powered. Its partner then crashed too, so two recoveries needed it. They waited 67 model minutes, until
+`power restore`. The first guess, that the cap made no room for it, was wrong: the policy's cap was 2, but all
+three running servers counted as undrainable.
+
+| Option | Result |
+| --- | --- |
+| Power off a running logger without a drain | Rejected: it violates P3. |
+| Boot above the cap | Rejected: the cap is hard. |
+| **Reset a crashed logger in its slot, also above a machine cap that is not met yet** | The machine count does not rise. A boot adds watts, so a watt cap still forces it off. |
+| **Ignore the empty streams that the recovering manager has opened** | They made every new log host undrainable. Those servers can now be exchanged. |
+
+A needed server that never booted held its slot forever. It now releases it for 15 minutes from the second
+failed boot on. The reset backoff of at most 4 minutes would leave its replacement little time after a boot.

@@ -413,6 +413,24 @@ TEST_F(PowerCapTest, LogsOfBlockedRecoveryStayPowered) {
   EXPECT_EQ(CountPoweredNodes(), 7);
 }
 
+TEST_F(PowerCapTest, EmptyStreamOfABlockedRecoveryDoesNotPreventAnExchange) {
+  StartCluster(5, 1);
+  VolumeObservation& volume = cluster_.volumes.at(CreateVolume(kGiB));
+  RunFor(kStep);
+  cluster_.nodes.at(5).power_state = NodePowerState::kFailed;
+  volume.report.epoch = 2;
+  volume.report.needed_nodes = {5};
+  volume.state.streams = {{.epoch = 1, .members = {{{.disk = {1, 0}}, {.disk = {5, 0}}}}},
+                          {.epoch = 2, .members = {{{.disk = {2, 0}}, {.disk = {3, 0}}}}}};
+  const PowerPlan plan = policy_->PreviewCap(cluster_, {.max_machine_count = 2});
+  EXPECT_EQ(plan.cap_obstacle, "");
+  EXPECT_TRUE(plan.nodes.at(1).should_be_powered);
+
+  volume.state.streams.back().committed_end_index = 1;
+  EXPECT_THAT(policy_->PreviewCap(cluster_, {.max_machine_count = 2}).cap_obstacle,
+              testing::HasSubstr("cannot recover yet"));
+}
+
 TEST_F(PowerCapTest, FullLogsDoNotOverflowIntoTheFreeSlot) {
   StartBusyCluster(VolumeClass::kLatency);
   cluster_.cap = {.max_machine_count = 8};

@@ -18,6 +18,9 @@ constexpr Duration kCommandRetryDelay = 1s;
 // A stream that is still on a failed node after this time cannot be re-logged without that node.
 constexpr Duration kRelogTimeout = 90s;
 constexpr Duration kMaxEvidenceAge = 2s;
+// From this number of failed boots on, each one releases the server's slot for kSlotReleaseTime.
+constexpr uint32_t kSlotReleaseBootCount = 2;
+constexpr Duration kSlotReleaseTime = 15min;
 
 // Keeps `node` in `nodes` until the returned object is destroyed.
 auto InsertScoped(std::set<NodeId>& nodes, NodeId node) {
@@ -32,6 +35,28 @@ std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster) {
     nodes.insert(needed.begin(), needed.end());
   }
   return nodes;
+}
+
+// True if a recovery or a read may wait for `node`. A serving manager also lists homes that it
+// needs only for reclaim, and does not count the reads that wait for a log.
+bool IsAwaitedByRequest(const ClusterState& cluster, NodeId node) {
+  const auto has_waiting_read = [&](const HomeDiskReport& disk) {
+    return disk.disk.node == node && disk.waiting_request_count > 0;
+  };
+  const bool has_streams = cluster.nodes().at(node).SumOccupancy().stream_count > 0;
+  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
+    const VolumeReport& report = entry.second.observation.report;
+    return std::ranges::count(report.needed_nodes, node) > 0 &&
+           (report.phase != ManagerPhase::kServing || has_streams ||
+            std::ranges::any_of(report.home_disks, has_waiting_read));
+  });
+}
+
+// True if a reset of `node` adds nothing to what `cap` limits. A boot does add watts.
+bool HoldsMachineSlot(const std::optional<PowerCap>& cap, const NodeEntry& node) {
+  if (!cap || cap->max_watts) return false;
+  return (node.pending_boot && node.pending_boot->is_commanded) ||
+         (!node.is_bmc_silent && node.GetBmcPowerState() == BmcPowerState::kOn);
 }
 
 // True if `node` is in a stream whose other member is down too, or has restarted while the stream
@@ -163,6 +188,10 @@ void BootSequencer::FailBoot(NodeEntry& node, const std::string& reason) {
   context_.events.RecordEvent("boot_failed", FormatNodeName(node.id()), reason);
   node.pending_boot.reset();
   PostponeReset(node);
+  ResetBackoff& backoff = backoffs_.at(node.id());
+  if (++backoff.failed_boot_count >= kSlotReleaseBootCount) {
+    backoff.slot_release_end_time = context_.GetTime() + context_.ToClockDuration(kSlotReleaseTime);
+  }
   if (!node.is_running()) context_.cluster.SetNodeState(node, NodePowerState::kFailed, reason);
 }
 
@@ -182,19 +211,29 @@ bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
 bool BootSequencer::IsFirstResetUnderCap(const NodeEntry& node) const {
   return context_.cap && node.power_state() == NodePowerState::kFailed &&
          !node.record().is_removed && node.observation.has_power_control() &&
-         !backoffs_.contains(node.id()) && !meter_.WouldExceedCap(node);
+         !backoffs_.contains(node.id()) && IsBootAdmitted(node);
+}
+
+// True if a volume waits for the failed `node`, or would after one more crash.
+bool BootSequencer::IsFailedNodeNeeded(const NodeEntry& node) const {
+  if (node.power_state() != NodePowerState::kFailed) return false;
+  const auto found = backoffs_.find(node.id());
+  const ResetBackoff backoff = found == backoffs_.end() ? ResetBackoff() : found->second;
+  if (context_.GetTime() < backoff.slot_release_end_time) return false;
+  // A logger keeps its slot until its streams are re-logged: the other loggers of a blocked
+  // recovery cannot drain, so no exchange may be possible later. One failed boot ends that.
+  const bool awaits_relog = backoff.failed_boot_count == 0 &&
+                            (HoldsMachineSlot(context_.cap, node) ||
+                             context_.GetTime() - node.state_change_time >= kRelogTimeout);
+  const bool has_needed_log = node.SumOccupancy().stream_count > 0 &&
+                              (awaits_relog || HoldsIrreplaceableLog(context_.cluster, node.id()));
+  return has_needed_log || IsAwaitedByRequest(context_.cluster, node.id()) ||
+         HoldsOnlyCopy(context_.cluster, node.id());
 }
 
 bool BootSequencer::HasPriority(const NodeEntry& node) const {
-  if (restarting_nodes_.contains(node.id()) || IsFirstResetUnderCap(node)) return true;
-  if (node.power_state() != NodePowerState::kFailed) return false;
-  // Slow re-logging does not justify a slot for a server that has already failed to boot.
-  const bool is_relog_overdue = !backoffs_.contains(node.id()) &&
-                                context_.GetTime() - node.state_change_time >= kRelogTimeout;
-  const bool has_needed_log =
-      node.SumOccupancy().stream_count > 0 &&
-      (is_relog_overdue || HoldsIrreplaceableLog(context_.cluster, node.id()));
-  return has_needed_log || HoldsOnlyCopy(context_.cluster, node.id());
+  return restarting_nodes_.contains(node.id()) || IsFirstResetUnderCap(node) ||
+         IsFailedNodeNeeded(node);
 }
 
 bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
@@ -224,7 +263,8 @@ bool BootSequencer::ShouldReset(const NodeEntry& node) const {
 }
 
 bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
-  return !meter_.WouldExceedCap(node) || context_.cap->is_soft;
+  return !meter_.WouldExceedCap(node) || context_.cap->is_soft ||
+         (HoldsMachineSlot(context_.cap, node) && IsFailedNodeNeeded(node));
 }
 
 // A failed server is powered off only if the cap is exceeded or delays a planned boot.

@@ -31,6 +31,7 @@ class BootSequencer {
 
   bool IsBackingOff(const NodeEntry& node) const;
   bool IsFirstResetUnderCap(const NodeEntry& node) const;
+  bool IsFailedNodeNeeded(const NodeEntry& node) const;
   bool HasPriority(const NodeEntry& node) const;
   bool NeedsUnplannedPower(const NodeEntry& node) const;
   bool ShouldBoot(const NodeEntry& node) const;
@@ -53,6 +54,8 @@ class BootSequencer {
   struct ResetBackoff {
     uint32_t attempt_count = 0;
     TimePoint next_attempt_time;
+    uint32_t failed_boot_count = 0;
+    TimePoint slot_release_end_time = TimePoint::min();  // Until then a cap makes no room for it.
   };
 
   LeaderContext& context_;

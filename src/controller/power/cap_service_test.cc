@@ -1,4 +1,5 @@
 #include "controller/testing/controller_fixture.h"
+#include "controller/volumes/volume_status.h"
 
 namespace spindown {
 namespace {
@@ -12,6 +13,23 @@ class CapTest : public ControllerFixture {
   }
   bool ExceedsMachineCount(uint32_t count, Duration duration) {
     return world.RunUntil([&] { return CountPoweredServers() > count; }, duration);
+  }
+  VolumeReport& GetReport(VolumeId volume) {
+    return GetServer(GetEpoch(volume).manager).reports.at(volume);
+  }
+  // Leaves n04 failed and off under a full cap of 7 machines, which n07 leaves first.
+  void ForceOffCrashedServer() {
+    script.off_nodes_under_cap = {4, 9, 10};
+    GetServer(4).Crash();
+    ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
+    SetCap({.cap = {.max_machine_count = 7}});
+    script.off_nodes_by_machine_cap = {{7, 6}};
+    world.RunFor(5min);
+    ASSERT_FALSE(GetServer(4).is_powered());
+  }
+  void BlockRecovery(VolumeId volume, NodeId needed_node) {
+    GetReport(volume).phase = ManagerPhase::kRecovering;
+    GetReport(volume).needed_nodes = {needed_node};
   }
 };
 
@@ -107,6 +125,95 @@ TEST_F(CapTest, FailedServerWithNeededLogGetsRoomInTheCap) {
   SetCap({.cap = {.max_machine_count = 7}});
   script.off_nodes_by_machine_cap = {{7, 6}};
   EXPECT_FALSE(ExceedsMachineCount(7, 3min));
+  EXPECT_EQ(GetServer(4).start_count, 2);
+}
+
+TEST_F(CapTest, LoggerThatCrashesBeforeTheCapIsMetIsResetInItsOwnSlot) {
+  AddStream(CreateVolume(), 3, 4);
+  script.cap_obstacle = "no logger can drain";
+  ASSERT_EQ(SetCap({.cap = {.max_machine_count = 6}}).powered_after, 7);
+  GetServer(4).Crash();
+  EXPECT_FALSE(ExceedsMachineCount(7, 15s));
+  GetServer(3).Crash();
+  EXPECT_FALSE(ExceedsMachineCount(7, 70s));
+  EXPECT_EQ(GetNodeState(3), NodePowerState::kOn);
+  EXPECT_EQ(GetNodeState(4), NodePowerState::kOn);
+}
+
+TEST_F(CapTest, CrashedLoggerIsForcedOffOnlyAfterItsStreamsAreRelogged) {
+  const VolumeId volume = CreateVolume();
+  AddStream(volume, 3, 9);
+  GetLeader().SetCap({.shed_percent = 30});
+  world.RunFor(2s);
+  GetServer(9).Crash();
+  world.RunFor(15s);
+  EXPECT_TRUE(GetServer(9).is_powered());
+  RemoveStreams(volume);
+  world.RunFor(5s);
+  EXPECT_FALSE(ExceedsMachineCount(7, 5min));
+}
+
+TEST_F(CapTest, LoggerThatLosesPowerDoesNotBootAboveTheCap) {
+  AddStream(CreateVolume(), 3, 4);
+  script.cap_obstacle = "no logger can drain";
+  SetCap({.cap = {.max_machine_count = 6}});
+  GetServer(4).power().Reset(ResetType::kForceOff);
+  EXPECT_FALSE(ExceedsMachineCount(6, 10min));
+}
+
+TEST_F(CapTest, ForcedOffServerIsExchangedForARecovery) {
+  const VolumeId volume = CreateVolume();
+  ForceOffCrashedServer();
+  BlockRecovery(volume, 4);
+  EXPECT_FALSE(ExceedsMachineCount(7, 2min));
+  EXPECT_EQ(GetServer(4).start_count, 2);
+}
+
+TEST_F(CapTest, StatusNamesTheCapIfNoExchangeIsPossible) {
+  const VolumeId volume = CreateVolume();
+  ForceOffCrashedServer();
+  script.off_nodes_by_machine_cap = {};
+  script.cap_obstacle = "no logger can drain";
+  BlockRecovery(volume, 4);
+  EXPECT_FALSE(ExceedsMachineCount(7, 2min));
+  const LeaderContext& context = GetLeader().context();
+  EXPECT_THAT(GetVolumeStatus(context, context.cluster.volumes().at(volume)).blocked_reason,
+              testing::HasSubstr("n04, which the power cap keeps off"));
+}
+
+TEST_F(CapTest, ForcedOffServerIsExchangedForAReadButNotForReclaim) {
+  const VolumeId volume = CreateVolume();
+  ForceOffCrashedServer();
+  GetReport(volume).needed_nodes = {4};
+  world.RunFor(2min);
+  EXPECT_EQ(GetServer(4).start_count, 1);
+  GetReport(volume).home_disks = {{.disk = {4, 0}, .waiting_request_count = 1}};
+  EXPECT_FALSE(ExceedsMachineCount(7, 2min));
+  EXPECT_EQ(GetServer(4).start_count, 2);
+}
+
+TEST_F(CapTest, NeededServerThatDoesNotBootReleasesItsSlotAndIsRetried) {
+  const VolumeId volume = CreateVolume();
+  ForceOffCrashedServer();
+  GetServer(4).can_start = false;
+  BlockRecovery(volume, 4);
+  ASSERT_TRUE(WaitForNodeState(7, NodePowerState::kOff, 1min));
+  ASSERT_TRUE(WaitForNodeState(7, NodePowerState::kOn, 10min));
+  GetServer(4).can_start = true;
+  const BootId boot_id = PeekRecord<NodeRecord>(metadata, NodeId{4}).record.boot_id;
+  EXPECT_FALSE(ExceedsMachineCount(7, 10min));
+  EXPECT_EQ(GetServer(7).start_count, 2);
+  EXPECT_EQ(GetNodeState(7), NodePowerState::kOn);
+  EXPECT_FALSE(ExceedsMachineCount(7, 10min));
+  EXPECT_GT(PeekRecord<NodeRecord>(metadata, NodeId{4}).record.boot_id, boot_id);
+}
+
+TEST_F(CapTest, BootOfAPartnerAboveASoftCapDoesNotAbortAReset) {
+  SetCap({.cap = {.is_soft = true}, .shed_percent = 30});
+  GetServer(4).Crash();
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2s));
+  script.off_nodes_under_cap = {4, 9, 10};
+  world.RunFor(65s);
   EXPECT_EQ(GetServer(4).start_count, 2);
 }
 

@@ -54,6 +54,24 @@ std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState&
   return holders.size() >= 2 ? holders : members;
 }
 
+// The manager cannot tell a lost server from one that the cap keeps off.
+std::string GetBlockedReason(const LeaderContext& context, const VolumeEntry& volume) {
+  const ClusterState& cluster = context.cluster;
+  if (!cluster.HasRunningManager(volume)) return "waiting for a running node to manage the volume";
+  const VolumeReport& report = volume.observation.report;
+  if (!context.cap || context.cap->is_soft || context.planner.plan().cap_obstacle.empty() ||
+      report.phase != ManagerPhase::kRecovering) {
+    return report.blocked_reason;
+  }
+  for (const NodeId id : report.needed_nodes) {
+    const NodeEntry& node = cluster.nodes().at(id);
+    if (cluster.IsPowered(node) || !node.observation.has_power_control()) continue;
+    return fmt::format("recovery waits for {}, which the power cap keeps off; raise the cap",
+                       FormatNodeName(id));
+  }
+  return report.blocked_reason;
+}
+
 bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report, DiskId disk) {
   const auto home_disk = std::ranges::find(report.home_disks, disk, &HomeDiskReport::disk);
   return home_disk != report.home_disks.end() &&
@@ -162,9 +180,7 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
   const VolumeReport& report = volume.observation.report;
   VolumeStatus status{.condition = GetCondition(context, volume),
                       .redundancy = std::min(record.replica_count, report.intact_home_count),
-                      .blocked_reason = context.cluster.HasRunningManager(volume)
-                                            ? report.blocked_reason
-                                            : "waiting for a running node to manage the volume"};
+                      .blocked_reason = GetBlockedReason(context, volume)};
   for (size_t index = 0; index < record.runs.size(); ++index) {
     const RunPlacement& desired = record.runs[index];
     status.home_disks.insert(desired.disks.begin(), desired.disks.end());

@@ -95,6 +95,10 @@ void DemandUndrainableLoggers(ClusterModel& model, const VolumeObservation& volu
     return;
   }
   for (const StreamRecord& stream : volume.state.streams) {
+    // The recovering manager drops its own empty streams when a member drains.
+    const bool is_unused =
+        stream.epoch == volume.report.epoch && stream.committed_end_index == stream.start_index;
+    if (is_unused && !has_needed_member(stream)) continue;
     for (const StreamMember& member : stream.members) {
       NodeModel& node = model.nodes.at(member.disk.node);
       node.has_undrainable_streams = true;
