@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/binary_search.h"
 #include "extent_store/unit_state.h"
 
 namespace spindown {
@@ -13,9 +14,8 @@ constexpr uint64_t kIndexSize = sizeof(uint16_t);
 constexpr uint64_t kValueSize = sizeof(uint32_t);
 constexpr uint64_t kSparseEntrySize = kIndexSize + kValueSize;
 
-unsigned char* GetAddress(const Segment& segment, uint64_t offset) {
-  return reinterpret_cast<unsigned char*>(segment.buffer->bytes().data()) + segment.position +
-         offset;
+unsigned char* GetAddress(const Segment& segment) {
+  return reinterpret_cast<unsigned char*>(segment.buffer->bytes().data()) + segment.position;
 }
 
 Segment AllocateSegment(uint64_t size) {
@@ -32,18 +32,20 @@ TablePage::TablePage(const Payload& stored, uint64_t unit_count)
     bytes_ = AllocateSegment(stored.size());
     stored.CopyTo(bytes_.buffer->bytes());
   }
+  address_ = GetAddress(bytes_);
 }
 
 TablePage::TablePage(std::span<const Entry> entries, uint64_t unit_count)
     : bytes_(AllocateSegment(std::min(entries.size() * kSparseEntrySize, unit_count * kValueSize))),
+      address_(GetAddress(bytes_)),
       is_dense_(size() == unit_count * kValueSize) {
   if (is_dense_) std::ranges::fill(bytes_.buffer->bytes(), 0);
   for (uint64_t offset = 0; const auto& [index, value] : entries) {
     if (is_dense_) {
-      boost::endian::store_little_u32(GetAddress(bytes_, index * kValueSize), value);
+      boost::endian::store_little_u32(address_ + (index * kValueSize), value);
     } else {
-      boost::endian::store_little_u16(GetAddress(bytes_, offset), index);
-      boost::endian::store_little_u32(GetAddress(bytes_, offset + kIndexSize), value);
+      boost::endian::store_little_u16(address_ + offset, index);
+      boost::endian::store_little_u32(address_ + offset + kIndexSize, value);
       offset += kSparseEntrySize;
     }
   }
@@ -54,6 +56,14 @@ uint32_t TablePage::GetValue(uint64_t index) const {
   if (position == GetEntryCount()) return kUnwrittenValue;
   const auto [found_index, value] = GetEntry(position);
   return found_index == index ? value : kUnwrittenValue;
+}
+
+void TablePage::PrefetchValue(uint64_t index) const {
+  if (is_dense_) {
+    __builtin_prefetch(address_ + (index * kValueSize));
+  } else {
+    PrefetchSortedArray(address_, size());
+  }
 }
 
 std::vector<TablePage::Entry> TablePage::ListEntries(uint64_t begin_index,
@@ -73,25 +83,17 @@ uint64_t TablePage::GetEntryCount() const {
 
 TablePage::Entry TablePage::GetEntry(uint64_t position) const {
   if (is_dense_) {
-    return {position, boost::endian::load_little_u32(GetAddress(bytes_, position * kValueSize))};
+    return {position, boost::endian::load_little_u32(address_ + (position * kValueSize))};
   }
-  const unsigned char* const address = GetAddress(bytes_, position * kSparseEntrySize);
+  const unsigned char* const address = address_ + (position * kSparseEntrySize);
   return {boost::endian::load_little_u16(address),
           boost::endian::load_little_u32(address + kIndexSize)};
 }
 
 uint64_t TablePage::FindPosition(uint64_t index) const {
   if (is_dense_) return index;
-  uint64_t begin = 0;
-  for (uint64_t end = GetEntryCount(); begin < end;) {
-    const uint64_t middle = (begin + end) / 2;
-    if (GetEntry(middle).first < index) {
-      begin = middle + 1;
-    } else {
-      end = middle;
-    }
-  }
-  return begin;
+  return FindPartitionPoint(GetEntryCount(),
+                            [&](uint64_t position) { return GetEntry(position).first < index; });
 }
 
 }  // namespace spindown

@@ -27,6 +27,8 @@ class TablePage {
   Payload GetBytes() const { return Payload(bytes_); }
   uint64_t size() const { return bytes_.length; }
   uint32_t GetValue(uint64_t index) const;
+  // A cache hint for GetValue.
+  void PrefetchValue(uint64_t index) const;
   // Returns the written units from `begin_index` to `end_index`, exclusively.
   std::vector<Entry> ListEntries(uint64_t begin_index, uint64_t end_index) const;
 
@@ -37,6 +39,7 @@ class TablePage {
   uint64_t FindPosition(uint64_t index) const;
 
   Segment bytes_;
+  unsigned char* address_ = nullptr;  // Of `bytes_`. It saves a cache miss on the buffer header.
   bool is_dense_ = false;
 };
 

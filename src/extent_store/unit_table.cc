@@ -46,10 +46,10 @@ std::optional<UnitState> UnitTable::FindState(uint64_t unit_index) const {
   const Page* const page = FindPage(unit_index / layout_.page_unit_count);
   if (page == nullptr) return UnitState();
   const uint64_t index = unit_index % layout_.page_unit_count;
-  const auto change = page->changes.find(index);
-  if (change == page->changes.end() && !page->contents) return std::nullopt;
-  UnitState state = DecodeTableValue(
-      change != page->changes.end() ? change->second : page->contents->GetValue(index));
+  if (page->contents) page->contents->PrefetchValue(index);
+  const std::optional<uint32_t> change = page->changes.FindValue(index);
+  if (!change && !page->contents) return std::nullopt;
+  UnitState state = DecodeTableValue(change ? *change : page->contents->GetValue(index));
   if (const auto entry = invalid_sectors_.find(unit_index); entry != invalid_sectors_.end()) {
     state.invalid_sectors |= entry->second;
   }
@@ -95,22 +95,26 @@ Task<Result<ByteRanges>> UnitTable::FindWrittenRanges(ByteRange range, IoContext
 }
 
 void UnitTable::SetState(uint64_t unit_index, const UnitState& state) {
-  SetValue(unit_index, EncodeTableValue(state));
+  const uint32_t value = EncodeTableValue(state);
+  SetValue(unit_index, value);
   if (state.is_partly_valid()) invalid_sectors_[unit_index] = state.invalid_sectors;
-  pending_units_.push_back(unit_index);
+  pending_changes_.push_back({unit_index, value});
 }
 
 UnitChanges UnitTable::TakeChanges() {
-  std::vector<uint64_t> unit_indexes = std::exchange(pending_units_, {});
-  std::ranges::sort(unit_indexes);
-  unit_indexes.erase(std::ranges::unique(unit_indexes).begin(), unit_indexes.end());
+  std::vector<PendingChange> pending = std::exchange(pending_changes_, {});
+  if (!std::ranges::is_sorted(pending, {}, &PendingChange::unit_index)) {
+    std::ranges::stable_sort(pending, {}, [](PendingChange change) { return change.unit_index; });
+  }
   UnitChanges changes;
-  changes.index_deltas.reserve(unit_indexes.size());
-  changes.values.reserve(unit_indexes.size());
-  for (uint64_t previous_index = 0; const uint64_t index : unit_indexes) {
+  changes.index_deltas.reserve(pending.size());
+  changes.values.reserve(pending.size());
+  uint64_t previous_index = 0;
+  for (size_t position = 0; position < pending.size(); ++position) {
+    const auto [index, value] = pending[position];
+    if (position + 1 < pending.size() && pending[position + 1].unit_index == index) continue;
     changes.index_deltas.push_back(index - std::exchange(previous_index, index));
-    const Page& page = *FindPage(index / layout_.page_unit_count);
-    changes.values.push_back(page.changes.at(index % layout_.page_unit_count));
+    changes.values.push_back(value);
     if (const auto entry = invalid_sectors_.find(index); entry != invalid_sectors_.end()) {
       changes.invalid_sectors.push_back(EncodeInvalidSectors(index, entry->second));
     }
@@ -170,7 +174,7 @@ Task<Result<>> UnitTable::FillCheckpoint(HomeCheckpoint& checkpoint, IoContext c
       if (const Result<> written = co_await WritePage(*page, context); !written) co_return written;
     }
   }
-  pending_units_.clear();
+  pending_changes_.clear();
   checkpoint.layout = layout_;
   checkpoint.format2_roots = format2_reader_.roots();
   uint64_t previous_index = 0;
@@ -178,7 +182,7 @@ Task<Result<>> UnitTable::FillCheckpoint(HomeCheckpoint& checkpoint, IoContext c
     if (!page) continue;
     const PageReference& reference = page->reference;
     if (reference.size > 0 || reference.is_format2) checkpoint.pages.push_back(reference);
-    for (const auto& [index_in_page, value] : page->changes) {
+    for (const auto& [index_in_page, value] : page->changes.entries()) {
       const uint64_t index = (reference.page_index * layout_.page_unit_count) + index_in_page;
       checkpoint.units.index_deltas.push_back(index - std::exchange(previous_index, index));
       checkpoint.units.values.push_back(value);
@@ -226,21 +230,23 @@ ByteRange UnitTable::GetSlotRange(uint64_t page_index, uint32_t slot) const {
 
 void UnitTable::SetValue(uint64_t unit_index, uint32_t value) {
   Page& page = GetOrAddPage(unit_index / layout_.page_unit_count);
-  page.changes[unit_index % layout_.page_unit_count] = value;
+  page.changes.SetValue(unit_index % layout_.page_unit_count, value);
   invalid_sectors_.erase(unit_index);
 }
 
 std::vector<TablePage::Entry> UnitTable::MergeEntries(const Page& page, uint64_t begin_index,
                                                       uint64_t end_index) {
-  const std::vector<TablePage::Entry> stored = page.contents->ListEntries(begin_index, end_index);
+  std::vector<TablePage::Entry> stored = page.contents->ListEntries(begin_index, end_index);
+  const auto changes = page.changes.FindEntries(begin_index, end_index);
+  if (changes.empty()) return stored;
   std::vector<TablePage::Entry> merged;
+  merged.reserve(stored.size() + changes.size());
   auto entry = stored.begin();
-  for (auto change = page.changes.lower_bound(begin_index);
-       change != page.changes.end() && change->first < end_index; ++change) {
-    for (; entry != stored.end() && entry->first <= change->first; ++entry) {
-      if (entry->first < change->first) merged.push_back(*entry);
+  for (const auto [index, value] : changes) {
+    for (; entry != stored.end() && entry->first <= index; ++entry) {
+      if (entry->first < index) merged.push_back(*entry);
     }
-    if (change->second != kUnwrittenValue) merged.emplace_back(*change);
+    if (value != kUnwrittenValue) merged.emplace_back(index, value);
   }
   merged.insert(merged.end(), entry, stored.end());
   return merged;
@@ -290,8 +296,7 @@ Task<Result<TablePage>> UnitTable::ConvertPage(uint64_t page_index, IoContext co
 Task<Result<>> UnitTable::WritePage(Page& page, IoContext context) {
   if (const Result<> loaded = co_await LoadPage(page, context); !loaded) co_return loaded;
   SetContents(page, {MergeEntries(page, 0, layout_.page_unit_count), layout_.page_unit_count});
-  page.changes.clear();
-  page.changes.shrink_to_fit();
+  page.changes = {};
   page.is_unsaved = false;
   Payload bytes = page.contents->GetBytes();
   PageReference& reference = page.reference;
@@ -339,15 +344,16 @@ std::vector<UnitTable::Page*> UnitTable::SelectPagesToWrite() const {
   for (const std::unique_ptr<Page>& page : pages_) {
     if (page && page->is_unsaved) {
       selected.push_back(page.get());
-    } else if (page && !page->changes.empty()) {
+    } else if (page && !page->changes.entries().empty()) {
       changed.push_back(page.get());
-      change_count += page->changes.size();
+      change_count += page->changes.entries().size();
     }
   }
-  std::ranges::stable_sort(changed, {}, [](const Page* page) { return page->changes.size(); });
+  std::ranges::stable_sort(changed, {},
+                           [](const Page* page) { return page->changes.entries().size(); });
   for (; change_count > options_.geometry.GetMaxChangeCount(layout_.unit_size);
        changed.pop_back()) {
-    change_count -= selected.emplace_back(changed.back())->changes.size();
+    change_count -= selected.emplace_back(changed.back())->changes.entries().size();
   }
   std::ranges::sort(selected, {}, [](const Page* page) { return page->reference.page_index; });
   return selected;

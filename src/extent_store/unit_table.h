@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <boost/container/flat_map.hpp>
 
 #include <deque>
 #include <functional>
@@ -11,6 +10,7 @@
 
 #include "extent_store/format2_reader.h"
 #include "extent_store/home_geometry.h"
+#include "extent_store/page_changes.h"
 #include "extent_store/table_page.h"
 #include "runtime/runtime.h"
 
@@ -37,7 +37,7 @@ class UnitTable {
   Format2Reader& format2_reader() { return format2_reader_; }
   size_t partly_valid_unit_count() const { return invalid_sectors_.size(); }
   // An upper bound of the number of units in the result of TakeChanges.
-  size_t pending_change_count() const { return pending_units_.size(); }
+  size_t pending_change_count() const { return pending_changes_.size(); }
 
   // Returns nothing if that needs I/O.
   std::optional<UnitState> FindState(uint64_t unit_index) const;
@@ -67,11 +67,16 @@ class UnitTable {
 
  private:
   struct Page {
-    boost::container::flat_map<uint16_t, uint32_t> changes;
+    PageChanges changes;
     std::optional<TablePage> contents;
     PageReference reference;
     bool is_unsaved = false;
     bool is_rewritten = false;  // No durable checkpoint has `reference`.
+  };
+
+  struct PendingChange {
+    uint64_t unit_index = 0;
+    uint32_t value = 0;
   };
 
   Page* FindPage(uint64_t page_index) const;
@@ -97,8 +102,8 @@ class UnitTable {
   Format2Reader format2_reader_;
   std::vector<std::unique_ptr<Page>> pages_;  // By index. A null page has no written unit.
   absl::btree_map<uint64_t, SectorMask> invalid_sectors_;  // Of the partly valid units.
-  std::vector<uint64_t> pending_units_;
-  std::deque<Page*> loaded_pages_;  // In the order of eviction.
+  std::vector<PendingChange> pending_changes_;  // One for each call of SetState, in order.
+  std::deque<Page*> loaded_pages_;              // In the order of eviction.
   uint64_t loaded_size_ = 0;
   uint64_t prefetch_index_ = 0;
   uint64_t verified_index_ = UINT64_MAX;
