@@ -27,6 +27,15 @@ size_t GetBatchSize(std::span<const UnitUpdate> updates, uint64_t max_saved_sect
   return updates.size();
 }
 
+// Unlike AppendMerged, it accepts ranges in any order and preserves their concatenation.
+void AppendOrExtendRange(ByteRanges& ranges, ByteRange range) {
+  if (ranges.empty() || ranges.back().end() != range.offset) {
+    ranges.push_back(range);
+  } else {
+    ranges.back().length += range.length;
+  }
+}
+
 }  // namespace
 
 Task<Result<Payload>> ChecksummedDevice::Read(ByteRanges ranges, DataAccess access) {
@@ -127,8 +136,12 @@ ByteRanges ChecksummedDevice::TakeUnrepairedUnits(ByteRange range) {
 ChecksummedDevice::UnitReads ChecksummedDevice::ListUnits(std::span<const ByteRange> ranges) {
   const uint64_t unit_size = GetUnitSize();
   UnitReads units;
+  uint64_t max_unit_count = 0;
   for (const ByteRange range : ranges) {
-    units.reserve(units.size() + DivideRoundingUp(range.length, unit_size));
+    max_unit_count += DivideRoundingUp((range.offset % unit_size) + range.length, unit_size);
+  }
+  units.reserve(max_unit_count);
+  for (const ByteRange range : ranges) {
     VisitAlignedParts(range, unit_size, [&](ByteRange part) {
       const uint64_t index = part.offset / unit_size;
       if (units.empty() || units.back().index != index) units.emplace_back().index = index;
@@ -152,20 +165,16 @@ Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAcces
     unit.state = unit.table_state = *state;
     unit.is_read = state->is_written ? (unit.needed_sectors & ~state->invalid_sectors) != 0
                                      : access.is_preallocated;
-    if (!unit.is_read) continue;
-    if (ranges.empty() || ranges.back().end() != unit.index * unit_size) {
-      ranges.push_back({.offset = unit.index * unit_size});
-    }
-    ranges.back().length += unit_size;
+    if (unit.is_read) AppendOrExtendRange(ranges, {unit.index * unit_size, unit_size});
   }
   if (ranges.empty()) co_return {};
 
-  const Result<Payload> data = co_await device_.Read(ranges, access.context);
+  Result<Payload> data = co_await device_.Read(ranges, access.context);
   if (!data) co_return ForwardError(data);
   PayloadCursor cursor(*data);
   for (UnitRead& unit : units) {
     if (!unit.is_read) continue;
-    unit.data = cursor.Take(unit_size);
+    unit.data = data->size() == unit_size ? std::exchange(*data, {}) : cursor.Take(unit_size);
     if (!unit.state.is_written ||
         ComputeMaskedChecksum(unit.data, ~unit.state.invalid_sectors) == unit.state.checksum) {
       continue;

@@ -21,18 +21,25 @@ SectorMask ExpandToPhysicalSectors(SectorMask mask) {
 
 // Returns the contents of `range` in a unit that held `old_data` before `update`.
 Payload BuildContents(const UnitUpdate& update, const Payload& old_data, ByteRange range) {
+  if (const WritePiece& part = update.parts.front();
+      range == ByteRange{part.offset, part.data.size()}) {
+    return part.data;
+  }
   Payload contents;
   const auto append_old_data = [&](uint64_t end_offset) {
     const uint64_t offset = range.offset + contents.size();
     if (offset == end_offset) return;
-    contents.Append(old_data.empty() ? Payload::FromZeros(end_offset - offset)
-                                     : old_data.Slice(offset, end_offset - offset));
+    if (old_data.empty()) {
+      contents.Append(Segment{.length = end_offset - offset});
+    } else {
+      PayloadCursor(old_data).Skip(offset).AppendTo(contents, end_offset - offset);
+    }
   };
   for (const auto& [offset, data] : update.parts) {
     if (!range.Overlaps({offset, data.size()})) continue;
     const ByteRange overlap = IntersectRanges(range, {offset, data.size()});
     append_old_data(overlap.offset);
-    contents.Append(data.Slice(overlap.offset - offset, overlap.length));
+    PayloadCursor(data).Skip(overlap.offset - offset).AppendTo(contents, overlap.length);
   }
   append_old_data(range.end());
   return contents;
@@ -70,15 +77,25 @@ std::vector<UnitUpdate> SplitIntoUnits(std::vector<WritePiece> pieces, uint64_t 
     std::ranges::sort(pieces, {}, &WritePiece::offset);
   }
   std::vector<UnitUpdate> updates;
-  updates.reserve(pieces.size());
+  uint64_t max_update_count = 0;
   for (const WritePiece& piece : pieces) {
+    max_update_count += DivideRoundingUp((piece.offset % unit_size) + piece.data.size(), unit_size);
+  }
+  updates.reserve(max_update_count);
+  for (WritePiece& piece : pieces) {
     PayloadCursor cursor(piece.data);
     VisitAlignedParts({piece.offset, piece.data.size()}, unit_size, [&](ByteRange part) {
       const ByteRange unit{AlignDown(part.offset, unit_size), unit_size};
-      if (updates.empty() || updates.back().unit != unit) updates.push_back({.unit = unit});
+      if (updates.empty() || updates.back().unit != unit) updates.emplace_back().unit = unit;
       part.offset -= unit.offset;
       updates.back().sectors |= MakeSectorMask(part);
-      updates.back().parts.push_back({part.offset, cursor.Take(part.length)});
+      WritePiece& added = updates.back().parts.emplace_back();
+      added.offset = part.offset;
+      if (part.length == piece.data.size()) {
+        added.data = std::move(piece.data);
+      } else {
+        cursor.AppendTo(added.data, part.length);
+      }
     });
   }
   return updates;
