@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace spindown {
 namespace {
 
@@ -15,6 +17,9 @@ void VisitPages(ByteRange range, Visitor visit) {
     offset += length;
   }
 }
+
+// Loads the first runs of `page` together with the header that holds their count.
+void PrefetchPageStart(const TagPage* page) { PrefetchBytes(page, 3 * kCacheLineSize); }
 
 }  // namespace
 
@@ -36,6 +41,7 @@ void SparseContents::Write(uint64_t offset, const Segment& segment) {
 void SparseContents::Read(ByteRange range, Payload& output) const {
   VisitPages(range, [&](uint64_t page_index, ByteRange part) {
     if (const TagPage* tag_page = FindTagPage(page_index)) {
+      PrefetchPageStart(tag_page);
       tag_page->Read(part, output);
     } else if (const auto page = mixed_pages_.find(page_index); page != mixed_pages_.end()) {
       page->second.Read(part, output);
@@ -109,11 +115,14 @@ void SparseContents::PrefetchRuns(uint64_t offset) const {
 }
 
 TagPage* SparseContents::FindTagPage(uint64_t page_index) const {
+  tag_pages_.prefetch(page_index);  // Loads the slot together with its control byte.
   const auto entry = tag_pages_.find(page_index);
   return entry == tag_pages_.end() ? nullptr : entry->second.get();
 }
 
 void SparseContents::WriteInPage(uint64_t page_index, uint64_t offset, const Segment& segment) {
+  tag_pages_.prefetch(page_index);
+  mixed_pages_.prefetch(page_index);
   auto page = mixed_pages_.find(page_index);
   if (page == mixed_pages_.end()) {
     if (TryWriteInTagPage(page_index, offset, segment)) return;
@@ -131,6 +140,7 @@ bool SparseContents::TryWriteInTagPage(uint64_t page_index, uint64_t offset,
                                        const Segment& segment) {
   auto entry = tag_pages_.find(page_index);
   const bool exists = entry != tag_pages_.end();
+  if (exists) PrefetchPageStart(entry->second.get());
   if (!TagPage::CanStore(exists ? entry->second.get() : nullptr, offset, segment)) return false;
   if (!exists) {
     if (segment.is_zero()) return true;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/binary_search.h"
+
 namespace spindown {
 
 bool TagPage::CanStore(const TagPage* page, uint64_t offset, const Segment& segment) {
@@ -21,10 +23,13 @@ void TagPage::Write(TagPagePtr& page, uint64_t offset, const Segment& segment) {
               .end_sector = (offset + segment.length) / kSectorSize};
   // The runs in [first, last) overlap or adjoin the written one.
   const std::span<const Run> runs = page->runs();
-  const auto first = std::ranges::partition_point(
-      runs, [&](Run run) { return run.end_sector < written.first_sector; });
+  PrefetchSortedArray(runs.data(), runs.size_bytes());
+  const auto first = runs.begin() + FindPartitionPoint(runs.size(), [&](size_t index) {
+                       return runs[index].end_sector < written.first_sector;
+                     });
   const auto last = std::find_if(first, runs.end(),
                                  [&](Run run) { return run.first_sector > written.end_sector; });
+  if (first == last && segment.is_zero() && !runs.empty()) return;
 
   boost::container::static_vector<Run, 3> replacements;
   const auto add_replacement = [&](Run run) {
@@ -69,9 +74,9 @@ void TagPage::ReplaceRuns(TagPagePtr& page, size_t index, size_t count,
 void TagPage::Read(ByteRange range, Payload& output) const {
   PrefetchRuns();
   uint64_t offset = range.offset;
-  const auto first = std::ranges::partition_point(
-      runs(), [&](Run run) { return run.end_sector * kSectorSize <= offset; });
-  for (const Run run : std::span(first, runs().end())) {
+  const size_t first_index = FindPartitionPoint(
+      run_count_, [&](size_t index) { return runs()[index].end_sector * kSectorSize <= offset; });
+  for (const Run run : runs().subspan(first_index)) {
     const uint64_t start = std::max(run.first_sector * kSectorSize, offset);
     if (start >= range.end()) break;
     output.Append(Segment{.length = start - offset});
