@@ -54,10 +54,21 @@ Task<Result<>> HomeTable::Mount() {
 void HomeTable::PutHome(const HomeEntry& entry) {
   homes_[entry.GetKey()] = entry;
   pending_homes_.insert(entry.GetKey());
+  oldest_verification_time_.reset();
 }
 
 void HomeTable::RemoveHome(HomeKey key) {
   if (homes_.erase(key) > 0) pending_homes_.insert(key);
+  oldest_verification_time_.reset();
+}
+
+WallTime HomeTable::GetOldestVerificationTime() {
+  if (oldest_verification_time_) return *oldest_verification_time_;
+  WallTime oldest_time = WallTime::max();
+  for (const auto& [key, entry] : homes_) {
+    oldest_time = std::min(oldest_time, entry.scrub.verified_time);
+  }
+  return oldest_verification_time_.emplace(oldest_time);
 }
 
 bool HomeTable::NeedsCommit() const {

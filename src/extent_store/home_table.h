@@ -38,6 +38,8 @@ class HomeTable {
   const absl::btree_map<HomeKey, HomeEntry>& homes() const { return homes_; }
   void PutHome(const HomeEntry& entry);
   void RemoveHome(HomeKey key);
+  // Returns the lowest ScrubProgress::verified_time, or WallTime::max() without homes.
+  WallTime GetOldestVerificationTime();
 
   // True if the caller must commit before it changes more units or writes data.
   bool NeedsCommit() const;
@@ -66,6 +68,7 @@ class HomeTable {
   HomeJournal journal_;
   std::optional<UnitTable> units_;
   absl::btree_map<HomeKey, HomeEntry> homes_;
+  std::optional<WallTime> oldest_verification_time_;  // Reset when `homes_` changes.
   absl::btree_set<HomeKey> pending_homes_;
   Semaphore lock_{1};
   Result<> write_status_;

@@ -27,11 +27,7 @@ Scrubber::Scrubber(ScrubberOptions options) : options_(std::move(options)) {
 
 std::optional<WallTime> Scrubber::GetOldestVerificationTime() const {
   if (!options_.disk.is_mounted()) return std::nullopt;
-  WallTime oldest_time = GetWallTime();
-  for (const auto& [key, entry] : options_.disk.table().homes()) {
-    oldest_time = std::min(oldest_time, entry.scrub.verified_time);
-  }
-  return oldest_time;
+  return std::min(GetWallTime(), options_.disk.table().GetOldestVerificationTime());
 }
 
 bool Scrubber::IsUrgent(const Home& home) const {

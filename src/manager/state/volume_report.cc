@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace spindown::manager {
 namespace {
 
@@ -98,9 +100,19 @@ void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeRep
   }
 }
 
+// The runs leave the processor's cache between two reports.
+void PrefetchRuns(const Volume& volume, const VolumeState& stored_state) {
+  for (const RunState& run : stored_state.runs) {
+    for (const HomeRecord& home : run.homes) PrefetchObject(home);
+  }
+  for (const auto& placement : volume.record.runs) __builtin_prefetch(placement.disks.data());
+  for (const Run& run : volume.runs) PrefetchObject(run);
+}
+
 }  // namespace
 
 VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_state) {
+  PrefetchRuns(volume, stored_state);
   VolumeReport report{
       .volume = volume.id(),
       .epoch = volume.epoch(),
