@@ -10,10 +10,12 @@ void spindown::EnableHeapPrefaulting(size_t /*size*/) {}
 #include <mimalloc.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <memory>
 #include <new>
+#include <utility>
 
 #include "base/allocator/heap_prefaulter.h"
 
@@ -21,15 +23,21 @@ namespace {
 
 // mimalloc hands out every other free block of a page before a block that was just freed, so
 // short-lived objects would sweep the processor's cache. These stacks reuse such blocks first. The
-// blocks in the stacks of a thread, at most 1 MiB, are not freed when it exits.
+// blocks in the stacks of a thread, about 4 MiB at most, are not freed when it exits.
 struct FreeStack {
-  size_t size = 0;
-  std::array<void*, 15> blocks{};
+  struct Block {
+    Block* next = nullptr;
+  };
+
+  Block* top = nullptr;
+  size_t block_count = 0;
 };
 
 // mimalloc rounds sizes to a multiple of this, also in the forms of operator new that it defines.
 constexpr size_t kGranularity = 8;
 constexpr size_t kMaxCachedSize = 1024;
+// In bytes. It holds the segment lists of one reclaim batch.
+constexpr size_t kMaxStackSize = 32768;
 
 constinit thread_local std::array<FreeStack, (kMaxCachedSize / kGranularity) + 1> free_stacks;
 constinit thread_local spindown::HeapPrefaulter* prefaulter = nullptr;  // Never destroyed.
@@ -47,15 +55,19 @@ void* AllocateUncached(size_t size) {
 void* operator new(size_t size) {
   if (size > kMaxCachedSize) return AllocateUncached(size);
   FreeStack& stack = free_stacks[GetSizeClass(size)];
-  return stack.size > 0 ? stack.blocks[--stack.size] : mi_new(size);
+  if (stack.top == nullptr) return mi_new(size);
+  --stack.block_count;
+  return std::exchange(stack.top, stack.top->next);
 }
 
 void operator delete(void* block) noexcept { mi_free(block); }
 
 void operator delete(void* block, size_t size) noexcept {
   if (size <= kMaxCachedSize && block != nullptr) {
-    if (FreeStack& stack = free_stacks[GetSizeClass(size)]; stack.size < stack.blocks.size()) {
-      stack.blocks[stack.size++] = block;
+    FreeStack& stack = free_stacks[GetSizeClass(size)];
+    if (stack.block_count * std::max(size, kGranularity) < kMaxStackSize) {
+      stack.top = ::new (block) FreeStack::Block{stack.top};
+      ++stack.block_count;
       return;
     }
   }
