@@ -72,8 +72,15 @@ void AddCoverage(const StoredCopy& copy, const std::deque<WrittenRange>& written
   coverage.add(OffsetSet::interval_type::right_open(valid_offset, copy.volume_range.end()));
 }
 
+OffsetSet AddRanges(OffsetSet offsets, std::span<const ByteRange> ranges) {
+  for (const ByteRange range : ranges) {
+    offsets.add(OffsetSet::interval_type::right_open(range.offset, range.end()));
+  }
+  return offsets;
+}
+
 void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy> copies,
-                 const FailureDomainMap& domains, std::span<const ByteRange> unplaceable_runs,
+                 const FailureDomainMap& domains, const ExemptRuns& exempt_runs,
                  StoredCopyAudit& audit) {
   std::deque<WrittenRange> written_ranges;
   lower_bounds.VisitSegments([&](uint64_t offset, const Segment& bound) {
@@ -100,17 +107,17 @@ void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy>
     in_one_rack += coverage;
   }
 
-  OffsetSet accepted = on_two_servers;
-  for (const ByteRange run : unplaceable_runs) {
-    accepted.add(OffsetSet::interval_type::right_open(run.offset, run.end()));
-  }
+  const OffsetSet accepted = AddRanges(on_two_servers, exempt_runs.unplaceable);
+  // The only home of an unplaceable run can share its rack with a truncated log record.
+  const OffsetSet accepted_in_one_rack = AddRanges(AddRanges(in_two_racks, exempt_runs.inseparable), exempt_runs.unplaceable);
 
   audit.range_count += written_ranges.size();
   for (const WrittenRange& written : written_ranges) {
     const auto interval = OffsetSet::interval_type::right_open(written.offset, written.end());
     if (contains(in_two_racks, interval)) continue;
     if (contains(on_two_servers, interval)) {
-      ++audit.single_rack_range_count;
+      ++(contains(accepted_in_one_rack, interval) ? audit.inseparable_range_count
+                                                  : audit.single_rack_range_count);
     } else if (!contains(on_one_server, interval)) {
       ++audit.lost_range_count;
     } else {
@@ -136,13 +143,12 @@ Task<> ReadBackRanges(LoadDriver& driver, uint32_t volume_index, std::vector<Byt
 StoredCopyAudit AuditStoredCopies(std::span<const VirtualStorage* const> storages,
                                   std::span<const SparseContents> lower_bounds,
                                   const FailureDomainMap& domains,
-                                  std::span<const std::vector<ByteRange>> unplaceable_runs) {
+                                  std::span<const ExemptRuns> exempt_runs) {
   const auto copies_by_volume = FindStoredCopies(storages, lower_bounds.size());
   StoredCopyAudit audit;
   for (size_t index = 0; index < lower_bounds.size(); ++index) {
     AuditVolume(lower_bounds[index], copies_by_volume[index], domains,
-                unplaceable_runs.empty() ? std::span<const ByteRange>() : unplaceable_runs[index],
-                audit);
+                exempt_runs.empty() ? ExemptRuns() : exempt_runs[index], audit);
   }
   return audit;
 }

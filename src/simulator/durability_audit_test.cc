@@ -21,8 +21,10 @@ class StoredCopyAuditTest : public testing::Test {
       storage->SharePages(checker_.lower_bounds());
     }
   }
-  StoredCopyAudit RunAudit(const std::vector<ByteRange>& unplaceable_runs = {}) {
-    return AuditStoredCopies(storages_, checker_.lower_bounds(), domains_, {&unplaceable_runs, 1});
+  StoredCopyAudit RunAudit(const std::vector<ByteRange>& unplaceable_runs = {},
+                           const std::vector<ByteRange>& inseparable_runs = {}) {
+    const ExemptRuns exempt_runs{unplaceable_runs, inseparable_runs};
+    return AuditStoredCopies(storages_, checker_.lower_bounds(), domains_, {&exempt_runs, 1});
   }
 
   VirtualWorld world_;
@@ -70,6 +72,18 @@ TEST_F(StoredCopyAuditTest, TwoServersOfOneRackAreReported) {
   EXPECT_EQ(RunAudit().single_rack_range_count, 0);
   for (const NodeId node : {1, 2, 3}) domains_.SetNode(node, node <= 2 ? "a" : "b", false);
   EXPECT_EQ(RunAudit().single_rack_range_count, 1);
+}
+
+TEST_F(StoredCopyAuditTest, OnlyInseparableRunsMayBeInOneRack) {
+  for (const NodeId node : {1, 2, 3}) domains_.SetNode(node, node <= 2 ? "a" : "b", false);
+  WriteCopies({0, kKiB}, 2);
+  WriteCopies({4 * kKiB, kKiB}, 1);
+  WriteCopies({kMiB, kKiB}, 2);
+  const StoredCopyAudit audit = RunAudit({}, {{0, kMiB}});
+  EXPECT_EQ(audit.inseparable_range_count, 1);
+  EXPECT_EQ(audit.single_copy_range_count, 1);
+  EXPECT_EQ(audit.single_rack_range_count, 1);
+  EXPECT_EQ(RunAudit({{0, kMiB}}).single_rack_range_count, 1);
 }
 
 }  // namespace

@@ -62,6 +62,60 @@ size_t ClassifyDegradedRuns(const ClusterState& cluster, RepairOutcome& outcome)
   return repairable_count;
 }
 
+// The largest home that fits outside `rack`: in free space, or after the eviction into `rack` of a
+// home whose run then still spans two racks.
+uint64_t FindMaxSeparableSize(const ClusterState& cluster, FailureDomain rack) {
+  const auto is_outside = [&](NodeId node) { return cluster.domains().GetDomain(node) != rack; };
+  uint64_t inside_size = 0;
+  uint64_t outside_size = 0;
+  for (const auto [node, free_size] : FindFreeSizes(cluster)) {
+    uint64_t& size = is_outside(node) ? outside_size : inside_size;
+    size = std::max(size, free_size);
+  }
+  const auto is_usable_outside = [&](DiskId disk) {
+    return is_outside(disk.node) && IsIntact(cluster, {.disk = disk});
+  };
+  for (const auto& [id, volume] : cluster.observation().volumes) {
+    for (const RunPlacement& run : volume.record.runs) {
+      if (run.range.length <= inside_size &&
+          std::ranges::count_if(run.disks, is_usable_outside) >= 2) {
+        outside_size = std::max(outside_size, run.range.length);
+      }
+    }
+  }
+  return outside_size;
+}
+
+// Adds the inseparable runs to `outcome`, and returns the number of the other runs in one rack.
+size_t ClassifySingleRackRuns(const ClusterState& cluster, RepairOutcome& outcome) {
+  const FailureDomainMap& domains = cluster.domains();
+  std::map<FailureDomain, uint64_t> separable_sizes;
+  size_t separable_count = 0;
+  for (const auto& [id, volume] : cluster.observation().volumes) {
+    for (size_t index = 0; index < volume.state.runs.size(); ++index) {
+      std::vector<NodeId> nodes;
+      for (const HomeRecord& home : volume.state.runs[index].homes) {
+        if (IsIntact(cluster, home)) nodes.push_back(home.disk.node);
+      }
+      if (nodes.size() < 2 || domains.SpansTwoDomains(nodes)) continue;
+      const FailureDomain rack = domains.GetDomain(nodes.front());
+      if (!separable_sizes.contains(rack)) {
+        separable_sizes[rack] = FindMaxSeparableSize(cluster, rack);
+      }
+      const RunPlacement& run = volume.record.runs[index];
+      const bool is_moving = std::ranges::any_of(run.disks, [&](DiskId disk) {
+        return domains.GetDomain(disk.node) != rack && IsIntact(cluster, {.disk = disk});
+      });
+      if (is_moving || run.range.length <= separable_sizes[rack]) {
+        ++separable_count;
+      } else {
+        outcome.inseparable_runs[id].push_back(run.range);
+      }
+    }
+  }
+  return separable_count;
+}
+
 }  // namespace
 
 Task<RepairOutcome> WaitForRepairs(SimulatedCluster& cluster) {
@@ -70,7 +124,8 @@ Task<RepairOutcome> WaitForRepairs(SimulatedCluster& cluster) {
   for (TimePoint deadline;; co_await clock.SleepFor(kPollInterval)) {
     const ClusterState& state = (co_await cluster.WaitForLeader())->context().cluster;
     RepairOutcome outcome;
-    const size_t repairable_count = ClassifyDegradedRuns(state, outcome);
+    const size_t repairable_count =
+        ClassifyDegradedRuns(state, outcome) + ClassifySingleRackRuns(state, outcome);
     if (repairable_count < lowest_count) {
       lowest_count = repairable_count;
       deadline = clock.GetTime() + cluster.config().controller.repair_delay + kProgressTimeout;

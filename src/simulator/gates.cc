@@ -23,7 +23,7 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
   };
   for (const char* field :
        {"stale_read_count", "failed_read_count", "lost_write_count", "single_copy_write_count",
-        "refused_write_count", "unsafe_power_off_count"}) {
+        "single_rack_write_count", "refused_write_count", "unsafe_power_off_count"}) {
     require(field, std::equal_to(), 0);
   }
   // Without a window, the latency gates below would hold vacuously.

@@ -217,14 +217,14 @@ class Simulation {
     for (SimulatedServer& server : cluster_.servers()) {
       const bool is_lost = std::ranges::count(repairs.lost_nodes, server.id()) > 0;
       storages.push_back(is_lost ? nullptr : &server.storage());
-      domains.SetNode(server.id(), server.rack(), /*is_removed=*/false);
+      domains.SetNode(server.id(), server.rack(), /*is_removed=*/is_lost);
     }
-    std::vector<std::vector<ByteRange>> unplaceable_runs(driver_.volume_count());
-    for (uint32_t index = 0; index < unplaceable_runs.size(); ++index) {
-      unplaceable_runs[index] = repairs.unplaceable_runs[driver_.GetConnection(index).volume_id()];
+    std::vector<ExemptRuns> exempt_runs(driver_.volume_count());
+    for (uint32_t index = 0; index < exempt_runs.size(); ++index) {
+      const VolumeId volume = driver_.GetConnection(index).volume_id();
+      exempt_runs[index] = {repairs.unplaceable_runs[volume], repairs.inseparable_runs[volume]};
     }
-    stored_copies_ =
-        AuditStoredCopies(storages, checker_.lower_bounds(), domains, unplaceable_runs);
+    stored_copies_ = AuditStoredCopies(storages, checker_.lower_bounds(), domains, exempt_runs);
 
     const uint64_t sample_size = HasFaultFrom(0s) ? kFaultReadBackSampleSize : kReadBackSampleSize;
     read_back_ = co_await ReadBackWrites(driver_, checker_.lower_bounds(),
@@ -273,6 +273,7 @@ class Simulation {
                    {"single_copy_write_count", stored_copies_.single_copy_range_count},
                    {"unplaceable_write_count", stored_copies_.unplaceable_range_count},
                    {"single_rack_write_count", stored_copies_.single_rack_range_count},
+                   {"inseparable_write_count", stored_copies_.inseparable_range_count},
                    {"read_back_count", read_back_.read_count},
                    {"unreclaimed_bytes", unreclaimed_bytes_},
                    {"initial_mean_log_fill", initial_logs_.mean_fill_fraction},

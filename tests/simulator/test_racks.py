@@ -25,7 +25,7 @@ def test_rack_loss_loses_nothing_and_pins_no_logs():
     assert report["rack_loss"]["destroyed_live_log_bytes"] > 0
     assert report["lost_write_count"] == report["stale_read_count"] == 0
     assert report["unreclaimed_bytes"] == 0
-    assert report["single_copy_write_count"] == 0
+    assert report["single_rack_write_count"] == report["single_copy_write_count"] == 0
     assert report["unplaceable_write_count"] > 0  # Two racks cannot hold every replica.
 
 
