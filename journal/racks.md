@@ -35,8 +35,13 @@ bytes, so writes timed out first. It now waits one minute.
 - The manager dropped a lost home, which holds back truncation, as soon as any other copy started, also one in
   the rack of the remaining home: 4 of 3,000 seeds.
 - After that fix it still relied on a replacement whose commit could fail: 1 of 20,000 seeds.
+- It also took any placement within a rack as permission to drop that home, even a placement within the home's
+  own rack while all readable homes were in another: seed 3245155 at 25ce998.
 - The first checker accepted a relaxation if the other racks had ever failed or been drained. It missed
   `drain-into-one-rack` in 1,000 seeds. With a recent failure required, 20 catch it.
+- The second checker exempted a rack for the rest of the seed after any relaxation, so a permission for log pairs
+  also excused homes. It saw seed 3245155 only because the relaxed rack was the other one. An exemption now covers
+  one run. It ends by revisions, not after a time, since a manager can act on an old placement for a whole outage.
 
 ## Energy
 

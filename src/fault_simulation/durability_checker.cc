@@ -58,11 +58,12 @@ void DurabilityChecker::RecordWriteEnd(const HistoryOperation& write) {
 
 void DurabilityChecker::CheckTwoCopies() {
   for (const Sector* sector : LocateCopies()) {
-    const std::vector<NodeId> nodes = ListNodes(sector->log_nodes | sector->home_nodes);
+    std::vector<NodeId> nodes = ListNodes(sector->log_nodes | sector->home_nodes);
     if (nodes.size() < 2) {
       return ReportSector(*sector, "P1: an acknowledged write is not durable on two machines");
     }
-    if (!MeetsRackConstraint(context_, nodes)) {
+    nodes.insert(nodes.end(), context_.recovered_nodes.begin(), context_.recovered_nodes.end());
+    if (!MeetsRackConstraint(context_, sector->volume_index + 1, sector->offset, nodes)) {
       return ReportSector(*sector, "P1: an acknowledged write is not durable in two racks");
     }
   }

@@ -84,9 +84,6 @@ void MetadataChecker::CheckVolumeState(const VolumeState& previous, const Volume
   for (const RunState& run : current.runs) {
     Require(std::ranges::any_of(run.homes, &HomeRecord::is_readable), current.id,
             "each run has a readable home");
-    Require(CountCopies(run.homes, [](const HomeRecord&) { return true; }) >= 2 ||
-                context_.single_home_volumes.contains(current.id),
-            current.id, "the watermarks of each run span two machines");
   }
 }
 

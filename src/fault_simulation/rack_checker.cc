@@ -1,6 +1,7 @@
 #include "fault_simulation/rack_checker.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "metadata/copy_rule.h"
@@ -12,6 +13,13 @@ namespace {
 constexpr Duration kMaxDecisionAge = 1min;
 // A longer time between two commits counts as an outage of the store.
 constexpr Duration kMaxCommitInterval = 250ms;
+// The stored VolumeState, and one whose commit is in flight, can predate an applied VolumeRecord.
+constexpr size_t kMaxOutdatedStateCount = 2;
+
+template <typename Record>
+Revision GetRevision(SimulationContext& context, VolumeId volume) {
+  return context.cluster.metadata().Get(MakeKey<Record>(volume)).revision;
+}
 
 // `elements` have a member `disk`.
 std::vector<NodeId> ListDiskNodes(const auto& elements) {
@@ -19,6 +27,10 @@ std::vector<NodeId> ListDiskNodes(const auto& elements) {
   nodes.reserve(elements.size());
   for (const auto& element : elements) nodes.push_back(element.disk.node);
   return nodes;
+}
+
+bool SpansTwoMachines(const std::vector<HomeRecord>& homes) {
+  return CountCopies(homes, [](const HomeRecord&) { return true; }) >= 2;
 }
 
 // Returns the label that all of at least two `nodes` have.
@@ -38,7 +50,12 @@ std::optional<std::string> FindSharedRack(SimulationContext& context,
 void RackChecker::CheckChanges() {
   ObserveLeader();
   const Revision revision = context_.cluster.metadata().revision();
-  was_store_replaced_ |= revision < checked_revision_;
+  if (revision < checked_revision_) {
+    context_.was_store_replaced = true;
+    for (const auto& [exemption, progress] : exemption_progress_) {
+      context_.run_exemptions.insert(exemption);
+    }
+  }
   if (std::exchange(checked_revision_, revision) == revision) return;
   const TimePoint now = context_.clock.GetTime();
   active_time_ += std::min(now - std::exchange(checked_time_, now), kMaxCommitInterval);
@@ -47,6 +64,8 @@ void RackChecker::CheckChanges() {
   CheckNodes();
   for (const VolumeRecord& volume : volumes) CheckPlacement(volume);
   for (const VolumeState& state : context_.ListMetadata<VolumeState>()) CheckState(state);
+  if (context_.was_store_replaced) return;
+  std::erase_if(context_.run_exemptions, std::bind_front(&RackChecker::HasExemptionEnded, this));
 }
 
 void RackChecker::ObserveLeader() {
@@ -103,7 +122,7 @@ void RackChecker::CheckNodes() {
 // The volumes are small, so another rack has space unless its nodes have failed or are drained.
 void RackChecker::CheckRelaxation(const std::string& rack, bool is_for_homes) {
   const bool is_first = context_.relaxed_racks.insert(rack).second;
-  if (sole_racks_.contains(rack) || (was_store_replaced_ && !is_first)) return;
+  if (sole_racks_.contains(rack) || (context_.was_store_replaced && !is_first)) return;
   bool has_failure = false;
   for (const SimulatedServer& server : context_.cluster.servers()) {
     if (server.rack() == rack) continue;
@@ -122,23 +141,29 @@ void RackChecker::CheckRelaxation(const std::string& rack, bool is_for_homes) {
 }
 
 void RackChecker::CheckPlacement(const VolumeRecord& volume) {
-  for (const RunPlacement& run : volume.runs) {
-    std::vector<NodeId> nodes(run.disks.size());
-    std::ranges::transform(run.disks, nodes.begin(), &DiskId::node);
-    const std::optional<std::string> rack = FindSharedRack(context_, nodes);
+  for (size_t index = 0; index < volume.runs.size(); ++index) {
+    const std::vector<DiskId>& disks = volume.runs[index].disks;
+    std::vector<NodeId> nodes(disks.size());
+    std::ranges::transform(disks, nodes.begin(), &DiskId::node);
     const bool has_single_home = nodes.size() == 1;
-    const bool was_relaxed =
-        std::exchange(is_run_relaxed_[{volume.id, run.range.offset}], rack || has_single_home);
-    if (has_single_home) CheckSingleHome(volume.id, nodes.front());
+    const std::optional<std::string> rack = has_single_home ? "" : FindSharedRack(context_, nodes);
+    const bool is_new = std::exchange(placement_racks_[{volume.id, index}], rack) != rack;
     if (!rack) continue;
-    if (!was_relaxed) CheckRelaxation(*rack, /*is_for_homes=*/true);
-    context_.relaxed_racks.insert(*rack);
+    const RunExemption exemption{volume.id, index, *rack};
+    if (has_single_home) {
+      const bool is_restored =
+          context_.was_store_replaced && exemption_progress_.contains(exemption);
+      if (is_new && !is_restored) CheckSingleHome(volume.id, nodes.front());
+      GrantExemption({volume.id, index, context_.cluster.GetServer(nodes.front()).rack()});
+    } else if (is_new) {
+      CheckRelaxation(*rack, /*is_for_homes=*/true);
+    }
+    GrantExemption(exemption);
   }
 }
 
 // Requires a declared destruction, and that no other node has space.
 void RackChecker::CheckSingleHome(VolumeId volume, NodeId home_node) {
-  if (!context_.single_home_volumes.insert(volume).second) return;
   for (NodeId node = 1; node <= context_.scenario.cluster.node_count; ++node) {
     if (has_destroyed_disk_ && (node == home_node || WasRecentlyUnusable(node))) continue;
     context_.ReportViolation("P1: a run of volume {} is reduced to one home without cause", volume);
@@ -159,15 +184,61 @@ void RackChecker::CheckState(const VolumeState& state) {
     context_.ReportViolation("P1: stream {} of volume {} opens within rack {}", stream.id, state.id,
                              *rack);
   }
-  for (const RunState& run : state.runs) {
-    if (MeetsRackConstraint(context_, ListDiskNodes(run.homes))) continue;
-    context_.ReportViolation("P1: the homes of a run of volume {} are in one rack", state.id);
+  for (size_t index = 0; index < state.runs.size(); ++index) {
+    const std::vector<HomeRecord>& homes = state.runs[index].homes;
+    if (!SpansTwoMachines(homes) && !context_.run_exemptions.contains({state.id, index, ""})) {
+      context_.ReportViolation("P1: the homes of run {} of volume {} are all on one machine", index,
+                               state.id);
+    }
+    const std::optional<std::string> rack = FindSharedRack(context_, ListDiskNodes(homes));
+    if (!rack || context_.run_exemptions.contains({state.id, index, *rack})) continue;
+    if (sole_racks_.contains(*rack)) {
+      GrantExemption({state.id, index, *rack});
+    } else {
+      context_.ReportViolation("P1: the homes of run {} of volume {} are all in rack {}", index,
+                               state.id, *rack);
+    }
   }
 }
 
-bool MeetsRackConstraint(SimulationContext& context, std::span<const NodeId> nodes) {
+void RackChecker::GrantExemption(const RunExemption& exemption) {
+  context_.run_exemptions.insert(exemption);
+  exemption_progress_[exemption] = {GetRevision<VolumeRecord>(context_, exemption.volume)};
+}
+
+bool RackChecker::HasExemptionEnded(const RunExemption& exemption) {
+  const Leader* const leader = context_.cluster.FindLeader();
+  if (leader == nullptr) return false;
+  ExemptionProgress& progress = exemption_progress_.at(exemption);
+  const auto volume = leader->observation().volumes.find(exemption.volume);
+  if (volume == leader->observation().volumes.end() ||
+      volume->second.report.record_revision <= progress.record_revision) {
+    return false;
+  }
+  progress.state_revisions.insert(GetRevision<VolumeState>(context_, exemption.volume));
+  if (progress.state_revisions.size() <= kMaxOutdatedStateCount) return false;
+  std::vector<RunState> runs = context_.GetMetadata<VolumeState>(exemption.volume).runs;
+  if (exemption.run_index >= runs.size()) return false;
+  std::vector<HomeRecord>& homes = runs[exemption.run_index].homes;
+  std::erase_if(homes, [](const HomeRecord& home) { return !home.is_readable; });
+  return SpansTwoMachines(homes) &&
+         FindSharedRack(context_, ListDiskNodes(homes)) != exemption.rack;
+}
+
+bool MeetsRackConstraint(SimulationContext& context, VolumeId volume, uint64_t offset,
+                         std::span<const NodeId> nodes) {
   const std::optional<std::string> rack = FindSharedRack(context, nodes);
-  return !rack || context.relaxed_racks.contains(*rack);
+  if (!rack) return true;
+  // The stored records then need not describe the disks.
+  if (context.was_store_replaced && context.relaxed_racks.contains(*rack)) return true;
+  const std::vector<RunPlacement> runs = context.GetMetadata<VolumeRecord>(volume).runs;
+  const size_t run_index = std::ranges::count_if(
+      runs, [&](const RunPlacement& run) { return run.range.end() <= offset; });
+  return context.run_exemptions.contains({volume, run_index, *rack}) ||
+         std::ranges::any_of(
+             context.GetMetadata<VolumeState>(volume).streams, [&](const StreamRecord& stream) {
+               return FindSharedRack(context, ListDiskNodes(stream.members)) == rack;
+             });
 }
 
 std::string FindSingleRackData(SimulationContext& context) {

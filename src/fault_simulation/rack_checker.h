@@ -26,6 +26,12 @@ class RackChecker {
     std::optional<Duration> drain_time;
   };
 
+  // A manager can act on a relaxed placement until it has applied a later one.
+  struct ExemptionProgress {
+    Revision record_revision = 0;        // Of the last VolumeRecord with the relaxed placement.
+    std::set<Revision> state_revisions;  // Seen since the manager has applied a later record.
+  };
+
   void ObserveLeader();
   void ObserveNodeRecord(const NodeRecord& node);
   bool IsRecent(std::optional<Duration> time) const;
@@ -35,25 +41,30 @@ class RackChecker {
   void CheckPlacement(const VolumeRecord& volume);
   void CheckSingleHome(VolumeId volume, NodeId home_node);
   void CheckState(const VolumeState& state);
+  void GrantExemption(const RunExemption& exemption);
+  bool HasExemptionEnded(const RunExemption& exemption);
 
   SimulationContext& context_;
   Revision checked_revision_ = 0;
   TimePoint checked_time_;
   Duration active_time_{};  // Omits outages of the store, which delay a decided relaxation.
-  bool was_store_replaced_ = false;  // A backup can hold an obsolete relaxation.
   bool has_destroyed_disk_ = false;  // As declared by the operator.
   std::map<NodeId, NodeHistory> histories_;
   // As of `checked_revision_`.
   std::map<NodeId, bool> is_node_relaxed_;
-  std::map<std::pair<VolumeId, uint64_t>, bool> is_run_relaxed_;  // By the run's offset.
+  // The `rack` of the RunExemption that a placement needs, by volume and run index.
+  std::map<std::pair<VolumeId, size_t>, std::optional<std::string>> placement_racks_;
+  std::map<RunExemption, ExemptionProgress> exemption_progress_;  // Includes ended exemptions.
   std::vector<NodeId> joined_nodes_;  // Known to the leader, and not removed.
   // The labels that all of those once had. Managers learn of a second rack only with a delay.
   std::set<std::string> sole_racks_;
   std::map<VolumeId, std::vector<StreamRecord>> streams_;
 };
 
-// True if `nodes` span two racks, or their rack is in SimulationContext::relaxed_racks.
-bool MeetsRackConstraint(SimulationContext& context, std::span<const NodeId> nodes);
+// True if `nodes`, which hold the sector at `offset`, span two racks. Also true while its run is
+// exempt in their rack, or `volume` lists a stream within that rack.
+bool MeetsRackConstraint(SimulationContext& context, VolumeId volume, uint64_t offset,
+                         std::span<const NodeId> nodes);
 
 // Describes a run or stream that is in one rack although another has a working disk. Empty if
 // there is none. Requires a leader.

@@ -21,6 +21,14 @@ struct CancellationCounts {
   uint32_t ended_count = 0;
 };
 
+// A run whose homes may all be in `rack`. With an empty `rack`, it may have a single home.
+struct RunExemption {
+  VolumeId volume = 0;
+  size_t run_index = 0;
+  std::string rack;
+  auto operator<=>(const RunExemption&) const = default;
+};
+
 // What the workload, the fault injectors and the checkers of one seed share.
 struct SimulationContext {
   explicit SimulationContext(uint64_t seed) : world(seed) {}
@@ -72,9 +80,14 @@ struct SimulationContext {
   NodeId damaged_node = 0;
   bool is_machine_destroyed = false;      // The damaged machine never returns.
   std::set<NodeId> destroyed_rack_nodes;  // Set if its whole rack was destroyed with it.
-  // The racks that have been allowed to hold all copies of some data. RackChecker maintains it.
+  // Earlier damaged machines. Each counts as a copy in its rack until no data is in one rack.
+  std::set<NodeId> recovered_nodes;
+  // The racks that have ever been allowed to hold all copies of some data. RackChecker maintains
+  // it.
   std::set<std::string> relaxed_racks;
-  std::set<VolumeId> single_home_volumes;  // Likewise: the repair of some run has not fitted.
+  // Likewise. Each lasts from a justified placement until the run has its copies again.
+  std::set<RunExemption> run_exemptions;
+  bool was_store_replaced = false;  // Likewise. A backup can hold an obsolete relaxation.
   // Set once a forced shutdown has been requested, to which promise P3 does not apply.
   bool is_emergency_possible = false;
   bool is_metadata_rolled_back = false;  // Nodes must then refuse to run.

@@ -37,8 +37,14 @@ bool ReportsAllCopies(const Leader* leader, NodeId node, BootId damaged_boot_id)
   return std::ranges::all_of(cluster.volumes(), [&](const auto& volume) {
     const VolumeStatus status = GetVolumeStatus(leader->context(), volume.second);
     return status.condition != VolumeCondition::kRecovering &&
-           status.redundancy == volume.second.record().replica_count &&
-           status.single_rack_home_bytes == 0 && status.single_rack_record_count == 0;
+           status.redundancy == volume.second.record().replica_count;
+  });
+}
+
+bool ReportsSingleRackData(const Leader& leader) {
+  return std::ranges::any_of(leader.context().cluster.volumes(), [&](const auto& volume) {
+    const VolumeStatus status = GetVolumeStatus(leader.context(), volume.second);
+    return status.single_rack_home_bytes > 0 || status.single_rack_record_count > 0;
   });
 }
 
@@ -128,6 +134,8 @@ Task<> EraseMachinesInTurn(FaultState& state) {
     } while (!ReportsAllCopies(state.cluster.FindLeader(), node, boot_id));
     state.context.world.probes().RecordHit("fault.damaged_machine_recovered");
     state.context.damaged_node = 0;
+    state.context.recovered_nodes.insert(node);
+    if (!ReportsSingleRackData(*state.cluster.FindLeader())) state.context.recovered_nodes.clear();
   }
 }
 

@@ -109,7 +109,8 @@ void AuditVolume(const SparseContents& lower_bounds, std::span<const StoredCopy>
 
   const OffsetSet accepted = AddRanges(on_two_servers, exempt_runs.unplaceable);
   // The only home of an unplaceable run can share its rack with a truncated log record.
-  const OffsetSet accepted_in_one_rack = AddRanges(AddRanges(in_two_racks, exempt_runs.inseparable), exempt_runs.unplaceable);
+  const OffsetSet accepted_in_one_rack =
+      AddRanges(AddRanges(in_two_racks, exempt_runs.inseparable), exempt_runs.unplaceable);
 
   audit.range_count += written_ranges.size();
   for (const WrittenRange& written : written_ranges) {
