@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/device_info.h"
+
 namespace spindown {
 namespace {
 
@@ -47,7 +49,7 @@ Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
       unread.remove_prefix(kSectorSize);
       continue;
     }
-    is_damaged_ |= offset != journal_file.used_size;
+    is_damaged_ |= offset != journal_file.used_size && offset != AlignUp(journal_file.used_size, kMaxPhysicalSectorSize);
     snapshot_.Merge(frame->snapshot);
     journal_file.used_size = contents.size() - unread.size();
   }
@@ -56,10 +58,12 @@ Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
 
 Task<Result<>> MetadataJournal::AppendFrame(std::string frame) {
   JournalFile& active = files_.front();
-  if (active.used_size + frame.size() > kFileSize) {
+  // A torn write must not destroy the physical sector of an earlier frame.
+  const uint64_t offset = AlignUp(active.used_size, kMaxPhysicalSectorSize);
+  if (offset + frame.size() > kFileSize) {
     co_return MakeError(ErrorCode::kNoSpace, "the metadata journal exceeds {} bytes", kFileSize);
   }
-  const uint64_t offset = std::exchange(active.used_size, active.used_size + frame.size());
+  active.used_size = AlignUp(offset + frame.size(), kMaxPhysicalSectorSize);
   co_return co_await active.file->WriteDurably({{offset, Payload::FromBytes(frame)}});
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/device_info.h"
 #include "metadata/cluster_record.h"
 #include "metadata/journal/journaled_store.h"
 #include "metadata/journal/metadata_restore.h"
@@ -91,7 +92,7 @@ TEST_F(MetadataJournalTest, NodeThatStopsDuringItsRegistrationNeedsNoRestoreFlag
 TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
   MetadataJournal journal = OpenJournal();
   for (const char* key : {"a", "b", "c"}) AppendValue(journal, key, {.revision = 1, .value = "v"});
-  storage.FlipBit("metadata0.journal", (2 * kSectorSize) + 20);
+  storage.GetContents("metadata0.journal").Write(2 * kMaxPhysicalSectorSize, Payload::FromBytes(std::string(kMaxPhysicalSectorSize, 'x')));
   journal = OpenJournal();
   EXPECT_FALSE(journal.is_damaged());
   EXPECT_EQ(journal.snapshot().values().size(), 2);
