@@ -118,7 +118,8 @@ def test_lost_writes_of_each_home_in_turn_are_repaired(cluster, cold_volume):
         cold_volume.truncate_logs()
         directory = get_data_directory(cluster, node)
         with inject_fault(cluster, "kill", node):
-            replace_sectors(directory, cold_volume.expected_contents, old_contents)
+            # The home's journal also holds the physical sector that truncate_logs partly wrote.
+            replace_sectors(directory, cold_volume.expected_contents[4096:], old_contents[4096:])
 
         def is_detected():
             cold_volume.verify_contents()
