@@ -166,8 +166,9 @@ Result<> RunGatewayDaemon(const GatewayDaemonOptions& options) {
   if (options.is_nbd_plaintext && !DaemonCredentials().CheckAddress(options.listen_address)) {
     return MakeError(ErrorCode::kInvalidArgument, "--plaintext-nbd requires --listen on loopback");
   }
-  if (!options.name.empty())
+  if (!options.name.empty()) {
     SPINDOWN_RETURN_IF_ERROR(CheckName("gateway", options.name, "._-/:[]"));
+  }
   const std::string name = options.name.empty()
                                ? boost::asio::ip::host_name() + "/" + options.listen_address
                                : options.name;

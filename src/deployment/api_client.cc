@@ -40,7 +40,8 @@ Result<std::string> ApiClient::FindLeader() {
     }
     SPINDOWN_ASSIGN_OR_RETURN(ApiJson health, ParseApiObject(response->body));
     if (health["is_leader"] == true) return endpoints[index];
-    if (const ApiJson& refusal = health["refusal"]; refusal.is_string() && refusal != "") {
+    if (const ApiJson& refusal = health["refusal"];
+        refusal.is_string() && !refusal.get<std::string>().empty()) {
       return MakeError(ErrorCode::kPermissionDenied, "{}", refusal.get<std::string>());
     }
     if (!health["leader_url"].is_string()) continue;

@@ -65,8 +65,9 @@ void ClientWorkload::StartClients() {
 void ClientWorkload::StartOverwriter(uint32_t client_id) {
   const DiskConfig& disk = context_.cluster.config().disk;
   const uint64_t length = disk.extent_size + kSectorSize;
-  if (ResolveDiskProfile(disk).has_mechanics || length > GetMaxAppendSize(disk.log_capacity))
+  if (ResolveDiskProfile(disk).has_mechanics || length > GetMaxAppendSize(disk.log_capacity)) {
     return;
+  }
   for (VolumeId volume = 1; volume <= context_.scenario.volumes.size(); ++volume) {
     const uint64_t volume_size = context_.scenario.volumes[volume - 1].size;
     if (2 * length > volume_size) continue;

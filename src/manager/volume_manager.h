@@ -72,7 +72,7 @@ class VolumeManager {
 
   // A fence concerns only clients.
   void ServeUnlessFenced(ReportHomeDamageRequest&& request, Reply<EmptyResponse> reply) {
-    ServeRequest(std::move(request), std::move(reply));
+    ServeRequest(auto(request), std::move(reply));
   }
 
   void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {

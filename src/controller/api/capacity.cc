@@ -16,8 +16,9 @@ ClusterCapacity SumCapacity(const ClusterState& cluster) {
   for (const auto& [id, node] : cluster.nodes()) {
     capacity.placed_bytes += node.SumOccupancy().placed_bytes;
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
-      if (!node.record().is_removed)
+      if (!node.record().is_removed) {
         capacity.unlisted_bytes += node.observation.GetUnlistedBytes(index);
+      }
       if (IsInService(node, index)) capacity.total_bytes += node.record().home_capacity;
     }
   }

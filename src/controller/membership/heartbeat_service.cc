@@ -114,8 +114,9 @@ void HeartbeatService::ApplyDiskReports(NodeEntry& node, std::vector<DiskReport>
   disks.resize(node.observation.disks.size(), {.state = DiskState::kFailed});
   bool has_changed = false;
   for (size_t index = 0; index < disks.size(); ++index) {
-    if (!disks[index].verified_time)
+    if (!disks[index].verified_time) {
       disks[index].verified_time = node.observation.disks[index].verified_time;
+    }
     const DiskState previous = node.observation.disks[index].state;
     const DiskState state = disks[index].state;
     if (state == previous || (IsSpinning(state) && IsSpinning(previous))) continue;

@@ -29,8 +29,9 @@ std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
 Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
   // A process that has outlived a restore is one of these, and has a position in the lost store.
   const NodeEntry* const node = context_.cluster.FindNode(request.node);
-  if (node == nullptr || node->record().is_removed || request.boot_id < node->record().boot_id)
+  if (node == nullptr || node->record().is_removed || request.boot_id < node->record().boot_id) {
     return {};
+  }
   if (!request.position) return {};
   const TermPosition& position = *request.position;
   if (context_.store.leader().HasReached(position, std::numeric_limits<Revision>::max())) {

@@ -49,7 +49,8 @@ Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
       unread.remove_prefix(kSectorSize);
       continue;
     }
-    is_damaged_ |= offset != journal_file.used_size && offset != AlignUp(journal_file.used_size, kMaxPhysicalSectorSize);
+    is_damaged_ |= offset != journal_file.used_size &&
+                   offset != AlignUp(journal_file.used_size, kMaxPhysicalSectorSize);
     snapshot_.Merge(frame->snapshot);
     journal_file.used_size = contents.size() - unread.size();
   }

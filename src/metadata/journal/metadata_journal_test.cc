@@ -92,7 +92,9 @@ TEST_F(MetadataJournalTest, NodeThatStopsDuringItsRegistrationNeedsNoRestoreFlag
 TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
   MetadataJournal journal = OpenJournal();
   for (const char* key : {"a", "b", "c"}) AppendValue(journal, key, {.revision = 1, .value = "v"});
-  storage.GetContents("metadata0.journal").Write(2 * kMaxPhysicalSectorSize, Payload::FromBytes(std::string(kMaxPhysicalSectorSize, 'x')));
+  storage.GetContents("metadata0.journal")
+      .Write(2 * kMaxPhysicalSectorSize,
+             Payload::FromBytes(std::string(kMaxPhysicalSectorSize, 'x')));
   journal = OpenJournal();
   EXPECT_FALSE(journal.is_damaged());
   EXPECT_EQ(journal.snapshot().values().size(), 2);

@@ -31,8 +31,9 @@ class BootBudgetTest : public PolicyFixture {
 
   void ReplaceLeader() {
     const std::unique_ptr<PowerPolicy> previous = std::exchange(policy_, MakePowerPolicy(config_));
-    for (const auto& budget : previous->TakeChangedCycleBudgets())
+    for (const auto& budget : previous->TakeChangedCycleBudgets()) {
       policy_->RestoreCycleBudget(budget);
+    }
     for (const auto& [id, volume] : cluster_.volumes) {
       policy_->RestoreHistory(id, previous->SaveHistory(id));
     }

@@ -36,7 +36,7 @@ Result<std::string> LoadOrCreateUuid(const std::filesystem::path& path) {
   const Result<std::string> text = ReadFile(path);
   if (text) return ParseSystemUuid(*text);
   if (!HasError(text, ErrorCode::kNotFound)) return ForwardError(text);
-  const std::string uuid = to_string(boost::uuids::random_generator()());
+  std::string uuid = to_string(boost::uuids::random_generator()());
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(path, uuid));
   return uuid;
 }
