@@ -29,6 +29,7 @@ void UpdateNode(const NodeObservation& observed, NodeModel& node) {
   node.is_usable = !record.is_removed && observed.power_state != NodePowerState::kFailed &&
                    (!record.off_state.is_lost || observed.is_check_due) &&
                    (node.can_power_off || observed.power_state != NodePowerState::kOff);
+  node.is_member = !record.is_removed || record.is_removal_pending;
   node.is_evacuating = record.is_evacuating;
   node.is_restart_pending = IsRestartPending(record);
   node.boot_id = record.boot_id;

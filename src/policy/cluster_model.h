@@ -98,6 +98,7 @@ struct NodeModel {
   NodeId id = 0;
   NodePowerState power_state = NodePowerState::kFailed;
   bool is_usable = false;  // It is running, or can be powered on.
+  bool is_member = false;  // It is not removed, or has yet to shut down.
   bool can_power_off = false;
   bool is_evacuating = false;
   bool is_restart_pending = false;  // It stays powered, but its duties move elsewhere.

@@ -38,7 +38,7 @@ PowerUse SumPowerUse(const ClusterModel& model, bool (*is_powered)(const NodeMod
     if (is_powered(node)) {
       ++use.machine_count;
       use.watts += EstimatePoweredWatts(model, node);
-    } else if (node.is_usable || node.power_state == NodePowerState::kFailed) {
+    } else if (node.is_member) {
       use.watts += model.config.node.off_watts;
     }
   }
