@@ -130,3 +130,49 @@ The product also changed between the commits; batched volume creation shortens t
 
 The median CPU time of all rows fell by 11%. For `adaptive` on 24 servers the gain is within the noise.
 `idle-timeout` has no single slow function: its eager reclaim adds home writes and home table updates.
+
+## The fourth attempt: the device layer and home format 3
+
+The aim was the speed of 0.1.0, and it is missed. The loads are `office-week` on 12 servers with seed 1, at
+peak (`--start-hour 58 --hours 0.6`) and at night (`--start-hour 48 --hours 4`), and `rack-loss` on 6 servers
+(`--start-hour 57.9 --hours 0.5`). Each cell is one pair of development builds that ran at the same time, pinned
+to one core of an overloaded host, in user and system seconds. The reports before and after are identical, and
+so is the summary of 200 fault seeds.
+
+| Load | `8793c7b`, then all changes below | 0.1.0, then all changes below |
+| --- | --- | --- |
+| Peak | 33.5, 31.9 | 25.8, 31.6 |
+| Night | 21.7, 20.5 | 13.2, 17.0 |
+| Rack loss | 28.6, 24.3 | |
+
+The next table has the profile samples of the functions that each change affects, before and after, for each
+1,000 samples in unaffected functions. These changes were not timed one by one.
+
+| Change | Peak | Night | Rack loss |
+| --- | --- | --- | --- |
+| Unit table: a cursor for consecutive units, values in the pending changes, prefetched branch-free searches | 50, 51 | 25, 25 | 131, 90 |
+| No temporary payload slices; vectors reserved for all units | 114, 107 | 88, 80 | 222, 224 |
+| Sparse contents: prefetch the slot and the first runs, search without branches, skip zeros over zeros | 116, 110 | 83, 84 | 77, 78 |
+| Prefetch the runs and their stored homes before a volume report | 10, 7 | 84, 67 | 25, 19 |
+| Cache the oldest verification time of a disk | 2, 1 | 11, 3 | 5, 1 |
+
+The stacks of freed blocks now hold 32 KiB for each size instead of 15 blocks. That alone took 12 minutes of
+peak from 10.63 to 10.43 s and from 11.08 to 10.83 s, in pinned pairs. An unpinned pair showed 12%, which was noise.
+
+I expected prefetching to halve the unit table's cost at peak. It gained nothing: the page pointer, the page
+and its entries are dependent loads. The table gains only where homes are copied.
+
+### What remains
+
+The profile is flat, and follows the number of commands: 2.61 million background and urgent ones at peak, against
+0.95 million. From the code, not from a count by cause: a write to part of a written unit now reads that unit
+first, and each such batch commits a journal record before its data. The remedies change the I/O pattern, and
+none was tried:
+
+- Skip the read when the manager's cache has the rest of the unit, and send the checksum of the kept sectors.
+  The write would then not notice damage in them; see [home-format.md](home-format.md).
+- Merge the writes within one unit, or in adjacent units, through the data that was just read. The gaps would
+  have to be saved in the journal, since a power cut can tear them.
+- Commit the records of several homes of a disk together, and make passes longer.
+
+Varint encoding takes about 2% in `Encoder::WriteVarint` and protozero. It was not changed.
