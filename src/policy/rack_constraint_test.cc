@@ -57,6 +57,12 @@ class RackConstraintTest : public PolicyFixture {
     } while (ApplyMoves(lost_disks) > 0);
   }
 
+  // Applies moves until there are none, and completes none of them.
+  void StartAllMoves(const std::vector<DiskId>& lost_disks = {}) {
+    int round_count = 0;
+    while (ApplyMoves(lost_disks) > 0) ASSERT_LT(++round_count, 1000);
+  }
+
   // Returns the disks of `rack`.
   std::vector<DiskId> SetRackState(std::string_view rack, NodePowerState state) {
     std::vector<DiskId> disks;
@@ -175,6 +181,42 @@ TEST_F(RackConstraintTest, UnfinishedRepairWithinOneRackIsReverted) {
   SetRackState("r2", NodePowerState::kOn);
   ApplyMoves();
   EXPECT_EQ(cluster_.volumes.at(volume).record.runs, original_runs);
+}
+
+TEST_F(RackConstraintTest, RepairWhoseTargetFailsIsRevertedToItsSource) {
+  StartRacks(9, 3, 4);
+  const VolumeId volume = CreateVolume(100 * kGiB);
+  ConvergeHomes();
+  const std::vector<RunPlacement> original_runs = cluster_.volumes.at(volume).record.runs;
+  const std::string source_rack = GetRack(GetHome(volume, 1));
+  StartAllMoves(SetRackState(source_rack, NodePowerState::kFailed));
+  SetRackState(source_rack, NodePowerState::kOn);
+  StartAllMoves(SetRackState(GetRack(GetHome(volume, 1)), NodePowerState::kFailed));
+  EXPECT_EQ(cluster_.volumes.at(volume).record.runs, original_runs);
+}
+
+TEST_F(RackConstraintTest, RackLossDuringRepairsKeepsEveryRemainingHomeInThePlacement) {
+  StartRacks(24, 3, 12);
+  FillCluster(0.78);
+  ConvergeHomes();
+  StartAllMoves(SetRackState("r1", NodePowerState::kFailed));
+  SetRackState("r1", NodePowerState::kOn);
+  StartAllMoves();
+  const std::vector<DiskId> lost_disks = SetRackState("r2", NodePowerState::kFailed);
+  for (const DiskId disk : lost_disks) cluster_.nodes.at(disk.node).record.is_removed = true;
+  StartAllMoves(lost_disks);
+
+  size_t omitted_home_count = 0;
+  for (const auto& [id, volume] : cluster_.volumes) {
+    for (size_t index = 0; index < volume.state.runs.size(); ++index) {
+      omitted_home_count +=
+          std::ranges::count_if(volume.state.runs[index].homes, [&](const HomeRecord& home) {
+            return GetRack(home.disk) != "r2" &&
+                   std::ranges::count(volume.record.runs[index].disks, home.disk) == 0;
+          });
+    }
+  }
+  EXPECT_EQ(omitted_home_count, 0);
 }
 
 TEST_F(RackConstraintTest, NodeThatBootsForAForcedReclaimStaysOnUntilItEnds) {

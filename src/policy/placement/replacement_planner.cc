@@ -73,6 +73,21 @@ class ReplacementPlanner {
     }
   }
 
+  // Returns the source of an unfinished move of `run`, which needs neither space nor a copy. If it
+  // is the only home in a second rack, the manager never drops it, so its space never becomes free.
+  std::optional<DiskId> FindReusableHome(const PendingRun& run, std::span<const DiskId> other_homes,
+                                         Remedy remedy) const {
+    if (run.index >= run.volume->state.runs.size()) return std::nullopt;
+    for (const HomeRecord& home : run.volume->state.runs[run.index].homes) {
+      if (home.is_readable && space_.AcceptsHomes(home.disk) &&
+          std::ranges::count(other_homes, home.disk.node, &DiskId::node) == 0 &&
+          (remedy != Remedy::kSeparateRacks || space_.IsSeparate(home.disk.node, other_homes))) {
+        return home.disk;
+      }
+    }
+    return std::nullopt;
+  }
+
   // Appends a disk if `gear` is the run's disk count.
   void PlaceHome(PendingRun& run, size_t gear, Remedy remedy) {
     const VolumeRecord& volume = run.volume->record;
@@ -85,7 +100,8 @@ class ReplacementPlanner {
                                  .is_first_gear = gear == 0,
                                  .min_size = volume.runs[run.index].range.length,
                                  .other_homes = other_homes};
-    const std::optional<DiskId> target = space_.FindDisk(request);
+    const std::optional<DiskId> reused_home = FindReusableHome(run, other_homes, remedy);
+    const std::optional<DiskId> target = reused_home ? reused_home : space_.FindDisk(request);
     if (!target) return;
     std::vector<DiskId> disks = other_homes;
     disks.insert(disks.begin() + static_cast<ptrdiff_t>(gear), *target);
@@ -99,7 +115,7 @@ class ReplacementPlanner {
         (HasUsableDisksInTwoRacks(run.disks) && !HasUsableDisksInTwoRacks(disks))) {
       return;
     }
-    space_.Reserve(request, *target, request.min_size);
+    if (!reused_home) space_.Reserve(request, *target, request.min_size);
     const bool is_drain = source && !lost_disks_.contains(*source);
     moves_.push_back({volume.id, run.index, source, target,
                       is_drain ? "its node is being drained" : "its disk is lost"});
