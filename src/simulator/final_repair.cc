@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/volumes/volume_status.h"
+#include "simulator/final_reclaim.h"
 
 namespace spindown {
 namespace {
@@ -120,14 +121,15 @@ size_t ClassifySingleRackRuns(const ClusterState& cluster, RepairOutcome& outcom
 
 Task<RepairOutcome> WaitForRepairs(SimulatedCluster& cluster) {
   Clock& clock = cluster.world().clock();
-  size_t lowest_count = SIZE_MAX;
+  std::pair lowest_backlog(SIZE_MAX, UINT64_MAX);
   for (TimePoint deadline;; co_await clock.SleepFor(kPollInterval)) {
     const ClusterState& state = (co_await cluster.WaitForLeader())->context().cluster;
     RepairOutcome outcome;
     const size_t repairable_count =
         ClassifyDegradedRuns(state, outcome) + ClassifySingleRackRuns(state, outcome);
-    if (repairable_count < lowest_count) {
-      lowest_count = repairable_count;
+    const std::pair backlog(repairable_count, SumRemainingCopyBytes(state.observation()));
+    if (backlog < lowest_backlog) {
+      lowest_backlog = backlog;
       deadline = clock.GetTime() + cluster.config().controller.repair_delay + kProgressTimeout;
     }
     if (repairable_count > 0 && clock.GetTime() < deadline) continue;
