@@ -69,3 +69,36 @@ within one rack is reverted.
 
 After the partition, servers that booted for a forced reclaim powered off again before it began. They now get a
 reclaim turn. On 90 servers, power-offs in those ten minutes fell from 142 to 30; the drive model changed too.
+
+### A rack that is lost during repairs
+
+With full-size disks, 24 servers at 3ad9852 lost nothing, but ended with 6.8 million single-copy ranges, no
+unplaceable one, and 962 MB unreclaimed. Small disks hide this, because the copies that follow the partition
+end before the rack is destroyed. Slow disks reproduce the single copies in about a minute:
+
+```
+simulate --workload rack-loss --nodes 12 --disks-per-node 2 --start-hour 57.9 --hours 4.6 \
+  --load-factor 0.01 --set disk.capacity=64G --set disk.transfer_mib_per_second=3
+```
+
+At 5 MiB/s with 32 GiB disks the run passes. At 1 MiB/s the nodes declare their disks failed.
+
+**The planner ignored the source of an unfinished move.** Take a run in racks A and B whose home in A is moving
+to C. When B was destroyed, the planner searched for new space, or shortened the run to C alone. The manager
+correctly never drops the only home in a second rack, so A stayed outside the placement: its space was neither
+used nor freed. The audit counts such space as free, so it accepted hardly any run as unplaceable. The planner now
+reuses that home. The audit stays strict: counting the space as used would have hidden the leak.
+
+| | 25ce998 | With reuse |
+| --- | --- | --- |
+| Runs shortened | 126 | 95 |
+| `single_copy_write_count` | 6,606 | 0 |
+| `unplaceable_write_count` | 207 | 6,409 |
+
+In the policy test on 24 full-size servers, where no copy ends before the loss, 1,538 homes were left outside
+their placements; now none is.
+
+**The simulator counted only completed copies as progress.** Concurrent copies share a disk and end together:
+eight of 1 GiB at 3 MiB/s made both the final reclaim and the audit time out. A run that waits for its copy keeps
+its new writes in the logs, which probably explains the 962 MB. Both waits now also count copied bytes, so the
+metered final reclaim can be hours longer. The full-size run was not repeated.
