@@ -1,0 +1,21 @@
+# Idleness and cached reads
+
+## Problem
+
+A label scan every five minutes keeps a volume awake indefinitely, although the cache serves it.
+
+## Measurements
+
+`simulate --workload late-workers --racks 3 --start-hour 67.5 --hours 10`: a first night on 24 servers, virtual time,
+seeds 1, 2 and 3, one run each. Every variant starts an episode only with a read that needed a home or stalled, and includes
+the read-ahead for reordered scans. That alone gave 2,858 reads over 1 s and 3 violated windows on seed 1.
+
+| Variant | Disk kWh | Reads over 1 s | Violated windows of 40 |
+| --- | --- | --- | --- |
+| Every read counts | 5.03, 5.36, 4.89 | 2,842, 4,804, 3,766 | 3, 1, 2 |
+| A: cache hits are ignored | 5.03, 5.37, 4.89 | 3,621, 4,938, 3,539 | 4, 1, 3 |
+| B: they count within an episode, but do not prolong it | 5.04, 5.37, 4.89 | 3,664, 4,938, 3,547 | 4, 1, 2 |
+
+With A or B, the scanned volume sleeps after 10 minutes on real processes. Both were rejected, because they stall 6% more
+reads here and save nothing. A alone saved nothing on 36 hours of the trace fleet either: 26.11 against 26.10 kWh, with 35
+violated windows in both.
