@@ -106,7 +106,8 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
   const uint64_t stalled_count = get_increment(&VolumeCounters::stalled_read_count);
 
   volume.age += model.elapsed;
-  volume.history.Observe({model.wall_time, model.elapsed, read_count, home_read_count});
+  volume.history.Observe(
+      {model.wall_time, model.elapsed, read_count, home_read_count, stalled_count});
   volume.read_rate.AddSample(read_count, model.elapsed);
   volume.home_read_rate.AddSample(home_read_count, model.elapsed);
   const uint64_t write_count = get_increment(&VolumeCounters::write_count);

@@ -11,6 +11,8 @@ namespace {
 // The first byte of a saved history. The positional encoding of release 0.1.0 starts with 2.
 constexpr char kSavedFormatVersion = 3;
 constexpr uint32_t kSteadyMinuteCount = 4;
+// Beyond this time, cache hits neither start nor prolong an episode; see journal/cached-reads.md.
+constexpr Duration kMaxCachedTime = 20min;
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kHistoryTimeConstant = 168h;
 // A peak above this multiple of the hourly rate ends before a migration could relieve it.
@@ -28,14 +30,20 @@ constexpr double kUnknownStartPeakShare = 0.2;
 
 void ReadHistory::Observe(const Sample& sample) {
   UpdateAverages(sample);
-  idle_time_ += sample.elapsed;
-  if (episode_) episode_->age += sample.elapsed;
-  if (episode_ && idle_time_ >= kEpisodeGap) {
+  idle_time_ = sample.read_count > 0 ? 0s : idle_time_ + sample.elapsed;
+  episode_idle_time_ += sample.elapsed;
+  if (episode_) {
+    episode_->age += sample.elapsed;
+    cached_time_ += sample.elapsed;
+  }
+  if (sample.home_read_count > 0 || sample.stalled_read_count > 0) cached_time_ = {};
+  if (episode_ && episode_idle_time_ >= kEpisodeGap) {
     if (!IsSteady()) RecordWake(learned_.bursts);
     episode_.reset();
   }
-  if (sample.read_count > 0) RecordReads(sample);
-  schedule_.Observe(sample.wall_time, sample.read_count > 0 && IsSteady(), sample.home_read_count);
+  const bool has_reads = sample.read_count > 0 && cached_time_ < kMaxCachedTime;
+  if (has_reads) RecordReads(sample);
+  schedule_.Observe(sample.wall_time, has_reads && IsSteady(), sample.home_read_count);
 }
 
 WakeRisk ReadHistory::EstimateBurstRisk(const WakeRisk& prior) const {
@@ -99,12 +107,13 @@ void ReadHistory::UpdateAverages(const Sample& sample) {
 
 void ReadHistory::RecordReads(const Sample& sample) {
   if (!episode_) {
-    episode_ = Episode{.start_time = sample.wall_time,
-                       .was_unexpected = idle_time_ >= kEpisodeGap && !schedule_.GetForecast(),
-                       .was_time_known = schedule_.is_time_known()};
+    episode_ =
+        Episode{.start_time = sample.wall_time,
+                .was_unexpected = episode_idle_time_ >= kEpisodeGap && !schedule_.GetForecast(),
+                .was_time_known = schedule_.is_time_known()};
   }
   learned_.has_been_read = true;
-  idle_time_ = {};
+  episode_idle_time_ = {};
   if (episode_->age <= spin_up_time_ + kReportInterval) {
     episode_->early_read_count += sample.read_count;
   }

@@ -29,7 +29,7 @@ struct WakeRisk {
 
 // What one volume's own reads say about its next ones. An episode is a sequence of reads without a
 // gap of kEpisodeGap. A short one is a burst, modelled as a Poisson event. A longer one is steady,
-// and enters the schedule.
+// and enters the schedule. After a long time with only cache hits, these no longer count.
 class ReadHistory {
  public:
   static constexpr Duration kEpisodeGap = 10min;
@@ -39,13 +39,14 @@ class ReadHistory {
     Duration elapsed{};
     uint64_t read_count = 0;
     uint64_t home_read_count = 0;
+    uint64_t stalled_read_count = 0;  // Includes reads of a log in standby.
   };
 
   explicit ReadHistory(Duration spin_up_time) : spin_up_time_(spin_up_time) {}
 
   void Observe(const Sample& sample);
 
-  // Since the last read, or since the first observation.
+  // Since the last read, even a cached one, or since the first observation.
   Duration idle_time() const { return idle_time_; }
   bool has_been_read() const { return learned_.has_been_read; }
   bool is_restored() const { return is_restored_; }
@@ -100,6 +101,8 @@ class ReadHistory {
   WeeklySchedule schedule_;
   bool is_restored_ = false;
   Duration idle_time_{};
+  Duration episode_idle_time_{};  // Since the last read of an episode.
+  Duration cached_time_{};        // In episodes, since the last read that needed a home or stalled.
   std::optional<Episode> episode_;
   RateEstimator read_rate_{5min};
   RateEstimator home_read_rate_{5min};
