@@ -49,8 +49,10 @@ Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
       unread.remove_prefix(kSectorSize);
       continue;
     }
-    is_damaged_ |= offset != journal_file.used_size &&
-                   offset != AlignUp(journal_file.used_size, kMaxPhysicalSectorSize);
+    const bool follows_padding =
+        offset == AlignUp(journal_file.used_size, kMaxPhysicalSectorSize) &&
+        contents.find_first_not_of('\0', journal_file.used_size) == offset;
+    is_damaged_ |= offset != journal_file.used_size && !follows_padding;
     snapshot_.Merge(frame->snapshot);
     journal_file.used_size = contents.size() - unread.size();
   }

@@ -103,6 +103,16 @@ TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
   EXPECT_TRUE(OpenJournal().is_damaged());
 }
 
+TEST_F(MetadataJournalTest, DamagedUnalignedFrameIsNotTakenForPadding) {
+  std::string frames;
+  for (int index = 0; index < 9; ++index) frames += EncodeSnapshotFrame({});
+  OpenJournal();
+  storage.GetContents("metadata0.journal").Write(0, Payload::FromBytes(frames));
+  EXPECT_FALSE(OpenJournal().is_damaged());
+  storage.FlipBit("metadata0.journal", 7 * kSectorSize);
+  EXPECT_TRUE(OpenJournal().is_damaged());
+}
+
 TEST_F(MetadataJournalTest, StoreJournalsReadsAndCommitsBeforeReturning) {
   ASSERT_TRUE(world.RunToCompletion(metadata.Commit({.puts = {{"read", "foreign"}}})));
   ASSERT_TRUE(server.Commit({.puts = {{"confirmed", "foreign"}}}));
