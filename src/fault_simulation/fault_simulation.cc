@@ -136,6 +136,7 @@ class FaultSimulation {
     co_await RemoveDestroyedMachine(context_);
     do {
       (co_await context_.cluster.WaitForLeader())->SetReclaimAll(true);
+      co_await DiscardUnlistedLogRecords(context_);
       co_await context_.clock.SleepFor(kConvergenceCheckInterval);
     } while (!FindConvergenceObstacle(context_).empty());
     durability_.CheckFullyReclaimed();

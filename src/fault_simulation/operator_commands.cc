@@ -4,6 +4,7 @@
 #include <array>
 
 #include "fault_simulation/node_commands.h"
+#include "metadata/retention_records.h"
 
 namespace spindown::fault_simulation {
 namespace {
@@ -185,6 +186,19 @@ Task<> DeclareAwaitedMembersLost(SimulationContext& context) {
       for (const StreamRecord& stream : volume.streams) {
         if (!stream.end_index) DeclareAwaitedMemberLost(context, *leader, stream);
       }
+    }
+  }
+}
+
+Task<> DiscardUnlistedLogRecords(SimulationContext& context) {
+  if (!context.was_store_replaced || context.damaged_node == 0) co_return;
+  for (const UnlistedDataRecord& record : context.ListMetadata<UnlistedDataRecord>()) {
+    for (const UnlistedData& data : record.entries) {
+      if (data.is_home() || data.is_discarded) continue;
+      const std::string id = FormatUnlistedId(data.key);
+      spdlog::info("discard the unlisted data {}", id);
+      Leader* const leader = co_await context.cluster.WaitForLeader();
+      std::ignore = co_await leader->DiscardUnlistedVolume(id);
     }
   }
 }

@@ -68,13 +68,15 @@ Task<> Recovery::RecoverStream(Stream& stream) {
   StreamRecovery recovery(volume_, stream);
   const RecoveredStream recovered = co_await recovery.Recover();
   std::vector<Redirect>& records = records_[stream.id];
+  // A restore of the metadata without the manager's journal can revert a resize.
+  const uint64_t end_offset = volume_.runs.back().range().end();
   for (const LogIndexEntry& entry : recovered.committed_entries) {
-    if (IsReclaimed(entry.range, entry.version)) continue;
+    if (entry.range.offset >= end_offset || IsReclaimed(entry.range, entry.version)) continue;
     records.push_back(
         Redirect::Make(entry.range, entry.is_zero, entry.version, {stream.id, entry.index}));
   }
   for (const LogRecord& record : recovered.tail) {
-    if (record.version <= volume_.decided_version) continue;
+    if (record.range.offset >= end_offset || record.version <= volume_.decided_version) continue;
     tail_records_[{record.version, record.range}] = record;
   }
 }

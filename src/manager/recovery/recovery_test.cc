@@ -236,5 +236,23 @@ TEST_F(RecoveryTest, LongTailIsReadFromASlowDisk) {
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 
+TEST_F(RecoveryTest, RecordBeyondTheRestoredSizeIsIgnored) {
+  StartCluster();
+  Write(kBlock, 'a');
+  Write({kRunSize, 512}, 'b');
+  KillManager();
+  world_.RunFor(1s);
+  VolumeState state = GetStoredState();
+  state.runs.pop_back();
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
+  record_.runs.pop_back();
+  record_.size = kRunSize;
+  StoreRecord();
+  StartManager();
+  WaitUntilServing();
+  ReclaimEverything();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 }  // namespace
 }  // namespace spindown::manager

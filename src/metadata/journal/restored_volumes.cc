@@ -47,21 +47,36 @@ struct RestoredVolume {
   VolumeRecord record;
   EpochRecord epoch;
   VolumeState state;
+  bool is_resize_lost = false;
 };
 
-// Fails with kNotFound if the VolumeRecord is missing, or lacks runs of the VolumeState.
+// Removes the runs of a resize whose VolumeRecord no source has. Their homes become unlisted data.
+void RemoveUnknownRuns(VolumeRecord& record, VolumeState& state) {
+  for (; state.runs.size() > record.runs.size(); state.runs.pop_back()) {
+    for (const HomeRecord& home : state.runs.back().homes) {
+      record.skipped_home_ids.Insert({home.id, state.next_home_id});
+    }
+  }
+  std::erase_if(state.lost_ranges, [&](ByteRange range) { return range.offset >= record.size; });
+  for (ByteRange& range : state.lost_ranges) {
+    range.length = std::min(range.length, record.size - range.offset);
+  }
+}
+
+// Fails with kNotFound if the VolumeRecord is missing.
 Result<RestoredVolume> ExtractVolume(MetadataSnapshot& merged, VolumeId id) {
   Result<VolumeRecord> record = merged.FindRecord<VolumeRecord>(id);
   SPINDOWN_ASSIGN_OR_RETURN(auto epoch, FindRecordOr(merged, EpochRecord{.id = id}));
   SPINDOWN_ASSIGN_OR_RETURN(auto state, FindRecordOr(merged, VolumeState{.id = id}));
   for (const std::string& key : ListVolumeKeys(id)) merged.Erase(key);
   if (!record) return ForwardError(record);
-  if (record->runs.size() < state.runs.size()) return std::unexpected(Error{ErrorCode::kNotFound});
+  const bool is_resize_lost = record->runs.size() < state.runs.size();
+  if (is_resize_lost) RemoveUnknownRuns(*record, state);
 
   SkipIds(state.next_home_id, record->skipped_home_ids);
   SkipIds(state.next_stream_id, record->skipped_stream_ids);
   epoch.epoch = std::max(epoch.epoch, state.decided_version.epoch()) + kSkippedEpochCount;
-  return RestoredVolume{*std::move(record), std::move(epoch), std::move(state)};
+  return RestoredVolume{*std::move(record), std::move(epoch), std::move(state), is_resize_lost};
 }
 
 void InsertVolume(MetadataSnapshot& merged, const RestoredVolume& volume) {
@@ -113,6 +128,9 @@ Result<> ReconcileVolumes(RestoredMetadata& restored,
       warnings.push_back(
           fmt::format("volume {} can lack its latest writes, because its manager {} has no journal",
                       name, FormatNodeName(volume->epoch.manager)));
+    }
+    if (volume->is_resize_lost) {
+      warnings.push_back(fmt::format("volume {} has size={} again, because no source records its last resize", name, volume->record.size));
     }
     InsertVolume(merged, *volume);
   }
