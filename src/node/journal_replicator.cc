@@ -87,8 +87,10 @@ std::set<NodeId> JournalReplicator::SelectTargets(const VolumeState& previous,
     if (running_peers_.contains(disk.node)) targets.insert(disk.node);
   };
   const auto& streams = state.streams.empty() ? previous.streams : state.streams;
-  if (!streams.empty()) {
-    std::ranges::for_each(streams.back().members, add_target, &StreamMember::disk);
+  for (const StreamRecord& stream : streams) {
+    if (stream.id >= previous.next_stream_id || stream.id == streams.back().id) {
+      std::ranges::for_each(stream.members, add_target, &StreamMember::disk);
+    }
   }
   for (const RunState& run : state.runs) {
     for (const HomeRecord& home : run.homes) {

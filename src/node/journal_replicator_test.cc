@@ -31,18 +31,40 @@ struct JournalingNode {
   TaskScope tasks;
 };
 
-TEST(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManager) {
-  VirtualWorld world{1};
-  MemoryMetadataServer server{world};
-  JournalingNode manager(world, server, 1);
-  JournalingNode peer(world, server, 2);
+class JournalReplicatorTest : public testing::Test {
+ protected:
+ JournalReplicatorTest() {
   HeartbeatResponse response;
   NodeView& view = response.changed_nodes.emplace_back();
   view.id = 2;
   view.address = "n02:1";
   view.power_state = NodePowerState::kOn;
   manager.replicator.ApplyResponse(response);
+}
 
+  VirtualWorld world{1};
+  MemoryMetadataServer server{world};
+  JournalingNode manager{world, server, 1};
+  JournalingNode peer{world, server, 2};
+};
+
+TEST_F(JournalReplicatorTest, CommitReachesTheMembersOfEveryNewStream) {
+  HeartbeatResponse response;
+  response.changed_nodes = {{.id = 3, .address = "n03:1", .power_state = NodePowerState::kOn}};
+  manager.replicator.ApplyResponse(response);
+  VolumeState state{.id = 1};
+  for (const NodeId node : {2, 3}) {
+    StreamRecord& stream = state.streams.emplace_back();
+    stream.id = state.next_stream_id++;
+    stream.members[0].disk = {1, 0};
+    stream.members[1].disk = {node, 0};
+  }
+  ASSERT_TRUE(world.RunToCompletion(manager.store.Commit({.puts = {{MakeKey<VolumeState>(1), EncodeRecord(state)}}})));
+  world.RunFor(1s);
+  EXPECT_TRUE(peer.store.snapshot().FindRecord<VolumeState>(1));
+}
+
+TEST_F(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManager) {
   ASSERT_TRUE(server.Commit({.puts = {{MakeKey<VolumeRecord>(1),
                                        EncodeRecord(VolumeRecord{.id = 1, .fence_token = 7})}}}));
   ASSERT_TRUE(world.RunToCompletion(GetRecord<VolumeRecord>(manager.store, 1)));
