@@ -18,8 +18,9 @@ Task<> RemoveDestroyedMachine(SimulationContext& context);
 // restarted and the other never returns. This declares that member destroyed.
 Task<> DeclareAwaitedMembersLost(SimulationContext& context);
 
-// After a restore without the damaged machine's journal, runs `unlisted discard` for the log records
-// of streams that only this journal listed. The history checker detects a loss of acknowledged ones.
+// After a restore without the damaged machine's journal, runs `unlisted discard` for the log
+// records of streams that only this journal listed. The history checker detects a loss of
+// acknowledged ones.
 Task<> DiscardUnlistedLogRecords(SimulationContext& context);
 
 }  // namespace spindown::fault_simulation

@@ -16,8 +16,8 @@ namespace spindown {
 // rollback does not depend on one of them. It delays no commit.
 //
 // Each committed VolumeState goes, with the other records of its volume, to the members of its
-// newest stream and to the nodes of its new streams and homes. So does a new fence token. Each node also
-// journals a CheckpointRecord.
+// newest stream and to the nodes of its new streams and homes. So does a new fence token. Each node
+// also journals a CheckpointRecord.
 class JournalReplicator {
  public:
   // The arguments must outlive the replicator.

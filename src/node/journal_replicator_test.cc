@@ -33,14 +33,14 @@ struct JournalingNode {
 
 class JournalReplicatorTest : public testing::Test {
  protected:
- JournalReplicatorTest() {
-  HeartbeatResponse response;
-  NodeView& view = response.changed_nodes.emplace_back();
-  view.id = 2;
-  view.address = "n02:1";
-  view.power_state = NodePowerState::kOn;
-  manager.replicator.ApplyResponse(response);
-}
+  JournalReplicatorTest() {
+    HeartbeatResponse response;
+    NodeView& view = response.changed_nodes.emplace_back();
+    view.id = 2;
+    view.address = "n02:1";
+    view.power_state = NodePowerState::kOn;
+    manager.replicator.ApplyResponse(response);
+  }
 
   VirtualWorld world{1};
   MemoryMetadataServer server{world};
@@ -59,7 +59,8 @@ TEST_F(JournalReplicatorTest, CommitReachesTheMembersOfEveryNewStream) {
     stream.members[0].disk = {1, 0};
     stream.members[1].disk = {node, 0};
   }
-  ASSERT_TRUE(world.RunToCompletion(manager.store.Commit({.puts = {{MakeKey<VolumeState>(1), EncodeRecord(state)}}})));
+  ASSERT_TRUE(world.RunToCompletion(
+      manager.store.Commit({.puts = {{MakeKey<VolumeState>(1), EncodeRecord(state)}}})));
   world.RunFor(1s);
   EXPECT_TRUE(peer.store.snapshot().FindRecord<VolumeState>(1));
 }

@@ -73,8 +73,12 @@ TEST_F(MetadataRestoreTest, GenerationTakesPrecedenceOverRevision) {
 }
 
 TEST_F(MetadataRestoreTest, VolumeWhoseResizeIsOnlyInItsStateKeepsItsEarlierRuns) {
-  AddRecord(1, 1, VolumeRecord{.id = 1, .name = "share", .size = kMiB, .runs = {{{0, kMiB}, {{1, 0}}}}});
-  AddRecord(2, 1, VolumeState{.id = 1, .next_home_id = 3, .runs = {{.homes = {{1, {1, 0}}}}, {.homes = {{2, {1, 0}}}}}});
+  AddRecord(1, 1,
+            VolumeRecord{.id = 1, .name = "share", .size = kMiB, .runs = {{{0, kMiB}, {{1, 0}}}}});
+  AddRecord(2, 1,
+            VolumeState{.id = 1,
+                        .next_home_id = 3,
+                        .runs = {{.homes = {{1, {1, 0}}}}, {.homes = {{2, {1, 0}}}}}});
   ASSERT_TRUE(Restore());
   ASSERT_EQ(CountRestored<VolumeRecord>(), 1);
   EXPECT_EQ(GetRestored<VolumeState>(1).runs.size(), 1);

@@ -130,7 +130,9 @@ Result<> ReconcileVolumes(RestoredMetadata& restored,
                       name, FormatNodeName(volume->epoch.manager)));
     }
     if (volume->is_resize_lost) {
-      warnings.push_back(fmt::format("volume {} has size={} again, because no source records its last resize", name, volume->record.size));
+      warnings.push_back(
+          fmt::format("volume {} has size={} again, because no source records its last resize",
+                      name, volume->record.size));
     }
     InsertVolume(merged, *volume);
   }

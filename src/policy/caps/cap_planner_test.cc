@@ -25,7 +25,9 @@ class WattCapTest : public PolicyFixture {
 };
 
 TEST_F(WattCapTest, MemberThatCannotBootCountsWithItsStandbyPower) {
-  GetOffRecord().off_state.is_lost = true;
+  GetOffRecord().bmc_url.clear();
+  cluster_.nodes.at(5).power_state = NodePowerState::kOff;
+  cluster_.nodes.at(5).record.off_state.is_lost = true;
   EXPECT_EQ(CountPoweredNodesUnderCap(), 3);
 }
 
