@@ -63,10 +63,11 @@ Task<Result<>> MetadataJournal::AppendFrame(std::string frame) {
   JournalFile& active = files_.front();
   // A torn write must not destroy the physical sector of an earlier frame.
   const uint64_t offset = AlignUp(active.used_size, kMaxPhysicalSectorSize);
+  frame.resize(AlignUp(frame.size(), kMaxPhysicalSectorSize));
   if (offset + frame.size() > kFileSize) {
     co_return MakeError(ErrorCode::kNoSpace, "the metadata journal exceeds {} bytes", kFileSize);
   }
-  active.used_size = AlignUp(offset + frame.size(), kMaxPhysicalSectorSize);
+  active.used_size = offset + frame.size();
   co_return co_await active.file->WriteDurably({{offset, Payload::FromBytes(frame)}});
 }
 

@@ -98,6 +98,8 @@ TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
   journal = OpenJournal();
   EXPECT_FALSE(journal.is_damaged());
   EXPECT_EQ(journal.snapshot().values().size(), 2);
+  for (const char* key : {"d", "e"}) AppendValue(journal, key, {.revision = 1, .value = "v"});
+  EXPECT_FALSE(OpenJournal().is_damaged());
 
   storage.FlipBit("metadata0.journal", 20);
   EXPECT_TRUE(OpenJournal().is_damaged());
