@@ -53,6 +53,16 @@ class MetadataRestoreTest : public testing::Test {
     return world.RunToCompletion(ListRecords<Record>(metadata)).value().size();
   }
 
+  // Only a record of a volume names `boot_id` of node 2.
+  void ExpectOutdatedJournal(BootId boot_id) {
+    const Result<> restored = Restore();
+    ASSERT_FALSE(restored);
+    EXPECT_THAT(restored.error().message, HasSubstr("node n02"));
+    ASSERT_TRUE(Restore({.nodes_without_journal = {2}}));
+    EXPECT_GT(GetRestored<NodeRecord>(2).boot_id, boot_id);
+    EXPECT_GT(GetRestored<NodeRecord>(2).unplanned_boot_id, boot_id);
+  }
+
   std::array<SnapshotFrame, 3> sources;
   std::vector<std::string> warnings;
   VirtualWorld world{1};
@@ -160,6 +170,25 @@ TEST_F(MetadataRestoreTest, OldBackupGivesUpNoCopy) {
 TEST_F(MetadataRestoreTest, JournalFromAnEarlierBootIsRejected) {
   AddRecord(1, 2, NodeRecord{.id = 2, .boot_id = 2}, 5);
   EXPECT_THAT(Restore().error().message, HasSubstr("node n02"));
+}
+
+TEST_F(MetadataRestoreTest, StreamExposesAJournalFromAnEarlierBoot) {
+  VolumeState state{.id = 1};
+  state.streams.emplace_back().members = {{{{1, 0}, 1}, {{2, 0}, 2}}};
+  AddRecord(1, 1, state);
+  ExpectOutdatedJournal(2);
+}
+
+TEST_F(MetadataRestoreTest, HomeExposesAJournalFromAnEarlierBoot) {
+  VolumeState state{.id = 1};
+  state.runs.emplace_back().homes.push_back({.disk = {2, 0}, .verified_boot_id = 2});
+  AddRecord(1, 1, state);
+  ExpectOutdatedJournal(2);
+}
+
+TEST_F(MetadataRestoreTest, EpochExposesAJournalFromBeforeAnEarlierRestore) {
+  AddRecord(1, 1, EpochRecord{.id = 1, .manager = 2, .manager_boot_id = 65540});
+  ExpectOutdatedJournal(65540);
 }
 
 TEST_F(MetadataRestoreTest, BackupOfAnotherClusterIsRejected) {

@@ -16,12 +16,21 @@ namespace {
 // Exceeds the boots that only a missing journal knew. A recovery would trust a reused boot ID.
 constexpr BootId kSkippedBootCount = 65536;
 
-// Returns each node that is known to have existed, with a lower bound of its disk count.
-Result<std::map<NodeId, uint32_t>> FindMentionedNodes(const MetadataSnapshot& merged,
+// Lower bounds from the records of volumes, which can be newer than every copy of the NodeRecord.
+struct NodeBounds {
+  uint32_t disk_count = 0;
+  BootId boot_id = 0;
+};
+
+// Returns each node that is known to have existed.
+Result<std::map<NodeId, NodeBounds>> FindMentionedNodes(const MetadataSnapshot& merged,
                                                       const MergeOptions& options) {
-  std::map<NodeId, uint32_t> disk_counts;
-  const auto add_disk = [&](DiskId disk) {
-    if (disk.node != 0) disk_counts[disk.node] = std::max(disk_counts[disk.node], disk.index + 1);
+  std::map<NodeId, NodeBounds> node_bounds;
+  const auto add_disk = [&](DiskId disk, BootId boot_id = 0) {
+    if (disk.node == 0) return;
+    NodeBounds& bounds = node_bounds[disk.node];
+    bounds.disk_count = std::max(bounds.disk_count, disk.index + 1);
+    bounds.boot_id = std::max(bounds.boot_id, boot_id);
   };
   for (const auto& nodes :
        {options.expected_nodes, options.removed_nodes, options.nodes_without_journal}) {
@@ -34,7 +43,7 @@ Result<std::map<NodeId, uint32_t>> FindMentionedNodes(const MetadataSnapshot& me
   SPINDOWN_ASSIGN_OR_RETURN(const auto nodes, merged.ListRecords<NodeRecord>());
   for (const NodeRecord& node : nodes) add_disk({node.id});
   SPINDOWN_ASSIGN_OR_RETURN(const auto epochs, merged.ListRecords<EpochRecord>());
-  for (const EpochRecord& epoch : epochs) add_disk({epoch.manager});
+  for (const EpochRecord& epoch : epochs) add_disk({epoch.manager}, epoch.manager_boot_id);
   SPINDOWN_ASSIGN_OR_RETURN(const auto volumes, merged.ListRecords<VolumeRecord>());
   for (const VolumeRecord& volume : volumes) {
     for (const RunPlacement& run : volume.runs) std::ranges::for_each(run.disks, add_disk);
@@ -42,13 +51,13 @@ Result<std::map<NodeId, uint32_t>> FindMentionedNodes(const MetadataSnapshot& me
   SPINDOWN_ASSIGN_OR_RETURN(const auto states, merged.ListRecords<VolumeState>());
   for (const VolumeState& state : states) {
     for (const StreamRecord& stream : state.streams) {
-      std::ranges::for_each(stream.members, add_disk, &StreamMember::disk);
+      for (const StreamMember& member : stream.members) add_disk(member.disk, member.boot_id);
     }
     for (const RunState& run : state.runs) {
-      std::ranges::for_each(run.homes, add_disk, &HomeRecord::disk);
+      for (const HomeRecord& home : run.homes) add_disk(home.disk, home.verified_boot_id);
     }
   }
-  return disk_counts;
+  return node_bounds;
 }
 
 // Returns the record of `node` in its own journal.
@@ -66,22 +75,23 @@ Result<Record> FindOwnRecord(std::span<const SnapshotFrame> sources, NodeId node
 Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
                                         std::span<const SnapshotFrame> sources,
                                         const MergeOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const auto disk_counts, FindMentionedNodes(merged, options));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto node_bounds, FindMentionedNodes(merged, options));
   const auto checkpoint = merged.FindRecord<CheckpointRecord>("").value_or(CheckpointRecord());
   std::set<NodeId> exempted_nodes;
   std::vector<std::string> missing_names;
-  for (const auto [id, disk_count] : disk_counts) {
+  for (const auto [id, bounds] : node_bounds) {
     NodeRecord node = merged.FindRecord<NodeRecord>(id).value_or(NodeRecord{.id = id});
     node.is_removed |= checkpoint.removed_nodes.Contains(id);
     const Result<NodeRecord> own_record = FindOwnRecord<NodeRecord>(sources, id);
     const auto intent = FindOwnRecord<BootIntentRecord>(sources, id).value_or(BootIntentRecord());
     // A journal that lacks the latest boot of its node was rolled back.
-    if (own_record && std::max(own_record->boot_id, intent.boot_id) >= node.boot_id) {
+    const BootId latest_boot_id = std::max(node.boot_id, bounds.boot_id);
+    if (own_record && std::max(own_record->boot_id, intent.boot_id) >= latest_boot_id) {
       // A boot on a rolled-back store can have a lower revision than the boot before it.
       if (own_record->boot_id > node.boot_id && !node.is_removed) node = *own_record;
     } else if (options.removed_nodes.contains(id) || options.nodes_without_journal.contains(id)) {
       exempted_nodes.insert(id);
-      node.boot_id += kSkippedBootCount;
+      node.boot_id = latest_boot_id + kSkippedBootCount;
       node.unplanned_boot_id = node.boot_id;
       // The record can precede a boot, in which the node took log records.
       node.power_state = NodePowerState::kOn;
@@ -92,7 +102,7 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
     // No journal records a cancellation, and the node or disk can hold new copies since then.
     node.is_removal_pending = false;
     node.destroyed_disks.clear();
-    node.disk_count = std::max(node.disk_count, disk_count);
+    node.disk_count = std::max(node.disk_count, bounds.disk_count);
     node.log_reset_boot_ids.resize(node.disk_count);
     merged.ReplaceRecord(id, node);
   }
