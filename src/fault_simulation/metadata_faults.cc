@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fault_simulation/operator_commands.h"
+#include "metadata/copy_rule.h"
 #include "metadata/failure_domain.h"
 #include "metadata/history_records.h"
 #include "node/journaled_node.h"
@@ -23,6 +24,32 @@ Revision GetLastVolumeRevision(const MemoryMetadataServer& server) {
     if (ParseVolumeKey(entry.key) != 0) revision = std::max(revision, entry.revision);
   }
   return revision;
+}
+
+// Deliberately independent of the search in MergeForRestore, which it checks.
+bool MentionsNode(const MetadataSnapshot& snapshot, NodeId node) {
+  const auto checkpoint = snapshot.FindRecord<CheckpointRecord>("").value_or(CheckpointRecord());
+  const auto is_manager = [&](const EpochRecord& epoch) { return epoch.manager == node; };
+  const auto has_placement = [&](const VolumeRecord& volume) {
+    return std::ranges::any_of(volume.runs, [&](const RunPlacement& run) {
+      return std::ranges::count(run.disks, node, &DiskId::node) > 0;
+    });
+  };
+  const auto has_copy = [&](const VolumeState& state) {
+    return CountOtherCopies(state, {node}, [](DiskId) { return true; }).has_value();
+  };
+  return checkpoint.nodes.Contains(node) || snapshot.FindRecord<NodeRecord>(node) ||
+         std::ranges::any_of(snapshot.ListRecords<EpochRecord>().value(), is_manager) ||
+         std::ranges::any_of(snapshot.ListRecords<VolumeRecord>().value(), has_placement) ||
+         std::ranges::any_of(snapshot.ListRecords<VolumeState>().value(), has_copy);
+}
+
+MetadataSnapshot CopyVolumeRecords(const MemoryMetadataServer& server) {
+  MetadataSnapshot records;
+  for (const KeyValue& entry : server.List("")) {
+    if (ParseVolumeKey(entry.key) != 0) records.Merge(entry.key, {0, entry.revision, entry.value});
+  }
+  return records;
 }
 
 // A cap of two machines allows no exchange; see docs/power-control.md. The operator ends one that
@@ -209,21 +236,34 @@ MergeOptions MetadataFaultInjector::DrawMissingJournals(const std::vector<NodeRe
 Task<> MetadataFaultInjector::Restore(std::vector<NodeRecord> nodes, MergeOptions options,
                                       VolumeId omitted_volume) {
   context_.world.probes().RecordHit("fault.lose_metadata");
+  const MetadataSnapshot lost_volume_records = CopyVolumeRecords(server_);
   server_.ReplaceContents({});
   context_.world.fabric().SetPowered(MemoryMetadataServer::kAddress, true);
   std::vector<SnapshotFrame> sources;
   if (backup_) sources.push_back({.snapshot = *backup_});
-  bool is_journal_missing = false;
+  std::vector<NodeId> nodes_without_journal;
   for (const NodeRecord& node : nodes) {
     if (node.is_removed) continue;
     const auto journal = co_await ReadNodeJournal(context_.cluster.GetServer(node.id).storage());
     sources.push_back(journal.value_or(SnapshotFrame()));
-    is_journal_missing |= sources.back().snapshot.values().empty();
+    if (sources.back().snapshot.values().empty()) nodes_without_journal.push_back(node.id);
+  }
+  // An added machine can be lost after its registration, but before any volume uses it or any source
+  // mentions it. Only the node list of the cluster directory can then name it.
+  MergeOptions options_without_flags;
+  for (const NodeId node : nodes_without_journal) {
+    const auto mentions_node = [&](const SnapshotFrame& source) {
+      return MentionsNode(source.snapshot, node);
+    };
+    if (node > context_.scenario.cluster.node_count && !MentionsNode(lost_volume_records, node) &&
+        std::ranges::none_of(sources, mentions_node)) {
+      options_without_flags.expected_nodes.insert(node);
+    }
   }
   for (SnapshotFrame& source : sources) {
     for (const std::string& key : ListVolumeKeys(omitted_volume)) source.snapshot.Erase(key);
   }
-  if (is_journal_missing && MergeForRestore(sources, {})) {
+  if (!nodes_without_journal.empty() && MergeForRestore(sources, options_without_flags)) {
     context_.ReportViolation("P2: a restore accepts a missing journal without a flag");
   }
   const Result<RestoredMetadata> restored = MergeForRestore(sources, options);
