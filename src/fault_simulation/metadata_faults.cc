@@ -248,8 +248,8 @@ Task<> MetadataFaultInjector::Restore(std::vector<NodeRecord> nodes, MergeOption
     sources.push_back(journal.value_or(SnapshotFrame()));
     if (sources.back().snapshot.values().empty()) nodes_without_journal.push_back(node.id);
   }
-  // An added machine can be lost after its registration, but before any volume uses it or any source
-  // mentions it. Only the node list of the cluster directory can then name it.
+  // An added machine can be lost after its registration, but before any volume uses it or any
+  // source mentions it. Only the node list of the cluster directory can then name it.
   MergeOptions options_without_flags;
   for (const NodeId node : nodes_without_journal) {
     const auto mentions_node = [&](const SnapshotFrame& source) {

@@ -37,6 +37,8 @@ struct ManagerHostOptions {
   std::function<void()> request_report;
   // The highest AccessCosts::GetBreakEvenSize of the node's disks.
   uint64_t break_even_size = 0;
+  // Makes the last read VolumeRecord durable in another node's journal. Optional.
+  std::function<Task<Result<>>(VolumeId)> replicate_volume_record;
 };
 
 std::unique_ptr<ManagerHost> MakeManagerHost(ManagerHostOptions options);

@@ -102,6 +102,11 @@ Task<Result<EmptyResponse>> VolumeManager::BuildResponse(AttachVolumeRequest req
 Task<Result<EmptyResponse>> VolumeManager::BuildResponse(FenceVolumeRequest /*request*/) {
   co_await write_path_.ResolveFencedWrites();
   co_await committer_.Commit();
+  // A restore without the journal of this node must not revive an earlier token.
+  if (volume_.host.replicate_volume_record) {
+    const Result<> replicated = co_await volume_.host.replicate_volume_record(volume_.record.id);
+    if (!replicated) co_return ForwardError(replicated);
+  }
   co_return EmptyResponse{};
 }
 

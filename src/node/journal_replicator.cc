@@ -1,12 +1,17 @@
 #include "node/journal_replicator.h"
 
 #include "metadata/cluster_record.h"
-#include "rpc/restore_messages.h"
 
 namespace spindown {
 namespace {
 
 constexpr Duration kReplicationTimeout = 2s;
+constexpr size_t kMaxConfirmingPeerCount = 3;
+constexpr size_t kMaxWaitingRequestCount = 256;
+
+Task<> ForwardSuccess(PendingCall<EmptyResponse> call, Promise<bool> success) {
+  if (co_await call) success.SetValue(true);
+}
 
 }  // namespace
 
@@ -18,18 +23,77 @@ JournalReplicator::JournalReplicator(Runtime& runtime, RpcServer& server, Journa
       cluster_id_(store.snapshot().FindRecord<ClusterRecord>("").value_or(ClusterRecord()).id) {
   store.SetCommitObserver([this](const MetadataSnapshot& changes) { ReplicateCommit(changes); });
   store.SetReadObserver([this](const MetadataSnapshot& changes) { ReplicateFence(changes); });
-  server.RegisterCallback<ReplicateJournalRequest>(
-      [this](const ReplicateJournalRequest& request, Reply<EmptyResponse> reply) {
-        std::string_view bytes = request.frame;
-        const Result<SnapshotFrame> frame = ConsumeSnapshotFrame(bytes);
-        if (!frame) return reply.Send(ForwardError(frame));
-        if (request.cluster_id == cluster_id_) store_.AddToJournal(frame->snapshot);
-        reply.Send(EmptyResponse{});
-      });
+  server.RegisterTask<ReplicateJournalRequest>(
+      tasks_, std::bind_front(&JournalReplicator::HandleRequest, this));
+}
+
+Task<Result<EmptyResponse>> JournalReplicator::HandleRequest(ReplicateJournalRequest request) {
+  std::string_view bytes = request.frame;
+  const Result<SnapshotFrame> frame = ConsumeSnapshotFrame(bytes);
+  if (!frame) co_return ForwardError(frame);
+  if (request.cluster_id != cluster_id_) {
+    co_return MakeError(ErrorCode::kPermissionDenied, "cluster_id={:016x} differs from {:016x}",
+                        request.cluster_id, cluster_id_);
+  }
+  store_.AddToJournal(frame->snapshot);
+  if (request.awaited_key.empty()) co_return EmptyResponse{};
+
+  MetadataSnapshot awaited;
+  awaited.MergeKey(frame->snapshot, request.awaited_key);
+  if (awaited.values().empty() || awaited.GetMaxGeneration() != store_.generation()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the frame lacks key {} in generation {}",
+                        request.awaited_key, store_.generation());
+  }
+  if (waiting_request_count_ == kMaxWaitingRequestCount) {
+    co_return MakeError(ErrorCode::kUnavailable, "{} requests wait for the metadata journal",
+                        waiting_request_count_);
+  }
+  ++waiting_request_count_;
+  co_await store_.WaitUntilJournaled(std::move(awaited));
+  --waiting_request_count_;
+  co_return EmptyResponse{};
+}
+
+Task<Result<>> JournalReplicator::ReplicateVolumeRecord(VolumeId volume) {
+  // A restore would take a VolumeRecord without its VolumeState for an unwritten volume.
+  const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(CopyVolumeRecords(volume)),
+                                        MakeKey<VolumeRecord>(volume)};
+  const Promise<bool> confirmation;
+  const Future<bool> confirmed = confirmation.GetFuture();
+  TaskScope calls;
+  for (const PeerId peer : SelectConfirmingPeers()) {
+    calls.Spawn(ForwardSuccess(CallPeer(runtime_.network, peer, request, kReplicationTimeout),
+                               confirmation));
+  }
+  if (!calls.empty()) co_await runtime_.clock.WaitFor(confirmed.completed(), kReplicationTimeout);
+  if (confirmation.is_set()) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable, "no other node has journaled volume {}", volume);
+}
+
+std::vector<PeerId> JournalReplicator::SelectConfirmingPeers() {
+  std::vector<PeerId> peers;
+  std::vector<PeerId> same_domain_peers;
+  for (const auto& [node, peer] : running_peers_) {
+    if (checkpoint_.removed_nodes.Contains(node)) continue;
+    (domains_.AreSeparate(node_, node) ? peers : same_domain_peers).push_back(peer);
+  }
+  if (peers.empty()) peers = std::move(same_domain_peers);
+  std::vector<PeerId> selected_peers;
+  while (selected_peers.size() < std::min(peers.size(), kMaxConfirmingPeerCount)) {
+    selected_peers.push_back(peers[next_peer_index_++ % peers.size()]);
+  }
+  return selected_peers;
+}
+
+MetadataSnapshot JournalReplicator::CopyVolumeRecords(VolumeId volume) const {
+  MetadataSnapshot records;
+  for (const std::string& key : ListVolumeKeys(volume)) records.MergeKey(store_.snapshot(), key);
+  return records;
 }
 
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
   for (const NodeView& view : response.changed_nodes) {
+    domains_.SetNode(view);
     checkpoint_.nodes.Insert({view.id, view.id});
     if (view.is_removed) checkpoint_.removed_nodes.Insert({view.id, view.id});
     if (view.id != node_ && (view.power_state == NodePowerState::kOn ||
@@ -69,8 +133,7 @@ void JournalReplicator::ReplicateFence(const MetadataSnapshot& changes) {
 }
 
 void JournalReplicator::ReplicateVolume(VolumeId volume, const MetadataSnapshot& changes) {
-  MetadataSnapshot records;
-  for (const std::string& key : ListVolumeKeys(volume)) records.MergeKey(store_.snapshot(), key);
+  MetadataSnapshot records = CopyVolumeRecords(volume);
   const auto previous = records.FindRecord<VolumeState>(volume).value_or(VolumeState{.id = volume});
   records.Merge(changes);
   const auto state = changes.FindRecord<VolumeState>(volume).value_or(previous);

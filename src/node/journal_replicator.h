@@ -2,11 +2,14 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
+#include "metadata/failure_domain.h"
 #include "metadata/history_records.h"
 #include "metadata/journal/journaled_store.h"
 #include "metadata/schema.h"
 #include "rpc/control_messages.h"
+#include "rpc/restore_messages.h"
 #include "rpc/rpc.h"
 #include "runtime/runtime.h"
 
@@ -30,8 +33,14 @@ class JournalReplicator {
   }
 
   void ApplyResponse(const HeartbeatResponse& response);
+  // Succeeds once the journaled VolumeRecord of `volume` is durable on a second node, which is in
+  // another failure domain if one runs there. The caller retries after kUnavailable.
+  Task<Result<>> ReplicateVolumeRecord(VolumeId volume);
 
  private:
+  Task<Result<EmptyResponse>> HandleRequest(ReplicateJournalRequest request);
+  MetadataSnapshot CopyVolumeRecords(VolumeId volume) const;
+  std::vector<PeerId> SelectConfirmingPeers();
   void ReplicateCommit(const MetadataSnapshot& changes);
   void ReplicateFence(const MetadataSnapshot& changes);
   void ReplicateVolume(VolumeId volume, const MetadataSnapshot& changes);
@@ -42,7 +51,11 @@ class JournalReplicator {
   NodeId node_;
   uint64_t cluster_id_;
   std::map<NodeId, PeerId> running_peers_;
+  FailureDomainMap domains_;
   CheckpointRecord checkpoint_;
+  size_t next_peer_index_ = 0;  // A retry uses other peers.
+  size_t waiting_request_count_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace spindown

@@ -73,5 +73,52 @@ TEST_F(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManag
   EXPECT_EQ(peer.store.snapshot().FindRecord<VolumeRecord>(1).value().fence_token, 7);
 }
 
+class VolumeRecordReplicationTest : public testing::Test {
+ protected:
+  // The manager has no peers yet, so its read replicates nothing.
+  VolumeRecordReplicationTest() {
+    AddNodeView(1, "r1");
+    const VolumeRecord record{.id = 1, .fence_token = 7};
+    EXPECT_TRUE(server.Commit({.puts = {{MakeKey<VolumeRecord>(1), EncodeRecord(record)}}}));
+    EXPECT_TRUE(world.RunToCompletion(GetRecord<VolumeRecord>(manager.store, 1)));
+  }
+
+  void AddNodeView(NodeId id, std::string rack) {
+    HeartbeatResponse response;
+    response.changed_nodes.push_back({.id = id,
+                                      .address = FormatNodeName(id) + ":1",
+                                      .power_state = NodePowerState::kOn,
+                                      .rack = std::move(rack)});
+    manager.replicator.ApplyResponse(response);
+  }
+
+  Result<> ReplicateRecord() {
+    return world.RunToCompletion(manager.replicator.ReplicateVolumeRecord(1));
+  }
+
+  VirtualWorld world{1};
+  MemoryMetadataServer server{world};
+  JournalingNode manager{world, server, 1};
+  JournalingNode peer{world, server, 2};
+};
+
+TEST_F(VolumeRecordReplicationTest, RecordIsDurableOnSuccessDespiteAnUnreachablePeer) {
+  AddNodeView(2, "r2");
+  AddNodeView(3, "r2");
+  ASSERT_TRUE(ReplicateRecord());
+  EXPECT_EQ(peer.store.snapshot().FindRecord<VolumeRecord>(1).value().fence_token, 7);
+}
+
+TEST_F(VolumeRecordReplicationTest, FailsWithoutARunningPeer) {
+  EXPECT_TRUE(HasError(ReplicateRecord(), ErrorCode::kUnavailable));
+}
+
+TEST_F(VolumeRecordReplicationTest, SameRackSufficesOnlyIfNoOtherRackRuns) {
+  AddNodeView(2, "r1");
+  EXPECT_TRUE(ReplicateRecord());
+  AddNodeView(3, "r2");  // It is unreachable.
+  EXPECT_TRUE(HasError(ReplicateRecord(), ErrorCode::kUnavailable));
+}
+
 }  // namespace
 }  // namespace spindown

@@ -66,14 +66,17 @@ class NodeServices {
              .request_garbage_collection = [this] { garbage_collector_.RequestAllVolumes(); },
              .report_damage = std::bind_front(SendDamageReport, std::ref(options.metadata),
                                               std::ref(options.runtime.network))})),
-        managers_(MakeManagerHost({.runtime = options.runtime,
-                                   .metadata = options.metadata,
-                                   .server = server_,
-                                   .config = options.config,
-                                   .node = node_,
-                                   .boot_id = boot_id_,
-                                   .request_report = [this] { heartbeats_.RequestReport(); },
-                                   .break_even_size = GetMaxBreakEvenSize(options.disks)})) {
+        managers_(MakeManagerHost(
+            {.runtime = options.runtime,
+             .metadata = options.metadata,
+             .server = server_,
+             .config = options.config,
+             .node = node_,
+             .boot_id = boot_id_,
+             .request_report = [this] { heartbeats_.RequestReport(); },
+             .break_even_size = GetMaxBreakEvenSize(options.disks),
+             .replicate_volume_record =
+                 [this](VolumeId volume) { return ReplicateVolumeRecord(volume); }})) {
     for (const auto& [page, revision] : registration.epoch_pages) RaiseEpochs(page);
     if (journal != nullptr) replicator_.emplace(options.runtime, server_, *journal, node_);
     RegisterHandlers();
@@ -167,6 +170,11 @@ class NodeServices {
       if (logger.failure()) disk.state = DiskState::kFailed;
     }
     return report;
+  }
+
+  Task<Result<>> ReplicateVolumeRecord(VolumeId volume) {
+    if (!replicator_) co_return {};
+    co_return co_await replicator_->ReplicateVolumeRecord(volume);
   }
 
   void ApplyResponse(const HeartbeatResponse& response) {

@@ -16,6 +16,8 @@ struct ReplicateJournalRequest {
 
   uint64_t cluster_id = 0;
   std::string frame;  // Of EncodeSnapshotFrame.
+  // Unless empty, the response waits until the value of this key of `frame` is durable.
+  std::string awaited_key;
 };
 
 // From the leader, for `unlisted adopt`; see ExtentStore::RelabelHome.

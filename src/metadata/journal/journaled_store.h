@@ -32,6 +32,8 @@ class JournaledStore final : public MetadataStore {
   // Journals committed values that the node has learned from another process, without waiting.
   // Returns false if the journal has them already.
   bool AddToJournal(const MetadataSnapshot& changes);
+  // Like AddToJournal, but completes once `changes` are durable.
+  Task<> WaitUntilJournaled(MetadataSnapshot changes);
   // `observer` receives the values of each successful Commit, before snapshot() has them.
   void SetCommitObserver(std::function<void(const MetadataSnapshot&)> observer) {
     commit_observer_ = std::move(observer);
@@ -46,7 +48,6 @@ class JournaledStore final : public MetadataStore {
   Task<Result<>> LoadGeneration();
   Task<> JournalEntry(const KeyValue& entry);
   Task<> JournalBootIntent(const Transaction& transaction);
-  Task<> WaitUntilJournaled(MetadataSnapshot changes);
 
   MetadataStore& store_;
   MetadataJournal journal_;

@@ -24,7 +24,7 @@ struct NodeBounds {
 
 // Returns each node that is known to have existed.
 Result<std::map<NodeId, NodeBounds>> FindMentionedNodes(const MetadataSnapshot& merged,
-                                                      const MergeOptions& options) {
+                                                        const MergeOptions& options) {
   std::map<NodeId, NodeBounds> node_bounds;
   const auto add_disk = [&](DiskId disk, BootId boot_id = 0) {
     if (disk.node == 0) return;
