@@ -89,3 +89,16 @@ in the volume's record, so that a home which it did not know is kept.
 Reusing the old identity needs no relabelling, but fails when that volume still exists. Two homes with equal
 watermarks can differ above them, so only one is adopted. A run with that single home would have let the manager
 truncate logs with one copy, so the second home exists, unreadable, from the first transaction.
+
+## Heartbeats that cross a restore
+
+Seeds 3575806, 3678816 and 3777925 at 4837d5b stopped a correctly restored cluster with `etcd was rolled back`. The
+network delayed a heartbeat by over 30 s, and it reached the new leader before that had read the node's next boot ID.
+The leader compared a position in the lost store with the restored one. Such a heartbeat could also count as a witness.
+
+| Option | Assessment |
+| --- | --- |
+| The simulation waits for the longest delay, 1 min | Hides the fault: the protocol assumes no bound on delays. |
+| A restore accepts every revision of the last term | The sources can lack the last term, whose number is then reused. The heartbeat would also confirm the history. |
+| A restore increments every boot ID | Changes the input of recoveries and of the next restore's check for outdated journals. |
+| Each heartbeat carries the restore generation | Chosen; the check of journals compares generations too. A lower one is refused, and a higher one proves a rollback. |

@@ -76,6 +76,9 @@ Task<Result<>> Leader::Start(WallTime process_start_time) {
 void Leader::HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply) {
   if (is_loaded_) {
     const Result<> checked = history_.CheckHeartbeat(request);
+    if (HasError(checked, ErrorCode::kPermissionDenied)) {
+      return reply.Send(HeartbeatResponse{.refusal = checked.error().message});
+    }
     if (!checked) return reply.Send(ForwardError(checked));
     unlisted_.HandleHeartbeat(request);
     heartbeats_.HandleHeartbeat(std::move(request), std::move(reply));

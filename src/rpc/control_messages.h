@@ -193,7 +193,7 @@ struct HeartbeatResponse {
   std::optional<ControlVersion> view_cursor;
   // Unset until the nodes have confirmed the history of the metadata store.
   std::optional<TermPosition> position;
-  std::string refusal;  // If not empty, the store was rolled back and the node must exit.
+  std::string refusal;  // If not empty, the node must exit: the store was rolled back or restored.
 };
 
 struct NodeReport {
@@ -216,6 +216,7 @@ struct HeartbeatRequest {
   std::optional<ControlVersion> view_cursor;  // Of the previous response.
   std::optional<TermPosition> position;       // The last one that the node received in this boot.
   int64_t unlisted_revision = 0;              // Of the node's UnlistedDataRecord.
+  uint64_t restore_generation = 0;            // Of the store in which this boot registered.
 };
 
 // From the controller: send a heartbeat with a report now. It shortens the delivery of an urgent

@@ -26,11 +26,30 @@ std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
 
 }  // namespace
 
+Task<Result<>> HistoryGate::Load() {
+  std::optional<RestoreRecord> restore;
+  if (Result<> loaded = co_await context_.store.LoadSingleton(restore); !loaded) co_return loaded;
+  if (restore) restore_generation_ = restore->generation;
+  co_return co_await context_.store.LoadSingleton(witnesses_);
+}
+
 Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
-  // A process that has outlived a restore is one of these, and has a position in the lost store.
+  // HeartbeatService tells these senders to exit, and ignores their reports.
   const NodeEntry* const node = context_.cluster.FindNode(request.node);
   if (node == nullptr || node->record().is_removed || request.boot_id < node->record().boot_id) {
     return {};
+  }
+  // Positions of different generations are not comparable. The network can deliver a heartbeat
+  // after a restore even if its sender was stopped before.
+  if (request.restore_generation < restore_generation_) {
+    context_.runtime.probes.RecordHit("controller.heartbeat_predates_restore");
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "boot {} of node {} predates restore number {} of etcd; restart the node",
+                     request.boot_id, FormatNodeName(request.node), restore_generation_);
+  }
+  if (request.restore_generation > restore_generation_) {
+    return ReportRollback(
+        {request.node, fmt::format("restore number {}", request.restore_generation)});
   }
   if (!request.position) return {};
   const TermPosition& position = *request.position;
@@ -38,9 +57,11 @@ Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
     if (!std::exchange(context_.is_history_confirmed, true)) context_.cluster.changed().Set();
     return {};
   }
-  const RollbackRecord rollback{
-      request.node,
-      fmt::format("revision {} of term {}", position.renewal_revision, position.term)};
+  return ReportRollback({request.node, fmt::format("revision {} of term {}",
+                                                   position.renewal_revision, position.term)});
+}
+
+Result<> HistoryGate::ReportRollback(const RollbackRecord& rollback) {
   if (rollback_update_.empty()) rollback_update_.Spawn(StoreRollback(rollback));
   return MakeError(ErrorCode::kNotLeader, "term {} does not follow {}", context_.term,
                    rollback.evidence);

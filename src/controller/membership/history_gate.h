@@ -15,8 +15,9 @@ class HistoryGate {
  public:
   explicit HistoryGate(LeaderContext& context) : context_(context) {}
 
-  Task<Result<>> Load() { return context_.store.LoadSingleton(witnesses_); }
+  Task<Result<>> Load();
   // Fails if the sender has seen commits that the store lacks, and then stops the cluster.
+  // Fails with kPermissionDenied if the sender booted before the last restore; only it must exit.
   Result<> CheckHeartbeat(const HeartbeatRequest& request);
   // Call before each plan.
   void Update();
@@ -24,12 +25,14 @@ class HistoryGate {
   Task<Result<>> WaitUntilConfirmed();
 
  private:
+  Result<> ReportRollback(const RollbackRecord& rollback);
   void CountWitnesses();
   void SetMissingNodes(std::vector<NodeId> nodes);
   Task<> StoreWitnesses(WitnessRecord record);
   Task<> StoreRollback(RollbackRecord record);
 
   LeaderContext& context_;
+  uint64_t restore_generation_ = 0;         // See RestoreRecord.
   std::optional<WitnessRecord> witnesses_;  // Unset: every node is a witness.
   std::vector<NodeId> missing_nodes_;
   TaskScope witness_update_;

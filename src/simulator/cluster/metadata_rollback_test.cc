@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "metadata/history_records.h"
+#include "metadata/journal/metadata_restore.h"
+#include "node/journaled_node.h"
 #include "simulator/cluster/simulated_cluster.h"
 
 namespace spindown {
@@ -36,6 +38,23 @@ class MetadataRollbackTest : public testing::Test {
     cluster_.SetMainsPower(true);
     for (const NodeId id : absent_nodes) cluster_.GetServer(id).power().SetMainsPower(false);
   }
+  // Stops the cluster, and replaces the store with the merged journals of all nodes.
+  void RestoreMetadata() {
+    cluster_.SetMainsPower(false);
+    std::vector<SnapshotFrame> journals;
+    for (SimulatedServer& server : cluster_.servers()) {
+      journals.push_back(world_.RunToCompletion(ReadNodeJournal(server.storage())).value());
+    }
+    cluster_.metadata().ReplaceContents({});
+    world_.fabric().SetPowered(MemoryMetadataServer::kAddress, true);
+    MemoryMetadataStore store(cluster_.metadata(), client_);
+    const MetadataSnapshot snapshot = MergeForRestore(journals, {}).value().snapshot;
+    EXPECT_TRUE(world_.RunToCompletion(WriteRestoredMetadata(store, snapshot)));
+  }
+  Task<Result<HeartbeatResponse>> SendHeartbeat(HeartbeatRequest request) {
+    Network& network = client_.network();
+    co_return co_await CallPeer(network, network.ResolvePeer("controller1:7000"), request, 1s);
+  }
   bool WaitUntilServing(Duration timeout) {
     const auto is_serving = [&] {
       const Leader* const leader = cluster_.FindLeader();
@@ -53,6 +72,7 @@ class MetadataRollbackTest : public testing::Test {
 
   VirtualWorld world_;
   SimulatedCluster cluster_{world_, MakeOptions()};
+  VirtualProcess client_{world_, "client:1"};
   MemoryMetadataServer::Contents old_contents_;
 };
 
@@ -130,6 +150,40 @@ TEST_F(MetadataRollbackTest, PositionOfARemovedNodeIsNoEvidence) {
   CallPeer(process.network(), process.network().ResolvePeer("controller1:7000"), request, 1s);
   world_.RunFor(10s);
   EXPECT_EQ(cluster_.metadata().Get(MakeKey<RollbackRecord>("")).revision, 0);
+}
+
+TEST_F(MetadataRollbackTest, DelayedHeartbeatsFromBeforeARestoreNeitherRefuteNorConfirmTheHistory) {
+  const TermPosition position = cluster_.FindLeader()->context().store.position();
+  const std::initializer_list<NodeId> absent_nodes = {3, 4, 7, 8};
+  RestoreMetadata();
+  RestartWithout(absent_nodes);
+  ASSERT_FALSE(WaitUntilServing(20s));
+
+  for (const HeartbeatRequest& request :
+       {HeartbeatRequest{.node = 3, .boot_id = 1},
+        HeartbeatRequest{.node = 4, .boot_id = 1, .position = position}}) {
+    const Result<HeartbeatResponse> response = world_.RunToCompletion(SendHeartbeat(request));
+    ASSERT_TRUE(response);
+    EXPECT_THAT(response->refusal, HasSubstr("predates restore number 1"));
+  }
+  EXPECT_FALSE(WaitUntilServing(20s));
+  EXPECT_EQ(cluster_.metadata().Get(MakeKey<RollbackRecord>("")).revision, 0);
+  for (const NodeId id : absent_nodes) cluster_.GetServer(id).power().SetMainsPower(true);
+  EXPECT_TRUE(WaitUntilServing(1min));
+}
+
+TEST_F(MetadataRollbackTest,
+       RunningNodesStopWhenTheControllerRestartsOnMetadataFromBeforeARestore) {
+  RestoreMetadata();
+  RestartWithout({});
+  ASSERT_TRUE(WaitUntilServing(1min));
+  cluster_.KillController(0);
+  cluster_.metadata().ReplaceContents(old_contents_);
+  cluster_.StartController(0);
+  world_.RunFor(10s);
+  ExpectEveryNodeToRefuse();
+  EXPECT_THAT(cluster_.GetServer(1).refusal().value_or(Error()).message,
+              HasSubstr("lacks restore number 1"));
 }
 
 }  // namespace
