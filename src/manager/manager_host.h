@@ -39,6 +39,8 @@ struct ManagerHostOptions {
   uint64_t break_even_size = 0;
   // Makes the last read VolumeRecord durable in another node's journal. Optional.
   std::function<Task<Result<>>(VolumeId)> replicate_volume_record;
+  // Makes the last committed VolumeState durable in the journal of the given peer. Optional.
+  std::function<Task<Result<>>(VolumeId, PeerId)> replicate_volume_state;
 };
 
 std::unique_ptr<ManagerHost> MakeManagerHost(ManagerHostOptions options);

@@ -70,6 +70,15 @@ Task<Result<>> JournalReplicator::ReplicateVolumeRecord(VolumeId volume) {
   co_return MakeError(ErrorCode::kUnavailable, "no other node has journaled volume {}", volume);
 }
 
+Task<Result<>> JournalReplicator::ReplicateVolumeState(VolumeId volume, PeerId peer) {
+  ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(CopyVolumeRecords(volume)),
+                                  MakeKey<VolumeState>(volume)};
+  const Result<EmptyResponse> response =
+      co_await CallPeer(runtime_.network, peer, std::move(request), kReplicationTimeout);
+  if (!response) co_return ForwardError(response);
+  co_return {};
+}
+
 std::vector<PeerId> JournalReplicator::SelectConfirmingPeers() {
   std::vector<PeerId> peers;
   std::vector<PeerId> same_domain_peers;

@@ -36,6 +36,8 @@ class JournalReplicator {
   // Succeeds once the journaled VolumeRecord of `volume` is durable on a second node, which is in
   // another failure domain if one runs there. The caller retries after kUnavailable.
   Task<Result<>> ReplicateVolumeRecord(VolumeId volume);
+  // Succeeds once the journaled VolumeState of `volume` is durable on `peer`.
+  Task<Result<>> ReplicateVolumeState(VolumeId volume, PeerId peer);
 
  private:
   Task<Result<EmptyResponse>> HandleRequest(ReplicateJournalRequest request);

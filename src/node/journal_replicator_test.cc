@@ -109,6 +109,19 @@ TEST_F(VolumeRecordReplicationTest, RecordIsDurableOnSuccessDespiteAnUnreachable
   EXPECT_EQ(peer.store.snapshot().FindRecord<VolumeRecord>(1).value().fence_token, 7);
 }
 
+TEST_F(VolumeRecordReplicationTest, StateIsDurableOnTheGivenPeerOnSuccess) {
+  ASSERT_TRUE(world.RunToCompletion(manager.store.Commit(
+      {.puts = {{MakeKey<VolumeState>(1), EncodeRecord(VolumeState{.id = 1})}}})));
+  const auto replicate_state = [&](const std::string& address) {
+    const PeerId target = manager.process.network().ResolvePeer(address);
+    return world.RunToCompletion(manager.replicator.ReplicateVolumeState(1, target));
+  };
+  EXPECT_FALSE(replicate_state("n03:1"));
+  EXPECT_FALSE(peer.store.snapshot().FindRecord<VolumeState>(1));
+  ASSERT_TRUE(replicate_state("n02:1"));
+  EXPECT_TRUE(peer.store.snapshot().FindRecord<VolumeState>(1));
+}
+
 TEST_F(VolumeRecordReplicationTest, FailsWithoutARunningPeer) {
   EXPECT_TRUE(HasError(ReplicateRecord(), ErrorCode::kUnavailable));
 }

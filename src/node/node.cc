@@ -69,17 +69,19 @@ class NodeServices {
              .request_garbage_collection = [this] { garbage_collector_.RequestAllVolumes(); },
              .report_damage = std::bind_front(SendDamageReport, std::ref(options.metadata),
                                               std::ref(options.runtime.network))})),
-        managers_(MakeManagerHost(
-            {.runtime = options.runtime,
-             .metadata = options.metadata,
-             .server = server_,
-             .config = options.config,
-             .node = node_,
-             .boot_id = boot_id_,
-             .request_report = [this] { heartbeats_.RequestReport(); },
-             .break_even_size = GetMaxBreakEvenSize(options.disks),
-             .replicate_volume_record =
-                 [this](VolumeId volume) { return ReplicateVolumeRecord(volume); }})) {
+        managers_(
+            MakeManagerHost({.runtime = options.runtime,
+                             .metadata = options.metadata,
+                             .server = server_,
+                             .config = options.config,
+                             .node = node_,
+                             .boot_id = boot_id_,
+                             .request_report = [this] { heartbeats_.RequestReport(); },
+                             .break_even_size = GetMaxBreakEvenSize(options.disks),
+                             .replicate_volume_record =
+                                 [this](VolumeId volume) { return ReplicateVolumeRecord(volume); },
+                             .replicate_volume_state =
+                                 std::bind_front(&NodeServices::ReplicateVolumeState, this)})) {
     for (const auto& [page, revision] : registration.epoch_pages) RaiseEpochs(page);
     if (journal != nullptr) replicator_.emplace(options.runtime, server_, *journal, node_);
     RegisterHandlers();
@@ -178,6 +180,11 @@ class NodeServices {
   Task<Result<>> ReplicateVolumeRecord(VolumeId volume) {
     if (!replicator_) co_return {};
     co_return co_await replicator_->ReplicateVolumeRecord(volume);
+  }
+
+  Task<Result<>> ReplicateVolumeState(VolumeId volume, PeerId peer) {
+    if (!replicator_) co_return {};
+    co_return co_await replicator_->ReplicateVolumeState(volume, peer);
   }
 
   void ApplyResponse(const HeartbeatResponse& response) {

@@ -330,8 +330,14 @@ Task<> StateCommitter::TruncateLog(DiskId disk_id, StreamId stream, uint64_t sta
   const DiskStatus& disk = volume_.host.cluster.GetDisk(disk_id);
   const TruncateLogRequest request{
       .disk_index = disk_id.index, .stream = stream, .start_index = start_index};
+  bool is_state_journaled = false;
   for (int attempt = 0; attempt < kTruncateAttemptCount && disk.IsNodeRunning(); ++attempt) {
-    if (co_await volume_.CallNode(disk, disk.boot_id, request, kHintTimeout)) co_return;
+    // With an earlier state, a recovery would take the truncated stream for an unused one.
+    if (!is_state_journaled) is_state_journaled = co_await volume_.ReplicateState(disk);
+    if (is_state_journaled &&
+        co_await volume_.CallNode(disk, disk.boot_id, request, kHintTimeout)) {
+      co_return;
+    }
     co_await volume_.clock.SleepFor(kRetryDelay);
   }
 }

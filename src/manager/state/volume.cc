@@ -123,6 +123,11 @@ bool Volume::CanReclaim(const Run& run) const {
       run.homes(), [&](const Home& home) { return !run.HasPendingData(home) || CanReclaim(home); });
 }
 
+Task<bool> Volume::ReplicateState(const DiskStatus& disk) const {
+  if (!host.replicate_volume_state || disk.id.node == host.node) co_return true;
+  co_return (co_await host.replicate_volume_state(id(), disk.peer)).has_value();
+}
+
 void Volume::HandleDiskError(DiskStatus& disk, const Error& error) {
   switch (error.code) {
     case ErrorCode::kFenced:

@@ -81,6 +81,9 @@ struct Volume {
   }
   // Records what the failure of a request to `disk` reveals. kFenced stops the manager.
   void HandleDiskError(DiskStatus& disk, const Error& error);
+  // Returns whether the journal of the node of `disk` has the last committed VolumeState. A restore
+  // without this node's journal needs that state to interpret the log of `disk`.
+  Task<bool> ReplicateState(const DiskStatus& disk) const;
   // Likewise for a request to a home, which may have been dropped since. kStaleHome schedules a
   // rebuild, and kCorrupt a repair of `read_ranges`.
   void HandleHomeError(Run& run, HomeId home_id, const Error& error,

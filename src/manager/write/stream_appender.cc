@@ -90,11 +90,17 @@ Task<> StreamAppender::AwaitAcknowledgements() {
     while (batches_.empty()) co_await batch_sent_.Wait();
     for (size_t member = 0; member < stream_.members.size();) {
       const Result<AppendLogResponse> response = co_await *batches_.front().calls[member];
-      if (response) {
+      // A restore needs the stream, and the seals of the recovery before it, to find a write.
+      const bool needs_state =
+          response && !is_state_journaled_[member] && volume_.phase != ManagerPhase::kRecovering;
+      if (needs_state) {
+        is_state_journaled_[member] = co_await volume_.ReplicateState(*stream_.disks[member]);
+      }
+      if (response && (!needs_state || is_state_journaled_[member])) {
         stream_.disks[member++]->log_fill_fraction = response->fill_fraction;
         continue;
       }
-      HandleAppendError(member, response.error());
+      HandleAppendError(member, response ? Error{ErrorCode::kTimeout} : response.error());
       if (is_broken_) co_return;
       co_await volume_.clock.SleepFor(std::min(kRetryDelayStep * failure_count_, kMaxRetryDelay));
       for (Batch& batch : batches_) batch.calls[member] = SendBatch(batch, member);

@@ -85,6 +85,7 @@ class StreamAppender {
   uint64_t next_index_ = 0;
   uint32_t failure_count_ = 0;  // Since the last commit.
   bool is_broken_ = false;
+  std::array<bool, 2> is_state_journaled_{};    // By each member, since the end of the recovery.
   TimePoint progress_time_ = TimePoint::min();  // The last commit.
   TimePoint slow_until_;
   WaitQueue batch_sent_;

@@ -1,0 +1,27 @@
+# A logger journals the state that explains its log
+
+Two fault seeds broke P2 at 20955c9. Both restore the metadata without the manager's current journal.
+
+## Seed 20604099: a truncation that no surviving journal recorded
+
+The manager on n01 reclaimed stream 1 (n01, n02) and truncated it. It sent those commits only to the members of its
+newest stream: n03, in its own rack, and n04, which had just lost power. That rack and etcd were then lost. The restored
+state listed stream 1 from index 0 and an empty allocation map. The recovery found no record on n02, and served zeros.
+
+| Option | Result |
+| --- | --- |
+| Send each commit to more nodes, without waiting | Not built: a truncation can still overtake a lost message |
+| Make every commit wait for a second journal | Not built: it delays each failover |
+| Let the logger read the state from etcd before it truncates | Not built: etcd reads for each member and truncation |
+| Wait for a member's journal before truncating its log | Chosen: one round trip in the background. Garbage collection already journals the state that it reads |
+
+The converse also loses writes: a log has acknowledged records of a stream that no surviving journal lists. The first
+commit of a stream after the recovery therefore waits for both journals, which costs up to two round trips once.
+
+With the waits disabled, the build reproduced the trace of 20955c9 line for line. With them enabled from 1.06 s, the trace
+was the same until the restore, which found the latest state, and the seed passed. It also passed with them always enabled.
+
+## Seed 20600449: a reused boot ID
+
+n01 ran boot 2 twice, as in seed 3777595 of `restore-during-faults.md`. With 8aa4638 the trace first differs in that
+boot ID, and the seed passes.

@@ -1,0 +1,68 @@
+#include "manager/testing/manager_fixture.h"
+#include "rpc/log_messages.h"
+
+namespace spindown::manager {
+namespace {
+
+class StateReplicationTest : public ManagerFixture {
+ protected:
+  StateReplicationTest() {
+    replicate_volume_state_ = [this](VolumeId, PeerId) { return ReplicateState(); };
+    StartCluster();
+  }
+
+  Task<Result<>> ReplicateState() {
+    if (!are_journals_available_) co_return MakeError(ErrorCode::kUnavailable, "no journal");
+    ++replication_count_;
+    co_return {};
+  }
+
+  size_t CountLogRecords(NodeId node) {
+    const FetchLogIndexRequest request{
+        .header = {.volume = kVolume, .epoch = 1, .boot_id = 1, .node = node}, .stream = 1};
+    Network& network = client_.network();
+    const PeerId peer = network.ResolvePeer(GetNodeAddress(node));
+    return world_.RunToCompletion(CallPeer(network, peer, request, 1min)).value().entries.size();
+  }
+
+  bool are_journals_available_ = true;
+  int replication_count_ = 0;
+  VirtualProcess client_{world_, "client:1"};
+};
+
+TEST_F(StateReplicationTest, FirstWriteOfAStreamWaitsForTheJournalsOfItsMembers) {
+  are_journals_available_ = false;
+  auto write = Send(MakeWrite(kBlock, 'a'));
+  world_.RunFor(20s);
+  EXPECT_EQ(CountLogRecords(3), 1);
+  EXPECT_EQ(CountLogRecords(4), 1);
+  EXPECT_EQ(GetReport().offloaded_bytes, 0);
+  are_journals_available_ = true;
+  EXPECT_TRUE(world_.RunToCompletion(std::move(write)));
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(StateReplicationTest, LaterWritesNeedNoJournal) {
+  for (const char byte : {'a', 'b', 'c'}) {
+    Write(kBlock, byte);
+    EXPECT_EQ(replication_count_, 2);
+  }
+}
+
+TEST_F(StateReplicationTest, MemberIsNotTruncatedBeforeItHasJournaledTheState) {
+  Write(kBlock, 'a');
+  are_journals_available_ = false;
+  ReclaimEverything();
+  world_.RunFor(2s);
+  ASSERT_EQ(GetStoredState().streams[0].start_index, 1);
+  EXPECT_EQ(CountLogRecords(3), 1);
+
+  are_journals_available_ = true;
+  Write(kBlock, 'b');
+  ReclaimEverything();
+  world_.RunFor(2s);
+  EXPECT_EQ(CountLogRecords(3), 0);
+}
+
+}  // namespace
+}  // namespace spindown::manager
