@@ -25,3 +25,9 @@ was the same until the restore, which found the latest state, and the seed passe
 
 n01 ran boot 2 twice, as in seed 3777595 of `restore-during-faults.md`. With 8aa4638 the trace first differs in that
 boot ID, and the seed passes.
+
+## Seed 170, with these waits: torn padding
+
+A restore refused two journals that had only lost power. Since 5f38e93 each append also wrote its padding, and a torn
+write left a valid frame with a flipped bit in the padding. Ignoring the padding would hide a damaged, unaligned frame of
+release 0.1.0. The first append of a boot now zeroes a torn frame in a separate write, and no append writes padding.

@@ -38,6 +38,7 @@ Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
     if (bytes.find_first_not_of('\0') == std::string::npos) break;
     contents += bytes;
   }
+  journal_file.nonzero_size = contents.find_last_not_of('\0') + 1;
   // The last frame can end in a sector of zeros.
   contents.append(kSectorSize, '\0');
 
@@ -63,11 +64,19 @@ Task<Result<>> MetadataJournal::AppendFrame(std::string frame) {
   JournalFile& active = files_.front();
   // A torn write must not destroy the physical sector of an earlier frame.
   const uint64_t offset = AlignUp(active.used_size, kMaxPhysicalSectorSize);
-  frame.resize(AlignUp(frame.size(), kMaxPhysicalSectorSize));
+  // A torn frame is zeroed in a separate write. If one write covered a frame and the gap after it,
+  // tearing could leave a valid frame and a nonzero gap, which counts as damage.
+  if (active.nonzero_size > offset) {
+    const std::string zeros(AlignUp(active.nonzero_size - offset, kSectorSize), '\0');
+    const Result<> zeroed =
+        co_await active.file->WriteDurably({{offset, Payload::FromBytes(zeros)}});
+    if (!zeroed) co_return zeroed;
+  }
+  active.nonzero_size = 0;
   if (offset + frame.size() > kFileSize) {
     co_return MakeError(ErrorCode::kNoSpace, "the metadata journal exceeds {} bytes", kFileSize);
   }
-  active.used_size = offset + frame.size();
+  active.used_size = AlignUp(offset + frame.size(), kMaxPhysicalSectorSize);
   co_return co_await active.file->WriteDurably({{offset, Payload::FromBytes(frame)}});
 }
 

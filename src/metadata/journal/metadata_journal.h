@@ -28,6 +28,7 @@ class MetadataJournal {
   struct JournalFile {
     std::unique_ptr<File> file;
     uint64_t used_size = 0;
+    uint64_t nonzero_size = 0;  // When it was opened, including a torn frame. 0 after an append.
   };
 
   Task<Result<>> LoadFile(JournalFile& journal_file);

@@ -27,6 +27,10 @@ class MetadataJournalTest : public testing::Test {
     ASSERT_TRUE(world.RunToCompletion(journal.Append(changes)));
   }
 
+  static Task<> AppendEmptyFrame(MetadataJournal& journal) {
+    std::ignore = co_await journal.Append({});
+  }
+
   static Task<> RunStore(JournaledStore& store, Result<>& outcome) {
     outcome = co_await store.Run();
   }
@@ -103,6 +107,19 @@ TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
 
   storage.FlipBit("metadata0.journal", 20);
   EXPECT_TRUE(OpenJournal().is_damaged());
+}
+
+TEST_F(MetadataJournalTest, PowerCutsDuringAppendsAreNotDamage) {
+  for (int cut_count = 0; cut_count < 300; ++cut_count) {
+    MetadataJournal journal = OpenJournal();
+    ASSERT_FALSE(journal.is_damaged()) << "cut_count=" << cut_count;
+    if (cut_count % 3 != 0) AppendValue(journal, "key", {.revision = cut_count, .value = "v"});
+    TaskScope tasks;
+    tasks.Spawn(AppendEmptyFrame(journal));
+    world.RunFor(0ns);
+    tasks.CancelAll();
+    storage.CutPower();
+  }
 }
 
 TEST_F(MetadataJournalTest, DamagedUnalignedFrameIsNotTakenForPadding) {
