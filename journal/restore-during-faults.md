@@ -29,3 +29,10 @@ later, and the manager's journal was damaged. The restore revived the previous t
 n07 registered 15 ms before a power cut, and was then destroyed. No source mentioned it and no volume used it, so the
 sources equalled those of a cluster without n07. The check still requires a refusal, but passes such a node in
 `expected_nodes`, as `metadata restore --dir` does. The restore must find every other node by itself.
+
+## Seeds 20304182, 20402066 and 20504905: nodes that were known but not journaled
+
+The same check failed at 20955c9, but here the product was wrong. The power failed about 1 s after the nodes had
+registered. Nodes journaled their peers only in a checkpoint, which waits for a new position, so no source mentioned
+the damaged node. They now journal a `KnownNodesRecord` at once. The checkpoint cannot serve, because its revision is
+the position. Extending the exception above to all nodes would have hidden the gap.

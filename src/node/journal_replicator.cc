@@ -100,7 +100,24 @@ MetadataSnapshot JournalReplicator::CopyVolumeRecords(VolumeId volume) const {
   return records;
 }
 
+void JournalReplicator::JournalKnownNodes(const std::vector<NodeView>& views) {
+  bool has_new_node = false;
+  for (const NodeView& view : views) {
+    if (view.is_removed || known_nodes_.ids.Contains(view.id)) continue;
+    known_nodes_.ids.Insert({view.id, view.id});
+    has_new_node = true;
+  }
+  if (!has_new_node) return;
+  Revision node_count = 0;  // The set only grows, so its size orders its versions.
+  for (const auto [first, last] : known_nodes_.ids.ranges) node_count += last - first + 1;
+  MetadataSnapshot changes;
+  changes.Merge(MakeKey<KnownNodesRecord>(""),
+                {store_.generation(), node_count, EncodeRecord(known_nodes_)});
+  store_.AddToJournal(changes);
+}
+
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
+  JournalKnownNodes(response.changed_nodes);
   for (const NodeView& view : response.changed_nodes) {
     domains_.SetNode(view);
     checkpoint_.nodes.Insert({view.id, view.id});

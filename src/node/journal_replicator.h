@@ -7,6 +7,7 @@
 #include "metadata/failure_domain.h"
 #include "metadata/history_records.h"
 #include "metadata/journal/journaled_store.h"
+#include "metadata/journal/known_nodes.h"
 #include "metadata/schema.h"
 #include "rpc/control_messages.h"
 #include "rpc/restore_messages.h"
@@ -20,7 +21,7 @@ namespace spindown {
 //
 // Each committed VolumeState goes, with the other records of its volume, to the members of its
 // newest stream and to the nodes of its new streams and homes. So does a new fence token. Each node
-// also journals a CheckpointRecord.
+// also journals a CheckpointRecord and a KnownNodesRecord.
 class JournalReplicator {
  public:
   // The arguments must outlive the replicator.
@@ -44,6 +45,7 @@ class JournalReplicator {
   MetadataSnapshot CopyVolumeRecords(VolumeId volume) const;
   std::vector<PeerId> SelectConfirmingPeers();
   void ReplicateCommit(const MetadataSnapshot& changes);
+  void JournalKnownNodes(const std::vector<NodeView>& views);
   void ReplicateFence(const MetadataSnapshot& changes);
   void ReplicateVolume(VolumeId volume, const MetadataSnapshot& changes);
   std::set<NodeId> SelectTargets(const VolumeState& previous, const VolumeState& state) const;
@@ -55,6 +57,8 @@ class JournalReplicator {
   std::map<NodeId, PeerId> running_peers_;
   FailureDomainMap domains_;
   CheckpointRecord checkpoint_;
+  KnownNodesRecord known_nodes_ =
+      store_.snapshot().FindRecord<KnownNodesRecord>("").value_or(KnownNodesRecord());
   size_t next_peer_index_ = 0;  // A retry uses other peers.
   size_t waiting_request_count_ = 0;
   TaskScope tasks_;

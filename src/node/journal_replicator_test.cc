@@ -73,6 +73,19 @@ TEST_F(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManag
   EXPECT_EQ(peer.store.snapshot().FindRecord<VolumeRecord>(1).value().fence_token, 7);
 }
 
+TEST(KnownNodesTest, NewNodeIsJournaledWithoutANewPosition) {
+  VirtualWorld world{1};
+  MemoryMetadataServer server{world};
+  JournalingNode node(world, server, 1);
+  for (const NodeId id : {5, 3}) {
+    HeartbeatResponse response;
+    response.changed_nodes.push_back({.id = id});
+    node.replicator.ApplyResponse(response);
+    world.RunFor(100ms);
+    EXPECT_TRUE(node.store.snapshot().FindRecord<KnownNodesRecord>("").value().ids.Contains(id));
+  }
+}
+
 class VolumeRecordReplicationTest : public testing::Test {
  protected:
   // The manager has no peers yet, so its read replicates nothing.

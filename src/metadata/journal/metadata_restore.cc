@@ -7,6 +7,7 @@
 #include "metadata/connection_list.h"
 #include "metadata/history_records.h"
 #include "metadata/journal/boot_intent.h"
+#include "metadata/journal/known_nodes.h"
 #include "metadata/journal/restored_nodes.h"
 #include "metadata/journal/restored_volumes.h"
 
@@ -27,11 +28,24 @@ Result<> CheckSameCluster(std::span<const SnapshotFrame> sources) {
                    cluster_ids.size());
 }
 
+MergeOptions AddKnownNodes(MergeOptions options, std::span<const SnapshotFrame> sources) {
+  for (const SnapshotFrame& source : sources) {
+    const auto known = source.snapshot.FindRecord<KnownNodesRecord>("");
+    if (!known) continue;
+    for (const auto [first, last] : known->ids.ranges) {
+      for (uint64_t node = first; node <= last; ++node) {
+        options.expected_nodes.insert(static_cast<NodeId>(node));
+      }
+    }
+  }
+  return options;
+}
+
 // These keys describe processes and the history of the lost store.
 bool IsTransientKey(const std::string& key, const SnapshotValue& /*value*/) {
   return key == MakeKey<CheckpointRecord>("") || key == MakeKey<RollbackRecord>("") ||
          key == MakeKey<WitnessRecord>("") || key.starts_with(ConnectionListRecord::kKeyPrefix) ||
-         key.starts_with(BootIntentRecord::kKeyPrefix);
+         key.starts_with(BootIntentRecord::kKeyPrefix) || key == MakeKey<KnownNodesRecord>("");
 }
 
 }  // namespace
@@ -55,7 +69,8 @@ Result<RestoredMetadata> MergeForRestore(std::span<const SnapshotFrame> sources,
   MetadataSnapshot& merged = restored.snapshot;
   for (const SnapshotFrame& source : sources) merged.Merge(source.snapshot);
   merged.ReplaceRecord("", RestoreRecord{merged.GetMaxGeneration() + 1});
-  SPINDOWN_ASSIGN_OR_RETURN(const auto exempted_nodes, ReconcileNodes(merged, sources, options));
+  SPINDOWN_ASSIGN_OR_RETURN(const auto exempted_nodes,
+                            ReconcileNodes(merged, sources, AddKnownNodes(options, sources)));
   SPINDOWN_RETURN_IF_ERROR(ReconcileVolumes(restored, exempted_nodes));
   merged.EraseIf(IsTransientKey);
   return restored;

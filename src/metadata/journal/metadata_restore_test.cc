@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/cluster_record.h"
+#include "metadata/journal/known_nodes.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
 #include "metadata/retention_records.h"
@@ -142,6 +143,16 @@ TEST_F(MetadataRestoreTest, CheckpointNamesTheNodesThatJoinedOrLeftAfterTheBacku
   ASSERT_TRUE(Restore({.nodes_without_journal = {4}}));
   EXPECT_TRUE(GetRestored<NodeRecord>(3).is_removed);
   EXPECT_FALSE(GetRestored<NodeRecord>(4).is_removed);
+}
+
+TEST_F(MetadataRestoreTest, NodeThatAnyJournalKnowsNeedsAJournal) {
+  AddRecord(1, "", KnownNodesRecord{{{{1, 3}}}}, 1);
+  AddRecord(2, "", KnownNodesRecord{{{{1, 2}}}}, 2);
+  const Result<> restored = Restore();
+  ASSERT_FALSE(restored);
+  EXPECT_THAT(restored.error().message, HasSubstr("node n03 is missing"));
+  ASSERT_TRUE(Restore({.nodes_without_journal = {3}}));
+  EXPECT_EQ(CountRestored<KnownNodesRecord>(), 0);
 }
 
 TEST_F(MetadataRestoreTest, MissingJournalRequiresRemovalOfItsNode) {
