@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "controller/membership/directive_publisher.h"
 #include "metadata/copy_rule.h"
 
 namespace spindown {
@@ -12,24 +13,56 @@ namespace {
 
 // Time for managers to verify the homes of a node that has rejoined, and to report if they need it.
 constexpr Duration kRejoinHoldTime = 10s;
+constexpr Duration kHeartbeatPollInterval = 5ms;
+// Added to node.heartbeat_interval_ms to give the timeout for the heartbeats of partners.
+constexpr Duration kHeartbeatMargin = 250ms;
 
-// A draining partner does not count: an earlier leader may have permitted its power-off.
-bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, NodeId node) {
-  bool has_home = false;
+// A draining node does not count: an earlier leader may have permitted its power-off.
+bool StaysPowered(const NodeEntry& node) {
+  return node.power_state() == NodePowerState::kOn && !IsRestartPending(node.record());
+}
+
+bool IsHomeReadable(const ClusterState& cluster, const HomeRecord& home) {
+  return home.is_readable && cluster.GetDiskState(home.disk) != DiskState::kFailed;
+}
+
+// Returns the nodes that can serve `run` after `node` has powered off.
+std::vector<NodeId> ListPartners(const ClusterState& cluster, const RunState& run, NodeId node) {
+  std::vector<NodeId> partners;
   for (const HomeRecord& home : run.homes) {
-    if (!home.is_readable || cluster.GetDiskState(home.disk) == DiskState::kFailed) continue;
-    if (home.disk.node == node) {
-      has_home = true;
-    } else if (!home.is_leaving && !IsRestartPending(cluster.nodes().at(home.disk.node).record()) &&
-               cluster.nodes().at(home.disk.node).power_state() == NodePowerState::kOn) {
-      return false;
+    if (home.disk.node != node && !home.is_leaving && IsHomeReadable(cluster, home) &&
+        StaysPowered(cluster.nodes().at(home.disk.node))) {
+      partners.push_back(home.disk.node);
     }
   }
-  return has_home;
+  return partners;
+}
+
+bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, NodeId node) {
+  const auto is_readable_on_node = [&](const HomeRecord& home) {
+    return home.disk.node == node && IsHomeReadable(cluster, home);
+  };
+  return std::ranges::any_of(run.homes, is_readable_on_node) &&
+         ListPartners(cluster, run, node).empty();
 }
 
 bool HasHomeOn(const RunState& run, NodeId node) {
   return std::ranges::any_of(run.homes, [&](const auto& home) { return home.disk.node == node; });
+}
+
+// Returns the distinct, non-empty partner lists of the runs with a home on `node`. Sleeping volumes
+// are included, because the plan may rely on their powered homes too.
+std::set<std::vector<NodeId>> ListPartnerGroups(const ClusterState& cluster,
+                                                const NodeEntry& node) {
+  std::set<std::vector<NodeId>> groups;
+  for (const VolumeId id : node.home_volumes) {
+    for (const RunState& run : cluster.volumes().at(id).observation.state.runs) {
+      if (!HasHomeOn(run, node.id())) continue;
+      std::vector<NodeId> partners = ListPartners(cluster, run, node.id());
+      if (!partners.empty()) groups.insert(std::move(partners));
+    }
+  }
+  return groups;
 }
 
 }  // namespace
@@ -77,7 +110,7 @@ void PowerOffSequencer::ApplyPlan() {
     } else if (!FindPowerOffObstacle(context_, node).empty()) {
       // A new revision of the record revokes the permission.
       if (is_permitted) commits_.Spawn(CommitPowerState(node, NodePowerState::kDraining));
-    } else if (!is_permitted && verification_.empty()) {
+    } else if (!is_permitted && verification_.empty() && !confirming_nodes_.contains(id)) {
       candidates.push_back({&node, node.record_revision});
     }
   }
@@ -115,14 +148,46 @@ Task<> PowerOffSequencer::VerifyCandidates(std::vector<Candidate> candidates) {
     spdlog::error("cannot verify a power-off: {}", refreshed.error().message);
     co_return;
   }
-  for (const auto& [node, revision] : candidates) {
-    if (node->record_revision == revision && node->is_running() && ShouldPowerOff(*node) &&
-        FindPowerOffObstacle(context_, *node).empty()) {
-      node->power_off_revision = revision;
-    } else {
+  std::set<NodeId> partners;
+  for (const Candidate& candidate : candidates) {
+    if (!IsEligible(candidate)) {
       context_.runtime.probes.RecordHit("controller.power_off_verification_failed");
+      continue;
     }
+    PartnerGroups groups = ListPartnerGroups(context_.cluster, *candidate.node);
+    for (const std::vector<NodeId>& group : groups) partners.insert(group.begin(), group.end());
+    confirming_nodes_.insert(candidate.node->id());
+    confirmations_.Spawn(PermitAfterHeartbeats(candidate, std::move(groups)));
   }
+  for (const NodeId id : partners) RequestHeartbeat(context_, context_.cluster.nodes().at(id));
+  context_.cluster.changed().Set();
+}
+
+bool PowerOffSequencer::IsEligible(const Candidate& candidate) const {
+  const NodeEntry& node = *candidate.node;
+  return node.record_revision == candidate.draining_revision && node.is_running() &&
+         ShouldPowerOff(node) && FindPowerOffObstacle(context_, node).empty();
+}
+
+// After a timeout ApplyPlan repeats the verification, so no permission uses an old heartbeat.
+Task<> PowerOffSequencer::PermitAfterHeartbeats(Candidate candidate, PartnerGroups groups) {
+  const TimePoint verification_time = context_.GetTime();
+  const TimePoint deadline =
+      verification_time + context_.config.node.heartbeat_interval + kHeartbeatMargin;
+  const auto has_confirmed_partner = [&](const std::vector<NodeId>& group) {
+    return std::ranges::any_of(group, [&](NodeId id) {
+      const NodeEntry& partner = context_.cluster.nodes().at(id);
+      return partner.heartbeat_time > verification_time && StaysPowered(partner);
+    });
+  };
+  while (context_.GetTime() < deadline) {
+    if (std::ranges::all_of(groups, has_confirmed_partner)) {
+      if (IsEligible(candidate)) candidate.node->power_off_revision = candidate.draining_revision;
+      break;
+    }
+    co_await context_.runtime.clock.SleepFor(kHeartbeatPollInterval);
+  }
+  confirming_nodes_.erase(candidate.node->id());
   context_.cluster.changed().Set();
 }
 

@@ -16,7 +16,9 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
 //
 //  1. Commit kDraining. From then on no manager can add a stream on the node.
 //  2. Read every VolumeState again, and verify that the node holds no needed copy.
-//  3. Send the verified revision of its record. The node swaps it to kOff and shuts down.
+//  3. Wait for a later heartbeat from the partners, whose homes replace those of the node. A silent
+//     partner may have failed, although its failure timeout has not expired.
+//  4. Send the verified revision of its record. The node swaps it to kOff and shuts down.
 //
 // Cancelling a drain changes that revision, so either the cancellation or the power-off fails.
 class PowerOffSequencer {
@@ -30,14 +32,20 @@ class PowerOffSequencer {
     NodeEntry* node = nullptr;
     Revision draining_revision = 0;
   };
+  // Each group lists the other nodes that can serve one run.
+  using PartnerGroups = std::set<std::vector<NodeId>>;
 
   bool ShouldPowerOff(const NodeEntry& node) const;
   Task<> CommitPowerState(NodeEntry& node, NodePowerState state);
   Task<> VerifyCandidates(std::vector<Candidate> candidates);
+  bool IsEligible(const Candidate& candidate) const;
+  Task<> PermitAfterHeartbeats(Candidate candidate, PartnerGroups groups);
 
   LeaderContext& context_;
   std::set<NodeId> committing_nodes_;
+  std::set<NodeId> confirming_nodes_;  // In step 3.
   TaskScope commits_;
+  TaskScope confirmations_;
   TaskScope verification_;
 };
 

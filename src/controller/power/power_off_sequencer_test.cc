@@ -75,6 +75,39 @@ TEST_F(PowerOffTest, FailureOfThePartnerRevokesThePermission) {
   EXPECT_TRUE(GetServer(2).is_powered());
 }
 
+TEST_F(PowerOffTest, SilentPartnerPermitsNoPowerOffAndDelaysNoOtherNode) {
+  config.controller.failure_timeout = 1min;
+  ReplaceLeader();
+  CreateVolume();
+  world.RunFor(10s);
+  GetServer(1).CutPower();
+  script.off_nodes = {2};
+  world.RunFor(20s);
+  ASSERT_EQ(GetNodeState(1), NodePowerState::kOn);
+  EXPECT_EQ(GetNodeState(2), NodePowerState::kDraining);
+  script.off_nodes = {2, 5};
+  EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kOff, 15s));
+  world.RunFor(1min);
+  EXPECT_TRUE(GetServer(2).is_powered());
+}
+
+TEST_F(PowerOffTest, PowerOffContinuesWhenHeartbeatsOfThePartnerResume) {
+  config.controller.failure_timeout = 1min;
+  ReplaceLeader();
+  CreateVolume();
+  world.RunFor(10s);
+  GetServer(1).process().Pause();
+  script.off_nodes = {2};
+  const auto is_off = [&] {
+    return PeekRecord<NodeRecord>(metadata, 2).record.power_state == NodePowerState::kOff;
+  };
+  world.RunFor(20s);
+  EXPECT_FALSE(is_off());
+  GetServer(1).process().Resume();
+  world.RunFor(3s);
+  EXPECT_TRUE(is_off());
+}
+
 TEST_F(PowerOffTest, NextLeaderCompletesPowerOffFromEveryStep) {
   NodeId node = 0;
   for (const Duration delay : {0ms, 5ms, 15ms, 20ms, 30ms, 500ms, 3000ms}) {
