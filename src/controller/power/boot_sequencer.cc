@@ -115,10 +115,10 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
   const auto restart = InsertScoped(restarting_nodes_, node.id());
   if (Result<> verified = co_await meter_.VerifyBmc(node); !verified) co_return verified;
   const auto can_start = [&] {
-    // A boot draws more watts than a running server.
-    const bool holds_slot = !(context_.cap && context_.cap->max_watts) &&
-                            node.power_state() != NodePowerState::kOff &&
-                            context_.cluster.IsPowered(node);
+    // A boot draws more watts than a running server. A draining node may already be off.
+    const bool holds_slot =
+        !(context_.cap && context_.cap->max_watts) && node.power_state() != NodePowerState::kOff &&
+        node.power_state() != NodePowerState::kDraining && context_.cluster.IsPowered(node);
     return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };
   const Duration timeout = GetBootTimeout(context_.config);

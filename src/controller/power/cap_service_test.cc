@@ -118,6 +118,17 @@ TEST_F(CapTest, RestartOfAServerThatShutsDownDoesNotDelayTheShed) {
   EXPECT_LT(Await(shed).value().elapsed, 10s);
 }
 
+TEST_F(CapTest, RestartOfADrainingServerDoesNotRetakeItsSlot) {
+  const auto shed = GetLeader().SetCap({.shed_percent = 30});
+  ASSERT_TRUE(world.RunUntil([&] {
+    return PeekRecord<NodeRecord>(metadata, 9).record.power_state == NodePowerState::kOff;
+  }));
+  ASSERT_EQ(GetNodeState(9), NodePowerState::kDraining);
+  GetLeader().ApplyNodeAction(9, NodeAction::kRestart);
+  world.RunFor(10s);
+  EXPECT_FALSE(ExceedsMachineCount(7, 1min));
+}
+
 TEST_F(CapTest, FailedServerWithNeededLogGetsRoomInTheCap) {
   AddStream(CreateVolume(), 3, 4);
   ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(4, NodeAction::kPowerCut)));

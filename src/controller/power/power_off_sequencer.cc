@@ -16,6 +16,8 @@ constexpr Duration kRejoinHoldTime = 10s;
 constexpr Duration kHeartbeatPollInterval = 5ms;
 // Added to node.heartbeat_interval_ms to give the timeout for the heartbeats of partners.
 constexpr Duration kHeartbeatMargin = 250ms;
+// A blocked recovery verifies no home, and may wait for the slot of the draining node in a cap.
+constexpr Duration kBlockedRecoveryTimeout = 15s;
 
 // A draining node does not count: an earlier leader may have permitted its power-off.
 bool StaysPowered(const NodeEntry& node) {
@@ -26,40 +28,66 @@ bool IsHomeReadable(const ClusterState& cluster, const HomeRecord& home) {
   return home.is_readable && cluster.GetDiskState(home.disk) != DiskState::kFailed;
 }
 
-// Returns the nodes that can serve `run` after `node` has powered off.
-std::vector<NodeId> ListPartners(const ClusterState& cluster, const RunState& run, NodeId node) {
-  std::vector<NodeId> partners;
-  for (const HomeRecord& home : run.homes) {
-    if (home.disk.node != node && !home.is_leaving && IsHomeReadable(cluster, home) &&
-        StaysPowered(cluster.nodes().at(home.disk.node))) {
-      partners.push_back(home.disk.node);
-    }
-  }
-  return partners;
+// True if `home` can serve its run after `node` has powered off.
+bool IsPartnerHome(const ClusterState& cluster, const HomeRecord& home, NodeId node) {
+  return home.disk.node != node && !home.is_leaving && IsHomeReadable(cluster, home) &&
+         StaysPowered(cluster.nodes().at(home.disk.node));
+}
+
+bool HasPartner(const ClusterState& cluster, const RunState& run, NodeId node) {
+  return std::ranges::any_of(
+      run.homes, [&](const HomeRecord& home) { return IsPartnerHome(cluster, home, node); });
 }
 
 bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, NodeId node) {
   const auto is_readable_on_node = [&](const HomeRecord& home) {
     return home.disk.node == node && IsHomeReadable(cluster, home);
   };
-  return std::ranges::any_of(run.homes, is_readable_on_node) &&
-         ListPartners(cluster, run, node).empty();
+  return std::ranges::any_of(run.homes, is_readable_on_node) && !HasPartner(cluster, run, node);
 }
 
 bool HasHomeOn(const RunState& run, NodeId node) {
   return std::ranges::any_of(run.homes, [&](const auto& home) { return home.disk.node == node; });
 }
 
-// Returns the distinct, non-empty partner lists of the runs with a home on `node`. Sleeping volumes
-// are included, because the plan may rely on their powered homes too.
-std::set<std::vector<NodeId>> ListPartnerGroups(const ClusterState& cluster,
+bool IsVolumeAwake(const LeaderContext& context, VolumeId id) {
+  const VolumePlan* const plan = context.planner.FindVolumePlan(id);
+  return plan == nullptr || plan->power_state != VolumePowerState::kSleeping;
+}
+
+// After an unplanned boot a home may be empty or rolled back, until its manager has checked it.
+bool IsHomeUnchecked(const ClusterState& cluster, const VolumeReport& report,
+                     const HomeRecord& home) {
+  const BootId boot_id = cluster.nodes().at(home.disk.node).record().unplanned_boot_id;
+  if (home.verified_boot_id >= boot_id ||
+      std::ranges::binary_search(report.outdated_homes, home.id)) {
+    return false;
+  }
+  const auto disk = std::ranges::find(report.home_disks, home.disk, &HomeDiskReport::disk);
+  return disk == report.home_disks.end() || disk->verified_boot_id < boot_id;
+}
+
+// Returns the distinct partner lists of the runs that have a home on `node` and a partner. Sleeping
+// volumes are included, because the plan may rely on their powered homes too. The list of an awake
+// volume omits unchecked homes, so it can be empty.
+std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderContext& context,
                                                 const NodeEntry& node) {
+  const ClusterState& cluster = context.cluster;
   std::set<std::vector<NodeId>> groups;
   for (const VolumeId id : node.home_volumes) {
-    for (const RunState& run : cluster.volumes().at(id).observation.state.runs) {
-      if (!HasHomeOn(run, node.id())) continue;
-      std::vector<NodeId> partners = ListPartners(cluster, run, node.id());
-      if (!partners.empty()) groups.insert(std::move(partners));
+    const VolumeObservation& volume = cluster.volumes().at(id).observation;
+    const bool is_blocked = volume.report.phase == ManagerPhase::kRecovering &&
+                            !volume.report.blocked_reason.empty() &&
+                            context.GetTime() - node.state_change_time >= kBlockedRecoveryTimeout;
+    const bool requires_check = IsVolumeAwake(context, id) && !is_blocked;
+    for (const RunState& run : volume.state.runs) {
+      if (!HasHomeOn(run, node.id()) || !HasPartner(cluster, run, node.id())) continue;
+      std::vector<NodeId> partners;
+      for (const HomeRecord& home : run.homes) {
+        if (requires_check && IsHomeUnchecked(cluster, volume.report, home)) continue;
+        if (IsPartnerHome(cluster, home, node.id())) partners.push_back(home.disk.node);
+      }
+      groups.insert(std::move(partners));
     }
   }
   return groups;
@@ -83,9 +111,7 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
     const VolumeEntry& volume = context.cluster.volumes().at(id);
     for (const RunState& run : volume.observation.state.runs) {
       if (!HasHomeOn(run, node.id())) continue;
-      const VolumePlan* const plan = context.planner.FindVolumePlan(id);
-      const bool is_awake = plan == nullptr || plan->power_state != VolumePowerState::kSleeping;
-      if (is_awake && HoldsLastPoweredHome(context.cluster, run, node.id())) {
+      if (IsVolumeAwake(context, id) && HoldsLastPoweredHome(context.cluster, run, node.id())) {
         return fmt::format("{} holds the last powered home of awake volume {}", name,
                            volume.record().name);
       }
@@ -154,7 +180,7 @@ Task<> PowerOffSequencer::VerifyCandidates(std::vector<Candidate> candidates) {
       context_.runtime.probes.RecordHit("controller.power_off_verification_failed");
       continue;
     }
-    PartnerGroups groups = ListPartnerGroups(context_.cluster, *candidate.node);
+    PartnerGroups groups = ListPartnerGroups(context_, *candidate.node);
     for (const std::vector<NodeId>& group : groups) partners.insert(group.begin(), group.end());
     confirming_nodes_.insert(candidate.node->id());
     confirmations_.Spawn(PermitAfterHeartbeats(candidate, std::move(groups)));

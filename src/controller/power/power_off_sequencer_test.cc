@@ -108,6 +108,38 @@ TEST_F(PowerOffTest, PowerOffContinuesWhenHeartbeatsOfThePartnerResume) {
   EXPECT_TRUE(is_off());
 }
 
+TEST_F(PowerOffTest, HomeCountsAfterAnUnplannedBootOnlyOnceItIsVerified) {
+  const VolumeId volume = CreateVolume();
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, 1).record;
+  record.unplanned_boot_id = record.boot_id;
+  PutRecord(metadata, record);
+  ReplaceLeader();
+  script.off_nodes = {2};
+  EXPECT_FALSE(WaitForNodeState(2, NodePowerState::kOff, 1min));
+  VolumeReport& report = GetServer(GetEpoch(volume).manager).reports.at(volume);
+  const VolumeState state = PeekRecord<VolumeState>(metadata, volume).record;
+  for (const RunState& run : state.runs) {
+    for (const HomeRecord& home : run.homes) {
+      report.home_disks.push_back({.disk = home.disk, .verified_boot_id = record.boot_id});
+    }
+  }
+  EXPECT_TRUE(WaitForNodeState(2, NodePowerState::kOff, 5s));
+}
+
+TEST_F(PowerOffTest, UnverifiedHomeOfABlockedRecoveryDoesNotBlockPowerOff) {
+  const VolumeId volume = CreateVolume();
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, 1).record;
+  record.unplanned_boot_id = record.boot_id;
+  PutRecord(metadata, record);
+  ReplaceLeader();
+  script.off_nodes = {2};
+  world.RunFor(10s);
+  VolumeReport& report = GetServer(GetEpoch(volume).manager).reports.at(volume);
+  report.phase = ManagerPhase::kRecovering;
+  report.blocked_reason = "recovery waits for n09";
+  EXPECT_TRUE(WaitForNodeState(2, NodePowerState::kOff, 15s));
+}
+
 TEST_F(PowerOffTest, NextLeaderCompletesPowerOffFromEveryStep) {
   NodeId node = 0;
   for (const Duration delay : {0ms, 5ms, 15ms, 20ms, 30ms, 500ms, 3000ms}) {
