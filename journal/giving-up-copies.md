@@ -45,3 +45,6 @@ the remaining home during a migration, and checks that the source stays.
   copy target. They wait and say so. Moving the target to a powered server is not built.
 - The first version counted a removed server as off at once, and exempted it in the cap checker. A review found
   that one lost BMC command left it on for good. The removal now stays pending until the BMC reports it off.
+- The reconciler counted a leaving home as a copy when it removed unreadable homes. In seeds 21300639 and 23102453
+  the drop was stored but its commit timed out, and a desired home was lost during the retries. Both homes then left
+  the run, so nothing held back truncation. A leaving home now counts neither as a copy nor as a second rack.

@@ -22,9 +22,10 @@ size_t CountReadableCopies(const Run& run) {
       run.homes(), [](const Home& home) { return home.is_readable && !home.status->HasFailed(); });
 }
 
+// A leaving home is no copy: its drop may already be stored by a commit with an unknown outcome.
 size_t CountTrustedCopies(const Run& run) {
   return CountCopies(run.homes(), [](const Home& home) {
-    return home.is_readable && !home.is_damaged && !home.status->HasFailed() &&
+    return home.is_readable && !home.is_leaving && !home.is_damaged && !home.status->HasFailed() &&
            (home.watermark == Version{} || home.verified_boot_id >= home.status->unplanned_boot_id);
   });
 }
@@ -66,7 +67,8 @@ bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) con
     const bool is_stored =
         run_index < stored_runs.size() &&
         std::ranges::count(stored_runs[run_index].homes, other.id, &HomeRecord::id) > 0;
-    if (other.id != home.id && is_stored) other_nodes.push_back(other.disk.node);
+    if (other.id == home.id || other.is_leaving || !is_stored) continue;
+    other_nodes.push_back(other.disk.node);
   }
   if (domains.SpansTwoDomains(other_nodes)) return false;
   const auto is_in_second_rack = [&](DiskId disk) {

@@ -164,6 +164,52 @@ TEST_P(ReplacementRaceTest, LostHomeStaysIfTheCommitOfItsReplacementFails) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, ReplacementRaceTest, testing::Range(0, 400, 50));
 
+class UnknownDropOutcomeTest : public HomeReconcilerTest {
+ protected:
+  void SetUp() override {}  // Each test starts the cluster after it has set `racks_`.
+
+  // Moves the first run to the nodes 7 and `second_node`. Node 7 is then destroyed while the drop
+  // of the home on node 1 is stored, but the manager has no response to that commit.
+  void DestroyTargetDuringDrop(NodeId second_node) {
+    HomeReconcilerTest::SetUp();
+    for (const NodeId node : {2, 4}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+    record_.runs[0].disks = {{7, 0}, {second_node, 0}};
+    StoreRecord();
+    const auto has_leaving_home = [&] {
+      return std::ranges::any_of(GetHomes(), [](const HomeRecord& home) {
+        return home.is_leaving && home.disk.node == 1;
+      });
+    };
+    ASSERT_TRUE(world_.RunUntil(has_leaving_home, 2min));
+    metadata_.SetFaults({.unknown_outcome_probability = 1});
+    ASSERT_TRUE(world_.RunUntil([&] { return !has_leaving_home(); }, 2min));
+    RemoveNode(7);
+    world_.RunFor(1s);
+    metadata_.SetFaults({});
+    world_.RunFor(10s);
+  }
+
+  void ExpectWriteToSurviveLossOf(const std::vector<NodeId>& nodes) {
+    Write(kBlock, 'b');
+    world_.RunFor(2min);
+    ASSERT_EQ(GetReport().offloaded_bytes, kBlock.length);
+    for (const NodeId node : nodes) RemoveNode(node);
+    FailOver();
+    EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+  }
+};
+
+TEST_F(UnknownDropOutcomeTest, LeavingHomeDoesNotCountAsSecondCopy) {
+  ASSERT_NO_FATAL_FAILURE(DestroyTargetDuringDrop(2));
+  ExpectWriteToSurviveLossOf({2});
+}
+
+TEST_F(UnknownDropOutcomeTest, LeavingHomeDoesNotCountAsSecondRack) {
+  for (NodeId node = 1; node <= kNodeCount; ++node) racks_[node] = node % 2 == 1 ? "a" : "b";
+  ASSERT_NO_FATAL_FAILURE(DestroyTargetDuringDrop(4));
+  ExpectWriteToSurviveLossOf({2, 4, 6});
+}
+
 using MigrationUnderLoadTest = ManagerFixture;
 
 TEST_F(MigrationUnderLoadTest, ReplacedHomeIsDroppedDuringContinuousReclaim) {
