@@ -171,13 +171,11 @@ void RackChecker::CheckSingleHome(VolumeId volume, NodeId home_node) {
 }
 
 void RackChecker::CheckState(const VolumeState& state) {
-  const std::vector<StreamRecord> previous_streams =
-      std::exchange(streams_[state.id], state.streams);
   const auto allows_pair = [&](NodeId node) {
     return context_.GetMetadata<NodeRecord>(node).allows_same_rack_logs;
   };
   for (const StreamRecord& stream : state.streams) {
-    if (std::ranges::count(previous_streams, stream.id, &StreamRecord::id) > 0) continue;
+    if (!opened_streams_.emplace(state.id, stream.epoch, stream.id).second) continue;
     const std::vector<NodeId> nodes = ListDiskNodes(stream.members);
     const std::optional<std::string> rack = FindSharedRack(context_, nodes);
     if (!rack || sole_racks_.contains(*rack) || std::ranges::all_of(nodes, allows_pair)) continue;

@@ -5,6 +5,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <tuple>
 
 #include "fault_simulation/simulation_context.h"
 
@@ -58,7 +59,8 @@ class RackChecker {
   std::vector<NodeId> joined_nodes_;  // Known to the leader, and not removed.
   // The labels that all of those once had. Managers learn of a second rack only with a delay.
   std::set<std::string> sole_racks_;
-  std::map<VolumeId, std::vector<StreamRecord>> streams_;
+  // Outlasts a restore, which can bring a stream back after the end of its relaxation.
+  std::set<std::tuple<VolumeId, Epoch, StreamId>> opened_streams_;
 };
 
 // True if `nodes`, which hold the sector at `offset`, span two racks. Also true while its run is
