@@ -27,15 +27,23 @@ Result<> CheckRedundancy(const LeaderContext& context) {
   return {};
 }
 
+bool CanHostLogs(const ClusterState& cluster, const NodeEntry& node) {
+  const NodeRecord& record = node.record();
+  if (record.off_state.is_lost || node.power_state() == NodePowerState::kFailed) return false;
+  for (uint32_t index = 0; index < record.disk_count; ++index) {
+    if (!IsLeaving(record, index) &&
+        cluster.GetDiskState({node.id(), index}) != DiskState::kFailed) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<> CheckLogsCanMove(const ClusterState& cluster, NodeId restarting_node) {
   const FailureDomainMap& domains = cluster.domains();
   std::vector<NodeId> log_hosts;
   for (const auto& [id, node] : cluster.nodes()) {
-    const NodeRecord& record = node.record();
-    if (id != restarting_node && !record.is_removed && !record.is_evacuating &&
-        !record.off_state.is_lost && node.power_state() != NodePowerState::kFailed) {
-      log_hosts.push_back(id);
-    }
+    if (id != restarting_node && CanHostLogs(cluster, node)) log_hosts.push_back(id);
   }
   if (domains.SpansTwoDomains(log_hosts) || cluster.volumes().empty()) return {};
   return MakeError(

@@ -107,6 +107,18 @@ TEST_F(EvacuationTest, PreparedRestartIsCancelledIfWritesNeedItsNode) {
   EXPECT_TRUE(Await(volume_->Write(0, Payload::FromBytes(block_))));
 }
 
+TEST_F(EvacuationTest, RestartIsRefusedIfAnotherNodeHasNoWorkingLogDisk) {
+  StartCluster(3);
+  const std::vector<NodeId> homes = GetHomeNodes();
+  for (SimulatedServer& server : cluster_->servers()) {
+    if (std::ranges::count(homes, server.id()) == 0) server.SetDiskFault(0, {.is_failed = true});
+  }
+  world_.RunFor(1min);
+  EXPECT_TRUE(HasError(Await(GetLeader().ApplyNodeAction(homes[0], NodeAction::kPrepareRestart)),
+                       ErrorCode::kNoSpace));
+  EXPECT_TRUE(Await(volume_->Write(0, Payload::FromBytes(block_))));
+}
+
 TEST_F(EvacuationTest, UndrainDoesNotReturnAnEndedBootToService) {
   StartCluster(3);
   ASSERT_TRUE(Await(GetLeader().StartEvacuation({.unit = {3}})));
