@@ -372,13 +372,15 @@ Task<Result<>> BootSequencer::StoreCommandedBoot(const NodeEntry& node, BootId b
 Task<Result<>> BootSequencer::AttemptBootCommand(NodeEntry& node, ResetType type,
                                                  BootId next_boot_id) {
   const std::optional<PowerCap> admitting_cap = context_.cap;
+  const bool was_admitted = IsBootAdmitted(node);  // A restart in its own slot needs no admission.
   Result<> ready = co_await meter_.VerifyBmc(node);
   if (ready) ready = co_await StoreCommandedBoot(node, next_boot_id);
   if (ready) ready = co_await context_.store.ConfirmTerm();
   if (!ready) co_return ready;
-  if (context_.cap != admitting_cap && !IsBootAdmitted(node)) {
+  // During a slow commit the cap can change, and servers can join or power on by themselves.
+  if ((was_admitted || context_.cap != admitting_cap) && !IsBootAdmitted(node)) {
     node.pending_boot.reset();
-    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the new power cap",
+    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap",
                         FormatNodeName(node.id()));
   }
   co_return co_await meter_.ResetServer(node, type);

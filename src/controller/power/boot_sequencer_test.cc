@@ -87,6 +87,24 @@ TEST_F(BootTest, NextLeaderCountsABootBehindASilentBmcAgainstTheCap) {
   EXPECT_EQ(GetNodeState(6), NodePowerState::kOn);
 }
 
+TEST_F(BootTest, BootIsCancelledIfAnotherServerFillsTheCapDuringItsCommit) {
+  script.off_nodes = {5, 6};
+  world.RunFor(20s);
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 9}})));
+  metadata.SetFaults({.unknown_outcome_probability = 1});
+  script.off_nodes = {6};
+  GetServer(7).has_failed_disk = true;  // Triggers a plan while the term is still confirmed.
+  ASSERT_TRUE(world.RunUntil(
+      [&] { return PeekRecord<NodeRecord>(metadata, 5).record.commanded_boot_id > 0; }, 10s));
+  metadata.SetFaults({});
+  GetServer(6).should_obey_power_off = false;
+  GetServer(6).power().PowerOnImmediately();
+  ASSERT_EQ(CountPoweredServers(), 9);
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 9; }, 20s));
+  GetServer(6).should_obey_power_off = true;
+  EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kOn, 2min));
+}
+
 TEST_F(BootTest, ServerThatStayedOffBehindASilentBmcTakesNoSlotOfTheCap) {
   script.off_nodes = {5, 6};
   world.RunFor(20s);
