@@ -395,6 +395,22 @@ TEST_F(DiskTest, PersistentlySlowDiskFails) {
   ExpectFailure("consecutive accesses");
 }
 
+TEST_F(DiskTest, QueueingInTheDeviceDoesNotFailTheDisk) {
+  config_.disk.failure_timeout = 2s;
+  Restart();
+  ASSERT_TRUE(Read());
+  disks_->InjectFault(0, {.access_delay = 300ms});
+  std::vector<Future<Result<Payload>>> reads;
+  while (reads.size() < 32) reads.push_back(StartRead({reads.size() * kMiB, kSectorSize}));
+  for (const auto& read : reads) ASSERT_TRUE(world_.RunToCompletion(read));
+}
+
+TEST_F(DiskTest, StalledCommandFailsTheDisk) {
+  ASSERT_TRUE(Read());
+  disks_->InjectFault(0, {.access_delay = 70s});
+  ExpectFailure("a command has exceeded");
+}
+
 TEST_F(DiskTest, FailureAbortsQueuedOperations) {
   ASSERT_TRUE(Read());
   const auto read = StartRead({kGiB, kMiB});

@@ -328,10 +328,9 @@ Task<> IoScheduler::DetectStalledCommands() {
   while (!options_.health.failure()) {
     if (commands_.empty()) co_await command_submitted_.Wait();
     co_await options_.runtime.clock.SleepFor(options_.failure_timeout / kStallIntervalCount);
-    for (Command& command : commands_) {
-      if (++command.stall_interval_count > kStallIntervalCount) {
-        options_.health.Fail("a command has exceeded disk.failure_timeout_seconds");
-      }
+    // Only the oldest command is timed, because the others may be queued behind it in the device.
+    if (!commands_.empty() && ++commands_.front().stall_interval_count > kStallIntervalCount) {
+      options_.health.Fail("a command has exceeded disk.failure_timeout_seconds");
     }
   }
 }
