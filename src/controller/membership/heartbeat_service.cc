@@ -15,6 +15,15 @@ bool IsUrgentChange(const VolumeReport& previous, const VolumeReport& report) {
          !std::ranges::equal(report.home_disks, previous.home_disks, {}, is_awaited, is_awaited);
 }
 
+// Earlier reports may lack a stream on a log that the current boot of `record` found reset.
+void RenewReportsAfterLogReset(LeaderContext& context, const NodeRecord& record) {
+  if (std::ranges::count(record.log_reset_boot_ids, record.boot_id) == 0) return;
+  context.cluster.RecordLogReset();
+  for (const auto& [id, node] : context.cluster.nodes()) {
+    if (node.is_running() && node.manager_count > 0) RequestHeartbeat(context, node);
+  }
+}
+
 }  // namespace
 
 void HeartbeatService::HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply) {
@@ -95,6 +104,7 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
     context_.cluster.SetNodeState(node, record.power_state,
                                   is_first ? "booted" : "heartbeats resumed");
   }
+  if (is_first) RenewReportsAfterLogReset(context_, record);
   if (node.unacknowledged_version && request.known_version >= node.unacknowledged_version) {
     node.unacknowledged_version.reset();
     if (context_.planner.has_waiters()) context_.cluster.changed().Set();

@@ -139,6 +139,9 @@ class ClusterState {
   Trigger& changed() { return changed_; }
   // Incremented when a home is added, completed or dropped.
   uint64_t home_change_count() const { return home_change_count_; }
+  // When a node last joined with an emptied or rolled-back log.
+  std::optional<TimePoint> log_reset_time() const { return log_reset_time_; }
+  void RecordLogReset() { log_reset_time_ = runtime_.clock.GetTime(); }
   // Held from deriving a new VolumeRecord until it is committed and applied.
   Semaphore& placement_mutex() { return placement_mutex_; }
 
@@ -177,6 +180,7 @@ class ClusterState {
   VolumeReport deleted_volume_counters_;
   Trigger changed_;
   uint64_t home_change_count_ = 0;
+  std::optional<TimePoint> log_reset_time_;
   Semaphore placement_mutex_{1};
 };
 

@@ -97,6 +97,16 @@ uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& str
   return stream.is_damaged ? std::min(count, 1U) : count;
 }
 
+// The leader learns of streams only from reports. Since its last one, the manager may have opened a
+// stream on a log that was then emptied or rolled back.
+bool ReportPredatesLogReset(const ClusterState& cluster, const VolumeEntry& volume) {
+  const auto manager = cluster.nodes().find(volume.epoch.manager);
+  if (manager == cluster.nodes().end()) return false;
+  const NodeEntry& node = manager->second;
+  return (node.is_running() || node.power_state() == NodePowerState::kFailed) &&
+         node.report_time.value_or(node.heartbeat_time) < cluster.log_reset_time();
+}
+
 // If every copy has failed, as before the nodes of a cluster start, it counts those that may
 // return.
 bool IsInSingleRack(const ClusterState& cluster, std::span<const DiskId> copies) {
@@ -200,6 +210,9 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     if (intact_count < stream.disks.size()) {
       status.redundancy = std::min(status.redundancy, intact_count);
     }
+  }
+  if (ReportPredatesLogReset(context.cluster, volume)) {
+    status.redundancy = std::min(status.redundancy, 1U);
   }
   status.has_lost_records = !report.lost_streams.empty();
   if (status.has_lost_records) status.redundancy = 0;

@@ -29,6 +29,25 @@ TEST_F(VolumeStatusTest, RestartedOrDamagedLogMemberIsNoCopy) {
   EXPECT_EQ(GetRedundancy(volume), 1);
 }
 
+TEST_F(VolumeStatusTest, ReportThatPredatesALogResetProvesOneCopy) {
+  const VolumeId volume = CreateVolume();
+  ASSERT_EQ(GetRedundancy(volume), 2);
+  const LeaderContext& context = GetLeader().context();
+  const std::string& manager_address = GetServer(GetEpoch(volume).manager).address();
+  world.fabric().Isolate(manager_address);
+
+  GetServer(kNodeCount).power().Reset(ResetType::kForceOff);
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, kNodeCount).record;
+  record.log_reset_boot_ids.assign(record.disk_count, record.boot_id + 1);
+  PutRecord(metadata, record);
+  GetServer(kNodeCount).power().PowerOnImmediately();
+  world.RunFor(config.node.heartbeat_interval + 100ms);  // Includes its first heartbeat.
+  EXPECT_EQ(GetVolumeStatus(context, context.cluster.volumes().at(volume)).redundancy, 1);
+
+  world.fabric().Reconnect(manager_address);
+  EXPECT_EQ(GetRedundancy(volume), 2);
+}
+
 TEST_F(VolumeStatusTest, ReportedLossOfAHomeCountsBeforeItIsStored) {
   const VolumeId volume = CreateVolume();
   GetServer(1).reports[volume].intact_home_count = 1;
