@@ -42,6 +42,7 @@ Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
   // The last frame can end in a sector of zeros.
   contents.append(kSectorSize, '\0');
 
+  bool is_previous_frame_aligned = false;
   for (std::string_view unread = contents; !unread.empty();) {
     const uint64_t offset = contents.size() - unread.size();
     const Result<SnapshotFrame> frame = ConsumeSnapshotFrame(unread);
@@ -50,10 +51,13 @@ Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
       unread.remove_prefix(kSectorSize);
       continue;
     }
+    // A power cut can spare a frame and destroy its padding. Release 0.1.0 wrote no padding.
     const bool follows_padding =
         offset == AlignUp(journal_file.used_size, kMaxPhysicalSectorSize) &&
-        contents.find_first_not_of('\0', journal_file.used_size) == offset;
+        (is_previous_frame_aligned ||
+         contents.find_first_not_of('\0', journal_file.used_size) == offset);
     is_damaged_ |= offset != journal_file.used_size && !follows_padding;
+    is_previous_frame_aligned = offset % kMaxPhysicalSectorSize == 0;
     snapshot_.Merge(frame->snapshot);
     journal_file.used_size = contents.size() - unread.size();
   }

@@ -103,6 +103,7 @@ TEST_F(MetadataJournalTest, TornLastFrameIsIgnoredButAnEarlierOneIsDamage) {
   EXPECT_FALSE(journal.is_damaged());
   EXPECT_EQ(journal.snapshot().values().size(), 2);
   for (const char* key : {"d", "e"}) AppendValue(journal, key, {.revision = 1, .value = "v"});
+  storage.FlipBit("metadata0.journal", kMaxPhysicalSectorSize - 1);  // In the padding.
   EXPECT_FALSE(OpenJournal().is_damaged());
 
   storage.FlipBit("metadata0.journal", 20);
