@@ -12,17 +12,48 @@ constexpr uint64_t kMinCompactionThreshold = kMiB;
 // The first aligned range of this size that holds only zeros ends a file.
 constexpr uint64_t kReadSize = 256 * kKiB;
 
+// True if the frame that ends at `used_size` is that of a compaction, and covers `snapshot`.
+Task<Result<bool>> EndsWithFullSnapshot(File& file, uint64_t used_size, MetadataSnapshot snapshot) {
+  if (used_size <= kMinCompactionThreshold) co_return false;
+  const ByteRange range = {kMinCompactionThreshold, used_size - kMinCompactionThreshold};
+  const Result<Payload> data = co_await file.Read({&range, 1});
+  if (!data) co_return ForwardError(data);
+  const std::string contents = data->ToString();
+  snapshot.DropDeletedVolumes();
+  for (uint64_t size = kSectorSize; size <= contents.size(); size += kSectorSize) {
+    std::string_view suffix = std::string_view(contents).substr(contents.size() - size);
+    const Result<SnapshotFrame> frame = ConsumeSnapshotFrame(suffix);
+    if (!frame) continue;
+    co_return std::ranges::all_of(snapshot.values(), [&](const auto& entry) {
+      return frame->snapshot.Covers(entry.first, entry.second);
+    });
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<Result<MetadataJournal>> MetadataJournal::Open(Storage& storage) {
   MetadataJournal journal;
   auto& files = journal.files_;
+  std::array<bool, 2> is_file_damaged = {};
   for (size_t index = 0; index < files.size(); ++index) {
     auto file = storage.OpenFile(fmt::format("metadata{}.journal", index), kFileSize);
     if (!file) co_return ForwardError(file);
     files[index].file = *std::move(file);
     const Result<> loaded = co_await journal.LoadFile(files[index]);
     if (!loaded) co_return ForwardError(loaded);
+    is_file_damaged[index] = std::exchange(journal.is_damaged_, false);
+  }
+  journal.is_damaged_ = is_file_damaged[0] || is_file_damaged[1];
+  if (is_file_damaged[0] != is_file_damaged[1]) {
+    // A power cut during the discard of a compaction leaves gaps between redundant frames.
+    if (is_file_damaged[1]) std::swap(files.front(), files.back());
+    const Result<bool> is_redundant = co_await EndsWithFullSnapshot(
+        *files.back().file, files.back().used_size, journal.snapshot_);
+    if (!is_redundant) co_return ForwardError(is_redundant);
+    journal.is_damaged_ = !*is_redundant;
+    if (*is_redundant) files.front().used_size = 0;  // The next append zeroes the file first.
   }
   std::ranges::sort(files, {}, &JournalFile::used_size);
   co_return journal;
@@ -87,7 +118,7 @@ Task<Result<>> MetadataJournal::AppendFrame(std::string frame) {
 Task<Result<>> MetadataJournal::Clear() {
   snapshot_ = {};
   for (JournalFile& journal_file : files_) {
-    if (std::exchange(journal_file.used_size, 0) == 0) continue;
+    if (std::exchange(journal_file.used_size, 0) == 0 && journal_file.nonzero_size == 0) continue;
     const Result<> discarded = co_await journal_file.file->Discard({0, kFileSize});
     if (!discarded) co_return discarded;
   }

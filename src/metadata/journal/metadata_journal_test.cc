@@ -123,6 +123,28 @@ TEST_F(MetadataJournalTest, PowerCutsDuringAppendsAreNotDamage) {
   }
 }
 
+TEST_F(MetadataJournalTest, TornDiscardAfterCompactionIsNotDamage) {
+  MetadataJournal journal = OpenJournal();
+  for (const char* key : {"a", "b", "c"}) AppendValue(journal, key, {.revision = 1, .value = "v"});
+  SparseContents& contents = storage.GetContents("metadata0.journal");
+  const ByteRange range = {2 * kMaxPhysicalSectorSize, kSectorSize};
+  const std::string old_frame = contents.Read(range).ToString();
+  journal = OpenJournal();  // Appends to metadata1.journal.
+  AppendValue(journal, "large", {.revision = 2, .value = std::string(kMiB, 'x')});
+  ASSERT_EQ(contents.Read(range).ToString(), std::string(kSectorSize, '\0'));
+  contents.Write(range.offset, Payload::FromBytes(old_frame));
+
+  journal = OpenJournal();
+  EXPECT_FALSE(journal.is_damaged());
+  for (const char* key : {"d", "e"}) AppendValue(journal, key, {.revision = 3, .value = "v"});
+  journal = OpenJournal();
+  EXPECT_FALSE(journal.is_damaged());
+  EXPECT_EQ(journal.snapshot().values().size(), 6);
+
+  storage.FlipBit("metadata0.journal", 20);  // In the frame of "d", which the compaction lacks.
+  EXPECT_TRUE(OpenJournal().is_damaged());
+}
+
 TEST_F(MetadataJournalTest, DamagedUnalignedFrameIsNotTakenForPadding) {
   std::string frames;
   for (int index = 0; index < 9; ++index) frames += EncodeSnapshotFrame({});
