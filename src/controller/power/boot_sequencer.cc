@@ -334,6 +334,7 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
     PostponeReset(node);
     co_return;
   }
+  if (node.record().is_removed) co_return;
   context_.runtime.probes.RecordHit("controller.failed_node_reset");
   context_.events.RecordEvent("node_reset", FormatNodeName(node.id()), node.state_reason);
   std::ignore = co_await SendBootCommand(
@@ -377,6 +378,12 @@ Task<Result<>> BootSequencer::AttemptBootCommand(NodeEntry& node, ResetType type
   if (ready) ready = co_await StoreCommandedBoot(node, next_boot_id);
   if (ready) ready = co_await context_.store.ConfirmTerm();
   if (!ready) co_return ready;
+  // The node can be removed during any wait before this point, and then no cap counts its server.
+  if (node.record().is_removed) {
+    node.pending_boot.reset();
+    co_return MakeError(ErrorCode::kConflict, "node {} was removed before its boot",
+                        FormatNodeName(node.id()));
+  }
   // During a slow commit the cap can change, and servers can join or power on by themselves.
   if ((was_admitted || context_.cap != admitting_cap) && !IsBootAdmitted(node)) {
     node.pending_boot.reset();

@@ -31,6 +31,18 @@ TEST_F(BootTest, PausedOrPartitionedNodeIsNeverReset) {
   EXPECT_THAT(servers, testing::Each(testing::Field(&FakeServer::power_cut_count, 0)));
 }
 
+TEST_F(BootTest, NodeThatIsRemovedDuringItsLivenessCheckIsNotReset) {
+  world.fabric().Isolate(GetServer(4).address());
+  GetServer(4).Crash();
+  ASSERT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 20s));
+  // The heartbeat request that precedes the reset times out after 1 s.
+  world.RunFor(config.controller.reset_delay + 800ms);
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(4, NodeAction::kRemove)));
+  world.RunFor(5min);
+  EXPECT_EQ(CountEvents("node_reset"), 0);
+  EXPECT_FALSE(GetServer(4).is_powered());
+}
+
 TEST_F(BootTest, SilentBmcFailsTheBootUntilItAnswers) {
   script.off_nodes = {5};
   world.RunFor(20s);
