@@ -162,6 +162,20 @@ TEST_F(RackConstraintTest, DrainDoesNotJoinHomesInOneRack) {
   EXPECT_EQ(ApplyMoves({{4, 0}}), 0);
 }
 
+TEST_F(RackConstraintTest, DrainStaysInItsRackIfTheRackOfTheOtherHomeIsUnknown) {
+  for (const size_t gear : {0, 1}) {
+    StartRacks(6, 2, 1);
+    const VolumeId volume = CreateVolume(kGiB);
+    const std::string source_rack = GetRack(GetHome(volume, gear));
+    cluster_.nodes.at(GetHome(volume, gear).node).record.is_evacuating = true;
+    NodeObservation& restored_node = cluster_.nodes.at(GetHome(volume, 1 - gear).node);
+    restored_node.record.rack.clear();
+    restored_node.power_state = NodePowerState::kFailed;
+    EXPECT_GT(ApplyMoves(), 0);
+    EXPECT_EQ(GetRack(GetHome(volume, gear)), source_rack);
+  }
+}
+
 TEST_F(RackConstraintTest, RepairWithinOneRackIsSeparatedWhenTheOtherReturns) {
   StartRacks(4, 2, 1);
   const VolumeId volume = CreateVolume(100 * kGiB);

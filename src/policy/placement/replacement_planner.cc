@@ -50,6 +50,20 @@ class ReplacementPlanner {
     return model_.domains.SpansTwoDomains(disks, &DiskId::node);
   }
 
+  // `metadata restore` can lose the rack label of a node until it registers again, so an unusable
+  // node without a label may be in the rack of `target`.
+  bool MayMergeRacks(NodeId source, NodeId target, std::span<const DiskId> other_homes) const {
+    const FailureDomainMap& domains = model_.domains;
+    const auto has_unknown_rack = [&](DiskId home) {
+      return !domains.IsInRack(home.node) && !model_.nodes[home.node].is_usable;
+    };
+    return domains.IsInRack(source) && domains.AreSeparate(source, target) &&
+           std::ranges::any_of(other_homes, has_unknown_rack) &&
+           std::ranges::all_of(other_homes, [&](DiskId home) {
+             return has_unknown_rack(home) || !domains.AreSeparate(home.node, target);
+           });
+  }
+
   std::vector<PendingRun> ListPendingRuns() const {
     std::vector<PendingRun> runs;
     for (const auto& [id, volume] : model_.volumes) {
@@ -100,14 +114,19 @@ class ReplacementPlanner {
                                  .is_first_gear = gear == 0,
                                  .min_size = volume.runs[run.index].range.length,
                                  .other_homes = other_homes};
-    const std::optional<DiskId> reused_home = FindReusableHome(run, other_homes, remedy);
-    const std::optional<DiskId> target = reused_home ? reused_home : space_.FindDisk(request);
+    const bool is_repair =
+        !source || !model_.GetDisk(*source).is_usable || model_.GetDisk(*source).is_destroyed;
+    const auto is_eligible = [&](NodeId node) {
+      return is_repair || !MayMergeRacks(source->node, node, other_homes);
+    };
+    std::optional<DiskId> reused_home = FindReusableHome(run, other_homes, remedy);
+    if (reused_home && !is_eligible(reused_home->node)) reused_home.reset();
+    const std::optional<DiskId> target =
+        reused_home ? reused_home : space_.FindDisk(request, is_eligible);
     if (!target) return;
     std::vector<DiskId> disks = other_homes;
     disks.insert(disks.begin() + static_cast<ptrdiff_t>(gear), *target);
     // A drain never leaves a run in one rack that was in two.
-    const bool is_repair =
-        !source || !model_.GetDisk(*source).is_usable || model_.GetDisk(*source).is_destroyed;
     const bool needs_two_racks =
         remedy == Remedy::kSeparateRacks ||
         (!is_repair && model_.domains.SpansTwoDomains(run.disks, &DiskId::node));
