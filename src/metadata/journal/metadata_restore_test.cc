@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/cluster_record.h"
+#include "metadata/journal/boot_intent.h"
 #include "metadata/journal/known_nodes.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
@@ -176,6 +177,16 @@ TEST_F(MetadataRestoreTest, OldBackupGivesUpNoCopy) {
   ASSERT_TRUE(Restore());
   EXPECT_FALSE(GetRestored<NodeRecord>(1).is_removal_pending);
   EXPECT_TRUE(GetRestored<NodeRecord>(1).destroyed_disks.empty());
+}
+
+TEST_F(MetadataRestoreTest, BootIdWithAnIntentButNoNodeRecordIsNotReused) {
+  AddRecord(kBackup, 2, NodeRecord{.id = 2, .boot_id = 1, .power_state = NodePowerState::kOff}, 9);
+  AddRecord(2, 2, BootIntentRecord{.boot_id = 3});
+  ASSERT_TRUE(Restore());
+  const auto node = GetRestored<NodeRecord>(2);
+  EXPECT_EQ(node.boot_id, 3);
+  EXPECT_EQ(node.unplanned_boot_id, 3);
+  EXPECT_EQ(node.power_state, NodePowerState::kOn);
 }
 
 TEST_F(MetadataRestoreTest, JournalFromAnEarlierBootIsRejected) {

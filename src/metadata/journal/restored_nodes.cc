@@ -98,6 +98,11 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
     } else if (!node.is_removed) {
       missing_names.push_back(FormatNodeName(id));
     }
+    // No source has the NodeRecord of that boot, but streams can name its ID or an earlier one.
+    if (intent.boot_id > node.boot_id) {
+      node.boot_id = node.unplanned_boot_id = intent.boot_id;
+      node.power_state = NodePowerState::kOn;
+    }
     node.is_removed |= options.removed_nodes.contains(id);
     // No journal records a cancellation, and the node or disk can hold new copies since then.
     node.is_removal_pending = false;
