@@ -147,7 +147,10 @@ void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume, Volum
     const RunPlacement& desired = record.runs[index];
     absl::InlinedVector<DiskId, 4> copies;
     for (const HomeRecord& home : runs[index].homes) {
-      if (home.is_readable && !home.is_damaged) copies.push_back(home.disk);
+      if (home.is_readable && !home.is_damaged &&
+          !AwaitsVerification(cluster, volume.observation.report, home.disk)) {
+        copies.push_back(home.disk);
+      }
     }
     if (IsInSingleRack(cluster, copies)) status.single_rack_home_bytes += desired.range.length;
     const size_t placed_count = std::ranges::count_if(desired.disks, [&](DiskId disk) {

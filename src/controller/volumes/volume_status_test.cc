@@ -48,6 +48,30 @@ TEST_F(VolumeStatusTest, ReportThatPredatesALogResetProvesOneCopy) {
   EXPECT_EQ(GetRedundancy(volume), 2);
 }
 
+TEST_F(VolumeStatusTest, UnverifiedHomeDoesNotCountAsASecondRack) {
+  const VolumeId volume = CreateVolume();
+  const NodeId manager = GetEpoch(volume).manager;
+  const LeaderContext& context = GetLeader().context();
+  const VolumeEntry& entry = context.cluster.volumes().at(volume);
+  const std::vector<DiskId> disks = entry.record().runs.at(0).disks;
+  const DiskId disk = disks.at(disks.at(0).node == manager ? 1 : 0);
+
+  GetServer(disk.node).power().Reset(ResetType::kForceOff);
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, disk.node).record;
+  record.unplanned_boot_id = record.boot_id + 1;
+  PutRecord(metadata, record);
+  GetServer(disk.node).power().PowerOnImmediately();
+
+  const auto get_single_rack_bytes = [&](BootId verified_boot_id) {
+    GetServer(manager).reports[volume].home_disks = {
+        {.disk = disk, .verified_boot_id = verified_boot_id}};
+    world.RunFor(2s);
+    return GetVolumeStatus(context, entry).single_rack_home_bytes;
+  };
+  EXPECT_GT(get_single_rack_bytes(record.boot_id), 0);
+  EXPECT_EQ(get_single_rack_bytes(record.unplanned_boot_id), 0);
+}
+
 TEST_F(VolumeStatusTest, ReportedLossOfAHomeCountsBeforeItIsStored) {
   const VolumeId volume = CreateVolume();
   GetServer(1).reports[volume].intact_home_count = 1;
