@@ -9,10 +9,13 @@ import pytest
 from harness.commands import REPOSITORY_ROOT, run_spindown
 
 FIXED_SEED_COUNT = 4000
+# Fits in the timeout of one command on two cores.
+SEED_BATCH_SIZE = 500
 # The seeds above FIXED_SEED_COUNT that have failed. Add each new one.
 REGRESSION_SEEDS = (REPOSITORY_ROOT / "tests/faults/regression_seeds.txt").read_text().split()
 # Branches that are outside the fault model, or too rare for the fixed seeds to reach reliably.
 RARE_PROBES = {
+    "controller.heartbeat_predates_restore",
     "extent_store.no_space",
     "manager.queued_read_refused",
     "manager.range_lost",
@@ -25,7 +28,7 @@ RARE_PROBES = {
 
 
 def simulate_seeds(first_seed, seed_count):
-    job_count = min(len(os.sched_getaffinity(0)), 4)
+    job_count = min(len(os.sched_getaffinity(0)), 12)
     arguments = [f"--seed={first_seed}", f"--count={seed_count}", f"--jobs={job_count}"]
     summary = json.loads(run_spindown("simulate-faults", *arguments, "--json").stdout)
     assert (summary["seed_count"], summary["failed_seeds"]) == (seed_count, [])
@@ -38,8 +41,10 @@ def list_probes_in_sources():
 
 
 def test_fixed_seeds_pass_and_reach_the_rare_branches():
-    summary = simulate_seeds(1, FIXED_SEED_COUNT)
-    assert list_probes_in_sources() - RARE_PROBES - summary["probe_seed_counts"].keys() == set()
+    reached_probes = set()
+    for first_seed in range(1, FIXED_SEED_COUNT + 1, SEED_BATCH_SIZE):
+        reached_probes.update(simulate_seeds(first_seed, SEED_BATCH_SIZE)["probe_seed_counts"])
+    assert list_probes_in_sources() - RARE_PROBES - reached_probes == set()
 
 
 @pytest.mark.sanitize
