@@ -53,7 +53,7 @@ not use it, because a volume that has never been read must sleep within 30 minut
 
 `energy_oracle office-week 24 SEED` (in `benchmarks/`) knows every read, repacks data at no cost, ignores the
 start/stop budget and pays for no I/O. It keeps the classes and the reserve. It needs 55.4, 56.0, 57.0,
-61.0 and 60.2 kWh on seeds 301 to 305; [the manual](../docs/energy.md) has the policy's figures beside these.
+61.0 and 60.2 kWh on seeds 301 to 305; [another entry](energy-of-first-release.md) has the policy's figures beside these.
 
 ## Second homes
 

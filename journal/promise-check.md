@@ -271,3 +271,6 @@ One wrong guess: disks of 1 MiB/s were meant to lengthen migrations, but the det
 including those with the last copy. 5 MiB/s and a lower time scale work.
 
 Not covered: partitions other than pauses, clock jumps, TLS, and unsynced writes of etcd. The P3 check trusts `status`.
+
+The first three findings were fixed. All 48 scenarios then passed at `9c71e9f` with a new seed: 188,502 requests and
+728 faults.
