@@ -123,8 +123,9 @@ class CapPlanner {
     const PowerCap& cap = *model_.cap;
     const size_t max_count = cap.max_machine_count.value_or(model_.nodes.size());
     if (!cap.max_watts) return max_count;
-    return std::min<double>(max_count,
-                            use_.machine_count * *cap.max_watts / std::max(use_.watts, 1.0));
+    // The planned cap can be negative, and converting that to size_t is undefined.
+    return std::clamp<double>(use_.machine_count * *cap.max_watts / std::max(use_.watts, 1.0), 0,
+                              max_count);
   }
 
  private:
