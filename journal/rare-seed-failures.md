@@ -22,3 +22,6 @@ at the commit that failed.
 | 40405236, 40411362 | A node became a manager before another journal had its ID, so a restore did not miss its journal. | Open. Assign managers only after that. |
 | 40488093 | Under a cap of two machines, one of them loses its only disk, and writes wait for the end of the cap. | Open |
 | 40284585, 40142748 | A hard cap is exceeded; a restore refuses a journal. | Not analysed |
+
+Of 320,000 seeds from 50,000,000, four fail at `7a902dc`. None is analysed: 50143313 and 50069169 exceed a hard cap,
+50145347 powers off the last home of an awake volume, and in 50035980 a client writes after its fence.
