@@ -74,6 +74,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.manager_count = 0;
   node.waiting_request_count = 0;
   node.demand = node.is_restart_pending ? NodeDemand::kReserve : NodeDemand::kNone;
+  node.reserve_cause = EnergyCause::kStandby;
   node.is_capped = false;
   node.is_power_off_deferred = false;
   for (DiskModel& disk : node.disks) {
@@ -87,6 +88,7 @@ void ResetNode(const ClusterModel& model, NodeModel& node) {
     disk.was_needed_for_homes = std::exchange(disk.is_needed_for_homes, false);
     disk.is_log_member = false;
     disk.is_needed_for_log = false;
+    disk.cause.reset();
     disk.has_steady_volume = false;
     disk.is_copying = false;
     disk.has_sleep_command = false;

@@ -79,7 +79,9 @@ struct DiskModel {
   bool should_reclaim_eagerly = false;
   bool is_log_member = false;  // Of a planned log pair.
   std::optional<TimePoint> last_log_time;
+  std::optional<EnergyCause> cause;  // Of `is_needed_for_homes` and `is_needed_for_log`.
 
+  void AddCause(EnergyCause added) { cause = std::min(added, cause.value_or(added)); }
   bool is_spinning_or_starting() const {
     return IsSpinning(report.state) || report.state == DiskState::kSpinningUp;
   }
@@ -127,8 +129,9 @@ struct NodeModel {
   bool is_rotation_slot = false;
   double resident_size = 0;  // The bytes that it serves of resident volumes.
   NodeDemand demand = NodeDemand::kNone;
-  bool is_capped = false;              // It is in demand, but a cap keeps it off.
-  bool is_power_off_deferred = false;  // See NodePlan.
+  EnergyCause reserve_cause = EnergyCause::kStandby;  // Of the demand kReserve.
+  bool is_capped = false;                             // It is in demand, but a cap keeps it off.
+  bool is_power_off_deferred = false;                 // See NodePlan.
   // The first and the last plan in which reads or a recovery waited for its boot under a cap.
   std::optional<TimePoint> wait_start;
   std::optional<TimePoint> last_wait_time;
@@ -191,6 +194,7 @@ struct VolumeModel {
 
   VolumePowerState power_state = VolumePowerState::kActive;
   std::string_view reason;
+  EnergyCause cause = EnergyCause::kReads;  // While it is awake.
   bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
   StallDecision stall_decision = StallDecision::kNone;
   // The share of recent off-peak time in which it was over the stall budget.

@@ -55,6 +55,24 @@ std::string_view DescribeDemand(const NodeModel& node) {
   }
 }
 
+EnergyCause GetPowerCause(const NodeModel& node) {
+  if (node.is_permanent) return EnergyCause::kStandby;
+  switch (node.demand) {
+    case NodeDemand::kReserve:
+      return node.reserve_cause;
+    case NodeDemand::kScrub:
+      return EnergyCause::kScrub;
+    case NodeDemand::kReclaim:
+    case NodeDemand::kUrgentReclaim:
+    case NodeDemand::kForcedReclaim:
+      return EnergyCause::kReclaim;
+    case NodeDemand::kRepair:
+      return EnergyCause::kMigration;
+    default:
+      return EnergyCause::kStandby;
+  }
+}
+
 // The four policies share every planning step. They differ in the rules that the steps apply.
 class PlanningPolicy final : public PowerPolicy {
  public:
@@ -152,6 +170,7 @@ class PlanningPolicy final : public PowerPolicy {
     plan.should_be_powered = node.is_planned_on();
     plan.is_power_off_deferred = node.is_power_off_deferred;
     plan.reason = DescribeDemand(node);
+    plan.cause = GetPowerCause(node);
     plan.disks.clear();
     for (const DiskModel& disk : node.disks) plan.disks.push_back(BuildDiskPlan(model_, disk));
   }

@@ -9,6 +9,7 @@
 #include "base/config/config.h"
 #include "base/result.h"
 #include "metadata/cycle_budget_record.h"
+#include "policy/energy_cause.h"
 #include "policy/observation.h"
 
 namespace spindown {
@@ -20,6 +21,7 @@ struct DiskPlan {
   bool is_read_preferred = false;
   bool should_drain_log = false;
   bool is_drain_urgent = false;
+  std::optional<EnergyCause> cause;  // Set if `directive` keeps the disk spinning.
 };
 
 struct NodePlan {
@@ -28,6 +30,8 @@ struct NodePlan {
   std::vector<DiskPlan> disks;
   // The node drains, but stays powered for the reclaim that the drain of another node needs.
   bool is_power_off_deferred = false;
+  // Of the energy of its disks that do not spin. Not kStandby if it is powered only for this cause.
+  EnergyCause cause = EnergyCause::kStandby;
 };
 
 enum class VolumePowerState : uint8_t { kActive, kReduced, kSleeping };

@@ -123,9 +123,9 @@ void ReservePlanner::FillReserve(ClusterModel& model) const {
     const size_t margin = slot_count + (node->is_running() ? booting_count : 0);
     // A node that has overdrawn its start/stop budget could not afford its next boot.
     const bool must_stay_powered = node->is_starting_or_running() && node->GetBootCredit() < 0;
-    if (sheddable_count >= model.GetShedCount(powered_count) + margin && !must_stay_powered) {
-      continue;
-    }
+    const bool is_full = sheddable_count >= model.GetShedCount(powered_count) + margin;
+    if (is_full && !must_stay_powered) continue;
+    node->reserve_cause = is_full ? EnergyCause::kCycleBudget : EnergyCause::kReserve;
     node->RaiseDemand(NodeDemand::kReserve);
     ++powered_count;
     ++sheddable_count;

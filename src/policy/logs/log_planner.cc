@@ -297,7 +297,10 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
   }
   for (size_t index = 0; index < groups_.size(); ++index) {
     if (!is_group_used[index]) continue;
-    for (const DiskId id : groups_[index].disks) model.GetDisk(id).is_needed_for_log = true;
+    for (const DiskId id : groups_[index].disks) {
+      model.GetDisk(id).is_needed_for_log = true;
+      model.GetDisk(id).AddCause(EnergyCause::kLogs);
+    }
   }
 }
 

@@ -71,6 +71,7 @@ bool StartImmediateTurns(const ClusterModel& model, bool is_cluster_urgent, Node
     if ((is_urgent || (is_cluster_urgent && !model.should_reclaim_all)) &&
         model.IsWithin(disk.last_urgent_time, kUrgentHoldTime)) {
       disk.is_needed_for_homes = true;
+      disk.AddCause(EnergyCause::kReclaim);
       is_node_urgent = true;
     }
   }
@@ -102,6 +103,7 @@ void PlanReclaimTurns(ClusterModel& model) {
       node.RaiseDemand(NodeDemand::kUrgentReclaim);
     }
     if (is_cluster_urgent && node.is_running() && !model.should_reclaim_all) {
+      if (node.demand == NodeDemand::kNone) node.reserve_cause = EnergyCause::kReclaim;
       node.RaiseDemand(NodeDemand::kReserve);
     }
     if (!is_otherwise_off) continue;

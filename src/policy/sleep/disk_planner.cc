@@ -21,12 +21,16 @@ bool HoldsDisks(const ClusterModel& model, const VolumeModel& volume) {
 }
 
 void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
-                     DiskModel& disk) {
+                     EnergyCause cause, DiskModel& disk) {
   disk.is_read_preferred = true;
   if (!group.copy_targets.empty()) disk.is_copying = true;
-  if (disk.stall_decision == StallDecision::kOverBudget) disk.is_needed_for_homes = true;
+  if (disk.stall_decision == StallDecision::kOverBudget) {
+    disk.is_needed_for_homes = true;
+    disk.AddCause(EnergyCause::kStallBudget);
+  }
   if (!HoldsDisks(model, volume)) return;
   disk.is_needed_for_homes = true;
+  disk.AddCause(cause);
   if (volume.stall_decision != StallDecision::kWithinBudget && !volume.is_commanded &&
       volume.age > kSteadyAge) {
     disk.has_steady_volume = true;
@@ -42,9 +46,12 @@ void MarkGroup(ClusterModel& model, const VolumeModel& volume, const HomeGroup& 
     if (!disk.is_usable || !model.nodes[id.node].is_planned_on()) continue;
     const bool is_spinning = IsSpinning(disk.report.state);
     // A spinning home serves until a preferred one spins.
-    if (!has_home || (is_spinning && !has_spinning_home) ||
-        volume.power_state == VolumePowerState::kActive) {
-      MarkServingDisk(model, volume, group, disk);
+    if (!has_home || (is_spinning && !has_spinning_home)) {
+      MarkServingDisk(model, volume, group, volume.cause, disk);
+    } else if (volume.power_state == VolumePowerState::kActive) {
+      const bool is_overloaded = volume.last_overload_time && !volume.is_commanded;
+      MarkServingDisk(model, volume, group, is_overloaded ? EnergyCause::kReadLoad : volume.cause,
+                      disk);
     }
     has_home = true;
     has_spinning_home = has_spinning_home || is_spinning;
@@ -67,6 +74,7 @@ void MarkUnreclaimedLogs(ClusterModel& model, const VolumeObservation& volume) {
       DiskModel& disk = model.GetDisk(member.disk);
       if (model.IsWithin(disk.last_log_time, *pending_age + kLogSwitchTime)) {
         disk.is_needed_for_log = true;
+        disk.AddCause(EnergyCause::kLogs);
       }
     }
   }
@@ -85,19 +93,27 @@ void MarkTurnSourceLogs(ClusterModel& model, const VolumeObservation& volume) {
     if (!stream.end_index) continue;
     for (const StreamMember& member : stream.members) {
       DiskModel& disk = model.GetDisk(member.disk);
-      if (disk.is_spinning_or_starting()) disk.is_needed_for_log = true;
+      if (!disk.is_spinning_or_starting()) continue;
+      disk.is_needed_for_log = true;
+      disk.AddCause(EnergyCause::kReclaim);
     }
   }
 }
 
-bool ShouldSpin(const ClusterModel& model, const DiskModel& disk) {
-  if (disk.is_needed_for_homes || disk.is_needed_for_log || disk.is_needed_for_scrub ||
-      disk.is_copying || disk.turn_start) {
-    return true;
-  }
-  if (disk.has_sleep_command) return false;
-  if (model.kind == PolicyKind::kAlwaysOn) return true;
-  return model.kind == PolicyKind::kAdaptive && disk.must_keep_spinning();
+// Returns nullopt if the disk need not spin.
+std::optional<EnergyCause> FindSpinCause(const ClusterModel& model, const DiskModel& disk) {
+  using enum EnergyCause;
+  std::optional<EnergyCause> cause = disk.cause;
+  const auto add_if = [&](bool condition, EnergyCause added) {
+    if (condition) cause = std::min(added, cause.value_or(added));
+  };
+  add_if(disk.is_copying, kMigration);
+  add_if(disk.turn_start.has_value(), kReclaim);
+  add_if(disk.is_needed_for_scrub, kScrub);
+  if (disk.has_sleep_command) return cause;
+  add_if(model.kind == PolicyKind::kAlwaysOn, kSettings);
+  add_if(model.kind == PolicyKind::kAdaptive && disk.must_keep_spinning(), kCycleBudget);
+  return cause;
 }
 
 // A drain would otherwise wait for one spin-up after another.
@@ -136,10 +152,14 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
       .should_drain_log = !disk.is_log_member && !(node.is_planned_on() && model.CanHostLog(disk)),
       .is_drain_urgent =
           model.cap_state.are_logs_filling && node.is_rotation_slot && node.has_streams};
-  if (DelaysShed(model, disk)) plan.directive.idle_timeout.reset();
+  if (DelaysShed(model, disk)) {
+    plan.directive.idle_timeout.reset();
+    plan.cause = EnergyCause::kReclaim;
+  }
   const bool is_in_use = node.is_planned_on() || (node.is_power_off_deferred && disk.is_copying);
   if (!is_in_use || !disk.is_usable) return plan;
-  if (ShouldSpin(model, disk)) {
+  if (const std::optional<EnergyCause> cause = FindSpinCause(model, disk)) {
+    plan.cause = cause;
     plan.directive.idle_timeout.reset();
     plan.reclaim_mode = ReclaimMode::kLazy;
   }

@@ -25,5 +25,42 @@ TEST_F(DiskPlannerTest, LogThatATurnHasWokenSpinsUntilTheTurnEnds) {
   EXPECT_EQ(GetDisk(woken_log).state, DiskState::kStandby);
 }
 
+TEST_F(DiskPlannerTest, CauseFollowsTheUseOfAVolume) {
+  using enum EnergyCause;
+  StartCluster(10, 4);
+  const VolumeId id = CreateVolume(kGiB);
+  const auto get_cause = [&](size_t gear) {
+    const DiskId disk = GetHome(id, gear);
+    return plan_.nodes.at(disk.node).disks.at(disk.index).cause;
+  };
+  RunFor(kStep);
+  EXPECT_EQ(get_cause(0), kNewVolumes);
+  read_rates_[id] = 200;
+  RunFor(20min);
+  EXPECT_EQ(get_cause(0), kReads);
+  EXPECT_EQ(get_cause(1), kReadLoad);
+  cluster_.volumes.at(id).command = {.should_sleep = false, .time = cluster_.time};
+  RunFor(kStep);
+  EXPECT_EQ(get_cause(1), kSettings);
+  for (const auto& [node_id, node] : plan_.nodes) {
+    for (const DiskPlan& disk : node.disks) {
+      EXPECT_NE(disk.cause.has_value(), disk.directive.idle_timeout.has_value());
+    }
+  }
+}
+
+TEST_F(DiskPlannerTest, OnlyServersThatTheReserveAddsHaveItsCause) {
+  for (const int percent : {30, 0}) {
+    config_.policy.shed_reserve_percent = percent;
+    cluster_ = {};
+    StartCluster(10, 4);
+    CreateVolume(kGiB, VolumeClass::kLatency);
+    RunFor(1h);
+    const auto reserve_count = std::ranges::count_if(
+        plan_.nodes, [](const auto& entry) { return entry.second.cause == EnergyCause::kReserve; });
+    EXPECT_EQ(reserve_count > 0, percent > 0);
+  }
+}
+
 }  // namespace
 }  // namespace spindown

@@ -7,6 +7,7 @@
 namespace spindown {
 namespace {
 
+using enum EnergyCause;
 using enum VolumePowerState;
 
 constexpr Duration kOffloadIdleTime = 60s;
@@ -35,12 +36,14 @@ constexpr double kSignificantSlowReadsPerSecond = 1;
 struct Decision {
   VolumePowerState state;
   std::string_view reason;
+  EnergyCause cause = kReads;
   bool should_reclaim_eagerly = false;
 };
 
 void ApplyDecision(const Decision& decision, VolumeModel& volume) {
   volume.power_state = decision.state;
   volume.reason = decision.reason;
+  volume.cause = decision.cause;
   volume.should_reclaim_eagerly = decision.should_reclaim_eagerly;
 }
 
@@ -50,7 +53,7 @@ std::optional<Decision> DecideByCommand(const ClusterModel& model, const VolumeM
   if (!command) return std::nullopt;
   if (!command->should_sleep) {
     if (!model.IsWithin(command->time, kWakeCommandHoldTime)) return std::nullopt;
-    return Decision{kActive, "woken by command", true};
+    return Decision{kActive, "woken by command", kSettings, true};
   }
   if (!model.IsWithin(command->time, kSleepCommandHoldTime) ||
       volume.last_stall_time > command->time || volume.volume_class() == VolumeClass::kLatency) {
@@ -62,16 +65,17 @@ std::optional<Decision> DecideByCommand(const ClusterModel& model, const VolumeM
 // Under `idle-timeout` each disk decides for itself, so the state only describes the disks.
 Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
   const size_t spinning_count = model.CountSpinningDisks(volume);
-  if (spinning_count == volume.layout.footprints.size()) return {kActive, "recent I/O", true};
+  if (spinning_count == volume.layout.footprints.size())
+    return {kActive, "recent I/O", kReads, true};
   if (spinning_count > 0 || model.IsWithin(volume.last_stall_time, kBurstHoldTime) ||
       volume.age < kOffloadIdleTime || volume.volume_class() == VolumeClass::kLatency) {
-    return {kReduced, "recent I/O", true};
+    return {kReduced, "recent I/O", kReads, true};
   }
-  return {kSleeping, "no I/O for 60 s", true};
+  return {kSleeping, "no I/O for 60 s", kReads, true};
 }
 
 Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
-  if (volume.volume_class() == VolumeClass::kLatency) return {kActive, "class latency"};
+  if (volume.volume_class() == VolumeClass::kLatency) return {kActive, "class latency", kSettings};
   if (model.IsWithin(volume.last_stall_time, kOffloadIdleTime)) return {kActive, "read miss"};
   const Decision sleep = {kSleeping, "no read for 60 s"};
   if (!volume.is_awake()) return sleep;
@@ -82,26 +86,27 @@ Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
         return report.pending_bytes > 0 && report.pending_age >= overdue_time &&
                IsSpinning(model.GetDisk(report.disk).report.state);
       });
-  return is_reclaiming ? Decision{kActive, "reclaiming before it sleeps", true} : sleep;
+  return is_reclaiming ? Decision{kActive, "reclaiming before it sleeps", kReclaim, true} : sleep;
 }
 
 // Returns nullopt for an idle volume, for which the stall budget decides.
 std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeModel& volume) {
   const ReadHistory& history = volume.history;
   if (volume.age < kInitialActiveTime && !history.is_restored()) {
-    return Decision{kActive, "new volume"};
+    return Decision{kActive, "new volume", kNewVolumes};
   }
-  if (volume.volume_class() == VolumeClass::kLatency) return Decision{kReduced, "class latency"};
+  if (volume.volume_class() == VolumeClass::kLatency)
+    return Decision{kReduced, "class latency", kSettings};
   if (history.is_in_use()) return Decision{kReduced, "recent reads"};
   if (model.config.policy.uses_forecast && history.schedule().GetForecast()) {
-    return Decision{kReduced, "its schedule forecasts reads"};
+    return Decision{kReduced, "its schedule forecasts reads", kForecast};
   }
   const Duration hold_time = history.has_been_read() ? ReadHistory::kEpisodeGap : kUnreadHoldTime;
   if (volume.age < hold_time && volume.is_awake()) {
-    return Decision{kReduced, "not observed for long enough"};
+    return Decision{kReduced, "not observed for long enough", kNewVolumes};
   }
   if (!model.config.policy.can_sleep_volumes) {
-    return Decision{kReduced, "policy.sleep_volumes is false"};
+    return Decision{kReduced, "policy.sleep_volumes is false", kSettings};
   }
   return std::nullopt;
 }
@@ -109,7 +114,7 @@ std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeMo
 std::optional<Decision> DecideByPolicy(const ClusterModel& model, const VolumeModel& volume) {
   switch (model.kind) {
     case PolicyKind::kAlwaysOn:
-      return Decision{kActive, "policy always-on"};
+      return Decision{kActive, "policy always-on", kSettings};
     case PolicyKind::kIdleTimeout:
       return DescribeDisks(model, volume);
     case PolicyKind::kOffload:
@@ -131,7 +136,7 @@ bool IsInBurst(const ClusterModel& model, const VolumeModel& volume) {
 
 Decision DecideIdle(const ClusterModel& model, const VolumeModel& volume) {
   if (volume.stall_decision == StallDecision::kOverBudget) {
-    return {kReduced, "idle, but its expected stalls exceed the stall budget"};
+    return {kReduced, "idle, but its expected stalls exceed the stall budget", kStallBudget};
   }
   if (IsInBurst(model, volume)) return {kReduced, "read miss"};
   if (model.HasServingDisk(volume, StallDecision::kOverBudget)) {
