@@ -16,33 +16,33 @@ VolumeManager::VolumeManager(HostContext& host, VolumeDirective directive, Chang
 }
 
 VolumeReport VolumeManager::BuildReport() const {
-  VolumeReport report = BuildVolumeReport(volume_, committer_.stored_state());
+  VolumeReport report =
+      BuildVolumeReport(volume_, runs_, streams_, pressure_, committer_.stored_state());
+  metrics_.AddToReport(report);
   report.layout_revision = committer_.layout_revision();
   return report;
 }
 
-void VolumeManager::ApplyDirective(const VolumeDirective& directive) {
-  if (directive == volume_.directive) return;
-  volume_.directive = directive;
-  volume_.conditions_changed.Notify();
-}
-
 // Each notification rescans every run, and some disk of a large cluster changes all the time.
 void VolumeManager::HandleViewChange(std::span<const DiskId> changed_disks) {
-  const bool may_need_any_disk = volume_.phase != ManagerPhase::kServing ||
-                                 writer_.SelectStream(volume_.clock.GetTime()) == nullptr;
-  if (may_need_any_disk ||
-      std::ranges::any_of(changed_disks, [&](DiskId disk) { return volume_.UsesDisk(disk); })) {
-    volume_.conditions_changed.Notify();
+  const bool may_need_any_disk = volume_.phase() != ManagerPhase::kServing ||
+                                 append_queue_.SelectStream(volume_.clock().GetTime()) == nullptr;
+  const auto is_used = [&](DiskId disk) {
+    const auto is_in_pair = [&](const LogPair& pair) { return std::ranges::count(pair, disk) > 0; };
+    return runs_.UsesDisk(disk) || streams_.UsesDisk(disk) ||
+           std::ranges::any_of(volume_.directive().log_pairs, is_in_pair);
+  };
+  if (may_need_any_disk || std::ranges::any_of(changed_disks, is_used)) {
+    volume_.conditions_changed().Notify();
   }
 }
 
 Task<> VolumeManager::RecoverAndServe() {
-  const TimePoint start_time = volume_.clock.GetTime();
+  const TimePoint start_time = volume_.clock().GetTime();
   co_await committer_.LoadVolume();
   tasks_.Spawn(stream_reconciler_.RunLoop());
   tasks_.Spawn(FollowVolumeRecord());
-  Recovery recovery(volume_, committer_, writer_, [this] {
+  Recovery recovery(volume_, runs_, streams_, pressure_, committer_, append_queue_, [this] {
     tasks_.Spawn(reclaimer_.RunLoop());
     tasks_.Spawn(home_reconciler_.RunLoop());
   });
@@ -50,20 +50,18 @@ Task<> VolumeManager::RecoverAndServe() {
   if (IsStopped()) co_return;
 
   spdlog::info("volume {}: recovered {} ranges for epoch {} in {:.3f} s", volume_.id(),
-               volume_.backlog.entry_count, volume_.epoch(),
-               ToSeconds(volume_.clock.GetTime() - start_time));
-  volume_.phase = ManagerPhase::kServing;
-  volume_.recovery_ended.NotifyAll();
-  volume_.host.request_report();
+               runs_.backlog().entry_count, volume_.epoch(),
+               ToSeconds(volume_.clock().GetTime() - start_time));
+  volume_.StartServing();
   tasks_.Spawn(relogger_.RunLoop());
   tasks_.Spawn(verifier_.VerifyStreams());
   tasks_.Spawn(verifier_.VerifyHomes());
 }
 
 Task<> VolumeManager::FollowVolumeRecord() {
-  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
-    if (volume_.record_revision < volume_.directive.record_revision) {
+    if (volume_.record_revision() < volume_.directive().record_revision) {
       co_await committer_.ReloadRecord();
     }
     co_await changes.Wait();
@@ -72,16 +70,16 @@ Task<> VolumeManager::FollowVolumeRecord() {
 
 Task<Result<>> VolumeManager::AwaitRecovery() {
   const ScopedCount count = IncrementScoped(request_count_);
-  const TimePoint deadline = volume_.model_clock.GetTime() + volume_.config().request_timeout;
-  while (volume_.phase != ManagerPhase::kServing) {
-    if (volume_.waits.HasWait(WaitReason::kLostRecords)) {
+  const TimePoint deadline = volume_.model_clock().GetTime() + volume_.config().request_timeout;
+  while (volume_.phase() != ManagerPhase::kServing) {
+    if (volume_.waits().HasWait(WaitReason::kLostRecords)) {
       co_return MakeError(ErrorCode::kIoError,
                           "every copy of some log records of volume {} is destroyed", volume_.id());
     }
-    if (request_count_ > kMaxQueuedRequestCount || volume_.model_clock.GetTime() >= deadline) {
+    if (request_count_ > kMaxQueuedRequestCount || volume_.model_clock().GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable, "volume {} is recovering", volume_.id());
     }
-    co_await volume_.model_clock.WaitUntil(volume_.recovery_ended, deadline);
+    co_await volume_.model_clock().WaitUntil(volume_.recovery_ended(), deadline);
   }
   co_return {};
 }
@@ -90,7 +88,7 @@ Task<Result<>> VolumeManager::AwaitRecovery() {
 Task<Result<OpenVolumeResponse>> VolumeManager::BuildResponse(OpenVolumeRequest /*request*/) {
   const uint64_t connection_number = Version::Make(volume_.epoch(), ++connection_count_).value;
   co_await barrier_.Pass();
-  co_return OpenVolumeResponse{volume_.size, connection_number};
+  co_return OpenVolumeResponse{volume_.size(), connection_number};
 }
 
 Task<Result<EmptyResponse>> VolumeManager::BuildResponse(AttachVolumeRequest request) {
@@ -103,23 +101,24 @@ Task<Result<EmptyResponse>> VolumeManager::BuildResponse(FenceVolumeRequest /*re
   co_await write_path_.ResolveFencedWrites();
   co_await committer_.Commit();
   // A restore without the journal of this node must not revive an earlier token.
-  if (volume_.host.replicate_volume_record) {
-    const Result<> replicated = co_await volume_.host.replicate_volume_record(volume_.record.id);
+  if (volume_.host().replicate_volume_record) {
+    const Result<> replicated =
+        co_await volume_.host().replicate_volume_record(volume_.record().id);
     if (!replicated) co_return ForwardError(replicated);
   }
   co_return EmptyResponse{};
 }
 
 Task<Result<GetAllocationResponse>> VolumeManager::BuildResponse(GetAllocationRequest request) {
-  const Result<> valid = volume_.ValidateRange(request.range, volume_.size);
+  const Result<> valid = volume_.ValidateRange(request.range, volume_.size());
   if (!valid) co_return ForwardError(valid);
   co_await barrier_.Pass();
-  const auto allocated = volume_.allocation.FindAllocated(request.range);
+  const auto allocated = runs_.allocation().FindAllocated(request.range);
   co_return GetAllocationResponse{{allocated.begin(), allocated.end()}};
 }
 
 Task<Result<EmptyResponse>> VolumeManager::BuildResponse(ReportHomeDamageRequest request) {
-  const Result<> scheduled = ScheduleScan(volume_, request);
+  const Result<> scheduled = ScheduleScan(volume_, runs_, request);
   if (!scheduled) co_return ForwardError(scheduled);
   co_await committer_.Commit();
   co_return EmptyResponse();

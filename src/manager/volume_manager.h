@@ -21,18 +21,18 @@ class VolumeManager {
   VolumeManager(HostContext& host, VolumeDirective directive, ChangeSignal& stopped);
 
   Epoch epoch() const { return volume_.epoch(); }
-  bool IsStopped() const { return volume_.phase == ManagerPhase::kStopped; }
+  bool IsStopped() const { return volume_.phase() == ManagerPhase::kStopped; }
   VolumeReport BuildReport() const;
 
   // Requires the same volume and epoch.
-  void ApplyDirective(const VolumeDirective& directive);
+  void ApplyDirective(const VolumeDirective& directive) { volume_.ApplyDirective(directive); }
   void HandleViewChange(std::span<const DiskId> changed_disks);
   void ReleaseLog(const ReleaseLogRequest& request) { relogger_.ReleaseLog(request); }
 
   // Serves a request of rpc/volume_messages.h, once the volume is recovered.
   template <typename Request>
   void HandleRequest(Request request, Reply<typename Request::Response> reply) {
-    if (volume_.phase == ManagerPhase::kServing) {
+    if (volume_.phase() == ManagerPhase::kServing) {
       ServeUnlessFenced(std::move(request), std::move(reply));
     } else {
       tasks_.Spawn(ServeAfterRecovery(std::move(request), std::move(reply)));
@@ -46,13 +46,13 @@ class VolumeManager {
 
   template <typename Request>
   Task<> ServeAfterRecovery(Request request, Reply<typename Request::Response> reply) {
-    const TimePoint arrival_time = volume_.model_clock.GetTime();
+    const TimePoint arrival_time = volume_.model_clock().GetTime();
     const Result<> recovered = co_await AwaitRecovery();
     // A client must be able to connect to a volume with lost records, or it would look deleted.
     if (recovered ||
         (std::is_same_v<Request, OpenVolumeRequest> && HasError(recovered, ErrorCode::kIoError))) {
       if constexpr (requires { request.age; }) {
-        request.age += volume_.model_clock.GetTime() - arrival_time;
+        request.age += volume_.model_clock().GetTime() - arrival_time;
       }
       ServeUnlessFenced(std::move(request), std::move(reply));
     } else {
@@ -62,11 +62,11 @@ class VolumeManager {
 
   template <typename Request>
   void ServeUnlessFenced(Request&& request, Reply<typename Request::Response> reply) {
-    if (request.fence_token == volume_.record.fence_token) {
+    if (request.fence_token == volume_.record().fence_token) {
       ServeRequest(std::forward<Request>(request), std::move(reply));
     } else {
       reply.Send(MakeError(ErrorCode::kDetached, "volume {} was fenced, and has a new export name",
-                           volume_.record.name));
+                           volume_.record().name));
     }
   }
 
@@ -76,11 +76,11 @@ class VolumeManager {
   }
 
   void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {
-    writer_.Prefetch();
+    append_queue_.Prefetch();
     read_path_.Read(request.range, std::move(reply));
   }
   void ServeRequest(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
-    writer_.Prefetch();
+    append_queue_.Prefetch();
     write_path_.Write(std::move(request), std::move(reply));
   }
   // Dropping `reply` fails a request above the bound with kUnavailable.
@@ -101,17 +101,24 @@ class VolumeManager {
   Task<Result<GetAllocationResponse>> BuildResponse(GetAllocationRequest request);
   Task<Result<EmptyResponse>> BuildResponse(ReportHomeDamageRequest request);
 
-  Volume volume_;
-  StateCommitter committer_{volume_};
-  LogWriter writer_{volume_, committer_};
-  StreamReconciler stream_reconciler_{volume_, committer_, writer_};
-  WritePath write_path_{volume_, committer_, writer_};
-  ReadBarrier barrier_{volume_, committer_, writer_};
-  ReadPath read_path_{volume_, barrier_};
-  Reclaimer reclaimer_{volume_, committer_, writer_};
-  Relogger relogger_{volume_, committer_, writer_};
-  HomeReconciler home_reconciler_{volume_, committer_};
-  CopyVerifier verifier_{volume_, committer_};
+  VolumeContext volume_;
+  RunTable runs_{volume_};
+  StreamTable streams_{volume_};
+  WritePressure pressure_{volume_, runs_};
+  VolumeCache cache_{volume_};
+  VolumeMetrics metrics_{volume_.host().config.policy};
+  VolumeCopies copies_{volume_, runs_, streams_, cache_.write_buffer()};
+
+  StateCommitter committer_{volume_, runs_, streams_, metrics_};
+  AppendQueue append_queue_{volume_, streams_, pressure_, committer_};
+  StreamReconciler stream_reconciler_{volume_, streams_, committer_, append_queue_};
+  WritePath write_path_{volume_, runs_, pressure_, cache_, metrics_, committer_, append_queue_};
+  ReadBarrier barrier_{volume_, committer_, append_queue_};
+  ReadPath read_path_{copies_, cache_, metrics_, barrier_};
+  Reclaimer reclaimer_{copies_, cache_.write_buffer(), pressure_, committer_, append_queue_};
+  Relogger relogger_{copies_, pressure_, committer_, append_queue_};
+  HomeReconciler home_reconciler_{copies_, pressure_, committer_};
+  CopyVerifier verifier_{volume_, runs_, streams_, committer_};
 
   uint64_t connection_count_ = 0;
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.

@@ -101,7 +101,7 @@ void LoadDriver::PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_
   };
   prefetch(3, &SparseContents::PrefetchIndex);
   prefetch(2, &SparseContents::PrefetchPage);
-  prefetch(1, &SparseContents::PrefetchRuns);
+  prefetch(1, &SparseContents::PrefetchIntervals);
 }
 
 Task<> LoadDriver::MeasureRequest(WorkloadRequest request) {

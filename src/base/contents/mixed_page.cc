@@ -5,44 +5,47 @@
 namespace spindown {
 
 template <typename Source>
-void MixedPage::RunList<Source>::Write(Run run) {
-  auto first = runs.begin() + FindIndex(run.offset);
-  if (first != runs.end() && first->offset < run.offset) {
-    if (first->end > run.end) first = runs.insert(first, *first);
-    first->end = run.offset;
+void MixedPage::IntervalList<Source>::Write(Interval interval) {
+  auto first = intervals.begin() + FindIndex(interval.offset);
+  if (first != intervals.end() && first->offset < interval.offset) {
+    if (first->end > interval.end) first = intervals.insert(first, *first);
+    first->end = interval.offset;
     ++first;
   }
-  const auto last =
-      std::find_if(first, runs.end(), [&](const Run& other) { return other.end > run.end; });
-  if (last != runs.end() && last->offset < run.end) {
-    last->position += run.end - last->offset;
-    last->offset = run.end;
+  const auto last = std::find_if(first, intervals.end(),
+                                 [&](const Interval& other) { return other.end > interval.end; });
+  if (last != intervals.end() && last->offset < interval.end) {
+    last->position += interval.end - last->offset;
+    last->offset = interval.end;
   }
-  const auto successor = runs.erase(first, last);
-  if (run.source) runs.insert(successor, std::move(run));
+  const auto successor = intervals.erase(first, last);
+  if (interval.source) intervals.insert(successor, std::move(interval));
 }
 
 template <typename Source>
-size_t MixedPage::RunList<Source>::FindIndex(uint64_t offset) const {
-  if (runs.empty() || runs.back().end <= offset) return runs.size();
+size_t MixedPage::IntervalList<Source>::FindIndex(uint64_t offset) const {
+  if (intervals.empty() || intervals.back().end <= offset) return intervals.size();
   size_t low = EstimateIndex(offset);
   size_t high = low;
-  for (size_t step = 2; low > 0 && runs[low].end > offset; step *= 2) low -= std::min(low, step);
-  for (size_t step = 2; runs[high].end <= offset; step *= 2) {
-    high = std::min(high + step, runs.size() - 1);
+  for (size_t step = 2; low > 0 && intervals[low].end > offset; step *= 2)
+    low -= std::min(low, step);
+  for (size_t step = 2; intervals[high].end <= offset; step *= 2) {
+    high = std::min(high + step, intervals.size() - 1);
   }
-  return std::ranges::upper_bound(&runs[low], &runs[high], offset, {}, &Run::end) - runs.data();
+  return std::ranges::upper_bound(&intervals[low], &intervals[high], offset, {}, &Interval::end) -
+         intervals.data();
 }
 
 template <typename Source>
-void MixedPage::RunList<Source>::VisitRange(ByteRange range, auto visit_run, auto visit_gap) const {
+void MixedPage::IntervalList<Source>::VisitRange(ByteRange range, auto visit_interval,
+                                                 auto visit_gap) const {
   uint64_t offset = range.offset;
-  for (const Run& run : std::span(runs).subspan(FindIndex(offset))) {
-    if (run.offset >= range.end()) break;
-    const uint64_t start = std::max<uint64_t>(run.offset, offset);
+  for (const Interval& interval : std::span(intervals).subspan(FindIndex(offset))) {
+    if (interval.offset >= range.end()) break;
+    const uint64_t start = std::max<uint64_t>(interval.offset, offset);
     if (start > offset) visit_gap(ByteRange{offset, start - offset});
-    offset = std::min<uint64_t>(run.end, range.end());
-    visit_run(run.source, run.position + (start - run.offset), offset - start);
+    offset = std::min<uint64_t>(interval.end, range.end());
+    visit_interval(interval.source, interval.position + (start - interval.offset), offset - start);
   }
   if (offset < range.end()) visit_gap(ByteRange{offset, range.end() - offset});
 }
@@ -67,18 +70,19 @@ void MixedPage::Read(ByteRange range, Payload& output) const {
 }
 
 void MixedPage::RetainTags(ByteRange range, absl::FunctionRef<bool(uint64_t)> should_retain) {
-  const auto is_in_range = [&](const auto& run) {
-    return run.offset >= range.offset && run.end <= range.end();
+  const auto is_in_range = [&](const auto& interval) {
+    return interval.offset >= range.offset && interval.end <= range.end();
   };
-  std::erase_if(bytes_.runs, is_in_range);
-  std::erase_if(tags_.runs,
-                [&](const auto& run) { return is_in_range(run) && !should_retain(run.source); });
+  std::erase_if(bytes_.intervals, is_in_range);
+  std::erase_if(tags_.intervals, [&](const auto& interval) {
+    return is_in_range(interval) && !should_retain(interval.source);
+  });
   ShrinkToFit();
 }
 
 void MixedPage::ShrinkToFit() {
-  tags_.runs.shrink_to_fit();
-  bytes_.runs.shrink_to_fit();
+  tags_.intervals.shrink_to_fit();
+  bytes_.intervals.shrink_to_fit();
 }
 
 }  // namespace spindown

@@ -20,41 +20,43 @@ class MixedPage {
   void Write(uint64_t offset, const Segment& segment);
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
-  void PrefetchRun(uint64_t offset) const {
-    PrefetchOnce(tags_.runs.data() + tags_.EstimateIndex(offset));
+  void PrefetchInterval(uint64_t offset) const {
+    PrefetchOnce(tags_.intervals.data() + tags_.EstimateIndex(offset));
   }
-  // Zeroes each run within `range`, except the tags for which `should_retain` holds.
+  // Zeroes each interval within `range`, except the tags for which `should_retain` holds.
   void RetainTags(ByteRange range, absl::FunctionRef<bool(uint64_t)> should_retain);
   // Frees the memory that is reserved for further writes.
   void ShrinkToFit();
-  bool empty() const { return tags_.runs.empty() && bytes_.runs.empty(); }
+  bool empty() const { return tags_.intervals.empty() && bytes_.intervals.empty(); }
 
  private:
   // `Source` is a tag or a buffer.
   template <typename Source>
-  struct RunList {
-    struct Run {
+  struct IntervalList {
+    struct Interval {
       uint32_t offset = 0;
       uint32_t end = 0;
       Source source{};
       uint64_t position = 0;
     };
 
-    // An empty `run.source` only erases the range.
-    void Write(Run run);
-    // Interpolates, since the runs of a log are spread evenly.
-    size_t EstimateIndex(uint64_t offset) const { return offset * runs.size() / kContentsPageSize; }
-    // Returns the index of the first run that ends after `offset`.
+    // An empty `interval.source` only erases the range.
+    void Write(Interval interval);
+    // Interpolates, since the intervals of a log are spread evenly.
+    size_t EstimateIndex(uint64_t offset) const {
+      return offset * intervals.size() / kContentsPageSize;
+    }
+    // Returns the index of the first interval that ends after `offset`.
     size_t FindIndex(uint64_t offset) const;
-    // Covers `range` in order with calls of `visit_run(source, position, length)` and
+    // Covers `range` in order with calls of `visit_interval(source, position, length)` and
     // `visit_gap(range)`.
-    void VisitRange(ByteRange range, auto visit_run, auto visit_gap) const;
+    void VisitRange(ByteRange range, auto visit_interval, auto visit_gap) const;
 
-    std::vector<Run> runs;  // Sorted and disjoint.
+    std::vector<Interval> intervals;  // Sorted and disjoint.
   };
 
-  RunList<uint64_t> tags_;
-  RunList<BufferPtr> bytes_;  // Disjoint from `tags_`.
+  IntervalList<uint64_t> tags_;
+  IntervalList<BufferPtr> bytes_;  // Disjoint from `tags_`.
 };
 
 }  // namespace spindown

@@ -18,7 +18,7 @@ void VisitPages(ByteRange range, Visitor visit) {
   }
 }
 
-// Loads the first runs of `page` together with the header that holds their count.
+// Loads the first intervals of `page` together with the header that holds their count.
 void PrefetchPageStart(const TagPage* page) { PrefetchBytes(page, 3 * kCacheLineSize); }
 
 }  // namespace
@@ -106,12 +106,13 @@ void SparseContents::PrefetchPage(uint64_t offset) const {
   if (const TagPage* const tag_page = FindTagPage(page_index)) {
     PrefetchOnce(tag_page);
   } else if (const auto page = mixed_pages_.find(page_index); page != mixed_pages_.end()) {
-    page->second.PrefetchRun(offset % kContentsPageSize);
+    page->second.PrefetchInterval(offset % kContentsPageSize);
   }
 }
 
-void SparseContents::PrefetchRuns(uint64_t offset) const {
-  if (const TagPage* const page = FindTagPage(offset / kContentsPageSize)) page->PrefetchRuns();
+void SparseContents::PrefetchIntervals(uint64_t offset) const {
+  if (const TagPage* const page = FindTagPage(offset / kContentsPageSize))
+    page->PrefetchIntervals();
 }
 
 TagPage* SparseContents::FindTagPage(uint64_t page_index) const {

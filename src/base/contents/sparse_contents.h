@@ -38,7 +38,7 @@ class SparseContents {
   // Cache hints for an access at `offset`. Issue them in this order, with other work between them.
   void PrefetchIndex(uint64_t offset) const { tag_pages_.prefetch(offset / kContentsPageSize); }
   void PrefetchPage(uint64_t offset) const;
-  void PrefetchRuns(uint64_t offset) const;
+  void PrefetchIntervals(uint64_t offset) const;
 
  private:
   TagPage* FindTagPage(uint64_t page_index) const;

@@ -23,8 +23,8 @@ inline void PrefetchOnce(const void* address) { __builtin_prefetch(address, 0, 0
 class TagPage;
 using TagPagePtr = boost::intrusive_ptr<TagPage>;
 
-// A copy-on-write page of SparseContents that takes 8 bytes a run of sectors with one tag. All
-// its tags have one prefix, and their positions are at one distance from their offsets, as in a
+// A copy-on-write page of SparseContents that takes 8 bytes an interval of sectors with one tag.
+// All its tags have one prefix, and their positions are at one distance from their offsets, as in a
 // home. Offsets are relative to the page.
 class TagPage {
  public:
@@ -36,7 +36,7 @@ class TagPage {
   // Appends the contents of `range` to `output`.
   void Read(ByteRange range, Payload& output) const;
   // Makes the cache misses of a search overlap.
-  void PrefetchRuns() const;
+  void PrefetchIntervals() const;
 
   bool is_shared() const { return reference_count_ > 1; }
   uint32_t tag_prefix() const { return tag_prefix_; }
@@ -45,32 +45,34 @@ class TagPage {
   bool operator==(const TagPage& other) const;
 
  private:
-  struct Run {
+  struct Interval {
     uint64_t tag_suffix : kTagSuffixBits;
     uint64_t first_sector : 14;
     uint64_t end_sector : 14;
   };
 
-  TagPage(uint64_t origin, uint32_t tag_prefix, uint16_t run_count)
-      : origin_(origin), tag_prefix_(tag_prefix), run_count_(run_count) {}
+  TagPage(uint64_t origin, uint32_t tag_prefix, uint16_t interval_count)
+      : origin_(origin), tag_prefix_(tag_prefix), interval_count_(interval_count) {}
 
   // Rounds up to three significant bits, as the allocator does anyway.
-  static size_t GetAllocationSize(size_t run_count) {
-    const size_t size = sizeof(TagPage) + (run_count * sizeof(Run));
+  static size_t GetAllocationSize(size_t interval_count) {
+    const size_t size = sizeof(TagPage) + (interval_count * sizeof(Interval));
     const size_t mask = (std::bit_floor(size) / 4) - 1;
     return (size + mask) & ~mask;
   }
-  // Replaces `count` runs from `index`. Requires a page that is not null.
-  static void ReplaceRuns(TagPagePtr& page, size_t index, size_t count,
-                          std::span<const Run> replacements);
-  static TagPagePtr Allocate(uint64_t origin, uint32_t tag_prefix, size_t run_count) {
-    return ::new (::operator new(GetAllocationSize(run_count)))
-        TagPage(origin, tag_prefix, run_count);
+  // Replaces `count` intervals from `index`. Requires a page that is not null.
+  static void ReplaceIntervals(TagPagePtr& page, size_t index, size_t count,
+                               std::span<const Interval> replacements);
+  static TagPagePtr Allocate(uint64_t origin, uint32_t tag_prefix, size_t interval_count) {
+    return ::new (::operator new(GetAllocationSize(interval_count)))
+        TagPage(origin, tag_prefix, interval_count);
   }
 
-  Run* mutable_runs() { return reinterpret_cast<Run*>(this + 1); }
+  Interval* mutable_intervals() { return reinterpret_cast<Interval*>(this + 1); }
   // Sorted and disjoint. They follow the page in memory.
-  std::span<const Run> runs() const { return {reinterpret_cast<const Run*>(this + 1), run_count_}; }
+  std::span<const Interval> intervals() const {
+    return {reinterpret_cast<const Interval*>(this + 1), interval_count_};
+  }
 
   // NOLINTBEGIN(readability-identifier-naming): boost::intrusive_ptr requires these names.
   friend void intrusive_ptr_add_ref(TagPage* page) {
@@ -78,13 +80,14 @@ class TagPage {
     SPINDOWN_CHECK(page->reference_count_ != 0);
   }
   friend void intrusive_ptr_release(TagPage* page) {
-    if (--page->reference_count_ == 0) ::operator delete(page, GetAllocationSize(page->run_count_));
+    if (--page->reference_count_ == 0)
+      ::operator delete(page, GetAllocationSize(page->interval_count_));
   }
   // NOLINTEND(readability-identifier-naming)
 
   uint64_t origin_;
   uint32_t tag_prefix_;
-  uint16_t run_count_;
+  uint16_t interval_count_;
   uint16_t reference_count_ = 0;
 };
 

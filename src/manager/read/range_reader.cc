@@ -23,11 +23,11 @@ constexpr uint32_t kMaxFastFailureCount = 4;
 }  // namespace
 
 void RangeReader::AddEntries(Run& run, std::span<const Redirect> entries) {
-  for (const Redirect& entry : entries) volume_.write_buffer.Prefetch(entry.version);
+  for (const Redirect& entry : entries) copies_.write_buffer.Prefetch(entry.version);
   plan_.reserve(plan_.size() + entries.size());
   for (const Redirect& entry : entries) {
     if (entry.is_zero) continue;
-    if (volume_.lost_ranges.ranges().empty()) {
+    if (copies_.runs.lost_ranges().ranges().empty()) {
       planner_.PlanLoggedRange(run, entry, plan_);
     } else {
       AddRange(entry.range());
@@ -40,8 +40,8 @@ bool RangeReader::NeedsOnlySourceOf(ByteRange range) const {
     // Read-ahead in a log would need one access for each record.
     const Source& source = piece.source;
     return piece.range.Overlaps(range) &&
-           (source.home != 0 ||
-            (source.disk != nullptr && volume_.host.GetTuning(*source.disk).read_ahead_size == 0));
+           (source.home != 0 || (source.disk != nullptr &&
+                                 volume_.host().GetTuning(*source.disk).read_ahead_size == 0));
   });
   return needed != plan_.end() && std::ranges::all_of(plan_, [&](const ReadPiece& piece) {
            return !piece.data.empty() || piece.source == needed->source;
@@ -77,7 +77,7 @@ Task<Result<>> RangeReader::Read(TimePoint deadline) {
     }
     for (SourceRead& read : SendReads()) {
       while (!read.call->is_ready() &&
-             (co_await volume_.clock.WaitFor(read.call->completed(), kOverdueInterval) ||
+             (co_await volume_.clock().WaitFor(read.call->completed(), kOverdueInterval) ||
               !ShouldAbandon(read))) {
       }
       if (read.call->is_ready()) HandleResponse(read, co_await *read.call);
@@ -122,7 +122,7 @@ RangeReader::SourceRead RangeReader::SendRead(const Source& source) {
   DiskStatus& disk = *source.disk;
   SourceRead read{.source = source,
                   .boot_id = disk.boot_id,
-                  .send_time = volume_.clock.GetTime(),
+                  .send_time = volume_.clock().GetTime(),
                   .outstanding_count = IncrementScoped(disk.outstanding_read_count)};
   ReadLogRequest log_request{
       .disk_index = disk.id.index, .stream = source.stream, .priority = priority_};
@@ -137,7 +137,7 @@ RangeReader::SourceRead RangeReader::SendRead(const Source& source) {
   Duration disk_time = kTimeoutPerPiece * read.ranges.size();
   if (!disk.IsSpinning() || !IsClientRead()) disk_time += kMaxSpinUpWait;
   const Duration timeout = (kBaseTimeout * (1 + std::min(failure_count_, kMaxFastFailureCount))) +
-                           volume_.host.ToRealDuration(disk_time);
+                           volume_.host().ToRealDuration(disk_time);
   RecordSpinUp(read);
   if (IsClientRead() && disk.view.is_kept_spinning) disk.last_client_read_time = read.send_time;
   if (source.home == 0) {
@@ -158,13 +158,14 @@ void RangeReader::RecordSpinUp(SourceRead& read) {
   const DiskStatus& disk = *read.source.disk;
   if (disk.IsSpinning() || !IsClientRead() || read.spin_up_wait) return;
   has_stalled_ = true;
-  read.spin_up_wait = volume_.waits.BeginWait(WaitReason::kSpinUp, disk.id);
+  read.spin_up_wait = volume_.waits().BeginWait(WaitReason::kSpinUp, disk.id);
   if (*read.spin_up_wait == 1) RecordWakeReason(read.ranges.front(), disk.id);
 }
 
 void RangeReader::RecordWakeReason(ByteRange range, DiskId disk) {
-  volume_.last_wake_reason = fmt::format("a read at offset {} needed disk {} of {}", range.offset,
-                                         disk.index, FormatNodeName(disk.node));
+  volume_.waits().set_last_wake_reason(fmt::format("a read at offset {} needed disk {} of {}",
+                                                   range.offset, disk.index,
+                                                   FormatNodeName(disk.node)));
 }
 
 // Called each time that `read` has been outstanding for another kOverdueInterval.
@@ -174,7 +175,7 @@ bool RangeReader::ShouldAbandon(SourceRead& read) {
   if (!IsClientRead()) return false;
   RecordSpinUp(read);
 
-  const TimePoint now = volume_.clock.GetTime();
+  const TimePoint now = volume_.clock().GetTime();
   const Duration service_time =
       disk.IsSpinning() ? now - std::max(read.send_time, disk.spinning_since) : 0s;
   if (service_time >= kOverdueInterval) disk.slow_until = now + DiskStatus::kPenaltyDuration;
@@ -218,14 +219,14 @@ void RangeReader::HandleError(const SourceRead& read, const Error& error) {
       std::ranges::any_of(read.ranges, may_have_changed)) {
     is_damaged = false;  // The read may only have overlapped a reclaim write.
   } else if (source.home != 0) {
-    volume_.HandleHomeError(*source.run, source.home, error,
-                            {read.ranges.data(), read.ranges.size()});
+    copies_.runs.HandleHomeError(*source.run, source.home, error,
+                                 {read.ranges.data(), read.ranges.size()});
   } else {
     volume_.HandleDiskError(*source.disk, error);
-    Stream* const stream = volume_.FindStream(source.stream);
+    Stream* const stream = copies_.streams.FindStream(source.stream);
     const bool was_truncated = stream == nullptr || read.min_log_index < stream->start_index;
     is_damaged = !was_truncated && (is_damaged || error.code == ErrorCode::kNotFound);
-    if (is_damaged) volume_.MarkStreamDamaged(*stream);
+    if (is_damaged) copies_.streams.MarkDamaged(*stream);
   }
   if (is_damaged) {
     planner_.ExcludeSource(source);
@@ -237,7 +238,7 @@ void RangeReader::HandleError(const SourceRead& read, const Error& error) {
 Task<Result<>> RangeReader::PrepareRetry(SourceRank worst_rank, TimePoint deadline) {
   if (worst_rank == SourceRank::kDestroyed) co_return co_await ReadDamagedPieces(deadline);
   if (!IsClientRead()) co_return MakeError(ErrorCode::kUnavailable, "no copy is reachable");
-  if (volume_.model_clock.GetTime() >= deadline) {
+  if (volume_.model_clock().GetTime() >= deadline) {
     volume_.RecordProbe("manager.read_timed_out");
     co_return MakeError(ErrorCode::kTimeout,
                         "no copy became reachable within manager.request_timeout_seconds");
@@ -246,11 +247,11 @@ Task<Result<>> RangeReader::PrepareRetry(SourceRank worst_rank, TimePoint deadli
   for (const ReadPiece& piece : plan_) {
     if (!piece.data.empty() || piece.source.disk->IsAvailable()) continue;
     has_stalled_ = true;
-    node_waits.push_back(volume_.waits.BeginWait(WaitReason::kReadSource, piece.source.disk->id));
+    node_waits.push_back(volume_.waits().BeginWait(WaitReason::kReadSource, piece.source.disk->id));
     if (*node_waits.back() == 1) RecordWakeReason(piece.range, piece.source.disk->id);
   }
   node_waits_ = std::move(node_waits);
-  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   co_await changes.WaitFor(node_waits_.empty() ? kRetryDelay : kNodePollInterval);
   co_return {};
 }
@@ -263,16 +264,16 @@ Task<Result<>> RangeReader::ReadDamagedPieces(TimePoint deadline) {
     const ByteRange range = piece.range;
     if (!planner_.HasExcludedSource() ||
         (range.length == kSectorSize && is_bisection_ && plan_.size() == 1 &&
-         !volume_.FindRun(range.offset).MayHaveChanged(range, start_version_))) {
+         !copies_.runs.FindRun(range.offset).MayHaveChanged(range, start_version_))) {
       volume_.RecordProbe("manager.read_without_copy");
-      if (volume_.lost_ranges.FindPresent(range).empty()) newly_lost_range_ = range;
+      if (copies_.runs.lost_ranges().FindPresent(range).empty()) newly_lost_range_ = range;
       co_return MakeError(ErrorCode::kIoError, "every copy of offset {} of volume {} is destroyed",
                           range.offset, volume_.id());
     }
     volume_.RecordProbe("manager.read_bisected");
     for (const ByteRange half : SplitInHalves(range)) {
       if (half.length == 0) continue;
-      RangeReader reader(volume_, priority_);
+      RangeReader reader(copies_, priority_);
       reader.is_bisection_ = true;
       reader.AddRange(half);
       if (const Result<> read = co_await reader.Read(deadline); !read) {

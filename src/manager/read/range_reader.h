@@ -12,14 +12,15 @@ namespace spindown::manager {
 // is committed, and at least as new as every version that was committed when the read began.
 //
 // It reads all needed sources in parallel, and resolves a range again if its source fails or is
-// overdue. It reports damaged copies to the Volume, which has them repaired.
+// overdue. It reports damaged copies to their tables, which have them repaired.
 class RangeReader {
  public:
-  RangeReader(Volume& volume, IoPriority priority)
-      : volume_(volume),
+  RangeReader(const VolumeCopies& copies, IoPriority priority)
+      : copies_(copies),
+        volume_(copies.volume),
         priority_(priority),
-        planner_(volume, priority),
-        start_version_(volume.committed_version) {}
+        planner_(copies, priority),
+        start_version_(copies.runs.committed_version()) {}
 
   // The caller must not suspend between the constructor, these calls and Read.
   // `source` is read only where no other copy is intact.
@@ -41,7 +42,7 @@ class RangeReader {
   Payload TakeData();
   std::vector<WritePiece> TakePieces();
 
-  // After kIoError: a range without an intact copy that is not yet in Volume::lost_ranges.
+  // After kIoError: a range without an intact copy that is not yet in RunTable::lost_ranges().
   std::optional<ByteRange> newly_lost_range() const { return newly_lost_range_; }
   bool has_read_home() const { return has_read_home_; }
   // True if the read waited for a spin-up or a boot.
@@ -77,7 +78,8 @@ class RangeReader {
   Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);
   Task<Result<>> ReadDamagedPieces(TimePoint deadline);
 
-  Volume& volume_;
+  const VolumeCopies& copies_;
+  VolumeContext& volume_;
   IoPriority priority_;
   ReadPlanner planner_;
   ReadPlan plan_;

@@ -18,13 +18,17 @@ constexpr Duration kMaxRoundTimeout = 2s;
 
 }  // namespace
 
-ReadBarrier::ReadBarrier(Volume& volume, StateCommitter& committer, const LogWriter& writer)
-    : volume_(volume), committer_(committer), writer_(writer), timeout_(kMinRoundTimeout) {
+ReadBarrier::ReadBarrier(VolumeContext& volume, StateCommitter& committer,
+                         const AppendQueue& append_queue)
+    : volume_(volume),
+      committer_(committer),
+      append_queue_(append_queue),
+      timeout_(kMinRoundTimeout) {
   for (int count = 0; count < kMaxConcurrentRoundCount; ++count) tasks_.Spawn(RunRounds());
 }
 
 ReadBarrier::Ticket ReadBarrier::TakeTicket() {
-  if (HasPassed(started_round_) || volume_.clock.GetTime() - last_start_time_ >= kMinOverlapAge) {
+  if (HasPassed(started_round_) || volume_.clock().GetTime() - last_start_time_ >= kMinOverlapAge) {
     round_requested_.NotifyOne();
   }
   return requested_round_ = started_round_ + 1;
@@ -39,7 +43,7 @@ Task<> ReadBarrier::RunRounds() {
   for (uint64_t round = 0;;) {
     while (HasPassed(round) && requested_round_ <= started_round_) co_await round_requested_.Wait();
     round = ++started_round_;
-    last_start_time_ = volume_.clock.GetTime();
+    last_start_time_ = volume_.clock().GetTime();
     if (const Stream* const stream = SelectStream()) {
       const PairRound pair_round{round, stream_index_, last_start_time_, timeout_};
       const auto first_call = SendConfirmation(*stream, 0);
@@ -54,13 +58,13 @@ Task<> ReadBarrier::RunRounds() {
       metadata_round_.Spawn(RunMetadataRound(round));
     }
     if (!HasPassed(round)) {
-      co_await volume_.clock.WaitFor(round_passed_, std::max(timeout_ / 8, kMinRoundTimeout));
+      co_await volume_.clock().WaitFor(round_passed_, std::max(timeout_ / 8, kMinRoundTimeout));
     }
   }
 }
 
 void ReadBarrier::EndPairRound(const PairRound& round, const Result<EmptyResponse>& confirmed) {
-  const Duration duration = volume_.clock.GetTime() - round.start_time;
+  const Duration duration = volume_.clock().GetTime() - round.start_time;
   if (!confirmed || duration > kSlowRoundDuration) stream_index_ = round.stream_index + 1;
   timeout_ =
       std::clamp(2 * (confirmed ? duration : round.timeout), kMinRoundTimeout, kMaxRoundTimeout);
@@ -81,7 +85,7 @@ void ReadBarrier::CompleteRound(uint64_t round) {
 // Returns the first open stream from `stream_index_`, cyclically. The removal of a sealed stream
 // may have committed, in which case a recovery does not fence its members.
 const Stream* ReadBarrier::SelectStream() {
-  const auto& appenders = writer_.appenders();
+  const auto& appenders = append_queue_.appenders();
   for (size_t count = 0; count < appenders.size(); ++count, ++stream_index_) {
     if (stream_index_ >= appenders.size()) stream_index_ = 0;
     const Stream& stream = appenders[stream_index_]->stream();

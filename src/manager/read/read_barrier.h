@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "manager/state/state_committer.h"
-#include "manager/write/log_writer.h"
+#include "manager/write/append_queue.h"
 
 namespace spindown::manager {
 
@@ -15,7 +15,7 @@ class ReadBarrier {
  public:
   using Ticket = uint64_t;
 
-  ReadBarrier(Volume& volume, StateCommitter& committer, const LogWriter& writer);
+  ReadBarrier(VolumeContext& volume, StateCommitter& committer, const AppendQueue& append_queue);
 
   // Starts the barrier for a request that has arrived. Requires a recovered volume.
   Ticket TakeTicket();
@@ -41,9 +41,9 @@ class ReadBarrier {
   const Stream* SelectStream();
   PendingCall<EmptyResponse> SendConfirmation(const Stream& stream, size_t member) const;
 
-  Volume& volume_;
+  VolumeContext& volume_;
   StateCommitter& committer_;
-  const LogWriter& writer_;
+  const AppendQueue& append_queue_;
   uint64_t requested_round_ = 0;
   uint64_t started_round_ = 0;
   uint64_t passed_round_ = 0;

@@ -41,10 +41,10 @@ void ReadPath::Read(ByteRange range, Reply<ReadVolumeResponse> reply) {
 }
 
 Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
-  volume_.host.cache.Prefetch(volume_.cache_owner, range.offset);
-  PrefetchObject(volume_.FindRun(range.offset));
+  cache_.Prefetch(range.offset);
+  PrefetchObject(runs_.FindRun(range.offset));
   const ScopedCount count = IncrementScoped(read_count_);
-  const TimePoint arrival_time = volume_.model_clock.GetTime();
+  const TimePoint arrival_time = volume_.model_clock().GetTime();
   const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
   const Sequence sequence = TrackSequence(range);
   // Random reads of a small hot range also form a sequence, but it never outgrows the window.
@@ -52,10 +52,8 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
       sequence.read_size > (range.offset == sequence.range.end() ? 0 : GetReorderWindowSize(range));
   // Under load, forwarding a long range from a home is cheaper than assembling it from blocks.
   const bool should_skip_cache =
-      range.length > volume_.host.tuning.max_cached_request_size && read_count_ > 1;
-  std::optional<Payload> cached =
-      should_skip_cache ? std::nullopt
-                        : volume_.host.cache.Read(volume_.cache_owner, range, is_scan);
+      range.length > volume_.host().tuning.max_cached_request_size && read_count_ > 1;
+  std::optional<Payload> cached = should_skip_cache ? std::nullopt : cache_.Read(range, is_scan);
   ExtendPrefetch(recent_sequences_.front());
   ReadResult result;
   if (cached) {
@@ -66,7 +64,8 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   }
   while (!barrier_.HasPassed(ticket)) co_await barrier_.round_passed().Wait();
 
-  CountRead(result, volume_.model_clock.GetTime() - arrival_time);
+  if (result.has_read_home) metrics_.CountHomeRead();
+  metrics_.CountRead(volume_.model_clock().GetTime() - arrival_time, result.has_stalled);
   if (result.data) {
     reply.Send(ReadVolumeResponse{*std::move(result.data)});
   } else {
@@ -76,17 +75,15 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
 
 Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequential_length,
                                                TimePoint deadline) {
-  BlockCache& cache = volume_.host.cache;
-  Semaphore& slots = volume_.FindRun(range.offset).homes().front().status->miss_slots;
+  Semaphore& slots = runs_.FindRun(range.offset).homes().front().status->miss_slots;
   const bool must_wait = slots.available() == 0;
   const TimePoint queue_deadline =
-      must_wait ? volume_.clock.GetTime() + kMaxMissQueueTime : TimePoint::max();
+      must_wait ? volume_.clock().GetTime() + kMaxMissQueueTime : TimePoint::max();
   const Semaphore::Permit permit = co_await slots.Acquire();
-  if (std::optional<Payload> cached =
-          must_wait ? cache.Read(volume_.cache_owner, range) : std::nullopt) {
+  if (std::optional<Payload> cached = must_wait ? cache_.Read(range) : std::nullopt) {
     co_return {.data = *std::move(cached)};
   }
-  if (volume_.clock.GetTime() > queue_deadline) {
+  if (volume_.clock().GetTime() > queue_deadline) {
     volume_.RecordProbe("manager.queued_read_refused");
     co_return {.data = MakeError(ErrorCode::kTimeout, "a home disk of volume {} is overloaded",
                                  volume_.id())};
@@ -98,12 +95,12 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
   if (last_fill != fills_.end()) {
     const bool has_stalled = last_fill->reader->has_stalled();
     co_await last_fill->completed.Wait();
-    if (std::optional<Payload> cached = cache.Read(volume_.cache_owner, range)) {
+    if (std::optional<Payload> cached = cache_.Read(range)) {
       co_return {.data = *std::move(cached), .has_stalled = has_stalled};
     }
   }
 
-  RangeReader fill_reader(volume_, IoPriority::kClientRead);
+  RangeReader fill_reader(copies_, IoPriority::kClientRead);
   const ByteRange fill_range = SelectFillRange(range, sequential_length);
   fill_reader.AddRange(fill_range);
   if (fill_reader.NeedsOnlySourceOf(range)) {
@@ -117,7 +114,7 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
 }
 
 Task<ReadPath::ReadResult> ReadPath::ReadWithoutCache(ByteRange range, TimePoint deadline) {
-  RangeReader reader(volume_, IoPriority::kClientRead);
+  RangeReader reader(copies_, IoPriority::kClientRead);
   reader.AddRange(range);
   const Result<> read = co_await reader.Read(deadline);
   co_return {read ? Result<Payload>(reader.TakeData()) : ForwardError(read), reader.has_read_home(),
@@ -128,28 +125,28 @@ Task<Result<Payload>> ReadPath::ReadIntoCache(ByteRange range, RangeReader& read
                                               TimePoint deadline) {
   CacheFill fill{.range = range, .reader = &reader};
   fills_.push_front(fill);
-  const Version start_version = volume_.committed_version;
+  const Version start_version = runs_.committed_version();
   const Result<> read = co_await reader.Read(deadline);
   fill.unlink();
   fill.completed.NotifyAll();
   if (!read) co_return ForwardError(read);
   Payload data = reader.TakeData();
-  if (!volume_.FindRun(range.offset).MayHaveChanged(range, start_version)) {
-    volume_.host.cache.Insert(volume_.cache_owner, range.offset, data);
+  if (!runs_.FindRun(range.offset).MayHaveChanged(range, start_version)) {
+    cache_.Insert(range.offset, data);
   }
   co_return data;
 }
 
 void ReadPath::ExtendPrefetch(Sequence& sequence) {
-  const IoTuning& tuning = volume_.host.tuning;
+  const IoTuning& tuning = volume_.host().tuning;
   if (sequence.read_size < kMinPrefetchFactor * tuning.cache_block_size) return;
   const uint64_t size = AlignUp(GetReadAheadSize(sequence.range.end() - 1) * kMaxReadAheadFactor,
                                 tuning.cache_block_size);
   const uint64_t distance =
       std::min({sequence.read_size / kMinPrefetchFactor, kMaxPrefetchCount * size,
-                volume_.host.config.node.cache_size / kMinPrefetchDistancesPerCache});
+                volume_.host().config.node.cache_size / kMinPrefetchDistancesPerCache});
   if (size == 0 || distance < size) return;
-  const uint64_t run_end = volume_.FindRun(sequence.range.end() - 1).range().end();
+  const uint64_t run_end = runs_.FindRun(sequence.range.end() - 1).range().end();
   uint64_t& offset = sequence.prefetch_end;
   offset = std::max(offset, AlignUp(sequence.range.end(), tuning.cache_block_size));
   for (; offset + size <= std::min(sequence.range.end() + distance, run_end) &&
@@ -160,15 +157,15 @@ void ReadPath::ExtendPrefetch(Sequence& sequence) {
 }
 
 Task<> ReadPath::Prefetch(ByteRange range) {
-  if (volume_.host.cache.Contains(volume_.cache_owner, range)) co_return;
-  RangeReader reader(volume_, IoPriority::kClientRead);
+  if (cache_.Contains(range)) co_return;
+  RangeReader reader(copies_, IoPriority::kClientRead);
   reader.AddRange(range);
   if (!reader.NeedsOnlySourceOf(range) || !reader.AreSourcesSpinning()) co_return;
   const ScopedCount count = IncrementScoped(prefetch_count_);
   volume_.RecordProbe("manager.range_prefetched");
-  ++volume_.counters.home_read_count;
+  metrics_.CountHomeRead();
   // After a failure, the client's own read retries the range or reports the error.
-  std::ignore = co_await ReadIntoCache(range, reader, volume_.model_clock.GetTime());
+  std::ignore = co_await ReadIntoCache(range, reader, volume_.model_clock().GetTime());
 }
 
 ReadPath::Sequence ReadPath::TrackSequence(ByteRange range) {
@@ -190,32 +187,20 @@ ReadPath::Sequence ReadPath::TrackSequence(ByteRange range) {
 }
 
 uint64_t ReadPath::GetReadAheadSize(uint64_t offset) const {
-  return volume_.host.GetTuning(*volume_.FindRun(offset).homes().front().status).read_ahead_size;
+  return volume_.host().GetTuning(*runs_.FindRun(offset).homes().front().status).read_ahead_size;
 }
 
 ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
-  const HostContext& host = volume_.host;
+  const HostContext& host = volume_.host();
   const IoTuning& tuning = host.tuning;
   if (range.length > tuning.max_cached_request_size) return {};
-  const ByteRange run = volume_.FindRun(range.offset).range();
+  const ByteRange run = runs_.FindRun(range.offset).range();
   const uint64_t min_read_ahead = GetReadAheadSize(range.offset);
   const uint64_t read_ahead =
       std::clamp(sequential_length, min_read_ahead, min_read_ahead * kMaxReadAheadFactor);
   const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
   const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), tuning.cache_block_size);
   return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};
-}
-
-void ReadPath::CountRead(const ReadResult& result, Duration latency) {
-  VolumeCounters& counters = volume_.counters;
-  ++counters.read_count;
-  if (result.has_read_home) ++counters.home_read_count;
-  if (latency > volume_.host.config.policy.target_latency) {
-    ++counters.slow_read_count;
-    if (result.has_stalled) ++counters.stalled_read_count;
-  }
-  const auto* const bound = std::ranges::lower_bound(kReadLatencyBounds, latency);
-  ++volume_.read_latency_counts[bound - kReadLatencyBounds.begin()];
 }
 
 }  // namespace spindown::manager

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "manager/cache/volume_cache.h"
 #include "manager/read/range_reader.h"
 #include "manager/read/read_barrier.h"
 #include "rpc/volume_messages.h"
@@ -18,7 +19,14 @@ namespace spindown::manager {
 // disk read. Requires a recovered volume.
 class ReadPath {
  public:
-  ReadPath(Volume& volume, ReadBarrier& barrier) : volume_(volume), barrier_(barrier) {}
+  ReadPath(const VolumeCopies& copies, VolumeCache& cache, VolumeMetrics& metrics,
+           ReadBarrier& barrier)
+      : copies_(copies),
+        volume_(copies.volume),
+        runs_(copies.runs),
+        cache_(cache),
+        metrics_(metrics),
+        barrier_(barrier) {}
 
   void Read(ByteRange range, Reply<ReadVolumeResponse> reply);
 
@@ -57,9 +65,12 @@ class ReadPath {
   uint64_t GetReadAheadSize(uint64_t offset) const;
   // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
   ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);
-  void CountRead(const ReadResult& result, Duration latency);
 
-  Volume& volume_;
+  const VolumeCopies& copies_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  VolumeCache& cache_;
+  VolumeMetrics& metrics_;
   ReadBarrier& barrier_;
   uint32_t read_count_ = 0;
   uint32_t prefetch_count_ = 0;

@@ -44,12 +44,12 @@ SourceCost GetSourceCost(SourceRank rank, const DiskStatus& disk, uint32_t balan
 }  // namespace
 
 void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan) const {
-  if (!volume_.lost_ranges.FindPresent(range).empty()) {
+  if (!copies_.runs.lost_ranges().FindPresent(range).empty()) {
     plan.push_back({.range = range});
     return;
   }
   for (uint64_t offset = range.offset; offset < range.end();) {
-    Run& run = volume_.FindRun(offset);
+    Run& run = copies_.runs.FindRun(offset);
     const ByteRange part = IntersectRanges(range, run.range());
     run.redirects().VisitRange(part, [&](const Redirect& entry) {
       PlanUnloggedRange(run, MakeRange(offset, entry.offset), plan);
@@ -70,7 +70,7 @@ void ReadPlanner::PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) c
     const ByteRange zeros = MakeRange(offset, end_offset);
     plan.push_back({.range = zeros, .data = Payload::FromZeros(zeros.length)});
   };
-  for (const ByteRange allocated : volume_.allocation.FindAllocated(range)) {
+  for (const ByteRange allocated : copies_.runs.allocation().FindAllocated(range)) {
     append_zeros_until(allocated.offset);
     AppendDiskPiece(plan, allocated, SelectSource(run, Version{}, 0, allocated.length), 0);
     offset = allocated.end();
@@ -81,7 +81,7 @@ void ReadPlanner::PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) c
 void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const {
   if (entry.is_zero) {
     plan.push_back({.range = entry.range(), .data = Payload::FromZeros(entry.length)});
-  } else if (auto data = volume_.write_buffer.Read(entry.version, entry.range())) {
+  } else if (auto data = copies_.write_buffer.Read(entry.version, entry.range())) {
     plan.push_back({.range = entry.range(), .data = *std::move(data)});
   } else {
     AppendDiskPiece(plan, entry.range(),
@@ -94,7 +94,7 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
   Source best;
   SourceCost best_cost;
   const auto consider_source = [&](const Source& source) {
-    const IoTuning& tuning = volume_.host.GetTuning(*source.disk);
+    const IoTuning& tuning = copies_.volume.host().GetTuning(*source.disk);
     const uint32_t step = length > tuning.max_cached_request_size ? 1 : tuning.read_balancing_step;
     // A logger reads and verifies whole blocks, which makes even short reads worth spreading.
     const SourceCost cost =
@@ -110,7 +110,7 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
     }
   }
   if (stream != 0 && best_cost.rank > SourceRank::kSpinningLog) {
-    for (DiskStatus* const disk : volume_.streams.at(stream).disks) {
+    for (DiskStatus* const disk : copies_.streams.GetStream(stream).disks) {
       consider_source({.disk = disk, .stream = stream});
     }
   }
@@ -121,7 +121,7 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   if (source.disk == nullptr || source.disk->is_removed) return SourceRank::kDestroyed;
   const DiskStatus& disk = *source.disk;
   if (!disk.IsAvailable()) return RankUnavailableDisk(disk.power_state);
-  const TimePoint now = volume_.clock.GetTime();
+  const TimePoint now = copies_.volume.clock().GetTime();
   const bool is_log = source.home == 0;
   if (now < disk.unreachable_until) return SourceRank::kUnreachable;
   if (disk.view.state == DiskState::kSpinningUp) return SourceRank::kSpinningUp;

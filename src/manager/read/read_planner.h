@@ -4,9 +4,17 @@
 
 #include <cstdint>
 
-#include "manager/state/volume.h"
+#include "manager/state/stream_table.h"
 
 namespace spindown::manager {
+
+// The state that locates every copy of a volume's data. The objects must outlive their readers.
+struct VolumeCopies {
+  VolumeContext& volume;
+  RunTable& runs;
+  StreamTable& streams;
+  const WriteBuffer& write_buffer;
+};
 
 // A copy of some data: a home, or one member of a stream.
 struct Source {
@@ -48,7 +56,8 @@ using ReadPlan = absl::InlinedVector<ReadPiece, 1>;
 // Resolves ranges to the best source of their latest committed contents. Performs no I/O.
 class ReadPlanner {
  public:
-  ReadPlanner(Volume& volume, IoPriority priority) : volume_(volume), priority_(priority) {}
+  ReadPlanner(const VolumeCopies& copies, IoPriority priority)
+      : copies_(copies), priority_(priority) {}
 
   // Appends pieces that cover `range` in offset order. Unallocated, zeroed and buffered parts get
   // their data at once. A piece has no source if every copy is destroyed or excluded.
@@ -66,7 +75,7 @@ class ReadPlanner {
   // `stream` unless it is 0.
   Source SelectSource(Run& run, Version version, StreamId stream, uint64_t length) const;
 
-  Volume& volume_;
+  const VolumeCopies& copies_;
   IoPriority priority_;
   std::vector<Source> excluded_sources_;
 };

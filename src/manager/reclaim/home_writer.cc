@@ -57,8 +57,10 @@ std::vector<ByteRange> HomeBatch::ListEndSectors() const {
   return sectors;
 }
 
-HomeWriter::HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority)
-    : volume_(volume),
+HomeWriter::HomeWriter(const VolumeCopies& copies, Run& run, Home& home, IoPriority priority)
+    : copies_(copies),
+      volume_(copies.volume),
+      runs_(copies.runs),
       run_(run),
       home_id_(home.id),
       disk_(*home.status),
@@ -75,7 +77,7 @@ Task<Result<uint64_t>> HomeWriter::SkipUnwrittenSpace(uint64_t offset) {
       .range = IntersectRanges(run_.range(), {offset, ListHomeDataRequest::kMaxLength})};
   const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
   if (!response) {
-    volume_.HandleHomeError(run_, home_id_, response.error());
+    runs_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
   }
   co_return response->written_ranges.empty() ? request.range.end()
@@ -86,7 +88,7 @@ Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) 
   const FindHomeDamageRequest request{.home = reference_, .priority = priority_, .range = range};
   const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
   if (!response) {
-    volume_.HandleHomeError(run_, home_id_, response.error());
+    runs_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
   }
   for (const ByteRange damaged : response->damaged_ranges) batch.AddRange(damaged);
@@ -96,7 +98,7 @@ Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) 
 // The redirect map has every version that a readable home lacks.
 Task<std::vector<ByteRange>> HomeWriter::FindRangesToCopy(ByteRange range) {
   std::vector<ByteRange> needed_ranges;
-  if (volume_.allocation.FindAllocated(range).empty()) co_return needed_ranges;
+  if (runs_.allocation().FindAllocated(range).empty()) co_return needed_ranges;
   std::vector<ByteRange> written_ranges = co_await ListWrittenRanges(range);
   run_.redirects().VisitRange(range, [&](const Redirect& entry) {
     if (!entry.is_zero) written_ranges.push_back(IntersectRanges(entry.range(), range));
@@ -107,7 +109,7 @@ Task<std::vector<ByteRange>> HomeWriter::FindRangesToCopy(ByteRange range) {
   for (const ByteRange written : written_ranges) {
     if (written.end() <= offset) continue;
     const ByteRange remainder = MakeRange(std::max(offset, written.offset), written.end());
-    for (const ByteRange part : volume_.allocation.FindAllocated(remainder)) {
+    for (const ByteRange part : runs_.allocation().FindAllocated(remainder)) {
       AppendMerged(needed_ranges, part);
     }
     offset = written.end();
@@ -116,7 +118,7 @@ Task<std::vector<ByteRange>> HomeWriter::FindRangesToCopy(ByteRange range) {
 }
 
 void HomeWriter::CountCopiedRange(ByteRange range) {
-  for (const ByteRange part : volume_.allocation.FindAllocated(range)) {
+  for (const ByteRange part : runs_.allocation().FindAllocated(range)) {
     GetHome().copied_size += part.length;
   }
 }
@@ -130,26 +132,26 @@ Task<std::vector<ByteRange>> HomeWriter::ListWrittenRanges(ByteRange range) {
     const Home* const source = run_.FindHome(source_id);
     if (source == nullptr || !source->is_readable || source->IsOutdated() ||
         !source->status->IsAvailable() ||
-        volume_.clock.GetTime() < source->status->unreachable_until) {
+        volume_.clock().GetTime() < source->status->unreachable_until) {
       continue;
     }
     DiskStatus& disk = *source->status;
     const ListHomeDataRequest request{.home = run_.MakeReference(*source), .range = range};
     const auto call = volume_.CallNode(disk, disk.boot_id, request, GetTimeout(1));
     while (!call.is_ready() && disk.IsAvailable()) {
-      co_await volume_.clock.WaitFor(call.completed(), kTargetPollInterval);
+      co_await volume_.clock().WaitFor(call.completed(), kTargetPollInterval);
     }
     if (!call.is_ready()) continue;
     Result<ListHomeDataResponse> response = co_await call;
     if (response) co_return std::move(response->written_ranges);
-    volume_.HandleHomeError(run_, source_id, response.error());
+    runs_.HandleHomeError(run_, source_id, response.error());
   }
   co_return std::vector{range};
 }
 
 Duration HomeWriter::GetTimeout(size_t piece_count) const {
   return kBaseTimeout +
-         volume_.host.ToRealDuration(kMaxSpinUpWait + (kTimeoutPerPiece * piece_count));
+         volume_.host().ToRealDuration(kMaxSpinUpWait + (kTimeoutPerPiece * piece_count));
 }
 
 Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark) {
@@ -173,7 +175,7 @@ Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new
 Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
   std::optional<ByteRange> suspected_range;
   while (true) {
-    RangeReader reader(volume_, priority_);
+    RangeReader reader(copies_, priority_);
     PlanBatch(batch, reader);
     const Result<> read = co_await reader.Read();
     if (read) co_return reader.TakePieces();
@@ -181,11 +183,11 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
     if (!lost_range) co_return ForwardError(read);
     // A loss is final, and one checksum failure can also be due to a concurrent repair.
     if (std::exchange(suspected_range, lost_range) != lost_range) {
-      co_await volume_.clock.SleepFor(kLossConfirmationDelay);
+      co_await volume_.clock().SleepFor(kLossConfirmationDelay);
       continue;
     }
     const std::optional<ByteRange> extended = co_await ExtendLostRange(*lost_range);
-    if (!extended || !volume_.MarkLost(*extended)) co_return ForwardError(read);
+    if (!extended || !runs_.MarkLost(*extended)) co_return ForwardError(read);
   }
 }
 
@@ -213,12 +215,12 @@ Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
 void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {
   if (GetHome().is_readable) reader.AvoidSource({.disk = &disk_, .run = &run_, .home = home_id_});
   const std::vector<Redirect> entries = std::exchange(batch.entries_, {});
-  if (!entries.empty() && volume_.lost_ranges.ranges().empty()) {
+  if (!entries.empty() && runs_.lost_ranges().ranges().empty()) {
     reader.AddEntries(run_, entries);
     return;
   }
   for (const ByteRange range : batch.data_ranges_) {
-    for (const ByteRange part : volume_.lost_ranges.FindAbsent(range)) reader.AddRange(part);
+    for (const ByteRange part : runs_.lost_ranges().FindAbsent(range)) reader.AddRange(part);
   }
 }
 
@@ -238,7 +240,7 @@ Task<Result<>> HomeWriter::AwaitResponse() {
   for (int attempt = 1;; ++attempt) {
     while (!call_->is_ready()) {
       if (IsTargetLost()) co_return MakeError(ErrorCode::kUnavailable, "the home is unavailable");
-      co_await volume_.clock.WaitFor(call_->completed(), kTargetPollInterval);
+      co_await volume_.clock().WaitFor(call_->completed(), kTargetPollInterval);
     }
     const Result<EmptyResponse> response = co_await *call_;
     if (response) {
@@ -246,7 +248,7 @@ Task<Result<>> HomeWriter::AwaitResponse() {
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }
-    volume_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
+    runs_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
     // kOutOfOrder answers the second delivery of a duplicated request.
     if (attempt == kMaxAttemptCount ||
         (!HasError(response, ErrorCode::kTimeout) && !HasError(response, ErrorCode::kUnavailable) &&

@@ -44,7 +44,7 @@ class HomeBatch {
 class HomeWriter {
  public:
   // Requires a `home` without a writer.
-  HomeWriter(Volume& volume, Run& run, Home& home, IoPriority priority);
+  HomeWriter(const VolumeCopies& copies, Run& run, Home& home, IoPriority priority);
   HomeWriter(const HomeWriter&) = delete;
   HomeWriter& operator=(const HomeWriter&) = delete;
   ~HomeWriter() { GetHome().has_writer = false; }
@@ -83,7 +83,9 @@ class HomeWriter {
   Duration GetTimeout(size_t piece_count) const;
   bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
 
-  Volume& volume_;
+  const VolumeCopies& copies_;
+  VolumeContext& volume_;
+  RunTable& runs_;
   Run& run_;
   HomeId home_id_;
   DiskStatus& disk_;

@@ -23,53 +23,59 @@ constexpr Duration kLargeBacklogBatchAge = 30s;
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
 // golden ratio spread consecutive volume IDs evenly.
-Duration GetFirstLazyAge(const Volume& volume) {
+Duration GetFirstLazyAge(const VolumeContext& volume) {
   const double phase = std::fmod((volume.id() - 1) * std::numbers::phi, 1);
   return FromSeconds(ToSeconds(volume.config().lazy_reclaim_age) * (1 - phase));
 }
 
 }  // namespace
 
-Reclaimer::Reclaimer(Volume& volume, StateCommitter& committer, const LogWriter& log_writer)
-    : volume_(volume),
+Reclaimer::Reclaimer(const VolumeCopies& copies, WriteBuffer& write_buffer,
+                     const WritePressure& pressure, StateCommitter& committer,
+                     const AppendQueue& append_queue)
+    : copies_(copies),
+      volume_(copies.volume),
+      runs_(copies.runs),
+      write_buffer_(write_buffer),
+      pressure_(pressure),
       committer_(committer),
-      log_writer_(log_writer),
-      lazy_age_(GetFirstLazyAge(volume)) {}
+      append_queue_(append_queue),
+      lazy_age_(GetFirstLazyAge(volume_)) {}
 
 Task<> Reclaimer::RunLoop() {
-  ChangeSignal::Subscription requests(volume_.reclaim_requested, volume_.model_clock);
+  ChangeSignal::Subscription requests(volume_.reclaim_requested(), volume_.model_clock());
   while (true) {
     DropReclaimedBuffers();
     AdvanceLazyVersion();
     const bool needs_polling = StartDueWorkers();
-    const bool has_backlog = volume_.backlog.entry_count > 0;
-    co_await volume_.clock.SleepFor(kMinCheckInterval);
+    const bool has_backlog = runs_.backlog().entry_count > 0;
+    co_await volume_.clock().SleepFor(kMinCheckInterval);
     co_await (needs_polling ? requests.WaitFor(kEagerBatchAge)
                             : requests.WaitUntil(next_lazy_time_));
-    if (!has_backlog) backlog_since_ = volume_.model_clock.GetTime();
+    if (!has_backlog) backlog_since_ = volume_.model_clock().GetTime();
   }
 }
 
 void Reclaimer::AdvanceLazyVersion() {
-  const TimePoint now = volume_.model_clock.GetTime();
+  const TimePoint now = volume_.model_clock().GetTime();
   if (now >= next_lazy_time_) {
-    lazy_version_ = volume_.committed_version;
+    lazy_version_ = runs_.committed_version();
     next_lazy_time_ = TimePoint::max();
     lazy_age_ = volume_.config().lazy_reclaim_age;
   }
-  const Duration interval = volume_.GetBacklogFraction() >= kLazyBacklogThreshold
+  const Duration interval = runs_.GetBacklogFraction() >= kLazyBacklogThreshold
                                 ? std::min(kLargeBacklogBatchAge, lazy_age_)
                                 : lazy_age_;
-  if (volume_.backlog.entry_count > 0) next_lazy_time_ = std::min(next_lazy_time_, now + interval);
+  if (runs_.backlog().entry_count > 0) next_lazy_time_ = std::min(next_lazy_time_, now + interval);
 }
 
 bool Reclaimer::StartDueWorkers() {
   bool needs_polling = false;
-  const TimePoint now = volume_.clock.GetTime();
-  for (const Run& run : volume_.runs) {
+  const TimePoint now = volume_.clock().GetTime();
+  for (const Run& run : runs_) {
     for (const Home& home : run.homes()) {
       needs_polling |=
-          now < home.retry_time || (volume_.backlog.entry_count > 0 &&
+          now < home.retry_time || (runs_.backlog().entry_count > 0 &&
                                     home.status->view.reclaim_mode == ReclaimMode::kEager);
       if (!HasDueWork(run, home)) continue;
       uint32_t& worker_count = worker_counts_[home.disk];
@@ -78,7 +84,7 @@ bool Reclaimer::StartDueWorkers() {
       }
     }
   }
-  return needs_polling || volume_.IsUnderWritePressure();
+  return needs_polling || pressure_.AreWritesDelayed();
 }
 
 uint32_t Reclaimer::CountWorkers() const {
@@ -89,64 +95,64 @@ uint32_t Reclaimer::CountWorkers() const {
 
 // Drops the records that every home has, and the flushed ones that only sleeping homes lack.
 void Reclaimer::DropReclaimedBuffers() {
-  Version reclaimed = volume_.committed_version;
-  Version flushed = volume_.write_buffer.flush_version();
-  for (const Run& run : volume_.runs) {
+  Version reclaimed = runs_.committed_version();
+  Version flushed = write_buffer_.flush_version();
+  for (const Run& run : runs_) {
     for (const Home& home : run.homes()) {
       if (!run.HasPendingData(home)) continue;
       reclaimed = std::min(reclaimed, home.pending_after);
-      if (volume_.CanReclaim(home)) flushed = std::min(flushed, home.pending_after);
+      if (runs_.CanReclaim(home)) flushed = std::min(flushed, home.pending_after);
     }
   }
-  volume_.write_buffer.DropThrough(std::max(reclaimed, flushed));
+  write_buffer_.DropThrough(std::max(reclaimed, flushed));
 }
 
 // Batches grow while eager reclaim fails to empty the backlog, because writes keep arriving.
 Duration Reclaimer::GetEagerBatchAge(const DiskStatus& disk) const {
   const Duration busy_time =
-      volume_.model_clock.GetTime() - std::max(backlog_since_, disk.reclaim_mode_since);
+      volume_.model_clock().GetTime() - std::max(backlog_since_, disk.reclaim_mode_since);
   return std::clamp(busy_time / kMinEagerPassCount, kEagerBatchAge, kMaxEagerBatchAge);
 }
 
 bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
-  return home.watermark < run.urgent_version || volume_.IsReclaimForced(run, home);
+  return home.watermark < run.urgent_version || pressure_.IsReclaimForced(run, home);
 }
 
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (!run.HasPendingData(home)) return false;
-  if (volume_.IsReclaimForced(run, home)) return true;
+  if (pressure_.IsReclaimForced(run, home)) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
   return home.watermark < run.urgent_version ||
-         home.pending_after < std::max(lazy_version_, volume_.write_buffer.flush_version()) ||
+         home.pending_after < std::max(lazy_version_, write_buffer_.flush_version()) ||
          (mode == ReclaimMode::kEager &&
-          volume_.model_clock.GetTime() - home.pending_since >= GetEagerBatchAge(*home.status));
+          volume_.model_clock().GetTime() - home.pending_since >= GetEagerBatchAge(*home.status));
 }
 
 bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
   return home.is_readable && !home.IsOutdated() && !home.has_writer && !home.is_drop_pending &&
          home.status->IsAvailable() &&
          (IsPassDue(run, home) || IsRepairDue(home) || IsScanDue(run, home)) &&
-         volume_.clock.GetTime() >= home.retry_time;
+         volume_.clock().GetTime() >= home.retry_time;
 }
 
 Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount worker_count) {
-  for (size_t index = 0; index < volume_.runs.size(); ++index) {  // NOLINT(modernize-loop-convert)
-    Run& run = volume_.runs[index];
+  for (size_t index = 0; index < runs_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    Run& run = runs_[index];
     const auto is_due = [&](const Home& home) {
       return home.status == disk && HasDueWork(run, home);
     };
     if (std::ranges::none_of(run.homes(), is_due)) continue;
-    const Semaphore::Permit permit = co_await volume_.host.reclaim_slots.Acquire();
-    co_await volume_.host.reclaim_rate.WaitUntilReady();
+    const Semaphore::Permit permit = co_await volume_.host().reclaim_slots.Acquire();
+    co_await volume_.host().reclaim_rate.WaitUntilReady();
     const auto home = std::ranges::find_if(run.homes(), is_due);
     if (home != run.homes().end()) co_await UpdateHome(run, *home);
   }
-  volume_.reclaim_requested.Notify();
+  volume_.reclaim_requested().Notify();
 }
 
 Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
-  HomeWriter writer(volume_, run, home,
+  HomeWriter writer(copies_, run, home,
                     IsUrgent(run, home) ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
   Result<> result;
   if (IsRepairDue(home)) {
@@ -161,15 +167,15 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
     CommitProgress(*writer.GetHome().status);
   } else {
     volume_.RecordProbe("manager.reclaim_failed");
-    writer.GetHome().retry_time = volume_.clock.GetTime() + kRetryDelay;
+    writer.GetHome().retry_time = volume_.clock().GetTime() + kRetryDelay;
   }
 }
 
 // When a wake-up or a turn has emptied the backlog, the logs are emptied at once too. That happens
 // once for each change of the reclaim mode, so the commit rate stays independent of the write rate.
 void Reclaimer::CommitProgress(const DiskStatus& disk) {
-  if (volume_.backlog.entry_count == 0 && disk.reclaim_mode_since > prompt_commit_time_) {
-    prompt_commit_time_ = volume_.model_clock.GetTime();
+  if (runs_.backlog().entry_count == 0 && disk.reclaim_mode_since > prompt_commit_time_) {
+    prompt_commit_time_ = volume_.model_clock().GetTime();
     committer_.RequestCommit();
   } else {
     committer_.ScheduleCommit();
@@ -178,31 +184,31 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   const Version watermark = writer.GetHome().watermark;
-  const Version new_watermark = volume_.committed_version;
-  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
+  const Version new_watermark = runs_.committed_version();
+  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock().GetTime());
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
-    HomeBatch batch(SelectReclaimBatch(volume_.host.GetTuning(*writer.GetHome().status),
-                                       log_writer_.queued_size(), CountWorkers()));
+    HomeBatch batch(SelectReclaimBatch(volume_.host().GetTuning(*writer.GetHome().status),
+                                       append_queue_.queued_size(), CountWorkers()));
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
       batch.AddEntry(entry);
       remaining = MakeRange(entry.end(), remaining.end());
       return !batch.IsFull();
     });
-    volume_.host.reclaim_rate.ChargeBytes(batch.data_size());
+    volume_.host().reclaim_rate.ChargeBytes(batch.data_size());
     return batch;
   };
   HomeBatch batch = collect_batch();
   for (; batch.IsFull(); batch = collect_batch()) {
     if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
-    co_await volume_.host.reclaim_rate.WaitUntilReady();
+    co_await volume_.host().reclaim_rate.WaitUntilReady();
   }
   const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
   if (!written || !writer.GetHome().is_readable) co_return written;
   run.CompletePass(writer.GetHome());
-  volume_.relog_requested.Notify();
+  volume_.relog_requested().Notify();
   co_return {};
 }
 

@@ -5,7 +5,7 @@
 
 #include "manager/reclaim/home_writer.h"
 #include "manager/state/state_committer.h"
-#include "manager/write/log_writer.h"
+#include "manager/write/append_queue.h"
 
 namespace spindown::manager {
 
@@ -15,10 +15,11 @@ namespace spindown::manager {
 //
 // DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
 // is old, or when its memory, its log space or its share of the backlog bound is needed. kNone:
-// only if Volume::IsReclaimForced.
+// only if WritePressure::IsReclaimForced.
 class Reclaimer {
  public:
-  Reclaimer(Volume& volume, StateCommitter& committer, const LogWriter& log_writer);
+  Reclaimer(const VolumeCopies& copies, WriteBuffer& write_buffer, const WritePressure& pressure,
+            StateCommitter& committer, const AppendQueue& append_queue);
 
   // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
@@ -39,9 +40,13 @@ class Reclaimer {
   void CommitProgress(const DiskStatus& disk);
   Task<Result<>> RunPass(Run& run, HomeWriter& writer);
 
-  Volume& volume_;
+  const VolumeCopies& copies_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  WriteBuffer& write_buffer_;
+  const WritePressure& pressure_;
   StateCommitter& committer_;
-  const LogWriter& log_writer_;
+  const AppendQueue& append_queue_;
   Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.
   // The kLazy homes are due if they lack a version up to this one.
   Version lazy_version_;

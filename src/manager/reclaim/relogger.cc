@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/payload_cursor.h"
-#include "manager/read/range_reader.h"
 #include "manager/state/byte_ranges.h"
 
 namespace spindown::manager {
@@ -39,11 +38,11 @@ bool DelaysPowerOff(const Stream& stream) {
 }  // namespace
 
 void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
-  Stream* const stream = volume_.FindStream(request.stream);
+  Stream* const stream = streams_.FindStream(request.stream);
   if (stream == nullptr) return;
   volume_.RecordProbe("manager.log_release_requested");
   committer_.ResendTruncation(request.stream);
-  const TimePoint now = volume_.clock.GetTime();
+  const TimePoint now = volume_.clock().GetTime();
   if (request.end_index > std::max(stream->release_end_index, stream->start_index)) {
     const uint64_t min_count =
         (stream->committed_end_index - stream->start_index) / kMaxReleaseStepCount;
@@ -53,11 +52,11 @@ void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
     stream->release_fill_fraction = request.fill_fraction;
     stream->release_expiry = now + kReleaseValidity;
   }
-  volume_.relog_requested.Notify();
+  volume_.relog_requested().Notify();
 }
 
 Task<> Relogger::RunLoop() {
-  ChangeSignal::Subscription changes(volume_.relog_requested, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.relog_requested(), volume_.clock());
   while (true) {
     const Releases releases = PlanReleases();
     if (releases.empty()) {
@@ -66,25 +65,25 @@ Task<> Relogger::RunLoop() {
     }
     co_await RelogRuns(RequestReclaim(releases));
     RequestTruncation(releases);
-    co_await volume_.clock.SleepFor(kMinCheckInterval);
+    co_await volume_.clock().SleepFor(kMinCheckInterval);
     co_await changes.WaitFor(kMaxCheckInterval);
   }
 }
 
 Relogger::Releases Relogger::PlanReleases() {
-  const TimePoint now = volume_.clock.GetTime();
+  const TimePoint now = volume_.clock().GetTime();
   Releases releases;
   bool is_blocked = false;
-  size_t newer_stream_count = volume_.streams.size();
-  for (const auto& [stream_id, stream] : volume_.streams) {
+  size_t newer_stream_count = streams_.size();
+  for (const auto& [stream_id, stream] : streams_) {
     const bool is_excess = --newer_stream_count >= kMaxStreamCount && stream.end_index;
     if (stream.start_index == stream.committed_end_index) continue;
-    if ((stream.NeedsEvacuation() || is_excess) && !volume_.directive.should_quiesce) {
+    if ((stream.NeedsEvacuation() || is_excess) && !volume_.directive().should_quiesce) {
       const bool can_relog = CanRelog(stream, true);
       is_blocked |= !can_relog;
       // Client writes need the last log space more than a drain that nothing waits for.
       const bool is_deferred = can_relog && IsPlannedDrain(stream) &&
-                               writer_.SelectStream(now)->fill_fraction() >= kRelocationLimit;
+                               append_queue_.SelectStream(now)->fill_fraction() >= kRelocationLimit;
       releases[stream_id] = {UINT64_MAX, can_relog && !is_deferred,
                              !can_relog && now >= forced_reclaim_time_};
     } else if (now < stream.release_expiry && stream.start_index < stream.release_end_index) {
@@ -98,8 +97,9 @@ Relogger::Releases Relogger::PlanReleases() {
 }
 
 bool Relogger::CanRelog(const Stream& stream, bool is_evacuation) const {
-  const StreamAppender* const target = writer_.SelectStream(volume_.clock.GetTime());
-  if (target == nullptr || target->stream().NeedsEvacuation() || volume_.directive.should_quiesce) {
+  const StreamAppender* const target = append_queue_.SelectStream(volume_.clock().GetTime());
+  if (target == nullptr || target->stream().NeedsEvacuation() ||
+      volume_.directive().should_quiesce) {
     return false;
   }
   if (is_evacuation) return target->fill_fraction() < 1;
@@ -110,29 +110,29 @@ bool Relogger::CanRelog(const Stream& stream, bool is_evacuation) const {
 // True if most of the volume's records are dead, so that re-logging shrinks its use of the logs.
 bool Relogger::IsCompactionUseful() const {
   uint64_t record_count = 0;
-  for (const auto& [stream_id, stream] : volume_.streams) {
+  for (const auto& [stream_id, stream] : streams_) {
     record_count += stream.committed_end_index - stream.start_index;
   }
   // A few records can pin a tail behind which the records of other volumes are dead.
-  return volume_.backlog.entry_count * 2 < record_count ||
-         volume_.backlog.data_size <= writer_.GetMaxRecordSize();
+  return runs_.backlog().entry_count * 2 < record_count ||
+         runs_.backlog().data_size <= append_queue_.GetMaxRecordSize();
 }
 
 std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
   std::vector<Run*> runs_to_relog;
-  for (Run& run : volume_.runs) {
+  for (Run& run : runs_) {
     const auto request_reclaim = [&](Version& requested_version) {
       if (requested_version > run.min_watermark()) return;
       requested_version = run.last_version();
-      volume_.reclaim_requested.Notify();
+      volume_.reclaim_requested().Notify();
     };
     bool should_relog = false;
     for (const LogLocation& pin : run.pins()) {
       const auto release = releases.find(pin.stream);
       if (release == releases.end() || pin.index >= release->second.end_index) continue;
-      if (volume_.CanReclaim(run)) {
+      if (runs_.CanReclaim(run)) {
         request_reclaim(run.urgent_version);
-        if (!DelaysPowerOff(volume_.streams.at(pin.stream))) continue;
+        if (!DelaysPowerOff(streams_.GetStream(pin.stream))) continue;
       } else if (release->second.is_forced) {
         request_reclaim(run.forced_version);
       }
@@ -144,9 +144,9 @@ std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
 }
 
 void Relogger::RequestTruncation(const Releases& releases) {
-  for (const auto [stream_id, start_index] : volume_.ComputeStartIndexes()) {
+  for (const auto [stream_id, start_index] : streams_.ComputeStartIndexes(runs_)) {
     const auto release = releases.find(stream_id);
-    const Stream& stream = volume_.streams.at(stream_id);
+    const Stream& stream = streams_.GetStream(stream_id);
     if (release == releases.end() || start_index == stream.start_index) continue;
     if (release->second.is_forced ||
         start_index >= std::min(release->second.end_index, stream.committed_end_index)) {
@@ -193,32 +193,30 @@ Task<> Relogger::RelogRuns(std::vector<Run*> runs) {
 Relogger::Batch Relogger::TakeBatch(std::span<const Redirect>& entries) {
   const Releases releases = PlanReleases();
   const auto is_planned = [&](const auto& release) {
-    return IsPlannedDrain(volume_.streams.at(release.first));
+    return IsPlannedDrain(streams_.GetStream(release.first));
   };
   Batch batch{.is_paced =
-                  !volume_.is_short_of_log_space && std::ranges::all_of(releases, is_planned)};
+                  !pressure_.is_short_of_log_space() && std::ranges::all_of(releases, is_planned)};
   const uint64_t max_size = std::min(batch.is_paced ? kMaxUncommittedSize : kMaxBatchSize,
-                                     kMaxBatchSizeInRecords * writer_.GetMaxRecordSize());
+                                     kMaxBatchSizeInRecords * append_queue_.GetMaxRecordSize());
   const StreamId stream = entries.front().stream;
   for (; !entries.empty() && entries.front().stream == stream &&
          batch.entries.size() < kMaxBatchEntryCount && batch.data_size < max_size;
        entries = entries.subspan(1)) {
     const Redirect& listed = entries.front();
-    volume_.FindRun(listed.offset)
-        .redirects()
-        .VisitRange(listed.range(), [&](const Redirect& live) {
-          if (live.version == listed.version && MustRelog(live, releases)) {
-            batch.entries.push_back(live);
-            batch.data_size += live.data_size();
-          }
-          return true;
-        });
+    runs_.FindRun(listed.offset).redirects().VisitRange(listed.range(), [&](const Redirect& live) {
+      if (live.version == listed.version && MustRelog(live, releases)) {
+        batch.entries.push_back(live);
+        batch.data_size += live.data_size();
+      }
+      return true;
+    });
   }
   return batch;
 }
 
 Task<bool> Relogger::RelogBatch(const Batch& batch) {
-  RangeReader reader(volume_, IoPriority::kUrgentReclaim);
+  RangeReader reader(copies_, IoPriority::kUrgentReclaim);
   for (const Redirect& entry : batch.entries) {
     if (!entry.is_zero) reader.AddRange(entry.range());
   }
@@ -226,19 +224,20 @@ Task<bool> Relogger::RelogBatch(const Batch& batch) {
   if (read) {
     co_await AppendCopies(batch.entries, reader.TakeData());
     if (batch.is_paced) {
-      co_await volume_.model_clock.SleepUntil(volume_.host.relog_rate.ChargeBytes(batch.data_size));
+      co_await volume_.model_clock().SleepUntil(
+          volume_.host().relog_rate.ChargeBytes(batch.data_size));
     }
     co_return true;
   }
   volume_.RecordProbe("manager.relog_read_failed");
-  co_await volume_.clock.SleepFor(kMinCheckInterval);
+  co_await volume_.clock().SleepFor(kMinCheckInterval);
   if (HasError(read, ErrorCode::kUnavailable)) co_return false;
   // Only reclaim can mark a record without an intact copy as lost.
   for (const Redirect& entry : batch.entries) {
-    Run& run = volume_.FindRun(entry.offset);
+    Run& run = runs_.FindRun(entry.offset);
     run.forced_version = run.last_version();
   }
-  volume_.reclaim_requested.Notify();
+  volume_.reclaim_requested().Notify();
   co_return true;
 }
 
@@ -247,28 +246,28 @@ Task<> Relogger::AppendCopies(const std::vector<Redirect>& entries, Payload data
   PayloadCursor cursor(data);
   uint64_t uncommitted_size = 0;
   for (const Redirect& entry : entries) {
-    if (uncommitted_size >= kMaxUncommittedSize || writer_.IsWindowFull()) {
-      co_await writer_.AwaitCommits();
+    if (uncommitted_size >= kMaxUncommittedSize || append_queue_.IsWindowFull()) {
+      co_await append_queue_.AwaitCommits();
       uncommitted_size = 0;
     }
     // Where the entry has been superseded, the reader may have returned the newer data.
     const Payload entry_data = cursor.Take(entry.data_size());
-    const Run& run = volume_.FindRun(entry.offset);
+    const Run& run = runs_.FindRun(entry.offset);
     run.redirects().VisitRange(entry.range(), [&](const Redirect& live) {
       if (live.version != entry.version) return true;
       LogRecord copy{.version = live.version, .range = live.range()};
       if (!live.is_zero) copy.data = entry_data.Slice(live.offset - entry.offset, live.length);
-      writer_.AppendCopy(copy, AppendClass::kRelocation, *this);
+      append_queue_.AppendCopy(copy, AppendClass::kRelocation, *this);
       return true;
     });
     uncommitted_size += entry.data_size();
   }
-  co_await writer_.AwaitCommits();
+  co_await append_queue_.AwaitCommits();
 }
 
 void Relogger::HandleCommit(const LogRecord& record, LogLocation location) {
   committer_.ScheduleCommit();  // The record may have been reclaimed meanwhile.
-  volume_.FindRun(record.range.offset)
+  runs_.FindRun(record.range.offset)
       .RelocateRecord(Redirect::Make(record.range, record.data.empty(), record.version, location));
 }
 

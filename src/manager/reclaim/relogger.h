@@ -5,8 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "manager/read/range_reader.h"
 #include "manager/state/state_committer.h"
-#include "manager/write/log_writer.h"
+#include "manager/write/append_queue.h"
 
 namespace spindown::manager {
 
@@ -16,8 +17,15 @@ namespace spindown::manager {
 // and if that is impossible its reclaim is forced. A node that powers off gets both.
 class Relogger final : private CommitListener {
  public:
-  Relogger(Volume& volume, StateCommitter& committer, LogWriter& writer)
-      : volume_(volume), committer_(committer), writer_(writer) {}
+  Relogger(const VolumeCopies& copies, const WritePressure& pressure, StateCommitter& committer,
+           AppendQueue& append_queue)
+      : copies_(copies),
+        volume_(copies.volume),
+        runs_(copies.runs),
+        streams_(copies.streams),
+        pressure_(pressure),
+        committer_(committer),
+        append_queue_(append_queue) {}
 
   // Never completes. Requires a recovered volume.
   Task<> RunLoop();
@@ -56,9 +64,13 @@ class Relogger final : private CommitListener {
   Task<> AppendCopies(const std::vector<Redirect>& entries, Payload data);
   void HandleCommit(const LogRecord& record, LogLocation location) override;
 
-  Volume& volume_;
+  const VolumeCopies& copies_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  StreamTable& streams_;
+  const WritePressure& pressure_;
   StateCommitter& committer_;
-  LogWriter& writer_;
+  AppendQueue& append_queue_;
   // When an evacuation that has no stream to re-log to starts to force reclaim.
   TimePoint forced_reclaim_time_ = TimePoint::max();
 };

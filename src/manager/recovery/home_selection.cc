@@ -14,37 +14,37 @@ auto RankHome(const Home& home) {
                     !home.is_damaged, home.watermark, home.status->IsAvailable());
 }
 
-Task<bool> ConfirmWatermark(Volume& volume, Run& run, const Home& home) {
+Task<bool> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, const Home& home) {
   const HomeId home_id = home.id;
   const auto response =
       co_await volume.CallNode(*home.status, home.status->boot_id,
                                ReadHomeRequest{.home = run.MakeReference(home)}, kReadTimeout);
   // The first request after a boot times out while the disk spins up.
   if (!response && !HasError(response, ErrorCode::kTimeout)) {
-    volume.HandleHomeError(run, home_id, response.error());
+    runs.HandleHomeError(run, home_id, response.error());
   }
   co_return response.has_value();
 }
 
 }  // namespace
 
-Task<> KeepNewestHome(Volume& volume, Run& run) {
+Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run) {
   ScopedCount wait;
   while (std::ranges::count_if(run.homes(), &Home::is_readable) > 1) {
     Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);
     if (newest.status->is_removed) co_return;  // So is every other home.
     const HomeId newest_id = newest.id;
     if (newest.IsOutdated()) {
-      volume.InvalidateHome(run, newest);
+      runs.InvalidateHome(run, newest);
     } else if (!newest.status->IsAvailable()) {
-      wait = volume.waits.BeginWait(WaitReason::kReadSource, newest.disk);
-    } else if (co_await ConfirmWatermark(volume, run, newest)) {
+      wait = volume.waits().BeginWait(WaitReason::kReadSource, newest.disk);
+    } else if (co_await ConfirmWatermark(volume, runs, run, newest)) {
       for (Home& home : run.homes()) {
-        if (home.is_readable && home.id != newest_id) volume.InvalidateHome(run, home);
+        if (home.is_readable && home.id != newest_id) runs.InvalidateHome(run, home);
       }
       co_return;
     }
-    co_await volume.clock.SleepFor(kRetryDelay);
+    co_await volume.clock().SleepFor(kRetryDelay);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/state/volume.h"
+#include "manager/state/run_table.h"
 
 namespace spindown::manager {
 
@@ -10,6 +10,6 @@ namespace spindown::manager {
 // It keeps the home with the highest watermark, once its disk has confirmed that watermark. It
 // waits for a node that is off, and keeps a home that has damaged sectors, or is on a failed node
 // or disk, only as a last resort.
-Task<> KeepNewestHome(Volume& volume, Run& run);
+Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run);
 
 }  // namespace spindown::manager

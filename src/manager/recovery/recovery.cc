@@ -23,10 +23,10 @@ Task<> Recovery::RecoverVolume() {
   co_await RelogTails();
 
   const Version version = Version::Make(volume_.epoch(), 0);
-  volume_.decided_version = version;
+  committer_.set_decided_version(version);
   if (has_started_reclaim_) co_await committer_.Commit();
   co_await ApplyRecords(version);
-  for (auto& [stream_id, stream] : volume_.streams) {
+  for (auto& [stream_id, stream] : streams_) {
     if (stream.epoch < volume_.epoch()) stream.end_index = stream.committed_end_index;
   }
   co_await committer_.Commit();
@@ -38,7 +38,7 @@ Task<> Recovery::RecoverVolume() {
 // reached no home, and would only use up the recovery reserve.
 void Recovery::SealStreamsOfInterruptedRecoveries() {
   Epoch first_open_epoch = volume_.epoch();
-  for (auto& [stream_id, stream] : volume_.streams) {
+  for (auto& [stream_id, stream] : streams_) {
     if (stream.end_index) continue;
     first_open_epoch = std::min(first_open_epoch, stream.epoch);
     if (stream.epoch == first_open_epoch || stream.epoch == volume_.epoch()) continue;
@@ -46,44 +46,44 @@ void Recovery::SealStreamsOfInterruptedRecoveries() {
     stream.end_index = stream.committed_end_index;
     committer_.RequestCommit();
   }
-  std::erase_if(volume_.streams, [](const auto& entry) {
-    return entry.second.end_index == entry.second.start_index;
-  });
+  streams_.EraseStreams(
+      [](const Stream& stream) { return stream.end_index == stream.start_index; });
 }
 
 Task<> Recovery::RecoverStreams() {
   TaskScope tasks;
-  for (auto& [stream_id, stream] : volume_.streams) {
+  for (auto& [stream_id, stream] : streams_) {
     if (stream.epoch < volume_.epoch()) tasks.Spawn(RecoverStream(stream));
   }
   co_await tasks.Join();
 
-  const auto exists = [&](StreamId stream_id) { return volume_.streams.contains(stream_id); };
-  if (std::ranges::none_of(volume_.record.abandoned_streams, exists)) co_return;
-  for (Run& run : volume_.runs) tasks.Spawn(KeepNewestHome(volume_, run));
+  const auto exists = [&](StreamId stream_id) { return streams_.Contains(stream_id); };
+  if (std::ranges::none_of(volume_.record().abandoned_streams, exists)) co_return;
+  for (Run& run : runs_) tasks.Spawn(KeepNewestHome(volume_, runs_, run));
   co_await tasks.Join();
 }
 
 Task<> Recovery::RecoverStream(Stream& stream) {
-  StreamRecovery recovery(volume_, stream);
+  StreamRecovery recovery(volume_, streams_, stream);
   const RecoveredStream recovered = co_await recovery.Recover();
   std::vector<Redirect>& records = records_[stream.id];
   // A restore of the metadata without the manager's journal can revert a resize.
-  const uint64_t end_offset = volume_.runs.back().range().end();
+  const uint64_t end_offset = runs_.end_offset();
   for (const LogIndexEntry& entry : recovered.committed_entries) {
     if (entry.range.offset >= end_offset || IsReclaimed(entry.range, entry.version)) continue;
     records.push_back(
         Redirect::Make(entry.range, entry.is_zero, entry.version, {stream.id, entry.index}));
   }
   for (const LogRecord& record : recovered.tail) {
-    if (record.range.offset >= end_offset || record.version <= volume_.decided_version) continue;
+    if (record.range.offset >= end_offset || record.version <= committer_.decided_version())
+      continue;
     tail_records_[{record.version, record.range}] = record;
   }
 }
 
 // The record that superseded such a record may have been truncated, so it must be ignored.
 bool Recovery::IsReclaimed(ByteRange range, Version version) const {
-  return version <= volume_.FindRun(range.offset).min_watermark();
+  return version <= runs_.FindRun(range.offset).min_watermark();
 }
 
 Task<> Recovery::RelogTails() {
@@ -93,16 +93,16 @@ Task<> Recovery::RelogTails() {
   // HandleCommit erases only records that this loop has passed.
   for (const auto& [key, record] : tail_records_) {
     volume_.RecordProbe("manager.recovery_relogged");
-    if (writer_.IsWindowFull()) co_await AwaitCopies();
-    writer_.AppendCopy(record, AppendClass::kRecovery, *this);
+    if (append_queue_.IsWindowFull()) co_await AwaitCopies();
+    append_queue_.AppendCopy(record, AppendClass::kRecovery, *this);
   }
   co_await AwaitCopies();
 }
 
 Task<> Recovery::AwaitCopies() {
-  while (!writer_.IsIdle()) {
-    if (co_await volume_.clock.WaitFor(writer_.committed(), kMaxCopyStall)) continue;
-    if (volume_.is_short_of_log_space && !tail_records_.empty()) {
+  while (!append_queue_.IsIdle()) {
+    if (co_await volume_.clock().WaitFor(append_queue_.committed(), kMaxCopyStall)) continue;
+    if (pressure_.is_short_of_log_space() && !tail_records_.empty()) {
       co_await ReclaimThrough({tail_records_.begin()->second.version.value - 1});
     }
   }
@@ -111,7 +111,7 @@ Task<> Recovery::AwaitCopies() {
 void Recovery::HandleCommit(const LogRecord& record, LogLocation location) {
   records_[location.stream].push_back(
       Redirect::Make(record.range, record.data.empty(), record.version, location));
-  uint64_t& unapplied_index = volume_.streams.at(location.stream).first_unapplied_index;
+  uint64_t& unapplied_index = streams_.GetStream(location.stream).first_unapplied_index;
   unapplied_index = std::min(unapplied_index, location.index);
   // Copies commit in order, possibly in several parts.
   const auto oldest = tail_records_.begin();
@@ -119,39 +119,39 @@ void Recovery::HandleCommit(const LogRecord& record, LogLocation location) {
 }
 
 Task<> Recovery::ReclaimThrough(Version version) {
-  if (has_started_reclaim_ && version == volume_.committed_version) co_return;
+  if (has_started_reclaim_ && version == runs_.committed_version()) co_return;
   volume_.RecordProbe("manager.recovery_reclaimed");
   // Every later recovery must find the same records, before any of them reaches a home.
-  volume_.decided_version = version;
+  committer_.set_decided_version(version);
   co_await committer_.Commit();
   co_await ApplyRecords(version);
-  for (Run& run : volume_.runs) run.forced_version = run.last_version();
+  for (Run& run : runs_) run.forced_version = run.last_version();
   StartReclaim();
   committer_.RequestCommit();
 }
 
 void Recovery::StartReclaim() {
   if (!std::exchange(has_started_reclaim_, true)) start_reclaim_();
-  volume_.reclaim_requested.Notify();
+  volume_.reclaim_requested().Notify();
 }
 
 Task<> Recovery::ApplyRecords(Version version) {
-  const TimePoint model_time = volume_.model_clock.GetTime();
+  const TimePoint model_time = volume_.model_clock().GetTime();
   size_t applied_count = 0;
   for (std::vector<Redirect>& records : TakeRecords(version)) {
     if (!std::ranges::is_sorted(records, {}, &Redirect::version)) {
       std::ranges::stable_sort(records, {}, &Redirect::version);
     }
     for (const Redirect& record : std::exchange(records, {})) {
-      volume_.ApplyRecord(record, model_time);
+      runs_.ApplyRecord(record, model_time);
       // A reclaim pass must not start from incomplete maps.
       if (++applied_count % kRecordsPerTimeSlice == 0 && !has_started_reclaim_) {
-        co_await volume_.clock.SleepFor(kTimeSliceGap);
+        co_await volume_.clock().SleepFor(kTimeSliceGap);
       }
     }
   }
-  volume_.committed_version = version;
-  for (auto& [stream_id, stream] : volume_.streams) {
+  runs_.set_committed_version(version);
+  for (auto& [stream_id, stream] : streams_) {
     const std::vector<Redirect>& records = records_[stream_id];
     stream.first_unapplied_index =
         records.empty() ? UINT64_MAX : std::ranges::min(records, {}, &Redirect::index).index;
@@ -161,13 +161,13 @@ Task<> Recovery::ApplyRecords(Version version) {
 std::vector<std::vector<Redirect>> Recovery::TakeRecords(Version version) {
   const auto is_taken = [&](const Redirect& record) { return record.version <= version; };
   // Of the copies of one version the last is kept: that in the newest stream with intact members.
-  std::vector<std::vector<Redirect>> run_records(volume_.runs.size());
+  std::vector<std::vector<Redirect>> run_records(runs_.size());
   for (const bool needs_evacuation : {true, false}) {
-    for (const auto& [stream_id, stream] : volume_.streams) {
+    for (const auto& [stream_id, stream] : streams_) {
       if (stream.NeedsEvacuation() != needs_evacuation) continue;
       std::vector<Redirect>& records = records_[stream_id];
       for (const Redirect& record : std::exchange(records, {})) {
-        (is_taken(record) ? run_records[volume_.FindRunIndex(record.offset)] : records)
+        (is_taken(record) ? run_records[runs_.FindRunIndex(record.offset)] : records)
             .push_back(record);
       }
     }

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "manager/state/state_committer.h"
-#include "manager/write/log_writer.h"
+#include "manager/write/append_queue.h"
 
 namespace spindown::manager {
 
@@ -19,11 +19,15 @@ namespace spindown::manager {
 class Recovery final : private CommitListener {
  public:
   // `start_reclaim` starts the loops that write homes. RecoverVolume calls it once.
-  Recovery(Volume& volume, StateCommitter& committer, LogWriter& writer,
+  Recovery(VolumeContext& volume, RunTable& runs, StreamTable& streams,
+           const WritePressure& pressure, StateCommitter& committer, AppendQueue& append_queue,
            std::function<void()> start_reclaim)
       : volume_(volume),
+        runs_(runs),
+        streams_(streams),
+        pressure_(pressure),
         committer_(committer),
-        writer_(writer),
+        append_queue_(append_queue),
         start_reclaim_(std::move(start_reclaim)) {}
 
   // Completes when the volume may serve. Requires a running StreamReconciler. Call it once.
@@ -46,9 +50,12 @@ class Recovery final : private CommitListener {
   // Returns them by run index.
   std::vector<std::vector<Redirect>> TakeRecords(Version version);
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  StreamTable& streams_;
+  const WritePressure& pressure_;
   StateCommitter& committer_;
-  LogWriter& writer_;
+  AppendQueue& append_queue_;
   std::function<void()> start_reclaim_;
   bool has_started_reclaim_ = false;
   std::map<StreamId, std::vector<Redirect>> records_;  // Committed and unapplied.

@@ -18,7 +18,7 @@ constexpr Duration kReadTimeout = 3s;
 }  // namespace
 
 Task<RecoveredStream> StreamRecovery::Recover() {
-  ChangeSignal::Subscription fetched(index_fetched_, volume_.clock);
+  ChangeSignal::Subscription fetched(index_fetched_, volume_.clock());
   fetches_.Spawn(KeepIndexCurrent(0));
   fetches_.Spawn(KeepIndexCurrent(1));
   while (true) {
@@ -41,16 +41,16 @@ Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
     // Its records can no longer be read, so the member counts as if it had never answered.
     if (disk.is_removed || disk.HasFailed()) indexes_[member].reset();
     if (!IsSettled(member) && disk.IsAvailable()) co_await FetchIndex(member);
-    co_await volume_.clock.SleepFor(kRetryDelay);
+    co_await volume_.clock().SleepFor(kRetryDelay);
   }
 }
 
 Task<> StreamRecovery::FetchIndex(size_t member) {
-  Result<LogIndex> index = co_await FetchLogIndex(volume_, stream_, member);
+  Result<MemberIndex> index = co_await FetchMemberIndex(volume_, stream_, member);
   if (!index) co_return;
   const auto [disk, opening_boot_id] = stream_.members[member];
   if (!stream_.end_index && index->boot_id != opening_boot_id) {
-    const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
+    const auto node = co_await GetRecord<NodeRecord>(volume_.host().metadata, disk.node);
     if (!node) co_return;
     was_reset_[member] = node->record.log_reset_boot_ids.at(disk.index) > opening_boot_id;
   }
@@ -76,7 +76,7 @@ bool StreamRecovery::IsTailKnown() const {
 // A member that has not restarted lists every record that it has acknowledged.
 bool StreamRecovery::IsKnownUncommitted(uint64_t record_index) const {
   const auto is_missing_from = [&](size_t member) {
-    const std::optional<LogIndex>& index = indexes_[member];
+    const std::optional<MemberIndex>& index = indexes_[member];
     return index && index->boot_id == stream_.members[member].boot_id &&
            (index->entries.empty() || index->entries.back().index < record_index);
   };
@@ -86,7 +86,7 @@ bool StreamRecovery::IsKnownUncommitted(uint64_t record_index) const {
 uint64_t StreamRecovery::ComputeCommittedEndIndex() const {
   if (stream_.end_index) return *stream_.end_index;
   uint64_t end_index = stream_.committed_end_index;
-  for (const std::optional<LogIndex>& index : indexes_) {
+  for (const std::optional<MemberIndex>& index : indexes_) {
     if (index) end_index = std::max(end_index, index->committed_end_index);
   }
   if (!indexes_[0] || !indexes_[1]) return end_index;
@@ -113,13 +113,13 @@ RecoveredStream StreamRecovery::SalvageRecords() {
     stream_.committed_end_index = std::max(stream_.committed_end_index, entries.back().index + 1);
   }
   stream_.has_lost_records = false;
-  volume_.MarkStreamDamaged(stream_);
+  streams_.MarkDamaged(stream_);
   return {.committed_entries = std::move(entries)};
 }
 
 Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
   if (IsSettled(0) && IsSettled(1) &&
-      std::ranges::count(volume_.record.abandoned_streams, stream_.id) > 0) {
+      std::ranges::count(volume_.record().abandoned_streams, stream_.id) > 0) {
     co_return SalvageRecords();
   }
   std::vector<LogIndexEntry> entries;
@@ -197,12 +197,12 @@ Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& resu
 
 void StreamRecovery::VerifyMembers() {
   for (size_t member = 0; member < indexes_.size(); ++member) {
-    const std::optional<LogIndex>& index = indexes_[member];
+    const std::optional<MemberIndex>& index = indexes_[member];
     if (!index) {
       volume_.RecordProbe("manager.recovered_from_one_member");
     } else if (FindFirstMissingIndex(index->entries, stream_.start_index) <
                stream_.committed_end_index) {
-      volume_.MarkStreamDamaged(stream_);
+      streams_.MarkDamaged(stream_);
     } else {
       stream_.verified_boot_ids[member] = index->boot_id;
     }
@@ -211,17 +211,17 @@ void StreamRecovery::VerifyMembers() {
 
 void StreamRecovery::ReportWaits() {
   volume_.RecordProbe("manager.recovery_blocked");
-  if (stream_.has_lost_records) volume_.recovery_ended.NotifyAll();
+  if (stream_.has_lost_records) volume_.recovery_ended().NotifyAll();
   for (size_t member = 0; member < waits_.size(); ++member) {
     const DiskStatus& disk = *stream_.disks[member];
     if (stream_.has_lost_records) {
-      waits_[member] = volume_.waits.BeginWait(WaitReason::kLostRecords, disk.id);
+      waits_[member] = volume_.waits().BeginWait(WaitReason::kLostRecords, disk.id);
     } else if (!disk.IsNodeRunning() && !disk.is_removed) {
-      waits_[member] = volume_.waits.BeginWait(WaitReason::kLogNode, disk.id);
+      waits_[member] = volume_.waits().BeginWait(WaitReason::kLogNode, disk.id);
     } else if (!IsSettled(member) && disk.HasFailed()) {
-      waits_[member] = volume_.waits.BeginWait(WaitReason::kLogDisk, disk.id);
+      waits_[member] = volume_.waits().BeginWait(WaitReason::kLogDisk, disk.id);
     } else if (!IsSettled(member)) {
-      waits_[member] = volume_.waits.BeginWait(WaitReason::kLogIndex, disk.id);
+      waits_[member] = volume_.waits().BeginWait(WaitReason::kLogIndex, disk.id);
     } else {
       waits_[member].reset();
     }

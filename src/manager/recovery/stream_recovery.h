@@ -5,7 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "manager/recovery/log_index.h"
+#include "manager/recovery/member_index.h"
+#include "manager/state/stream_table.h"
 
 namespace spindown::manager {
 
@@ -26,7 +27,8 @@ struct RecoveredStream {
 // operator abandons it.
 class StreamRecovery {
  public:
-  StreamRecovery(Volume& volume, Stream& stream) : volume_(volume), stream_(stream) {}
+  StreamRecovery(VolumeContext& volume, StreamTable& streams, Stream& stream)
+      : volume_(volume), streams_(streams), stream_(stream) {}
 
   // Retries until it succeeds, and reports what it waits for. Call it once.
   Task<RecoveredStream> Recover();
@@ -49,10 +51,11 @@ class StreamRecovery {
   void VerifyMembers();
   void ReportWaits();
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  StreamTable& streams_;
   Stream& stream_;
   int read_timeout_factor_ = 1;
-  std::array<std::optional<LogIndex>, 2> indexes_;
+  std::array<std::optional<MemberIndex>, 2> indexes_;
   // The member's log was emptied or rolled back after the stream opened, so its index does not
   // show where the stream ends.
   std::array<bool, 2> was_reset_{};

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "manager/recovery/log_index.h"
+#include "manager/recovery/member_index.h"
 
 namespace spindown::manager {
 namespace {
@@ -18,13 +18,12 @@ bool MayWakeForCheck(const Home& home) {
 }
 
 // Gives up each outdated home that another home can replace, or that an operator has abandoned.
-void InvalidateOutdatedHomes(Volume& volume) {
-  for (Run& run : volume.runs) {
+void InvalidateOutdatedHomes(const VolumeRecord& record, RunTable& runs) {
+  for (Run& run : runs) {
     for (Home& home : run.homes()) {
       if (home.IsOutdated() &&
-          (run.HasVerifiedHome() ||
-           std::ranges::binary_search(volume.record.abandoned_homes, home.id))) {
-        volume.InvalidateHome(run, home);
+          (run.HasVerifiedHome() || std::ranges::binary_search(record.abandoned_homes, home.id))) {
+        runs.InvalidateHome(run, home);
       }
     }
   }
@@ -41,10 +40,10 @@ bool NeedsWatermarkCheck(const Home& home) {
 }  // namespace
 
 Task<> CopyVerifier::VerifyStreams() {
-  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
     std::vector<std::pair<StreamId, size_t>> restarted_members;
-    for (const auto& [stream_id, stream] : volume_.streams) {
+    for (const auto& [stream_id, stream] : streams_) {
       for (size_t member = 0; member < stream.members.size() && !stream.is_damaged; ++member) {
         if (stream.HasRestarted(member)) restarted_members.emplace_back(stream_id, member);
       }
@@ -58,26 +57,26 @@ Task<> CopyVerifier::VerifyStreams() {
 }
 
 Task<bool> CopyVerifier::VerifyMember(StreamId stream_id, size_t member) {
-  Stream* stream = volume_.FindStream(stream_id);
+  Stream* stream = streams_.FindStream(stream_id);
   if (stream == nullptr || !stream->disks[member]->IsAvailable()) co_return true;
   if (!stream->end_index) co_return false;
-  const Result<LogIndex> index = co_await FetchLogIndex(volume_, *stream, member);
-  stream = volume_.FindStream(stream_id);
+  const Result<MemberIndex> index = co_await FetchMemberIndex(volume_, *stream, member);
+  stream = streams_.FindStream(stream_id);
   if (!index || stream == nullptr) co_return false;
   volume_.RecordProbe("manager.stream_member_verified");
   stream->verified_boot_ids[member] = index->boot_id;
   if (FindFirstMissingIndex(index->entries, stream->start_index) < stream->committed_end_index) {
-    volume_.MarkStreamDamaged(*stream);
+    streams_.MarkDamaged(*stream);
   }
   co_return true;
 }
 
 Task<> CopyVerifier::VerifyHomes() {
-  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
     std::vector<std::pair<Run*, HomeId>> unverified_homes;
     std::set<DiskId> woken_disks;
-    for (Run& run : volume_.runs) {
+    for (Run& run : runs_) {
       for (const Home& home : run.homes()) {
         if (!NeedsWatermarkCheck(home)) continue;
         unverified_homes.emplace_back(&run, home.id);
@@ -92,7 +91,7 @@ Task<> CopyVerifier::VerifyHomes() {
     for (const auto& [run, home_id] : unverified_homes) {
       is_verified &= co_await VerifyWatermark(*run, home_id);
     }
-    InvalidateOutdatedHomes(volume_);
+    InvalidateOutdatedHomes(volume_.record(), runs_);
     if (!unverified_homes.empty()) committer_.ScheduleCommit();
     co_await (is_verified ? changes.Wait() : changes.WaitFor(kRetryInterval));
   }
@@ -102,7 +101,7 @@ Task<bool> CopyVerifier::VerifyWatermark(Run& run, HomeId home_id) {
   Home* home = run.FindHome(home_id);
   if (home == nullptr || !home->is_readable ||
       !(home->status->IsSpinning() || MayWakeForCheck(*home)) ||
-      volume_.clock.GetTime() < home->status->unreachable_until) {
+      volume_.clock().GetTime() < home->status->unreachable_until) {
     co_return false;
   }
   const BootId boot_id = home->status->boot_id;
@@ -113,7 +112,7 @@ Task<bool> CopyVerifier::VerifyWatermark(Run& run, HomeId home_id) {
   if (response && home != nullptr) home->verified_boot_id = boot_id;
   // A timeout only shows that the disk has more urgent work.
   if (!response && !HasError(response, ErrorCode::kTimeout)) {
-    volume_.HandleHomeError(run, home_id, response.error());
+    runs_.HandleHomeError(run, home_id, response.error());
   }
   co_return response.has_value();
 }

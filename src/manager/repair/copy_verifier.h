@@ -6,12 +6,13 @@
 
 namespace spindown::manager {
 
-// Finds lost and damaged copies before a client needs them, and reports them to the Volume. Its
+// Finds lost and damaged copies before a client needs them, and marks them in their tables. Its
 // loops never complete, and require a recovered volume.
 class CopyVerifier {
  public:
-  CopyVerifier(Volume& volume, StateCommitter& committer)
-      : volume_(volume), committer_(committer) {}
+  CopyVerifier(VolumeContext& volume, RunTable& runs, StreamTable& streams,
+               StateCommitter& committer)
+      : volume_(volume), runs_(runs), streams_(streams), committer_(committer) {}
 
   // Fetches the index of each member of a sealed stream whose node has restarted.
   Task<> VerifyStreams();
@@ -24,7 +25,9 @@ class CopyVerifier {
   Task<bool> VerifyMember(StreamId stream_id, size_t member);
   Task<bool> VerifyWatermark(Run& run, HomeId home_id);
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  StreamTable& streams_;
   StateCommitter& committer_;
 };
 

@@ -22,20 +22,20 @@ bool IsAnyDraining(std::span<const Stored<NodeRecord>> nodes) {
 }  // namespace
 
 void HomeDropper::StartDrops(bool is_copying) {
-  for (size_t index = 0; index < volume_.runs.size(); ++index) {
+  for (size_t index = 0; index < runs_.size(); ++index) {
     if (active_runs_.contains(index)) continue;
-    Run& run = volume_.runs[index];
+    Run& run = runs_[index];
     // Only an earlier manager can have left a mark.
     for (Home& home : run.homes()) home.is_leaving = false;
     if (!HasReplacedHome(index)) continue;
-    const std::vector<DiskId>& disks = volume_.record.runs[index].disks;
+    const std::vector<DiskId>& disks = volume_.record().runs[index].disks;
     // A lost home pins the logs, so it goes first and is never deferred.
     const Home& home = *std::ranges::max_element(run.homes(), {}, [&](const Home& candidate) {
       return std::pair(candidate.is_readable && std::ranges::count(disks, candidate.disk) == 0,
                        candidate.status->IsLost());
     });
     const bool needs_wake = std::ranges::any_of(
-        disks, [&](DiskId disk) { return !volume_.host.cluster.GetDisk(disk).IsSpinning(); });
+        disks, [&](DiskId disk) { return !volume_.host().cluster.GetDisk(disk).IsSpinning(); });
     if (is_copying && needs_wake && !home.status->IsLost()) continue;
     tasks_.Spawn(DropHome({.run_index = index,
                            .home = home.id,
@@ -45,8 +45,8 @@ void HomeDropper::StartDrops(bool is_copying) {
 }
 
 bool HomeDropper::HasReplacedHome(size_t run_index) const {
-  const Run& run = volume_.runs[run_index];
-  const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
+  const Run& run = runs_[run_index];
+  const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
   const size_t readable_count = std::ranges::count_if(run.homes(), &Home::is_readable);
   return readable_count > disks.size() && std::ranges::all_of(disks, [&](DiskId disk) {
            const Home* const home = run.FindReadableHome(disk);
@@ -55,16 +55,16 @@ bool HomeDropper::HasReplacedHome(size_t run_index) const {
 }
 
 bool HomeDropper::IsCurrent(const Drop& drop) const {
-  const Home* const home = volume_.runs[drop.run_index].FindHome(drop.home);
+  const Home* const home = runs_[drop.run_index].FindHome(drop.home);
   return home != nullptr && home->is_readable &&
-         drop.desired_disks == volume_.record.runs[drop.run_index].disks &&
+         drop.desired_disks == volume_.record().runs[drop.run_index].disks &&
          HasReplacedHome(drop.run_index);
 }
 
 bool HomeDropper::KeepsPoweredHome(const Drop& drop) const {
   for (size_t index = 0; index < drop.nodes.size(); ++index) {
     if (drop.nodes[index].record.power_state == NodePowerState::kOn &&
-        volume_.host.cluster.GetDisk(drop.desired_disks[index]).IsNodeRunning()) {
+        volume_.host().cluster.GetDisk(drop.desired_disks[index]).IsNodeRunning()) {
       return true;
     }
   }
@@ -74,7 +74,7 @@ bool HomeDropper::KeepsPoweredHome(const Drop& drop) const {
 Result<> HomeDropper::CheckRule(const Drop& drop, bool is_confirmation_assumed) const {
   std::vector<RemainingHome> remaining_homes;
   for (size_t index = 0; index < drop.nodes.size(); ++index) {
-    const Home& home = *volume_.runs[drop.run_index].FindReadableHome(drop.desired_disks[index]);
+    const Home& home = *runs_[drop.run_index].FindReadableHome(drop.desired_disks[index]);
     RemainingHome& remaining = remaining_homes.emplace_back(home, drop.nodes[index].record);
     remaining.home.is_damaged |= !home.damaged_ranges.empty();
     if (is_confirmation_assumed) {
@@ -100,7 +100,7 @@ Task<> HomeDropper::DropHome(Drop drop) {
     // The HomeReconciler removes no home that is leaving.
     GetHome(drop).is_leaving = true;
     co_await committer_.Commit();
-    ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+    ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
     for (Duration backoff{};; backoff = std::min(backoff + kRetryDelay, kMaxBackoff)) {
       co_await ConfirmRemainingHomes(drop);
       if (!co_await RefreshNodes(drop)) {
@@ -112,23 +112,23 @@ Task<> HomeDropper::DropHome(Drop drop) {
       }
       is_dropped = co_await CommitDrop(drop);
       if (is_dropped) break;
-      co_await volume_.clock.SleepFor(kRetryDelay);
+      co_await volume_.clock().SleepFor(kRetryDelay);
       co_await changes.WaitFor(backoff);
     }
   }
-  if (!is_dropped) co_await volume_.clock.SleepFor(kRetryDelay);
+  if (!is_dropped) co_await volume_.clock().SleepFor(kRetryDelay);
   active_runs_.erase(drop.run_index);
-  if (is_dropped) volume_.conditions_changed.Notify();
+  if (is_dropped) volume_.conditions_changed().Notify();
 }
 
 // The views can be too old to show a mark, a boot or a drain, so this reads the metadata store.
 Task<bool> HomeDropper::RefreshNodes(Drop& drop) {
-  auto source = co_await GetRecord<NodeRecord>(volume_.host.metadata, drop.source_node.id);
+  auto source = co_await GetRecord<NodeRecord>(volume_.host().metadata, drop.source_node.id);
   if (!source) co_return false;
   drop.source_node = std::move(source->record);
   drop.nodes.clear();
   for (const DiskId disk : drop.desired_disks) {
-    auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, disk.node);
+    auto node = co_await GetRecord<NodeRecord>(volume_.host().metadata, disk.node);
     if (!node) co_return false;
     drop.nodes.push_back(*std::move(node));
   }
@@ -138,7 +138,7 @@ Task<bool> HomeDropper::RefreshNodes(Drop& drop) {
 }
 
 Task<> HomeDropper::ConfirmRemainingHomes(Drop& drop) {
-  Run& run = volume_.runs[drop.run_index];
+  Run& run = runs_[drop.run_index];
   for (const DiskId disk : drop.desired_disks) {
     const Home* const home = run.FindReadableHome(disk);
     if (home == nullptr || !home->status->IsAvailable()) continue;
@@ -151,7 +151,7 @@ Task<> HomeDropper::ConfirmRemainingHomes(Drop& drop) {
     drop.confirmed_boot_ids[home_id] = response ? boot_id : 0;
     // The first request after a boot times out while the disk spins up.
     if (!response && !HasError(response, ErrorCode::kTimeout)) {
-      volume_.HandleHomeError(run, home_id, response.error());
+      runs_.HandleHomeError(run, home_id, response.error());
     }
   }
 }
@@ -164,7 +164,7 @@ Task<bool> HomeDropper::CommitDrop(const Drop& drop) {
   const Semaphore::Permit permit = co_await commit_slots_.Acquire();
   SetDropPending(GetHome(drop), is_permitted());
   while (is_permitted() && GetHome(drop).has_writer) {
-    co_await volume_.clock.SleepFor(kWriterPollInterval);
+    co_await volume_.clock().SleepFor(kWriterPollInterval);
   }
   if (!is_permitted()) {
     volume_.RecordProbe("manager.home_drop_awaits_verification");
@@ -178,14 +178,14 @@ Task<bool> HomeDropper::CommitDrop(const Drop& drop) {
   const bool is_listed = co_await committer_.CommitHomeChange(std::move(change));
   GetHome(drop).has_writer = false;
   if (is_listed) co_return false;
-  volume_.runs[drop.run_index].RemoveHome(drop.home);
+  runs_[drop.run_index].RemoveHome(drop.home);
   committer_.RequestCommit();  // Truncates the records that only this home lacked.
   co_return true;
 }
 
 void HomeDropper::SetDropPending(Home& home, bool is_pending) {
   if (std::exchange(home.is_drop_pending, is_pending) && !is_pending) {
-    volume_.reclaim_requested.Notify();
+    volume_.reclaim_requested().Notify();
   }
 }
 

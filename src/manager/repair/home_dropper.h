@@ -19,7 +19,8 @@ namespace spindown::manager {
 // the run keeps a powered home.
 class HomeDropper {
  public:
-  HomeDropper(Volume& volume, StateCommitter& committer) : volume_(volume), committer_(committer) {}
+  HomeDropper(VolumeContext& volume, RunTable& runs, StateCommitter& committer)
+      : volume_(volume), runs_(runs), committer_(committer) {}
 
   // While the volume `is_copying`, a drop that would wake a disk is deferred, so that one boot or
   // spin-up serves all runs.
@@ -48,12 +49,11 @@ class HomeDropper {
   Task<> ConfirmRemainingHomes(Drop& drop);
   // Returns true if the home is gone.
   Task<bool> CommitDrop(const Drop& drop);
-  Home& GetHome(const Drop& drop) const {
-    return *volume_.runs[drop.run_index].FindHome(drop.home);
-  }
+  Home& GetHome(const Drop& drop) const { return *runs_[drop.run_index].FindHome(drop.home); }
   void SetDropPending(Home& home, bool is_pending);
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  RunTable& runs_;
   StateCommitter& committer_;
   std::set<size_t> active_runs_;
   // Bounds the comparisons of one transaction.

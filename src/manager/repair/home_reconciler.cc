@@ -42,12 +42,12 @@ void RemoveHomes(Run& run, Predicate is_obsolete) {
 }  // namespace
 
 Task<> HomeReconciler::RunLoop() {
-  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
     bool is_converged = true;
-    for (size_t index = 0; index < volume_.runs.size(); ++index) {
+    for (size_t index = 0; index < runs_.size(); ++index) {
       NormalizeHomes(index);
-      is_converged &= volume_.runs[index].homes().size() == volume_.record.runs[index].disks.size();
+      is_converged &= runs_[index].homes().size() == volume_.record().runs[index].disks.size();
     }
     is_converged &= !StartCopies();
     dropper_.StartDrops(/*is_copying=*/!active_targets_.empty());
@@ -59,10 +59,10 @@ Task<> HomeReconciler::RunLoop() {
 // Until a home in a second rack replaces it, an unreadable home keeps new writes in a log pair.
 // Only a placement within the rack of the other homes permits a run in that rack alone.
 bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) const {
-  const FailureDomainMap& domains = volume_.host.cluster.domains();
+  const FailureDomainMap& domains = volume_.host().cluster.domains();
   const std::vector<RunState>& stored_runs = committer_.stored_state().runs;
   std::vector<NodeId> other_nodes;
-  for (const Home& other : volume_.runs[run_index].homes()) {
+  for (const Home& other : runs_[run_index].homes()) {
     // A new home is removed again if the commit that lists it fails.
     const bool is_stored =
         run_index < stored_runs.size() &&
@@ -75,15 +75,15 @@ bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) con
     return !other_nodes.empty() && domains.AreSeparate(other_nodes.front(), disk.node);
   };
   return is_in_second_rack(home.disk) &&
-         std::ranges::any_of(volume_.record.runs[run_index].disks, is_in_second_rack);
+         std::ranges::any_of(volume_.record().runs[run_index].disks, is_in_second_rack);
 }
 
 void HomeReconciler::NormalizeHomes(size_t run_index) {
-  Run& run = volume_.runs[run_index];
+  Run& run = runs_[run_index];
   for (Home& home : run.homes()) {
-    if (home.is_readable && home.status->is_removed) volume_.InvalidateHome(run, home);
+    if (home.is_readable && home.status->is_removed) runs_.InvalidateHome(run, home);
   }
-  const std::vector<DiskId>& disks = volume_.record.runs[run_index].disks;
+  const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
     return !home.is_readable && CountTrustedCopies(run) >= disks.size() &&
@@ -95,20 +95,20 @@ void HomeReconciler::NormalizeHomes(size_t run_index) {
 bool HomeReconciler::StartCopies() {
   // Runs with the fewest copies come first.
   std::vector<std::tuple<size_t, size_t, DiskId>> missing_homes;
-  for (size_t index = 0; index < volume_.runs.size(); ++index) {
-    for (const DiskId disk : volume_.record.runs[index].disks) {
-      if (volume_.runs[index].FindReadableHome(disk) != nullptr) continue;
-      volume_.home_disks.insert(disk);
-      missing_homes.emplace_back(CountReadableCopies(volume_.runs[index]), index, disk);
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    for (const DiskId disk : volume_.record().runs[index].disks) {
+      if (runs_[index].FindReadableHome(disk) != nullptr) continue;
+      runs_.AddDesiredDisk(disk);
+      missing_homes.emplace_back(CountReadableCopies(runs_[index]), index, disk);
     }
   }
   std::ranges::sort(missing_homes);
   for (const auto& [readable_count, index, disk] : missing_homes) {
     if (active_targets_.size() == kMaxCopiesPerVolume) break;
-    DiskStatus& target = volume_.host.cluster.GetDisk(disk);
-    const CopyState& copy = copies_[index];
-    if (!copy.is_active && volume_.clock.GetTime() >= copy.retry_time &&
-        CanStartCopy(volume_.runs[index], target)) {
+    DiskStatus& target = volume_.host().cluster.GetDisk(disk);
+    const CopyState& copy = copy_states_[index];
+    if (!copy.is_active && volume_.clock().GetTime() >= copy.retry_time &&
+        CanStartCopy(runs_[index], target)) {
       tasks_.Spawn(BuildHome(index, target));
     }
   }
@@ -118,48 +118,49 @@ bool HomeReconciler::StartCopies() {
 bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) const {
   if (!target.IsAvailable() || active_targets_.contains(target.id)) return false;
   const bool is_forced = std::ranges::any_of(run.homes(), [&](const Home& home) {
-    return (!home.is_readable || !home.status->IsAvailable()) && volume_.IsReclaimForced(run, home);
+    return (!home.is_readable || !home.status->IsAvailable()) &&
+           pressure_.IsReclaimForced(run, home);
   });
   if (!target.AllowsBackgroundIo() && !is_forced) return false;
   const bool has_source = std::ranges::any_of(
       run.homes(), [](const Home& home) { return home.is_readable && home.status->IsAvailable(); });
   // A run without a readable home is rebuilt from what its logs hold.
   return has_source || std::ranges::none_of(run.homes(), &Home::is_readable) ||
-         volume_.allocation.FindAllocated(run.range()).empty();
+         runs_.allocation().FindAllocated(run.range()).empty();
 }
 
 Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
-  CopyState& copy = copies_[run_index];
+  CopyState& copy = copy_states_[run_index];
   copy.is_active = true;
   active_targets_.insert(target.id);
-  const Semaphore::Permit permit = co_await volume_.host.copy_slots.Acquire();
+  const Semaphore::Permit permit = co_await volume_.host().copy_slots.Acquire();
 
   if (const Result<> copied = co_await AddAndFillHome(run_index, target)) {
     volume_.RecordProbe("manager.home_copied");
-    copies_.erase(run_index);
+    copy_states_.erase(run_index);
   } else {
     volume_.RecordProbe("manager.home_copy_failed");
     spdlog::warn("volume {}: the copy of run {} to disk {} of {} failed: {}", volume_.id(),
                  run_index, target.id.index, FormatNodeName(target.id.node),
                  copied.error().message);
     const Duration delay = std::clamp(copy.retry_delay * 2, kMinRetryDelay, kMaxRetryDelay);
-    copy = {.retry_delay = delay, .retry_time = volume_.clock.GetTime() + delay};
+    copy = {.retry_delay = delay, .retry_time = volume_.clock().GetTime() + delay};
   }
   active_targets_.erase(target.id);
-  volume_.conditions_changed.Notify();
+  volume_.conditions_changed().Notify();
 }
 
 Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& target) {
-  const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, target.id.node);
+  const auto node = co_await GetRecord<NodeRecord>(volume_.host().metadata, target.id.node);
   if (!node) co_return ForwardError(node);
   if (IsLeaving(node->record, target.id.index)) {
     co_return MakeError(ErrorCode::kConflict, "the disk is being drained");
   }
-  Run& run = volume_.runs[run_index];
-  const HomeId home_id = volume_.next_home_id++;
+  Run& run = runs_[run_index];
+  const HomeId home_id = runs_.AllocateHomeId();
   std::optional<HomeWriter> writer(
-      std::in_place, volume_, run,
-      run.AddUnreadableHome(home_id, target, volume_.model_clock.GetTime()),
+      std::in_place, copies_, run,
+      run.AddUnreadableHome(home_id, target, volume_.model_clock().GetTime()),
       IoPriority::kBackground);
   // A home ID must be stored before its first use, or a later manager could reuse it.
   HomeChange addition{.run_index = run_index,
@@ -187,10 +188,10 @@ Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& targ
 }
 
 Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
-  Run& run = volume_.runs[run_index];
-  const Version new_watermark = volume_.committed_version;
-  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock.GetTime());
-  const BatchLimits limits = volume_.host.GetTuning(*writer.GetHome().status).background_batch;
+  Run& run = runs_[run_index];
+  const Version new_watermark = runs_.committed_version();
+  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock().GetTime());
+  const BatchLimits limits = volume_.host().GetTuning(*writer.GetHome().status).background_batch;
   HomeBatch batch(limits);
   for (ByteRange window{run.range().offset, 0}; window.end() < run.range().end();) {
     window = IntersectRanges(run.range(), {window.end(), ListHomeDataRequest::kMaxLength});
@@ -198,7 +199,8 @@ Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
     // A range that is written later holds only versions above `new_watermark`, and zeros.
     for (const ByteRange needed : co_await writer.FindRangesToCopy(window)) {
       for (uint64_t offset = needed.offset; offset < needed.end(); offset = copied_offset) {
-        if (std::ranges::count(volume_.record.runs[run_index].disks, writer.GetHome().disk) == 0) {
+        if (std::ranges::count(volume_.record().runs[run_index].disks, writer.GetHome().disk) ==
+            0) {
           co_return MakeError(ErrorCode::kConflict, "the placement has changed");
         }
         const ByteRange range = GetAlignedPrefix(MakeRange(offset, needed.end()), limits.data_size);

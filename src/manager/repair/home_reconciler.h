@@ -7,6 +7,7 @@
 #include "manager/reclaim/home_writer.h"
 #include "manager/repair/home_dropper.h"
 #include "manager/state/state_committer.h"
+#include "manager/state/write_pressure.h"
 
 namespace spindown::manager {
 
@@ -18,8 +19,13 @@ namespace spindown::manager {
 // undesired home.
 class HomeReconciler {
  public:
-  HomeReconciler(Volume& volume, StateCommitter& committer)
-      : volume_(volume), committer_(committer) {}
+  HomeReconciler(const VolumeCopies& copies, const WritePressure& pressure,
+                 StateCommitter& committer)
+      : copies_(copies),
+        volume_(copies.volume),
+        runs_(copies.runs),
+        pressure_(pressure),
+        committer_(committer) {}
 
   // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
@@ -42,10 +48,13 @@ class HomeReconciler {
   Task<Result<>> AddAndFillHome(size_t run_index, DiskStatus& target);
   Task<Result<>> CopyRun(size_t run_index, HomeWriter& writer);
 
-  Volume& volume_;
+  const VolumeCopies& copies_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  const WritePressure& pressure_;
   StateCommitter& committer_;
-  HomeDropper dropper_{volume_, committer_};
-  std::map<size_t, CopyState> copies_;  // By run index.
+  HomeDropper dropper_{volume_, runs_, committer_};
+  std::map<size_t, CopyState> copy_states_;  // By run index.
   std::set<DiskId> active_targets_;
   TaskScope tasks_;
 };

@@ -11,19 +11,19 @@ namespace spindown::manager {
 namespace {
 
 // A power cut can tear what is rewritten, and no log covers it, so `batch` has no intact sector.
-Task<Result<>> RewriteSectors(Volume& volume, HomeWriter& writer, HomeBatch batch) {
+Task<Result<>> RewriteSectors(VolumeContext& volume, HomeWriter& writer, HomeBatch batch) {
   if (batch.IsEmpty()) co_return {};
   const Result<> written = co_await writer.WriteLastBatch(std::move(batch), {});
   if (written) volume.RecordProbe("manager.home_repaired");
   co_return written;
 }
 
-void MarkDamaged(Volume& volume, Home& home) {
+void MarkDamaged(VolumeContext& volume, Home& home) {
   if (!home.is_readable || std::exchange(home.is_damaged, true)) return;
   spdlog::warn("volume {}: home {} on disk {} of {} has damaged sectors and must be scanned",
                volume.id(), home.id, home.disk.index, FormatNodeName(home.disk.node));
   home.scanned_size = 0;
-  volume.conditions_changed.Notify();
+  volume.conditions_changed().Notify();
 }
 
 }  // namespace
@@ -33,9 +33,9 @@ bool IsRepairDue(const Home& home) {
          (home.status->IsSpinning() || home.status->AllowsBackgroundIo());
 }
 
-Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer) {
+Task<Result<>> RepairReportedRange(VolumeContext& volume, HomeWriter& writer) {
   const ByteRange range = writer.GetHome().damaged_ranges.back();
-  HomeBatch batch(volume.host.GetTuning(*writer.GetHome().status).background_batch);
+  HomeBatch batch(volume.host().GetTuning(*writer.GetHome().status).background_batch);
   const Result<> searched = co_await writer.AddDamagedSectors(range, batch);
   if (!searched) co_return searched;
   std::erase_if(writer.GetHome().damaged_ranges,
@@ -46,9 +46,10 @@ Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer) {
   co_return written;
 }
 
-Result<> ScheduleScan(Volume& volume, const ReportHomeDamageRequest& report) {
-  if (report.volume_nonce != volume.record.nonce) return {};
-  for (Run& run : volume.runs) {
+Result<> ScheduleScan(VolumeContext& volume, RunTable& runs,
+                      const ReportHomeDamageRequest& report) {
+  if (report.volume_nonce != volume.record().nonce) return {};
+  for (Run& run : runs) {
     Home* const home = run.FindHome(report.home_id);
     if (home == nullptr || !run.range().Contains(report.range)) continue;
     if (!home->is_readable) {
@@ -56,7 +57,7 @@ Result<> ScheduleScan(Volume& volume, const ReportHomeDamageRequest& report) {
     }
     MarkDamaged(volume, *home);
     home->scanned_size = std::min(home->scanned_size, report.range.offset - run.range().offset);
-    volume.reclaim_requested.Notify();
+    volume.reclaim_requested().Notify();
   }
   return {};
 }
@@ -72,8 +73,8 @@ bool IsScanDue(const Run& run, const Home& home) {
          });
 }
 
-Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer) {
-  const BatchLimits limits = volume.host.GetTuning(*writer.GetHome().status).background_batch;
+Task<Result<>> ScanNextRange(VolumeContext& volume, const Run& run, HomeWriter& writer) {
+  const BatchLimits limits = volume.host().GetTuning(*writer.GetHome().status).background_batch;
   const uint64_t scanned_size = writer.GetHome().scanned_size;
   const auto offset = co_await writer.SkipUnwrittenSpace(run.range().offset + scanned_size);
   if (!offset) co_return ForwardError(offset);
@@ -89,7 +90,7 @@ Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer)
   if (home.scanned_size < run.range().length) co_return {};
   volume.RecordProbe("manager.home_scanned");
   home.is_damaged = false;
-  volume.conditions_changed.Notify();
+  volume.conditions_changed().Notify();
   co_return {};
 }
 

@@ -10,13 +10,13 @@ namespace spindown::manager {
 bool IsRepairDue(const Home& home);
 // Repairs one range that a read has reported, and marks the home as damaged if the report was
 // right. Requires IsRepairDue.
-Task<Result<>> RepairReportedRange(Volume& volume, HomeWriter& writer);
+Task<Result<>> RepairReportedRange(VolumeContext& volume, HomeWriter& writer);
 
 // Marks the home of `report` as damaged. Fails with kUnavailable while it is being copied.
-Result<> ScheduleScan(Volume& volume, const ReportHomeDamageRequest& report);
+Result<> ScheduleScan(VolumeContext& volume, RunTable& runs, const ReportHomeDamageRequest& report);
 bool IsScanDue(const Run& run, const Home& home);
 // Repairs the next part of a damaged home, and clears the mark after the last one. Requires
 // IsScanDue.
-Task<Result<>> ScanNextRange(Volume& volume, const Run& run, HomeWriter& writer);
+Task<Result<>> ScanNextRange(VolumeContext& volume, const Run& run, HomeWriter& writer);
 
 }  // namespace spindown::manager

@@ -14,7 +14,6 @@ constexpr uint64_t kEarlyCommitSize = 128 * kMiB;
 constexpr Duration kEarlyCommitDelay = 500ms;
 constexpr Duration kProgressCommitDelay = 1min;
 constexpr int kTruncateAttemptCount = 3;
-constexpr ByteRange kAllOffsets{0, uint64_t{1} << 62U};
 
 bool IsSameHome(const HomeRecord& left, const HomeRecord& right) {
   return left.id == right.id && left.is_readable == right.is_readable &&
@@ -48,14 +47,14 @@ template <typename Record>
 Task<Stored<Record>> StateCommitter::ReadRecord() {
   ScopedCount wait;
   while (true) {
-    auto stored = co_await GetRecord<Record>(volume_.host.metadata, volume_.id());
+    auto stored = co_await GetRecord<Record>(volume_.host().metadata, volume_.id());
     if (stored) co_return *std::move(stored);
     if (HasError(stored, ErrorCode::kNotFound)) co_return Stored<Record>{};
     if (HasError(stored, ErrorCode::kCorrupt) || HasError(stored, ErrorCode::kUnsupportedVersion)) {
       co_await StopManager(stored.error().message);
     }
-    wait = volume_.waits.BeginWait(WaitReason::kMetadata);
-    co_await volume_.clock.SleepFor(kRetryDelay);
+    wait = volume_.waits().BeginWait(WaitReason::kMetadata);
+    co_await volume_.clock().SleepFor(kRetryDelay);
   }
 }
 
@@ -67,8 +66,8 @@ Task<> StateCommitter::StopManager(std::string reason) {
 Task<> StateCommitter::LoadVolume() {
   // Once the epoch is confirmed, no transaction of an earlier manager can land.
   const Stored<EpochRecord> epoch = co_await ReadRecord<EpochRecord>();
-  if (epoch.record.epoch != volume_.epoch() || epoch.record.manager != volume_.host.node ||
-      epoch.record.manager_boot_id != volume_.host.boot_id) {
+  if (epoch.record.epoch != volume_.epoch() || epoch.record.manager != volume_.host().node ||
+      epoch.record.manager_boot_id != volume_.host().boot_id) {
     co_await StopManager("the epoch record names another manager");
   }
   epoch_revision_ = epoch.revision;
@@ -78,48 +77,28 @@ Task<> StateCommitter::LoadVolume() {
 
   stored_state_ = std::move(state.record);
   state_revision_ = layout_revision_ = state.revision;
-  volume_.record = std::move(record.record);
-  volume_.record_revision = record.revision;
-  volume_.size = volume_.record.size;
-  volume_.next_stream_id = stored_state_.next_stream_id;
-  volume_.next_home_id = stored_state_.next_home_id;
-  volume_.attachment_generation = stored_state_.attachment_generation;
-  volume_.allocation = AllocationMap(volume_.host.config.disk.extent_size, stored_state_.allocated);
-  if (volume_.record.is_preallocated) volume_.allocation.MarkWritten(kAllOffsets);
-  volume_.lost_ranges = RangeSet(stored_state_.lost_ranges);
-  volume_.loss_version = stored_state_.loss_version;
-  volume_.AppendRuns(stored_state_.runs);
-  volume_.decided_version = stored_state_.decided_version;
-  LoadStreams(epoch.record);
+  attachment_generation_ = stored_state_.attachment_generation;
+  decided_version_ = stored_state_.decided_version;
+  volume_.SetRecord(std::move(record.record));
+  volume_.ActivateRecord(record.revision);
+  runs_.LoadState(stored_state_);
+  streams_.LoadState(stored_state_, epoch.record);
   tasks_.Spawn(RunCommitLoop());
-}
-
-void StateCommitter::LoadStreams(const EpochRecord& epoch) {
-  for (const StreamRecord& record : stored_state_.streams) {
-    Stream& stream = volume_.AddStream(record);
-    stream.first_unapplied_index = stream.start_index;
-    const auto reported = std::ranges::find(epoch.open_streams, stream.id, &StreamProgress::stream);
-    if (reported != epoch.open_streams.end() && !stream.end_index) {
-      stream.committed_end_index =
-          std::max(stream.committed_end_index, reported->committed_end_index);
-    }
-  }
 }
 
 Task<> StateCommitter::ReloadRecord() {
   Stored<VolumeRecord> record = co_await ReadRecord<VolumeRecord>();
   if (record.revision == 0) co_await StopManager("the volume was deleted");
-  if (record.revision == volume_.record_revision) co_return;
-  volume_.record = std::move(record.record);
-  if (volume_.runs.size() < volume_.record.runs.size()) {
+  if (record.revision == volume_.record_revision()) co_return;
+  volume_.SetRecord(std::move(record.record));
+  if (runs_.size() < volume_.record().runs.size()) {
     // A home ID must be stored before its first use, or a later manager could reuse it.
-    volume_.AppendRuns({});
+    runs_.AppendRuns({});
     co_await Commit();
   }
-  volume_.size = volume_.record.size;
-  volume_.record_revision = record.revision;
-  volume_.conditions_changed.Notify();
-  volume_.host.request_report();
+  volume_.ActivateRecord(record.revision);
+  volume_.conditions_changed().Notify();
+  volume_.host().request_report();
 }
 
 Task<> StateCommitter::Commit() {
@@ -143,10 +122,10 @@ void StateCommitter::RequestCommit() {
 
 void StateCommitter::ScheduleCommit() {
   Duration delay = volume_.config().commit_interval;
-  if (volume_.counters.written_bytes - written_bytes_at_commit_ >= kEarlyCommitSize) {
+  if (metrics_.written_bytes() - written_bytes_at_commit_ >= kEarlyCommitSize) {
     delay = std::min(delay, kEarlyCommitDelay);
   }
-  const TimePoint commit_time = volume_.model_clock.GetTime() + delay;
+  const TimePoint commit_time = volume_.model_clock().GetTime() + delay;
   if (commit_time >= scheduled_time_) return;
   scheduled_time_ = commit_time;
   requested_.NotifyAll();
@@ -154,7 +133,7 @@ void StateCommitter::ScheduleCommit() {
 
 void StateCommitter::ScheduleProgressCommit() {
   if (scheduled_time_ != TimePoint::max()) return;
-  scheduled_time_ = volume_.model_clock.GetTime() + kProgressCommitDelay;
+  scheduled_time_ = volume_.model_clock().GetTime() + kProgressCommitDelay;
   requested_.NotifyAll();
 }
 
@@ -162,7 +141,7 @@ void StateCommitter::CommitChangedHomes() {
   const auto is_same_run = [](const Run& run, const RunState& stored) {
     return std::ranges::equal(run.homes(), stored.homes, IsSameHome);
   };
-  if (!std::ranges::equal(volume_.runs, stored_state_.runs, is_same_run)) RequestCommit();
+  if (!std::ranges::equal(runs_, stored_state_.runs, is_same_run)) RequestCommit();
 }
 
 void StateCommitter::ResendTruncation(StreamId stream_id) {
@@ -175,7 +154,7 @@ void StateCommitter::ResendTruncation(StreamId stream_id) {
 
 Task<bool> StateCommitter::ConfirmEpoch() {
   const Result<KeyValue> entry =
-      co_await volume_.host.metadata.GetConfirmed(MakeKey<EpochRecord>(volume_.id()));
+      co_await volume_.host().metadata.GetConfirmed(MakeKey<EpochRecord>(volume_.id()));
   if (entry && entry->revision != epoch_revision_) co_await StopManager("the epoch has ended");
   co_return entry.has_value();
 }
@@ -184,10 +163,11 @@ Task<> StateCommitter::RunCommitLoop() {
   ScopedCount wait;
   while (true) {
     while (completed_count_ == requested_count_) {
-      if (!co_await volume_.model_clock.WaitUntil(requested_, scheduled_time_)) ++requested_count_;
+      if (!co_await volume_.model_clock().WaitUntil(requested_, scheduled_time_))
+        ++requested_count_;
     }
     scheduled_time_ = TimePoint::max();
-    written_bytes_at_commit_ = volume_.counters.written_bytes;
+    written_bytes_at_commit_ = metrics_.written_bytes();
     const uint64_t request_number = requested_count_;
     const Result<> stored = co_await StoreSnapshot();
     if (stored) {
@@ -198,32 +178,32 @@ Task<> StateCommitter::RunCommitLoop() {
       co_await ResolveConflict();
     } else {
       volume_.RecordProbe("manager.commit_outcome_unknown");
-      wait = volume_.waits.BeginWait(WaitReason::kMetadata);
-      co_await volume_.clock.SleepFor(kRetryDelay);
+      wait = volume_.waits().BeginWait(WaitReason::kMetadata);
+      co_await volume_.clock().SleepFor(kRetryDelay);
     }
   }
 }
 
 Task<Result<>> StateCommitter::StoreSnapshot() {
-  TruncateStreams();
+  streams_.TruncateStreams(runs_);
   for (HomeChange& change : home_changes_) {
     if (change.is_permitted && !change.is_permitted()) SettleHomeChange(change, stored_state_);
   }
   VolumeState snapshot = BuildSnapshot();
   const Result<Revision> revision =
-      co_await volume_.host.metadata.Commit(BuildTransaction(snapshot));
+      co_await volume_.host().metadata.Commit(BuildTransaction(snapshot));
   if (!revision) co_return ForwardError(revision);
 
   state_revision_ = *revision;
   const VolumeState previous = std::exchange(stored_state_, std::move(snapshot));
   for (const StreamRecord& stream : stored_state_.streams) {
-    volume_.streams.at(stream.id).opening_node_revisions.reset();
+    streams_.GetStream(stream.id).opening_node_revisions.reset();
   }
   ReleaseLogSpace(previous);
   if (std::exchange(is_stored_layout_unknown_, false) || !HasSameLayout(previous, stored_state_)) {
     layout_revision_ = state_revision_;
     ReleaseHomes(previous);
-    volume_.host.request_report();
+    volume_.host().request_report();
   }
   co_return {};
 }
@@ -232,7 +212,7 @@ Task<Result<>> StateCommitter::StoreSnapshot() {
 // NodeRecord of a member of an opening stream, or one that a HomeChange compares, has changed.
 Task<> StateCommitter::ResolveConflict() {
   const Stored<VolumeState> state = co_await ReadRecord<VolumeState>();
-  while (!co_await ConfirmEpoch()) co_await volume_.clock.SleepFor(kRetryDelay);
+  while (!co_await ConfirmEpoch()) co_await volume_.clock().SleepFor(kRetryDelay);
   for (HomeChange& change : home_changes_) SettleHomeChange(change, state.record);
   if (state.revision != state_revision_) {
     volume_.RecordProbe("manager.unknown_commit_landed");
@@ -240,41 +220,22 @@ Task<> StateCommitter::ResolveConflict() {
     is_stored_layout_unknown_ = true;
   } else {
     volume_.RecordProbe("manager.stream_open_conflict");
-    std::erase_if(volume_.streams, [](const auto& entry) {
-      return entry.second.opening_node_revisions.has_value();
-    });
-  }
-}
-
-void StateCommitter::TruncateStreams() {
-  for (const auto [stream_id, start_index] : volume_.ComputeStartIndexes()) {
-    Stream& stream = volume_.streams.at(stream_id);
-    SPINDOWN_CHECK(start_index >= stream.start_index);
-    stream.start_index = start_index;
-    if (stream.end_index == start_index) volume_.streams.erase(stream_id);
+    streams_.EraseStreams(
+        [](const Stream& stream) { return stream.opening_node_revisions.has_value(); });
   }
 }
 
 VolumeState StateCommitter::BuildSnapshot() const {
-  VolumeState snapshot{
-      .id = volume_.id(),
-      .next_stream_id = volume_.next_stream_id,
-      .next_home_id = volume_.next_home_id,
-      .attachment_generation = volume_.attachment_generation,
-      .lost_ranges = volume_.lost_ranges.ranges(),
-      .loss_version = volume_.loss_version,
-      .decided_version = std::max(volume_.decided_version, volume_.committed_version)};
-  for (const auto& [stream_id, stream] : volume_.streams) snapshot.streams.push_back(stream);
-  for (const Run& run : volume_.runs) {
-    snapshot.runs.push_back({.homes = {run.homes().begin(), run.homes().end()}});
-  }
+  VolumeState snapshot{.id = volume_.id(),
+                       .attachment_generation = attachment_generation_,
+                       .decided_version = std::max(decided_version_, runs_.committed_version())};
+  streams_.AddToSnapshot(snapshot);
+  runs_.AddToSnapshot(snapshot);
   for (const HomeChange& change : home_changes_) {
     std::erase_if(snapshot.runs[change.run_index].homes, [&](const HomeRecord& home) {
       return home.id == change.home && !change.is_listed;
     });
   }
-  const auto allocated = volume_.allocation.FindAllocated({0, volume_.record.size});
-  snapshot.allocated.assign(allocated.begin(), allocated.end());
   return snapshot;
 }
 
@@ -287,7 +248,7 @@ Transaction StateCommitter::BuildTransaction(const VolumeState& snapshot) const 
     std::ranges::copy(change.comparisons, std::back_inserter(transaction.comparisons));
   }
   // A node that has started to drain or has restarted must not gain a stream.
-  for (const auto& [stream_id, stream] : volume_.streams) {
+  for (const auto& [stream_id, stream] : streams_) {
     if (!stream.opening_node_revisions) continue;
     for (size_t member = 0; member < stream.members.size(); ++member) {
       transaction.comparisons.push_back({MakeKey<NodeRecord>(stream.members[member].disk.node),
@@ -299,7 +260,7 @@ Transaction StateCommitter::BuildTransaction(const VolumeState& snapshot) const 
 
 void StateCommitter::ReleaseLogSpace(const VolumeState& previous) {
   for (const StreamRecord& old_stream : previous.streams) {
-    const Stream* const stream = volume_.FindStream(old_stream.id);
+    const Stream* const stream = streams_.FindStream(old_stream.id);
     const uint64_t start_index =
         stream == nullptr ? TruncateLogRequest::kRemoveStream : stream->start_index;
     if (start_index == old_stream.start_index) continue;
@@ -316,9 +277,9 @@ void StateCommitter::ReleaseHomes(const VolumeState& previous) {
       if (std::ranges::count(stored_state_.runs[index].homes, home.id, &HomeRecord::id) > 0) {
         continue;
       }
-      const DiskStatus& disk = volume_.host.cluster.GetDisk(home.disk);
+      const DiskStatus& disk = volume_.host().cluster.GetDisk(home.disk);
       if (disk.IsNodeRunning() && notified_nodes.insert(home.disk.node).second) {
-        CallPeer(volume_.host.runtime.network, disk.peer, CollectGarbageRequest{volume_.id()},
+        CallPeer(volume_.host().runtime.network, disk.peer, CollectGarbageRequest{volume_.id()},
                  kHintTimeout);
       }
     }
@@ -327,7 +288,7 @@ void StateCommitter::ReleaseHomes(const VolumeState& previous) {
 
 // Best effort: a node's periodic garbage collection has the same effect.
 Task<> StateCommitter::TruncateLog(DiskId disk_id, StreamId stream, uint64_t start_index) {
-  const DiskStatus& disk = volume_.host.cluster.GetDisk(disk_id);
+  const DiskStatus& disk = volume_.host().cluster.GetDisk(disk_id);
   const TruncateLogRequest request{
       .disk_index = disk_id.index, .stream = stream, .start_index = start_index};
   bool is_state_journaled = false;
@@ -338,7 +299,7 @@ Task<> StateCommitter::TruncateLog(DiskId disk_id, StreamId stream, uint64_t sta
         co_await volume_.CallNode(disk, disk.boot_id, request, kHintTimeout)) {
       co_return;
     }
-    co_await volume_.clock.SleepFor(kRetryDelay);
+    co_await volume_.clock().SleepFor(kRetryDelay);
   }
 }
 

@@ -5,7 +5,8 @@
 #include <list>
 #include <vector>
 
-#include "manager/state/volume.h"
+#include "manager/state/stream_table.h"
+#include "manager/state/volume_metrics.h"
 #include "metadata/records.h"
 
 namespace spindown::manager {
@@ -19,7 +20,7 @@ struct HomeChange {
   std::function<bool()> is_permitted;  // Optional. Evaluated for each snapshot.
 };
 
-// Loads a Volume from the metadata store, and stores snapshots of it, one at a time.
+// Loads the tables of a volume from the metadata store, and stores snapshots, one at a time.
 //
 // Every snapshot is a valid state, and each transaction compares the revisions of the VolumeState
 // and of the EpochRecord. A transaction with an unknown outcome is therefore harmless whenever it
@@ -29,10 +30,19 @@ struct HomeChange {
 // complete.
 class StateCommitter {
  public:
-  explicit StateCommitter(Volume& volume) : volume_(volume) {}
+  StateCommitter(VolumeContext& volume, RunTable& runs, StreamTable& streams,
+                 const VolumeMetrics& metrics)
+      : volume_(volume), runs_(runs), streams_(streams), metrics_(metrics) {}
 
   const VolumeState& stored_state() const { return stored_state_; }
   Revision layout_revision() const { return layout_revision_; }
+
+  // These fields of the VolumeState take effect with the next commit. Only a recovery raises the
+  // decided version above RunTable::committed_version().
+  uint64_t attachment_generation() const { return attachment_generation_; }
+  void set_attachment_generation(uint64_t generation) { attachment_generation_ = generation; }
+  Version decided_version() const { return decided_version_; }
+  void set_decided_version(Version version) { decided_version_ = version; }
 
   // Must complete before any commit.
   Task<> LoadVolume();
@@ -64,18 +74,21 @@ class StateCommitter {
   template <typename Record>
   Task<Stored<Record>> ReadRecord();
   Task<> StopManager(std::string reason);
-  void LoadStreams(const EpochRecord& epoch);
   Task<> RunCommitLoop();
   Task<Result<>> StoreSnapshot();
   Task<> ResolveConflict();
-  void TruncateStreams();
   VolumeState BuildSnapshot() const;
   Transaction BuildTransaction(const VolumeState& snapshot) const;
   void ReleaseLogSpace(const VolumeState& previous);
   void ReleaseHomes(const VolumeState& previous);
   Task<> TruncateLog(DiskId disk_id, StreamId stream, uint64_t start_index);
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  StreamTable& streams_;
+  const VolumeMetrics& metrics_;
+  uint64_t attachment_generation_ = 0;
+  Version decided_version_;
   VolumeState stored_state_;
   Revision state_revision_ = 0;
   Revision epoch_revision_ = 0;

@@ -17,7 +17,8 @@ HomeDiskReport& GetHomeDisk(VolumeReport& report, DiskId disk) {
 // Work without data, such as a pending trim, counts as one sector, so that it is not overlooked.
 uint64_t GetWorkSize(uint64_t data_size) { return std::max(data_size, kSectorSize); }
 
-void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeReport& report) {
+void AddPendingData(const WritePressure& pressure, const Run& run, TimePoint now,
+                    VolumeReport& report) {
   for (const Home& home : run.homes()) {
     HomeDiskReport& disk = GetHomeDisk(report, home.disk);
     // An empty home has nothing to lose, but this report must not vouch for a later boot.
@@ -27,7 +28,7 @@ void AddPendingData(const Volume& volume, const Run& run, TimePoint now, VolumeR
     if (!home.is_readable || !run.HasPendingData(home)) continue;
     disk.pending_bytes += GetWorkSize(home.pending_size);
     disk.pending_age = std::max(disk.pending_age, now - home.pending_since);
-    if (!home.status->IsNodeRunning() && volume.IsReclaimForced(run, home)) {
+    if (!home.status->IsNodeRunning() && pressure.IsReclaimForced(run, home)) {
       report.needed_nodes.push_back(home.disk.node);
     }
   }
@@ -42,14 +43,14 @@ uint32_t CountIntactHomes(const Run& run, const RunState& stored_run) {
   });
 }
 
-void AddLostData(const Volume& volume, VolumeReport& report) {
-  if (const std::vector<ByteRange>& lost = volume.lost_ranges.ranges(); !lost.empty()) {
+void AddLostData(const RunTable& runs, VolumeReport& report) {
+  if (const std::vector<ByteRange>& lost = runs.lost_ranges().ranges(); !lost.empty()) {
     report.intact_home_count = 0;
     report.blocked_reason = fmt::format(
         "reads of {} lost ranges fail until they are overwritten, the first at offset={} length={}",
         lost.size(), lost.front().offset, lost.front().length);
   }
-  for (const Run& run : volume.runs) {
+  for (const Run& run : runs) {
     for (const Home& home : run.homes()) {
       if (!home.IsOutdated()) continue;
       if (report.outdated_homes.empty()) {
@@ -65,9 +66,9 @@ void AddLostData(const Volume& volume, VolumeReport& report) {
   std::ranges::sort(report.outdated_homes);
 }
 
-void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeReport& report) {
+void AddMissingHome(const RunTable& runs, const Run& run, DiskId disk, VolumeReport& report) {
   uint64_t remaining_size = 0;
-  for (const ByteRange range : volume.allocation.FindAllocated(run.range())) {
+  for (const ByteRange range : runs.allocation().FindAllocated(run.range())) {
     remaining_size += range.length;
   }
   for (const Home& home : run.homes()) {
@@ -76,8 +77,8 @@ void AddMissingHome(const Volume& volume, const Run& run, DiskId disk, VolumeRep
   GetHomeDisk(report, disk).copy_bytes += GetWorkSize(remaining_size);
 }
 
-void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeReport& report) {
-  for (const auto& [stream_id, stream] : volume.streams) {
+void AddStreams(const StreamTable& streams, const VolumeState& stored_state, VolumeReport& report) {
+  for (const auto& [stream_id, stream] : streams) {
     const auto [first, second] = stream.members;
     report.stream_copies.push_back({{first.disk, second.disk},
                                     stream.verified_boot_ids,
@@ -90,7 +91,7 @@ void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeRep
   }
   // A removed stream is needed until its removal is stored.
   for (const StreamRecord& stream : stored_state.streams) {
-    if (volume.streams.contains(stream.id)) continue;
+    if (streams.Contains(stream.id)) continue;
     const auto [first, second] = stream.members;
     report.stream_copies.push_back(
         {{first.disk, second.disk},
@@ -101,47 +102,47 @@ void AddStreams(const Volume& volume, const VolumeState& stored_state, VolumeRep
 }
 
 // The runs leave the processor's cache between two reports.
-void PrefetchRuns(const Volume& volume, const VolumeState& stored_state) {
+void PrefetchRuns(const VolumeContext& volume, const RunTable& runs,
+                  const VolumeState& stored_state) {
   for (const RunState& run : stored_state.runs) {
     for (const HomeRecord& home : run.homes) PrefetchObject(home);
   }
-  for (const auto& placement : volume.record.runs) __builtin_prefetch(placement.disks.data());
-  for (const Run& run : volume.runs) PrefetchObject(run);
+  for (const auto& placement : volume.record().runs) __builtin_prefetch(placement.disks.data());
+  for (const Run& run : runs) PrefetchObject(run);
 }
 
 }  // namespace
 
-VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_state) {
-  PrefetchRuns(volume, stored_state);
+VolumeReport BuildVolumeReport(const VolumeContext& volume, const RunTable& runs,
+                               const StreamTable& streams, const WritePressure& pressure,
+                               const VolumeState& stored_state) {
+  PrefetchRuns(volume, runs, stored_state);
   VolumeReport report{
       .volume = volume.id(),
       .epoch = volume.epoch(),
-      .phase = volume.phase,
-      .record_revision = volume.record_revision,
-      .counters = volume.counters,
-      .offloaded_bytes = volume.backlog.entry_count > 0 ? GetWorkSize(volume.backlog.data_size) : 0,
-      .backlog_fraction = volume.GetBacklogFraction(),
-      .are_writes_delayed = volume.IsUnderWritePressure(),
-      .last_wake_reason = volume.last_wake_reason,
-      .read_latency_counts = volume.read_latency_counts};
-  const TimePoint now = volume.model_clock.GetTime();
-  auto placement = volume.record.runs.begin();
-  for (const Run& run : volume.runs) {
-    AddPendingData(volume, run, now, report);
+      .phase = volume.phase(),
+      .record_revision = volume.record_revision(),
+      .offloaded_bytes = runs.backlog().entry_count > 0 ? GetWorkSize(runs.backlog().data_size) : 0,
+      .backlog_fraction = runs.GetBacklogFraction(),
+      .are_writes_delayed = pressure.AreWritesDelayed()};
+  const TimePoint now = volume.model_clock().GetTime();
+  auto placement = volume.record().runs.begin();
+  for (const Run& run : runs) {
+    AddPendingData(pressure, run, now, report);
     for (const DiskId disk : (placement++)->disks) {
-      if (run.FindReadableHome(disk) == nullptr) AddMissingHome(volume, run, disk, report);
+      if (run.FindReadableHome(disk) == nullptr) AddMissingHome(runs, run, disk, report);
     }
   }
   // A run that is not stored yet has never been written.
-  for (size_t index = 0; index < std::min(volume.runs.size(), stored_state.runs.size()); ++index) {
-    report.intact_home_count = std::min(
-        report.intact_home_count, CountIntactHomes(volume.runs[index], stored_state.runs[index]));
+  for (size_t index = 0; index < std::min(runs.size(), stored_state.runs.size()); ++index) {
+    report.intact_home_count =
+        std::min(report.intact_home_count, CountIntactHomes(runs[index], stored_state.runs[index]));
   }
-  AddStreams(volume, stored_state, report);
-  AddLostData(volume, report);
-  volume.waits.AddToReport(report);
+  AddStreams(streams, stored_state, report);
+  AddLostData(runs, report);
+  volume.waits().AddToReport(report);
   std::erase_if(report.needed_nodes, [&](NodeId node) {
-    return volume.host.cluster.GetDisk({node, 0}).IsNodeRunning();
+    return volume.host().cluster.GetDisk({node, 0}).IsNodeRunning();
   });
   std::ranges::sort(report.needed_nodes);
   report.needed_nodes.erase(std::unique(report.needed_nodes.begin(), report.needed_nodes.end()),

@@ -1,10 +1,13 @@
 #pragma once
 
-#include "manager/state/volume.h"
+#include "manager/state/stream_table.h"
+#include "manager/state/write_pressure.h"
 
 namespace spindown::manager {
 
-// Fills every field except `layout_revision`.
-VolumeReport BuildVolumeReport(const Volume& volume, const VolumeState& stored_state);
+// Fills all fields but the layout revision and those of VolumeMetrics.
+VolumeReport BuildVolumeReport(const VolumeContext& volume, const RunTable& runs,
+                               const StreamTable& streams, const WritePressure& pressure,
+                               const VolumeState& stored_state);
 
 }  // namespace spindown::manager

@@ -60,6 +60,7 @@ bool WaitRegistry::HasWait(WaitReason reason) const {
 }
 
 void WaitRegistry::AddToReport(VolumeReport& report) const {
+  report.last_wake_reason = last_wake_reason_;
   for (const auto& [key, count] : wait_counts_) {
     if (count == 0) continue;
     const auto [reason, disk] = key;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <string>
 #include <utility>
 
 #include "rpc/control_messages.h"
@@ -41,12 +42,14 @@ class WaitRegistry {
   // The wait lasts until the result is destroyed. The first wait of its kind requests a report.
   ScopedCount BeginWait(WaitReason reason, DiskId disk = {});
   bool HasWait(WaitReason reason) const;
-  // Fills `blocked_reason`, `needed_nodes` and the waiting counts of the existing `home_disks`.
+  void set_last_wake_reason(std::string reason) { last_wake_reason_ = std::move(reason); }
+  // Fills the reasons, `needed_nodes` and the waiting counts of the existing `home_disks`.
   void AddToReport(VolumeReport& report) const;
 
  private:
   const std::function<void()>& request_report_;
   std::map<std::pair<WaitReason, DiskId>, uint32_t> wait_counts_;
+  std::string last_wake_reason_;
 };
 
 }  // namespace spindown::manager

@@ -16,8 +16,9 @@ constexpr Duration kFullLogProbeInterval = 200ms;
 
 }  // namespace
 
-StreamAppender::StreamAppender(Volume& volume, Stream& stream, Observer& observer)
-    : volume_(volume), stream_(stream), observer_(observer) {
+StreamAppender::StreamAppender(VolumeContext& volume, const WritePressure& pressure, Stream& stream,
+                               Observer& observer)
+    : volume_(volume), pressure_(pressure), stream_(stream), observer_(observer) {
   tasks_.Spawn(AwaitAcknowledgements());
   tasks_.Spawn(RefreshFillFractions());
 }
@@ -34,7 +35,7 @@ StreamHealth StreamAppender::GetHealth(TimePoint now) const {
   const TimePoint send_time = batches_.front().send_time;
   const TimePoint service_time =
       is_spinning ? std::max({send_time, first->spinning_since, second->spinning_since})
-                  : send_time + volume_.host.ToRealDuration(kMaxSpinUpWait);
+                  : send_time + volume_.host().ToRealDuration(kMaxSpinUpWait);
   return now < service_time + kFailingAge ? StreamHealth::kDelayed : StreamHealth::kFailing;
 }
 
@@ -92,7 +93,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
       const Result<AppendLogResponse> response = co_await *batches_.front().calls[member];
       // A restore needs the stream, and the seals of the recovery before it, to find a write.
       const bool needs_state =
-          response && !is_state_journaled_[member] && volume_.phase != ManagerPhase::kRecovering;
+          response && !is_state_journaled_[member] && volume_.phase() != ManagerPhase::kRecovering;
       if (needs_state) {
         is_state_journaled_[member] = co_await volume_.ReplicateState(*stream_.disks[member]);
       }
@@ -102,7 +103,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
       }
       HandleAppendError(member, response ? Error{ErrorCode::kTimeout} : response.error());
       if (is_broken_) co_return;
-      co_await volume_.clock.SleepFor(std::min(kRetryDelayStep * failure_count_, kMaxRetryDelay));
+      co_await volume_.clock().SleepFor(std::min(kRetryDelayStep * failure_count_, kMaxRetryDelay));
       for (Batch& batch : batches_) batch.calls[member] = SendBatch(batch, member);
     }
     CommitOldestBatch();
@@ -110,7 +111,7 @@ Task<> StreamAppender::AwaitAcknowledgements() {
 }
 
 void StreamAppender::CommitOldestBatch() {
-  const TimePoint now = volume_.clock.GetTime();
+  const TimePoint now = volume_.clock().GetTime();
   if (IsOverdue(now)) slow_until_ = now + DiskStatus::kPenaltyDuration;
   progress_time_ = now;
   WatchFillFraction();
@@ -122,7 +123,7 @@ void StreamAppender::CommitOldestBatch() {
   batches_.pop_front();
   stream_.committed_end_index = first_index + count;
   observer_.HandleCommit(first_position, count, {stream_.id, first_index});
-  if (volume_.is_short_of_log_space || fill_fraction() >= kThrottleThreshold) {
+  if (pressure_.is_short_of_log_space() || fill_fraction() >= kThrottleThreshold) {
     observer_.HandleStreamChange();
   }
 }
@@ -146,7 +147,7 @@ void StreamAppender::HandleAppendError(size_t member, const Error& error) {
   is_broken_ = (error.code == ErrorCode::kNoSpace && failure_count_ >= kMaxRefusalCount) ||
                error.code == ErrorCode::kWrongBoot || error.code == ErrorCode::kIoError ||
                error.code == ErrorCode::kFenced;
-  if (is_broken_) volume_.conditions_changed.Notify();
+  if (is_broken_) volume_.conditions_changed().Notify();
   observer_.HandleStreamChange();
 }
 
@@ -155,14 +156,15 @@ Task<> StreamAppender::RefreshFillFractions() {
   TimePoint next_probe_time;  // At once, since the fill may date from an earlier use of the log.
   while (true) {
     while (fill_fraction() < kRelocationLimit) co_await log_filled_.Wait();
-    co_await volume_.clock.SleepUntil(next_probe_time);
+    co_await volume_.clock().SleepUntil(next_probe_time);
     for (size_t member = 0; member < stream_.members.size() && batches_.empty(); ++member) {
       const Result<AppendLogResponse> response = co_await SendBatch({}, member);
       if (response) stream_.disks[member]->log_fill_fraction = response->fill_fraction;
     }
     observer_.HandleStreamChange();
-    next_probe_time = volume_.clock.GetTime() +
-                      (volume_.is_short_of_log_space ? kFullLogProbeInterval : kFillProbeInterval);
+    next_probe_time =
+        volume_.clock().GetTime() +
+        (pressure_.is_short_of_log_space() ? kFullLogProbeInterval : kFillProbeInterval);
   }
 }
 

@@ -5,7 +5,8 @@
 #include <deque>
 #include <optional>
 
-#include "manager/state/volume.h"
+#include "manager/state/stream.h"
+#include "manager/state/write_pressure.h"
 #include "rpc/log_messages.h"
 
 namespace spindown::manager {
@@ -35,7 +36,8 @@ class StreamAppender {
 
   using Records = decltype(AppendLogRequest::records);
 
-  StreamAppender(Volume& volume, Stream& stream, Observer& observer);
+  StreamAppender(VolumeContext& volume, const WritePressure& pressure, Stream& stream,
+                 Observer& observer);
 
   Stream& stream() const { return stream_; }
   uint64_t uncommitted_count() const { return next_index_ - stream_.committed_end_index; }
@@ -56,7 +58,7 @@ class StreamAppender {
     if (fill_fraction() >= kRelocationLimit) log_filled_.NotifyOne();
   }
 
-  // Sends `records`, which are at consecutive positions of the LogWriter's queue.
+  // Sends `records`, which are at consecutive positions of the AppendQueue's queue.
   void Append(uint64_t first_position, Records records, AppendClass append_class, TimePoint now);
   // Adds the state that Append and GetHealth use.
   void AddStateTo(WorkingSet& working_set) const;
@@ -78,7 +80,8 @@ class StreamAppender {
   void HandleAppendError(size_t member, const Error& error);
   Task<> RefreshFillFractions();
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  const WritePressure& pressure_;
   Stream& stream_;
   Observer& observer_;
   std::deque<Batch> batches_;

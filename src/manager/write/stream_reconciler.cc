@@ -21,9 +21,9 @@ bool IsAwaitingSpinUp(const Stream& stream) {
 }  // namespace
 
 Task<> StreamReconciler::RunLoop() {
-  ChangeSignal::Subscription changes(volume_.conditions_changed, volume_.clock);
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
-    writer_.SortStreams();
+    append_queue_.SortStreams();
     SealObsoleteStreams();
     if (std::vector<LogPair> pairs = SelectPairsToOpen(); !pairs.empty()) {
       co_await OpenStreams(std::move(pairs));
@@ -34,33 +34,34 @@ Task<> StreamReconciler::RunLoop() {
 }
 
 bool StreamReconciler::ShouldSealAll() const {
-  return volume_.directive.should_quiesce && writer_.IsIdle();
+  return volume_.directive().should_quiesce && append_queue_.IsIdle();
 }
 
 bool StreamReconciler::CanOpen(const LogPair& pair) const {
-  if (!volume_.host.cluster.CanFormLogPair(pair[0].node, pair[1].node)) return false;
-  return std::ranges::none_of(
-      writer_.appenders(), [&](const auto& appender) { return appender->stream().IsOnPair(pair); });
+  if (!volume_.host().cluster.CanFormLogPair(pair[0].node, pair[1].node)) return false;
+  return std::ranges::none_of(append_queue_.appenders(), [&](const auto& appender) {
+    return appender->stream().IsOnPair(pair);
+  });
 }
 
 bool StreamReconciler::IsDirected(const Stream& stream) const {
-  return std::ranges::any_of(volume_.directive.log_pairs,
+  return std::ranges::any_of(volume_.directive().log_pairs,
                              [&](const LogPair& pair) { return stream.IsOnPair(pair); });
 }
 
 bool StreamReconciler::IsHealthy(const StreamAppender& appender) const {
   return !appender.stream().NeedsEvacuation() &&
-         appender.GetHealth(volume_.clock.GetTime()) != StreamHealth::kFailing;
+         appender.GetHealth(volume_.clock().GetTime()) != StreamHealth::kFailing;
 }
 
 bool StreamReconciler::IsUsable(const DiskStatus& disk) const {
-  return disk.AllowsLogRecords() && volume_.clock.GetTime() >= disk.unreachable_until;
+  return disk.AllowsLogRecords() && volume_.clock().GetTime() >= disk.unreachable_until;
 }
 
 bool StreamReconciler::IsConverged() const {
-  const auto& appenders = writer_.appenders();
-  if (volume_.directive.should_quiesce) return appenders.empty() && writer_.IsIdle();
-  return !appenders.empty() && appenders.size() == volume_.directive.log_pairs.size() &&
+  const auto& appenders = append_queue_.appenders();
+  if (volume_.directive().should_quiesce) return appenders.empty() && append_queue_.IsIdle();
+  return !appenders.empty() && appenders.size() == volume_.directive().log_pairs.size() &&
          std::ranges::all_of(appenders, [&](const auto& appender) {
            return IsDirected(appender->stream()) && IsHealthy(*appender);
          });
@@ -70,14 +71,14 @@ void StreamReconciler::SealObsoleteStreams() {
   bool has_healthy = false;
   bool has_healthy_directed = false;
   size_t undirected_count = 0;
-  for (const auto& appender : writer_.appenders()) {
+  for (const auto& appender : append_queue_.appenders()) {
     has_healthy |= IsHealthy(*appender);
     has_healthy_directed |= IsHealthy(*appender) && IsDirected(appender->stream()) &&
                             !IsAwaitingSpinUp(appender->stream());
     undirected_count += IsDirected(appender->stream()) ? 0 : 1;
   }
   std::vector<Stream*> obsolete_streams;
-  for (const auto& appender : writer_.appenders()) {
+  for (const auto& appender : append_queue_.appenders()) {
     Stream& stream = appender->stream();
     bool is_obsolete = ShouldSealAll() || appender->IsBroken() || stream.is_damaged ||
                        stream.ViolatesRackConstraint() || (has_healthy && stream.NeedsEvacuation());
@@ -87,25 +88,28 @@ void StreamReconciler::SealObsoleteStreams() {
     }
     if (is_obsolete) obsolete_streams.push_back(&stream);
   }
-  for (Stream* const stream : obsolete_streams) writer_.SealStream(*stream);
+  for (Stream* const stream : obsolete_streams) append_queue_.SealStream(*stream);
   if (!obsolete_streams.empty()) committer_.RequestCommit();
 }
 
 std::vector<LogPair> StreamReconciler::SelectPairsToOpen() {
   std::vector<LogPair> pairs;
   if (ShouldSealAll()) return pairs;
-  const auto is_usable = [&](DiskId disk) { return IsUsable(volume_.host.cluster.GetDisk(disk)); };
-  for (const LogPair& pair : volume_.directive.log_pairs) {
+  const auto is_usable = [&](DiskId disk) {
+    return IsUsable(volume_.host().cluster.GetDisk(disk));
+  };
+  for (const LogPair& pair : volume_.directive().log_pairs) {
     if (CanOpen(pair) && std::ranges::all_of(pair, is_usable)) {
       pairs.push_back(pair);
     }
   }
   const bool has_healthy = std::ranges::any_of(
-      writer_.appenders(), [&](const auto& appender) { return IsHealthy(*appender); });
-  if (has_healthy || !pairs.empty() || volume_.clock.GetTime() < next_fallback_time_) return pairs;
+      append_queue_.appenders(), [&](const auto& appender) { return IsHealthy(*appender); });
+  if (has_healthy || !pairs.empty() || volume_.clock().GetTime() < next_fallback_time_)
+    return pairs;
   if (const std::optional<LogPair> pair = SelectFallbackPair()) {
     volume_.RecordProbe("manager.fallback_pair");
-    next_fallback_time_ = volume_.clock.GetTime() + kRetryInterval;
+    next_fallback_time_ = volume_.clock().GetTime() + kRetryInterval;
     pairs.push_back(*pair);
   }
   return pairs;
@@ -115,19 +119,19 @@ std::vector<LogPair> StreamReconciler::SelectPairsToOpen() {
 // broken at random, so that repeated attempts find a pair that works.
 std::optional<LogPair> StreamReconciler::SelectFallbackPair() {
   std::map<NodeId, int> failing_stream_counts;
-  for (const auto& appender : writer_.appenders()) {
+  for (const auto& appender : append_queue_.appenders()) {
     const Stream& stream = appender->stream();
     // An unusable member explains the failure, so its partner is not suspected.
     if (!IsUsable(*stream.disks[0]) || !IsUsable(*stream.disks[1])) continue;
     for (const StreamMember& member : stream.members) ++failing_stream_counts[member.disk.node];
   }
   std::vector<std::tuple<bool, int, bool, uint64_t, DiskId>> candidates;
-  for (const DiskId id : volume_.host.cluster.ListDisks()) {
-    const DiskStatus& disk = volume_.host.cluster.GetDisk(id);
+  for (const DiskId id : volume_.host().cluster.ListDisks()) {
+    const DiskStatus& disk = volume_.host().cluster.GetDisk(id);
     if (!IsUsable(disk)) continue;
     candidates.emplace_back(disk.log_fill_fraction >= kFullThreshold,
                             failing_stream_counts[id.node], !disk.IsSpinning(),
-                            volume_.host.runtime.random(), id);
+                            volume_.host().runtime.random(), id);
   }
   std::ranges::sort(candidates);
   for (const auto& candidate : candidates) {
@@ -145,9 +149,9 @@ Task<> StreamReconciler::OpenStreams(std::vector<LogPair> pairs) {
   if (stream_ids.empty()) co_return;
   co_await committer_.Commit();
   for (const StreamId stream_id : stream_ids) {
-    if (Stream* const stream = volume_.FindStream(stream_id)) writer_.AddStream(*stream);
+    if (Stream* const stream = streams_.FindStream(stream_id)) append_queue_.AddStream(*stream);
   }
-  volume_.relog_requested.Notify();
+  volume_.relog_requested().Notify();
 }
 
 // Adds no stream if the metadata store is unavailable, a member does not accept streams, or the
@@ -156,9 +160,9 @@ Task<std::optional<StreamId>> StreamReconciler::AddOpeningStream(LogPair pair) {
   StreamRecord record{.epoch = volume_.epoch()};
   std::array<Revision, 2> node_revisions{};
   for (size_t member = 0; member < pair.size(); ++member) {
-    const auto node = co_await GetRecord<NodeRecord>(volume_.host.metadata, pair[member].node);
+    const auto node = co_await GetRecord<NodeRecord>(volume_.host().metadata, pair[member].node);
     if (!node || !AcceptsStreams(node->record, pair[member].index)) co_return std::nullopt;
-    const ClusterView& cluster = volume_.host.cluster;
+    const ClusterView& cluster = volume_.host().cluster;
     const bool is_separate = cluster.domains().AreSeparate(pair[0].node, pair[1].node);
     if (node->record.rack != cluster.GetRack(pair[member].node) ||
         (!is_separate && !node->record.allows_same_rack_logs)) {
@@ -167,9 +171,9 @@ Task<std::optional<StreamId>> StreamReconciler::AddOpeningStream(LogPair pair) {
     record.members[member] = {pair[member], node->record.boot_id};
     node_revisions[member] = node->revision;
   }
-  record.id = volume_.next_stream_id++;
-  volume_.AddStream(record).opening_node_revisions = node_revisions;
-  co_return record.id;
+  Stream& stream = streams_.AddStream(record);
+  stream.opening_node_revisions = node_revisions;
+  co_return stream.id;
 }
 
 }  // namespace spindown::manager

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "manager/state/state_committer.h"
-#include "manager/write/log_writer.h"
+#include "manager/write/append_queue.h"
 
 namespace spindown::manager {
 
@@ -15,8 +15,9 @@ namespace spindown::manager {
 // the views no longer do.
 class StreamReconciler {
  public:
-  StreamReconciler(Volume& volume, StateCommitter& committer, LogWriter& writer)
-      : volume_(volume), committer_(committer), writer_(writer) {}
+  StreamReconciler(VolumeContext& volume, StreamTable& streams, StateCommitter& committer,
+                   AppendQueue& append_queue)
+      : volume_(volume), streams_(streams), committer_(committer), append_queue_(append_queue) {}
 
   // Never completes. Requires a loaded volume.
   Task<> RunLoop();
@@ -36,9 +37,10 @@ class StreamReconciler {
   Task<> OpenStreams(std::vector<LogPair> pairs);
   Task<std::optional<StreamId>> AddOpeningStream(LogPair pair);
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  StreamTable& streams_;
   StateCommitter& committer_;
-  LogWriter& writer_;
+  AppendQueue& append_queue_;
   TimePoint next_fallback_time_;
 };
 

@@ -28,28 +28,36 @@ Error MakeNoSpaceError() {
   return {ErrorCode::kNoSpace, "no log space within manager.request_timeout_seconds"};
 }
 
-std::unexpected<Error> MakeQueueFullError(const Volume& volume) {
+std::unexpected<Error> MakeQueueFullError(const VolumeContext& volume) {
   return MakeError(ErrorCode::kUnavailable, "the write queue of volume {} is full", volume.id());
 }
 
-std::unexpected<Error> MakeDetachedError(const Volume& volume) {
+std::unexpected<Error> MakeDetachedError(const VolumeContext& volume) {
   return MakeError(ErrorCode::kDetached, "a newer connection has taken over volume {}",
-                   volume.record.name);
+                   volume.record().name);
 }
 
 }  // namespace
 
-WritePath::WritePath(Volume& volume, StateCommitter& committer, LogWriter& writer)
-    : volume_(volume), committer_(committer), writer_(writer) {
+WritePath::WritePath(VolumeContext& volume, RunTable& runs, const WritePressure& pressure,
+                     VolumeCache& cache, VolumeMetrics& metrics, StateCommitter& committer,
+                     AppendQueue& append_queue)
+    : volume_(volume),
+      runs_(runs),
+      pressure_(pressure),
+      cache_(cache),
+      metrics_(metrics),
+      committer_(committer),
+      append_queue_(append_queue) {
   tasks_.Spawn(RunBackpressureLoop());
 }
 
 Task<Result<EmptyResponse>> WritePath::Attach(uint64_t connection_number) {
-  if (connection_number < volume_.attachment_generation) {
+  if (connection_number < committer_.attachment_generation()) {
     volume_.RecordProbe("manager.delayed_first_write_refused");
     co_return MakeDetachedError(volume_);
   }
-  volume_.attachment_generation = connection_number;
+  committer_.set_attachment_generation(connection_number);
   if (committer_.stored_state().attachment_generation != connection_number) {
     co_await committer_.Commit();
   }
@@ -59,7 +67,7 @@ Task<Result<EmptyResponse>> WritePath::Attach(uint64_t connection_number) {
 }
 
 Task<> WritePath::ResolveFencedWrites() {
-  const bool is_writer_fenced = last_fence_token_ != volume_.record.fence_token;
+  const bool is_writer_fenced = last_fence_token_ != volume_.record().fence_token;
   if (is_writer_fenced) RefuseUnsentWrites(TimePoint::max(), MakeDetachedError(volume_).error());
   co_await AwaitWritesBelow(writer_number_ + (is_writer_fenced ? 1 : 0));
 }
@@ -67,7 +75,7 @@ Task<> WritePath::ResolveFencedWrites() {
 Task<> WritePath::AwaitWritesBelow(uint64_t connection_number) {
   while (!writes_.empty() && writes_.front().connection_number < connection_number) {
     volume_.RecordProbe("manager.attach_awaited_write");
-    co_await writer_.committed().Wait();
+    co_await append_queue_.committed().Wait();
   }
 }
 
@@ -89,7 +97,7 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
     reply.Send(ForwardError(valid));
     return;
   }
-  PrefetchObject(volume_.FindRun(request.range.offset));
+  PrefetchObject(runs_.FindRun(request.range.offset));
   const uint64_t status_index = request.write_id - first_write_id_;
   while (statuses_.size() <= status_index) statuses_.push_back(WriteStatus::kUnknown);
   WriteStatus& status = statuses_[status_index];
@@ -109,8 +117,8 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
     return;
   }
   status = WriteStatus::kInProgress;
-  const TimePoint deadline =
-      volume_.model_clock.GetTime() + timeout - std::clamp(request.age, Duration::zero(), timeout);
+  const TimePoint deadline = volume_.model_clock().GetTime() + timeout -
+                             std::clamp(request.age, Duration::zero(), timeout);
   next_refusal_time_ = std::min(next_refusal_time_, deadline);
   last_fence_token_ = request.fence_token;
   writes_.emplace_back(request.connection_number, request.write_id, request.range,
@@ -129,13 +137,13 @@ Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
   if (request.write_id - first_write_id_ >= kMaxUnresolvedWriteCount) {
     return MakeQueueFullError(volume_);
   }
-  if (volume_.lost_ranges.ranges().size() >= kMaxLostRangeCount &&
-      volume_.lost_ranges.Contains({request.range.offset - 1, request.range.length + 2})) {
+  if (runs_.lost_ranges().ranges().size() >= kMaxLostRangeCount &&
+      runs_.lost_ranges().Contains({request.range.offset - 1, request.range.length + 2})) {
     return MakeError(ErrorCode::kIoError,
                      "a write at offset={} would split one of too many lost ranges of volume {}",
                      request.range.offset, volume_.id());
   }
-  if (request.data.empty()) return volume_.ValidateRange(request.range, volume_.size);
+  if (request.data.empty()) return volume_.ValidateRange(request.range, volume_.size());
   if (request.data.size() != request.range.length) {
     return MakeError(ErrorCode::kInvalidArgument, "a write of length={} has {} bytes of data",
                      request.range.length, request.data.size());
@@ -190,7 +198,7 @@ void WritePath::RefuseUnsentWrites(TimePoint max_deadline, const Error& error) {
 
 bool WritePath::IsObstructed() const {
   const auto has_lasted = [&](std::optional<TimePoint> start_time, Duration duration) {
-    return start_time && volume_.model_clock.GetTime() - *start_time >= duration;
+    return start_time && volume_.model_clock().GetTime() - *start_time >= duration;
   };
   const Duration timeout = volume_.config().request_timeout;
   return has_lasted(pressure_start_time_, std::min(timeout, kMinPressureTime)) ||
@@ -198,9 +206,9 @@ bool WritePath::IsObstructed() const {
 }
 
 void WritePath::TrackObstruction() {
-  const TimePoint now = volume_.model_clock.GetTime();
+  const TimePoint now = volume_.model_clock().GetTime();
   if (!stall_start_time_) stall_start_time_ = now;
-  if (!volume_.IsUnderWritePressure()) {
+  if (!pressure_.AreWritesDelayed()) {
     pressure_start_time_.reset();
   } else if (!pressure_start_time_) {
     pressure_start_time_ = now;
@@ -211,7 +219,7 @@ void WritePath::SendWaitingWrites() {
   while (sent_write_count_ < writes_.size()) {
     AcceptedWrite& write = writes_[sent_write_count_];
     // After its first record a write can no longer be refused, so it is completed.
-    if (writer_.IsWindowFull() || (write.sent_length == 0 && !AdmitWrite(write))) {
+    if (append_queue_.IsWindowFull() || (write.sent_length == 0 && !AdmitWrite(write))) {
       backpressure_started_.NotifyOne();
       return;
     }
@@ -226,18 +234,18 @@ void WritePath::SendWaitingWrites() {
 
 bool WritePath::AdmitWrite(const AcceptedWrite& write) {
   const auto wait_for = [&](WaitReason reason) {
-    admission_wait_ = volume_.waits.BeginWait(reason);
+    admission_wait_ = volume_.waits().BeginWait(reason);
     return false;
   };
-  if (volume_.directive.should_quiesce) return wait_for(WaitReason::kQuiesce);
-  const TimePoint now = volume_.clock.GetTime();
-  const StreamAppender* const appender = writer_.SelectStream(now);
+  if (volume_.directive().should_quiesce) return wait_for(WaitReason::kQuiesce);
+  const TimePoint now = volume_.clock().GetTime();
+  const StreamAppender* const appender = append_queue_.SelectStream(now);
   if (appender == nullptr) {
-    if (!admission_wait_) volume_.conditions_changed.Notify();
+    if (!admission_wait_) volume_.conditions_changed().Notify();
     return wait_for(WaitReason::kLogPair);
   }
   if (appender->fill_fraction() >= kFullThreshold) return wait_for(WaitReason::kLogSpace);
-  const double fill_fraction = std::max(appender->fill_fraction(), volume_.GetBacklogFraction());
+  const double fill_fraction = std::max(appender->fill_fraction(), runs_.GetBacklogFraction());
   if (fill_fraction >= kFullThreshold) return wait_for(WaitReason::kReclaim);
 
   admission_wait_.reset();
@@ -252,10 +260,11 @@ bool WritePath::AdmitWrite(const AcceptedWrite& write) {
 
 void WritePath::SendNextRecord(AcceptedWrite& write) {
   const uint64_t offset = write.range.offset + write.sent_length;
-  const Run& run = volume_.FindRun(offset);
+  const Run& run = runs_.FindRun(offset);
   const uint64_t end_offset = std::min(write.range.end(), run.range().end());
-  const uint64_t length = std::min(
-      end_offset - offset, write.data.empty() ? kMaxRecordLength : writer_.GetMaxRecordSize());
+  const uint64_t length =
+      std::min(end_offset - offset,
+               write.data.empty() ? kMaxRecordLength : append_queue_.GetMaxRecordSize());
   LogRecord record{Version::Make(volume_.epoch(), ++last_sequence_), {offset, length}};
   if (length == write.range.length) {
     record.data = std::move(write.data);
@@ -263,10 +272,10 @@ void WritePath::SendNextRecord(AcceptedWrite& write) {
     record.data = write.data.Slice(write.sent_length, length);
   }
   write.sent_length += length;
-  volume_.host.cache.Prefetch(volume_.cache_owner, offset);
+  cache_.Prefetch(offset);
   if (!run.pins().empty()) PrefetchObject(run.pins().back());
   run.redirects().Prefetch(offset);
-  writer_.Append(std::move(record), AppendClass::kClient, *this);
+  append_queue_.Append(std::move(record), AppendClass::kClient, *this);
 }
 
 Task<> WritePath::RunBackpressureLoop() {
@@ -276,12 +285,12 @@ Task<> WritePath::RunBackpressureLoop() {
       co_await backpressure_started_.Wait();
     }
     TrackObstruction();
-    const TimePoint now = volume_.clock.GetTime();
-    co_await volume_.clock.WaitUntil(writer_.committed(), next_admission_time_ > now
-                                                              ? next_admission_time_
-                                                              : now + kAdmissionRetryInterval);
+    const TimePoint now = volume_.clock().GetTime();
+    co_await volume_.clock().WaitUntil(
+        append_queue_.committed(),
+        next_admission_time_ > now ? next_admission_time_ : now + kAdmissionRetryInterval);
     SendWaitingWrites();
-    const TimePoint model_time = volume_.model_clock.GetTime();
+    const TimePoint model_time = volume_.model_clock().GetTime();
     if (model_time >= next_refusal_time_ && IsObstructed()) {
       RefuseUnsentWrites(model_time, MakeNoSpaceError());
     }
@@ -291,37 +300,26 @@ Task<> WritePath::RunBackpressureLoop() {
 void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
   ApplyRecord(record, location);
   stall_start_time_.reset();
-  volume_.counters.written_bytes += record.data.size();
+  metrics_.CountWrittenBytes(record.data.size());
   if (record.range.end() != writes_.front().range.end()) return;
-  ++volume_.counters.write_count;
+  metrics_.CountWrite();
   CompleteWrite(writes_.front(), EmptyResponse{});
   writes_.pop_front();
   --sent_write_count_;
 }
 
 void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
-  const bool is_zero = record.data.empty();
-  const double previous_fraction = volume_.GetBacklogFraction();
-  volume_.ApplyRecord(Redirect::Make(record.range, is_zero, record.version, location),
-                      volume_.model_clock.GetTime());
-  volume_.committed_version = record.version;
-  volume_.write_buffer.Append(record);
-  BlockCache& cache = volume_.host.cache;
-  if (is_zero) {
-    if (!volume_.record.is_preallocated) volume_.allocation.MarkZeroed(record.range);
-    cache.Update(volume_.cache_owner, record.range.offset, Payload::FromZeros(record.range.length));
-  } else if (record.range.length > volume_.host.tuning.max_cached_request_size) {
-    cache.Invalidate(volume_.cache_owner, record.range);
-  } else {
-    cache.Update(volume_.cache_owner, record.range.offset, record.data);
-  }
-  const double fraction = volume_.GetBacklogFraction();
+  const double previous_fraction = runs_.GetBacklogFraction();
+  runs_.ApplyNextRecord(
+      Redirect::Make(record.range, record.data.empty(), record.version, location));
+  cache_.ApplyRecord(record);
+  const double fraction = runs_.GetBacklogFraction();
   const auto has_reached = [&](double threshold) {
     return previous_fraction < threshold && fraction >= threshold;
   };
   if (previous_fraction == 0 || has_reached(kLazyBacklogThreshold) ||
       has_reached(kThrottleThreshold)) {
-    volume_.reclaim_requested.Notify();
+    volume_.reclaim_requested().Notify();
   }
 }
 

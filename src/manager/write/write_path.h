@@ -6,8 +6,9 @@
 #include <optional>
 #include <utility>
 
+#include "manager/cache/volume_cache.h"
 #include "manager/state/state_committer.h"
-#include "manager/write/log_writer.h"
+#include "manager/write/append_queue.h"
 #include "rpc/volume_messages.h"
 
 namespace spindown::manager {
@@ -17,7 +18,9 @@ namespace spindown::manager {
 // rpc/volume_messages.h for the results. Requires a recovered volume.
 class WritePath final : private CommitListener {
  public:
-  WritePath(Volume& volume, StateCommitter& committer, LogWriter& writer);
+  WritePath(VolumeContext& volume, RunTable& runs, const WritePressure& pressure,
+            VolumeCache& cache, VolumeMetrics& metrics, StateCommitter& committer,
+            AppendQueue& append_queue);
 
   Task<Result<EmptyResponse>> Attach(uint64_t connection_number);
   // Completes when each accepted write with an outdated fence token is committed or refused.
@@ -59,9 +62,13 @@ class WritePath final : private CommitListener {
   void HandleCommit(const LogRecord& record, LogLocation location) override;
   void ApplyRecord(const LogRecord& record, LogLocation location);
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  RunTable& runs_;
+  const WritePressure& pressure_;
+  VolumeCache& cache_;
+  VolumeMetrics& metrics_;
   StateCommitter& committer_;
-  LogWriter& writer_;
+  AppendQueue& append_queue_;
 
   uint64_t writer_number_ = 0;     // Of the connection whose writes are accepted.
   uint64_t last_fence_token_ = 0;  // Of the latest accepted write.
@@ -69,7 +76,7 @@ class WritePath final : private CommitListener {
   std::deque<WriteStatus> statuses_;
   uint64_t first_write_id_ = 0;
 
-  // All records of the first `sent_write_count_` writes are in the LogWriter.
+  // All records of the first `sent_write_count_` writes are in the AppendQueue.
   std::deque<AcceptedWrite> writes_;
   size_t sent_write_count_ = 0;
   uint64_t last_sequence_ = 0;

@@ -19,7 +19,7 @@ void AccessWithPrefetch(const SparseContents& contents, std::span<const Piece> p
     if (batch.size() > 1) {
       for (const Piece& piece : batch) contents.PrefetchIndex(piece.offset);
       for (const Piece& piece : batch) contents.PrefetchPage(piece.offset);
-      for (const Piece& piece : batch) contents.PrefetchRuns(piece.offset);
+      for (const Piece& piece : batch) contents.PrefetchIntervals(piece.offset);
     }
     for (const Piece& piece : batch) access(piece);
   }

@@ -3,7 +3,7 @@
 namespace spindown::manager {
 namespace {
 
-class LogWriterTest : public ManagerFixture {
+class AppendQueueTest : public ManagerFixture {
  protected:
   static constexpr uint64_t kWriteSize = 64 * kKiB;
 
@@ -40,7 +40,7 @@ class LogWriterTest : public ManagerFixture {
   }
 };
 
-TEST_F(LogWriterTest, SecondPairRaisesTheThroughputOfASaturatedVolume) {
+TEST_F(AppendQueueTest, SecondPairRaisesTheThroughputOfASaturatedVolume) {
   StartWithLargeLogs();
   SaturateLogs();
   const Duration two_pair_duration = SaturateLogs();
@@ -49,7 +49,7 @@ TEST_F(LogWriterTest, SecondPairRaisesTheThroughputOfASaturatedVolume) {
   EXPECT_GT(ToSeconds(SaturateLogs()), 1.5 * ToSeconds(two_pair_duration));
 }
 
-TEST_F(LogWriterTest, StripingEndsWithTheSaturation) {
+TEST_F(AppendQueueTest, StripingEndsWithTheSaturation) {
   StartWithLargeLogs();
   const auto write_two_at_a_time = [&] {
     for (int count = 0; count < 512; ++count) {
@@ -65,7 +65,7 @@ TEST_F(LogWriterTest, StripingEndsWithTheSaturation) {
   EXPECT_EQ(CountProbeHits("manager.append_striped"), striped_count);
 }
 
-TEST_F(LogWriterTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
+TEST_F(AppendQueueTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
   config_.disk.profile = "passthrough";
   config_.disk.log_capacity = 128 * kMiB;
   StartCluster();
@@ -92,7 +92,7 @@ TEST_F(LogWriterTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
   EXPECT_EQ(CountProbeHits("manager.append_hedged"), 1);
 }
 
-TEST_F(LogWriterTest, RecordThatWaitsForItsPredecessorIsNotTruncated) {
+TEST_F(AppendQueueTest, RecordThatWaitsForItsPredecessorIsNotTruncated) {
   StartWithLargeLogs();
   auto writes = StripeOverPausedPair();
   EXPECT_TRUE(
@@ -102,7 +102,7 @@ TEST_F(LogWriterTest, RecordThatWaitsForItsPredecessorIsNotTruncated) {
   EXPECT_EQ(Read({0, 3 * kSectorSize}), "bca");
 }
 
-TEST_F(LogWriterTest, WaitingRecordIsLoggedAgainIfItsPairIsDestroyed) {
+TEST_F(AppendQueueTest, WaitingRecordIsLoggedAgainIfItsPairIsDestroyed) {
   StartWithLargeLogs();
   auto writes = StripeOverPausedPair();
   RemoveNode(5);
@@ -113,7 +113,7 @@ TEST_F(LogWriterTest, WaitingRecordIsLoggedAgainIfItsPairIsDestroyed) {
   EXPECT_EQ(Read({0, 3 * kSectorSize}), "bca");
 }
 
-TEST_F(LogWriterTest, RecoveryAcceptsAGapBelowAnUnacknowledgedRecord) {
+TEST_F(AppendQueueTest, RecoveryAcceptsAGapBelowAnUnacknowledgedRecord) {
   StartWithLargeLogs();
   const auto writes = StripeOverPausedPair();
   KillManager();

@@ -1,4 +1,4 @@
-#include "manager/write/log_writer.h"
+#include "manager/write/append_queue.h"
 
 #include <algorithm>
 #include <tuple>
@@ -34,20 +34,21 @@ uint64_t GetWindowCost(const LogRecord& record) {
 
 }  // namespace
 
-LogWriter::LogWriter(Volume& volume, StateCommitter& committer)
-    : volume_(volume), committer_(committer) {
+AppendQueue::AppendQueue(VolumeContext& volume, StreamTable& streams, WritePressure& pressure,
+                         StateCommitter& committer)
+    : volume_(volume), streams_(streams), pressure_(pressure), committer_(committer) {
   tasks_.Spawn(RunSendLoop());
   tasks_.Spawn(RunHedgeLoop());
 }
 
-void LogWriter::AddStream(Stream& stream) {
+void AppendQueue::AddStream(Stream& stream) {
   SPINDOWN_CHECK(stream.IsOpen() && stream.epoch == volume_.epoch());
   Observer& observer = *this;
-  appenders_.push_back(std::make_unique<StreamAppender>(volume_, stream, observer));
+  appenders_.push_back(std::make_unique<StreamAppender>(volume_, pressure_, stream, observer));
   SortStreams();
 }
 
-void LogWriter::SealStream(Stream& stream) {
+void AppendQueue::SealStream(Stream& stream) {
   const auto is_sealed = [&](const auto& appender) { return &appender->stream() == &stream; };
   active_appenders_.erase(std::ranges::remove_if(active_appenders_, is_sealed).begin(),
                           active_appenders_.end());
@@ -59,7 +60,7 @@ void LogWriter::SealStream(Stream& stream) {
 }
 
 // A member may be lost, so even a durable record needs two other copies before it commits.
-void LogWriter::DiscardCopies(Stream& stream) {
+void AppendQueue::DiscardCopies(Stream& stream) {
   for (QueuedRecord& queued : queue_) {
     auto& sent_streams = queued.sent_streams;
     sent_streams.erase(std::ranges::remove(sent_streams, stream.id).begin(), sent_streams.end());
@@ -72,9 +73,9 @@ void LogWriter::DiscardCopies(Stream& stream) {
   must_resend_ = true;
 }
 
-void LogWriter::SortStreams() {
+void AppendQueue::SortStreams() {
   std::ranges::stable_sort(appenders_, {}, [&](const auto& appender) {
-    return std::ranges::find_if(volume_.directive.log_pairs, [&](const LogPair& pair) {
+    return std::ranges::find_if(volume_.directive().log_pairs, [&](const LogPair& pair) {
       return appender->stream().IsOnPair(pair);
     });
   });
@@ -82,7 +83,7 @@ void LogWriter::SortStreams() {
   HandleStreamChange();
 }
 
-void LogWriter::RebuildWorkingSet() {
+void AppendQueue::RebuildWorkingSet() {
   working_set_.Clear();
   if (appenders_.empty()) return;
   working_set_.AddObject(appenders_.front());
@@ -90,7 +91,7 @@ void LogWriter::RebuildWorkingSet() {
   tasks_.AddFramesTo(working_set_);
 }
 
-StreamAppender* LogWriter::SelectStream(TimePoint now) const {
+StreamAppender* AppendQueue::SelectStream(TimePoint now) const {
   StreamAppender* best = nullptr;
   StreamRank best_rank;
   for (const auto& appender : appenders_) {
@@ -106,20 +107,20 @@ StreamAppender* LogWriter::SelectStream(TimePoint now) const {
   return best;
 }
 
-uint64_t LogWriter::GetStreamWindowSize() const {
-  return volume_.host.cluster.min_log_capacity() / kWindowsPerLog;
+uint64_t AppendQueue::GetStreamWindowSize() const {
+  return volume_.host().cluster.min_log_capacity() / kWindowsPerLog;
 }
 
-uint64_t LogWriter::GetSaturationSize() const {
+uint64_t AppendQueue::GetSaturationSize() const {
   return std::clamp(GetStreamWindowSize() / 2, kSectorSize, kMaxSaturationSize);
 }
 
-bool LogWriter::IsWindowFull() const {
+bool AppendQueue::IsWindowFull() const {
   return queue_.size() >= kMaxWindowRecordCount ||
          queued_size_ > std::min(kMaxWindowSize, stripe_width_ * GetStreamWindowSize());
 }
 
-void LogWriter::Append(LogRecord record, AppendClass append_class, CommitListener& listener) {
+void AppendQueue::Append(LogRecord record, AppendClass append_class, CommitListener& listener) {
   const uint64_t cost = GetWindowCost(record);
   const double weight = std::min(1.0, cost / (kAveragingFactor * GetSaturationSize()));
   mean_queued_size_ += weight * (queued_size_ - mean_queued_size_);
@@ -129,8 +130,8 @@ void LogWriter::Append(LogRecord record, AppendClass append_class, CommitListene
   record_queued_.NotifyOne();
 }
 
-void LogWriter::AppendCopy(const LogRecord& record, AppendClass append_class,
-                           CommitListener& listener) {
+void AppendQueue::AppendCopy(const LogRecord& record, AppendClass append_class,
+                             CommitListener& listener) {
   if (record.data.empty()) Append(record, append_class, listener);
   for (uint64_t position = 0; position < record.data.size(); position += GetMaxRecordSize()) {
     const uint64_t length = std::min(GetMaxRecordSize(), record.data.size() - position);
@@ -141,12 +142,12 @@ void LogWriter::AppendCopy(const LogRecord& record, AppendClass append_class,
   }
 }
 
-Task<> LogWriter::AwaitCommits() {
+Task<> AppendQueue::AwaitCommits() {
   const uint64_t awaited_position = end_position();
   while (first_position_ < awaited_position) co_await committed_.Wait();
 }
 
-void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) {
+void AppendQueue::HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) {
   for (uint64_t position = first_position; position < first_position + count; ++position) {
     const LogLocation location{first.stream, first.index + (position - first_position)};
     if (position < first_position_ || queue_[position - first_position_].early_location) {
@@ -157,12 +158,12 @@ void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocatio
     } else {
       volume_.RecordProbe("manager.record_durable_early");
       queue_[position - first_position_].early_location = location;
-      volume_.streams.at(location.stream).early_indexes.insert(location.index);
+      streams_.GetStream(location.stream).early_indexes.insert(location.index);
     }
   }
   while (!queue_.empty() && queue_.front().early_location) {
     const LogLocation location = *queue_.front().early_location;
-    volume_.streams.at(location.stream).early_indexes.erase(location.index);
+    streams_.GetStream(location.stream).early_indexes.erase(location.index);
     CommitOldestRecord(location);
   }
   committer_.ScheduleProgressCommit();
@@ -171,7 +172,7 @@ void LogWriter::HandleCommit(uint64_t first_position, uint64_t count, LogLocatio
   if (sent_end_position_ < end_position()) send_requested_.NotifyOne();
 }
 
-void LogWriter::CommitOldestRecord(LogLocation location) {
+void AppendQueue::CommitOldestRecord(LogLocation location) {
   const LogRecord record = std::move(queue_.front().record);
   CommitListener& listener = *queue_.front().listener;
   queue_.pop_front();
@@ -180,33 +181,29 @@ void LogWriter::CommitOldestRecord(LogLocation location) {
   listener.HandleCommit(record, location);
 }
 
-void LogWriter::HandleStreamChange() {
+void AppendQueue::HandleStreamChange() {
   UpdateSpacePressure();
   send_requested_.NotifyOne();
 }
 
-void LogWriter::UpdateSpacePressure() {
+void AppendQueue::UpdateSpacePressure() {
   const auto is_filling = [](const auto& appender) {
     return appender->fill_fraction() >= kThrottleThreshold;
   };
   bool is_short = std::ranges::any_of(appenders_, is_filling);
   if (is_short) {
-    const StreamAppender* const selected = SelectStream(volume_.clock.GetTime());
+    const StreamAppender* const selected = SelectStream(volume_.clock().GetTime());
     is_short = selected == nullptr || is_filling(selected);
   }
-  if (is_short && !volume_.is_short_of_log_space) {
-    volume_.reclaim_requested.Notify();
-    volume_.host.request_report();
-  }
-  volume_.is_short_of_log_space = is_short;
+  pressure_.SetShortOfLogSpace(is_short);
 }
 
-Task<> LogWriter::RunSendLoop() {
+Task<> AppendQueue::RunSendLoop() {
   while (true) {
     const uint64_t previous_end_position = sent_end_position_;
     SendQueuedRecords();
     if (volume_.config().append_interval > 0s && sent_end_position_ > previous_end_position) {
-      co_await volume_.clock.SleepFor(volume_.config().append_interval);
+      co_await volume_.clock().SleepFor(volume_.config().append_interval);
     } else {
       co_await send_requested_.Wait();
     }
@@ -214,26 +211,26 @@ Task<> LogWriter::RunSendLoop() {
 }
 
 // One timer for all records: it selects a stream again whenever an append becomes overdue.
-Task<> LogWriter::RunHedgeLoop() {
+Task<> AppendQueue::RunHedgeLoop() {
   while (true) {
     while (queue_.empty()) co_await record_queued_.Wait();
-    const TimePoint now = volume_.clock.GetTime();
+    const TimePoint now = volume_.clock().GetTime();
     TimePoint deadline = now + volume_.config().hedge_delay;
     for (const auto& appender : appenders_) {
       if (appender->GetHedgeTime() > now) deadline = std::min(deadline, appender->GetHedgeTime());
     }
-    co_await volume_.clock.SleepUntil(deadline);
+    co_await volume_.clock().SleepUntil(deadline);
     SendQueuedRecords();
   }
 }
 
-void LogWriter::SendQueuedRecords() {
+void AppendQueue::SendQueuedRecords() {
   if (queue_.empty()) return;
-  const TimePoint now = volume_.clock.GetTime();
+  const TimePoint now = volume_.clock().GetTime();
   StreamAppender* const best = SelectStream(now);
   if (best == nullptr) {
-    if (!stream_wait_) volume_.conditions_changed.Notify();
-    stream_wait_ = volume_.waits.BeginWait(WaitReason::kLogPair);
+    if (!stream_wait_) volume_.conditions_changed().Notify();
+    stream_wait_ = volume_.waits().BeginWait(WaitReason::kLogPair);
     return;
   }
   stream_wait_.reset();
@@ -251,7 +248,7 @@ void LogWriter::SendQueuedRecords() {
   sent_end_position_ = end_position();
 }
 
-void LogWriter::DeactivateStreams(const StreamAppender& best, TimePoint now) {
+void AppendQueue::DeactivateStreams(const StreamAppender& best, TimePoint now) {
   for (size_t index = active_appenders_.size(); index-- > 0;) {
     const StreamAppender& appender = *active_appenders_[index];
     if (&appender == &best) continue;
@@ -263,7 +260,7 @@ void LogWriter::DeactivateStreams(const StreamAppender& best, TimePoint now) {
   }
 }
 
-StreamAppender& LogWriter::SelectStripeMember(StreamAppender& best, TimePoint now) {
+StreamAppender& AppendQueue::SelectStripeMember(StreamAppender& best, TimePoint now) {
   stripe_width_ = 1;
   const size_t max_width =
       std::min(kMaxStripeWidth, 1 + static_cast<size_t>(mean_queued_size_ / GetSaturationSize()));
@@ -283,7 +280,7 @@ StreamAppender& LogWriter::SelectStripeMember(StreamAppender& best, TimePoint no
   return *selected;
 }
 
-bool LogWriter::MustSend(const QueuedRecord& queued) const {
+bool AppendQueue::MustSend(const QueuedRecord& queued) const {
   const auto is_active = [&](StreamId stream_id) {
     return std::ranges::any_of(active_appenders_, [&](const StreamAppender* appender) {
       return appender->stream().id == stream_id;
@@ -292,7 +289,7 @@ bool LogWriter::MustSend(const QueuedRecord& queued) const {
   return !queued.early_location && std::ranges::none_of(queued.sent_streams, is_active);
 }
 
-uint64_t LogWriter::SendBatch(StreamAppender& appender, uint64_t position, TimePoint now) {
+uint64_t AppendQueue::SendBatch(StreamAppender& appender, uint64_t position, TimePoint now) {
   if (position < sent_end_position_) volume_.RecordProbe("manager.append_hedged");
   const AppendClass append_class = queue_[position - first_position_].append_class;
   StreamAppender::Records records;

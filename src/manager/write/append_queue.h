@@ -29,9 +29,10 @@ class CommitListener {
 //
 // When a stream is delayed or fails, its records are sent to a better one too, under the same
 // versions, and the first durable copy counts. A queued record is never given up.
-class LogWriter final : private StreamAppender::Observer {
+class AppendQueue final : private StreamAppender::Observer {
  public:
-  LogWriter(Volume& volume, StateCommitter& committer);
+  AppendQueue(VolumeContext& volume, StreamTable& streams, WritePressure& pressure,
+              StateCommitter& committer);
 
   // In order of preference.
   const std::vector<std::unique_ptr<StreamAppender>>& appenders() const { return appenders_; }
@@ -45,7 +46,7 @@ class LogWriter final : private StreamAppender::Observer {
   // Returns the best stream, or null if every stream is failing.
   StreamAppender* SelectStream(TimePoint now) const;
   uint64_t GetMaxRecordSize() const {
-    return GetMaxAppendSize(volume_.host.cluster.min_log_capacity());
+    return GetMaxAppendSize(volume_.host().cluster.min_log_capacity());
   }
   bool IsIdle() const { return queue_.empty(); }
   // Notified after each commit.
@@ -98,7 +99,9 @@ class LogWriter final : private StreamAppender::Observer {
   // The stripe gains a stream for each multiple of this size in `mean_queued_size_`.
   uint64_t GetSaturationSize() const;
 
-  Volume& volume_;
+  VolumeContext& volume_;
+  StreamTable& streams_;
+  WritePressure& pressure_;
   StateCommitter& committer_;
   std::deque<QueuedRecord> queue_;
   uint64_t first_position_ = 0;  // Of the front of `queue_`.

@@ -1,4 +1,4 @@
-#include "manager/recovery/log_index.h"
+#include "manager/recovery/member_index.h"
 
 #include <algorithm>
 
@@ -11,15 +11,16 @@ constexpr Duration kMaxSlotTime = 100ms;
 
 }  // namespace
 
-Task<Result<LogIndex>> FetchLogIndex(Volume& volume, StreamRecord stream, size_t member) {
-  Semaphore::Permit permit = co_await volume.host.index_fetch_slots.Acquire();
-  DiskStatus& disk = volume.host.cluster.GetDisk(stream.members[member].disk);
-  LogIndex index{.boot_id = disk.boot_id};
+Task<Result<MemberIndex>> FetchMemberIndex(VolumeContext& volume, StreamRecord stream,
+                                           size_t member) {
+  Semaphore::Permit permit = co_await volume.host().index_fetch_slots.Acquire();
+  DiskStatus& disk = volume.host().cluster.GetDisk(stream.members[member].disk);
+  MemberIndex index{.boot_id = disk.boot_id};
   FetchLogIndexRequest request{
       .disk_index = disk.id.index, .stream = stream.id, .first_index = stream.start_index};
   while (true) {
     const auto call = volume.CallNode(disk, index.boot_id, request, kFetchTimeout);
-    if (!call.is_ready() && !co_await volume.clock.WaitFor(call.completed(), kMaxSlotTime)) {
+    if (!call.is_ready() && !co_await volume.clock().WaitFor(call.completed(), kMaxSlotTime)) {
       permit = {};
     }
     const Result<FetchLogIndexResponse> page = co_await call;

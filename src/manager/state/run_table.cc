@@ -1,0 +1,133 @@
+#include "manager/state/run_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace spindown::manager {
+namespace {
+
+constexpr size_t kMaxDamagedRangeCount = 4096;
+constexpr ByteRange kAllOffsets{0, uint64_t{1} << 62U};
+
+}  // namespace
+
+void RunTable::LoadState(const VolumeState& state) {
+  next_home_id_ = state.next_home_id;
+  allocation_ = AllocationMap(volume_.host().config.disk.extent_size, state.allocated);
+  if (volume_.record().is_preallocated) allocation_.MarkWritten(kAllOffsets);
+  lost_ranges_ = RangeSet(state.lost_ranges);
+  loss_version_ = state.loss_version;
+  AppendRuns(state.runs);
+}
+
+void RunTable::AddToSnapshot(VolumeState& snapshot) const {
+  snapshot.next_home_id = next_home_id_;
+  snapshot.lost_ranges = lost_ranges_.ranges();
+  snapshot.loss_version = loss_version_;
+  for (const Run& run : runs_) {
+    snapshot.runs.push_back({.homes = {run.homes().begin(), run.homes().end()}});
+  }
+  const auto allocated = allocation_.FindAllocated({0, volume_.record().size});
+  snapshot.allocated.assign(allocated.begin(), allocated.end());
+}
+
+void RunTable::AppendRuns(std::span<const RunState> stored_runs) {
+  const VolumeRecord& record = volume_.record();
+  for (size_t index = runs_.size(); index < record.runs.size(); ++index) {
+    const RunPlacement& placement = record.runs[index];
+    std::vector<HomeRecord> homes;
+    if (index < stored_runs.size()) {
+      homes = stored_runs[index].homes;
+    } else {
+      for (const DiskId disk : placement.disks) homes.push_back({AllocateHomeId(), disk});
+    }
+    for (const HomeRecord& home : homes) home_disks_.insert(home.disk);
+    runs_.emplace_back(placement.range, backlog_, record.is_preallocated)
+        .LoadHomes(homes, volume_.host().cluster);
+    run_lookup_.push_back({placement.range.end(), &runs_.back()});
+    first_run_size_ = run_lookup_.front().end_offset;
+  }
+}
+
+size_t RunTable::FindRunIndex(uint64_t offset) const {
+  // Runs usually have equal sizes.
+  const size_t index = offset / first_run_size_;
+  if (index == 0 || (index < run_lookup_.size() && run_lookup_[index - 1].end_offset <= offset &&
+                     offset < run_lookup_[index].end_offset)) {
+    return index;
+  }
+  const auto entry = std::ranges::upper_bound(run_lookup_, offset, {}, &RunLookupEntry::end_offset);
+  SPINDOWN_CHECK(entry != run_lookup_.end());
+  return entry - run_lookup_.begin();
+}
+
+void RunTable::ApplyRecord(const Redirect& entry, TimePoint model_time) {
+  FindRun(entry.offset).ApplyRecord(entry, model_time);
+  if (!entry.is_zero) allocation_.MarkWritten(entry.range());
+  if (entry.version > loss_version_) lost_ranges_.Erase(entry.range());
+}
+
+void RunTable::ApplyNextRecord(const Redirect& entry) {
+  ApplyRecord(entry, volume_.model_clock().GetTime());
+  committed_version_ = entry.version;
+  if (entry.is_zero && !volume_.record().is_preallocated) allocation_.MarkZeroed(entry.range());
+}
+
+double RunTable::GetBacklogFraction() const {
+  const ManagerConfig& config = volume_.config();
+  return std::max(static_cast<double>(backlog_.entry_count) / config.max_map_entry_count,
+                  static_cast<double>(backlog_.data_size) / config.max_offloaded_size);
+}
+
+bool RunTable::MarkLost(ByteRange range) {
+  if (lost_ranges_.ranges().size() >= kMaxLostRangeCount) return false;
+  if (std::ranges::any_of(FindRun(range.offset).homes(), &Home::IsOutdated)) return false;
+  volume_.RecordProbe("manager.range_lost");
+  spdlog::error("volume {}: every copy of offset={} length={} is destroyed", volume_.id(),
+                range.offset, range.length);
+  lost_ranges_.Insert(range);
+  loss_version_ = committed_version_;
+  return true;
+}
+
+bool RunTable::CanReclaim(const Home& home) const {
+  return home.is_readable && !home.IsOutdated() && home.status->AllowsBackgroundIo() &&
+         volume_.clock().GetTime() >= std::max(home.retry_time, home.status->unreachable_until);
+}
+
+bool RunTable::CanReclaim(const Run& run) const {
+  return std::ranges::all_of(
+      run.homes(), [&](const Home& home) { return !run.HasPendingData(home) || CanReclaim(home); });
+}
+
+void RunTable::HandleHomeError(Run& run, HomeId home_id, const Error& error,
+                               std::span<const ByteRange> read_ranges) {
+  Home* const home = run.FindHome(home_id);
+  if (home == nullptr) return;
+  volume_.HandleDiskError(*home->status, error);
+  if (!home->is_readable) return;
+  if (error.code == ErrorCode::kStaleHome) {
+    volume_.RecordProbe("manager.stale_home");
+    if (home->IsOutdated()) return;
+    home->outdated_boot_id = home->status->boot_id;
+    home->verified_boot_id = 0;
+    if (run.HasVerifiedHome()) InvalidateHome(run, *home);
+    volume_.conditions_changed().Notify();
+    volume_.host().request_report();
+  } else if (error.code == ErrorCode::kCorrupt &&
+             home->damaged_ranges.size() < kMaxDamagedRangeCount) {
+    volume_.RecordProbe("manager.corrupt_home");
+    home->damaged_ranges.insert(home->damaged_ranges.end(), read_ranges.begin(), read_ranges.end());
+    volume_.reclaim_requested().Notify();
+  }
+}
+
+void RunTable::InvalidateHome(Run& run, Home& home) {
+  spdlog::warn("volume {}: home {} on disk {} of {} is lost and must be rebuilt", volume_.id(),
+               home.id, home.disk.index, FormatNodeName(home.disk.node));
+  run.MakeUnreadable(home, volume_.model_clock().GetTime());
+  volume_.conditions_changed().Notify();
+}
+
+}  // namespace spindown::manager

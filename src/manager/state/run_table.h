@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "manager/state/allocation_map.h"
+#include "manager/state/run.h"
+#include "manager/state/volume_context.h"
+
+namespace spindown::manager {
+
+inline constexpr size_t kMaxLostRangeCount = 16384;
+
+// Where the latest contents of a volume are: its runs, and the ranges that are unallocated or lost.
+// It is the source of truth, of which the VolumeState in the metadata store is an earlier snapshot.
+class RunTable {
+ public:
+  explicit RunTable(VolumeContext& volume)
+      : volume_(volume), allocation_(volume.host().config.disk.extent_size) {}
+
+  // Requires the volume's record. Call it once.
+  void LoadState(const VolumeState& state);
+  void AddToSnapshot(VolumeState& snapshot) const;
+  // Appends the runs of the volume's record that are missing. Their homes come from `stored_runs`;
+  // a run that has never had a home gets its desired homes, which are readable at once.
+  void AppendRuns(std::span<const RunState> stored_runs);
+
+  // References to runs stay valid.
+  auto begin(this auto& self) { return self.runs_.begin(); }
+  auto end(this auto& self) { return self.runs_.end(); }
+  auto& operator[](this auto& self, size_t index) { return self.runs_[index]; }
+  size_t size() const { return runs_.size(); }
+  uint64_t end_offset() const { return run_lookup_.back().end_offset; }
+  // Both require an `offset` within a run.
+  size_t FindRunIndex(uint64_t offset) const;
+  Run& FindRun(uint64_t offset) { return *run_lookup_[FindRunIndex(offset)].run; }
+
+  // Every version up to this one is committed and applied, and no higher one is applied.
+  Version committed_version() const { return committed_version_; }
+  void set_committed_version(Version version) { committed_version_ = version; }
+  // Applies a committed record to its run and to the allocation map, in the version order of that
+  // run. A recovery sets committed_version() after it has applied the records of every run.
+  void ApplyRecord(const Redirect& entry, TimePoint model_time);
+  // Likewise for the successor of committed_version().
+  void ApplyNextRecord(const Redirect& entry);
+
+  const AllocationMap& allocation() const { return allocation_; }
+  const Backlog& backlog() const { return backlog_; }
+  double GetBacklogFraction() const;
+
+  const RangeSet& lost_ranges() const { return lost_ranges_; }
+  // Gives up `range`, whose latest version has no intact copy, so that reclaim and repair of the
+  // rest of its run can complete. Returns false if too many ranges are lost.
+  bool MarkLost(ByteRange range);
+
+  HomeId AllocateHomeId() { return next_home_id_++; }
+  // True if `disk` has had a home in this epoch, or was passed to AddDesiredDisk.
+  bool UsesDisk(DiskId disk) const { return home_disks_.contains(disk); }
+  void AddDesiredDisk(DiskId disk) { home_disks_.insert(disk); }
+  // True if the power policy allows reclaim to `home` now, and the last attempt did not just fail.
+  bool CanReclaim(const Home& home) const;
+  // Likewise for every home of `run` that has pending data.
+  bool CanReclaim(const Run& run) const;
+  // Like VolumeContext::HandleDiskError, for a request to a home, which may have been dropped
+  // since. kStaleHome schedules a rebuild, and kCorrupt a repair of `read_ranges`.
+  void HandleHomeError(Run& run, HomeId home_id, const Error& error,
+                       std::span<const ByteRange> read_ranges = {});
+  void InvalidateHome(Run& run, Home& home);
+
+ private:
+  struct RunLookupEntry {
+    uint64_t end_offset = 0;
+    Run* run = nullptr;
+  };
+
+  VolumeContext& volume_;
+  std::vector<RunLookupEntry> run_lookup_;
+  uint64_t first_run_size_ = 0;
+  std::deque<Run> runs_;
+  Version committed_version_;
+  Backlog backlog_;
+  AllocationMap allocation_;
+  RangeSet lost_ranges_;
+  Version loss_version_;
+  std::set<DiskId> home_disks_;
+  HomeId next_home_id_ = 1;
+};
+
+}  // namespace spindown::manager

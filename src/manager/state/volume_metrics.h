@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/config/config.h"
+#include "rpc/control_messages.h"
+
+namespace spindown::manager {
+
+// Counts the requests of one volume in one epoch, for its report.
+class VolumeMetrics {
+ public:
+  explicit VolumeMetrics(const PolicyConfig& policy) : policy_(policy) {}
+
+  uint64_t written_bytes() const { return counters_.written_bytes; }
+
+  void CountWrittenBytes(uint64_t size) { counters_.written_bytes += size; }
+  void CountWrite() { ++counters_.write_count; }
+  void CountHomeRead() { ++counters_.home_read_count; }
+  // `has_stalled`: the read has waited for a spin-up or a boot.
+  void CountRead(Duration latency, bool has_stalled) {
+    ++counters_.read_count;
+    if (latency > policy_.target_latency) {
+      ++counters_.slow_read_count;
+      if (has_stalled) ++counters_.stalled_read_count;
+    }
+    const auto* const bound = std::ranges::lower_bound(kReadLatencyBounds, latency);
+    ++read_latency_counts_[bound - kReadLatencyBounds.begin()];
+  }
+
+  void AddToReport(VolumeReport& report) const {
+    report.counters = counters_;
+    report.read_latency_counts = read_latency_counts_;
+  }
+
+ private:
+  const PolicyConfig& policy_;
+  VolumeCounters counters_;
+  decltype(VolumeReport::read_latency_counts) read_latency_counts_{};
+};
+
+}  // namespace spindown::manager
