@@ -25,19 +25,27 @@ class BlockingSession final : public ApiSession {
   ApiClient& client_;
 };
 
-Task<> StoreResult(Task<Result<>> task, std::optional<Result<>>& result) { result = co_await task; }
+template <typename T>
+Task<> StoreResult(Task<T> task, std::optional<T>& result) {
+  result = co_await task;
+}
 
 }  // namespace
 
-Result<> RunInSession(const ClientOptions& options,
-                      const std::function<Task<Result<>>(ApiSession&)>& command) {
+template <typename T>
+Result<T> RunInSession(const ClientOptions& options,
+                       const std::type_identity_t<SessionCommand<T>>& command) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto client, options.Connect());
   BlockingSession session(*client);
-  std::optional<Result<>> result;
+  std::optional<Result<T>> result;
   TaskScope scope;
   scope.Spawn(StoreResult(command(session), result));
   SPINDOWN_CHECK(result.has_value());
   return *std::move(result);
 }
+
+template Result<> RunInSession<void>(const ClientOptions&, const SessionCommand<void>&);
+template Result<ApiJson> RunInSession<ApiJson>(const ClientOptions&,
+                                               const SessionCommand<ApiJson>&);
 
 }  // namespace spindown

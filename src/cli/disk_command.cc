@@ -4,6 +4,7 @@
 #include "cli/client_options.h"
 #include "cli/loss_output.h"
 #include "cli/table.h"
+#include "deployment/api_requests.h"
 #include "deployment/evacuation.h"
 
 namespace spindown {
@@ -45,13 +46,15 @@ Result<> ReplaceDisk(const ReplaceOptions& options) {
   }
   const std::string disk_target = GetDiskTarget(options.node_name, options.disk_index);
   if (options.is_done) {
-    return options.CallAndPrint({"DELETE", disk_target + "/replacement"}, [&](const ApiJson&) {
+    const ApiRequest request = MakeReplacementEndRequest(options.node_name, options.disk_index);
+    return options.CallAndPrint(request, [&](const ApiJson&) {
       fmt::print("Disk {} of {} is in service.\n", options.disk_index, options.node_name);
     });
   }
   ApiJson response = ApiJson::object();
   if (options.is_destroyed) {
-    SPINDOWN_ASSIGN_OR_RETURN(response, options.Call({"POST", disk_target + "/destroyed"}));
+    SPINDOWN_ASSIGN_OR_RETURN(
+        response, options.Call(MakeDiskDestructionRequest(options.node_name, options.disk_index)));
   } else {
     SPINDOWN_RETURN_IF_ERROR(RunInSession(options, [&](ApiSession& session) {
       return RunDiskDrain(session, options.node_name, options.disk_index);

@@ -7,6 +7,7 @@
 #include "cli/client_options.h"
 #include "cli/loss_output.h"
 #include "cli/status_output.h"
+#include "deployment/api_requests.h"
 #include "deployment/cluster_access.h"
 #include "deployment/cluster_launcher.h"
 #include "deployment/evacuation.h"
@@ -52,24 +53,22 @@ Result<> AddNode(const ClientOptions& options) {
 }
 
 Result<> DrainNode(const NodeCommandOptions& options) {
-  const std::string target = GetNodeTarget(options.name);
   if (options.should_return_immediately) {
-    return options.CallAndPrint({"POST", target + "/drain"}, PrintNode);
+    return options.CallAndPrint(MakeDrainRequest(options.name), PrintNode);
   }
   SPINDOWN_RETURN_IF_ERROR(RunInSession(
       options, [&](ApiSession& session) { return RunNodeDrain(session, options.name); }));
-  return options.CallAndPrint({.target = target}, PrintNode);
+  return options.CallAndPrint({.target = GetNodeTarget(options.name)}, PrintNode);
 }
 
 Result<> UndrainNode(const NodeCommandOptions& options) {
-  return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/undrain"}, PrintNode);
+  return options.CallAndPrint(MakeUndrainRequest(options.name), PrintNode);
 }
 
 Result<> RemoveNode(const NodeCommandOptions& options) {
-  const std::string target = GetNodeTarget(options.name);
   ApiJson response = ApiJson::object();
   if (options.is_destroyed) {
-    SPINDOWN_ASSIGN_OR_RETURN(response, options.Call({"POST", target + "/destroyed"}));
+    SPINDOWN_ASSIGN_OR_RETURN(response, options.Call(MakeNodeDestructionRequest(options.name)));
   } else {
     SPINDOWN_RETURN_IF_ERROR(RunInSession(
         options, [&](ApiSession& session) { return RunNodeRemoval(session, options.name); }));
@@ -85,11 +84,11 @@ Result<> RemoveNode(const NodeCommandOptions& options) {
 }
 
 Result<> RestartNode(const NodeCommandOptions& options) {
-  return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/restart"}, PrintNode);
+  return options.CallAndPrint(MakeRestartRequest(options.name), PrintNode);
 }
 
 Result<> CutNodePower(const NodeCommandOptions& options) {
-  return options.CallAndPrint({"POST", GetNodeTarget(options.name) + "/power-cut"}, PrintNode);
+  return options.CallAndPrint(MakePowerCutRequest(options.name), PrintNode);
 }
 
 Result<> RunRestartCommand(const std::string& command, const ApiJson& node) {

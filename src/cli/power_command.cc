@@ -1,28 +1,20 @@
-#include <cmath>
-
 #include "base/config/policy_config.h"
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "cli/blocking_session.h"
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
 #include "cli/power_request.h"
 #include "cli/status_output.h"
 #include "cli/table.h"
+#include "deployment/power_commands.h"
 
 namespace spindown {
 namespace {
 
-// The restore of a script outlasts the retries of the emergency that it ends.
-constexpr Duration kScriptRetryTimeout = 10min;
-constexpr Duration kInteractiveRetryTimeout = 30s;
-
 struct CapOptions : PowerRequestOptions {
+  CapArguments cap;
   std::string shed_share;
-  std::optional<uint32_t> max_machines;
-  std::optional<double> max_watts;
-  std::optional<double> expiry_seconds;
-  bool is_soft = false;
-  bool is_dry_run = false;
 };
 
 struct RestoreOptions : PowerRequestOptions {
@@ -55,14 +47,10 @@ void PrintCapOutcome(const ApiJson& outcome) {
                                           {"Volumes asleep", "slept_volumes"}}));
 }
 
-Result<> ApplyCap(const CapOptions& options, ApiJson body) {
-  body["soft"] = options.is_soft;
-  body["dry_run"] = options.is_dry_run;
-  if (options.expiry_seconds) body["expires_in_seconds"] = *options.expiry_seconds;
-  SPINDOWN_ASSIGN_OR_RETURN(
-      const ApiJson outcome,
-      options.Call({"PUT", "/v1/power/cap" + options.MakeOriginQuery(), body}));
-  if (options.is_dry_run) fmt::print(stderr, "Dry run: this plan was not applied.\n");
+Result<> ApplyCap(const CapOptions& options, const CapArguments& arguments) {
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome,
+                            options.Call(MakeCapRequest(options.MakeOrigin(), arguments)));
+  if (arguments.is_dry_run) fmt::print(stderr, "Dry run: this plan was not applied.\n");
   options.Print(outcome, PrintCapOutcome);
   if (outcome.at("is_met") == true) return {};
   return MakeError(ErrorCode::kConflict, "the cap cannot be met: {}",
@@ -82,33 +70,25 @@ Result<> ShedPower(const CapOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument, "'{0}' is ambiguous; write {0}% or {1:g}%",
                      options.shed_share, 100 * *percent);
   }
-  return ApplyCap(options, {{"shed_percent", *percent}});
+  CapArguments arguments = options.cap;
+  arguments.shed_percent = *percent;
+  return ApplyCap(options, arguments);
 }
 
 Result<> CapPower(const CapOptions& options) {
-  ApiJson body;
-  if (options.max_machines) body["max_machines"] = *options.max_machines;
-  if (options.max_watts) body["max_watts"] = *options.max_watts;
-  if (body.is_null()) {
+  if (!options.cap.max_machines && !options.cap.max_watts) {
     return MakeError(ErrorCode::kInvalidArgument, "--machines or --watts is required");
   }
-  return ApplyCap(options, body);
+  return ApplyCap(options, options.cap);
 }
 
 Result<> RestorePower(const RestoreOptions& options) {
-  const std::string query =
-      options.MakeOriginQuery() + (options.HasNamedSource() ? "" : "&scope=all");
-  const Duration timeout = options.HasNamedSource() || !options.only_limit.empty()
-                               ? kScriptRetryTimeout
-                               : kInteractiveRetryTimeout;
-  ApiJson power;
-  for (const std::string limit : {"cap", "emergency"}) {
-    if (!options.only_limit.empty() && options.only_limit != limit) continue;
-    const auto make_request = [&](Duration /*elapsed*/) {
-      return ApiRequest{"DELETE", fmt::format("/v1/power/{}{}", limit, query)};
-    };
-    SPINDOWN_ASSIGN_OR_RETURN(power, options.CallUntilDelivered(timeout, make_request));
-  }
+  const auto restore = [&](ApiSession& session) {
+    return RunPowerRestore(
+        session, options.MakeOrigin(),
+        {.is_for_all_sources = !options.HasNamedSource(), .only_limit = options.only_limit});
+  };
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson power, RunInSession<ApiJson>(options, restore));
   options.Print(power, PrintPowerSummary);
   return {};
 }
@@ -120,15 +100,10 @@ void PrintEmergencyOutcome(const ApiJson& outcome) {
 }
 
 Result<> DeclareEmergency(const EmergencyOptions& options) {
-  const std::string target = "/v1/power/emergency" + options.MakeOriginQuery();
-  const auto make_request = [&](Duration elapsed) {
-    return ApiRequest{
-        "POST", target, {{"deadline_seconds", options.deadline_seconds - ToSeconds(elapsed)}}};
+  const auto declare = [&](ApiSession& session) {
+    return RunPowerEmergency(session, options.MakeOrigin(), options.deadline_seconds);
   };
-  const Duration timeout = FromSeconds(
-      std::fmax(0, std::fmin(options.deadline_seconds, ToSeconds(kScriptRetryTimeout))));
-  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome,
-                            options.CallUntilDelivered(timeout, make_request));
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome, RunInSession<ApiJson>(options, declare));
   options.Print(outcome, PrintEmergencyOutcome);
   if (outcome.at("is_complete") == true) return {};
   return MakeError(ErrorCode::kTimeout, "the shutdown is incomplete: {}",
@@ -176,7 +151,7 @@ Result<> ReportEnergy(const ReportOptions& options) {
 }
 
 Result<> SetPolicy(const PolicyOptions& options) {
-  return options.CallAndPrint({"PUT", "/v1/policy", {{"name", options.name}}}, [&](const ApiJson&) {
+  return options.CallAndPrint(MakePolicyRequest(options.name), [&](const ApiJson&) {
     fmt::print("The power policy is {}.\n", options.name);
   });
 }
@@ -186,10 +161,10 @@ ClientCommand<CapOptions> AddCapCommand(Command group, const std::string& name,
                                         const std::string& help) {
   auto [command, options] = AddClientCommand(group, name, action, help);
   options.AddSourceOption(command);
-  command.AddOption("--expires-in", options.expiry_seconds, "Remove the cap after this time.")
+  command.AddOption("--expires-in", options.cap.expiry_seconds, "Remove the cap after this time.")
       .SetValueName("SECONDS");
-  command.AddFlag("--soft", options.is_soft, "Exceed the cap rather than delay a request.");
-  command.AddFlag("--dry-run", options.is_dry_run, "Print the plan and change nothing.");
+  command.AddFlag("--soft", options.cap.is_soft, "Exceed the cap rather than delay a request.");
+  command.AddFlag("--dry-run", options.cap.is_dry_run, "Print the plan and change nothing.");
   return {command, options};
 }
 
@@ -202,8 +177,8 @@ void AddPowerCommand(Command root) {
   shed.command.AddOption("PERCENT", shed.options.shed_share, "Such as 30%; rounds up.").Require();
 
   auto cap = AddCapCommand(group, "cap", CapPower, "Limit the powered servers or their watts.");
-  cap.command.AddOption("--machines", cap.options.max_machines, "Most powered servers.");
-  cap.command.AddOption("--watts", cap.options.max_watts, "Most watts of all servers.");
+  cap.command.AddOption("--machines", cap.options.cap.max_machines, "Most powered servers.");
+  cap.command.AddOption("--watts", cap.options.cap.max_watts, "Most watts of all servers.");
 
   auto restore =
       AddClientCommand(group, "restore", RestorePower,

@@ -2,10 +2,10 @@
 
 // What the commands that set or end a power limit share. See "Sources" in docs/power-control.md.
 
-#include <functional>
 #include <string>
 
 #include "cli/client_options.h"
+#include "metadata/power_order_record.h"
 
 namespace spindown {
 
@@ -15,12 +15,8 @@ struct PowerRequestOptions : ClientOptions {
   void AddSourceOption(Command command);
   // True with --source or $UPSNAME.
   bool HasNamedSource() const;
-  // The query that names the source and the current time. Every attempt must use the same one.
-  std::string MakeOriginQuery() const;
-  // Like Call, but retries for `timeout`, also while no controller runs: a UPS sends each event
-  // once. `make_request` gets the time since the first attempt, which is below `timeout`.
-  Result<ApiJson> CallUntilDelivered(
-      Duration timeout, const std::function<ApiRequest(Duration elapsed)>& make_request) const;
+  // Names the source, this host and the current time.
+  PowerOrigin MakeOrigin() const;
 };
 
 }  // namespace spindown

@@ -1,6 +1,7 @@
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
 #include "cli/table.h"
+#include "deployment/api_requests.h"
 
 namespace spindown {
 namespace {
@@ -9,8 +10,6 @@ struct UnlistedOptions : ClientOptions {
   std::string id;
   std::string name;
   bool should_accept_gaps = false;
-
-  std::string GetTarget() const { return "/v1/unlisted/" + EncodeUrlComponent(id); }
 };
 
 Result<> ListUnlisted(const ClientOptions& options) {
@@ -26,11 +25,8 @@ Result<> ListUnlisted(const ClientOptions& options) {
 }
 
 Result<> AdoptUnlisted(const UnlistedOptions& options) {
-  const ApiRequest request{
-      .method = "POST",
-      .target = options.GetTarget() + "/adopt",
-      .body = {{"name", options.name}, {"accept_gaps", options.should_accept_gaps}},
-      .is_idempotent = false};
+  const ApiRequest request =
+      MakeAdoptionRequest(options.id, options.name, options.should_accept_gaps);
   return options.CallAndPrint(request, [&](const ApiJson&) {
     fmt::print(
         "Volume {0} serves the homes of {1}. It can lack the latest writes: check its file "
@@ -41,7 +37,7 @@ Result<> AdoptUnlisted(const UnlistedOptions& options) {
 }
 
 Result<> DiscardUnlisted(const UnlistedOptions& options) {
-  return options.CallAndPrint({"DELETE", options.GetTarget()},
+  return options.CallAndPrint(MakeDiscardRequest(options.id),
                               [&](const ApiJson&) { fmt::print("Discarded {}.\n", options.id); });
 }
 

@@ -4,27 +4,19 @@
 #include "cli/client_options.h"
 #include "cli/status_output.h"
 #include "cli/table.h"
+#include "deployment/api_requests.h"
 
 namespace spindown {
 namespace {
 
-struct VolumeOptions : ClientOptions {
+struct VolumeOptions : ClientOptions, VolumeCreationArguments {
   static constexpr const char* kNameHelp = "Name of the volume.";
 
   std::string name;
   std::string size;
-  std::string volume_class = "standard";
-  uint32_t replica_count = 2;
-  bool should_preallocate = false;
-  bool should_return_immediately = false;
   bool allows_stale_reads = false;
   bool is_forced = false;
   std::string client_name;
-
-  std::string GetTarget() const { return "/v1/volumes/" + EncodeUrlComponent(name); }
-  std::string GetClientTarget() const {
-    return GetTarget() + "/clients/" + EncodeUrlComponent(client_name);
-  }
 };
 
 void PrintVolume(const ApiJson& volume) {
@@ -84,16 +76,7 @@ void PrintExplanation(const ApiJson& explanation) {
 
 Result<> CreateVolume(const VolumeOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
-  return options.CallAndPrint({.method = "POST",
-                               .target = "/v1/volumes",
-                               .body = {{"name", options.name},
-                                        {"size_bytes", size},
-                                        {"class", options.volume_class},
-                                        {"replicas", options.replica_count},
-                                        {"preallocate", options.should_preallocate},
-                                        {"wait_until_awake", !options.should_return_immediately}},
-                               .is_idempotent = false},
-                              PrintUri);
+  return options.CallAndPrint(MakeVolumeCreationRequest(options.name, size, options), PrintUri);
 }
 
 Result<> ListVolumes(const ClientOptions& options) {
@@ -101,56 +84,55 @@ Result<> ListVolumes(const ClientOptions& options) {
 }
 
 Result<> ShowVolume(const VolumeOptions& options) {
-  return options.CallAndPrint({.target = options.GetTarget()}, PrintVolumeWithConnections);
+  return options.CallAndPrint({.target = GetVolumeTarget(options.name)},
+                              PrintVolumeWithConnections);
 }
 
 Result<> ExplainVolume(const VolumeOptions& options) {
-  return options.CallAndPrint({.target = options.GetTarget() + "/explanation"}, PrintExplanation);
+  return options.CallAndPrint({.target = GetVolumeTarget(options.name) + "/explanation"},
+                              PrintExplanation);
 }
 
 Result<> ResizeVolume(const VolumeOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
-  return options.CallAndPrint({"PATCH", options.GetTarget(), {{"size_bytes", size}}}, PrintVolume);
+  return options.CallAndPrint(MakeResizeRequest(options.name, size), PrintVolume);
 }
 
 Result<> SetVolumeClass(const VolumeOptions& options) {
-  return options.CallAndPrint({"PATCH", options.GetTarget(), {{"class", options.volume_class}}},
+  return options.CallAndPrint(MakeClassChangeRequest(options.name, options.volume_class),
                               PrintVolume);
 }
 
 Result<> DeleteVolume(const VolumeOptions& options) {
   return options.CallAndPrint(
-      {.method = "DELETE",
-       .target = options.GetTarget() + (options.is_forced ? "?force=true" : ""),
-       .is_idempotent = false},
+      MakeVolumeDeletionRequest(options.name, options.is_forced),
       [&](const ApiJson&) { fmt::print("Deleted volume {}.\n", options.name); });
 }
 
 Result<> FenceVolume(const VolumeOptions& options) {
-  return options.CallAndPrint({"POST", options.GetTarget() + "/fence"}, PrintUri);
+  return options.CallAndPrint(MakeFenceRequest(options.name), PrintUri);
 }
 
 Result<> SleepVolume(const VolumeOptions& options) {
-  return options.CallAndPrint({"POST", options.GetTarget() + "/sleep"}, PrintVolume);
+  return options.CallAndPrint(MakeSleepRequest(options.name), PrintVolume);
 }
 
 Result<> WakeVolume(const VolumeOptions& options) {
-  return options.CallAndPrint({"POST", options.GetTarget() + "/wake"}, PrintVolume);
+  return options.CallAndPrint(MakeWakeRequest(options.name), PrintVolume);
 }
 
 Result<> AcceptLoss(const VolumeOptions& options) {
-  return options.CallAndPrint({"POST",
-                               options.GetTarget() + "/accept-loss",
-                               {{"allow_stale_reads", options.allows_stale_reads}}},
+  return options.CallAndPrint(MakeLossAcceptanceRequest(options.name, options.allows_stale_reads),
                               PrintVolume);
 }
 
 Result<> GrantAccess(const VolumeOptions& options) {
-  return options.CallAndPrint({"PUT", options.GetClientTarget()}, PrintVolume);
+  return options.CallAndPrint(MakeGrantRequest(options.name, options.client_name), PrintVolume);
 }
 
 Result<> RevokeAccess(const VolumeOptions& options) {
-  return options.CallAndPrint({"DELETE", options.GetClientTarget()}, PrintVolume);
+  return options.CallAndPrint(MakeRevocationRequest(options.name, options.client_name),
+                              PrintVolume);
 }
 
 void AddSizeOption(ClientCommand<VolumeOptions> added) {

@@ -6,6 +6,7 @@
 #include "base/result_macros.h"
 #include "deployment/cluster_access.h"
 #include "deployment/etcd_memory_lock.h"
+#include "deployment/power_commands.h"
 
 namespace spindown {
 namespace {
@@ -18,8 +19,7 @@ Result<> QuiesceCluster(const ClusterDirectory& directory) {
   SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions options, LoadApiClientOptions(directory));
   options.retry_timeout = 0s;
   options.response_timeout = kQuiesceTimeout;
-  SPINDOWN_RETURN_IF_ERROR(
-      ApiClient(options).Call({.method = "POST", .target = "/v1/cluster/quiesce"}));
+  SPINDOWN_RETURN_IF_ERROR(ApiClient(options).Call(MakeQuiesceRequest()));
   return {};
 }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "deployment/api_requests.h"
+
 namespace spindown {
 namespace {
 
@@ -34,17 +36,9 @@ Task<Result<>> RunEvacuation(ApiSession& session, ApiRequest start_request,
 
 }  // namespace
 
-std::string GetNodeTarget(const std::string& node_name) {
-  return "/v1/nodes/" + EncodeUrlComponent(node_name);
-}
-
-std::string GetDiskTarget(const std::string& node_name, uint32_t disk_index) {
-  return fmt::format("{}/disks/{}", GetNodeTarget(node_name), disk_index);
-}
-
 Task<Result<>> RunNodeDrain(ApiSession& session, const std::string& node_name) {
-  const std::string target = GetNodeTarget(node_name) + "/drain";
-  return RunEvacuation(session, {"POST", target}, target);
+  const ApiRequest request = MakeDrainRequest(node_name);
+  return RunEvacuation(session, request, request.target);
 }
 
 Task<Result<>> RunNodeRemoval(ApiSession& session, const std::string& node_name) {

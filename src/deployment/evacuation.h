@@ -9,9 +9,6 @@
 
 namespace spindown {
 
-std::string GetNodeTarget(const std::string& node_name);
-std::string GetDiskTarget(const std::string& node_name, uint32_t disk_index);
-
 Task<Result<>> RunNodeDrain(ApiSession& session, const std::string& node_name);
 Task<Result<>> RunNodeRemoval(ApiSession& session, const std::string& node_name);
 Task<Result<>> RunDiskDrain(ApiSession& session, const std::string& node_name, uint32_t disk_index);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "deployment/evacuation.h"
+#include "deployment/api_requests.h"
 
 namespace spindown {
 namespace {

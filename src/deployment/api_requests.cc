@@ -1,0 +1,121 @@
+#include "deployment/api_requests.h"
+
+namespace spindown {
+namespace {
+
+std::string GetClientTarget(const std::string& volume_name, const std::string& client_name) {
+  return GetVolumeTarget(volume_name) + "/clients/" + EncodeUrlComponent(client_name);
+}
+
+std::string GetUnlistedTarget(const std::string& unlisted_id) {
+  return "/v1/unlisted/" + EncodeUrlComponent(unlisted_id);
+}
+
+}  // namespace
+
+std::string GetVolumeTarget(const std::string& volume_name) {
+  return "/v1/volumes/" + EncodeUrlComponent(volume_name);
+}
+
+std::string GetNodeTarget(const std::string& node_name) {
+  return "/v1/nodes/" + EncodeUrlComponent(node_name);
+}
+
+std::string GetDiskTarget(const std::string& node_name, uint32_t disk_index) {
+  return fmt::format("{}/disks/{}", GetNodeTarget(node_name), disk_index);
+}
+
+ApiRequest MakeVolumeCreationRequest(const std::string& volume_name, uint64_t size,
+                                     const VolumeCreationArguments& arguments) {
+  return {.method = "POST",
+          .target = "/v1/volumes",
+          .body = {{"name", volume_name},
+                   {"size_bytes", size},
+                   {"class", arguments.volume_class},
+                   {"replicas", arguments.replica_count},
+                   {"preallocate", arguments.should_preallocate},
+                   {"wait_until_awake", !arguments.should_return_immediately}},
+          .is_idempotent = false};
+}
+
+ApiRequest MakeVolumeDeletionRequest(const std::string& volume_name, bool is_forced) {
+  return {.method = "DELETE",
+          .target = GetVolumeTarget(volume_name) + (is_forced ? "?force=true" : ""),
+          .is_idempotent = false};
+}
+
+ApiRequest MakeResizeRequest(const std::string& volume_name, uint64_t size) {
+  return {"PATCH", GetVolumeTarget(volume_name), {{"size_bytes", size}}};
+}
+
+ApiRequest MakeClassChangeRequest(const std::string& volume_name, const std::string& volume_class) {
+  return {"PATCH", GetVolumeTarget(volume_name), {{"class", volume_class}}};
+}
+
+ApiRequest MakeFenceRequest(const std::string& volume_name) {
+  return {"POST", GetVolumeTarget(volume_name) + "/fence"};
+}
+
+ApiRequest MakeSleepRequest(const std::string& volume_name) {
+  return {"POST", GetVolumeTarget(volume_name) + "/sleep"};
+}
+
+ApiRequest MakeWakeRequest(const std::string& volume_name) {
+  return {"POST", GetVolumeTarget(volume_name) + "/wake"};
+}
+
+ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads) {
+  return {"POST",
+          GetVolumeTarget(volume_name) + "/accept-loss",
+          {{"allow_stale_reads", allows_stale_reads}}};
+}
+
+ApiRequest MakeGrantRequest(const std::string& volume_name, const std::string& client_name) {
+  return {"PUT", GetClientTarget(volume_name, client_name)};
+}
+
+ApiRequest MakeRevocationRequest(const std::string& volume_name, const std::string& client_name) {
+  return {"DELETE", GetClientTarget(volume_name, client_name)};
+}
+
+ApiRequest MakeDrainRequest(const std::string& node_name) {
+  return {"POST", GetNodeTarget(node_name) + "/drain"};
+}
+
+ApiRequest MakeUndrainRequest(const std::string& node_name) {
+  return {"POST", GetNodeTarget(node_name) + "/undrain"};
+}
+
+ApiRequest MakeRestartRequest(const std::string& node_name) {
+  return {"POST", GetNodeTarget(node_name) + "/restart"};
+}
+
+ApiRequest MakePowerCutRequest(const std::string& node_name) {
+  return {"POST", GetNodeTarget(node_name) + "/power-cut"};
+}
+
+ApiRequest MakeNodeDestructionRequest(const std::string& node_name) {
+  return {"POST", GetNodeTarget(node_name) + "/destroyed"};
+}
+
+ApiRequest MakeDiskDestructionRequest(const std::string& node_name, uint32_t disk_index) {
+  return {"POST", GetDiskTarget(node_name, disk_index) + "/destroyed"};
+}
+
+ApiRequest MakeReplacementEndRequest(const std::string& node_name, uint32_t disk_index) {
+  return {"DELETE", GetDiskTarget(node_name, disk_index) + "/replacement"};
+}
+
+ApiRequest MakeAdoptionRequest(const std::string& unlisted_id, const std::string& volume_name,
+                               bool should_accept_gaps) {
+  return {.method = "POST",
+          .target = GetUnlistedTarget(unlisted_id) + "/adopt",
+          .body = {{"name", volume_name}, {"accept_gaps", should_accept_gaps}},
+          .is_idempotent = false};
+}
+
+ApiRequest MakeDiscardRequest(const std::string& unlisted_id) {
+  return {"DELETE", GetUnlistedTarget(unlisted_id)};
+}
+
+}  // namespace spindown
