@@ -4,7 +4,6 @@
 
 #include "controller/election/election.h"
 #include "controller/leader.h"
-#include "controller/state/leader_context.h"
 #include "rpc/rpc.h"
 
 namespace spindown {

@@ -49,7 +49,7 @@ Future<Result<T>> Leader::StartOperation(Task<Result<T>> operation) {
 
 template <typename T>
 Future<Result<T>> Leader::StartStoreOperation(Task<Result<T>> operation) {
-  return StartOperation(RunInConfirmedTerm(context_.store, std::move(operation)));
+  return StartOperation(RunInConfirmedTerm(store_, std::move(operation)));
 }
 
 template <typename T>
@@ -60,12 +60,13 @@ Future<Result<T>> Leader::StartVolumeOperation(Task<Result<T>> operation) {
 Task<Result<>> Leader::Start(WallTime process_start_time) {
   if (Result<> loaded = co_await Load(); !loaded) co_return loaded;
   is_loaded_ = true;
-  context_.events.RecordEvent(
+  events_.RecordEvent(
       "leader_elected", kClusterSubject,
-      fmt::format("{} leads term {}", context_.runtime.network.GetLocalAddress(), context_.term));
+      fmt::format("{} leads term {}", environment_.network().GetLocalAddress(), store_.term()));
+  tasks_.Spawn(off_nodes_.RunLoop());
   TaskScope collections;
   collections.Spawn(failure_detector_.Start());
-  collections.Spawn(meter_.CollectReadings(context_.GetTime() + kRefreshTimeout));
+  collections.Spawn(meter_.CollectReadings(environment_.GetTime() + kRefreshTimeout));
   co_await collections.Join();
   meter_.StartPolling();
   shutdown_.ResumeEmergency(process_start_time);
@@ -166,12 +167,12 @@ Future<Result<ShutdownOutcome>> Leader::Quiesce() {
 }
 
 Future<Result<>> Leader::SetPolicy(std::string name) {
-  return StartStoreOperation(context_.planner.SetPolicy(std::move(name)));
+  return StartStoreOperation(planner_.SetPolicy(std::move(name)));
 }
 
 void Leader::SetReclaimAll(bool should_reclaim_all) {
-  context_.cluster.observation().should_reclaim_all = should_reclaim_all;
-  context_.cluster.changed().Set();
+  cluster_.observation().should_reclaim_all = should_reclaim_all;
+  cluster_.changed().Set();
 }
 
 Future<Result<>> Leader::RefreshReports() { return StartOperation(CollectReports()); }
@@ -182,18 +183,9 @@ Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
 }
 
 Task<Result<>> Leader::Load() {
-  std::array steps = {feature_level_.Load(),
-                      context_.events.Load(),
-                      context_.cluster.Load(),
-                      context_.planner.Load(),
-                      gateways_.Load(),
-                      ledger_.Load(),
-                      caps_.Load(),
-                      volumes_.Load(),
-                      sleeps_.Load(),
-                      shutdown_.Load(),
-                      history_.Load(),
-                      unlisted_.Load()};
+  std::array steps = {feature_level_.Load(), events_.Load(),   cluster_.Load(), planner_.Load(),
+                      gateways_.Load(),      ledger_.Load(),   caps_.Load(),    volumes_.Load(),
+                      sleeps_.Load(),        shutdown_.Load(), history_.Load(), unlisted_.Load()};
   for (Task<Result<>>& step : steps) {
     if (Result<> loaded = co_await step; !loaded) co_return loaded;
   }
@@ -201,18 +193,18 @@ Task<Result<>> Leader::Load() {
 }
 
 Task<> Leader::RunControlLoop() {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = environment_.clock();
   for (;;) {
-    const TimePoint next_plan_time = clock.GetTime() + context_.ToClockDuration(kPlanInterval);
-    context_.cluster.observation().cap = boots_.GetPolicyCap();
+    const TimePoint next_plan_time = clock.GetTime() + environment_.ToClockDuration(kPlanInterval);
+    cluster_.observation().cap = boots_.GetPolicyCap();
     history_.Update();
-    context_.planner.UpdatePlan();
+    planner_.UpdatePlan();
     shutdown_.ApplyPlan();
-    if (context_.is_history_confirmed) assigner_.ApplyPlan();
+    if (history_.is_confirmed()) assigner_.ApplyPlan();
     power_offs_.ApplyPlan();
     boots_.ApplyPlan();
     publisher_.PublishPlan();
-    if (context_.is_history_confirmed) {
+    if (history_.is_confirmed()) {
       rack_monitor_.UpdateNodeRecords();
       repairs_.ApplyPlan();
       evacuations_.ApplyPlan();
@@ -221,13 +213,13 @@ Task<> Leader::RunControlLoop() {
     sleeps_.ApplyPlan();
     timeline_.Update();
     co_await clock.SleepFor(kMinPlanInterval +
-                            kMinPlanIntervalPerNode * std::ssize(context_.cluster.nodes()));
-    co_await context_.cluster.changed().WaitUntil(clock, next_plan_time);
+                            kMinPlanIntervalPerNode * std::ssize(cluster_.nodes()));
+    co_await cluster_.changed().WaitUntil(clock, next_plan_time);
   }
 }
 
 Task<Result<>> Leader::CollectReports() {
-  const TimePoint deadline = context_.GetTime() + kRefreshTimeout;
+  const TimePoint deadline = environment_.GetTime() + kRefreshTimeout;
   TaskScope collections;
   collections.Spawn(heartbeats_.CollectReports(deadline));
   collections.Spawn(meter_.CollectReadings(deadline));
@@ -236,7 +228,7 @@ Task<Result<>> Leader::CollectReports() {
 }
 
 Task<Result<EnergyReport>> Leader::ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last) {
-  co_await meter_.CollectReadings(context_.GetTime() + kRefreshTimeout);
+  co_await meter_.CollectReadings(environment_.GetTime() + kRefreshTimeout);
   co_return co_await ledger_.BuildReport(first, last);
 }
 

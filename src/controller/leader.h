@@ -10,6 +10,7 @@
 #include "controller/membership/heartbeat_service.h"
 #include "controller/membership/history_gate.h"
 #include "controller/membership/node_service.h"
+#include "controller/membership/off_node_monitor.h"
 #include "controller/membership/rack_monitor.h"
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
@@ -17,7 +18,7 @@
 #include "controller/power/power_meter.h"
 #include "controller/power/power_off_sequencer.h"
 #include "controller/power/shutdown_service.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/leader_view.h"
 #include "controller/telemetry/energy_ledger.h"
 #include "controller/telemetry/timeline.h"
 #include "controller/volumes/connection_service.h"
@@ -30,6 +31,16 @@
 
 namespace spindown {
 
+// The referenced objects must outlive the Controller.
+struct ControllerOptions {
+  Runtime& runtime;
+  MetadataStore& metadata;
+  BmcClient& bmc;
+  const Config& config;
+  std::string api_url;  // Published in the LeaderRecord.
+  PolicyFactory make_policy = MakePowerPolicy;
+};
+
 // One term of the elected controller. It observes the cluster, asks the policy for a plan, and
 // converges the cluster to that plan.
 //
@@ -39,7 +50,11 @@ namespace spindown {
 class Leader {
  public:
   Leader(const ControllerOptions& options, const Election& election)
-      : context_(options, election) {}
+      : environment_(options.runtime, options.config),
+        bmc_(options.bmc),
+        store_(options.runtime, options.metadata, election),
+        events_(options.runtime, store_),
+        planner_(options.runtime, options.config, options.make_policy, store_, events_, cluster_) {}
 
   // Loads the metadata, waits for the nodes' first reports, and starts the control loop. Fails if
   // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
@@ -96,10 +111,16 @@ class Leader {
   // Both days are inclusive.
   Future<Result<EnergyReport>> BuildEnergyReport(EnergyLedger::Day first, EnergyLedger::Day last);
 
-  const ClusterObservation& observation() const { return context_.cluster.observation(); }
-  const PowerPlan& plan() const { return context_.planner.plan(); }
-  const std::deque<Event>& events() const { return context_.events.events(); }
-  const LeaderContext& context() const { return context_; }
+  const ClusterObservation& observation() const { return cluster_.observation(); }
+  const PowerPlan& plan() const { return planner_.plan(); }
+  const std::deque<Event>& events() const { return events_.events(); }
+  const EventLog& event_log() const { return events_; }
+  const LeaderView& view() const { return view_; }
+  const LeaderEnvironment& environment() const { return environment_; }
+  const LeaderStore& store() const { return store_; }
+  const ClusterState& cluster() const { return cluster_; }
+  const Planner& planner() const { return planner_; }
+  const PowerLimits& limits() const { return limits_; }
   const PowerMeter& meter() const { return meter_; }
   const CapService& caps() const { return caps_; }
   const FeatureLevelTracker& feature_level() const { return feature_level_; }
@@ -126,29 +147,45 @@ class Leader {
   Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last);
   Task<Result<>> EndPowerLimits(RestoreRequest request);
 
-  LeaderContext context_;
-  DirectivePublisher publisher_{context_};
-  HeartbeatService heartbeats_{context_, publisher_};
-  FailureDetector failure_detector_{context_};
-  HistoryGate history_{context_};
-  RackMonitor rack_monitor_{context_};
-  GatewayRegistry gateways_{context_};
-  FeatureLevelTracker feature_level_{context_, gateways_};
-  EnergyLedger ledger_{context_};
-  PowerMeter meter_{context_, ledger_};
-  Timeline timeline_{context_, meter_};
-  ManagerAssigner assigner_{context_};
-  PowerOffSequencer power_offs_{context_};
-  BootSequencer boots_{context_, meter_};
-  RepairScheduler repairs_{context_};
-  CapService caps_{context_, meter_};
-  ShutdownService shutdown_{context_, meter_, ledger_};
-  VolumeService volumes_{context_, assigner_};
-  ConnectionService connections_{context_, volumes_};
-  UnlistedService unlisted_{context_, volumes_.creator()};
-  SleepService sleeps_{context_, heartbeats_};
-  EvacuationService evacuations_{context_, meter_};
-  NodeService nodes_{context_, meter_, boots_, evacuations_};
+  LeaderEnvironment environment_;
+  BmcClient& bmc_;
+  LeaderStore store_;
+  EventLog events_;
+  ClusterState cluster_{environment_, store_, events_};
+  Planner planner_;
+  PowerLimits limits_;
+  LeaderView view_{environment_, cluster_, planner_, limits_};
+  NodeProber prober_{environment_.network(), store_.term()};
+  HistoryGate history_{environment_, store_, cluster_, planner_, limits_};
+  DirectivePublisher publisher_{environment_, store_,   cluster_, planner_,
+                                limits_,      history_, prober_};
+  HeartbeatService heartbeats_{environment_, events_, cluster_, planner_, prober_, publisher_};
+  FailureDetector failure_detector_{environment_, cluster_, prober_};
+  OffNodeMonitor off_nodes_{environment_, events_, cluster_, limits_, history_};
+  RackMonitor rack_monitor_{environment_, events_, cluster_};
+  GatewayRegistry gateways_{environment_, store_};
+  FeatureLevelTracker feature_level_{environment_, store_, events_, cluster_, history_, gateways_};
+  EnergyLedger ledger_{environment_, store_, cluster_};
+  PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_};
+  Timeline timeline_{environment_, cluster_, limits_, meter_};
+  ManagerAssigner assigner_{environment_, store_, events_, cluster_, planner_, limits_};
+  PowerOffSequencer power_offs_{environment_, cluster_, view_, prober_};
+  BootSequencer boots_{environment_, store_, events_, cluster_, planner_, limits_, prober_, meter_};
+  RepairScheduler repairs_{environment_, store_, events_, cluster_, planner_, limits_};
+  CapService caps_{environment_, store_, events_, cluster_, planner_, limits_, view_, meter_};
+  ShutdownService shutdown_{environment_, store_,  events_, cluster_,
+                            planner_,     limits_, meter_,  ledger_};
+  VolumeCreator creator_{environment_, store_, events_, cluster_, planner_};
+  VolumeService volumes_{environment_, store_, events_,   cluster_,
+                         planner_,     view_,  assigner_, creator_};
+  ConnectionService connections_{environment_, store_, events_, cluster_, volumes_};
+  UnlistedService unlisted_{environment_, store_, events_, cluster_, planner_, view_, creator_};
+  SleepService sleeps_{environment_, store_, cluster_, planner_, view_, heartbeats_};
+  EvacuationService evacuations_{environment_, store_,  events_, cluster_,
+                                 planner_,     limits_, prober_, meter_};
+  RestartPreparer restarts_{environment_, cluster_, planner_, view_};
+  NodeService nodes_{environment_, events_, cluster_,     planner_,
+                     meter_,       boots_,  evacuations_, restarts_};
   bool is_loaded_ = false;
   TaskScope tasks_;
 };

@@ -15,10 +15,10 @@ Task<> StartClone(FaultState& state, SimulatedServer& source, SimulatedServer& c
   const NodeRecord initial_record = context.GetMetadata<NodeRecord>(claimed.id());
   const uint32_t start_count = claimed.start_count();
   const Leader* const leader = state.cluster.FindLeader();
-  if (leader == nullptr || !leader->context().cluster.nodes().contains(claimed.id())) co_return;
-  const NodeEntry& entry = leader->context().cluster.nodes().at(claimed.id());
-  const bool was_serving =
-      entry.process_id == start_count && entry.heartbeat_boot_id == initial_record.boot_id;
+  if (leader == nullptr || !leader->cluster().nodes().contains(claimed.id())) co_return;
+  const NodeEntry& entry = leader->cluster().nodes().at(claimed.id());
+  const bool was_serving = entry.process_id == start_count &&
+                           entry.lifecycle.heartbeat_boot_id() == initial_record.boot_id;
 
   spdlog::info("start {} as {} on the directory of {}", address, claimed.address(),
                source.address());

@@ -197,7 +197,7 @@ Task<> DeclareDamageDestroyed(SimulationContext& context, Leader& leader) {
   StorageUnit unit{context.damaged_node};
   for (uint32_t index = 0; index < context.cluster.config().node.disk_count; ++index) {
     if (!context.is_machine_destroyed &&
-        leader.context().cluster.GetDiskState({unit.node, index}) == DiskState::kFailed) {
+        leader.cluster().GetDiskState({unit.node, index}) == DiskState::kFailed) {
       unit.disk_index = index;
     }
   }

@@ -29,21 +29,22 @@ std::vector<ByteRange> DrawFileParts(Random& random, const std::vector<ByteRange
 // True if `node` has rejoined after its boot `damaged_boot_id`, and no volume lacks a copy.
 bool ReportsAllCopies(const Leader* leader, NodeId node, BootId damaged_boot_id) {
   if (leader == nullptr) return false;
-  const ClusterState& cluster = leader->context().cluster;
+  const ClusterState& cluster = leader->cluster();
   const auto entry = cluster.nodes().find(node);
-  if (entry == cluster.nodes().end() || entry->second.heartbeat_boot_id <= damaged_boot_id) {
+  if (entry == cluster.nodes().end() ||
+      entry->second.lifecycle.heartbeat_boot_id() <= damaged_boot_id) {
     return false;
   }
   return std::ranges::all_of(cluster.volumes(), [&](const auto& volume) {
-    const VolumeStatus status = GetVolumeStatus(leader->context(), volume.second);
+    const VolumeStatus status = GetVolumeStatus(leader->view(), volume.second);
     return status.condition != VolumeCondition::kRecovering &&
            status.redundancy == volume.second.record().replica_count;
   });
 }
 
 bool ReportsSingleRackData(const Leader& leader) {
-  return std::ranges::any_of(leader.context().cluster.volumes(), [&](const auto& volume) {
-    const VolumeStatus status = GetVolumeStatus(leader.context(), volume.second);
+  return std::ranges::any_of(leader.cluster().volumes(), [&](const auto& volume) {
+    const VolumeStatus status = GetVolumeStatus(leader.view(), volume.second);
     return status.single_rack_home_bytes > 0 || status.single_rack_record_count > 0;
   });
 }

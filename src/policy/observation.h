@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/power_records.h"
 #include "metadata/schema.h"
 #include "rpc/control_messages.h"
 
@@ -42,18 +43,6 @@ struct VolumeObservation {
   // The latest report. The controller keeps its counters cumulative across epochs.
   VolumeReport report;
   std::optional<VolumeCommand> command;
-};
-
-struct PowerCap {
-  std::optional<uint32_t> max_machine_count;
-  std::optional<double> max_watts;
-  bool is_soft = false;
-
-  bool Allows(size_t machine_count, double watts) const {
-    return machine_count <= max_machine_count.value_or(machine_count) &&
-           watts <= max_watts.value_or(watts);
-  }
-  bool operator==(const PowerCap&) const = default;
 };
 
 struct ClusterObservation {

@@ -123,7 +123,7 @@ Task<RepairOutcome> WaitForRepairs(SimulatedCluster& cluster) {
   Clock& clock = cluster.world().clock();
   std::pair lowest_backlog(SIZE_MAX, UINT64_MAX);
   for (TimePoint deadline;; co_await clock.SleepFor(kPollInterval)) {
-    const ClusterState& state = (co_await cluster.WaitForLeader())->context().cluster;
+    const ClusterState& state = (co_await cluster.WaitForLeader())->cluster();
     RepairOutcome outcome;
     const size_t repairable_count =
         ClassifyDegradedRuns(state, outcome) + ClassifySingleRackRuns(state, outcome);

@@ -84,7 +84,7 @@ ApiJson DescribeScrub(const ScrubStatus& scrub) {
 }
 
 Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
-  const ClusterCapacity capacity = SumCapacity(leader.context().cluster);
+  const ClusterCapacity capacity = SumCapacity(leader.cluster());
   // An ordered object copies its members when it grows, so the large ones are assigned last.
   ApiJson status = {{"nodes", nullptr},
                     {"gateways", DescribeGateways(leader.gateways())},
@@ -92,14 +92,14 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
                     {"power", DescribePower(leader)},
                     {"repair", nullptr},
-                    {"scrub", DescribeScrub(GetScrubStatus(leader.context()))},
+                    {"scrub", DescribeScrub(GetScrubStatus(leader.view()))},
                     {"single_rack", nullptr},
                     {"capacity",
                      {{"total_bytes", capacity.total_bytes},
                       {"placed_bytes", capacity.placed_bytes},
                       {"unlisted_bytes", capacity.unlisted_bytes},
                       {"unlisted_volume_count", leader.unlisted().ListVolumes().size()}}},
-                    {"policy", leader.context().planner.policy_name()},
+                    {"policy", leader.planner().policy_name()},
                     {"feature_level", leader.feature_level().level()},
                     {"outdated_members", leader.feature_level().ListOutdatedMembers()},
                     {"leader_url", call.controller.api_url()}};
@@ -143,7 +143,7 @@ Result<ApiJson> ViewTimeline(const Leader& leader, const ApiCall& /*call*/) {
                         sample.read_latency ? to_milliseconds(*sample.read_latency) : ApiJson()},
                        {"log_fill_fraction", sample.max_log_fill_fraction}});
   }
-  const PolicyConfig& policy = leader.context().config.policy;
+  const PolicyConfig& policy = leader.environment().config().policy;
   return ApiJson{{"target_percentile", policy.target_percentile},
                  {"target_latency_ms", to_milliseconds(policy.target_latency)},
                  {"samples", std::move(samples)}};
@@ -158,7 +158,7 @@ Result<Future<Result<>>> SetPolicy(Leader& leader, const ApiCall& call) {
 }
 
 Result<ApiJson> ViewPolicy(const Leader& leader, const ApiCall& /*call*/) {
-  return ApiJson{{"name", leader.context().planner.policy_name()}};
+  return ApiJson{{"name", leader.planner().policy_name()}};
 }
 
 using enum ApiRole;

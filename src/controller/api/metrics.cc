@@ -57,9 +57,9 @@ void AddPowerMetrics(MetricSet& metrics, const Leader& leader) {
   metrics.AddSample("unmetered_machines", "Powered servers whose watts are estimated.",
                     leader.meter().FindUnmeteredNodes().size());
   metrics.AddSample("powered_machines", "Servers that count against a machine cap.",
-                    leader.context().cluster.CountPoweredNodes());
+                    leader.cluster().CountPoweredNodes());
   metrics.AddSample("power_emergency", "1 during a power emergency.", leader.is_emergency());
-  const PowerCap cap = leader.context().cap.value_or(PowerCap{});
+  const PowerCap cap = leader.limits().cap().value_or(PowerCap{});
   if (cap.max_watts) metrics.AddSample("power_cap_watts", "The watt cap.", *cap.max_watts);
   if (cap.max_machine_count) {
     metrics.AddSample("power_cap_machines", "The machine cap.", *cap.max_machine_count);
@@ -73,9 +73,9 @@ void AddPowerMetrics(MetricSet& metrics, const Leader& leader) {
 void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
   std::map<NodePowerState, uint32_t> node_counts;
   std::map<DiskState, uint32_t> disk_counts;
-  for (const auto& [id, node] : leader.context().cluster.nodes()) {
+  for (const auto& [id, node] : leader.cluster().nodes()) {
     if (node.record().is_removed) continue;
-    const NodeStatus status = GetNodeStatus(leader.context(), node);
+    const NodeStatus status = GetNodeStatus(leader.view(), node);
     ++node_counts[status.power_state];
     const Labels labels = {{"node", FormatNodeName(id)}};
     const auto add = [&](std::string_view name, std::string_view help, double value) {
@@ -107,10 +107,10 @@ void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
   AddStateCounts(metrics, "disks", "Disks by state.", disk_counts);
 }
 
-void AddVolumeMetrics(MetricSet& metrics, const LeaderContext& context) {
+void AddVolumeMetrics(MetricSet& metrics, const LeaderView& view) {
   std::map<VolumeCondition, uint32_t> counts;
-  for (const auto& [id, volume] : context.cluster.volumes()) {
-    const VolumeStatus status = GetVolumeStatus(context, volume);
+  for (const auto& [id, volume] : view.cluster.volumes()) {
+    const VolumeStatus status = GetVolumeStatus(view, volume);
     const VolumeReport& report = volume.observation.report;
     ++counts[status.condition];
     const Labels labels = {{"volume", volume.record().name}};
@@ -148,9 +148,9 @@ void AddCapacityMetrics(MetricSet& metrics, const ClusterCapacity& capacity) {
                     capacity.placed_bytes);
 }
 
-void AddScrubMetrics(MetricSet& metrics, const LeaderContext& context) {
-  const ScrubStatus scrub = GetScrubStatus(context);
-  const WallTime now = context.runtime.clock.GetWallTime();
+void AddScrubMetrics(MetricSet& metrics, const LeaderView& view) {
+  const ScrubStatus scrub = GetScrubStatus(view);
+  const WallTime now = view.environment.clock().GetWallTime();
   metrics.AddSample("scrub_period_seconds", "Time in which every copy should be verified.",
                     ToSeconds(scrub.period));
   metrics.AddSample("scrub_age_seconds", "Time since the oldest verification of any copy.",
@@ -168,7 +168,7 @@ void AddGatewayMetrics(MetricSet& metrics, const GatewayRegistry& registry) {
 }
 
 void AddLatencyMetrics(MetricSet& metrics, const Leader& leader) {
-  const PolicyConfig& policy = leader.context().config.policy;
+  const PolicyConfig& policy = leader.environment().config().policy;
   metrics.AddSample("read_latency_target_seconds", "The read latency target.",
                     ToSeconds(policy.target_latency));
   metrics.AddSample("read_latency_target_ratio", "Share of reads that must meet the target.",
@@ -186,21 +186,21 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health) {
   metrics.AddSample("controller_is_leader", "1 on the elected controller.", leader != nullptr);
   if (leader == nullptr) return std::move(metrics).Serialize();
   metrics.AddSample("metadata_store_up", "1 if the leader reaches the metadata store.",
-                    leader->context().store.IsTermConfirmed());
+                    leader->store().IsTermConfirmed());
   for (const auto& [url, is_healthy] : etcd_health) {
     metrics.AddSample("etcd_member_up", "1 if the member has a quorum and no alarm.", is_healthy,
                       {{"member", url}});
   }
   AddPowerMetrics(metrics, *leader);
   AddNodeMetrics(metrics, *leader);
-  AddVolumeMetrics(metrics, leader->context());
-  AddCapacityMetrics(metrics, SumCapacity(leader->context().cluster));
+  AddVolumeMetrics(metrics, leader->view());
+  AddCapacityMetrics(metrics, SumCapacity(leader->cluster()));
   metrics.AddSample("unlisted_volumes", "Former volumes whose data no volume lists.",
                     leader->unlisted().ListVolumes().size());
-  AddScrubMetrics(metrics, leader->context());
+  AddScrubMetrics(metrics, leader->view());
   AddGatewayMetrics(metrics, leader->gateways());
   AddLatencyMetrics(metrics, *leader);
-  for (const auto& [type, count] : leader->context().events.event_counts()) {
+  for (const auto& [type, count] : leader->event_log().event_counts()) {
     metrics.AddSample("events_total", "Events of this term.", count, {{"type", type}});
   }
   return std::move(metrics).Serialize();

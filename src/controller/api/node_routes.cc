@@ -9,7 +9,7 @@ namespace {
 
 Result<const NodeEntry*> GetNode(const Leader& leader, const ApiCall& call,
                                  bool may_be_removed = false) {
-  const auto& nodes = leader.context().cluster.nodes();
+  const auto& nodes = leader.cluster().nodes();
   const auto found = nodes.find(ParseNodeName(call.parameters[0]).value_or(0));
   if (found != nodes.end() && (may_be_removed || !found->second.record().is_removed)) {
     return &found->second;
@@ -49,9 +49,9 @@ Result<ApiJson> ViewNode(const Leader& leader, const ApiCall& call) {
 
 Result<ApiJson> ViewDisks(const Leader& leader, const ApiCall& /*call*/) {
   ApiJson disks = ApiJson::array();
-  for (const auto& [id, node] : leader.context().cluster.nodes()) {
+  for (const auto& [id, node] : leader.cluster().nodes()) {
     if (node.record().is_removed) continue;
-    const NodeStatus status = GetNodeStatus(leader.context(), node);
+    const NodeStatus status = GetNodeStatus(leader.view(), node);
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
       disks.push_back(DescribeDisk(leader, node, status, index));
     }
@@ -61,8 +61,8 @@ Result<ApiJson> ViewDisks(const Leader& leader, const ApiCall& /*call*/) {
 
 Result<ApiJson> ViewDisk(const Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const DiskId disk, GetDisk(leader, call));
-  const NodeEntry& node = leader.context().cluster.nodes().at(disk.node);
-  return DescribeDisk(leader, node, GetNodeStatus(leader.context(), node), disk.index);
+  const NodeEntry& node = leader.cluster().nodes().at(disk.node);
+  return DescribeDisk(leader, node, GetNodeStatus(leader.view(), node), disk.index);
 }
 
 template <NodeAction kAction>

@@ -111,7 +111,7 @@ std::string FormatCsv(const ApiJson& report) {
 Task<Result<HttpResponse>> GetReport(const ApiCall& call) {
   Leader& leader = *call.controller.leader();
   const Result<ReportQuery> query =
-      ParseReportQuery(call.target, leader.context().runtime.clock.GetWallTime());
+      ParseReportQuery(call.target, leader.environment().clock().GetWallTime());
   if (!query) co_return ForwardError(query);
   const Result<EnergyReport> report =
       co_await leader.BuildEnergyReport(query->first_day, query->last_day);

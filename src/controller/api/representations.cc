@@ -39,7 +39,7 @@ std::string FormatApiTime(WallTime time) {
 
 ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
   const NodeRecord& record = node.record();
-  const NodeStatus status = GetNodeStatus(leader.context(), node);
+  const NodeStatus status = GetNodeStatus(leader.view(), node);
   ApiJson disks = ApiJson::array();
   for (const DiskMeterReading& disk : status.disks) disks.push_back(DescribeMeter(disk));
   return {{"name", FormatNodeName(record.id)},
@@ -92,7 +92,7 @@ ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStat
 
 ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
   const VolumeRecord& record = volume.record();
-  const VolumeStatus status = GetVolumeStatus(leader.context(), volume);
+  const VolumeStatus status = GetVolumeStatus(leader.view(), volume);
   std::set<NodeId> home_nodes;
   for (const DiskId disk : status.home_disks) home_nodes.insert(disk.node);
   // The field is never null, so a volume before its first epoch names a node with a home.
@@ -120,7 +120,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
 }
 
 ApiJson DescribePower(const Leader& leader) {
-  const ClusterState& cluster = leader.context().cluster;
+  const ClusterState& cluster = leader.cluster();
   const std::optional<CapRecord>& cap = leader.caps().record();
   const ShedReserve reserve = leader.caps().GetShedReserve();
   const auto machine_count = std::ranges::count_if(
@@ -148,7 +148,7 @@ ApiJson DescribeEvent(const Event& event) {
 
 ApiJson DescribeNodes(const Leader& leader) {
   ApiJson nodes = ApiJson::array();
-  for (const auto& [id, node] : leader.context().cluster.nodes()) {
+  for (const auto& [id, node] : leader.cluster().nodes()) {
     if (!node.record().is_removed) nodes.push_back(DescribeNode(leader, node));
   }
   return nodes;
@@ -156,7 +156,7 @@ ApiJson DescribeNodes(const Leader& leader) {
 
 ApiJson DescribeVolumes(const Leader& leader) {
   ApiJson volumes = ApiJson::array();
-  for (const auto& [id, volume] : leader.context().cluster.volumes()) {
+  for (const auto& [id, volume] : leader.cluster().volumes()) {
     volumes.push_back(DescribeVolume(leader, volume));
   }
   return volumes;

@@ -6,10 +6,11 @@
 
 namespace spindown {
 
-ScrubStatus GetScrubStatus(const LeaderContext& context) {
-  ScrubStatus status{
-      ScrubSchedule(context.config.node.scrub_period, context.config.time_scale).period()};
-  for (const auto& [id, node] : context.cluster.nodes()) {
+ScrubStatus GetScrubStatus(const LeaderView& view) {
+  ScrubStatus status{ScrubSchedule(view.environment.config().node.scrub_period,
+                                   view.environment.config().time_scale)
+                         .period()};
+  for (const auto& [id, node] : view.cluster.nodes()) {
     if (node.record().is_removed) continue;
     for (size_t index = 0; const DiskReport& disk : node.observation.disks) {
       if (node.occupancy[index++].home_count == 0 || disk.state == DiskState::kFailed) continue;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "controller/state/leader_context.h"
+#include "controller/state/leader_view.h"
 
 namespace spindown {
 
@@ -13,6 +13,6 @@ struct ScrubStatus {
   uint32_t unknown_disk_count = 0;
 };
 
-ScrubStatus GetScrubStatus(const LeaderContext& context);
+ScrubStatus GetScrubStatus(const LeaderView& view);
 
 }  // namespace spindown

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kExplanationEventCount = 10;
 
 Result<const VolumeEntry*> GetVolume(const Leader& leader, const ApiCall& call) {
-  return FindVolumeByName(leader.context().cluster, call.parameters[0]);
+  return FindVolumeByName(leader.cluster(), call.parameters[0]);
 }
 
 Result<ApiJson> ViewVolumes(const Leader& leader, const ApiCall& /*call*/) {
@@ -57,20 +57,20 @@ Task<Result<HttpResponse>> ShowVolume(const ApiCall& call) {
 }
 
 // Lists the volume's disks, each with the other awake volumes that have a home on it.
-ApiJson ExplainDisks(const LeaderContext& context, const VolumeEntry& volume) {
+ApiJson ExplainDisks(const LeaderView& view, const VolumeEntry& volume) {
   std::map<DiskId, ApiJson> disks;
-  for (const DiskId disk : GetVolumeStatus(context, volume).home_disks) {
+  for (const DiskId disk : GetVolumeStatus(view, volume).home_disks) {
     disks[disk] = {{"node", FormatNodeName(disk.node)},
                    {"index", disk.index},
-                   {"state", FormatEnum(context.cluster.GetDiskState(disk))},
+                   {"state", FormatEnum(view.cluster.GetDiskState(disk))},
                    {"pending_bytes", 0},
                    {"awake_volumes", ApiJson::array()}};
   }
   for (const HomeDiskReport& report : volume.observation.report.home_disks) {
     if (disks.contains(report.disk)) disks[report.disk]["pending_bytes"] = report.pending_bytes;
   }
-  for (const auto& [id, other] : context.cluster.volumes()) {
-    const VolumeStatus status = GetVolumeStatus(context, other);
+  for (const auto& [id, other] : view.cluster.volumes()) {
+    const VolumeStatus status = GetVolumeStatus(view, other);
     if (id == volume.id() || status.condition == VolumeCondition::kSleeping) continue;
     for (const DiskId disk : status.home_disks) {
       if (disks.contains(disk)) disks[disk]["awake_volumes"].push_back(other.record().name);
@@ -92,18 +92,18 @@ ApiJson DescribeRecentEvents(const Leader& leader, const std::string& subject) {
 
 Result<ApiJson> ViewExplanation(const Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
-  const LeaderContext& context = leader.context();
-  const DiskProfile& profile = context.disk_profile;
+  const LeaderView& view = leader.view();
+  const DiskProfile& profile = view.environment.disk_profile();
   double watts = 0;
   double always_on_watts = 0;
-  for (const auto& [disk, share] : GetDiskShares(context.cluster, volume->record())) {
-    const DiskState state = context.cluster.GetDiskState(disk);
+  for (const auto& [disk, share] : GetDiskShares(view.cluster, volume->record())) {
+    const DiskState state = view.cluster.GetDiskState(disk);
     watts += share * profile.GetWatts(state);
     always_on_watts += share * profile.GetWatts(IsSpinning(state) ? state : DiskState::kIdle);
   }
-  const VolumeStatus status = GetVolumeStatus(context, *volume);
+  const VolumeStatus status = GetVolumeStatus(view, *volume);
   const VolumeReport& report = volume->observation.report;
-  const VolumePlan* const plan = context.planner.FindVolumePlan(volume->id());
+  const VolumePlan* const plan = view.planner.FindVolumePlan(volume->id());
   return ApiJson{{"name", volume->record().name},
                  {"state", FormatEnum(status.condition)},
                  {"reason", plan != nullptr ? plan->reason : "the volume is new"},
@@ -114,7 +114,7 @@ Result<ApiJson> ViewExplanation(const Leader& leader, const ApiCall& call) {
                  {"read_count", report.counters.read_count},
                  {"stalled_read_count", report.counters.stalled_read_count},
                  {"slow_read_count", report.counters.slow_read_count},
-                 {"disks", ExplainDisks(context, *volume)},
+                 {"disks", ExplainDisks(view, *volume)},
                  {"events", DescribeRecentEvents(leader, volume->record().name)}};
 }
 

@@ -9,7 +9,7 @@ TEST_F(ElectionTest, StandbyTakesOverWithoutMovingManagersOrFailingNodes) {
   const VolumeId volume = CreateVolume();
   ReplaceLeader();
   world.RunFor(10s);
-  EXPECT_EQ(GetLeader().context().term, 2);
+  EXPECT_EQ(GetLeader().store().term(), 2);
   EXPECT_EQ(GetEpoch(volume).epoch, 1);
   EXPECT_EQ(CountEvents("node_failed"), 0);
 }
@@ -35,7 +35,7 @@ TEST_F(ElectionTest, SecondStandbyDoesNotDeposeTheNewLeader) {
   world.RunFor(1200ms);
   metadata.SetFaults({});
   world.RunFor(10s);
-  EXPECT_EQ(GetLeader().context().term, 2);
+  EXPECT_EQ(GetLeader().store().term(), 2);
 }
 
 TEST_F(ElectionTest, LeadersThatStallAfterTheirElectionStopDeposingEachOther) {
@@ -46,7 +46,7 @@ TEST_F(ElectionTest, LeadersThatStallAfterTheirElectionStopDeposingEachOther) {
     leader.Resume();
     world.RunFor(500ms);
   }
-  EXPECT_EQ(GetLeader().context().term, 3);
+  EXPECT_EQ(GetLeader().store().term(), 3);
 }
 
 TEST_F(ElectionTest, StandbyThatReturnsFromAPartitionDoesNotDeposeTheLeader) {
@@ -57,7 +57,7 @@ TEST_F(ElectionTest, StandbyThatReturnsFromAPartitionDoesNotDeposeTheLeader) {
   world.fabric().Reconnect(address);
   world.fabric().Partition(address, GetLeaderProcess().process.network().GetLocalAddress());
   world.RunFor(1min);
-  EXPECT_EQ(GetLeader().context().term, 1);
+  EXPECT_EQ(GetLeader().store().term(), 1);
 }
 
 TEST_F(ElectionTest, LeaderKeepsItsTermThroughMetadataOutage) {
@@ -66,7 +66,7 @@ TEST_F(ElectionTest, LeaderKeepsItsTermThroughMetadataOutage) {
   EXPECT_TRUE(HasError(Await(GetLeader().CreateVolume({"share", kGiB})), ErrorCode::kUnavailable));
   metadata.SetFaults({});
   world.RunFor(10s);
-  EXPECT_EQ(GetLeader().context().term, 1);
+  EXPECT_EQ(GetLeader().store().term(), 1);
   EXPECT_EQ(CountEvents("node_failed"), 0);
 }
 
@@ -108,7 +108,7 @@ TEST_F(ElectionTest, EventsHistoryAndPolicySurviveFailover) {
   script.histories.clear();
   ReplaceLeader();
   EXPECT_EQ(script.histories[volume], "learned");
-  EXPECT_EQ(GetLeader().context().planner.policy_name(), "offload");
+  EXPECT_EQ(GetLeader().planner().policy_name(), "offload");
   EXPECT_EQ(CountEvents("volume_created"), 1);
   EXPECT_EQ(CountEvents("leader_elected"), 2);
 }

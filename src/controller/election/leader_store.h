@@ -27,6 +27,7 @@ class LeaderStore {
   Task<Result<>> ConfirmTerm();
   bool IsTermConfirmed() const { return election_.IsRecentlyRenewed(); }
   const LeaderRecord& leader() const { return election_.leader().record; }
+  uint64_t term() const { return leader().term; }
   const TermPosition& position() const { return election_.position(); }
 
   // kConflict can also mean that an earlier attempt of this call has been applied.

@@ -22,22 +22,15 @@ DiskPlan GetDiskPlan(const NodePlan* plan, uint32_t index) {
 
 }  // namespace
 
-PendingCall<EmptyResponse> RequestHeartbeat(LeaderContext& context, const NodeEntry& node) {
-  constexpr Duration kTimeout = 1s;
-  Network& network = context.runtime.network;
-  const RequestHeartbeatRequest request{context.term, network.GetLocalAddress()};
-  return CallPeer(network, node.peer, request, kTimeout);
-}
-
 void DirectivePublisher::PublishPlan() {
-  for (const auto& [id, volume] : context_.cluster.volumes()) DraftVolumeDirective(volume);
+  for (const auto& [id, volume] : cluster_.volumes()) DraftVolumeDirective(volume);
   const uint32_t spin_up_limit = ComputeSpinUpLimit();
-  for (auto& [id, node] : context_.cluster.nodes()) {
+  for (auto& [id, node] : cluster_.nodes()) {
     Publication& publication = publications_[id];
     PublishView(node, publication);
     if (PublishDirective(node, publication, spin_up_limit) && node.is_running()) {
-      node.unacknowledged_version = {context_.term, sequence_};
-      RequestHeartbeat(context_, node);
+      node.unacknowledged_version = {store_.term(), sequence_};
+      prober_.RequestHeartbeat(node);
     }
   }
 }
@@ -49,19 +42,19 @@ void DirectivePublisher::PublishDiskStates(const NodeEntry& node) {
 
 HeartbeatResponse DirectivePublisher::BuildResponse(const NodeEntry& node,
                                                     const HeartbeatRequest& request) const {
-  HeartbeatResponse response{.version = {context_.term, sequence_},
-                             .is_term_unconfirmed = !context_.store.IsTermConfirmed()};
-  if (context_.is_history_confirmed) response.position = context_.store.position();
+  HeartbeatResponse response{.version = {store_.term(), sequence_},
+                             .is_term_unconfirmed = !store_.IsTermConfirmed()};
+  if (history_.is_confirmed()) response.position = store_.position();
   if (request.known_version == response.version) return response;
   const auto get_sequence = [&](ControlVersion version) {
-    return version.term == context_.term ? version.sequence : 0;
+    return version.term == store_.term() ? version.sequence : 0;
   };
   const uint64_t view_sequence = get_sequence(request.view_cursor.value_or(request.known_version));
   for (auto view = views_by_sequence_.upper_bound(view_sequence); view != views_by_sequence_.end();
        ++view) {
     if (response.changed_nodes.size() == kMaxViewsPerResponse) {
       response.version = std::min(response.version, request.known_version);
-      response.view_cursor = {context_.term, view->first - 1};
+      response.view_cursor = {store_.term(), view->first - 1};
       return response;
     }
     response.changed_nodes.push_back(*view->second);
@@ -89,7 +82,7 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
   view.rack = record.rack;
   view.allows_same_rack_logs = record.allows_same_rack_logs;
   view.disks.clear();
-  const NodePlan* const node_plan = context_.planner.FindNodePlan(record.id);
+  const NodePlan* const node_plan = planner_.FindNodePlan(record.id);
   const bool is_draining = node.power_state() == NodePowerState::kDraining;
   const bool is_restarting = IsRestartPending(record);
   for (uint32_t index = 0; index < record.disk_count; ++index) {
@@ -117,7 +110,7 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
 
 // A node that is marked failed keeps its volumes until they have new epochs: it may still run.
 void DirectivePublisher::DraftVolumeDirective(const VolumeEntry& volume) {
-  const NodeEntry* const node = context_.cluster.FindNode(volume.epoch.manager);
+  const NodeEntry* const node = cluster_.FindNode(volume.epoch.manager);
   if (node == nullptr || node->record().boot_id != volume.epoch.manager_boot_id) return;
   Publication& publication = publications_[node->id()];
   std::vector<VolumeDirective>& directives = publication.draft.volumes;
@@ -126,8 +119,8 @@ void DirectivePublisher::DraftVolumeDirective(const VolumeEntry& volume) {
   directive.volume = volume.id();
   directive.epoch = volume.epoch.epoch;
   directive.record_revision = volume.record_revision;
-  directive.log_pairs = context_.planner.plan().volumes.at(volume.id()).log_pairs;
-  directive.should_quiesce = context_.is_shutting_down();
+  directive.log_pairs = planner_.plan().volumes.at(volume.id()).log_pairs;
+  directive.should_quiesce = limits_.is_shutting_down();
 }
 
 bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& publication,
@@ -135,12 +128,12 @@ bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& pu
   NodeDirective& draft = publication.draft;
   draft.volumes.resize(std::exchange(publication.draft_volume_count, 0));
   draft.disks.clear();
-  const NodePlan* const plan = context_.planner.FindNodePlan(node.id());
+  const NodePlan* const plan = planner_.FindNodePlan(node.id());
   for (uint32_t index = 0; index < node.record().disk_count; ++index) {
     draft.disks.push_back(GetDiskPlan(plan, index).directive);
   }
   draft.max_concurrent_spin_ups = spin_up_limit;
-  draft.power_off_revision = node.power_off_revision;
+  draft.power_off_revision = node.lifecycle.power_off_revision();
 
   const BootId boot_id = node.record().boot_id;
   if (draft == publication.directive && boot_id == publication.directive_boot_id) return false;
@@ -152,17 +145,16 @@ bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& pu
 
 // Shares among the running nodes what a hard watt cap leaves when every awake disk is active.
 uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
-  const std::optional<PowerCap>& cap = context_.cap;
+  const std::optional<PowerCap>& cap = limits_.cap();
   if (!cap || !cap->max_watts || cap->is_soft) return 0;
-  const NodeConfig& server = context_.config.node;
-  const DiskProfile& profile = context_.disk_profile;
+  const NodeConfig& server = environment_.config().node;
+  const DiskProfile& profile = environment_.disk_profile();
   double headroom_watts = *cap->max_watts;
   double round_watts = 0;  // Of one more spin-up on every running node.
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (node.record().is_removed && !node.record().is_removal_pending) continue;
     if (!node.is_running()) {
-      const bool may_boot =
-          context_.cluster.IsPowered(node) || context_.planner.ShouldBePowered(id);
+      const bool may_boot = cluster_.IsPowered(node) || planner_.ShouldBePowered(id);
       headroom_watts -=
           may_boot ? GetBootPeakWatts(server, profile, node.record().disk_count) : server.off_watts;
       continue;
@@ -170,8 +162,8 @@ uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
     headroom_watts -= server.idle_watts;
     round_watts += profile.spin_up_watts - profile.standby_watts;
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
-      const bool is_awake = context_.planner.ShouldSpin({id, index}) ||
-                            IsSpinning(node.observation.disks[index].state);
+      const bool is_awake =
+          planner_.ShouldSpin({id, index}) || IsSpinning(node.observation.disks[index].state);
       headroom_watts -= is_awake ? profile.active_watts : profile.standby_watts;
     }
   }

@@ -2,19 +2,31 @@
 
 #include <map>
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/membership/history_gate.h"
+#include "controller/membership/node_prober.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc.h"
 
 namespace spindown {
 
-// Asks `node` for a heartbeat with a report. The result also shows whether its process is alive.
-PendingCall<EmptyResponse> RequestHeartbeat(LeaderContext& context, const NodeEntry& node);
-
 // Turns the plan into versioned views and directives, of which heartbeat responses carry the delta.
 class DirectivePublisher {
  public:
-  explicit DirectivePublisher(LeaderContext& context) : context_(context) {}
+  DirectivePublisher(const LeaderEnvironment& environment, const LeaderStore& store,
+                     ClusterState& cluster, const Planner& planner, const PowerLimits& limits,
+                     const HistoryGate& history, NodeProber& prober)
+      : environment_(environment),
+        store_(store),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits),
+        history_(history),
+        prober_(prober) {}
 
   // Publishes the current plan, and prompts each node whose directive has changed.
   void PublishPlan();
@@ -41,7 +53,13 @@ class DirectivePublisher {
   bool PublishDirective(const NodeEntry& node, Publication& publication, uint32_t spin_up_limit);
   uint32_t ComputeSpinUpLimit() const;
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  const LeaderStore& store_;
+  ClusterState& cluster_;
+  const Planner& planner_;
+  const PowerLimits& limits_;
+  const HistoryGate& history_;
+  NodeProber& prober_;
   uint64_t sequence_ = 0;
   std::map<NodeId, Publication> publications_;
   std::map<uint64_t, const NodeView*> views_by_sequence_;

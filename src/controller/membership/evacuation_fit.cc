@@ -71,15 +71,16 @@ Result<> CheckPlacement(const ClusterObservation& cluster, const FailureDomainMa
 
 }  // namespace
 
-Result<> CheckEvacuationFits(const LeaderContext& context, const NodeRecord& marked_node) {
-  ClusterObservation cluster = context.cluster.observation();
+Result<> CheckEvacuationFits(const ClusterState& state, const Planner& planner,
+                             const NodeRecord& marked_node) {
+  ClusterObservation cluster = state.observation();
   cluster.nodes.at(marked_node.id).record = marked_node;
   cluster.should_reclaim_all = true;  // Suppresses the moves that only balance load.
   SPINDOWN_RETURN_IF_ERROR(CheckNodeCount(cluster));
-  MoveMarkedHomes(*context.planner.MakeScratchPolicy(), cluster);
+  MoveMarkedHomes(*planner.MakeScratchPolicy(), cluster);
 
-  const FailureDomainMap& domains = context.cluster.domains();
-  for (const auto& [id, volume] : context.cluster.volumes()) {
+  const FailureDomainMap& domains = state.domains();
+  for (const auto& [id, volume] : state.volumes()) {
     SPINDOWN_RETURN_IF_ERROR(
         CheckPlacement(cluster, domains, volume.record(), cluster.volumes.at(id).record));
   }

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "controller/membership/directive_publisher.h"
 #include "controller/membership/evacuation_fit.h"
 #include "controller/volumes/unlisted_volume.h"
 #include "metadata/history_records.h"
@@ -63,7 +62,7 @@ void MarkGivenUp(NodeRecord& node, StorageUnit unit, bool needs_shutdown) {
 // A handover of its managers delays clients less than the failover that a removal would cause. A
 // server that boots would ignore its shutdown.
 bool IsRemovalDue(const NodeEntry& node) {
-  return node.record().is_removal_pending && !node.pending_boot &&
+  return node.record().is_removal_pending && !node.lifecycle.pending_boot() &&
          (node.manager_count == 0 || !node.is_running());
 }
 
@@ -110,7 +109,7 @@ std::unexpected<Error> MakeMissingNodeError(NodeId id) {
 }  // namespace
 
 void EvacuationService::ApplyPlan() {
-  for (auto& [id, node] : context_.cluster.nodes()) {
+  for (auto& [id, node] : cluster_.nodes()) {
     if (node.record().is_removed && node.record().is_removal_pending &&
         stopped_nodes_.insert(id).second) {
       shutdowns_.Spawn(ShutDownRemovedNode(node));
@@ -123,7 +122,7 @@ void EvacuationService::ApplyPlan() {
 
 Task<Result<>> EvacuationService::StartEvacuation(EvacuationRequest request) {
   const StorageUnit unit = request.unit;
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   const Result<NodeEntry*> node = GetNode(unit);
   if (!node) co_return ForwardError(node);
   NodeRecord marked = (*node)->record();
@@ -132,16 +131,16 @@ Task<Result<>> EvacuationService::StartEvacuation(EvacuationRequest request) {
 
   AddMark(marked, request);
   Result<> possible = CheckSourcesExist(unit);
-  if (possible) possible = CheckEvacuationFits(context_, marked);
+  if (possible) possible = CheckEvacuationFits(cluster_, planner_, marked);
   if (!possible) {
     co_return MakeError(possible.error().code, "cannot drain {}: {}", FormatStorageUnit(unit),
                         possible.error().message);
   }
-  context_.events.RecordEvent(
-      unit.disk_index ? "disk_retired" : "evacuation_started", FormatNodeName(unit.node),
-      fmt::format("{}, {}", FormatStorageUnit(unit),
-                  request.should_remove ? "for its removal" : "by request"));
-  co_return co_await context_.cluster.UpdateNodeRecord(
+  events_.RecordEvent(unit.disk_index ? "disk_retired" : "evacuation_started",
+                      FormatNodeName(unit.node),
+                      fmt::format("{}, {}", FormatStorageUnit(unit),
+                                  request.should_remove ? "for its removal" : "by request"));
+  co_return co_await cluster_.UpdateNodeRecord(
       **node, [&](NodeRecord& record) { AddMark(record, request); });
 }
 
@@ -153,13 +152,13 @@ Task<Result<>> EvacuationService::CancelEvacuation(StorageUnit unit) {
   if (IsStored((*node)->record(), {unit})) {
     if (Result<> confirmed = co_await ConfirmNodeState(**node); !confirmed) co_return confirmed;
   }
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   if ((*node)->record().is_removed) co_return MakeMissingNodeError(unit.node);
   if (!IsStored((*node)->record(), {unit})) co_return {};
   evacuated_units_.erase(unit);
-  context_.events.RecordEvent(unit.disk_index ? "disk_replaced" : "evacuation_cancelled",
-                              FormatNodeName(unit.node), FormatStorageUnit(unit) + ", by request");
-  co_return co_await context_.cluster.UpdateNodeRecord(
+  events_.RecordEvent(unit.disk_index ? "disk_replaced" : "evacuation_cancelled",
+                      FormatNodeName(unit.node), FormatStorageUnit(unit) + ", by request");
+  co_return co_await cluster_.UpdateNodeRecord(
       **node, [&](NodeRecord& record) { RemoveMark(record, unit); });
 }
 
@@ -175,10 +174,10 @@ Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationReques
   }
   if (!request.should_remove && (IsEvacuated(unit) || IsGivenUp(node.record(), unit))) {
     // A deposed leader does not know of a cancellation.
-    const Result<Revision> confirmed = co_await context_.store.Commit(
+    const Result<Revision> confirmed = co_await store_.Commit(
         {.comparisons = {{MakeKey<NodeRecord>(unit.node), node.record_revision}},
          .deletes = {kBarrierKey}});
-    if (!confirmed) std::ignore = co_await context_.cluster.RefreshNode(unit.node);
+    if (!confirmed) std::ignore = co_await cluster_.RefreshNode(unit.node);
     co_return EvacuationProgress{.is_complete = confirmed.has_value()};
   }
 
@@ -189,7 +188,7 @@ Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationReques
     progress.blocked_reason = has_sources.error().message;
   } else if (const Result<> unlisted = co_await CheckUnlistedData(unit); !unlisted) {
     progress.blocked_reason = unlisted.error().message;
-  } else if (context_.is_shutting_down()) {
+  } else if (limits_.is_shutting_down()) {
     progress.blocked_reason = "the cluster is shutting down";
   } else if (!references.unknown_volume_name.empty()) {
     progress.blocked_reason = fmt::format("volume {} has not finished its creation or resize",
@@ -197,7 +196,7 @@ Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationReques
   } else if (references.placement_count > 0) {
     progress.blocked_reason =
         fmt::format("{} homes have no target disk yet", references.placement_count);
-  } else if (context_.cap) {
+  } else if (limits_.cap()) {
     progress.blocked_reason = "the power cap can keep the necessary servers off";
   }
   co_return progress;
@@ -206,16 +205,16 @@ Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationReques
 Task<Result<>> EvacuationService::RemoveNode(NodeId id) {
   const EvacuationRequest request{.unit = {id}, .should_remove = true};
   if (Result<> started = co_await StartEvacuation(request); !started) co_return started;
-  for (const TimePoint deadline = context_.GetTime() + kRemovalTimeout;;) {
+  for (const TimePoint deadline = environment_.GetTime() + kRemovalTimeout;;) {
     const Result<EvacuationProgress> progress = co_await GetProgress(request);
     if (!progress) co_return ForwardError(progress);
     if (progress->is_complete) co_return {};
-    if (context_.GetTime() >= deadline) {
+    if (environment_.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kTimeout,
                           "node {} still holds {} homes and {} log streams; its removal continues",
                           FormatNodeName(id), progress->home_count, progress->stream_count);
     }
-    co_await context_.runtime.clock.SleepFor(kPollInterval);
+    co_await environment_.clock().SleepFor(kPollInterval);
   }
 }
 
@@ -224,16 +223,16 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   if (!found) co_return ForwardError(found);
   const NodeEntry& node = **found;
   const auto is_down = [&] {
-    return HasFailed(context_.cluster, unit) || IsGivenUp(node.record(), unit) ||
+    return HasFailed(cluster_, unit) || IsGivenUp(node.record(), unit) ||
            (!node.is_running() && (node.is_bmc_silent || !node.reading));
   };
   if (!is_down()) {
     // The failure may be too recent to have been detected.
-    co_await context_.planner.WaitUntil(is_down, 2 * context_.config.controller.failure_timeout);
+    co_await planner_.WaitUntil(is_down, 2 * environment_.config().controller.failure_timeout);
   }
 
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
-  if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeStates(); !refreshed) {
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  if (const Result<> refreshed = co_await cluster_.RefreshVolumeStates(); !refreshed) {
     co_return ForwardError(refreshed);
   }
   std::vector<VolumeLoss> losses = FindLosses(unit);
@@ -251,20 +250,19 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   }
   // The BMC of a destroyed machine never confirms a shutdown.
   const bool needs_shutdown =
-      node.is_running() || (context_.cluster.IsPowered(node) && !node.is_bmc_silent);
-  const Result<> stored = co_await context_.cluster.UpdateNodeRecord(
+      node.is_running() || (cluster_.IsPowered(node) && !node.is_bmc_silent);
+  const Result<> stored = co_await cluster_.UpdateNodeRecord(
       node, [&](NodeRecord& record) { MarkGivenUp(record, unit, needs_shutdown); });
   if (!stored) co_return ForwardError(stored);
-  context_.events.RecordEvent(
-      "declared_destroyed", FormatNodeName(unit.node),
-      fmt::format("{} held copies of {} volumes; without another working copy: {}",
-                  FormatStorageUnit(unit), losses.size(),
-                  last_copies.empty() ? "none" : last_copies));
+  events_.RecordEvent("declared_destroyed", FormatNodeName(unit.node),
+                      fmt::format("{} held copies of {} volumes; without another working copy: {}",
+                                  FormatStorageUnit(unit), losses.size(),
+                                  last_copies.empty() ? "none" : last_copies));
   co_return losses;
 }
 
 Result<NodeEntry*> EvacuationService::GetNode(StorageUnit unit) const {
-  NodeEntry* const node = context_.cluster.FindNode(unit.node);
+  NodeEntry* const node = cluster_.FindNode(unit.node);
   if (node == nullptr) return MakeMissingNodeError(unit.node);
   if (unit.disk_index && *unit.disk_index >= node->record().disk_count) {
     return MakeError(ErrorCode::kNotFound, "node {} has no disk {}", FormatNodeName(unit.node),
@@ -275,14 +273,14 @@ Result<NodeEntry*> EvacuationService::GetNode(StorageUnit unit) const {
 
 UnitReferences EvacuationService::CountReferences(StorageUnit unit) const {
   UnitReferences references;
-  for (const auto& [id, volume] : context_.cluster.volumes()) {
+  for (const auto& [id, volume] : cluster_.volumes()) {
     references.AddVolume(volume.record(), volume.observation.state, unit);
   }
   return references;
 }
 
 std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
-  const ClusterState& cluster = context_.cluster;
+  const ClusterState& cluster = cluster_;
   const auto is_remaining = std::bind_front(IsRemaining, std::cref(cluster));
   const auto is_working = std::bind_front(IsWorking, std::cref(cluster));
   std::vector<VolumeLoss> losses;
@@ -298,11 +296,11 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
 
 Task<Result<>> EvacuationService::AddUnlistedLosses(StorageUnit unit,
                                                     std::vector<VolumeLoss>& losses) {
-  const auto records = co_await context_.store.List<UnlistedDataRecord>();
+  const auto records = co_await store_.List<UnlistedDataRecord>();
   if (!records) co_return ForwardError(records);
   const auto count_copies = [&](auto is_counted) {
     return CountOtherUnlistedCopies(*records, unit,
-                                    std::bind_front(is_counted, std::cref(context_.cluster)));
+                                    std::bind_front(is_counted, std::cref(cluster_)));
   };
   const std::map<HomeKey, uint32_t> working_counts = count_copies(IsWorking);
   for (const auto& [key, count] : count_copies(IsRemaining)) {
@@ -313,15 +311,15 @@ Task<Result<>> EvacuationService::AddUnlistedLosses(StorageUnit unit,
 
 Task<Result<>> EvacuationService::CheckUnlistedData(StorageUnit unit) {
   std::optional<RestoreRecord> restore;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(restore); !loaded) co_return loaded;
-  const auto stored = co_await context_.store.Get<UnlistedDataRecord>(unit.node);
+  if (Result<> loaded = co_await store_.LoadSingleton(restore); !loaded) co_return loaded;
+  const auto stored = co_await store_.Get<UnlistedDataRecord>(unit.node);
   if (!stored && !HasError(stored, ErrorCode::kNotFound)) co_return ForwardError(stored);
   co_return CheckNoUnlistedData(stored ? stored->record : UnlistedDataRecord(),
                                 restore ? restore->generation : 0, unit);
 }
 
 Result<> EvacuationService::CheckSourcesExist(StorageUnit unit) const {
-  if (!HasFailed(context_.cluster, unit)) return {};
+  if (!HasFailed(cluster_, unit)) return {};
   const std::string last_copies = FormatLastCopies(FindLosses(unit));
   if (last_copies.empty()) return {};
   return MakeError(ErrorCode::kConflict,
@@ -338,7 +336,7 @@ std::vector<StorageUnit> EvacuationService::FindCompletableUnits() const {
       units.push_back(unit);
     }
   };
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     const NodeRecord& record = node.record();
     if (record.is_removed) continue;
     if (record.is_evacuating && (IsRemovalDue(node) || !IsEvacuated({id}))) {
@@ -352,58 +350,59 @@ std::vector<StorageUnit> EvacuationService::FindCompletableUnits() const {
 }
 
 Task<Result<>> EvacuationService::ConfirmNodeState(const NodeEntry& node) {
-  const TimePoint deadline = context_.GetTime() + (4 * context_.config.controller.failure_timeout);
+  const TimePoint deadline =
+      environment_.GetTime() + (4 * environment_.config().controller.failure_timeout);
   while (node.is_running()) {
-    if (co_await RequestHeartbeat(context_, node)) break;
-    if (context_.GetTime() >= deadline) {
+    if (co_await prober_.RequestHeartbeat(node)) break;
+    if (environment_.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable, "node {} sends heartbeats, but does not answer",
                           FormatNodeName(node.id()));
     }
-    co_await context_.runtime.clock.SleepFor(kPollInterval);
+    co_await environment_.clock().SleepFor(kPollInterval);
   }
   co_return {};
 }
 
 Task<> EvacuationService::CompleteEvacuations() {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   std::set<StorageUnit> checked_units;
   for (const StorageUnit unit : FindCompletableUnits()) {
     if (co_await CheckUnlistedData(unit)) checked_units.insert(unit);
   }
   if (checked_units.empty()) co_return;
-  if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeStates(); !refreshed) {
+  if (const Result<> refreshed = co_await cluster_.RefreshVolumeStates(); !refreshed) {
     spdlog::error("cannot verify a drain: {}", refreshed.error().message);
     co_return;
   }
   for (const StorageUnit unit : FindCompletableUnits()) {
     if (!checked_units.contains(unit)) continue;
     evacuated_units_.insert(unit);
-    const NodeEntry& node = context_.cluster.nodes().at(unit.node);
+    const NodeEntry& node = cluster_.nodes().at(unit.node);
     if (unit.disk_index || !IsRemovalDue(node)) continue;
     NodeRecord record = node.record();
-    MarkGivenUp(record, unit, context_.cluster.IsPowered(node));
+    MarkGivenUp(record, unit, cluster_.IsPowered(node));
     // After a conflict, the next plan repeats the step.
-    std::ignore = co_await context_.cluster.SwapNodeRecord(std::move(record));
+    std::ignore = co_await cluster_.SwapNodeRecord(std::move(record));
   }
 }
 
 Task<> EvacuationService::ShutDownRemovedNode(NodeEntry& node) {
-  const TimePoint deadline = context_.GetTime() + kShutdownTimeout;
-  while (!IsBmcInUse(context_.cluster, node.record().bmc_url)) {
+  const TimePoint deadline = environment_.GetTime() + kShutdownTimeout;
+  while (!IsBmcInUse(cluster_, node.record().bmc_url)) {
     co_await meter_.ReadNode(node);
     const std::optional<BmcPowerState> state = node.GetBmcPowerState();
     if (state == BmcPowerState::kOff) break;
-    if (context_.GetTime() >= deadline) {
-      context_.events.RecordEvent("shutdown_failed", FormatNodeName(node.id()),
-                                  "the removed server may still draw power; no cap counts it now");
+    if (environment_.GetTime() >= deadline) {
+      events_.RecordEvent("shutdown_failed", FormatNodeName(node.id()),
+                          "the removed server may still draw power; no cap counts it now");
       break;
     }
     if (state != BmcPowerState::kPoweringOff) {
       std::ignore = co_await meter_.ResetServer(node, ResetType::kGracefulShutdown);
     }
-    co_await context_.runtime.clock.SleepFor(kShutdownPollInterval);
+    co_await environment_.clock().SleepFor(kShutdownPollInterval);
   }
-  std::ignore = co_await context_.cluster.UpdateNodeRecord(
+  std::ignore = co_await cluster_.UpdateNodeRecord(
       node, [](NodeRecord& record) { record.is_removal_pending = false; });
 }
 

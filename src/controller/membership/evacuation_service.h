@@ -3,9 +3,15 @@
 #include <set>
 #include <vector>
 
+#include "controller/election/leader_store.h"
+#include "controller/membership/node_prober.h"
 #include "controller/operations.h"
 #include "controller/power/power_meter.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
+#include "controller/telemetry/event_log.h"
 #include "metadata/copy_rule.h"
 
 namespace spindown {
@@ -22,7 +28,17 @@ namespace spindown {
 // Marks change, and steps 3 and 4 run, only under the placement mutex.
 class EvacuationService {
  public:
-  EvacuationService(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
+  EvacuationService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                    ClusterState& cluster, Planner& planner, const PowerLimits& limits,
+                    NodeProber& prober, PowerMeter& meter)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits),
+        prober_(prober),
+        meter_(meter) {}
 
   void ApplyPlan();
 
@@ -54,7 +70,13 @@ class EvacuationService {
   Task<> CompleteEvacuations();
   Task<> ShutDownRemovedNode(NodeEntry& node);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const PowerLimits& limits_;
+  NodeProber& prober_;
   PowerMeter& meter_;
   std::set<StorageUnit> evacuated_units_;
   std::set<NodeId> stopped_nodes_;  // Removed nodes whose shutdown this term has started.

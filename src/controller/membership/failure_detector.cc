@@ -4,8 +4,6 @@
 #include <tuple>
 #include <utility>
 
-#include "controller/membership/directive_publisher.h"
-
 namespace spindown {
 namespace {
 
@@ -18,10 +16,9 @@ constexpr Duration kMaxFirstReportWait = 30s;
 }  // namespace
 
 Task<> FailureDetector::Start() {
-  tasks_.Spawn(off_nodes_.RunLoop());
   co_await WaitForFirstReports();
-  for (auto& [id, node] : context_.cluster.nodes()) {
-    if (node.is_running() && node.heartbeat_boot_id == 0) {
+  for (auto& [id, node] : cluster_.nodes()) {
+    if (node.is_running() && node.lifecycle.heartbeat_boot_id() == 0) {
       tasks_.Spawn(ConfirmFailure(node, "no heartbeat since the election"));
     }
   }
@@ -32,8 +29,8 @@ Task<> FailureDetector::Start() {
 // most nodes answer at once, the cluster is not starting, and the wait for the others is short:
 // one of them may have failed together with the previous leader.
 Task<> FailureDetector::WaitForFirstReports() {
-  const auto& nodes = context_.cluster.nodes();
-  const Duration timeout = context_.config.controller.failure_timeout;
+  const auto& nodes = cluster_.nodes();
+  const Duration timeout = environment_.config().controller.failure_timeout;
   TermAnnouncement announcement;
   TaskScope calls;
   size_t running_count = 0;
@@ -43,16 +40,16 @@ Task<> FailureDetector::WaitForFirstReports() {
     calls.Spawn(AnnounceTerm(node, announcement));
   }
   const auto is_missing = [](const auto& entry) {
-    return entry.second.is_running() && !entry.second.report_time;
+    return entry.second.is_running() && !entry.second.lifecycle.report_time();
   };
   const auto is_expected = [&](const auto& entry) {
     return is_missing(entry) && !announcement.silent_nodes.contains(entry.first);
   };
-  TimePoint deadline = context_.GetTime() + timeout + kElectionGracePeriod;
+  TimePoint deadline = environment_.GetTime() + timeout + kElectionGracePeriod;
   const TimePoint final_deadline = deadline + kMaxFirstReportWait;
   for (auto count = std::ranges::count_if(nodes, is_missing); count > 0;) {
-    co_await context_.runtime.clock.SleepFor(kFirstReportPollInterval);
-    const TimePoint now = context_.GetTime();
+    co_await environment_.clock().SleepFor(kFirstReportPollInterval);
+    const TimePoint now = environment_.GetTime();
     const auto previous_count = std::exchange(count, std::ranges::count_if(nodes, is_missing));
     if (count != previous_count) deadline = std::min(final_deadline, now + timeout);
     const bool have_answers_ended = 2 * announcement.silent_nodes.size() < running_count &&
@@ -63,27 +60,27 @@ Task<> FailureDetector::WaitForFirstReports() {
 
 Task<> FailureDetector::AnnounceTerm(const NodeEntry& node, TermAnnouncement& announcement) {
   announcement.silent_nodes.insert(node.id());
-  if (!co_await RequestHeartbeat(context_, node)) co_return;
+  if (!co_await prober_.RequestHeartbeat(node)) co_return;
   announcement.silent_nodes.erase(node.id());
-  announcement.last_answer_time = context_.GetTime();
+  announcement.last_answer_time = environment_.GetTime();
 }
 
 Task<> FailureDetector::MonitorHeartbeats() {
-  const Duration timeout = context_.config.controller.failure_timeout;
-  const Duration overdue_time = context_.config.node.heartbeat_interval * 3 / 2;
+  const Duration timeout = environment_.config().controller.failure_timeout;
+  const Duration overdue_time = environment_.config().node.heartbeat_interval * 3 / 2;
   const Duration interval = timeout / 7;
   for (TimePoint listening_since;;) {
-    const TimePoint wake_time = context_.GetTime() + interval;
-    co_await context_.runtime.clock.SleepUntil(wake_time);
-    const TimePoint now = context_.GetTime();
+    const TimePoint wake_time = environment_.GetTime() + interval;
+    co_await environment_.clock().SleepUntil(wake_time);
+    const TimePoint now = environment_.GetTime();
     if (now - wake_time > 2 * interval) {
       // This process was paused, so the silence is no evidence about the nodes.
-      context_.runtime.probes.RecordHit("controller.own_pause_detected");
+      environment_.probes().RecordHit("controller.own_pause_detected");
       listening_since = now;
     }
-    for (auto& [id, node] : context_.cluster.nodes()) {
+    for (auto& [id, node] : cluster_.nodes()) {
       if (!node.is_running()) continue;
-      const Duration silence = now - std::max(node.heartbeat_time, listening_since);
+      const Duration silence = now - std::max(node.lifecycle.heartbeat_time(), listening_since);
       if (silence >= timeout) {
         tasks_.Spawn(ConfirmFailure(node, "no heartbeat within controller.failure_timeout_ms"));
       } else if (silence >= overdue_time) {
@@ -95,25 +92,26 @@ Task<> FailureDetector::MonitorHeartbeats() {
 
 Task<> FailureDetector::ProbeNode(NodeEntry& node) {
   if (!probed_nodes_.insert(node.id()).second) co_return;
-  const TimePoint heartbeat_time = node.heartbeat_time;
-  const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
+  const TimePoint heartbeat_time = node.lifecycle.heartbeat_time();
+  const Result<EmptyResponse> response = co_await prober_.RequestHeartbeat(node);
   probed_nodes_.erase(node.id());
-  if (HasError(response, ErrorCode::kUnavailable) && node.heartbeat_time == heartbeat_time) {
+  if (HasError(response, ErrorCode::kUnavailable) &&
+      node.lifecycle.heartbeat_time() == heartbeat_time) {
     co_await ConfirmFailure(node, "the node process refuses connections");
   }
 }
 
 Task<> FailureDetector::ConfirmFailure(NodeEntry& node, const char* reason) {
   if (!confirming_nodes_.insert(node.id()).second) co_return;
-  const TimePoint heartbeat_time = node.heartbeat_time;
+  const TimePoint heartbeat_time = node.lifecycle.heartbeat_time();
   if (node.power_state() == NodePowerState::kDraining) {
     // It may have powered itself off. If its record is unreadable, it counts as failed.
-    std::ignore = co_await context_.cluster.RefreshNode(node.id());
+    std::ignore = co_await cluster_.RefreshNode(node.id());
   }
   confirming_nodes_.erase(node.id());
-  if (!node.is_running() || node.heartbeat_time != heartbeat_time) co_return;
-  context_.runtime.probes.RecordHit("controller.node_failed");
-  context_.cluster.SetNodeState(node, NodePowerState::kFailed, reason);
+  if (!node.is_running() || node.lifecycle.heartbeat_time() != heartbeat_time) co_return;
+  environment_.probes().RecordHit("controller.node_failed");
+  node.lifecycle.MarkFailed(reason);
 }
 
 }  // namespace spindown

@@ -2,8 +2,9 @@
 
 #include <set>
 
-#include "controller/membership/off_node_monitor.h"
-#include "controller/state/leader_context.h"
+#include "controller/membership/node_prober.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
 
 namespace spindown {
 
@@ -12,7 +13,8 @@ namespace spindown {
 // An OffNodeMonitor covers the nodes that are off.
 class FailureDetector {
  public:
-  explicit FailureDetector(LeaderContext& context) : context_(context) {}
+  FailureDetector(const LeaderEnvironment& environment, ClusterState& cluster, NodeProber& prober)
+      : environment_(environment), cluster_(cluster), prober_(prober) {}
 
   // Completes when each node whose record says that it runs has reported or has been marked failed,
   // and continues detecting afterwards.
@@ -30,8 +32,9 @@ class FailureDetector {
   Task<> ProbeNode(NodeEntry& node);
   Task<> ConfirmFailure(NodeEntry& node, const char* reason);
 
-  LeaderContext& context_;
-  OffNodeMonitor off_nodes_{context_};
+  const LeaderEnvironment& environment_;
+  ClusterState& cluster_;
+  NodeProber& prober_;
   std::set<NodeId> probed_nodes_;
   std::set<NodeId> confirming_nodes_;
   TaskScope tasks_;

@@ -38,7 +38,7 @@ TEST_F(FailureDetectorTest, NodeThatOnlyStreamNamesIsLoadedAndMonitored) {
   GetServer(1).reports[volume].layout_revision = metadata.revision();
   world.RunFor(5s);
   EXPECT_EQ(GetNodeState(11), NodePowerState::kFailed);
-  EXPECT_EQ(GetLeader().context().cluster.nodes().at(11).SumOccupancy().stream_count, 1);
+  EXPECT_EQ(GetLeader().cluster().nodes().at(11).SumOccupancy().stream_count, 1);
 }
 
 TEST_F(FailureDetectorTest, OnlyTheChangedViewIsSent) {

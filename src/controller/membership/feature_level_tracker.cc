@@ -10,7 +10,7 @@ constexpr Duration kCheckInterval = 10s;
 
 Task<Result<>> FeatureLevelTracker::Load() {
   std::optional<FeatureLevelRecord> record;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(record); !loaded) co_return loaded;
+  if (Result<> loaded = co_await store_.LoadSingleton(record); !loaded) co_return loaded;
   if (record) level_ = record->level;
   if (level_ < kSupportedFeatureLevel) tasks_.Spawn(RaiseLevel());
   co_return CheckFeatureLevel(level_, kSupportedFeatureLevel);
@@ -18,12 +18,12 @@ Task<Result<>> FeatureLevelTracker::Load() {
 
 void FeatureLevelTracker::RecordStandby(uint32_t feature_level) {
   if (feature_level >= kSupportedFeatureLevel) return;
-  outdated_standby_expiry_time_ = context_.GetTime() + kCheckInterval;
+  outdated_standby_expiry_time_ = environment_.GetTime() + kCheckInterval;
 }
 
 std::vector<std::string> FeatureLevelTracker::ListOutdatedMembers() const {
   std::vector<std::string> names;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     const NodeRecord& record = node.observation.record;
     if (!record.is_removed && record.feature_level < kSupportedFeatureLevel) {
       names.push_back(FormatNodeName(id));
@@ -32,20 +32,21 @@ std::vector<std::string> FeatureLevelTracker::ListOutdatedMembers() const {
   for (const auto& [name, gateway] : gateways_.gateways()) {
     if (gateway.identity.feature_level < kSupportedFeatureLevel) names.push_back(name);
   }
-  if (context_.GetTime() < outdated_standby_expiry_time_) names.emplace_back("standby controller");
+  if (environment_.GetTime() < outdated_standby_expiry_time_)
+    names.emplace_back("standby controller");
   return names;
 }
 
 Task<> FeatureLevelTracker::RaiseLevel() {
   const std::optional<FeatureLevelRecord> record{{kSupportedFeatureLevel}};
   for (;;) {
-    co_await context_.runtime.clock.SleepFor(kCheckInterval);
-    if (!context_.is_history_confirmed || !ListOutdatedMembers().empty()) continue;
-    if (co_await context_.store.SaveSingleton(record)) break;
+    co_await environment_.clock().SleepFor(kCheckInterval);
+    if (!history_.is_confirmed() || !ListOutdatedMembers().empty()) continue;
+    if (co_await store_.SaveSingleton(record)) break;
   }
   level_ = record->level;
-  context_.events.RecordEvent("feature_level_raised", kClusterSubject,
-                              fmt::format("every member supports feature level {}", level_));
+  events_.RecordEvent("feature_level_raised", kClusterSubject,
+                      fmt::format("every member supports feature level {}", level_));
 }
 
 }  // namespace spindown

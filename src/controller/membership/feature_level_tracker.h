@@ -4,8 +4,12 @@
 #include <string>
 #include <vector>
 
+#include "controller/election/leader_store.h"
 #include "controller/membership/gateway_registry.h"
-#include "controller/state/leader_context.h"
+#include "controller/membership/history_gate.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/telemetry/event_log.h"
 #include "metadata/feature_level.h"
 
 namespace spindown {
@@ -14,8 +18,15 @@ namespace spindown {
 // controller supports it. A server that is off counts with the level of its last boot.
 class FeatureLevelTracker {
  public:
-  FeatureLevelTracker(LeaderContext& context, const GatewayRegistry& gateways)
-      : context_(context), gateways_(gateways) {}
+  FeatureLevelTracker(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                      const ClusterState& cluster, const HistoryGate& history,
+                      const GatewayRegistry& gateways)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        history_(history),
+        gateways_(gateways) {}
 
   // Fails with kUnsupportedVersion if this release does not support the cluster's level.
   Task<Result<>> Load();
@@ -28,7 +39,11 @@ class FeatureLevelTracker {
  private:
   Task<> RaiseLevel();
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  const ClusterState& cluster_;
+  const HistoryGate& history_;
   const GatewayRegistry& gateways_;
   uint32_t level_ = FeatureLevelRecord().level;
   TimePoint outdated_standby_expiry_time_;

@@ -13,21 +13,15 @@ namespace {
 constexpr Duration kRetention = 24h;
 constexpr Duration kExpiryCheckInterval = 1h;
 
-struct GatewayListRecord {
-  static constexpr std::string_view kKeyPrefix = "gateways";
-
-  std::vector<GatewayHeartbeatRequest> gateways;
-};
-
 }  // namespace
 
 Task<Result<>> GatewayRegistry::Load() {
   std::optional<GatewayListRecord> record;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(record); !loaded) co_return loaded;
+  if (Result<> loaded = co_await store_.LoadSingleton(record); !loaded) co_return loaded;
   if (record) {
-    for (const GatewayHeartbeatRequest& identity : record->gateways) {
+    for (const GatewayIdentity& identity : record->gateways) {
       if (identity.name.empty()) continue;  // From release 0.1.0. It returns with a name.
-      gateways_.try_emplace(identity.name, Gateway{identity, context_.GetTime()});
+      gateways_.try_emplace(identity.name, Gateway{identity, environment_.GetTime()});
     }
   }
   tasks_.Spawn(SaveChanges());
@@ -40,13 +34,17 @@ Result<EmptyResponse> GatewayRegistry::HandleHeartbeat(GatewayHeartbeatRequest h
                      kMaxGatewayCount);
   }
   Gateway& gateway = gateways_[heartbeat.name];
-  if (gateway.identity != heartbeat) changed_.Set();
-  gateway = {std::move(heartbeat), context_.GetTime()};
+  GatewayIdentity identity{std::move(heartbeat.nbd_address), heartbeat.process_id,
+                           heartbeat.requires_tls, std::move(heartbeat.name),
+                           heartbeat.feature_level};
+  if (gateway.identity != identity) changed_.Set();
+  gateway = {std::move(identity), environment_.GetTime()};
   return EmptyResponse{};
 }
 
 bool GatewayRegistry::IsRunning(const Gateway& gateway) const {
-  return context_.GetTime() - gateway.heartbeat_time < context_.config.controller.failure_timeout;
+  return environment_.GetTime() - gateway.heartbeat_time <
+         environment_.config().controller.failure_timeout;
 }
 
 bool GatewayRegistry::IsRunning(const std::string& name) const {
@@ -66,13 +64,14 @@ std::optional<std::string> GatewayRegistry::MakeNbdUri(const VolumeRecord& volum
 
 Task<> GatewayRegistry::SaveChanges() {
   for (;;) {
-    co_await changed_.WaitUntil(context_.runtime.clock, context_.GetTime() + kExpiryCheckInterval);
+    co_await changed_.WaitUntil(environment_.clock(),
+                                environment_.GetTime() + kExpiryCheckInterval);
     std::erase_if(gateways_, [&](const auto& entry) {
-      return context_.GetTime() - entry.second.heartbeat_time > kRetention;
+      return environment_.GetTime() - entry.second.heartbeat_time > kRetention;
     });
     GatewayListRecord record;
     for (const auto& [name, gateway] : gateways_) record.gateways.push_back(gateway.identity);
-    const auto saved = co_await context_.store.SaveSingleton(std::optional(std::move(record)));
+    const auto saved = co_await store_.SaveSingleton(std::optional(std::move(record)));
     if (!saved) spdlog::warn("cannot save the list of gateways: {}", saved.error().message);
   }
 }

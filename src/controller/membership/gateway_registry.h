@@ -1,11 +1,17 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/trigger.h"
+#include "metadata/gateway_list_record.h"
+#include "metadata/schema.h"
+#include "rpc/control_messages.h"
 
 namespace spindown {
 
@@ -15,11 +21,12 @@ class GatewayRegistry {
   static constexpr size_t kMaxGatewayCount = 4096;
 
   struct Gateway {
-    GatewayHeartbeatRequest identity;
+    GatewayIdentity identity;
     TimePoint heartbeat_time;
   };
 
-  explicit GatewayRegistry(LeaderContext& context) : context_(context) {}
+  GatewayRegistry(const LeaderEnvironment& environment, LeaderStore& store)
+      : environment_(environment), store_(store) {}
 
   // Reads the gateways that earlier terms knew, and starts saving changes.
   Task<Result<>> Load();
@@ -35,7 +42,8 @@ class GatewayRegistry {
  private:
   Task<> SaveChanges();
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
   std::map<std::string, Gateway> gateways_;
   Trigger changed_;
   TaskScope tasks_;

@@ -3,7 +3,11 @@
 #include <set>
 
 #include "controller/membership/directive_publisher.h"
-#include "controller/state/leader_context.h"
+#include "controller/membership/node_prober.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/telemetry/event_log.h"
 #include "rpc/rpc.h"
 
 namespace spindown {
@@ -12,8 +16,14 @@ namespace spindown {
 // boot needs the metadata store.
 class HeartbeatService {
  public:
-  HeartbeatService(LeaderContext& context, DirectivePublisher& publisher)
-      : context_(context), publisher_(publisher) {}
+  HeartbeatService(const LeaderEnvironment& environment, EventLog& events, ClusterState& cluster,
+                   const Planner& planner, NodeProber& prober, DirectivePublisher& publisher)
+      : environment_(environment),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        prober_(prober),
+        publisher_(publisher) {}
 
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   // Requests a report from every running node, and waits for them until `deadline`.
@@ -24,11 +34,16 @@ class HeartbeatService {
   Task<bool> WaitForReport(const NodeEntry& node, TimePoint start_time, TimePoint deadline);
   Task<> RegisterBoot(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   Result<HeartbeatResponse> AcceptHeartbeat(NodeEntry& node, HeartbeatRequest& request);
+  void RenewReportsAfterLogReset(const NodeRecord& record);
   void ApplyDiskReports(NodeEntry& node, std::vector<DiskReport> disks);
   void ApplyVolumeReport(VolumeReport report);
   Task<> RefreshLayout(VolumeId id);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  const Planner& planner_;
+  NodeProber& prober_;
   DirectivePublisher& publisher_;
   std::set<NodeId> registering_nodes_;
   std::set<VolumeId> refreshing_volumes_;

@@ -28,21 +28,21 @@ std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
 
 Task<Result<>> HistoryGate::Load() {
   std::optional<RestoreRecord> restore;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(restore); !loaded) co_return loaded;
+  if (Result<> loaded = co_await store_.LoadSingleton(restore); !loaded) co_return loaded;
   if (restore) restore_generation_ = restore->generation;
-  co_return co_await context_.store.LoadSingleton(witnesses_);
+  co_return co_await store_.LoadSingleton(witnesses_);
 }
 
 Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
   // HeartbeatService tells these senders to exit, and ignores their reports.
-  const NodeEntry* const node = context_.cluster.FindNode(request.node);
+  const NodeEntry* const node = cluster_.FindNode(request.node);
   if (node == nullptr || node->record().is_removed || request.boot_id < node->record().boot_id) {
     return {};
   }
   // Positions of different generations are not comparable. The network can deliver a heartbeat
   // after a restore even if its sender was stopped before.
   if (request.restore_generation < restore_generation_) {
-    context_.runtime.probes.RecordHit("controller.heartbeat_predates_restore");
+    environment_.probes().RecordHit("controller.heartbeat_predates_restore");
     return MakeError(ErrorCode::kPermissionDenied,
                      "boot {} of node {} predates restore number {} of etcd; restart the node",
                      request.boot_id, FormatNodeName(request.node), restore_generation_);
@@ -53,8 +53,8 @@ Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
   }
   if (!request.position) return {};
   const TermPosition& position = *request.position;
-  if (context_.store.leader().HasReached(position, std::numeric_limits<Revision>::max())) {
-    if (!std::exchange(context_.is_history_confirmed, true)) context_.cluster.changed().Set();
+  if (store_.leader().HasReached(position, std::numeric_limits<Revision>::max())) {
+    if (!std::exchange(is_confirmed_, true)) cluster_.changed().Set();
     return {};
   }
   return ReportRollback({request.node, fmt::format("revision {} of term {}",
@@ -63,17 +63,17 @@ Result<> HistoryGate::CheckHeartbeat(const HeartbeatRequest& request) {
 
 Result<> HistoryGate::ReportRollback(const RollbackRecord& rollback) {
   if (rollback_update_.empty()) rollback_update_.Spawn(StoreRollback(rollback));
-  return MakeError(ErrorCode::kNotLeader, "term {} does not follow {}", context_.term,
+  return MakeError(ErrorCode::kNotLeader, "term {} does not follow {}", store_.term(),
                    rollback.evidence);
 }
 
 void HistoryGate::Update() {
-  if (!context_.is_history_confirmed) CountWitnesses();
-  if (!context_.is_history_confirmed) return;
+  if (!is_confirmed_) CountWitnesses();
+  if (!is_confirmed_) return;
   SetMissingNodes({});
-  if (!witness_update_.empty() || context_.is_shutting_down()) return;
+  if (!witness_update_.empty() || limits_.is_shutting_down()) return;
   WitnessRecord running;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (node.is_running()) running.nodes.Insert({id, id});
   }
   if (running.nodes.ranges.empty()) return;
@@ -83,8 +83,8 @@ void HistoryGate::Update() {
 }
 
 Task<Result<>> HistoryGate::WaitUntilConfirmed() {
-  const auto is_confirmed = [this] { return context_.is_history_confirmed; };
-  if (is_confirmed() || co_await context_.planner.WaitUntil(is_confirmed, kConfirmationTimeout)) {
+  if (is_confirmed_ ||
+      co_await planner_.WaitUntil([this] { return is_confirmed_; }, kConfirmationTimeout)) {
     co_return {};
   }
   co_return MakeError(ErrorCode::kUnavailable, "the cluster waits for {}",
@@ -93,23 +93,21 @@ Task<Result<>> HistoryGate::WaitUntilConfirmed() {
 
 void HistoryGate::CountWitnesses() {
   FailureDomainMap domains;
-  for (const auto& [id, node] : context_.cluster.nodes()) domains.SetNode(node.record());
+  for (const auto& [id, node] : cluster_.nodes()) domains.SetNode(node.record());
   size_t confirmed_count = 0;
   std::vector<NodeId> missing_nodes;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (node.record().is_removed || (witnesses_ && !witnesses_->nodes.Contains(id))) continue;
-    if (node.heartbeat_boot_id != 0) {
+    if (node.lifecycle.heartbeat_boot_id() != 0) {
       ++confirmed_count;
-    } else if (node.record().power_state != NodePowerState::kOff ||
-               !context_.cluster.volumes().empty()) {
+    } else if (node.record().power_state != NodePowerState::kOff || !cluster_.volumes().empty()) {
       // After an emergency, every witness is off. SetMissingNodes has them booted.
       missing_nodes.push_back(id);
     }
   }
-  context_.is_history_confirmed =
-      confirmed_count > missing_nodes.size() || !domains.SpansTwoDomains(missing_nodes);
-  if (context_.is_history_confirmed) return;
-  context_.runtime.probes.RecordHit("controller.history_unconfirmed");
+  is_confirmed_ = confirmed_count > missing_nodes.size() || !domains.SpansTwoDomains(missing_nodes);
+  if (is_confirmed_) return;
+  environment_.probes().RecordHit("controller.history_unconfirmed");
   SetMissingNodes(std::move(missing_nodes));
 }
 
@@ -119,19 +117,19 @@ void HistoryGate::SetMissingNodes(std::vector<NodeId> nodes) {
   if (nodes == missing_nodes_) return;
   missing_nodes_ = std::move(nodes);
   const std::string reason = FormatBlockedReason(missing_nodes_);
-  auto& volumes = context_.cluster.observation().volumes;
+  auto& volumes = cluster_.observation().volumes;
   for (auto& [id, volume] : volumes) volume.report.blocked_reason = reason;
   if (!volumes.empty()) volumes.begin()->second.report.needed_nodes = missing_nodes_;
 }
 
 Task<> HistoryGate::StoreWitnesses(WitnessRecord record) {
-  if (co_await context_.store.Write({.puts = {MakePut("", record)}})) witnesses_ = record;
-  co_await context_.runtime.clock.SleepFor(kMinWitnessUpdateSpacing);
+  if (co_await store_.Write({.puts = {MakePut("", record)}})) witnesses_ = record;
+  co_await environment_.clock().SleepFor(kMinWitnessUpdateSpacing);
 }
 
 // The commit fails if the position is merely that of a successor.
 Task<> HistoryGate::StoreRollback(RollbackRecord record) {
-  std::ignore = co_await context_.store.Commit({.puts = {MakePut("", record)}});
+  std::ignore = co_await store_.Commit({.puts = {MakePut("", record)}});
 }
 
 }  // namespace spindown

@@ -1,11 +1,15 @@
 #pragma once
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
 #include "metadata/history_records.h"
 
 namespace spindown {
 
-// Sets LeaderContext::is_history_confirmed once the nodes have shown that the metadata store was
+// Confirms the history once the nodes have shown that the metadata store was
 // not rolled back; see docs/metadata-recovery.md. A node compares the store with its journal before
 // its first heartbeat, so a heartbeat is its confirmation.
 //
@@ -13,7 +17,13 @@ namespace spindown {
 // must confirm, or all of them outside one rack.
 class HistoryGate {
  public:
-  explicit HistoryGate(LeaderContext& context) : context_(context) {}
+  HistoryGate(const LeaderEnvironment& environment, LeaderStore& store, ClusterState& cluster,
+              Planner& planner, const PowerLimits& limits)
+      : environment_(environment),
+        store_(store),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits) {}
 
   Task<Result<>> Load();
   // Fails if the sender has seen commits that the store lacks, and then stops the cluster.
@@ -24,6 +34,9 @@ class HistoryGate {
   // Fails with kUnavailable, and names the missing nodes, unless the history is confirmed soon.
   Task<Result<>> WaitUntilConfirmed();
 
+  // Until then no volume changes or gets a manager, and nothing is collected.
+  bool is_confirmed() const { return is_confirmed_; }
+
  private:
   Result<> ReportRollback(const RollbackRecord& rollback);
   void CountWitnesses();
@@ -31,10 +44,15 @@ class HistoryGate {
   Task<> StoreWitnesses(WitnessRecord record);
   Task<> StoreRollback(RollbackRecord record);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const PowerLimits& limits_;
   uint64_t restore_generation_ = 0;         // See RestoreRecord.
   std::optional<WitnessRecord> witnesses_;  // Unset: every node is a witness.
   std::vector<NodeId> missing_nodes_;
+  bool is_confirmed_ = false;
   TaskScope witness_update_;
   TaskScope rollback_update_;
 };

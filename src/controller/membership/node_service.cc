@@ -11,7 +11,7 @@ Result<> RequireBmc(const NodeEntry& node) {
 }  // namespace
 
 Task<Result<>> NodeService::ApplyAction(NodeId id, NodeAction action) {
-  NodeEntry* const node = context_.cluster.FindNode(id);
+  NodeEntry* const node = cluster_.FindNode(id);
   if (node == nullptr || (node->record().is_removed && action != NodeAction::kRemove)) {
     co_return MakeError(ErrorCode::kNotFound, "node {} does not exist", FormatNodeName(id));
   }
@@ -55,10 +55,10 @@ Task<Result<>> NodeService::CutPower(NodeEntry& node) {
   if (Result<> has_bmc = RequireBmc(node); !has_bmc) co_return has_bmc;
   Result<> sent = co_await meter_.ResetServer(node, ResetType::kForceOff);
   if (!sent) co_return sent;
-  context_.events.RecordEvent("node_power_cut", FormatNodeName(node.id()), "injected by request");
+  events_.RecordEvent("node_power_cut", FormatNodeName(node.id()), "injected by request");
   // The fault is detected like any other.
-  co_await context_.planner.WaitUntil([&] { return !node.is_running(); },
-                                      2 * context_.config.controller.failure_timeout);
+  co_await planner_.WaitUntil([&] { return !node.is_running(); },
+                              2 * environment_.config().controller.failure_timeout);
   co_await meter_.ReadNode(node);
   co_return {};
 }

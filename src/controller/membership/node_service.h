@@ -4,16 +4,27 @@
 #include "controller/membership/restart_preparer.h"
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/telemetry/event_log.h"
 
 namespace spindown {
 
 // Executes a NodeAction; see Leader.
 class NodeService {
  public:
-  NodeService(LeaderContext& context, PowerMeter& meter, BootSequencer& boots,
-              EvacuationService& evacuations)
-      : context_(context), meter_(meter), boots_(boots), evacuations_(evacuations) {}
+  NodeService(const LeaderEnvironment& environment, EventLog& events, ClusterState& cluster,
+              Planner& planner, PowerMeter& meter, BootSequencer& boots,
+              EvacuationService& evacuations, RestartPreparer& restarts)
+      : environment_(environment),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        meter_(meter),
+        boots_(boots),
+        evacuations_(evacuations),
+        restarts_(restarts) {}
 
   Task<Result<>> ApplyAction(NodeId id, NodeAction action);
 
@@ -21,11 +32,14 @@ class NodeService {
   Task<Result<>> RestartNode(NodeEntry& node, bool is_graceful);
   Task<Result<>> CutPower(NodeEntry& node);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
   PowerMeter& meter_;
   BootSequencer& boots_;
   EvacuationService& evacuations_;
-  RestartPreparer restarts_{context_};
+  RestartPreparer& restarts_;
 };
 
 }  // namespace spindown

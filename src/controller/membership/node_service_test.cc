@@ -16,8 +16,8 @@ class NodeServiceTest : public ControllerFixture {
     return {run.homes.at(0).disk.node, run.homes.at(1).disk.node};
   }
   uint32_t GetRedundancy() {
-    const LeaderContext& context = GetLeader().context();
-    return GetVolumeStatus(context, context.cluster.volumes().at(volume)).redundancy;
+    const LeaderView& view = GetLeader().view();
+    return GetVolumeStatus(view, view.cluster.volumes().at(volume)).redundancy;
   }
 
   const VolumeId volume = CreateVolume();

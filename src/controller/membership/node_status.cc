@@ -10,21 +10,23 @@ namespace {
 // A node reports a change promptly, so its report is preferred to an older reading.
 constexpr Duration kMaxReadingAge = 1s;
 
-std::string GetReason(const LeaderContext& context, const NodeEntry& node) {
+std::string GetReason(const LeaderView& view, const NodeEntry& node) {
   if (node.power_state() == NodePowerState::kDraining) {
-    const std::string obstacle = FindPowerOffObstacle(context, node);
-    if (!obstacle.empty()) return fmt::format("{}; waiting: {}", node.state_reason, obstacle);
+    const std::string obstacle = FindPowerOffObstacle(view, node);
+    if (!obstacle.empty())
+      return fmt::format("{}; waiting: {}", node.lifecycle.state_reason(), obstacle);
   }
-  const NodePlan* const plan = context.planner.FindNodePlan(node.id());
-  return plan != nullptr && node.power_state() == NodePowerState::kOn ? plan->reason
-                                                                      : node.state_reason;
+  const NodePlan* const plan = view.planner.FindNodePlan(node.id());
+  return plan != nullptr && node.power_state() == NodePowerState::kOn
+             ? plan->reason
+             : node.lifecycle.state_reason();
 }
 
 }  // namespace
 
-NodeStatus GetNodeStatus(const LeaderContext& context, const NodeEntry& node) {
-  NodeStatus status{.power_state = node.power_state(), .reason = GetReason(context, node)};
-  if (status.power_state == NodePowerState::kOff && context.cluster.IsPowered(node)) {
+NodeStatus GetNodeStatus(const LeaderView& view, const NodeEntry& node) {
+  NodeStatus status{.power_state = node.power_state(), .reason = GetReason(view, node)};
+  if (status.power_state == NodePowerState::kOff && view.cluster.IsPowered(node)) {
     status.power_state = NodePowerState::kDraining;
   }
   if (node.power_state() == NodePowerState::kOff && node.record().off_state.is_lost) {
@@ -36,7 +38,7 @@ NodeStatus GetNodeStatus(const LeaderContext& context, const NodeEntry& node) {
   if (node.reading) status.disks = node.reading->disks;
   const bool is_reading_current =
       status.disks.size() == node.observation.disks.size() && node.GetBmcPowerState() &&
-      (!node.is_running() || context.GetTime() - node.reading_time < kMaxReadingAge);
+      (!node.is_running() || view.environment.GetTime() - node.reading_time < kMaxReadingAge);
   const uint32_t reported_process_id = node.is_running() ? node.process_id : 0;
   if (const uint32_t id = is_reading_current ? node.reading->process_id : reported_process_id) {
     status.process_id = id;
@@ -53,7 +55,7 @@ NodeStatus GetNodeStatus(const LeaderContext& context, const NodeEntry& node) {
     }
     if (is_reading_current) continue;
     status.disks[index].state = report.state;
-    status.disks[index].watts = context.disk_profile.GetWatts(report.state);
+    status.disks[index].watts = view.environment.disk_profile().GetWatts(report.state);
   }
   return status;
 }

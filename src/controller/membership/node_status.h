@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/state/leader_view.h"
 
 namespace spindown {
 
@@ -19,6 +19,6 @@ struct NodeStatus {
   double max_log_fill_fraction = 0;
 };
 
-NodeStatus GetNodeStatus(const LeaderContext& context, const NodeEntry& node);
+NodeStatus GetNodeStatus(const LeaderView& view, const NodeEntry& node);
 
 }  // namespace spindown

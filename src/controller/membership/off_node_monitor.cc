@@ -37,12 +37,12 @@ bool IsManagementNetworkDown(const ClusterState& cluster) {
 Task<> OffNodeMonitor::RunLoop() {
   LoadFailedDisks();
   for (;;) {
-    co_await context_.runtime.model_clock.SleepFor(kPollInterval);
-    if (!context_.is_history_confirmed) continue;
+    co_await environment_.model_clock().SleepFor(kPollInterval);
+    if (!history_.is_confirmed()) continue;
     UpdateSuspicions();
     ScheduleChecks();
     for (const auto& [id, period] : periods_) {
-      NodeEntry& node = context_.cluster.nodes().at(id);
+      NodeEntry& node = cluster_.nodes().at(id);
       if (IsOff(node) && node.record().boot_id == period.boot_id) co_await StoreOffState(node);
     }
   }
@@ -57,18 +57,18 @@ Task<> OffNodeMonitor::StoreOffState(NodeEntry& node) {
   if (record.power_state != NodePowerState::kOff) {
     // A boot has registered without sending a heartbeat. It may still do so, which would not clear
     // a stored finding.
-    if (is_newly_lost) context_.cluster.SetNodeState(node, NodePowerState::kFailed, reason);
+    if (is_newly_lost) node.lifecycle.MarkFailed(reason);
     co_return;
   }
   if (record.off_state == previous) co_return;
-  if (co_await context_.cluster.SwapNodeRecord(std::move(record)) && is_newly_lost) {
-    context_.runtime.probes.RecordHit("controller.off_node_lost");
-    context_.events.RecordEvent("node_lost", FormatNodeName(node.id()), reason);
+  if (co_await cluster_.SwapNodeRecord(std::move(record)) && is_newly_lost) {
+    environment_.probes().RecordHit("controller.off_node_lost");
+    events_.RecordEvent("node_lost", FormatNodeName(node.id()), reason);
   }
 }
 
 void OffNodeMonitor::LoadFailedDisks() {
-  for (auto& [id, node] : context_.cluster.nodes()) {
+  for (auto& [id, node] : cluster_.nodes()) {
     for (const uint32_t index : node.record().off_state.failed_disks) {
       node.observation.disks.at(index).state = DiskState::kFailed;
     }
@@ -76,9 +76,9 @@ void OffNodeMonitor::LoadFailedDisks() {
 }
 
 void OffNodeMonitor::UpdateSuspicions() {
-  const TimePoint now = context_.runtime.model_clock.GetTime();
-  const bool is_network_down = IsManagementNetworkDown(context_.cluster);
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  const TimePoint now = environment_.model_clock().GetTime();
+  const bool is_network_down = IsManagementNetworkDown(cluster_);
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (!IsOff(node)) {
       periods_.erase(id);
       continue;
@@ -86,7 +86,7 @@ void OffNodeMonitor::UpdateSuspicions() {
     OffPeriod& period = periods_[id];
     if (period.boot_id != node.record().boot_id) period = {node.record().boot_id, now};
     const bool is_unreachable = IsBmcUnusable(node) && (!is_network_down || IsOverdue(node));
-    if (context_.is_shutting_down() ||
+    if (limits_.is_shutting_down() ||
         (!is_unreachable && node.power_state() != NodePowerState::kFailed)) {
       period.suspicion_time.reset();
     } else if (!period.suspicion_time) {
@@ -96,11 +96,11 @@ void OffNodeMonitor::UpdateSuspicions() {
 }
 
 void OffNodeMonitor::ScheduleChecks() {
-  auto& nodes = context_.cluster.nodes();
+  auto& nodes = cluster_.nodes();
   size_t check_count = 0;
   for (auto& [id, node] : nodes) {
     // The BootSequencer retries a failed boot by itself.
-    if (node.report_time || node.record().is_removed ||
+    if (node.lifecycle.report_time() || node.record().is_removed ||
         node.power_state() == NodePowerState::kFailed) {
       node.observation.is_check_due = false;
     }
@@ -114,15 +114,15 @@ void OffNodeMonitor::ScheduleChecks() {
         IsBmcUnusable(node) || !is_due) {
       continue;
     }
-    context_.runtime.probes.RecordHit("controller.off_node_check_due");
+    environment_.probes().RecordHit("controller.off_node_check_due");
     node.observation.is_check_due = true;
     ++check_count;
   }
 }
 
 OffState OffNodeMonitor::BuildOffState(const NodeEntry& node) const {
-  const Clock& clock = context_.runtime.model_clock;
-  const Duration repair_delay = context_.config.controller.repair_delay;
+  const Clock& clock = environment_.model_clock();
+  const Duration repair_delay = environment_.config().controller.repair_delay;
   const OffPeriod& period = periods_.at(node.id());
   OffState state = node.record().off_state;
   // A short power-off costs no write.
@@ -142,14 +142,14 @@ OffState OffNodeMonitor::BuildOffState(const NodeEntry& node) const {
 
 // A jump of the wall clock in either direction can only bring a check forward within this term.
 Duration OffNodeMonitor::GetOffDuration(const NodeEntry& node) const {
-  const Clock& clock = context_.runtime.model_clock;
+  const Clock& clock = environment_.model_clock();
   const WallTime now = clock.GetWallTime();
   return std::max(clock.GetTime() - periods_.at(node.id()).start_time,
                   std::chrono::abs(now - node.record().off_state.start_time.value_or(now)));
 }
 
 bool OffNodeMonitor::IsOverdue(const NodeEntry& node) const {
-  return GetOffDuration(node) >= context_.config.controller.off_check_interval;
+  return GetOffDuration(node) >= environment_.config().controller.off_check_interval;
 }
 
 }  // namespace spindown

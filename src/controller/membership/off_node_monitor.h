@@ -3,7 +3,11 @@
 #include <map>
 #include <optional>
 
-#include "controller/state/leader_context.h"
+#include "controller/membership/history_gate.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/power_limits.h"
+#include "controller/telemetry/event_log.h"
 
 namespace spindown {
 
@@ -15,7 +19,13 @@ namespace spindown {
 // they survive a change of the leader.
 class OffNodeMonitor {
  public:
-  explicit OffNodeMonitor(LeaderContext& context) : context_(context) {}
+  OffNodeMonitor(const LeaderEnvironment& environment, EventLog& events, ClusterState& cluster,
+                 const PowerLimits& limits, const HistoryGate& history)
+      : environment_(environment),
+        events_(events),
+        cluster_(cluster),
+        limits_(limits),
+        history_(history) {}
 
   // Never completes. Applies the stored findings before it first suspends.
   Task<> RunLoop();
@@ -38,7 +48,11 @@ class OffNodeMonitor {
     std::optional<TimePoint> suspicion_time;
   };
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  const PowerLimits& limits_;
+  const HistoryGate& history_;
   std::map<NodeId, OffPeriod> periods_;  // Of the nodes that are off or have failed to boot.
 };
 

@@ -18,8 +18,8 @@ TEST_F(OffNodeMonitorTest, NextLeaderKnowsTheFailedDisks) {
   GetServer(kNode).has_failed_disk = true;
   PowerOffNode();
   ReplaceLeader();
-  EXPECT_EQ(GetLeader().context().cluster.GetDiskState({kNode, 0}), DiskState::kFailed);
-  EXPECT_EQ(GetLeader().context().cluster.GetDiskState({kNode, 1}), DiskState::kOff);
+  EXPECT_EQ(GetLeader().cluster().GetDiskState({kNode, 0}), DiskState::kFailed);
+  EXPECT_EQ(GetLeader().cluster().GetDiskState({kNode, 1}), DiskState::kOff);
 }
 
 TEST_F(OffNodeMonitorTest, ServerThatDiesBetweenRegistrationAndFirstHeartbeatFails) {

@@ -29,15 +29,15 @@ bool CanHoldLogs(const NodeEntry& node) {
 }  // namespace
 
 void RackMonitor::UpdateNodeRecords() {
-  const FailureDomainMap& domains = context_.cluster.domains();
+  const FailureDomainMap& domains = cluster_.domains();
   std::vector<NodeId> intact_nodes;
   std::vector<NodeId> running_nodes;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (!domains.has_racks() || !CanHoldLogs(node)) continue;
     intact_nodes.push_back(id);
     if (node.is_running()) running_nodes.push_back(id);
   }
-  const TimePoint now = context_.GetTime();
+  const TimePoint now = environment_.GetTime();
   const bool is_outage = !running_nodes.empty() && !domains.SpansTwoDomains(intact_nodes);
   outage_start_time_ = is_outage ? std::optional(outage_start_time_.value_or(now)) : std::nullopt;
   if (!commits_.empty()) return;
@@ -45,7 +45,7 @@ void RackMonitor::UpdateNodeRecords() {
   const bool should_relax = is_outage && now - *outage_start_time_ >= kRelaxationDelay;
   const bool is_one_rack_running =
       !running_nodes.empty() && !domains.SpansTwoDomains(running_nodes);
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (node.record().is_removed) continue;
     const bool is_set = node.record().allows_same_rack_logs;
     const bool should_be_set = (should_relax || is_set) && is_one_rack_running &&
@@ -59,14 +59,14 @@ void RackMonitor::UpdateNodeRecords() {
 Task<> RackMonitor::CommitFlag(const NodeEntry& node, bool allows_same_rack_logs) {
   NodeRecord record = node.record();
   record.allows_same_rack_logs = allows_same_rack_logs;
-  if (!co_await context_.cluster.SwapNodeRecord(std::move(record))) co_return;
+  if (!co_await cluster_.SwapNodeRecord(std::move(record))) co_return;
   const std::string name = FormatNodeName(node.id());
   if (allows_same_rack_logs) {
-    context_.runtime.probes.RecordHit("controller.same_rack_logs_allowed");
-    context_.events.RecordEvent("same_rack_logs_allowed", name, "every other rack has failed");
+    environment_.probes().RecordHit("controller.same_rack_logs_allowed");
+    events_.RecordEvent("same_rack_logs_allowed", name, "every other rack has failed");
   } else {
-    context_.events.RecordEvent("same_rack_logs_ended", name,
-                                "its rack is no longer the only one that runs");
+    events_.RecordEvent("same_rack_logs_ended", name,
+                        "its rack is no longer the only one that runs");
   }
 }
 

@@ -16,9 +16,9 @@ constexpr Duration kSupervisionInterval = 5s;
 bool IsOff(const NodeEntry& node) { return node.power_state() == NodePowerState::kOff; }
 
 // A volume without a report is recovering.
-Result<> CheckRedundancy(const LeaderContext& context) {
-  for (const auto& [id, volume] : context.cluster.volumes()) {
-    const VolumeStatus status = GetVolumeStatus(context, volume);
+Result<> CheckRedundancy(const LeaderView& view) {
+  for (const auto& [id, volume] : view.cluster.volumes()) {
+    const VolumeStatus status = GetVolumeStatus(view, volume);
     if (status.condition == VolumeCondition::kRecovering ||
         status.redundancy < volume.record().replica_count) {
       return MakeError(ErrorCode::kTimeout, "volume {} is still degraded", volume.record().name);
@@ -58,10 +58,10 @@ const NodeEntry* FindMarkedNode(const ClusterState& cluster) {
   return entry == cluster.nodes().end() ? nullptr : &entry->second;
 }
 
-bool NeedsPoweredHome(const LeaderContext& context, const VolumeEntry& volume) {
-  const VolumePlan* const plan = context.planner.FindVolumePlan(volume.id());
+bool NeedsPoweredHome(const LeaderView& view, const VolumeEntry& volume) {
+  const VolumePlan* const plan = view.planner.FindVolumePlan(volume.id());
   return plan == nullptr || plan->power_state != VolumePowerState::kSleeping ||
-         (!context.cap && volume.record().volume_class != VolumeClass::kArchive);
+         (!view.limits.cap() && volume.record().volume_class != VolumeClass::kArchive);
 }
 
 bool HoldsLastRunningHome(const ClusterState& cluster, const RunState& run, NodeId node) {
@@ -73,46 +73,42 @@ bool HoldsLastRunningHome(const ClusterState& cluster, const RunState& run, Node
          });
 }
 
-Result<> CheckUnneeded(const LeaderContext& context, const NodeEntry& node) {
+Result<> CheckUnneeded(const LeaderView& view, const NodeEntry& node) {
   const uint32_t stream_count = node.SumOccupancy().stream_count;
   if (stream_count > 0 || node.manager_count > 0) {
     return MakeError(ErrorCode::kTimeout, "it still has {} log streams and {} managers",
                      stream_count, node.manager_count);
   }
   for (const VolumeId id : node.home_volumes) {
-    const VolumeEntry& volume = context.cluster.volumes().at(id);
-    if (!NeedsPoweredHome(context, volume)) continue;
+    const VolumeEntry& volume = view.cluster.volumes().at(id);
+    if (!NeedsPoweredHome(view, volume)) continue;
     for (const RunState& run : volume.observation.state.runs) {
-      if (!HoldsLastRunningHome(context.cluster, run, node.id())) continue;
+      if (!HoldsLastRunningHome(view.cluster, run, node.id())) continue;
       return MakeError(ErrorCode::kTimeout, "it still holds the last powered home of volume {}",
                        volume.record().name);
     }
   }
-  return CheckRedundancy(context);
+  return CheckRedundancy(view);
 }
 
 }  // namespace
 
-RestartPreparer::RestartPreparer(LeaderContext& context) : context_(context) {
-  supervision_.Spawn(SuperviseMark());
-}
-
 Task<> RestartPreparer::SuperviseMark() {
   while (true) {
-    co_await context_.runtime.clock.SleepFor(kSupervisionInterval);
-    const NodeEntry* const node = FindMarkedNode(context_.cluster);
-    if (node == nullptr || CheckLogsCanMove(context_.cluster, node->id())) continue;
+    co_await environment_.clock().SleepFor(kSupervisionInterval);
+    const NodeEntry* const node = FindMarkedNode(cluster_);
+    if (node == nullptr || CheckLogsCanMove(cluster_, node->id())) continue;
     std::ignore = co_await CancelRestart(*node);
   }
 }
 
 Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node) {
-  Result<> status = CheckRedundancy(context_);
-  co_await context_.planner.WaitUntil(
-      [&] { return IsOff(node) || (status = CheckRedundancy(context_)); }, kStepTimeout);
+  Result<> status = CheckRedundancy(view_);
+  co_await planner_.WaitUntil([&] { return IsOff(node) || (status = CheckRedundancy(view_)); },
+                              kStepTimeout);
   if (IsOff(node)) co_return {};
   if (status) status = co_await AddMark(node);
-  if (status) status = co_await WaitUntilUnneeded(node, context_.GetTime() + kStepTimeout);
+  if (status) status = co_await WaitUntilUnneeded(node, environment_.GetTime() + kStepTimeout);
   if (status) co_return {};
   if (HasError(status, ErrorCode::kTimeout)) std::ignore = co_await CancelRestart(node);
   co_return MakeError(status.error().code, "cannot restart node {}: {}", FormatNodeName(node.id()),
@@ -122,40 +118,40 @@ Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node) {
 Task<Result<>> RestartPreparer::CancelRestart(const NodeEntry& node) {
   const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
   if (!IsRestartPending(node.record())) co_return {};
-  co_return co_await context_.cluster.UpdateNodeRecord(
+  co_return co_await cluster_.UpdateNodeRecord(
       node, [](NodeRecord& record) { record.restart_boot_id = 0; });
 }
 
 Task<Result<>> RestartPreparer::AddMark(const NodeEntry& node) {
   const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
   if (IsRestartPending(node.record())) co_return {};
-  if (const NodeEntry* const other = FindMarkedNode(context_.cluster)) {
+  if (const NodeEntry* const other = FindMarkedNode(cluster_)) {
     co_return MakeError(ErrorCode::kConflict,
                         "the restart of {0} is pending; `node undrain {0}` cancels it",
                         FormatNodeName(other->id()));
   }
-  if (Result<> possible = CheckLogsCanMove(context_.cluster, node.id()); !possible) {
+  if (Result<> possible = CheckLogsCanMove(cluster_, node.id()); !possible) {
     co_return possible;
   }
-  co_return co_await context_.cluster.UpdateNodeRecord(
+  co_return co_await cluster_.UpdateNodeRecord(
       node, [](NodeRecord& record) { record.restart_boot_id = record.boot_id; });
 }
 
 Task<Result<>> RestartPreparer::WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline) {
   const auto has_ended = [&] { return !IsRestartPending(node.record()); };
   while (true) {
-    const bool is_in_time = co_await context_.planner.WaitUntil(
-        [&] { return has_ended() || CheckUnneeded(context_, node); },
-        deadline - context_.GetTime());
+    const bool is_in_time =
+        co_await planner_.WaitUntil([&] { return has_ended() || CheckUnneeded(view_, node); },
+                                    deadline - environment_.GetTime());
     const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
     // The cache can lack a stream that opened before the mark.
-    Result<> status = co_await context_.cluster.RefreshVolumeStates();
+    Result<> status = co_await cluster_.RefreshVolumeStates();
     if (!status || IsOff(node)) co_return status;
     if (has_ended()) {
       co_return MakeError(ErrorCode::kConflict,
                           "it has booted or was undrained meanwhile, or another node has failed");
     }
-    status = CheckUnneeded(context_, node);
+    status = CheckUnneeded(view_, node);
     if (status || !is_in_time) co_return status;
   }
 }

@@ -1,6 +1,9 @@
 #pragma once
 
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/leader_view.h"
+#include "controller/state/planner.h"
 
 namespace spindown {
 
@@ -9,7 +12,11 @@ namespace spindown {
 // mark lapses with the node's next boot. At most one node has it.
 class RestartPreparer {
  public:
-  explicit RestartPreparer(LeaderContext& context);
+  RestartPreparer(const LeaderEnvironment& environment, ClusterState& cluster, Planner& planner,
+                  const LeaderView& view)
+      : environment_(environment), cluster_(cluster), planner_(planner), view_(view) {
+    supervision_.Spawn(SuperviseMark());
+  }
 
   // Completes when `node` is off, or holds no needed copy while every volume has all its copies.
   // After a timeout it removes the mark and names the cause.
@@ -22,7 +29,10 @@ class RestartPreparer {
   Task<Result<>> AddMark(const NodeEntry& node);
   Task<Result<>> WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const LeaderView& view_;
   Semaphore mark_mutex_{1};
   TaskScope supervision_;
 };

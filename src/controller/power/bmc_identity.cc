@@ -13,8 +13,9 @@ bool AreUrlsEqual(const std::string& left, const std::string& right) {
 // A record of release 0.1.0 has no UUID until its node has booted. Until then, only a server that
 // is off, or whose boot this leader has commanded, can be assumed to run nothing else.
 bool IsAwaitingBoot(const NodeEntry& node, const BmcReading& reading) {
-  return !node.is_running() && (reading.power_state == BmcPowerState::kOff ||
-                                (node.pending_boot && node.pending_boot->is_commanded));
+  return !node.is_running() &&
+         (reading.power_state == BmcPowerState::kOff ||
+          (node.lifecycle.pending_boot() && node.lifecycle.pending_boot()->is_commanded));
 }
 
 }  // namespace

@@ -3,10 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <limits>
 #include <tuple>
 
-#include "controller/membership/directive_publisher.h"
 #include "controller/volumes/volume_status.h"
 
 namespace spindown {
@@ -55,7 +53,7 @@ bool IsAwaitedByRequest(const ClusterState& cluster, NodeId node) {
 // True if a reset of `node` adds nothing to what `cap` limits. A boot does add watts.
 bool HoldsMachineSlot(const std::optional<PowerCap>& cap, const NodeEntry& node) {
   if (!cap || cap->max_watts) return false;
-  return (node.pending_boot && node.pending_boot->is_commanded) ||
+  return (node.lifecycle.pending_boot() && node.lifecycle.pending_boot()->is_commanded) ||
          (!node.is_bmc_silent && node.GetBmcPowerState() == BmcPowerState::kOn);
 }
 
@@ -78,13 +76,13 @@ bool HoldsIrreplaceableLog(const ClusterState& cluster, NodeId node) {
 }  // namespace
 
 void BootSequencer::ApplyPlan() {
-  for (auto& [id, node] : context_.cluster.nodes()) {
-    if (node.is_running() || node.pending_boot) unpowered_failed_nodes_.erase(id);
+  for (auto& [id, node] : cluster_.nodes()) {
+    if (node.is_running() || node.lifecycle.pending_boot()) unpowered_failed_nodes_.erase(id);
     if (node.is_running() || node.record().is_removed) {
       backoffs_.erase(id);
     } else if (commanded_nodes_.contains(id)) {
       continue;
-    } else if (node.pending_boot) {
+    } else if (node.lifecycle.pending_boot()) {
       SuperviseBoot(node);
     } else {
       SuperviseStoppedNode(node);
@@ -94,9 +92,9 @@ void BootSequencer::ApplyPlan() {
 }
 
 std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
-  if (!context_.cap) return std::nullopt;
-  PowerCap cap = *context_.cap;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  if (!limits_.cap()) return std::nullopt;
+  PowerCap cap = *limits_.cap();
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (cap.max_watts && node.is_running() && restarting_nodes_.contains(id)) {
       *cap.max_watts -= meter_.GetReservedBootWatts(node) - meter_.GetReservedWatts(node);
     }
@@ -116,13 +114,14 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
   if (Result<> verified = co_await meter_.VerifyBmc(node); !verified) co_return verified;
   const auto can_start = [&] {
     // A boot draws more watts than a running server. A draining node may already be off.
-    const bool holds_slot =
-        !(context_.cap && context_.cap->max_watts) && node.power_state() != NodePowerState::kOff &&
-        node.power_state() != NodePowerState::kDraining && context_.cluster.IsPowered(node);
+    const bool holds_slot = !(limits_.cap() && limits_.cap()->max_watts) &&
+                            node.power_state() != NodePowerState::kOff &&
+                            node.power_state() != NodePowerState::kDraining &&
+                            cluster_.IsPowered(node);
     return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };
-  const Duration timeout = GetBootTimeout(context_.config);
-  if (!co_await context_.planner.WaitUntil(can_start, timeout)) {
+  const Duration timeout = environment_.GetBootTimeout();
+  if (!co_await planner_.WaitUntil(can_start, timeout)) {
     co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap", name);
   }
 
@@ -133,20 +132,20 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
         co_await SendBootCommand(node, ResetType::kForceRestart, "restarted by request");
     if (!sent) co_return sent;
   }
-  const auto has_rejoined = [&] { return node.heartbeat_boot_id > boot_id; };
-  co_await context_.planner.WaitUntil([&] { return has_rejoined() || !node.pending_boot; },
-                                      timeout);
+  const auto has_rejoined = [&] { return node.lifecycle.heartbeat_boot_id() > boot_id; };
+  co_await planner_.WaitUntil([&] { return has_rejoined() || !node.lifecycle.pending_boot(); },
+                              timeout);
   if (has_rejoined()) co_return {};
   co_return MakeError(ErrorCode::kTimeout, "node {} did not rejoin after its restart", name);
 }
 
 void BootSequencer::SuperviseBoot(NodeEntry& node) {
-  const PendingBoot& boot = *node.pending_boot;
+  const PendingBoot& boot = *node.lifecycle.pending_boot();
   if (node.reading_time > boot.start_time && node.GetBmcPowerState() == BmcPowerState::kOff) {
     FailBoot(node, "the server did not stay powered on");
-  } else if (context_.GetTime() - boot.start_time >= GetBootTimeout(context_.config)) {
+  } else if (environment_.GetTime() - boot.start_time >= environment_.GetBootTimeout()) {
     FailBoot(node, "the server did not boot in time");
-  } else if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) {
+  } else if (limits_.is_powering_off()) {
     if (boot.is_commanded) commands_.Spawn(ForceOff(node, "power emergency"));
   } else if (IsCapExcluding(node)) {
     commands_.Spawn(ForceOff(node, "boot aborted for the power cap"));
@@ -161,22 +160,21 @@ void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
   } else if ((state == BmcPowerState::kPoweringOn || state == BmcPowerState::kOn) &&
              unpowered_failed_nodes_.erase(node.id()) > 0) {
     // Its power has returned, and the next reset would interrupt the boot. The node stays kFailed.
-    node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
+    node.lifecycle.BeginBoot();
     return;
   }
   // Many BMCs report kOn during a boot.
   const bool is_on_after_shutdown =
       state == BmcPowerState::kOn && node.power_state() == NodePowerState::kOff &&
-      node.reading_time - node.state_change_time > GetShutdownTimeout(context_.config);
+      node.reading_time - node.lifecycle.state_change_time() > environment_.GetShutdownTimeout();
   const bool has_inherited_boot = !state && node.is_bmc_silent &&
                                   node.power_state() == NodePowerState::kOff &&
                                   node.record().commanded_boot_id > node.record().boot_id;
   if ((state == BmcPowerState::kPoweringOn && !backoffs_.contains(node.id())) ||
       is_on_after_shutdown || has_inherited_boot) {
-    node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
-    context_.cluster.SetNodeState(
-        node, NodePowerState::kBooting,
-        has_inherited_boot ? "an earlier leader commanded a boot" : "the BMC reports a boot");
+    node.lifecycle.BeginBoot();
+    node.lifecycle.MarkBooting(has_inherited_boot ? "an earlier leader commanded a boot"
+                                                  : "the BMC reports a boot");
   } else if (state == BmcPowerState::kOn && node.power_state() == NodePowerState::kFailed &&
              IsCapExcluding(node) && !IsBackingOff(node)) {
     commands_.Spawn(ForceOff(node, "a failed server counts against the power cap"));
@@ -184,32 +182,33 @@ void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
 }
 
 void BootSequencer::FailBoot(NodeEntry& node, const std::string& reason) {
-  context_.runtime.probes.RecordHit("controller.boot_failed");
-  context_.events.RecordEvent("boot_failed", FormatNodeName(node.id()), reason);
-  node.pending_boot.reset();
+  environment_.probes().RecordHit("controller.boot_failed");
+  events_.RecordEvent("boot_failed", FormatNodeName(node.id()), reason);
   PostponeReset(node);
   ResetBackoff& backoff = backoffs_.at(node.id());
   if (++backoff.failed_boot_count >= kSlotReleaseBootCount) {
-    backoff.slot_release_end_time = context_.GetTime() + context_.ToClockDuration(kSlotReleaseTime);
+    backoff.slot_release_end_time =
+        environment_.GetTime() + environment_.ToClockDuration(kSlotReleaseTime);
   }
-  if (!node.is_running()) context_.cluster.SetNodeState(node, NodePowerState::kFailed, reason);
+  node.lifecycle.FailBoot(reason);
 }
 
 void BootSequencer::PostponeReset(const NodeEntry& node) {
   ResetBackoff& backoff = backoffs_[node.id()];
   const uint32_t factor = 1U << std::min(backoff.attempt_count++, kMaxBackoffExponent);
-  backoff.next_attempt_time = context_.GetTime() + context_.config.controller.reset_delay * factor;
+  backoff.next_attempt_time =
+      environment_.GetTime() + environment_.config().controller.reset_delay * factor;
 }
 
 bool BootSequencer::IsBackingOff(const NodeEntry& node) const {
   const auto found = backoffs_.find(node.id());
-  return found != backoffs_.end() && context_.GetTime() < found->second.next_attempt_time;
+  return found != backoffs_.end() && environment_.GetTime() < found->second.next_attempt_time;
 }
 
 // Its partners may need several slots, so a server that fails under a cap is first reset in its
 // own.
 bool BootSequencer::IsFirstResetUnderCap(const NodeEntry& node) const {
-  return context_.cap && node.power_state() == NodePowerState::kFailed &&
+  return limits_.cap() && node.power_state() == NodePowerState::kFailed &&
          !node.record().is_removed && node.observation.has_power_control() &&
          !backoffs_.contains(node.id()) && IsBootAdmitted(node);
 }
@@ -219,16 +218,17 @@ bool BootSequencer::IsFailedNodeNeeded(const NodeEntry& node) const {
   if (node.power_state() != NodePowerState::kFailed) return false;
   const auto found = backoffs_.find(node.id());
   const ResetBackoff backoff = found == backoffs_.end() ? ResetBackoff() : found->second;
-  if (context_.GetTime() < backoff.slot_release_end_time) return false;
+  if (environment_.GetTime() < backoff.slot_release_end_time) return false;
   // A logger keeps its slot until its streams are re-logged: the other loggers of a blocked
   // recovery cannot drain, so no exchange may be possible later. One failed boot ends that.
-  const bool awaits_relog = backoff.failed_boot_count == 0 &&
-                            (HoldsMachineSlot(context_.cap, node) ||
-                             context_.GetTime() - node.state_change_time >= kRelogTimeout);
+  const bool awaits_relog =
+      backoff.failed_boot_count == 0 &&
+      (HoldsMachineSlot(limits_.cap(), node) ||
+       environment_.GetTime() - node.lifecycle.state_change_time() >= kRelogTimeout);
   const bool has_needed_log = node.SumOccupancy().stream_count > 0 &&
-                              (awaits_relog || HoldsIrreplaceableLog(context_.cluster, node.id()));
-  return has_needed_log || IsAwaitedByRequest(context_.cluster, node.id()) ||
-         HoldsOnlyCopy(context_.cluster, node.id());
+                              (awaits_relog || HoldsIrreplaceableLog(cluster_, node.id()));
+  return has_needed_log || IsAwaitedByRequest(cluster_, node.id()) ||
+         HoldsOnlyCopy(cluster_, node.id());
 }
 
 bool BootSequencer::HasPriority(const NodeEntry& node) const {
@@ -239,17 +239,17 @@ bool BootSequencer::HasPriority(const NodeEntry& node) const {
 bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
   if (node.is_running()) return false;
   if (node.power_state() == NodePowerState::kBooting) {
-    return !context_.planner.ShouldBePowered(node.id()) && !IsCapExcluding(node);
+    return !planner_.ShouldBePowered(node.id()) && !IsCapExcluding(node);
   }
   const bool may_be_running =
-      backoffs_.contains(node.id()) && !node.pending_boot && context_.cluster.IsPowered(node);
+      backoffs_.contains(node.id()) && !node.lifecycle.pending_boot() && cluster_.IsPowered(node);
   return may_be_running || HasPriority(node);
 }
 
 // Only an emergency leaves streams on a node that is off.
 bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
-  return node.power_state() == NodePowerState::kOff && !context_.cluster.IsPowered(node) &&
-         (context_.planner.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0);
+  return node.power_state() == NodePowerState::kOff && !cluster_.IsPowered(node) &&
+         (planner_.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0);
 }
 
 bool BootSequencer::ShouldReset(const NodeEntry& node) const {
@@ -257,24 +257,25 @@ bool BootSequencer::ShouldReset(const NodeEntry& node) const {
     return false;
   }
   // A server that was already off at the election lost its power together with the controller.
-  if (node.heartbeat_boot_id == 0 && !context_.cluster.IsPowered(node)) return true;
+  if (node.lifecycle.heartbeat_boot_id() == 0 && !cluster_.IsPowered(node)) return true;
   return IsFirstResetUnderCap(node) ||
-         context_.GetTime() - node.state_change_time >= context_.config.controller.reset_delay;
+         environment_.GetTime() - node.lifecycle.state_change_time() >=
+             environment_.config().controller.reset_delay;
 }
 
 bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
-  return !meter_.WouldExceedCap(node) || context_.cap->is_soft ||
-         (HoldsMachineSlot(context_.cap, node) && IsFailedNodeNeeded(node));
+  return !meter_.WouldExceedCap(node) || limits_.cap()->is_soft ||
+         (HoldsMachineSlot(limits_.cap(), node) && IsFailedNodeNeeded(node));
 }
 
 // A failed server is powered off only if the cap is exceeded or delays a planned boot.
 bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
-  if (!context_.cap || context_.planner.ShouldBePowered(node.id()) || HasPriority(node)) {
+  if (!limits_.cap() || planner_.ShouldBePowered(node.id()) || HasPriority(node)) {
     return false;
   }
   if (node.power_state() != NodePowerState::kFailed) return node.SumOccupancy().stream_count == 0;
   return meter_.WouldExceedCap(node) ||
-         std::ranges::any_of(context_.cluster.nodes(), [&](const auto& entry) {
+         std::ranges::any_of(cluster_.nodes(), [&](const auto& entry) {
            return ShouldBoot(entry.second) && meter_.WouldExceedCap(entry.second);
          });
 }
@@ -282,8 +283,8 @@ bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
 // Prefers servers that requests wait for, and then those that are off to those that have failed.
 NodeEntry* BootSequencer::SelectNextBoot() const {
   std::vector<NodeEntry*> candidates;
-  for (auto& [id, node] : context_.cluster.nodes()) {
-    if (node.is_running() || node.pending_boot || node.record().is_removed ||
+  for (auto& [id, node] : cluster_.nodes()) {
+    if (node.is_running() || node.lifecycle.pending_boot() || node.record().is_removed ||
         !node.observation.has_power_control() || commanded_nodes_.contains(id) ||
         restarting_nodes_.contains(id)) {
       continue;
@@ -291,36 +292,35 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
     if (ShouldBoot(node) || ShouldReset(node)) candidates.push_back(&node);
   }
   if (candidates.empty()) return nullptr;
-  const std::set<NodeId> awaited = FindAwaitedNodes(context_.cluster);
+  const std::set<NodeId> awaited = FindAwaitedNodes(cluster_);
   std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* node) {
     return std::tuple(!HasPriority(*node), node->power_state() == NodePowerState::kFailed,
                       !awaited.contains(node->id()));
   });
   // If the cap refuses the first candidate, it admits only the reset of a powered server.
   const auto admitted = std::ranges::find_if(candidates, [&](const NodeEntry* node) {
-    return (node == candidates.front() || context_.cluster.IsPowered(*node)) &&
-           IsBootAdmitted(*node);
+    return (node == candidates.front() || cluster_.IsPowered(*node)) && IsBootAdmitted(*node);
   });
   return admitted == candidates.end() ? nullptr : *admitted;
 }
 
 Task<> BootSequencer::StartBoots() {
-  while (co_await context_.store.ConfirmTerm() && !context_.is_shutting_down()) {
+  while (co_await store_.ConfirmTerm() && !limits_.is_shutting_down()) {
     NodeEntry* const node = SelectNextBoot();
     if (node == nullptr) co_return;
     if (meter_.WouldExceedCap(*node)) {
-      context_.events.RecordEvent("cap_exceeded", FormatNodeName(node->id()),
-                                  "the boot exceeds the soft power cap");
+      events_.RecordEvent("cap_exceeded", FormatNodeName(node->id()),
+                          "the boot exceeds the soft power cap");
     }
     commands_.Spawn(node->power_state() == NodePowerState::kOff ? BootNode(*node)
                                                                 : ResetFailedNode(*node));
-    co_await context_.runtime.model_clock.SleepFor(context_.config.controller.boot_interval);
+    co_await environment_.model_clock().SleepFor(environment_.config().controller.boot_interval);
   }
 }
 
 Task<> BootSequencer::BootNode(NodeEntry& node) {
   const auto command = InsertScoped(commanded_nodes_, node.id());
-  const NodePlan* const plan = context_.planner.FindNodePlan(node.id());
+  const NodePlan* const plan = planner_.FindNodePlan(node.id());
   const bool is_planned = plan != nullptr && plan->should_be_powered;
   std::ignore = co_await SendBootCommand(
       node, ResetType::kOn, is_planned ? plan->reason : "the server holds live log records");
@@ -329,28 +329,28 @@ Task<> BootSequencer::BootNode(NodeEntry& node) {
 // The node stays kFailed until it sends a heartbeat, so that no plan relies on the reset.
 Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
   const auto command = InsertScoped(commanded_nodes_, node.id());
-  const bool is_powered = context_.cluster.IsPowered(node);
+  const bool is_powered = cluster_.IsPowered(node);
   if (is_powered && !(co_await IsProcessLost(node) && IsBootAdmitted(node))) {
     PostponeReset(node);
     co_return;
   }
   if (node.record().is_removed) co_return;
-  context_.runtime.probes.RecordHit("controller.failed_node_reset");
-  context_.events.RecordEvent("node_reset", FormatNodeName(node.id()), node.state_reason);
+  environment_.probes().RecordHit("controller.failed_node_reset");
+  events_.RecordEvent("node_reset", FormatNodeName(node.id()), node.lifecycle.state_reason());
   std::ignore = co_await SendBootCommand(
       node, is_powered ? ResetType::kForceRestart : ResetType::kOn, std::nullopt);
 }
 
 // A timeout is no evidence: a paused or partitioned node can still hold a needed copy.
 Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
-  const TimePoint start_time = context_.GetTime();
-  const Result<EmptyResponse> response = co_await RequestHeartbeat(context_, node);
+  const TimePoint start_time = environment_.GetTime();
+  const Result<EmptyResponse> response = co_await prober_.RequestHeartbeat(node);
   co_await meter_.ReadNode(node);
-  if (response || !context_.store.IsTermConfirmed() || node.is_running()) co_return false;
+  if (response || !store_.IsTermConfirmed() || node.is_running()) co_return false;
   // The evidence would be outdated by the time the BMC is verified.
   if (!node.reading) co_return false;
   // The node may have started during a pause of this process.
-  const TimePoint oldest_time = context_.GetTime() - kMaxEvidenceAge;
+  const TimePoint oldest_time = environment_.GetTime() - kMaxEvidenceAge;
   if (node.reading_time >= std::max(start_time, oldest_time)) {
     if (node.reading->power_state != BmcPowerState::kOn) co_return true;
     // Only the BMC simulator reports disks and the process.
@@ -365,28 +365,28 @@ Task<Result<>> BootSequencer::StoreCommandedBoot(const NodeEntry& node, BootId b
       node.record().commanded_boot_id == boot_id) {
     co_return {};
   }
-  co_return co_await context_.cluster.UpdateNodeRecord(
+  co_return co_await cluster_.UpdateNodeRecord(
       node, [boot_id](NodeRecord& record) { record.commanded_boot_id = boot_id; });
 }
 
 // Stores the boot first: if the BMC falls silent, the next leader must still count the server.
 Task<Result<>> BootSequencer::AttemptBootCommand(NodeEntry& node, ResetType type,
                                                  BootId next_boot_id) {
-  const std::optional<PowerCap> admitting_cap = context_.cap;
+  const std::optional<PowerCap> admitting_cap = limits_.cap();
   const bool was_admitted = IsBootAdmitted(node);  // A restart in its own slot needs no admission.
   Result<> ready = co_await meter_.VerifyBmc(node);
   if (ready) ready = co_await StoreCommandedBoot(node, next_boot_id);
-  if (ready) ready = co_await context_.store.ConfirmTerm();
+  if (ready) ready = co_await store_.ConfirmTerm();
   if (!ready) co_return ready;
   // The node can be removed during any wait before this point, and then no cap counts its server.
   if (node.record().is_removed) {
-    node.pending_boot.reset();
+    node.lifecycle.CancelBoot();
     co_return MakeError(ErrorCode::kConflict, "node {} was removed before its boot",
                         FormatNodeName(node.id()));
   }
   // During a slow commit the cap can change, and servers can join or power on by themselves.
-  if ((was_admitted || context_.cap != admitting_cap) && !IsBootAdmitted(node)) {
-    node.pending_boot.reset();
+  if ((was_admitted || limits_.cap() != admitting_cap) && !IsBootAdmitted(node)) {
+    node.lifecycle.CancelBoot();
     co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap",
                         FormatNodeName(node.id()));
   }
@@ -396,25 +396,23 @@ Task<Result<>> BootSequencer::AttemptBootCommand(NodeEntry& node, ResetType type
 Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
                                               std::optional<std::string> booting_reason) {
   const BootId boot_id = node.record().boot_id;
-  node.pending_boot = PendingBoot{.start_time = context_.GetTime()};
+  node.lifecycle.BeginBoot();
   Result<> sent = co_await AttemptBootCommand(node, type, boot_id + 1);
   // Only kOn is idempotent.
   for (int attempt = 1; !sent && type == ResetType::kOn && attempt < kPowerOnAttemptCount;
        ++attempt) {
-    co_await context_.runtime.clock.SleepFor(kCommandRetryDelay);
-    if (!node.pending_boot || !IsBootAdmitted(node)) break;  // A cap was set meanwhile.
+    co_await environment_.clock().SleepFor(kCommandRetryDelay);
+    if (!node.lifecycle.pending_boot() || !IsBootAdmitted(node)) break;  // A cap was set meanwhile.
     sent = co_await AttemptBootCommand(node, type, boot_id + 1);
   }
-  if (!node.pending_boot || node.heartbeat_boot_id > boot_id) {
-    node.pending_boot.reset();  // The node has rejoined or was removed, or a cap has intervened.
+  if (!node.lifecycle.pending_boot() || node.lifecycle.heartbeat_boot_id() > boot_id) {
+    node.lifecycle.CancelBoot();  // The node has rejoined or was removed, or a cap has intervened.
   } else if (!sent) {
     FailBoot(node, fmt::format("the BMC did not accept the command: {}", sent.error().message));
   } else {
-    node.pending_boot = PendingBoot{.start_time = context_.GetTime(),
-                                    .is_commanded = true,
-                                    .ignored_boot_id = type == ResetType::kOn ? 0 : boot_id};
+    node.lifecycle.ConfirmBootCommand(type == ResetType::kOn ? 0 : boot_id);
     if (booting_reason) {
-      context_.cluster.SetNodeState(node, NodePowerState::kBooting, *std::move(booting_reason));
+      node.lifecycle.MarkBooting(*std::move(booting_reason));
     }
   }
   co_return sent;
@@ -426,19 +424,15 @@ Task<> BootSequencer::ForceOff(NodeEntry& node, std::string reason) {
     PostponeReset(node);
     co_return;
   }
-  // No manager may learn that a booting node is running before it is off.
-  if (node.pending_boot) node.pending_boot->ignored_boot_id = std::numeric_limits<BootId>::max();
+  node.lifecycle.BeginForcedOff();
   if (!co_await meter_.ResetServer(node, ResetType::kForceOff)) {
-    if (node.pending_boot) node.pending_boot->ignored_boot_id = 0;
+    node.lifecycle.CancelForcedOff();
     PostponeReset(node);
     co_return;
   }
-  context_.runtime.probes.RecordHit("controller.stopped_node_forced_off");
-  context_.events.RecordEvent("node_forced_off", FormatNodeName(node.id()), reason);
-  node.pending_boot.reset();
-  if (node.power_state() == NodePowerState::kBooting) {
-    context_.cluster.SetNodeState(node, NodePowerState::kOff, std::move(reason));
-  }
+  environment_.probes().RecordHit("controller.stopped_node_forced_off");
+  events_.RecordEvent("node_forced_off", FormatNodeName(node.id()), reason);
+  node.lifecycle.CompleteForcedOff(std::move(reason));
   co_await meter_.ReadNode(node);
   std::ignore = co_await StoreCommandedBoot(node, 0);
 }

@@ -4,8 +4,14 @@
 #include <set>
 #include <string>
 
+#include "controller/election/leader_store.h"
+#include "controller/membership/node_prober.h"
 #include "controller/power/power_meter.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
+#include "controller/telemetry/event_log.h"
 
 namespace spindown {
 
@@ -14,7 +20,17 @@ namespace spindown {
 // process.
 class BootSequencer {
  public:
-  BootSequencer(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
+  BootSequencer(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                ClusterState& cluster, Planner& planner, const PowerLimits& limits,
+                NodeProber& prober, PowerMeter& meter)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits),
+        prober_(prober),
+        meter_(meter) {}
 
   void ApplyPlan();
   // Returns the cap less the share of servers that need power although the policy does not plan
@@ -58,7 +74,13 @@ class BootSequencer {
     TimePoint slot_release_end_time = TimePoint::min();  // Until then a cap makes no room for it.
   };
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const PowerLimits& limits_;
+  NodeProber& prober_;
   PowerMeter& meter_;
   std::map<NodeId, ResetBackoff> backoffs_;
   std::set<NodeId> commanded_nodes_;  // A BMC command for each is in progress.

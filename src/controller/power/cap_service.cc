@@ -87,14 +87,12 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
 
 // Includes the servers that are off only because of an emergency. Otherwise a shed during a power
 // outage would hold the cluster at 0 machines after it.
-uint32_t CountShedBase(const LeaderContext& context) {
-  const bool includes_planned_nodes =
-      context.is_shutting_down() || context.GetTime() < context.emergency_recovery_deadline;
-  return std::ranges::count_if(context.cluster.nodes(), [&](const auto& entry) {
+uint32_t CountShedBase(const LeaderView& view) {
+  const bool includes_planned_nodes = view.limits.IsAffectedByShutdown(view.environment.GetTime());
+  return std::ranges::count_if(view.cluster.nodes(), [&](const auto& entry) {
     const auto& [id, node] = entry;
-    return context.cluster.IsPowered(node) ||
-           (includes_planned_nodes && !node.record().is_removed &&
-            context.planner.ShouldBePowered(id));
+    return view.cluster.IsPowered(node) || (includes_planned_nodes && !node.record().is_removed &&
+                                            view.planner.ShouldBePowered(id));
   });
 }
 
@@ -109,7 +107,7 @@ bool HasConcurrentSpinUps(const ClusterState& cluster) {
 
 Task<Result<>> CapService::Load() {
   std::optional<CapRecord> record;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(record); !loaded) co_return loaded;
+  if (Result<> loaded = co_await store_.LoadSingleton(record); !loaded) co_return loaded;
   if (Result<> loaded = co_await order_.Load(); !loaded) co_return loaded;
   if (record && record->sources.empty()) {
     record->sources.push_back({"", record->cap, record->shed_percent, record->expiry_time});
@@ -121,16 +119,16 @@ Task<Result<>> CapService::Load() {
 
 Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
   if (const Result<> valid = ValidateRequest(request); !valid) co_return ForwardError(valid);
-  const TimePoint start_time = context_.runtime.model_clock.GetTime();
+  const TimePoint start_time = environment_.model_clock().GetTime();
   Semaphore::Permit permit = co_await mutex_.Acquire();
-  co_await meter_.CollectReadings(context_.GetTime() + kReadingTimeout);
+  co_await meter_.CollectReadings(environment_.GetTime() + kReadingTimeout);
   const CapRecord record = MakeRecord(request);
   if (record.sources.size() > kMaxSourceCount) {
     co_return MakeError(ErrorCode::kConflict, "{} sources already hold a cap", kMaxSourceCount);
   }
   const std::string& source = request.origin.source;
   CapOutcome outcome{.cap = *FindSourceCap(record, source),
-                     .powered_before = context_.cluster.CountPoweredNodes(),
+                     .powered_before = cluster_.CountPoweredNodes(),
                      .watts_before = meter_.GetClusterWatts()};
   if (request.is_dry_run) {
     PreviewCap(record.cap, outcome);
@@ -145,7 +143,7 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
   }
   permit = {};
   co_await WaitForCap(source, outcome);
-  outcome.elapsed = context_.runtime.model_clock.GetTime() - start_time;
+  outcome.elapsed = environment_.model_clock().GetTime() - start_time;
   co_return outcome;
 }
 
@@ -160,11 +158,11 @@ Task<Result<>> CapService::ClearCap(RestoreRequest request) {
 
 ShedReserve CapService::GetShedReserve() const {
   constexpr Duration kDrainTime = 2s;
-  ShedReserve reserve{.estimated_time = kDrainTime + context_.config.node.shutdown_time};
-  for (const NodeId id : context_.planner.plan().shed_reserve) {
+  ShedReserve reserve{.estimated_time = kDrainTime + environment_.config().node.shutdown_time};
+  for (const NodeId id : planner_.plan().shed_reserve) {
     ++reserve.machine_count;
     reserve.watts +=
-        meter_.GetNodeWatts(context_.cluster.nodes().at(id)) - context_.config.node.off_watts;
+        meter_.GetNodeWatts(cluster_.nodes().at(id)) - environment_.config().node.off_watts;
   }
   return reserve;
 }
@@ -187,10 +185,10 @@ CapRecord CapService::MakeRecord(const CapRequest& request) const {
   std::vector<SourceCap> sources = GetSourceCaps();
   const bool has_shed = std::ranges::any_of(
       sources, [](const SourceCap& cap) { return cap.shed_percent.has_value(); });
-  const uint32_t base_count = has_shed ? record_->shed_base_count : CountShedBase(context_);
+  const uint32_t base_count = has_shed ? record_->shed_base_count : CountShedBase(view_);
   SourceCap requested{request.origin.source, request.cap, request.shed_percent};
   if (request.expires_after) {
-    requested.expiry_time = context_.runtime.clock.GetWallTime() + *request.expires_after;
+    requested.expiry_time = environment_.clock().GetWallTime() + *request.expires_after;
   }
   if (request.shed_percent) {
     const double shed_count = std::ceil(base_count * *request.shed_percent / 100);
@@ -207,39 +205,38 @@ Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::st
     co_return ForwardError(saved);
   }
   if (record == record_) co_return {};
-  context_.events.RecordEvent(record ? "cap_set" : "cap_cleared", kClusterSubject,
-                              std::move(reason));
+  events_.RecordEvent(record ? "cap_set" : "cap_cleared", kClusterSubject, std::move(reason));
   ApplyRecord(record);
   co_return {};
 }
 
 void CapService::ApplyRecord(std::optional<CapRecord> record) {
-  context_.cap = record ? std::optional(record->cap) : std::nullopt;
+  limits_.SetCap(record ? std::optional(record->cap) : std::nullopt);
   record_ = std::move(record);
-  context_.cluster.changed().Set();
+  cluster_.changed().Set();
   record_changed_.Set();
 }
 
 void CapService::PreviewCap(const PowerCap& cap, CapOutcome& outcome) const {
-  const PowerPlan plan = context_.planner.policy().PreviewCap(context_.cluster.observation(), cap);
+  const PowerPlan plan = planner_.policy().PreviewCap(cluster_.observation(), cap);
   outcome.watts_after = outcome.watts_before;
   for (const auto& [id, node_plan] : plan.nodes) {
-    const NodeEntry& node = context_.cluster.nodes().at(id);
+    const NodeEntry& node = cluster_.nodes().at(id);
     if (node.record().is_removed) continue;
     if (node_plan.should_be_powered) ++outcome.powered_after;
-    if (node_plan.should_be_powered == context_.cluster.IsPowered(node)) continue;
+    if (node_plan.should_be_powered == cluster_.IsPowered(node)) continue;
     if (!node_plan.should_be_powered) outcome.powered_off_nodes.push_back(id);
     outcome.watts_after -= meter_.GetNodeWatts(node);
-    outcome.watts_after +=
-        node_plan.should_be_powered ? meter_.GetBootWatts(node) : context_.config.node.off_watts;
+    outcome.watts_after += node_plan.should_be_powered ? meter_.GetBootWatts(node)
+                                                       : environment_.config().node.off_watts;
   }
-  outcome.slept_volumes = FindSleptVolumes(context_.planner.plan(), plan);
+  outcome.slept_volumes = FindSleptVolumes(planner_.plan(), plan);
   outcome.obstacle = plan.cap_obstacle.empty() ? FindMeteringGap(outcome.cap) : plan.cap_obstacle;
 }
 
 Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
-  const ClusterState& cluster = context_.cluster;
-  const PowerPlan plan_before = context_.planner.plan();
+  const ClusterState& cluster = cluster_;
+  const PowerPlan plan_before = planner_.plan();
   for (const auto& [id, node] : cluster.nodes()) {
     if (cluster.IsPowered(node)) outcome.powered_off_nodes.push_back(id);
   }
@@ -249,19 +246,18 @@ Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
   const auto is_replaced = [&] {
     return !record_ || FindSourceCap(*record_, source) != outcome.cap;
   };
-  co_await context_.planner.WaitUntil(
+  co_await planner_.WaitUntil(
       [&] {
         // A watt cap is met durably only once the plan has been executed.
         if (is_replaced() || (!outcome.cap.max_watts && is_met())) return true;
         if (outcome.cap.max_watts && HasConcurrentSpinUps(cluster)) return false;
-        return FindExcessNode() == nullptr &&
-               (is_met() || !context_.planner.plan().cap_obstacle.empty());
+        return FindExcessNode() == nullptr && (is_met() || !planner_.plan().cap_obstacle.empty());
       },
-      context_.ToClockDuration(kCapTimeout) + kCapTimeoutSlack);
+      environment_.ToClockDuration(kCapTimeout) + kCapTimeoutSlack);
 
   std::erase_if(outcome.powered_off_nodes,
                 [&](NodeId id) { return cluster.IsPowered(cluster.nodes().at(id)); });
-  outcome.slept_volumes = FindSleptVolumes(plan_before, context_.planner.plan());
+  outcome.slept_volumes = FindSleptVolumes(plan_before, planner_.plan());
   outcome.powered_after = cluster.CountPoweredNodes();
   outcome.watts_after = meter_.GetClusterWatts();
   outcome.obstacle = FindMeteringGap(outcome.cap);
@@ -270,22 +266,22 @@ Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
 
 // Returns a powered node that the plan powers off, or null.
 const NodeEntry* CapService::FindExcessNode() const {
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     if (node.power_state() == NodePowerState::kFailed) continue;
-    if (context_.cluster.IsPowered(node) && !context_.planner.ShouldBePowered(id)) return &node;
+    if (cluster_.IsPowered(node) && !planner_.ShouldBePowered(id)) return &node;
   }
   return nullptr;
 }
 
 std::string CapService::FindObstacle() const {
   if (const NodeEntry* const node = FindExcessNode()) {
-    const std::string obstacle = FindPowerOffObstacle(context_, *node);
+    const std::string obstacle = FindPowerOffObstacle(view_, *node);
     return obstacle.empty() ? FormatNodeName(node->id()) + " has not powered off" : obstacle;
   }
-  const std::string& obstacle = context_.planner.plan().cap_obstacle;
+  const std::string& obstacle = planner_.plan().cap_obstacle;
   if (!obstacle.empty()) return obstacle;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (node.power_state() == NodePowerState::kFailed && context_.cluster.IsPowered(node)) {
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (node.power_state() == NodePowerState::kFailed && cluster_.IsPowered(node)) {
       return FormatNodeName(id) + " has failed, but may still run or hold needed data";
     }
   }
@@ -293,7 +289,7 @@ std::string CapService::FindObstacle() const {
 }
 
 Task<> CapService::ExpireCaps() {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = environment_.clock();
   for (;;) {
     while (!record_) co_await record_changed_.WaitUntil(clock);
     co_await clock.SleepFor(kExpiryCheckInterval);

@@ -4,32 +4,18 @@
 #include <string>
 #include <vector>
 
+#include "controller/election/leader_store.h"
 #include "controller/operations.h"
 #include "controller/power/power_meter.h"
 #include "controller/power/request_order.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/leader_view.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
+#include "controller/telemetry/event_log.h"
 
 namespace spindown {
-
-struct SourceCap {
-  std::string source;
-  PowerCap cap;
-  std::optional<double> shed_percent;
-  std::optional<WallTime> expiry_time;
-  bool operator==(const SourceCap&) const = default;
-};
-
-// Exists while a cap is set. The other fields describe the combination of `sources`.
-struct CapRecord {
-  static constexpr std::string_view kKeyPrefix = "cap";
-
-  PowerCap cap;
-  std::optional<double> shed_percent;
-  uint32_t shed_base_count = 0;  // Powered servers before the first shed under this cap.
-  std::optional<WallTime> expiry_time;
-  std::vector<SourceCap> sources;  // Empty in a record of release 0.1.0.
-  bool operator==(const CapRecord&) const = default;
-};
 
 struct ShedReserve {
   uint32_t machine_count = 0;
@@ -40,7 +26,17 @@ struct ShedReserve {
 // Stores the cap of each source and presents the lowest to the policy. BootSequencer enforces it.
 class CapService {
  public:
-  CapService(LeaderContext& context, PowerMeter& meter) : context_(context), meter_(meter) {}
+  CapService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+             ClusterState& cluster, Planner& planner, PowerLimits& limits, const LeaderView& view,
+             PowerMeter& meter)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits),
+        view_(view),
+        meter_(meter) {}
 
   Task<Result<>> Load();
   Task<Result<CapOutcome>> SetCap(CapRequest request);
@@ -63,10 +59,16 @@ class CapService {
   std::string FindObstacle() const;
   Task<> ExpireCaps();
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  PowerLimits& limits_;
+  const LeaderView& view_;
   PowerMeter& meter_;
   std::optional<CapRecord> record_;
-  RequestOrder order_{context_.store, "cap"};
+  RequestOrder order_{store_, "cap"};
   Trigger record_changed_;
   Semaphore mutex_{1};
   TaskScope tasks_;

@@ -187,8 +187,8 @@ TEST_F(CapTest, StatusNamesTheCapIfNoExchangeIsPossible) {
   script.cap_obstacle = "no logger can drain";
   BlockRecovery(volume, 4);
   EXPECT_FALSE(ExceedsMachineCount(7, 2min));
-  const LeaderContext& context = GetLeader().context();
-  EXPECT_THAT(GetVolumeStatus(context, context.cluster.volumes().at(volume)).blocked_reason,
+  const LeaderView& view = GetLeader().view();
+  EXPECT_THAT(GetVolumeStatus(view, view.cluster.volumes().at(volume)).blocked_reason,
               testing::HasSubstr("n04, which the power cap keeps off"));
 }
 

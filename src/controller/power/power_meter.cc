@@ -17,9 +17,9 @@ constexpr Duration kMaxPollDelay = 1s;
 }  // namespace
 
 Task<> PowerMeter::CollectReadings(TimePoint deadline) {
-  for (auto& [id, node] : context_.cluster.nodes()) tasks_.Spawn(PollNode(node));
+  for (auto& [id, node] : cluster_.nodes()) tasks_.Spawn(PollNode(node));
   while (!pending_nodes_.empty()) {
-    if (!co_await context_.runtime.clock.WaitUntil(completed_, deadline)) co_return;
+    if (!co_await environment_.clock().WaitUntil(completed_, deadline)) co_return;
   }
 }
 
@@ -38,13 +38,13 @@ Task<Result<>> PowerMeter::VerifyBmc(NodeEntry& node) {
 
 Task<Result<>> PowerMeter::ResetServer(NodeEntry& node, ResetType type) {
   if (Result<> verified = co_await VerifyBmc(node); !verified) co_return verified;
-  co_return co_await context_.bmc.ResetSystem(node.record().bmc_url, type);
+  co_return co_await bmc_.ResetSystem(node.record().bmc_url, type);
 }
 
 // Does nothing if a reading of `node` is in progress.
 Task<> PowerMeter::PollNode(NodeEntry& node) {
   const NodeRecord& record = node.record();
-  const TimePoint start_time = poll_times_[record.id] = context_.GetTime();
+  const TimePoint start_time = poll_times_[record.id] = environment_.GetTime();
   if (record.is_removed && !record.is_removal_pending) co_return;
   ledger_.CountUnmeteredTime(node);
   if (record.bmc_url.empty()) {
@@ -54,7 +54,7 @@ Task<> PowerMeter::PollNode(NodeEntry& node) {
   }
   if (!pending_nodes_.insert(record.id).second) co_return;
   const std::string url = record.bmc_url;
-  Result<BmcReading> reading = co_await context_.bmc.GetReading(url);
+  Result<BmcReading> reading = co_await bmc_.GetReading(url);
   pending_nodes_.erase(record.id);
   completed_.NotifyAll();
   if (url == record.bmc_url) StoreReading(node, std::move(reading), start_time);
@@ -65,22 +65,19 @@ void PowerMeter::StoreReading(NodeEntry& node, Result<BmcReading> reading, TimeP
   if (!reading) {
     node.bmc_error = reading.error().message;
     if (was_silent) return;
-    context_.runtime.probes.RecordHit("controller.bmc_silent");
-    context_.events.RecordEvent("bmc_silent", FormatNodeName(node.id()), node.bmc_error);
+    environment_.probes().RecordHit("controller.bmc_silent");
+    events_.RecordEvent("bmc_silent", FormatNodeName(node.id()), node.bmc_error);
     return;
   }
-  const Result<> identified = CheckBmcIdentity(context_.cluster, node, *reading);
+  const Result<> identified = CheckBmcIdentity(cluster_, node, *reading);
   const bool was_rejected = std::exchange(node.observation.is_bmc_rejected, !identified);
   if (!identified) {
     node.bmc_error = identified.error().message;
-    node.reading.reset();
+    node.ClearReading();
     if (was_rejected) return;
-    context_.events.RecordEvent("bmc_rejected", FormatNodeName(node.id()), node.bmc_error);
-    context_.cluster.changed().Set();
+    events_.RecordEvent("bmc_rejected", FormatNodeName(node.id()), node.bmc_error);
+    cluster_.changed().Set();
     return;
-  }
-  if (!node.is_running() && node.GetBmcPowerState() != reading->power_state) {
-    context_.cluster.changed().Set();
   }
   node.bmc_error = reading->has_watts ? "" : "the BMC reports no watts";
   if (reading->has_watts && reading->power_state == BmcPowerState::kOn) {
@@ -92,49 +89,48 @@ void PowerMeter::StoreReading(NodeEntry& node, Result<BmcReading> reading, TimeP
   } else if (reading->has_watts) {
     node.metered_joules = node.metered_joules.value_or(0) + joules;
   }
-  node.reading = *std::move(reading);
-  node.reading_time = reading_time;
+  node.SetReading(*std::move(reading), reading_time);
 }
 
 std::vector<NodeId> PowerMeter::FindUnmeteredNodes() const {
   std::vector<NodeId> nodes;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (!node.is_metered() && context_.cluster.IsPowered(node)) nodes.push_back(id);
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (!node.is_metered() && cluster_.IsPowered(node)) nodes.push_back(id);
   }
   return nodes;
 }
 
 double PowerMeter::GetNodeWatts(const NodeEntry& node) const {
   if (node.record().is_removed && !node.record().is_removal_pending) return 0;
-  if (node.pending_boot) return GetBootWatts(node);
+  if (node.lifecycle.pending_boot()) return GetBootWatts(node);
   if (node.GetBmcPowerState() && node.is_metered()) return node.reading->watts;
-  if (!context_.cluster.IsPowered(node)) return context_.config.node.off_watts;
-  double watts = context_.config.node.idle_watts;
+  if (!cluster_.IsPowered(node)) return environment_.config().node.off_watts;
+  double watts = environment_.config().node.idle_watts;
   for (const DiskReport& disk : node.observation.disks) {
-    watts += context_.disk_profile.GetWatts(disk.state);
+    watts += environment_.disk_profile().GetWatts(disk.state);
   }
   return node.is_running() && node.is_metered() ? watts : std::max(watts, node.last_powered_watts);
 }
 
 double PowerMeter::GetClusterWatts() const {
   double watts = 0;
-  for (const auto& [id, node] : context_.cluster.nodes()) watts += GetNodeWatts(node);
+  for (const auto& [id, node] : cluster_.nodes()) watts += GetNodeWatts(node);
   return watts;
 }
 
 double PowerMeter::GetBootWatts(const NodeEntry& node) const {
-  return context_.config.node.boot_watts +
-         node.record().disk_count * context_.disk_profile.spin_up_watts;
+  return environment_.config().node.boot_watts +
+         node.record().disk_count * environment_.disk_profile().spin_up_watts;
 }
 
 double PowerMeter::GetReservedBootWatts(const NodeEntry& node) const {
-  const NodeConfig& server = context_.config.node;
-  return GetBootPeakWatts(server, context_.disk_profile, node.record().disk_count) -
+  const NodeConfig& server = environment_.config().node;
+  return GetBootPeakWatts(server, environment_.disk_profile(), node.record().disk_count) -
          server.off_watts;
 }
 
 double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
-  if (node.pending_boot) return GetReservedBootWatts(node);
+  if (node.lifecycle.pending_boot()) return GetReservedBootWatts(node);
   const size_t disk_count = node.record().disk_count;
   size_t used_disk_count = 0;
   for (size_t index = 0; index < disk_count; ++index) {
@@ -144,20 +140,20 @@ double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
       ++used_disk_count;
     }
   }
-  const NodeConfig& server = context_.config.node;
-  return GetPeakWatts(server, context_.disk_profile, disk_count, used_disk_count) -
+  const NodeConfig& server = environment_.config().node;
+  return GetPeakWatts(server, environment_.disk_profile(), disk_count, used_disk_count) -
          server.off_watts;
 }
 
 bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
-  const std::optional<PowerCap>& cap = context_.cap;
+  const std::optional<PowerCap>& cap = limits_.cap();
   if (!cap) return false;
   size_t machine_count = 0;
   double watts = 0;
-  for (const auto& [id, other] : context_.cluster.nodes()) {
+  for (const auto& [id, other] : cluster_.nodes()) {
     if (other.record().is_removed && !other.record().is_removal_pending) continue;
-    watts += context_.config.node.off_watts;
-    if (id != node.id() && !context_.cluster.IsPowered(other)) continue;
+    watts += environment_.config().node.off_watts;
+    if (id != node.id() && !cluster_.IsPowered(other)) continue;
     ++machine_count;
     if (!cap->max_watts) continue;
     watts += id == node.id() ? GetReservedBootWatts(node) : GetReservedWatts(other);
@@ -170,26 +166,27 @@ bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
 
 Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {
   const bool is_stopping =
-      node.power_state() == NodePowerState::kOff || node.power_off_revision != 0;
-  if (is_stopping && context_.cluster.IsPowered(node)) {
+      node.power_state() == NodePowerState::kOff || node.lifecycle.power_off_revision() != 0;
+  if (is_stopping && cluster_.IsPowered(node)) {
     return kShutdownPollInterval;
   }
-  const std::optional<PowerCap>& cap = context_.cap;
+  const std::optional<PowerCap>& cap = limits_.cap();
   return cap && cap->max_watts ? kWattCapPollInterval : kSteadyPollInterval;
 }
 
 Task<> PowerMeter::PollPeriodically() {
   for (;;) {
     Duration delay = kMaxPollDelay;
-    for (auto& [id, node] : context_.cluster.nodes()) {
+    for (auto& [id, node] : cluster_.nodes()) {
       const Duration interval = GetPollInterval(node);
       delay = std::min(delay, interval);
       const TimePoint poll_time = poll_times_[id];
-      if (poll_time < node.state_change_time || context_.GetTime() - poll_time >= interval) {
+      if (poll_time < node.lifecycle.state_change_time() ||
+          environment_.GetTime() - poll_time >= interval) {
         tasks_.Spawn(PollNode(node));
       }
     }
-    co_await context_.runtime.clock.SleepFor(delay);
+    co_await environment_.clock().SleepFor(delay);
   }
 }
 

@@ -4,8 +4,12 @@
 #include <set>
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/power_limits.h"
 #include "controller/telemetry/energy_ledger.h"
+#include "controller/telemetry/event_log.h"
+#include "power/bmc_client.h"
 
 namespace spindown {
 
@@ -13,7 +17,14 @@ namespace spindown {
 // only user of the BmcClient, and neither meters nor resets a server that fails CheckBmcIdentity.
 class PowerMeter {
  public:
-  PowerMeter(LeaderContext& context, EnergyLedger& ledger) : context_(context), ledger_(ledger) {}
+  PowerMeter(const LeaderEnvironment& environment, BmcClient& bmc, EventLog& events,
+             ClusterState& cluster, const PowerLimits& limits, EnergyLedger& ledger)
+      : environment_(environment),
+        bmc_(bmc),
+        events_(events),
+        cluster_(cluster),
+        limits_(limits),
+        ledger_(ledger) {}
 
   void StartPolling() { tasks_.Spawn(PollPeriodically()); }
   // Requests a reading from every BMC, and waits for them until `deadline`.
@@ -46,7 +57,11 @@ class PowerMeter {
   void StoreReading(NodeEntry& node, Result<BmcReading> reading, TimePoint reading_time);
   Task<> PollPeriodically();
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  BmcClient& bmc_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  const PowerLimits& limits_;
   EnergyLedger& ledger_;
   std::map<NodeId, TimePoint> poll_times_;
   std::set<NodeId> pending_nodes_;

@@ -33,11 +33,10 @@ TEST_F(PowerMeterTest, ServerWhoseBmcFallsSilentInItsShutdownCountsAsOff) {
   script.off_nodes = {3};
   ASSERT_TRUE(WaitForNodeState(3, NodePowerState::kOff, 20s));
   world.RunFor(1500ms);
-  ASSERT_EQ(GetLeader().context().cluster.nodes().at(3).GetBmcPowerState(),
-            BmcPowerState::kPoweringOff);
+  ASSERT_EQ(GetLeader().cluster().nodes().at(3).GetBmcPowerState(), BmcPowerState::kPoweringOff);
   GetServer(3).is_bmc_silent = true;
   world.RunFor(1min);
-  EXPECT_EQ(GetLeader().context().cluster.CountPoweredNodes(), kNodeCount - 1);
+  EXPECT_EQ(GetLeader().cluster().CountPoweredNodes(), kNodeCount - 1);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "controller/membership/directive_publisher.h"
 #include "metadata/copy_rule.h"
 
 namespace spindown {
@@ -50,8 +49,8 @@ bool HasHomeOn(const RunState& run, NodeId node) {
   return std::ranges::any_of(run.homes, [&](const auto& home) { return home.disk.node == node; });
 }
 
-bool IsVolumeAwake(const LeaderContext& context, VolumeId id) {
-  const VolumePlan* const plan = context.planner.FindVolumePlan(id);
+bool IsVolumeAwake(const LeaderView& view, VolumeId id) {
+  const VolumePlan* const plan = view.planner.FindVolumePlan(id);
   return plan == nullptr || plan->power_state != VolumePowerState::kSleeping;
 }
 
@@ -70,16 +69,15 @@ bool IsHomeUnchecked(const ClusterState& cluster, const VolumeReport& report,
 // Returns the distinct partner lists of the runs that have a home on `node` and a partner. Sleeping
 // volumes are included, because the plan may rely on their powered homes too. The list of an awake
 // volume omits unchecked homes, so it can be empty.
-std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderContext& context,
-                                                const NodeEntry& node) {
-  const ClusterState& cluster = context.cluster;
+std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderView& view, const NodeEntry& node) {
+  const ClusterState& cluster = view.cluster;
   std::set<std::vector<NodeId>> groups;
   for (const VolumeId id : node.home_volumes) {
     const VolumeObservation& volume = cluster.volumes().at(id).observation;
-    const bool is_blocked = volume.report.phase == ManagerPhase::kRecovering &&
-                            !volume.report.blocked_reason.empty() &&
-                            context.GetTime() - node.state_change_time >= kBlockedRecoveryTimeout;
-    const bool requires_check = IsVolumeAwake(context, id) && !is_blocked;
+    const bool is_blocked =
+        volume.report.phase == ManagerPhase::kRecovering && !volume.report.blocked_reason.empty() &&
+        view.environment.GetTime() - node.lifecycle.state_change_time() >= kBlockedRecoveryTimeout;
+    const bool requires_check = IsVolumeAwake(view, id) && !is_blocked;
     for (const RunState& run : volume.state.runs) {
       if (!HasHomeOn(run, node.id()) || !HasPartner(cluster, run, node.id())) continue;
       std::vector<NodeId> partners;
@@ -95,7 +93,7 @@ std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderContext& context,
 
 }  // namespace
 
-std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& node) {
+std::string FindPowerOffObstacle(const LeaderView& view, const NodeEntry& node) {
   const std::string name = FormatNodeName(node.id());
   if (node.record().bmc_url.empty()) return fmt::format("{} has no BMC", name);
   if (node.observation.is_bmc_rejected) return fmt::format("the BMC of {} is rejected", name);
@@ -103,15 +101,15 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
   if (const uint32_t count = node.SumOccupancy().stream_count; count > 0) {
     return fmt::format("{} holds {} log streams", name, count);
   }
-  if (const NodePlan* const plan = context.planner.FindNodePlan(node.id());
+  if (const NodePlan* const plan = view.planner.FindNodePlan(node.id());
       plan != nullptr && plan->is_power_off_deferred) {
     return fmt::format("{} reclaims the log records of another draining node", name);
   }
   for (const VolumeId id : node.home_volumes) {
-    const VolumeEntry& volume = context.cluster.volumes().at(id);
+    const VolumeEntry& volume = view.cluster.volumes().at(id);
     for (const RunState& run : volume.observation.state.runs) {
       if (!HasHomeOn(run, node.id())) continue;
-      if (IsVolumeAwake(context, id) && HoldsLastPoweredHome(context.cluster, run, node.id())) {
+      if (IsVolumeAwake(view, id) && HoldsLastPoweredHome(view.cluster, run, node.id())) {
         return fmt::format("{} holds the last powered home of awake volume {}", name,
                            volume.record().name);
       }
@@ -122,18 +120,18 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
 
 void PowerOffSequencer::ApplyPlan() {
   std::vector<Candidate> candidates;
-  for (auto& [id, node] : context_.cluster.nodes()) {
+  for (auto& [id, node] : cluster_.nodes()) {
     if (!node.is_running() || committing_nodes_.contains(id)) continue;
     const bool is_draining = node.power_state() == NodePowerState::kDraining;
-    const bool is_permitted = node.power_off_revision == node.record_revision;
+    const bool is_permitted = node.lifecycle.power_off_revision() == node.record_revision;
     if (ShouldPowerOff(node) != is_draining) {
       commits_.Spawn(
           CommitPowerState(node, is_draining ? NodePowerState::kOn : NodePowerState::kDraining));
     } else if (!is_draining) {
       continue;
-    } else if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) {
-      node.power_off_revision = node.record_revision;
-    } else if (!FindPowerOffObstacle(context_, node).empty()) {
+    } else if (view_.limits.is_powering_off()) {
+      node.lifecycle.PermitPowerOff(node.record_revision);
+    } else if (!FindPowerOffObstacle(view_, node).empty()) {
       // A new revision of the record revokes the permission.
       if (is_permitted) commits_.Spawn(CommitPowerState(node, NodePowerState::kDraining));
     } else if (!is_permitted && verification_.empty() && !confirming_nodes_.contains(id)) {
@@ -145,23 +143,25 @@ void PowerOffSequencer::ApplyPlan() {
 
 bool PowerOffSequencer::ShouldPowerOff(const NodeEntry& node) const {
   if (!node.observation.has_power_control()) return false;
-  if (context_.shutdown_phase == ShutdownPhase::kPoweringOff) return true;
-  if (!context_.cap && node.rejoin_time > context_.GetTime() - kRejoinHoldTime) return false;
-  return !context_.planner.ShouldBePowered(node.id());
+  if (view_.limits.is_powering_off()) return true;
+  if (!view_.limits.cap() &&
+      node.lifecycle.rejoin_time() > environment_.GetTime() - kRejoinHoldTime)
+    return false;
+  return !view_.planner.ShouldBePowered(node.id());
 }
 
 Task<> PowerOffSequencer::CommitPowerState(NodeEntry& node, NodePowerState state) {
-  if (state == NodePowerState::kOn) context_.runtime.probes.RecordHit("controller.drain_cancelled");
+  if (state == NodePowerState::kOn) environment_.probes().RecordHit("controller.drain_cancelled");
   committing_nodes_.insert(node.id());
-  node.power_off_revision = 0;
+  node.lifecycle.RevokePowerOff();
   if (state == NodePowerState::kDraining) {
-    node.state_reason = context_.shutdown_phase == ShutdownPhase::kPoweringOff
-                            ? "power emergency"
-                            : context_.planner.plan().nodes.at(node.id()).reason;
+    node.lifecycle.SetDrainReason(view_.limits.is_powering_off()
+                                      ? "power emergency"
+                                      : view_.planner.plan().nodes.at(node.id()).reason);
   }
   NodeRecord record = node.record();
   record.power_state = state;
-  const Result<> swapped = co_await context_.cluster.SwapNodeRecord(std::move(record));
+  const Result<> swapped = co_await cluster_.SwapNodeRecord(std::move(record));
   committing_nodes_.erase(node.id());
   if (!swapped && swapped.error().code != ErrorCode::kConflict) {
     spdlog::error("cannot set node {} to {}: {}", FormatNodeName(node.id()), FormatEnum(state),
@@ -170,51 +170,53 @@ Task<> PowerOffSequencer::CommitPowerState(NodeEntry& node, NodePowerState state
 }
 
 Task<> PowerOffSequencer::VerifyCandidates(std::vector<Candidate> candidates) {
-  if (const Result<> refreshed = co_await context_.cluster.RefreshVolumeStates(); !refreshed) {
+  if (const Result<> refreshed = co_await cluster_.RefreshVolumeStates(); !refreshed) {
     spdlog::error("cannot verify a power-off: {}", refreshed.error().message);
     co_return;
   }
   std::set<NodeId> partners;
   for (const Candidate& candidate : candidates) {
     if (!IsEligible(candidate)) {
-      context_.runtime.probes.RecordHit("controller.power_off_verification_failed");
+      environment_.probes().RecordHit("controller.power_off_verification_failed");
       continue;
     }
-    PartnerGroups groups = ListPartnerGroups(context_, *candidate.node);
+    PartnerGroups groups = ListPartnerGroups(view_, *candidate.node);
     for (const std::vector<NodeId>& group : groups) partners.insert(group.begin(), group.end());
     confirming_nodes_.insert(candidate.node->id());
     confirmations_.Spawn(PermitAfterHeartbeats(candidate, std::move(groups)));
   }
-  for (const NodeId id : partners) RequestHeartbeat(context_, context_.cluster.nodes().at(id));
-  context_.cluster.changed().Set();
+  for (const NodeId id : partners) prober_.RequestHeartbeat(cluster_.nodes().at(id));
+  cluster_.changed().Set();
 }
 
 bool PowerOffSequencer::IsEligible(const Candidate& candidate) const {
   const NodeEntry& node = *candidate.node;
   return node.record_revision == candidate.draining_revision && node.is_running() &&
-         ShouldPowerOff(node) && FindPowerOffObstacle(context_, node).empty();
+         ShouldPowerOff(node) && FindPowerOffObstacle(view_, node).empty();
 }
 
 // After a timeout ApplyPlan repeats the verification, so no permission uses an old heartbeat.
 Task<> PowerOffSequencer::PermitAfterHeartbeats(Candidate candidate, PartnerGroups groups) {
-  const TimePoint verification_time = context_.GetTime();
+  const TimePoint verification_time = environment_.GetTime();
   const TimePoint deadline =
-      verification_time + context_.config.node.heartbeat_interval + kHeartbeatMargin;
+      verification_time + environment_.config().node.heartbeat_interval + kHeartbeatMargin;
   const auto has_confirmed_partner = [&](const std::vector<NodeId>& group) {
     return std::ranges::any_of(group, [&](NodeId id) {
-      const NodeEntry& partner = context_.cluster.nodes().at(id);
-      return partner.heartbeat_time > verification_time && StaysPowered(partner);
+      const NodeEntry& partner = cluster_.nodes().at(id);
+      return partner.lifecycle.heartbeat_time() > verification_time && StaysPowered(partner);
     });
   };
-  while (context_.GetTime() < deadline) {
+  while (environment_.GetTime() < deadline) {
     if (std::ranges::all_of(groups, has_confirmed_partner)) {
-      if (IsEligible(candidate)) candidate.node->power_off_revision = candidate.draining_revision;
+      if (IsEligible(candidate)) {
+        candidate.node->lifecycle.PermitPowerOff(candidate.draining_revision);
+      }
       break;
     }
-    co_await context_.runtime.clock.SleepFor(kHeartbeatPollInterval);
+    co_await environment_.clock().SleepFor(kHeartbeatPollInterval);
   }
   confirming_nodes_.erase(candidate.node->id());
-  context_.cluster.changed().Set();
+  cluster_.changed().Set();
 }
 
 }  // namespace spindown

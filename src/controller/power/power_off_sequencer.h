@@ -5,12 +5,15 @@
 #include <utility>
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/membership/node_prober.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/leader_view.h"
 
 namespace spindown {
 
 // Returns what keeps `node` from powering off, according to the cache. Empty if nothing does.
-std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& node);
+std::string FindPowerOffObstacle(const LeaderView& view, const NodeEntry& node);
 
 // Powers off the nodes that the plan does not need, in steps that any later leader can repeat:
 //
@@ -23,7 +26,9 @@ std::string FindPowerOffObstacle(const LeaderContext& context, const NodeEntry& 
 // Cancelling a drain changes that revision, so either the cancellation or the power-off fails.
 class PowerOffSequencer {
  public:
-  explicit PowerOffSequencer(LeaderContext& context) : context_(context) {}
+  PowerOffSequencer(const LeaderEnvironment& environment, ClusterState& cluster,
+                    const LeaderView& view, NodeProber& prober)
+      : environment_(environment), cluster_(cluster), view_(view), prober_(prober) {}
 
   void ApplyPlan();
 
@@ -41,7 +46,10 @@ class PowerOffSequencer {
   bool IsEligible(const Candidate& candidate) const;
   Task<> PermitAfterHeartbeats(Candidate candidate, PartnerGroups groups);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  ClusterState& cluster_;
+  const LeaderView& view_;
+  NodeProber& prober_;
   std::set<NodeId> committing_nodes_;
   std::set<NodeId> confirming_nodes_;  // In step 3.
   TaskScope commits_;

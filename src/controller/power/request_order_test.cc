@@ -19,7 +19,7 @@ class PowerSourceTest : public ControllerFixture {
     const RestoreRequest request{.origin = std::move(origin), .is_for_all_sources = false};
     return Await(GetLeader().RestorePower(request)).has_value();
   }
-  std::optional<PowerCap> GetCap() { return GetLeader().context().cap; }
+  std::optional<PowerCap> GetCap() { return GetLeader().limits().cap(); }
 };
 
 TEST_F(PowerSourceTest, RestoreThatEndsNothingSupersedesEarlierRequestsAfterAFailover) {

@@ -27,7 +27,7 @@ Task<> RequestGracefulShutdown(PowerMeter& meter, NodeEntry& node) {
 }  // namespace
 
 Task<Result<>> ShutdownService::Load() {
-  Result<> loaded = co_await context_.store.LoadSingleton(emergency_);
+  Result<> loaded = co_await store_.LoadSingleton(emergency_);
   if (!loaded) co_return loaded;
   if (emergency_ && emergency_->sources.empty()) emergency_->sources = {""};
   co_return co_await order_.Load();
@@ -40,7 +40,7 @@ std::vector<std::string> ShutdownService::GetEmergencySources() const {
 void ShutdownService::ResumeEmergency(WallTime process_start_time) {
   if (!emergency_) return;
   const bool has_surviving_node = std::ranges::any_of(emergency_->boots, [&](const NodeBoot& boot) {
-    return context_.cluster.nodes().at(boot.node).heartbeat_boot_id == boot.boot_id;
+    return cluster_.nodes().at(boot.node).lifecycle.heartbeat_boot_id() == boot.boot_id;
   });
   if (has_surviving_node || process_start_time <= emergency_->start_time) {
     procedure_.Spawn(RunEmergency());
@@ -50,14 +50,14 @@ void ShutdownService::ResumeEmergency(WallTime process_start_time) {
 }
 
 void ShutdownService::ApplyPlan() {
-  if (context_.shutdown_phase != ShutdownPhase::kPoweringOff) return;
-  if (context_.runtime.clock.GetWallTime() >=
-      emergency_->deadline + context_.config.controller.emergency_hold_time) {
+  if (!limits_.is_powering_off()) return;
+  if (environment_.clock().GetWallTime() >=
+      emergency_->deadline + environment_.config().controller.emergency_hold_time) {
     tasks_.Spawn(HandlePowerReturn("the controller still has power long after the deadline"));
     return;
   }
-  for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (!context_.cluster.IsPowered(node)) {
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (!cluster_.IsPowered(node)) {
       unpowered_nodes_.insert(id);
     } else if (unpowered_nodes_.contains(id)) {
       tasks_.Spawn(HandlePowerReturn("a server has powered on without a command"));
@@ -67,14 +67,13 @@ void ShutdownService::ApplyPlan() {
 }
 
 Task<Result<ShutdownOutcome>> ShutdownService::Quiesce() {
-  const TimePoint start_time = context_.GetTime();
+  const TimePoint start_time = environment_.GetTime();
   if (!emergency_) {
-    context_.events.RecordEvent("quiesce", kClusterSubject, "planned shutdown");
+    events_.RecordEvent("quiesce", kClusterSubject, "planned shutdown");
     procedure_.CancelAll();
     procedure_.Spawn(ResumeAfterQuiesce());
     SetPhase(ShutdownPhase::kQuiescing);
-    co_await context_.planner.WaitUntil([&] { return FindUnsealedVolume().empty(); },
-                                        kQuiesceTimeout);
+    co_await planner_.WaitUntil([&] { return FindUnsealedVolume().empty(); }, kQuiesceTimeout);
   }
   co_await SaveState();
   co_return MakeOutcome(start_time, FindUnsealedVolume());
@@ -88,14 +87,14 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
   std::vector<std::string> sources = GetEmergencySources();
   const std::string source = sources.size() < kMaxSourceCount ? origin.source : "";
   if (std::ranges::count(sources, source) == 0) sources.push_back(source);
-  const TimePoint start_time = context_.GetTime();
-  const WallTime now = context_.runtime.clock.GetWallTime();
+  const TimePoint start_time = environment_.GetTime();
+  const WallTime now = environment_.clock().GetWallTime();
   if (!emergency_ || now + deadline < emergency_->deadline) {
-    context_.events.RecordEvent("emergency_started", kClusterSubject,
-                                fmt::format("the deadline is in {} s{}", ToSeconds(deadline),
-                                            DescribeSource(origin.source)));
+    events_.RecordEvent("emergency_started", kClusterSubject,
+                        fmt::format("the deadline is in {} s{}", ToSeconds(deadline),
+                                    DescribeSource(origin.source)));
     emergency_ = {.start_time = now, .deadline = now + deadline, .sources = sources};
-    for (const auto& [id, node] : context_.cluster.nodes()) {
+    for (const auto& [id, node] : cluster_.nodes()) {
       emergency_->boots.push_back({id, node.record().boot_id});
     }
     tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
@@ -105,8 +104,7 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
     emergency_->sources = sources;
     tasks_.Spawn(SaveState());
   }
-  co_await context_.planner.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
-                                      deadline);
+  co_await planner_.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); }, deadline);
   if (!emergency_) co_return MakeOutcome(start_time, "the emergency has ended");
   const std::string obstacle = FindPoweredNode();
   co_return MakeOutcome(start_time, obstacle.empty() ? FindUnsealedVolume() : obstacle);
@@ -127,44 +125,44 @@ Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
   SetPhase(ShutdownPhase::kNone);
   // A restore that ends nothing must still supersede an emergency that arrives late.
   if (!std::exchange(emergency_, std::nullopt)) co_return co_await SaveEmergency();
-  context_.cluster.observation().should_reclaim_all = false;
-  context_.emergency_recovery_deadline =
-      context_.GetTime() + GetShutdownTimeout(context_.config) +
-      context_.ToClockDuration(context_.config.controller.boot_interval *
-                               std::ssize(context_.cluster.nodes()));
-  context_.events.RecordEvent("emergency_ended", kClusterSubject, std::move(reason));
+  cluster_.observation().should_reclaim_all = false;
+  limits_.SetRecoveryDeadline(
+      environment_.GetTime() + environment_.GetShutdownTimeout() +
+      environment_.ToClockDuration(environment_.config().controller.boot_interval *
+                                   std::ssize(cluster_.nodes())));
+  events_.RecordEvent("emergency_ended", kClusterSubject, std::move(reason));
   co_return co_await SaveEmergency();
 }
 
 void ShutdownService::SetPhase(ShutdownPhase phase) {
-  context_.shutdown_phase = phase;
+  limits_.SetShutdownPhase(phase);
   unpowered_nodes_.clear();
-  context_.cluster.changed().Set();
+  cluster_.changed().Set();
 }
 
 Task<> ShutdownService::RunEmergency() {
-  Planner& planner = context_.planner;
-  const TimePoint shutdown_time = context_.GetTime() +
-                                  (emergency_->deadline - context_.runtime.clock.GetWallTime()) -
-                                  context_.ToClockDuration(context_.config.node.shutdown_time);
-  const auto get_time_left = [&] { return shutdown_time - context_.GetTime(); };
+  Planner& planner = planner_;
+  const TimePoint shutdown_time =
+      environment_.GetTime() + (emergency_->deadline - environment_.clock().GetWallTime()) -
+      environment_.ToClockDuration(environment_.config().node.shutdown_time);
+  const auto get_time_left = [&] { return shutdown_time - environment_.GetTime(); };
 
-  if (context_.shutdown_phase != ShutdownPhase::kPoweringOff) {
+  if (!limits_.is_powering_off()) {
     SetPhase(ShutdownPhase::kQuiescing);
-    context_.cluster.observation().should_reclaim_all = get_time_left() > kReclaimMargin;
+    cluster_.observation().should_reclaim_all = get_time_left() > kReclaimMargin;
     co_await planner.WaitUntil(
         [&] { return FindUnsealedVolume().empty() && !HasReclaimableData(); },
         get_time_left() - kReclaimMargin);
-    context_.cluster.observation().should_reclaim_all = false;
+    cluster_.observation().should_reclaim_all = false;
     co_await planner.WaitUntil([&] { return FindUnsealedVolume().empty(); },
                                std::max(get_time_left() - kSealMargin, kMinSealTime));
     SetPhase(ShutdownPhase::kPoweringOff);
   }
 
   // A node cannot commit kOff while the metadata store is unreachable.
-  co_await context_.runtime.clock.SleepFor(kPowerOffTimeout);
-  for (auto& [id, node] : context_.cluster.nodes()) {
-    if (context_.cluster.IsPowered(node) && node.power_state() != NodePowerState::kOff &&
+  co_await environment_.clock().SleepFor(kPowerOffTimeout);
+  for (auto& [id, node] : cluster_.nodes()) {
+    if (cluster_.IsPowered(node) && node.power_state() != NodePowerState::kOff &&
         node.observation.has_power_control()) {
       tasks_.Spawn(RequestGracefulShutdown(meter_, node));
     }
@@ -172,12 +170,12 @@ Task<> ShutdownService::RunEmergency() {
 }
 
 Task<> ShutdownService::ResumeAfterQuiesce() {
-  co_await context_.runtime.clock.SleepFor(kQuiesceDuration);
+  co_await environment_.clock().SleepFor(kQuiesceDuration);
   SetPhase(ShutdownPhase::kNone);
 }
 
 Task<> ShutdownService::HandlePowerReturn(const char* evidence) {
-  context_.runtime.probes.RecordHit("controller.power_returned");
+  environment_.probes().RecordHit("controller.power_returned");
   const Result<> ended = co_await EndEmergency(evidence);
   if (!ended) spdlog::error("cannot end the emergency: {}", ended.error().message);
 }
@@ -193,20 +191,20 @@ Task<> ShutdownService::SaveState() {
   const Result<> saved = co_await SaveEmergency();
   if (!saved) spdlog::error("cannot save the emergency: {}", saved.error().message);
   co_await ledger_.Save();
-  co_await context_.planner.SaveHistory();
+  co_await planner_.SaveHistory();
 }
 
 bool ShutdownService::HasReclaimableData() const {
-  return std::ranges::any_of(context_.cluster.volumes(), [&](const auto& entry) {
+  return std::ranges::any_of(cluster_.volumes(), [&](const auto& entry) {
     return std::ranges::any_of(
         entry.second.observation.report.home_disks, [&](const HomeDiskReport& home) {
-          return home.pending_bytes > 0 && context_.cluster.IsDiskReachable(home.disk);
+          return home.pending_bytes > 0 && cluster_.IsDiskReachable(home.disk);
         });
   });
 }
 
 std::string ShutdownService::FindUnsealedVolume() const {
-  for (const auto& [id, volume] : context_.cluster.volumes()) {
+  for (const auto& [id, volume] : cluster_.volumes()) {
     if (std::ranges::any_of(volume.observation.state.streams,
                             [](const StreamRecord& stream) { return !stream.end_index; })) {
       return fmt::format("volume {} has an open log stream", volume.record().name);
@@ -216,8 +214,8 @@ std::string ShutdownService::FindUnsealedVolume() const {
 }
 
 std::string ShutdownService::FindPoweredNode() const {
-  for (const auto& [id, node] : context_.cluster.nodes()) {
-    if (context_.cluster.IsPowered(node) && !node.record().bmc_url.empty()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (cluster_.IsPowered(node) && !node.record().bmc_url.empty()) {
       return fmt::format("{} is still powered", FormatNodeName(id));
     }
   }
@@ -225,9 +223,9 @@ std::string ShutdownService::FindPoweredNode() const {
 }
 
 ShutdownOutcome ShutdownService::MakeOutcome(TimePoint start_time, std::string obstacle) const {
-  ShutdownOutcome outcome{.elapsed = context_.GetTime() - start_time,
+  ShutdownOutcome outcome{.elapsed = environment_.GetTime() - start_time,
                           .obstacle = std::move(obstacle)};
-  for (const auto& [id, volume] : context_.cluster.volumes()) {
+  for (const auto& [id, volume] : cluster_.volumes()) {
     outcome.offloaded_bytes += volume.observation.report.offloaded_bytes;
   }
   return outcome;

@@ -5,11 +5,16 @@
 #include <string>
 #include <vector>
 
+#include "controller/election/leader_store.h"
 #include "controller/operations.h"
 #include "controller/power/power_meter.h"
 #include "controller/power/request_order.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
 #include "controller/telemetry/energy_ledger.h"
+#include "controller/telemetry/event_log.h"
 
 namespace spindown {
 
@@ -21,8 +26,17 @@ namespace spindown {
 // controller.emergency_hold_seconds.
 class ShutdownService {
  public:
-  ShutdownService(LeaderContext& context, PowerMeter& meter, EnergyLedger& ledger)
-      : context_(context), meter_(meter), ledger_(ledger) {}
+  ShutdownService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                  ClusterState& cluster, Planner& planner, PowerLimits& limits, PowerMeter& meter,
+                  EnergyLedger& ledger)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits),
+        meter_(meter),
+        ledger_(ledger) {}
 
   Task<Result<>> Load();
   // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
@@ -37,20 +51,6 @@ class ShutdownService {
   bool is_emergency() const { return emergency_.has_value(); }
 
  private:
-  struct NodeBoot {
-    NodeId node = 0;
-    BootId boot_id = 0;
-  };
-  // Exists during an emergency.
-  struct EmergencyRecord {
-    static constexpr std::string_view kKeyPrefix = "emergency";
-
-    WallTime start_time;
-    WallTime deadline;
-    std::vector<NodeBoot> boots;  // At `start_time`.
-    std::vector<std::string> sources;
-  };
-
   void SetPhase(ShutdownPhase phase);
   Task<Result<>> EndEmergency(std::string reason);
   Task<> RunEmergency();
@@ -64,11 +64,16 @@ class ShutdownService {
   std::string FindPoweredNode() const;
   ShutdownOutcome MakeOutcome(TimePoint start_time, std::string obstacle) const;
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  PowerLimits& limits_;
   PowerMeter& meter_;
   EnergyLedger& ledger_;
   std::optional<EmergencyRecord> emergency_;
-  RequestOrder order_{context_.store, "emergency"};
+  RequestOrder order_{store_, "emergency"};
   std::set<NodeId> unpowered_nodes_;  // Seen off during this emergency.
   Semaphore save_mutex_{1};
   TaskScope tasks_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/text.h"
-
 namespace spindown {
 namespace {
 
@@ -35,9 +33,15 @@ void AddCounters(const VolumeReport& source, VolumeReport& target) {
   }
 }
 
-std::optional<BmcPowerState> NodeEntry::GetBmcPowerState() const {
-  if (!reading || reading_time < min_reading_time) return std::nullopt;
-  return reading->power_state;
+void NodeEntry::SetReading(BmcReading new_reading, TimePoint request_time) {
+  lifecycle.RecordBmcPowerState(new_reading.power_state, request_time);
+  reading = std::move(new_reading);
+  reading_time = request_time;
+}
+
+void NodeEntry::ClearReading() {
+  lifecycle.RecordBmcPowerState(std::nullopt, reading_time);
+  reading.reset();
 }
 
 DiskOccupancy NodeEntry::SumOccupancy() const {
@@ -79,6 +83,16 @@ VolumeEntry* ClusterState::FindVolume(VolumeId id) {
   return found == volumes_.end() ? nullptr : &found->second;
 }
 
+const NodeEntry* ClusterState::FindNode(NodeId id) const {
+  const auto found = nodes_.find(id);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+const VolumeEntry* ClusterState::FindVolume(VolumeId id) const {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? nullptr : &found->second;
+}
+
 DiskOccupancy* ClusterState::FindOccupancy(DiskId disk) {
   NodeEntry* const node = FindNode(disk.node);
   if (node == nullptr || disk.index >= node->occupancy.size()) return nullptr;
@@ -104,14 +118,15 @@ bool ClusterState::IsDiskReachable(DiskId disk) const {
 bool ClusterState::IsPowered(const NodeEntry& node) const {
   // A removal stays pending until the server has shut down.
   if (node.record().is_removed) return node.record().is_removal_pending;
-  if (node.power_state() == NodePowerState::kOn || node.pending_boot) return true;
+  if (node.power_state() == NodePowerState::kOn || node.lifecycle.pending_boot()) return true;
   const std::optional<BmcPowerState> state = node.GetBmcPowerState();
   const bool is_outdated = state == BmcPowerState::kPoweringOff && node.is_bmc_silent;
   if (state && !is_outdated) return *state != BmcPowerState::kOff;
   if (node.record().commanded_boot_id > node.record().boot_id) return true;
   // A node that has committed kOff shuts down even if its BMC is silent.
   return node.power_state() != NodePowerState::kOff ||
-         runtime_.clock.GetTime() - node.state_change_time < GetShutdownTimeout(config_);
+         environment_.GetTime() - node.lifecycle.state_change_time() <
+             environment_.GetShutdownTimeout();
 }
 
 uint32_t ClusterState::CountPoweredNodes() const {
@@ -134,27 +149,6 @@ VolumeReport ClusterState::SumVolumeCounters() const {
   return total;
 }
 
-void ClusterState::SetNodeState(NodeEntry& node, NodePowerState state, std::string reason) {
-  const NodePowerState previous = std::exchange(node.observation.power_state, state);
-  if (previous == state) return;
-  node.state_change_time = runtime_.clock.GetTime();
-  // The BMC can report a shutdown before the controller learns of it.
-  const bool stays_off = previous == NodePowerState::kDraining &&
-                         (state == NodePowerState::kOff || state == NodePowerState::kFailed) &&
-                         node.GetBmcPowerState() == BmcPowerState::kOff;
-  if (!stays_off) node.min_reading_time = node.state_change_time;
-  node.state_reason = reason;
-  node.power_off_revision = 0;
-  if (!node.is_running()) node.report_time.reset();
-  for (DiskReport& disk : node.observation.disks) {
-    if (node.is_running() && disk.state == DiskState::kOff) disk.state = DiskState::kStandby;
-    if (!node.is_running() && disk.state != DiskState::kFailed) disk.state = DiskState::kOff;
-  }
-  events_.RecordEvent(fmt::format("node_{}", FormatEnum(state)), FormatNodeName(node.id()),
-                      std::move(reason));
-  changed_.Set();
-}
-
 Task<Result<>> ClusterState::RefreshNode(NodeId id) {
   Result<Stored<NodeRecord>> stored = co_await store_.Get<NodeRecord>(id);
   if (!stored) co_return ForwardError(stored);
@@ -171,7 +165,7 @@ Task<Result<>> ClusterState::SwapNodeRecord(NodeRecord record) {
     ApplyNodeRecord({std::move(record), *revision});
     co_return {};
   }
-  runtime_.probes.RecordHit("controller.node_record_conflict");
+  environment_.probes().RecordHit("controller.node_record_conflict");
   if (Result<> refreshed = co_await RefreshNode(id); !refreshed) co_return refreshed;
   co_return ForwardError(revision);
 }
@@ -189,14 +183,11 @@ Task<Result<>> ClusterState::UpdateNodeRecord(const NodeEntry& node,
 void ClusterState::AddNode(const NodeRecord& record) {
   NodeObservation& observation = observation_.nodes[record.id];
   observation.record = record;
-  observation.power_state = record.is_removed ? NodePowerState::kOff : record.power_state;
-  const TimePoint now = runtime_.clock.GetTime();
-  nodes_.emplace(
-      record.id,
-      NodeEntry{.observation = observation, .state_change_time = now, .heartbeat_time = now});
+  nodes_.emplace(record.id,
+                 NodeEntry{.observation = observation,
+                           .lifecycle = {observation, environment_.clock(), events_, changed_}});
 }
 
-// A node that is not running becomes so only through a heartbeat.
 void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
   if (!nodes_.contains(stored.record.id)) AddNode(stored.record);
   NodeEntry& node = nodes_.at(stored.record.id);
@@ -205,7 +196,7 @@ void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
   const NodeRecord& record = node.record();
   node.record_revision = stored.revision;
   domains_.SetNode(record);
-  node.peer = runtime_.network.ResolvePeer(record.address);
+  node.peer = environment_.network().ResolvePeer(record.address);
   node.observation.disks.resize(
       record.disk_count, {.state = node.is_running() ? DiskState::kStandby : DiskState::kOff});
   for (size_t index = 0; index < std::min<size_t>(record.disk_count, record.verified_times.size());
@@ -217,22 +208,9 @@ void ClusterState::ApplyNodeRecord(Stored<NodeRecord> stored) {
   changed_.Set();
 
   if (record.bmc_url != previous.bmc_url || record.system_uuid != previous.system_uuid) {
-    node.reading.reset();
+    node.ClearReading();
   }
-  const bool is_new_boot = record.boot_id != previous.boot_id;
-  if (is_new_boot) node.report_time.reset();
-  if (record.is_removed) {
-    node.pending_boot.reset();
-    SetNodeState(node, NodePowerState::kOff, "removed by the operator");
-  } else if (record.power_state == NodePowerState::kOff) {
-    if (!is_new_boot && previous.power_state == NodePowerState::kOff) return;
-    const bool was_draining = node.power_state() == NodePowerState::kDraining;
-    SetNodeState(node, NodePowerState::kOff, was_draining ? node.state_reason : "drained");
-  } else if (node.is_running()) {
-    const bool is_draining = record.power_state == NodePowerState::kDraining;
-    SetNodeState(node, record.power_state,
-                 is_draining ? node.state_reason : "the power-off was cancelled");
-  }
+  node.lifecycle.ApplyRecord(previous);
 }
 
 void ClusterState::ApplyVolumeRecord(Stored<VolumeRecord> stored) {

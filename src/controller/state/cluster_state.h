@@ -9,6 +9,8 @@
 
 #include "base/config/config.h"
 #include "controller/election/leader_store.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/node_lifecycle.h"
 #include "controller/state/trigger.h"
 #include "controller/telemetry/event_log.h"
 #include "metadata/failure_domain.h"
@@ -16,19 +18,6 @@
 #include "power/bmc_client.h"
 
 namespace spindown {
-
-// Converts model time to the unscaled time of Runtime::clock, on which the controller's timers run.
-inline Duration ToClockDuration(const Config& config, Duration model_duration) {
-  return std::chrono::duration_cast<Duration>(model_duration / config.time_scale);
-}
-
-// Clock time after which a boot or a shutdown is considered to have failed.
-inline Duration GetBootTimeout(const Config& config) {
-  return ToClockDuration(config, config.node.boot_time * 3 / 2) + 20s;
-}
-inline Duration GetShutdownTimeout(const Config& config) {
-  return ToClockDuration(config, config.node.shutdown_time * 2) + 5s;
-}
 
 // Adds the cumulative counters of `source` to those of `target`.
 void AddCounters(const VolumeReport& source, VolumeReport& target);
@@ -39,26 +28,13 @@ struct DiskOccupancy {
   uint32_t stream_count = 0;
 };
 
-struct PendingBoot {
-  TimePoint start_time;
-  bool is_commanded = false;  // By this leader. False for a boot that the BMC reported.
-  // Heartbeats up to this boot ID come from a process that the BMC is ending.
-  BootId ignored_boot_id = 0;
-};
-
 // What the leader knows about a node. Times are of Runtime::clock.
 struct NodeEntry {
   NodeObservation& observation;
+  NodeLifecycle lifecycle;
   Revision record_revision = 0;
   PeerId peer{};
-  TimePoint state_change_time;
-  TimePoint min_reading_time;  // An earlier BMC reading may predate a change of power.
-  std::string state_reason;
-
-  BootId heartbeat_boot_id = 0;  // 0 before the first heartbeat of this term.
   uint32_t process_id = 0;
-  TimePoint heartbeat_time;
-  std::optional<TimePoint> report_time;  // Of the last report of the current boot.
   // The version of the node's latest directive, until a heartbeat acknowledges it.
   std::optional<ControlVersion> unacknowledged_version;
 
@@ -69,9 +45,6 @@ struct NodeEntry {
   double last_powered_watts = 0;  // Of the last reading in the state kOn.
   // The BMC's energy counter, or else the integral of its watts in this term.
   std::optional<double> metered_joules;
-  std::optional<PendingBoot> pending_boot;
-  std::optional<TimePoint> rejoin_time;  // After the last failure or restart.
-  Revision power_off_revision = 0;       // The revision of the record for which P3 was verified.
 
   std::vector<DiskOccupancy> occupancy;
   std::set<VolumeId> home_volumes;  // Those whose state lists a home on this node.
@@ -80,12 +53,11 @@ struct NodeEntry {
   NodeId id() const { return observation.record.id; }
   const NodeRecord& record() const { return observation.record; }
   NodePowerState power_state() const { return observation.power_state; }
-  bool is_running() const {
-    return power_state() == NodePowerState::kOn || power_state() == NodePowerState::kDraining;
-  }
+  bool is_running() const { return lifecycle.is_running(); }
   bool is_metered() const { return reading && reading->has_watts && !is_bmc_silent; }
-  // Unset if the BMC has not answered since the last change of `power_state`.
-  std::optional<BmcPowerState> GetBmcPowerState() const;
+  std::optional<BmcPowerState> GetBmcPowerState() const { return lifecycle.GetBmcPowerState(); }
+  void SetReading(BmcReading new_reading, TimePoint request_time);
+  void ClearReading();
   DiskOccupancy SumOccupancy() const;
   bool IsDiskRetired(uint32_t index) const;
 };
@@ -107,8 +79,8 @@ struct VolumeEntry {
 // VolumeEntry can be erased at any suspension.
 class ClusterState {
  public:
-  ClusterState(Runtime& runtime, const Config& config, LeaderStore& store, EventLog& events)
-      : runtime_(runtime), config_(config), store_(store), events_(events) {}
+  ClusterState(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events)
+      : environment_(environment), store_(store), events_(events) {}
 
   Task<Result<>> Load();
 
@@ -118,7 +90,9 @@ class ClusterState {
   const std::map<NodeId, NodeEntry>& nodes() const { return nodes_; }
   const std::map<VolumeId, VolumeEntry>& volumes() const { return volumes_; }
   const FailureDomainMap& domains() const { return domains_; }
-  // Both return null for an unknown ID.
+  // These return null for an unknown ID.
+  const NodeEntry* FindNode(NodeId id) const;
+  const VolumeEntry* FindVolume(VolumeId id) const;
   NodeEntry* FindNode(NodeId id);
   VolumeEntry* FindVolume(VolumeId id);
   // Returns kOff for an unknown disk.
@@ -141,11 +115,10 @@ class ClusterState {
   uint64_t home_change_count() const { return home_change_count_; }
   // When a node last joined with an emptied or rolled-back log.
   std::optional<TimePoint> log_reset_time() const { return log_reset_time_; }
-  void RecordLogReset() { log_reset_time_ = runtime_.clock.GetTime(); }
+  void RecordLogReset() { log_reset_time_ = environment_.GetTime(); }
   // Held from deriving a new VolumeRecord until it is committed and applied.
   Semaphore& placement_mutex() { return placement_mutex_; }
 
-  void SetNodeState(NodeEntry& node, NodePowerState state, std::string reason);
   Task<Result<>> RefreshNode(NodeId id);
   // Replaces the cached record by compare-and-swap. Refreshes the cache after kConflict.
   Task<Result<>> SwapNodeRecord(NodeRecord record);
@@ -169,8 +142,7 @@ class ClusterState {
   void CountOccupancy(const VolumeEntry& volume, int sign);
   DiskOccupancy* FindOccupancy(DiskId disk);
 
-  Runtime& runtime_;
-  const Config& config_;
+  const LeaderEnvironment& environment_;
   LeaderStore& store_;
   EventLog& events_;
   ClusterObservation observation_;

@@ -14,14 +14,6 @@ constexpr Duration kHistorySaveInterval = 1h;
 constexpr Duration kNewHistorySaveInterval = 2min;
 constexpr size_t kHistoryBatchSize = 32;
 
-// The policy that was set online. It lapses when the configured policy changes.
-struct PolicyRecord {
-  static constexpr std::string_view kKeyPrefix = "policy";
-
-  std::string name;
-  std::string configured_name;
-};
-
 }  // namespace
 
 Planner::Planner(Runtime& runtime, Config config, PolicyFactory make_policy, LeaderStore& store,

@@ -63,12 +63,4 @@ class Planner {
   TaskScope tasks_;
 };
 
-// Keyed by volume ID, and deleted with the volume.
-struct HistoryRecord {
-  static constexpr std::string_view kKeyPrefix = "histories/";
-
-  VolumeId id = 0;
-  std::string history;
-};
-
 }  // namespace spindown

@@ -12,26 +12,6 @@ namespace {
 constexpr Duration kSaveInterval = 2min;
 constexpr Duration kMaxReadingGap = 1min;
 
-struct ServerAccount {
-  NodeId node = 0;
-  Energy energy;
-};
-
-struct VolumeAccount {
-  std::string name;
-  Energy energy;
-};
-
-// Keyed by `day` modulo EnergyLedger::kRetention.
-struct EnergyDayRecord {
-  static constexpr std::string_view kKeyPrefix = "energy/";
-
-  int64_t day = 0;  // Since 1970-01-01.
-  Energy disks;
-  std::vector<ServerAccount> servers;
-  std::vector<VolumeAccount> volumes;
-};
-
 uint32_t GetDayKey(EnergyLedger::Day day) {
   return static_cast<uint32_t>((day.time_since_epoch() % EnergyLedger::kRetention).count());
 }
@@ -57,7 +37,7 @@ std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const Volume
 
 Task<Result<>> EnergyLedger::Load() {
   std::optional<MeterRecord> meters;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(meters); !loaded) co_return loaded;
+  if (Result<> loaded = co_await store_.LoadSingleton(meters); !loaded) co_return loaded;
   if (meters) {
     for (const MeterCounters& counters : meters->counters) counters_[counters.node] = counters;
   }
@@ -72,19 +52,19 @@ double EnergyLedger::AddReading(const NodeEntry& node, const BmcReading& reading
   std::optional<double> seconds;
   if (node.reading && reading_time - node.reading_time <= kMaxReadingGap &&
       node.reading->has_watts && reading.has_watts) {
-    seconds = ToSeconds(reading_time - node.reading_time) * context_.config.time_scale;
+    seconds = ToSeconds(reading_time - node.reading_time) * environment_.config().time_scale;
   }
   if (reading.has_joules) return AddCounters(node, reading, seconds);
   return seconds ? IntegrateWatts(node, reading, *seconds) : 0;
 }
 
 void EnergyLedger::CountUnmeteredTime(const NodeEntry& node) {
-  const TimePoint now = context_.GetTime();
+  const TimePoint now = environment_.GetTime();
   const TimePoint previous_time =
       std::exchange(coverage_times_.try_emplace(node.id(), now).first->second, now);
   if (node.is_metered()) return;
   day_report_.servers[node.id()].unmetered_seconds +=
-      ToSeconds(now - previous_time) * context_.config.time_scale;
+      ToSeconds(now - previous_time) * environment_.config().time_scale;
 }
 
 double EnergyLedger::AddCounters(const NodeEntry& node, const BmcReading& reading,
@@ -102,8 +82,8 @@ double EnergyLedger::AddCounters(const NodeEntry& node, const BmcReading& readin
   double disk_baseline = disk_joules;
   if (seconds && node.reading->disks.size() == reading.disks.size()) {
     disk_baseline = EstimateBaseline(node, reading, *seconds);
-    if (!node.is_running() || node.state_change_time > node.reading_time) {
-      chassis_baseline = context_.config.node.idle_watts * *seconds;
+    if (!node.is_running() || node.lifecycle.state_change_time() > node.reading_time) {
+      chassis_baseline = environment_.config().node.idle_watts * *seconds;
     }
   }
   day_report_.disks.Add({disk_joules, disk_baseline});
@@ -116,7 +96,7 @@ double EnergyLedger::AddCounters(const NodeEntry& node, const BmcReading& readin
 double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& reading,
                                     double seconds) {
   counters_.erase(node.id());  // A counter that returns would count this period again.
-  const DiskProfile& profile = context_.disk_profile;
+  const DiskProfile& profile = environment_.disk_profile();
   const double watts = std::midpoint(node.reading->watts, reading.watts);
   double baseline_watts = watts;
   if (node.is_running()) {
@@ -128,7 +108,7 @@ double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& rea
   } else if (node.reading->power_state == BmcPowerState::kOff &&
              reading.power_state == BmcPowerState::kOff) {
     baseline_watts =
-        context_.config.node.idle_watts + (node.record().disk_count * profile.idle_watts);
+        environment_.config().node.idle_watts + (node.record().disk_count * profile.idle_watts);
   }
   day_report_.servers[node.id()].Add({watts * seconds, baseline_watts * seconds});
   return watts * seconds;
@@ -147,7 +127,7 @@ Task<> EnergyLedger::Save() {
     day_ = GetToday();
     day_report_ = {};
   }
-  const Result<Revision> saved = co_await context_.store.Write(std::move(transaction));
+  const Result<Revision> saved = co_await store_.Write(std::move(transaction));
   if (!saved) spdlog::warn("cannot save the energy ledger: {}", saved.error().message);
 }
 
@@ -163,7 +143,7 @@ Task<Result<EnergyReport>> EnergyLedger::BuildReport(Day first_day, Day last_day
 }
 
 EnergyLedger::Day EnergyLedger::GetToday() const {
-  return std::chrono::floor<std::chrono::days>(context_.runtime.clock.GetWallTime());
+  return std::chrono::floor<std::chrono::days>(environment_.clock().GetWallTime());
 }
 
 // Returns the baseline of the node's disks. A disk that spun throughout is its own baseline.
@@ -178,7 +158,7 @@ double EnergyLedger::EstimateBaseline(const NodeEntry& node, const BmcReading& r
     const double joules = GetIncrease(previous.joules, current.joules);
     const bool has_spun = IsSpinning(previous.state) && IsSpinning(current.state) &&
                           previous.spin_up_count == current.spin_up_count;
-    const double baseline = has_spun ? joules : context_.disk_profile.idle_watts * seconds;
+    const double baseline = has_spun ? joules : environment_.disk_profile().idle_watts * seconds;
     unattributed[index].Add({joules, baseline});
     total += baseline;
   }
@@ -186,9 +166,9 @@ double EnergyLedger::EstimateBaseline(const NodeEntry& node, const BmcReading& r
 }
 
 void EnergyLedger::AttributeToVolumes() {
-  for (const auto& [id, volume] : context_.cluster.volumes()) {
+  for (const auto& [id, volume] : cluster_.volumes()) {
     Energy& energy = day_report_.volumes[volume.record().name];
-    for (const auto& [disk, share] : GetDiskShares(context_.cluster, volume.record())) {
+    for (const auto& [disk, share] : GetDiskShares(cluster_, volume.record())) {
       const std::vector<Energy>& disks = unattributed_[disk.node];
       if (disk.index < disks.size()) energy.Add(disks[disk.index], share);
     }
@@ -197,7 +177,7 @@ void EnergyLedger::AttributeToVolumes() {
 }
 
 Task<Result<>> EnergyLedger::AddStoredDay(Day day, EnergyReport& report) {
-  const auto stored = co_await context_.store.Get<EnergyDayRecord>(GetDayKey(day));
+  const auto stored = co_await store_.Get<EnergyDayRecord>(GetDayKey(day));
   if (HasError(stored, ErrorCode::kNotFound)) co_return {};
   if (!stored) co_return ForwardError(stored);
   const EnergyDayRecord& record = stored->record;
@@ -211,8 +191,8 @@ Task<Result<>> EnergyLedger::AddStoredDay(Day day, EnergyReport& report) {
 Task<> EnergyLedger::SavePeriodically() {
   for (;;) {
     const Duration until_midnight =
-        GetToday() + std::chrono::days(1) - context_.runtime.clock.GetWallTime();
-    co_await context_.runtime.clock.SleepFor(std::min(kSaveInterval, until_midnight));
+        GetToday() + std::chrono::days(1) - environment_.clock().GetWallTime();
+    co_await environment_.clock().SleepFor(std::min(kSaveInterval, until_midnight));
     co_await Save();
   }
 }

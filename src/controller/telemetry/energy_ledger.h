@@ -6,22 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "metadata/energy_records.h"
 
 namespace spindown {
-
-struct Energy {
-  double joules = 0;
-  // An estimate for the same time with every server on and every disk spinning.
-  double baseline_joules = 0;
-  double unmetered_seconds = 0;  // For which a server had no power reading.
-
-  void Add(const Energy& other, double share = 1) {
-    joules += other.joules * share;
-    baseline_joules += other.baseline_joules * share;
-    unmetered_seconds += other.unmetered_seconds * share;
-  }
-};
 
 struct EnergyReport {
   Energy disks;
@@ -41,7 +31,9 @@ class EnergyLedger {
   using Day = std::chrono::sys_days;
   static constexpr std::chrono::days kRetention{400};
 
-  explicit EnergyLedger(LeaderContext& context) : context_(context) {}
+  EnergyLedger(const LeaderEnvironment& environment, LeaderStore& store,
+               const ClusterState& cluster)
+      : environment_(environment), store_(store), cluster_(cluster) {}
 
   // Reads the latest day and starts saving periodically.
   Task<Result<>> Load();
@@ -54,17 +46,6 @@ class EnergyLedger {
   Task<Result<EnergyReport>> BuildReport(Day first_day, Day last_day);
 
  private:
-  struct MeterCounters {
-    NodeId node = 0;
-    double joules = 0;
-    double disk_joules = 0;
-    std::string system_uuid;  // Of the server that the counters belong to.
-  };
-  struct MeterRecord {
-    static constexpr std::string_view kKeyPrefix = "meters";
-    std::vector<MeterCounters> counters;
-  };
-
   Day GetToday() const;
   // `seconds` is the model time since `node.reading`. Unset: that reading cannot be used.
   double AddCounters(const NodeEntry& node, const BmcReading& reading,
@@ -75,7 +56,9 @@ class EnergyLedger {
   Task<Result<>> AddStoredDay(Day day, EnergyReport& report);
   Task<> SavePeriodically();
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  const ClusterState& cluster_;
   Day day_;
   EnergyReport day_report_;
   std::map<NodeId, MeterCounters> counters_;

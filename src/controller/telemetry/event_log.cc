@@ -10,13 +10,6 @@ namespace {
 
 constexpr Duration kSaveInterval = 2s;
 
-// Keyed by page number modulo EventLog::kPageCount.
-struct EventPageRecord {
-  static constexpr std::string_view kKeyPrefix = "events/";
-
-  std::vector<Event> events;
-};
-
 }  // namespace
 
 Task<Result<>> EventLog::Load() {

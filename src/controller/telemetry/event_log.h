@@ -7,18 +7,11 @@
 
 #include "controller/election/leader_store.h"
 #include "controller/state/trigger.h"
+#include "metadata/event_records.h"
 
 namespace spindown {
 
 inline constexpr const char* kClusterSubject = "cluster";
-
-struct Event {
-  uint64_t sequence = 0;  // Starts at 1.
-  WallTime time;
-  std::string type;     // Such as "node_off"; see docs/monitoring.md.
-  std::string subject;  // The name of a node or a volume, or kClusterSubject.
-  std::string reason;
-};
 
 // The most recent events. A failover loses at most those of the last few seconds.
 class EventLog {

@@ -27,11 +27,11 @@ std::optional<Duration> EstimatePercentile(const ReadLatencyCounts& counts, doub
 }
 
 void Timeline::Update() {
-  const ClusterObservation& cluster = context_.cluster.observation();
+  const ClusterObservation& cluster = cluster_.observation();
   if (cluster.time < next_sample_time_) return;
   next_sample_time_ = cluster.time + kSampleInterval;
 
-  const ReadLatencyCounts totals = context_.cluster.SumVolumeCounters().read_latency_counts;
+  const ReadLatencyCounts totals = cluster_.SumVolumeCounters().read_latency_counts;
   ReadLatencyCounts counts{};
   std::ranges::transform(totals, sampled_counts_, counts.begin(), [](uint64_t now, uint64_t last) {
     return now - std::min(now, last);  // A reordered report can lower a counter.
@@ -39,11 +39,11 @@ void Timeline::Update() {
   sampled_counts_ = totals;
 
   TimelineSample sample{
-      .time = context_.runtime.clock.GetWallTime(),
+      .time = environment_.clock().GetWallTime(),
       .watts = meter_.GetClusterWatts(),
-      .powered_count = context_.cluster.CountPoweredNodes(),
-      .cap = context_.cap.value_or(PowerCap{}),
-      .read_latency = EstimatePercentile(counts, context_.config.policy.target_percentile)};
+      .powered_count = cluster_.CountPoweredNodes(),
+      .cap = limits_.cap().value_or(PowerCap{}),
+      .read_latency = EstimatePercentile(counts, environment_.config().policy.target_percentile)};
   for (const auto& [id, node] : cluster.nodes) {
     for (const DiskReport& disk : node.disks) {
       sample.max_log_fill_fraction = std::max(sample.max_log_fill_fraction, disk.log_fill_fraction);

@@ -5,7 +5,9 @@
 #include <optional>
 
 #include "controller/power/power_meter.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/power_limits.h"
 
 namespace spindown {
 
@@ -27,14 +29,18 @@ struct TimelineSample {
 // The last hour of this term, for the dashboard.
 class Timeline {
  public:
-  Timeline(LeaderContext& context, const PowerMeter& meter) : context_(context), meter_(meter) {}
+  Timeline(const LeaderEnvironment& environment, const ClusterState& cluster,
+           const PowerLimits& limits, const PowerMeter& meter)
+      : environment_(environment), cluster_(cluster), limits_(limits), meter_(meter) {}
 
   // Adds a sample if one is due.
   void Update();
   const std::deque<TimelineSample>& samples() const { return samples_; }
 
  private:
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  const ClusterState& cluster_;
+  const PowerLimits& limits_;
   const PowerMeter& meter_;
   std::deque<TimelineSample> samples_;
   TimePoint next_sample_time_;

@@ -66,7 +66,7 @@ ControllerFixture::ControllerProcess& ControllerFixture::GetLeaderProcess() {
   const auto is_leading = [&](const std::unique_ptr<ControllerProcess>& process) {
     const Leader* const leader = process->controller.leader();
     return leader != nullptr &&
-           leader->context().term == PeekRecord<LeaderRecord>(metadata, "").record.term;
+           leader->store().term() == PeekRecord<LeaderRecord>(metadata, "").record.term;
   };
   SPINDOWN_CHECK(
       world.RunUntil([&] { return std::ranges::any_of(controllers, is_leading); }, 1min));

@@ -22,9 +22,9 @@ constexpr uint64_t kMaxTokenIncrement = uint64_t{1} << 32U;
 Task<Result<>> ConnectionService::FenceVolume(VolumeId id) {
   const Result<uint64_t> token = co_await ReplaceFenceToken(id);
   if (!token) co_return ForwardError(token);
-  const TimePoint deadline = context_.GetTime() + GetWakeTimeout(context_);
+  const TimePoint deadline = environment_.GetTime() + GetWakeTimeout(environment_);
   for (bool is_confirmed = false;;) {
-    const Result<VolumeEntry*> found = FindVolumeById(context_, id);
+    const Result<VolumeEntry*> found = FindVolumeById(cluster_, id);
     if (!found) co_return ForwardError(found);
     const VolumeEntry& volume = **found;
     // Two commands must never report the same export name.
@@ -33,34 +33,34 @@ Task<Result<>> ConnectionService::FenceVolume(VolumeId id) {
                           volume.record().name);
     }
     if (is_confirmed) co_return {};
-    if (context_.GetTime() >= deadline) {
+    if (environment_.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kTimeout,
                           "no manager of volume {} has confirmed the fence, so earlier clients may "
                           "still write; repeat the command once the volume serves",
                           volume.record().name);
     }
-    if (context_.cluster.IsServing(volume)) {
-      Network& network = context_.runtime.network;
+    if (cluster_.IsServing(volume)) {
+      Network& network = environment_.network();
       const PeerId manager = network.ResolvePeer(volume.epoch.manager_address);
       const FenceVolumeRequest request{id, volume.epoch.epoch, *token};
       is_confirmed =
           (co_await CallPeer(network, manager, request, kFenceAttemptTimeout)).has_value();
     }
-    if (!is_confirmed) co_await context_.runtime.clock.SleepFor(kRetryDelay);
+    if (!is_confirmed) co_await environment_.clock().SleepFor(kRetryDelay);
   }
 }
 
 Task<Result<uint64_t>> ConnectionService::ReplaceFenceToken(VolumeId id) {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
-  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   VolumeRecord record = (*volume)->record();
-  record.fence_token += 1 + context_.runtime.random.DrawBelow(kMaxTokenIncrement);
+  record.fence_token += 1 + environment_.random().DrawBelow(kMaxTokenIncrement);
   const uint64_t token = record.fence_token;
-  const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+  const Result<Revision> revision = co_await store_.Write({.puts = {MakePut(id, record)}});
   if (!revision) co_return ForwardError(revision);
-  context_.events.RecordEvent("volume_fenced", record.name, "earlier clients have lost access");
-  context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+  events_.RecordEvent("volume_fenced", record.name, "earlier clients have lost access");
+  cluster_.ApplyVolumeRecord({std::move(record), *revision});
   co_return token;
 }
 
@@ -69,7 +69,7 @@ Task<Result<VolumeConnectionList>> ConnectionService::ListConnections(VolumeId i
   const auto list = promise.GetFuture();
   TaskScope reader;
   reader.Spawn(ReadConnectionList(id, promise));
-  if (!list.is_ready()) co_await context_.runtime.clock.WaitFor(list.completed(), kListTimeout);
+  if (!list.is_ready()) co_await environment_.clock().WaitFor(list.completed(), kListTimeout);
   promise.SetValue(MakeError(ErrorCode::kTimeout, "the metadata store did not answer"));
   co_return co_await list;
 }
@@ -80,15 +80,15 @@ Task<> ConnectionService::ReadConnectionList(VolumeId id,
   if (!stored) co_return list.SetValue(ForwardError(stored));
   VolumeConnectionList result{std::move(stored->record.connections)};
   if (!result.connections.empty()) {
-    const auto state = co_await context_.store.Get<VolumeState>(id);
+    const auto state = co_await store_.Get<VolumeState>(id);
     if (state) result.writer_number = state->record.attachment_generation;
   }
   list.SetValue(std::move(result));
 }
 
 Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
-  const TimePoint deadline = context_.GetTime() + kDisconnectTimeout;
-  for (;; co_await context_.runtime.clock.SleepFor(kRetryDelay)) {
+  const TimePoint deadline = environment_.GetTime() + kDisconnectTimeout;
+  for (;; co_await environment_.clock().SleepFor(kRetryDelay)) {
     const auto stored = co_await ReadUnfencedConnections(id);
     if (!stored) co_return ForwardError(stored);
     const std::vector<ClientConnection>& connections = stored->record.connections;
@@ -97,9 +97,9 @@ Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
                                                  stored->revision};
       const Result<> deleted = co_await volumes_.DeleteVolume(id, {is_unchanged});
       if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
-    } else if (context_.GetTime() >= deadline) {
-      const std::string name = context_.cluster.FindVolume(id)->record().name;
-      if (context_.GetTime() < deadline + GatewayRestartRecord::kRemovalDelay &&
+    } else if (environment_.GetTime() >= deadline) {
+      const std::string name = cluster_.FindVolume(id)->record().name;
+      if (environment_.GetTime() < deadline + GatewayRestartRecord::kRemovalDelay &&
           co_await IsRemovalPending(connections.back())) {
         continue;
       }
@@ -113,16 +113,16 @@ Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
 }
 
 Task<bool> ConnectionService::IsRemovalPending(const ClientConnection& entry) {
-  const auto restart = co_await context_.store.Get<GatewayRestartRecord>(entry.gateway_name);
+  const auto restart = co_await store_.Get<GatewayRestartRecord>(entry.gateway_name);
   co_return restart && restart->record.RemovesEntry(entry);
 }
 
 // A missing record yields revision 0. The volume exists when this succeeds.
 Task<Result<Stored<ConnectionListRecord>>> ConnectionService::ReadUnfencedConnections(VolumeId id) {
-  auto stored = co_await context_.store.Get<ConnectionListRecord>(id);
+  auto stored = co_await store_.Get<ConnectionListRecord>(id);
   if (HasError(stored, ErrorCode::kNotFound)) stored.emplace();
   if (!stored) co_return stored;
-  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   std::erase_if(stored->record.connections, [&](const ClientConnection& connection) {
     return connection.fence_token != (*volume)->record().fence_token;

@@ -2,7 +2,10 @@
 
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/telemetry/event_log.h"
 #include "controller/volumes/volume_service.h"
 #include "metadata/connection_list.h"
 
@@ -16,8 +19,13 @@ struct VolumeConnectionList {
 // The operations that concern a volume's clients; see Leader.
 class ConnectionService {
  public:
-  ConnectionService(LeaderContext& context, VolumeService& volumes)
-      : context_(context), volumes_(volumes) {}
+  ConnectionService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                    ClusterState& cluster, VolumeService& volumes)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        volumes_(volumes) {}
 
   Task<Result<>> FenceVolume(VolumeId id);
   Task<Result<VolumeConnectionList>> ListConnections(VolumeId id);
@@ -29,7 +37,10 @@ class ConnectionService {
   Task<Result<Stored<ConnectionListRecord>>> ReadUnfencedConnections(VolumeId id);
   Task<> ReadConnectionList(VolumeId id, Promise<Result<VolumeConnectionList>> list);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
   VolumeService& volumes_;
 };
 

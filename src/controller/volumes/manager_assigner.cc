@@ -38,7 +38,7 @@ std::vector<StreamProgress> GetOpenStreams(const VolumeEntry& volume) {
 void ManagerAssigner::ApplyPlan() {
   if (!commits_.empty()) return;
   std::erase_if(recent_assignments_, [&](const auto& entry) {
-    return context_.GetTime() - entry.second.time > kHistoryRetention;
+    return environment_.GetTime() - entry.second.time > kHistoryRetention;
   });
   std::vector<Assignment> assignments = SelectAssignments();
   if (!assignments.empty()) {
@@ -49,7 +49,7 @@ void ManagerAssigner::ApplyPlan() {
 }
 
 std::string_view ManagerAssigner::FindFailoverCause(const VolumeEntry& volume) const {
-  const NodeEntry* const node = context_.cluster.FindNode(volume.epoch.manager);
+  const NodeEntry* const node = cluster_.FindNode(volume.epoch.manager);
   if (node == nullptr) return "the volume is new";
   if (!node->is_running()) return "the previous node is not running";
   if (node->record().boot_id != volume.epoch.manager_boot_id) return "the previous node restarted";
@@ -57,35 +57,36 @@ std::string_view ManagerAssigner::FindFailoverCause(const VolumeEntry& volume) c
   if (const auto found = recent_assignments_.find(volume.id());
       found != recent_assignments_.end()) {
     const Duration backoff = kRetryDelay * ((1U << found->second.stop_count) - 1);
-    if (context_.GetTime() < found->second.time + backoff) return {};
+    if (environment_.GetTime() < found->second.time + backoff) return {};
   }
   return "the previous manager stopped";
 }
 
 std::string_view ManagerAssigner::AdmitHandover(const VolumeEntry& volume, NodeId target) {
-  if (target == volume.epoch.manager || context_.is_shutting_down()) return {};
-  if (!context_.planner.ShouldBePowered(volume.epoch.manager)) {
+  if (target == volume.epoch.manager || limits_.is_shutting_down()) return {};
+  if (!planner_.ShouldBePowered(volume.epoch.manager)) {
     return "the previous node is powering off";
   }
-  if (context_.GetTime() >= handover_window_end_) {
-    handover_window_end_ = context_.GetTime() + 1s;
+  if (environment_.GetTime() >= handover_window_end_) {
+    handover_window_end_ = environment_.GetTime() + 1s;
     window_handover_count_ = 0;
   }
-  if (window_handover_count_ >= context_.config.controller.handovers_per_second) return {};
+  if (window_handover_count_ >= environment_.config().controller.handovers_per_second) return {};
   ++window_handover_count_;
   return "the policy prefers this node";
 }
 
 bool ManagerAssigner::IsHandoverPremature(const VolumeEntry& volume,
                                           const NodeEntry& target) const {
-  return context_.planner.ShouldBePowered(volume.epoch.manager) &&
-         target.rejoin_time > context_.GetTime() - context_.ToClockDuration(kRejoinHandoverDelay);
+  return planner_.ShouldBePowered(volume.epoch.manager) &&
+         target.lifecycle.rejoin_time() >
+             environment_.GetTime() - environment_.ToClockDuration(kRejoinHandoverDelay);
 }
 
 size_t ManagerAssigner::CountRecoveries() const {
   return std::ranges::count_if(recent_assignments_, [&](const auto& entry) {
-    if (context_.GetTime() - entry.second.time >= kRecoverySlotTimeout) return false;
-    const VolumeEntry* const volume = context_.cluster.FindVolume(entry.first);
+    if (environment_.GetTime() - entry.second.time >= kRecoverySlotTimeout) return false;
+    const VolumeEntry* const volume = cluster_.FindVolume(entry.first);
     return volume != nullptr && volume->observation.report.phase == ManagerPhase::kRecovering;
   });
 }
@@ -93,13 +94,13 @@ size_t ManagerAssigner::CountRecoveries() const {
 std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   std::vector<Assignment> assignments;
   has_deferred_assignments_ = false;
-  for (const auto& [id, volume] : context_.cluster.volumes()) {
+  for (const auto& [id, volume] : cluster_.volumes()) {
     if (!volume.record().adopted_homes.empty()) continue;
-    const NodeId target_id = context_.planner.plan().volumes.at(id).manager;
-    const bool is_manager_healthy = context_.cluster.HasRunningManager(volume) &&
+    const NodeId target_id = planner_.plan().volumes.at(id).manager;
+    const bool is_manager_healthy = cluster_.HasRunningManager(volume) &&
                                     volume.observation.report.phase != ManagerPhase::kStopped;
     if (is_manager_healthy && target_id == volume.epoch.manager) continue;
-    const NodeEntry* const target = context_.cluster.FindNode(target_id);
+    const NodeEntry* const target = cluster_.FindNode(target_id);
     if (target == nullptr || target->power_state() != NodePowerState::kOn) continue;
     if (is_manager_healthy && IsHandoverPremature(volume, *target)) continue;
     has_deferred_assignments_ = true;
@@ -115,7 +116,7 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   }
   if (assignments.empty()) return assignments;
   std::ranges::stable_partition(assignments, &Assignment::is_failover);
-  const size_t limit = context_.config.controller.max_concurrent_recoveries;
+  const size_t limit = environment_.config().controller.max_concurrent_recoveries;
   assignments.resize(std::min(assignments.size(), limit - std::min(limit, CountRecoveries())));
   return assignments;
 }
@@ -123,11 +124,11 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
 Task<> ManagerAssigner::CommitAssignments(std::vector<Assignment> assignments) {
   const Semaphore::Permit permit = co_await epoch_mutex_.Acquire();
   std::erase_if(assignments, [&](const Assignment& assignment) {
-    return context_.cluster.FindVolume(assignment.epoch.id) == nullptr;
+    return cluster_.FindVolume(assignment.epoch.id) == nullptr;
   });
   for (std::span<const Assignment> remaining = assignments; !remaining.empty();) {
     const auto batch = remaining.first(std::min(remaining.size(), kMaxBatchSize));
-    if (const auto written = co_await context_.store.Write(BuildTransaction(batch)); !written) {
+    if (const auto written = co_await store_.Write(BuildTransaction(batch)); !written) {
       spdlog::error("cannot assign {} managers: {}", remaining.size(), written.error().message);
       co_return;
     }
@@ -144,7 +145,7 @@ Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment> assign
     SPINDOWN_CHECK(record.epoch <= Version::kMaxEpoch);
     transaction.puts.push_back(MakePut(record.id, record));
     const uint32_t page_id = record.id / EpochPageRecord::kVolumeCount;
-    if (!pages.contains(page_id)) pages[page_id] = BuildEpochPage(context_.cluster, page_id);
+    if (!pages.contains(page_id)) pages[page_id] = BuildEpochPage(cluster_, page_id);
     pages[page_id].epochs[record.id % EpochPageRecord::kVolumeCount] = record.epoch;
   }
   for (const auto& [id, page] : pages) transaction.puts.push_back(MakePut(id, page));
@@ -152,26 +153,26 @@ Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment> assign
 }
 
 void ManagerAssigner::RecordAssignment(const Assignment& assignment) {
-  const VolumeEntry& volume = context_.cluster.volumes().at(assignment.epoch.id);
+  const VolumeEntry& volume = cluster_.volumes().at(assignment.epoch.id);
   AssignmentHistory& history = recent_assignments_[volume.id()];
-  history.time = context_.GetTime();
+  history.time = environment_.GetTime();
   if (volume.observation.report.phase == ManagerPhase::kStopped) {
-    context_.runtime.probes.RecordHit("controller.stopped_manager_replaced");
+    environment_.probes().RecordHit("controller.stopped_manager_replaced");
     history.stop_count = std::min(history.stop_count + 1, kMaxStopCount);
   }
   if (volume.epoch.epoch != 0) {
-    context_.events.RecordEvent(
+    events_.RecordEvent(
         assignment.is_failover ? "manager_failover" : "manager_handover", volume.record().name,
         fmt::format("from {} to {} in epoch {}: {}", FormatNodeName(volume.epoch.manager),
                     FormatNodeName(assignment.epoch.manager), assignment.epoch.epoch,
                     assignment.cause));
   }
-  context_.cluster.ApplyEpoch(assignment.epoch);
+  cluster_.ApplyEpoch(assignment.epoch);
 }
 
 Task<> ManagerAssigner::RequestPlanLater() {
-  co_await context_.runtime.clock.SleepFor(kRetryDelay);
-  context_.cluster.changed().Set();
+  co_await environment_.clock().SleepFor(kRetryDelay);
+  cluster_.changed().Set();
 }
 
 }  // namespace spindown

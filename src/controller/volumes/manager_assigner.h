@@ -5,7 +5,12 @@
 #include <string_view>
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
+#include "controller/telemetry/event_log.h"
 
 namespace spindown {
 
@@ -13,7 +18,14 @@ namespace spindown {
 // bounds the number of concurrent recoveries and the rate of handovers.
 class ManagerAssigner {
  public:
-  explicit ManagerAssigner(LeaderContext& context) : context_(context) {}
+  ManagerAssigner(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                  ClusterState& cluster, const Planner& planner, const PowerLimits& limits)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits) {}
 
   void ApplyPlan();
   // Held while epochs are written. Deleting a volume takes it, so that no epoch outlives a volume.
@@ -41,7 +53,12 @@ class ManagerAssigner {
   void RecordAssignment(const Assignment& assignment);
   Task<> RequestPlanLater();
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  const Planner& planner_;
+  const PowerLimits& limits_;
   std::map<VolumeId, AssignmentHistory> recent_assignments_;
   TimePoint handover_window_end_;
   uint32_t window_handover_count_ = 0;

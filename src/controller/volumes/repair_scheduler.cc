@@ -52,19 +52,18 @@ std::string FormatMoveEnd(std::optional<DiskId> disk) {
 }  // namespace
 
 void RepairScheduler::ApplyPlan() {
-  const TimePoint now = context_.runtime.model_clock.GetTime();
-  if (!tasks_.empty() || now < earliest_time_ || context_.is_shutting_down()) return;
+  const TimePoint now = environment_.model_clock().GetTime();
+  if (!tasks_.empty() || now < earliest_time_ || limits_.is_shutting_down()) return;
   std::vector<DiskId> lost_disks = FindLostDisks();
-  const size_t evacuating_count =
-      std::ranges::count_if(context_.cluster.nodes(),
-                            [](const auto& node) { return node.second.record().is_evacuating; });
+  const size_t evacuating_count = std::ranges::count_if(
+      cluster_.nodes(), [](const auto& node) { return node.second.record().is_evacuating; });
   if (now < latest_time_ && lost_disks == lost_disks_ && evacuating_count == evacuating_count_ &&
-      context_.cluster.home_change_count() == home_change_count_) {
+      cluster_.home_change_count() == home_change_count_) {
     return;
   }
   lost_disks_ = std::move(lost_disks);
   evacuating_count_ = evacuating_count;
-  home_change_count_ = context_.cluster.home_change_count();
+  home_change_count_ = cluster_.home_change_count();
   earliest_time_ = now + kMinInterval;
   latest_time_ = now + kMaxInterval;
   tasks_.Spawn(PlanMoves());
@@ -73,15 +72,16 @@ void RepairScheduler::ApplyPlan() {
 bool RepairScheduler::IsNodeLost(const NodeEntry& node) const {
   if (node.record().off_state.is_lost) return true;
   if (node.power_state() != NodePowerState::kFailed) return node.record().is_removed;
-  const Duration failed_time = context_.GetTime() - node.state_change_time;
-  return failed_time >= context_.ToClockDuration(context_.config.controller.repair_delay) ||
-         (failed_time >= context_.ToClockDuration(kUrgentRepairDelay) &&
-          IsPinningLogs(context_.cluster, node.id()));
+  const Duration failed_time = environment_.GetTime() - node.lifecycle.state_change_time();
+  return failed_time >=
+             environment_.ToClockDuration(environment_.config().controller.repair_delay) ||
+         (failed_time >= environment_.ToClockDuration(kUrgentRepairDelay) &&
+          IsPinningLogs(cluster_, node.id()));
 }
 
 std::vector<DiskId> RepairScheduler::FindLostDisks() const {
   std::vector<DiskId> disks;
-  for (const auto& [id, node] : context_.cluster.nodes()) {
+  for (const auto& [id, node] : cluster_.nodes()) {
     const bool is_node_lost = IsNodeLost(node);
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
       if (is_node_lost || node.observation.disks[index].state == DiskState::kFailed ||
@@ -94,12 +94,11 @@ std::vector<DiskId> RepairScheduler::FindLostDisks() const {
 }
 
 Task<> RepairScheduler::PlanMoves() {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   std::map<VolumeId, std::vector<HomeMove>> moves_by_volume;
-  const TimePoint now = context_.runtime.model_clock.GetTime();
+  const TimePoint now = environment_.model_clock().GetTime();
   const TimePoint shortage_start_time = std::exchange(space_shortage_start_time_, {}).value_or(now);
-  for (HomeMove& move :
-       context_.planner.policy().PlanMoves(context_.cluster.observation(), lost_disks_)) {
+  for (HomeMove& move : planner_.policy().PlanMoves(cluster_.observation(), lost_disks_)) {
     if (!move.target) {
       space_shortage_start_time_ = shortage_start_time;
       if (now - shortage_start_time < kMinSpaceShortageTime) continue;
@@ -111,22 +110,22 @@ Task<> RepairScheduler::PlanMoves() {
 
 Task<> RepairScheduler::CommitMoves(std::span<const HomeMove> moves) {
   const HomeMove& first = moves.front();
-  VolumeRecord record = context_.cluster.volumes().at(first.volume).record();
+  VolumeRecord record = cluster_.volumes().at(first.volume).record();
   if (!std::ranges::all_of(moves, [&](const HomeMove& move) { return ApplyMove(record, move); })) {
     spdlog::error("the policy planned an invalid move of volume {}", record.name);
     co_return;
   }
-  const auto revision = co_await context_.store.Write({.puts = {MakePut(record.id, record)}});
+  const auto revision = co_await store_.Write({.puts = {MakePut(record.id, record)}});
   if (!revision) {
     spdlog::error("cannot move homes of volume {}: {}", record.name, revision.error().message);
     co_return;
   }
-  context_.runtime.probes.RecordHit("controller.homes_moved");
-  context_.events.RecordEvent(
+  environment_.probes().RecordHit("controller.homes_moved");
+  events_.RecordEvent(
       "homes_moving", record.name,
       fmt::format("{} homes, the first from {} to {}: {}", moves.size(),
                   FormatMoveEnd(first.source), FormatMoveEnd(first.target), first.reason));
-  context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+  cluster_.ApplyVolumeRecord({std::move(record), *revision});
 }
 
 }  // namespace spindown

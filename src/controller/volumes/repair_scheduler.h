@@ -4,7 +4,12 @@
 #include <span>
 #include <vector>
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/state/power_limits.h"
+#include "controller/telemetry/event_log.h"
 
 namespace spindown {
 
@@ -12,7 +17,14 @@ namespace spindown {
 // copy the data.
 class RepairScheduler {
  public:
-  explicit RepairScheduler(LeaderContext& context) : context_(context) {}
+  RepairScheduler(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                  ClusterState& cluster, Planner& planner, const PowerLimits& limits)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        limits_(limits) {}
 
   void ApplyPlan();
 
@@ -23,7 +35,12 @@ class RepairScheduler {
   // Requires moves of one volume.
   Task<> CommitMoves(std::span<const HomeMove> moves);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const PowerLimits& limits_;
   std::vector<DiskId> lost_disks_;
   uint64_t home_change_count_ = 0;
   size_t evacuating_count_ = 0;

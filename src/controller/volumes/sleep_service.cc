@@ -34,24 +34,23 @@ bool CanFinishReclaim(const ClusterState& cluster, const VolumeReport& report, D
 }  // namespace
 
 Task<Result<>> SleepService::Load() {
-  const auto commands = co_await context_.store.List<CommandRecord>();
+  const auto commands = co_await store_.List<CommandRecord>();
   if (!commands) co_return ForwardError(commands);
   for (const auto& [command, revision] : *commands) {
-    const Duration age =
-        std::max<Duration>(context_.runtime.clock.GetWallTime() - command.time, 0s);
-    if (age > kCommandRetention || !context_.cluster.volumes().contains(command.id)) continue;
-    const Duration model_age = FromSeconds(ToSeconds(age) * context_.config.time_scale);
-    context_.cluster.FindVolume(command.id)->observation.command = {
-        command.should_sleep, context_.runtime.model_clock.GetTime() - model_age};
+    const Duration age = std::max<Duration>(environment_.clock().GetWallTime() - command.time, 0s);
+    if (age > kCommandRetention || !cluster_.volumes().contains(command.id)) continue;
+    const Duration model_age = FromSeconds(ToSeconds(age) * environment_.config().time_scale);
+    cluster_.FindVolume(command.id)->observation.command = {
+        command.should_sleep, environment_.model_clock().GetTime() - model_age};
   }
   co_return {};
 }
 
 // A later leader must not obey a sleep command that a read has ended.
 void SleepService::ApplyPlan() {
-  for (auto& [id, volume] : context_.cluster.observation().volumes) {
+  for (auto& [id, volume] : cluster_.observation().volumes) {
     if (volume.command && volume.command->should_sleep &&
-        context_.planner.plan().volumes.at(id).power_state != VolumePowerState::kSleeping) {
+        planner_.plan().volumes.at(id).power_state != VolumePowerState::kSleeping) {
       volume.command.reset();
       tasks_.Spawn(DeleteCommand(id));
     }
@@ -59,7 +58,7 @@ void SleepService::ApplyPlan() {
 }
 
 Task<Result<>> SleepService::SleepVolume(VolumeId id) {
-  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   if ((*volume)->record().volume_class == VolumeClass::kLatency) {
     co_return MakeError(ErrorCode::kConflict, "volume {} has the class latency, which never sleeps",
@@ -67,17 +66,18 @@ Task<Result<>> SleepService::SleepVolume(VolumeId id) {
   }
   co_await ReclaimEarlierWrites(id);
   if (Result<> set = co_await SetCommand(id, true); !set) co_return set;
-  Result<> slept = co_await WaitForVolume(
-      context_, id, "go to sleep", context_.ToClockDuration(kSleepTimeout) + kVolumeWaitSlack,
-      [&](const VolumeEntry& entry) {
-        return IsVolumeSleeping(context_, entry) || !entry.observation.command;
-      });
+  Result<> slept =
+      co_await WaitForVolume(view_, planner_, id, "go to sleep",
+                             environment_.ToClockDuration(kSleepTimeout) + kVolumeWaitSlack,
+                             [&](const VolumeEntry& entry) {
+                               return IsVolumeSleeping(view_, entry) || !entry.observation.command;
+                             });
   if (!slept) co_return slept;
   // The response to this heartbeat tells the manager to stop reclaiming to the homes.
-  co_await CollectManagerReport(*context_.cluster.FindVolume(id));
+  co_await CollectManagerReport(*cluster_.FindVolume(id));
   // The I/O of other volumes can keep a disk spinning, so a timeout is no failure.
   std::ignore = co_await WaitForVolume(
-      context_, id, "stop its disks", context_.ToClockDuration(kStandbyTimeout) + 2s,
+      view_, planner_, id, "stop its disks", environment_.ToClockDuration(kStandbyTimeout) + 2s,
       [&](const VolumeEntry& entry) {
         return UsesOnlyPlannedLogs(entry) && AreIdleDisksInStandby(entry);
       });
@@ -86,9 +86,9 @@ Task<Result<>> SleepService::SleepVolume(VolumeId id) {
 
 Task<Result<>> SleepService::WakeVolume(VolumeId id) {
   if (Result<> set = co_await SetCommand(id, false); !set) co_return set;
-  Result<> woken = co_await WaitForVolume(
-      context_, id, "wake", GetWakeTimeout(context_),
-      [&](const VolumeEntry& entry) { return IsVolumeAwake(context_, entry); });
+  Result<> woken =
+      co_await WaitForVolume(view_, planner_, id, "wake", GetWakeTimeout(environment_),
+                             [&](const VolumeEntry& entry) { return IsVolumeAwake(view_, entry); });
   if (woken) co_await ReclaimEarlierWrites(id);
   co_return woken;
 }
@@ -96,47 +96,45 @@ Task<Result<>> SleepService::WakeVolume(VolumeId id) {
 // A wake command, which is not stored, makes the policy reclaim the earlier writes at once. This
 // boots no server and does not wake a sleeping volume.
 Task<> SleepService::ReclaimEarlierWrites(VolumeId id) {
-  const Clock& model_clock = context_.runtime.model_clock;
+  const Clock& model_clock = environment_.model_clock();
   const TimePoint start_time = model_clock.GetTime();
   for (Duration elapsed{}; elapsed < kReclaimTimeout;
        elapsed = model_clock.GetTime() - start_time) {
-    VolumeEntry* volume = context_.cluster.FindVolume(id);
-    if (volume == nullptr || !context_.cluster.IsServing(*volume) ||
-        IsVolumeSleeping(context_, *volume)) {
+    VolumeEntry* volume = cluster_.FindVolume(id);
+    if (volume == nullptr || !cluster_.IsServing(*volume) || IsVolumeSleeping(view_, *volume)) {
       co_return;
     }
     co_await CollectManagerReport(*volume);
-    volume = context_.cluster.FindVolume(id);
-    if (volume == nullptr ||
-        !CanFinishReclaim(context_.cluster, volume->observation.report, elapsed)) {
+    volume = cluster_.FindVolume(id);
+    if (volume == nullptr || !CanFinishReclaim(cluster_, volume->observation.report, elapsed)) {
       co_return;
     }
     volume->observation.command = {.should_sleep = false, .time = start_time};
-    context_.cluster.changed().Set();
-    co_await context_.runtime.clock.SleepFor(kReclaimPollInterval);
+    cluster_.changed().Set();
+    co_await environment_.clock().SleepFor(kReclaimPollInterval);
   }
 }
 
 Task<> SleepService::CollectManagerReport(const VolumeEntry& volume) {
-  return heartbeats_.CollectReport(context_.cluster.nodes().at(volume.epoch.manager),
-                                   context_.GetTime() + kReportTimeout);
+  return heartbeats_.CollectReport(cluster_.nodes().at(volume.epoch.manager),
+                                   environment_.GetTime() + kReportTimeout);
 }
 
 Task<Result<>> SleepService::SetCommand(VolumeId id, bool should_sleep) {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
-  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
-  const CommandRecord record{id, should_sleep, context_.runtime.clock.GetWallTime()};
-  const Result<Revision> saved = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+  const CommandRecord record{id, should_sleep, environment_.clock().GetWallTime()};
+  const Result<Revision> saved = co_await store_.Write({.puts = {MakePut(id, record)}});
   if (!saved) co_return ForwardError(saved);
-  (*volume)->observation.command = {should_sleep, context_.runtime.model_clock.GetTime()};
-  context_.cluster.changed().Set();
+  (*volume)->observation.command = {should_sleep, environment_.model_clock().GetTime()};
+  cluster_.changed().Set();
   co_return {};
 }
 
 Task<> SleepService::DeleteCommand(VolumeId id) {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
-  const auto deleted = co_await context_.store.Write({.deletes = {MakeKey<CommandRecord>(id)}});
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const auto deleted = co_await store_.Write({.deletes = {MakeKey<CommandRecord>(id)}});
   if (!deleted) {
     spdlog::warn("cannot delete the command of volume {}: {}", id, deleted.error().message);
   }
@@ -144,7 +142,7 @@ Task<> SleepService::DeleteCommand(VolumeId id) {
 
 // Until then, a write can still go to the log of a home disk.
 bool SleepService::UsesOnlyPlannedLogs(const VolumeEntry& volume) const {
-  const std::vector<LogPair>& pairs = context_.planner.plan().volumes.at(volume.id()).log_pairs;
+  const std::vector<LogPair>& pairs = planner_.plan().volumes.at(volume.id()).log_pairs;
   return std::ranges::all_of(volume.observation.state.streams, [&](const StreamRecord& stream) {
     return stream.end_index ||
            std::ranges::any_of(pairs, [&](const LogPair& pair) { return stream.IsOnPair(pair); });
@@ -152,12 +150,12 @@ bool SleepService::UsesOnlyPlannedLogs(const VolumeEntry& volume) const {
 }
 
 bool SleepService::AreIdleDisksInStandby(const VolumeEntry& volume) const {
-  return std::ranges::all_of(GetVolumeStatus(context_, volume).home_disks, [&](DiskId disk) {
+  return std::ranges::all_of(GetVolumeStatus(view_, volume).home_disks, [&](DiskId disk) {
     // An earlier directive that is still in flight can spin the disk up.
-    const NodeEntry& node = context_.cluster.nodes().at(disk.node);
+    const NodeEntry& node = cluster_.nodes().at(disk.node);
     if (node.is_running() && node.unacknowledged_version) return false;
-    return context_.cluster.GetDiskState(disk) == DiskState::kStandby ||
-           !context_.cluster.IsDiskReachable(disk) || context_.planner.ShouldSpin(disk);
+    return cluster_.GetDiskState(disk) == DiskState::kStandby || !cluster_.IsDiskReachable(disk) ||
+           planner_.ShouldSpin(disk);
   });
 }
 

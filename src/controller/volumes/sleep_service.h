@@ -2,25 +2,26 @@
 
 #include <string_view>
 
+#include "controller/election/leader_store.h"
 #include "controller/membership/heartbeat_service.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/leader_view.h"
+#include "controller/state/planner.h"
 
 namespace spindown {
-
-// Keyed by volume ID, and deleted with the volume: the last `volume sleep` or `volume wake`.
-struct CommandRecord {
-  static constexpr std::string_view kKeyPrefix = "commands/";
-
-  VolumeId id = 0;
-  bool should_sleep = false;
-  WallTime time;
-};
 
 // Executes `volume sleep` and `volume wake`, and keeps them in force across a failover.
 class SleepService {
  public:
-  SleepService(LeaderContext& context, HeartbeatService& heartbeats)
-      : context_(context), heartbeats_(heartbeats) {}
+  SleepService(const LeaderEnvironment& environment, LeaderStore& store, ClusterState& cluster,
+               Planner& planner, const LeaderView& view, HeartbeatService& heartbeats)
+      : environment_(environment),
+        store_(store),
+        cluster_(cluster),
+        planner_(planner),
+        view_(view),
+        heartbeats_(heartbeats) {}
 
   Task<Result<>> Load();
   void ApplyPlan();
@@ -35,7 +36,11 @@ class SleepService {
   bool UsesOnlyPlannedLogs(const VolumeEntry& volume) const;
   bool AreIdleDisksInStandby(const VolumeEntry& volume) const;
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const LeaderView& view_;
   HeartbeatService& heartbeats_;
   TaskScope tasks_;
 };

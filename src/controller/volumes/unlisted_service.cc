@@ -18,17 +18,17 @@ constexpr Duration kRetryDelay = 1s;
 }  // namespace
 
 Task<Result<>> UnlistedService::Load() {
-  auto records = co_await context_.store.List<UnlistedDataRecord>();
+  auto records = co_await store_.List<UnlistedDataRecord>();
   if (!records) co_return ForwardError(records);
   for (Stored<UnlistedDataRecord>& stored : *records) ApplyRecord(std::move(stored));
-  for (const auto& [id, volume] : context_.cluster.volumes()) {
+  for (const auto& [id, volume] : cluster_.volumes()) {
     if (!volume.record().adopted_homes.empty()) pending_adoptions_.insert(id);
   }
   co_return {};
 }
 
 void UnlistedService::HandleHeartbeat(const HeartbeatRequest& request) {
-  if (request.unlisted_revision != 0 && context_.cluster.nodes().contains(request.node) &&
+  if (request.unlisted_revision != 0 && cluster_.nodes().contains(request.node) &&
       request.unlisted_revision > records_[request.node].revision &&
       refreshing_nodes_.insert(request.node).second) {
     tasks_.Spawn(RefreshRecord(request.node));
@@ -43,14 +43,14 @@ void UnlistedService::ApplyPlan() {
 
 std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes() const {
   std::set<std::pair<DiskId, HomeKey>> adopted_homes;
-  for (const auto& [id, volume] : context_.cluster.volumes()) {
+  for (const auto& [id, volume] : cluster_.volumes()) {
     for (const AdoptedHome& home : volume.record().adopted_homes) {
       adopted_homes.emplace(home.disk, home.key);
     }
   }
   std::map<std::string, UnlistedVolume> volumes;
   for (const auto& [node, stored] : records_) {
-    if (context_.cluster.nodes().at(node).record().is_removed) continue;
+    if (cluster_.nodes().at(node).record().is_removed) continue;
     for (const UnlistedData& data : stored.record.entries) {
       if (data.is_discarded || adopted_homes.contains({{node, data.disk_index}, data.key})) {
         continue;
@@ -66,12 +66,12 @@ Task<Result<>> UnlistedService::AdoptVolume(AdoptionRequest request) {
   if (!id) co_return ForwardError(id);
   pending_adoptions_.insert(*id);
   co_return co_await WaitForVolume(
-      context_, *id, "start serving", GetWakeTimeout(context_),
-      [&](const VolumeEntry& volume) { return context_.cluster.IsServing(volume); });
+      view_, planner_, *id, "start serving", GetWakeTimeout(environment_),
+      [&](const VolumeEntry& volume) { return cluster_.IsServing(volume); });
 }
 
 Task<Result<>> UnlistedService::DiscardVolume(std::string unlisted_id) {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   const Result<UnlistedVolume> volume = FindVolume(unlisted_id);
   if (!volume) co_return ForwardError(volume);
   std::set<NodeId> nodes;
@@ -82,10 +82,10 @@ Task<Result<>> UnlistedService::DiscardVolume(std::string unlisted_id) {
       marked = co_await MarkDiscarded(node, *volume);
     } while (HasError(marked, ErrorCode::kConflict));
     if (!marked) co_return marked;
-    CallPeer(context_.runtime.network, context_.cluster.nodes().at(node).peer,
+    CallPeer(environment_.network(), cluster_.nodes().at(node).peer,
              CollectGarbageRequest{volume->parts.front().data.key.volume}, kCallTimeout);
   }
-  context_.events.RecordEvent("unlisted_discarded", unlisted_id, "discarded by request");
+  events_.RecordEvent("unlisted_discarded", unlisted_id, "discarded by request");
   co_return {};
 }
 
@@ -95,7 +95,7 @@ Result<UnlistedVolume> UnlistedService::FindVolume(const std::string& unlisted_i
 }
 
 void UnlistedService::ApplyRecord(Stored<UnlistedDataRecord> stored) {
-  NodeEntry* const node = context_.cluster.FindNode(stored.record.id);
+  NodeEntry* const node = cluster_.FindNode(stored.record.id);
   if (node == nullptr || stored.revision <= records_[node->id()].revision) return;
   std::map<uint32_t, uint64_t>& unlisted_bytes = node->observation.unlisted_bytes;
   unlisted_bytes.clear();
@@ -106,13 +106,13 @@ void UnlistedService::ApplyRecord(Stored<UnlistedDataRecord> stored) {
 }
 
 Task<> UnlistedService::RefreshRecord(NodeId node) {
-  auto stored = co_await context_.store.Get<UnlistedDataRecord>(node);
+  auto stored = co_await store_.Get<UnlistedDataRecord>(node);
   if (stored) ApplyRecord(*std::move(stored));
   refreshing_nodes_.erase(node);
 }
 
 Task<Result<VolumeId>> UnlistedService::StoreAdoption(const AdoptionRequest& request) {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   const Result<UnlistedVolume> source = FindVolume(request.unlisted_id);
   if (!source) co_return ForwardError(source);
   if (source->GetSize() == 0) {
@@ -126,7 +126,7 @@ Task<Result<VolumeId>> UnlistedService::StoreAdoption(const AdoptionRequest& req
                         FormatSize(source->CountMissingBytes()), request.unlisted_id);
   }
   for (const auto& [node, home] : source->SelectNewestHomes()) {
-    if (!IsLeaving(context_.cluster.nodes().at(node).record(), home.disk_index)) continue;
+    if (!IsLeaving(cluster_.nodes().at(node).record(), home.disk_index)) continue;
     co_return MakeError(ErrorCode::kConflict,
                         "a home of {} is on disk {} of {}; cancel its drain first",
                         request.unlisted_id, home.disk_index, FormatNodeName(node));
@@ -136,26 +136,26 @@ Task<Result<VolumeId>> UnlistedService::StoreAdoption(const AdoptionRequest& req
 
 // The volume gets a manager once its record lists no adopted home. Its deletion ends the task.
 Task<> UnlistedService::CompleteAdoption(VolumeId id) {
-  for (;; co_await context_.runtime.clock.SleepFor(kRetryDelay)) {
+  for (;; co_await environment_.clock().SleepFor(kRetryDelay)) {
     if (!co_await TryRelabelHomes(id)) continue;
-    const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
-    const VolumeEntry* const volume = context_.cluster.FindVolume(id);
+    const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+    const VolumeEntry* const volume = cluster_.FindVolume(id);
     if (volume == nullptr) co_return;
     VolumeRecord record = volume->record();
     record.adopted_homes.clear();
-    const auto revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
-    if (revision) co_return context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+    const auto revision = co_await store_.Write({.puts = {MakePut(id, record)}});
+    if (revision) co_return cluster_.ApplyVolumeRecord({std::move(record), *revision});
   }
 }
 
 // Returns true once no node lists one of the homes under its old key.
 Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
-  const VolumeEntry* const volume = context_.cluster.FindVolume(id);
+  const VolumeEntry* const volume = cluster_.FindVolume(id);
   if (volume == nullptr) co_return true;
   std::set<NodeId> awaited_nodes;
   std::vector<PendingCall<EmptyResponse>> calls;
   for (const AdoptedHome& home : volume->record().adopted_homes) {
-    const NodeEntry& node = context_.cluster.nodes().at(home.disk.node);
+    const NodeEntry& node = cluster_.nodes().at(home.disk.node);
     const auto is_home = [&](const UnlistedData& data) {
       return data.disk_index == home.disk.index && data.key == home.key;
     };
@@ -168,7 +168,7 @@ Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
     if (!node.is_running()) continue;
     const RelabelHomeRequest request{
         home.disk, home.key, {id, volume->record().nonce, home.new_id}, kAdoptedWatermark};
-    calls.push_back(CallPeer(context_.runtime.network, node.peer, request, kCallTimeout));
+    calls.push_back(CallPeer(environment_.network(), node.peer, request, kCallTimeout));
   }
   volume->observation.report.needed_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
   for (const PendingCall<EmptyResponse>& call : calls) std::ignore = co_await call;
@@ -178,14 +178,14 @@ Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
 
 // Fails with kConflict if the record has changed.
 Task<Result<>> UnlistedService::MarkDiscarded(NodeId node, const UnlistedVolume& volume) {
-  auto stored = co_await context_.store.Get<UnlistedDataRecord>(node);
+  auto stored = co_await store_.Get<UnlistedDataRecord>(node);
   if (!stored) co_return ForwardError(stored);
   for (UnlistedData& data : stored->record.entries) {
     data.is_discarded |= std::ranges::any_of(volume.parts, [&](const UnlistedVolume::Part& part) {
       return part.node == node && part.data == data;
     });
   }
-  const Result<Revision> revision = co_await context_.store.Commit(
+  const Result<Revision> revision = co_await store_.Commit(
       {.comparisons = {{MakeKey<UnlistedDataRecord>(node), stored->revision}},
        .puts = {MakePut(node, stored->record)}});
   if (!revision) co_return ForwardError(revision);

@@ -4,7 +4,12 @@
 #include <set>
 #include <string>
 
-#include "controller/state/leader_context.h"
+#include "controller/election/leader_store.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/leader_view.h"
+#include "controller/state/planner.h"
+#include "controller/telemetry/event_log.h"
 #include "controller/volumes/unlisted_volume.h"
 #include "controller/volumes/volume_creator.h"
 
@@ -19,8 +24,16 @@ struct AdoptionRequest {
 // Tracks the data that nodes hold and no volume lists, and adopts or discards it on request.
 class UnlistedService {
  public:
-  UnlistedService(LeaderContext& context, VolumeCreator& creator)
-      : context_(context), creator_(creator) {}
+  UnlistedService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                  ClusterState& cluster, Planner& planner, const LeaderView& view,
+                  VolumeCreator& creator)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        view_(view),
+        creator_(creator) {}
 
   Task<Result<>> Load();
   // Reads the UnlistedDataRecord of the sender again if that has changed.
@@ -44,7 +57,12 @@ class UnlistedService {
   Task<bool> TryRelabelHomes(VolumeId id);
   Task<Result<>> MarkDiscarded(NodeId node, const UnlistedVolume& volume);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const LeaderView& view_;
   VolumeCreator& creator_;
   std::map<NodeId, Stored<UnlistedDataRecord>> records_;
   std::set<NodeId> refreshing_nodes_;

@@ -27,9 +27,9 @@ Result<> ValidateVolumeSize(uint64_t size) {
 
 Task<Result<>> VolumeCreator::Load() {
   std::optional<VolumeCounterRecord> counter;
-  if (Result<> loaded = co_await context_.store.LoadSingleton(counter); !loaded) co_return loaded;
+  if (Result<> loaded = co_await store_.LoadSingleton(counter); !loaded) co_return loaded;
   if (counter) last_id_ = counter->last_id;
-  const auto& volumes = context_.cluster.volumes();
+  const auto& volumes = cluster_.volumes();
   if (!volumes.empty()) last_id_ = std::max(last_id_, volumes.rbegin()->first);
   co_return {};
 }
@@ -37,7 +37,7 @@ Task<Result<>> VolumeCreator::Load() {
 Task<Result<VolumeId>> VolumeCreator::CreateRecord(VolumeSpecification specification) {
   const Future<Result<VolumeId>> result =
       pending_creations_.emplace_back(std::move(specification)).result.GetFuture();
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   while (!result.is_ready()) co_await CommitBatch();
   co_return co_await result;
 }
@@ -47,19 +47,18 @@ Task<Result<VolumeId>> VolumeCreator::CreateAdoptedRecord(std::string name,
   Result<VolumeRecord> record = BuildRecord({.name = name, .size = source.GetSize()}, {});
   if (!record) co_return ForwardError(record);
   FailureDomainMap domains;
-  for (const auto& [id, node] : context_.cluster.nodes()) domains.SetNode(node.record());
-  const Result<VolumeState> state =
-      PlanAdoption(source, context_.planner.policy().MakeRunPlacer(context_.cluster.observation()),
-                   domains, *record);
+  for (const auto& [id, node] : cluster_.nodes()) domains.SetNode(node.record());
+  const Result<VolumeState> state = PlanAdoption(
+      source, planner_.policy().MakeRunPlacer(cluster_.observation()), domains, *record);
   if (!state) co_return ForwardError(state);
   const VolumeId id = last_id_ = record->id;
-  const Result<Revision> revision = co_await context_.store.Write(
+  const Result<Revision> revision = co_await store_.Write(
       {.puts = {MakePut("", VolumeCounterRecord{id}), MakePut(id, *record), MakePut(id, *state),
                 MakePut(name, VolumeNameRecord{name, id})}});
   if (!revision) co_return ForwardError(revision);
-  context_.events.RecordEvent("volume_adopted", name, FormatVolumeAttributes(*record));
-  context_.cluster.ApplyVolumeRecord({*std::move(record), *revision});
-  const Result<> refreshed = co_await context_.cluster.RefreshVolumeState(id);
+  events_.RecordEvent("volume_adopted", name, FormatVolumeAttributes(*record));
+  cluster_.ApplyVolumeRecord({*std::move(record), *revision});
+  const Result<> refreshed = co_await cluster_.RefreshVolumeState(id);
   if (!refreshed) co_return ForwardError(refreshed);
   co_return id;
 }
@@ -69,20 +68,19 @@ Task<> VolumeCreator::CommitBatch() {
   Result<Batch> batch = BuildBatch();
   if (!batch) co_return CompleteFirstCreation(ForwardError(batch));
   last_id_ = batch->records.back().id;
-  const Result<Revision> revision = co_await context_.store.Write(std::move(batch->transaction));
+  const Result<Revision> revision = co_await store_.Write(std::move(batch->transaction));
   for (VolumeRecord& record : batch->records) {
     CompleteFirstCreation(revision ? Result<VolumeId>(record.id) : ForwardError(revision));
     if (!revision) continue;
-    context_.events.RecordEvent("volume_created", record.name, FormatVolumeAttributes(record));
-    context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+    events_.RecordEvent("volume_created", record.name, FormatVolumeAttributes(record));
+    cluster_.ApplyVolumeRecord({std::move(record), *revision});
   }
 }
 
 // Fails if the first pending creation is rejected. The rejection of a later one only ends the
 // batch, because its cause can be a record that is not committed yet.
 Result<VolumeCreator::Batch> VolumeCreator::BuildBatch() const {
-  const RunPlacer place_runs =
-      context_.planner.policy().MakeRunPlacer(context_.cluster.observation());
+  const RunPlacer place_runs = planner_.policy().MakeRunPlacer(cluster_.observation());
   Batch batch;
   const auto build_placed_record =
       [&](const VolumeSpecification& specification) -> Result<VolumeRecord> {
@@ -118,11 +116,11 @@ Result<VolumeRecord> VolumeCreator::BuildRecord(
     return MakeError(ErrorCode::kInvalidArgument, "invalid replica count {}: expected 2 or 3",
                      specification.replica_count);
   }
-  if (FindVolumeByName(context_.cluster, specification.name) ||
+  if (FindVolumeByName(cluster_, specification.name) ||
       std::ranges::count(uncommitted_records, specification.name, &VolumeRecord::name) > 0) {
     return MakeError(ErrorCode::kAlreadyExists, "volume {} already exists", specification.name);
   }
-  if (context_.cluster.volumes().size() + uncommitted_records.size() >= kMaxVolumeCount) {
+  if (cluster_.volumes().size() + uncommitted_records.size() >= kMaxVolumeCount) {
     return MakeError(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} volumes",
                      kMaxVolumeCount);
   }
@@ -133,7 +131,7 @@ Result<VolumeRecord> VolumeCreator::BuildRecord(
       .volume_class = specification.volume_class,
       .replica_count = specification.replica_count,
       .is_preallocated = specification.is_preallocated,
-      .nonce = static_cast<VolumeNonce>(1 + context_.runtime.random.DrawBelow(UINT32_MAX))};
+      .nonce = static_cast<VolumeNonce>(1 + environment_.random().DrawBelow(UINT32_MAX))};
   return record;
 }
 

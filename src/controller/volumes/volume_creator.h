@@ -4,8 +4,12 @@
 #include <span>
 #include <vector>
 
+#include "controller/election/leader_store.h"
 #include "controller/operations.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/telemetry/event_log.h"
 #include "controller/volumes/unlisted_volume.h"
 
 namespace spindown {
@@ -20,7 +24,13 @@ Result<> ValidateVolumeSize(uint64_t size);
 // scan of the cluster's free space and one transaction, and are placed in the order of their calls.
 class VolumeCreator {
  public:
-  explicit VolumeCreator(LeaderContext& context) : context_(context) {}
+  VolumeCreator(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                ClusterState& cluster, Planner& planner)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner) {}
 
   Task<Result<>> Load();
   // Returns once the record is committed. A rejected specification does not fail any other.
@@ -47,7 +57,11 @@ class VolumeCreator {
                                    std::span<const VolumeRecord> uncommitted_records) const;
   void CompleteFirstCreation(Result<VolumeId> result);
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
   VolumeId last_id_ = 0;
   // One for each suspended caller, so the API's connection limit bounds it.
   std::deque<PendingCreation> pending_creations_;

@@ -45,18 +45,18 @@ Result<> UpdateClients(VolumeRecord& record, const VolumeUpdate& update) {
 Task<Result<>> VolumeService::Load() {
   std::optional<DeletedVolumesRecord> stored;
   Result<> loaded = co_await creator_.Load();
-  if (loaded) loaded = co_await context_.store.LoadSingleton(stored);
+  if (loaded) loaded = co_await store_.LoadSingleton(stored);
   deleted_volumes_ = stored.value_or(DeletedVolumesRecord());
   if (!loaded || stored) co_return loaded;
 
   // Release 0.1.0 recorded a deletion only by the counter, unless a restore had omitted volumes.
   std::optional<RestoreRecord> restore;
-  loaded = co_await context_.store.LoadSingleton(restore);
+  loaded = co_await store_.LoadSingleton(restore);
   if (!loaded) co_return loaded;
   for (VolumeId id = 1; !restore && id <= creator_.last_id(); ++id) {
-    if (!context_.cluster.volumes().contains(id)) deleted_volumes_.ids.Insert({id, id});
+    if (!cluster_.volumes().contains(id)) deleted_volumes_.ids.Insert({id, id});
   }
-  const auto written = co_await context_.store.Write({.puts = {MakePut("", deleted_volumes_)}});
+  const auto written = co_await store_.Write({.puts = {MakePut("", deleted_volumes_)}});
   if (!written) co_return ForwardError(written);
   co_return {};
 }
@@ -67,48 +67,49 @@ Task<Result<VolumeId>> VolumeService::CreateVolume(VolumeSpecification specifica
   const VolumeId id = *created;
   const bool is_bulk = CountCreation() > kMaxAwaitedCreationCount;
   const Result<> serving = co_await WaitForVolume(
-      context_, id, "start serving", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
-        return context_.cluster.IsServing(volume) &&
+      view_, planner_, id, "start serving", GetWakeTimeout(environment_),
+      [&](const VolumeEntry& volume) {
+        return cluster_.IsServing(volume) &&
                volume.state_revision >= volume.observation.report.layout_revision;
       });
   if (!serving) co_return ForwardError(serving);
   if (specification.should_wait_until_awake && !is_bulk) {
     // The volume serves even if a cap keeps it from waking.
     std::ignore = co_await WaitForVolume(
-        context_, id, "wake", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
-          return IsVolumeAwake(context_, volume) || IsVolumeSleeping(context_, volume);
+        view_, planner_, id, "wake", GetWakeTimeout(environment_), [&](const VolumeEntry& volume) {
+          return IsVolumeAwake(view_, volume) || IsVolumeSleeping(view_, volume);
         });
   }
   co_return id;
 }
 
 Task<Result<>> VolumeService::UpdateVolume(VolumeId id, VolumeUpdate update) {
-  Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
+  Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   Result<VolumeRecord> record = MakeUpdatedRecord(id, update);
   if (!record) co_return ForwardError(record);
-  const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, *record)}});
+  const Result<Revision> revision = co_await store_.Write({.puts = {MakePut(id, *record)}});
   if (!revision) co_return ForwardError(revision);
-  context_.events.RecordEvent("volume_updated", record->name, FormatVolumeAttributes(*record));
-  context_.cluster.ApplyVolumeRecord({*std::move(record), *revision});
+  events_.RecordEvent("volume_updated", record->name, FormatVolumeAttributes(*record));
+  cluster_.ApplyVolumeRecord({*std::move(record), *revision});
   permit = {};
 
   if (!update.size) co_return {};
-  co_return co_await WaitForVolume(context_, id, "apply its new size", GetWakeTimeout(context_),
-                                   [&](const VolumeEntry& volume) {
+  co_return co_await WaitForVolume(view_, planner_, id, "apply its new size",
+                                   GetWakeTimeout(environment_), [&](const VolumeEntry& volume) {
                                      return volume.observation.report.record_revision >= *revision;
                                    });
 }
 
 Task<Result<>> VolumeService::DeleteVolume(VolumeId id,
                                            std::vector<Transaction::Comparison> conditions) {
-  const Semaphore::Permit placement_permit = co_await context_.cluster.placement_mutex().Acquire();
+  const Semaphore::Permit placement_permit = co_await cluster_.placement_mutex().Acquire();
   const Semaphore::Permit epoch_permit = co_await assigner_.epoch_mutex().Acquire();
-  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   const std::string name = (*volume)->record().name;
   DeletedVolumesRecord deleted_volumes = deleted_volumes_;
   deleted_volumes.ids.Insert({id, id});
-  const Result<Revision> deleted = co_await context_.store.Write(
+  const Result<Revision> deleted = co_await store_.Write(
       {.comparisons = std::move(conditions),
        .puts = {MakePut("", deleted_volumes)},
        .deletes = {MakeKey<VolumeRecord>(id), MakeKey<VolumeNameRecord>(name),
@@ -117,16 +118,16 @@ Task<Result<>> VolumeService::DeleteVolume(VolumeId id,
   if (!deleted) co_return ForwardError(deleted);
   deleted_volumes_ = std::move(deleted_volumes);
 
-  const VolumeStatus status = GetVolumeStatus(context_, **volume);
+  const VolumeStatus status = GetVolumeStatus(view_, **volume);
   std::set<NodeId> holders = status.logger_nodes;
   for (const DiskId disk : status.home_disks) holders.insert(disk.node);
   for (const NodeId holder : holders) {
-    const NodeEntry& node = context_.cluster.nodes().at(holder);
+    const NodeEntry& node = cluster_.nodes().at(holder);
     if (!node.is_running()) continue;
-    CallPeer(context_.runtime.network, node.peer, CollectGarbageRequest{id}, kGarbageHintTimeout);
+    CallPeer(environment_.network(), node.peer, CollectGarbageRequest{id}, kGarbageHintTimeout);
   }
-  context_.cluster.EraseVolume(id);
-  context_.events.RecordEvent("volume_deleted", name, "deleted by request");
+  cluster_.EraseVolume(id);
+  events_.RecordEvent("volume_deleted", name, "deleted by request");
   co_return {};
 }
 
@@ -135,9 +136,10 @@ Task<Result<>> VolumeService::AcceptLoss(VolumeId id) {
   while (true) {
     bool is_serving = false;
     Result<> status = co_await WaitForVolume(
-        context_, id, "start serving", GetWakeTimeout(context_), [&](const VolumeEntry& volume) {
+        view_, planner_, id, "start serving", GetWakeTimeout(environment_),
+        [&](const VolumeEntry& volume) {
           const VolumeReport& report = volume.observation.report;
-          is_serving = context_.cluster.IsServing(volume) && report.outdated_homes.empty();
+          is_serving = cluster_.IsServing(volume) && report.outdated_homes.empty();
           return is_serving ||
                  !std::ranges::includes(volume.record().abandoned_streams, report.lost_streams) ||
                  !std::ranges::includes(volume.record().abandoned_homes, report.outdated_homes);
@@ -149,34 +151,34 @@ Task<Result<>> VolumeService::AcceptLoss(VolumeId id) {
 
 // The record names the streams and homes, so that the consent does not extend to a later loss.
 Task<Result<>> VolumeService::AbandonLostCopies(VolumeId id) {
-  const Semaphore::Permit permit = co_await context_.cluster.placement_mutex().Acquire();
-  const Result<VolumeEntry*> volume = FindVolumeById(context_, id);
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   VolumeRecord record = (*volume)->record();
   std::ranges::set_union(std::exchange(record.abandoned_streams, {}),
                          (*volume)->observation.report.lost_streams,
                          std::back_inserter(record.abandoned_streams));
   record.abandoned_homes = (*volume)->observation.report.outdated_homes;
-  const Result<Revision> revision = co_await context_.store.Write({.puts = {MakePut(id, record)}});
+  const Result<Revision> revision = co_await store_.Write({.puts = {MakePut(id, record)}});
   if (!revision) co_return ForwardError(revision);
-  context_.events.RecordEvent(
+  events_.RecordEvent(
       "volume_loss_accepted", record.name,
       fmt::format("the missing records of streams [{}] and {} outdated homes are abandoned",
                   fmt::join(record.abandoned_streams, ", "), record.abandoned_homes.size()));
-  context_.cluster.ApplyVolumeRecord({std::move(record), *revision});
+  cluster_.ApplyVolumeRecord({std::move(record), *revision});
   co_return {};
 }
 
 // Returns the number of creations in the current burst, including this one.
 uint32_t VolumeService::CountCreation() {
-  if (context_.GetTime() > burst_end_time_) burst_creation_count_ = 0;
-  burst_end_time_ = context_.GetTime() + kCreationBurstGap;
+  if (environment_.GetTime() > burst_end_time_) burst_creation_count_ = 0;
+  burst_end_time_ = environment_.GetTime() + kCreationBurstGap;
   return ++burst_creation_count_;
 }
 
 Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
                                                       const VolumeUpdate& update) const {
-  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, FindVolumeById(context_, id));
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, FindVolumeById(cluster_, id));
   VolumeRecord record = volume->record();
   record.volume_class = update.volume_class.value_or(record.volume_class);
   SPINDOWN_RETURN_IF_ERROR(UpdateClients(record, update));
@@ -188,8 +190,7 @@ Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
   }
   record.size = *update.size;
   if (record.runs.back().range.end() >= record.size) return record;
-  const RunPlacer place_runs =
-      context_.planner.policy().MakeRunPlacer(context_.cluster.observation());
+  const RunPlacer place_runs = planner_.policy().MakeRunPlacer(cluster_.observation());
   SPINDOWN_ASSIGN_OR_RETURN(const std::vector<RunPlacement> runs, place_runs(record));
   record.runs.insert(record.runs.end(), runs.begin(), runs.end());
   return record;

@@ -1,7 +1,12 @@
 #pragma once
 
+#include "controller/election/leader_store.h"
 #include "controller/operations.h"
-#include "controller/state/leader_context.h"
+#include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
+#include "controller/state/leader_view.h"
+#include "controller/state/planner.h"
+#include "controller/telemetry/event_log.h"
 #include "controller/volumes/manager_assigner.h"
 #include "controller/volumes/volume_creator.h"
 
@@ -12,11 +17,19 @@ inline constexpr size_t kMaxAllowedClientCount = 256;
 // The operations on volumes; see Leader.
 class VolumeService {
  public:
-  VolumeService(LeaderContext& context, ManagerAssigner& assigner)
-      : context_(context), assigner_(assigner) {}
+  VolumeService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                ClusterState& cluster, Planner& planner, const LeaderView& view,
+                ManagerAssigner& assigner, VolumeCreator& creator)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        view_(view),
+        assigner_(assigner),
+        creator_(creator) {}
 
   Task<Result<>> Load();
-  VolumeCreator& creator() { return creator_; }
 
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
@@ -29,9 +42,14 @@ class VolumeService {
   uint32_t CountCreation();
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
 
-  LeaderContext& context_;
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const LeaderView& view_;
   ManagerAssigner& assigner_;
-  VolumeCreator creator_{context_};
+  VolumeCreator& creator_;
   DeletedVolumesRecord deleted_volumes_;
   uint32_t burst_creation_count_ = 0;
   TimePoint burst_end_time_;

@@ -78,7 +78,7 @@ TEST_F(VolumeServiceTest, DeletionRemovesEveryRecordAndTheIdIsNotReused) {
 
 TEST_F(VolumeServiceTest, SleepAndWakeCompleteWhenTheDisksHaveFollowed) {
   const VolumeId volume = CreateVolume();
-  const ClusterState& cluster = GetLeader().context().cluster;
+  const ClusterState& cluster = GetLeader().cluster();
   ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(volume, true)));
   EXPECT_EQ(cluster.GetDiskState({2, 0}), DiskState::kStandby);
   ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(volume, false)));

@@ -12,9 +12,9 @@ namespace spindown {
 namespace {
 
 // The plan decides whether a volume sleeps, because its disks can spin for other volumes.
-VolumeCondition GetCondition(const LeaderContext& context, const VolumeEntry& volume) {
-  const VolumePlan* const plan = context.planner.FindVolumePlan(volume.id());
-  if (plan == nullptr || !context.cluster.IsServing(volume)) return VolumeCondition::kRecovering;
+VolumeCondition GetCondition(const LeaderView& view, const VolumeEntry& volume) {
+  const VolumePlan* const plan = view.planner.FindVolumePlan(volume.id());
+  if (plan == nullptr || !view.cluster.IsServing(volume)) return VolumeCondition::kRecovering;
   if (std::ranges::any_of(volume.observation.report.home_disks,
                           &HomeDiskReport::waiting_request_count)) {
     return VolumeCondition::kWaking;
@@ -22,11 +22,11 @@ VolumeCondition GetCondition(const LeaderContext& context, const VolumeEntry& vo
   if (plan->power_state == VolumePowerState::kSleeping) return VolumeCondition::kSleeping;
 
   const auto is_spinning = [&](const HomeRecord& home) {
-    return IsSpinning(context.cluster.GetDiskState(home.disk));
+    return IsSpinning(view.cluster.GetDiskState(home.disk));
   };
   const auto is_starting = [&](const HomeRecord& home) {
-    return context.planner.ShouldSpin(home.disk) ||
-           context.cluster.GetDiskState(home.disk) == DiskState::kSpinningUp;
+    return view.planner.ShouldSpin(home.disk) ||
+           view.cluster.GetDiskState(home.disk) == DiskState::kSpinningUp;
   };
   VolumeCondition condition = VolumeCondition::kActive;
   for (const RunState& run : volume.observation.state.runs) {
@@ -55,12 +55,12 @@ std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState&
 }
 
 // The manager cannot tell a lost server from one that the cap keeps off.
-std::string GetBlockedReason(const LeaderContext& context, const VolumeEntry& volume) {
-  const ClusterState& cluster = context.cluster;
+std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) {
+  const ClusterState& cluster = view.cluster;
   if (!cluster.HasRunningManager(volume)) return "waiting for a running node to manage the volume";
   const VolumeReport& report = volume.observation.report;
-  if (!context.cap || context.cap->is_soft || context.planner.plan().cap_obstacle.empty() ||
-      report.phase != ManagerPhase::kRecovering) {
+  if (!view.limits.cap() || view.limits.cap()->is_soft ||
+      view.planner.plan().cap_obstacle.empty() || report.phase != ManagerPhase::kRecovering) {
     return report.blocked_reason;
   }
   for (const NodeId id : report.needed_nodes) {
@@ -104,7 +104,8 @@ bool ReportPredatesLogReset(const ClusterState& cluster, const VolumeEntry& volu
   if (manager == cluster.nodes().end()) return false;
   const NodeEntry& node = manager->second;
   return (node.is_running() || node.power_state() == NodePowerState::kFailed) &&
-         node.report_time.value_or(node.heartbeat_time) < cluster.log_reset_time();
+         node.lifecycle.report_time().value_or(node.lifecycle.heartbeat_time()) <
+             cluster.log_reset_time();
 }
 
 // If every copy has failed, as before the nodes of a cluster start, it counts those that may
@@ -187,13 +188,13 @@ bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
   });
 }
 
-VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& volume) {
+VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) {
   const VolumeRecord& record = volume.record();
   const VolumeState& state = volume.observation.state;
   const VolumeReport& report = volume.observation.report;
-  VolumeStatus status{.condition = GetCondition(context, volume),
+  VolumeStatus status{.condition = GetCondition(view, volume),
                       .redundancy = std::min(record.replica_count, report.intact_home_count),
-                      .blocked_reason = GetBlockedReason(context, volume)};
+                      .blocked_reason = GetBlockedReason(view, volume)};
   for (size_t index = 0; index < record.runs.size(); ++index) {
     const RunPlacement& desired = record.runs[index];
     status.home_disks.insert(desired.disks.begin(), desired.disks.end());
@@ -201,26 +202,26 @@ VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& vo
     const std::vector<HomeRecord>& homes = state.runs[index].homes;
     for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
     const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
-      return IsIntact(context.cluster, home) && !home.is_damaged && !home.is_leaving &&
-             !AwaitsVerification(context.cluster, report, home.disk);
+      return IsIntact(view.cluster, home) && !home.is_damaged && !home.is_leaving &&
+             !AwaitsVerification(view.cluster, report, home.disk);
     });
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
   for (const StreamCopies& stream : report.stream_copies) {
     // Two members are all the copies of a logged write, also with three replicas.
-    const uint32_t intact_count = CountIntactMembers(context.cluster, stream);
+    const uint32_t intact_count = CountIntactMembers(view.cluster, stream);
     if (intact_count < stream.disks.size()) {
       status.redundancy = std::min(status.redundancy, intact_count);
     }
   }
-  if (ReportPredatesLogReset(context.cluster, volume)) {
+  if (ReportPredatesLogReset(view.cluster, volume)) {
     status.redundancy = std::min(status.redundancy, 1U);
   }
   status.has_lost_records = !report.lost_streams.empty();
   if (status.has_lost_records) status.redundancy = 0;
-  AddRackStatus(context.cluster, volume, status);
-  status.logger_nodes = FindLoggerNodes(context.cluster, state);
+  AddRackStatus(view.cluster, volume, status);
+  status.logger_nodes = FindLoggerNodes(view.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;
 }

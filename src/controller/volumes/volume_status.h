@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "controller/state/leader_context.h"
+#include "controller/state/leader_view.h"
 
 namespace spindown {
 
@@ -32,7 +32,7 @@ struct VolumeStatus {
   std::string blocked_reason;
 };
 
-VolumeStatus GetVolumeStatus(const LeaderContext& context, const VolumeEntry& volume);
+VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume);
 
 // True if `home` is readable and neither its disk nor its node has failed or been removed.
 bool IsIntact(const ClusterState& cluster, const HomeRecord& home);

@@ -9,8 +9,8 @@ class VolumeStatusTest : public ControllerFixture {
  protected:
   uint32_t GetRedundancy(VolumeId volume) {
     world.RunFor(2s);
-    const LeaderContext& context = GetLeader().context();
-    return GetVolumeStatus(context, context.cluster.volumes().at(volume)).redundancy;
+    const LeaderView& view = GetLeader().view();
+    return GetVolumeStatus(view, view.cluster.volumes().at(volume)).redundancy;
   }
 };
 
@@ -32,7 +32,7 @@ TEST_F(VolumeStatusTest, RestartedOrDamagedLogMemberIsNoCopy) {
 TEST_F(VolumeStatusTest, ReportThatPredatesALogResetProvesOneCopy) {
   const VolumeId volume = CreateVolume();
   ASSERT_EQ(GetRedundancy(volume), 2);
-  const LeaderContext& context = GetLeader().context();
+  const LeaderView& view = GetLeader().view();
   const std::string& manager_address = GetServer(GetEpoch(volume).manager).address();
   world.fabric().Isolate(manager_address);
 
@@ -42,7 +42,7 @@ TEST_F(VolumeStatusTest, ReportThatPredatesALogResetProvesOneCopy) {
   PutRecord(metadata, record);
   GetServer(kNodeCount).power().PowerOnImmediately();
   world.RunFor(config.node.heartbeat_interval + 100ms);  // Includes its first heartbeat.
-  EXPECT_EQ(GetVolumeStatus(context, context.cluster.volumes().at(volume)).redundancy, 1);
+  EXPECT_EQ(GetVolumeStatus(view, view.cluster.volumes().at(volume)).redundancy, 1);
 
   world.fabric().Reconnect(manager_address);
   EXPECT_EQ(GetRedundancy(volume), 2);
@@ -51,8 +51,8 @@ TEST_F(VolumeStatusTest, ReportThatPredatesALogResetProvesOneCopy) {
 TEST_F(VolumeStatusTest, UnverifiedHomeDoesNotCountAsASecondRack) {
   const VolumeId volume = CreateVolume();
   const NodeId manager = GetEpoch(volume).manager;
-  const LeaderContext& context = GetLeader().context();
-  const VolumeEntry& entry = context.cluster.volumes().at(volume);
+  const LeaderView& view = GetLeader().view();
+  const VolumeEntry& entry = view.cluster.volumes().at(volume);
   const std::vector<DiskId> disks = entry.record().runs.at(0).disks;
   const DiskId disk = disks.at(disks.at(0).node == manager ? 1 : 0);
 
@@ -66,7 +66,7 @@ TEST_F(VolumeStatusTest, UnverifiedHomeDoesNotCountAsASecondRack) {
     GetServer(manager).reports[volume].home_disks = {
         {.disk = disk, .verified_boot_id = verified_boot_id}};
     world.RunFor(2s);
-    return GetVolumeStatus(context, entry).single_rack_home_bytes;
+    return GetVolumeStatus(view, entry).single_rack_home_bytes;
   };
   EXPECT_GT(get_single_rack_bytes(record.boot_id), 0);
   EXPECT_EQ(get_single_rack_bytes(record.unplanned_boot_id), 0);

@@ -8,10 +8,17 @@
 #include "controller/volumes/volume_status.h"
 
 namespace spindown {
+namespace {
 
-Result<VolumeEntry*> FindVolumeById(LeaderContext& context, VolumeId id) {
-  if (VolumeEntry* const volume = context.cluster.FindVolume(id)) return volume;
+std::unexpected<Error> MakeDeletedVolumeError(VolumeId id) {
   return MakeError(ErrorCode::kNotFound, "the volume with ID {} has been deleted", id);
+}
+
+}  // namespace
+
+Result<VolumeEntry*> FindVolumeById(ClusterState& cluster, VolumeId id) {
+  if (VolumeEntry* const volume = cluster.FindVolume(id)) return volume;
+  return MakeDeletedVolumeError(id);
 }
 
 Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name) {
@@ -21,49 +28,50 @@ Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::st
   return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
 }
 
-bool IsVolumeSleeping(const LeaderContext& context, const VolumeEntry& volume) {
-  return GetVolumeStatus(context, volume).condition == VolumeCondition::kSleeping;
+bool IsVolumeSleeping(const LeaderView& view, const VolumeEntry& volume) {
+  return GetVolumeStatus(view, volume).condition == VolumeCondition::kSleeping;
 }
 
 // Also requires the disks of the preferred log pair, so that a write does not stall either.
-bool IsVolumeAwake(const LeaderContext& context, const VolumeEntry& volume) {
-  VolumeStatus status = GetVolumeStatus(context, volume);
+bool IsVolumeAwake(const LeaderView& view, const VolumeEntry& volume) {
+  VolumeStatus status = GetVolumeStatus(view, volume);
   if (status.condition != VolumeCondition::kActive &&
       status.condition != VolumeCondition::kReduced) {
     return false;
   }
-  const std::vector<LogPair>& pairs = context.planner.plan().volumes.at(volume.id()).log_pairs;
+  const std::vector<LogPair>& pairs = view.planner.plan().volumes.at(volume.id()).log_pairs;
   std::set<DiskId> disks = std::move(status.home_disks);
   if (!pairs.empty()) disks.insert(pairs.front().begin(), pairs.front().end());
   return std::ranges::all_of(disks, [&](DiskId disk) {
-    return IsSpinning(context.cluster.GetDiskState(disk)) || !context.planner.ShouldSpin(disk) ||
-           !IsIntact(context.cluster, {.disk = disk});
+    return IsSpinning(view.cluster.GetDiskState(disk)) || !view.planner.ShouldSpin(disk) ||
+           !IsIntact(view.cluster, {.disk = disk});
   });
 }
 
-Task<Result<>> WaitForVolume(LeaderContext& context, VolumeId id, std::string_view goal,
-                             Duration timeout, VolumePredicate predicate) {
-  const bool is_done = co_await context.planner.WaitUntil(
+Task<Result<>> WaitForVolume(const LeaderView& view, Planner& planner, VolumeId id,
+                             std::string_view goal, Duration timeout, VolumePredicate predicate) {
+  const bool is_done = co_await planner.WaitUntil(
       [&] {
-        const VolumeEntry* const volume = context.cluster.FindVolume(id);
+        const VolumeEntry* const volume = view.cluster.FindVolume(id);
         return volume == nullptr || predicate(*volume);
       },
       timeout);
-  const Result<VolumeEntry*> volume = FindVolumeById(context, id);
-  if (!volume) co_return ForwardError(volume);
+  const VolumeEntry* const volume = view.cluster.FindVolume(id);
+  if (volume == nullptr) co_return MakeDeletedVolumeError(id);
   if (is_done) co_return {};
-  const VolumeStatus status = GetVolumeStatus(context, **volume);
-  const VolumePlan* const plan = context.planner.FindVolumePlan(id);
+  const VolumeStatus status = GetVolumeStatus(view, *volume);
+  const VolumePlan* const plan = view.planner.FindVolumePlan(id);
   co_return MakeError(
       ErrorCode::kTimeout, "volume {} did not {} within {:.0f} s; it is {}: {}",
-      (*volume)->record().name, goal, ToSeconds(timeout), FormatEnum(status.condition),
+      volume->record().name, goal, ToSeconds(timeout), FormatEnum(status.condition),
       status.blocked_reason.empty() && plan != nullptr ? plan->reason : status.blocked_reason);
 }
 
 // Allows for a shutdown, a boot and staggered spin-ups.
-Duration GetWakeTimeout(const LeaderContext& context) {
-  return GetShutdownTimeout(context.config) + GetBootTimeout(context.config) +
-         context.ToClockDuration(4 * context.disk_profile.spin_up_time) + kVolumeWaitSlack;
+Duration GetWakeTimeout(const LeaderEnvironment& environment) {
+  return environment.GetShutdownTimeout() + environment.GetBootTimeout() +
+         environment.ToClockDuration(4 * environment.disk_profile().spin_up_time) +
+         kVolumeWaitSlack;
 }
 
 }  // namespace spindown

@@ -5,7 +5,7 @@
 #include <functional>
 #include <string_view>
 
-#include "controller/state/leader_context.h"
+#include "controller/state/leader_view.h"
 
 namespace spindown {
 
@@ -14,14 +14,14 @@ inline constexpr Duration kVolumeWaitSlack = 30s;
 using VolumePredicate = std::function<bool(const VolumeEntry&)>;
 
 // Fails with kNotFound.
-Result<VolumeEntry*> FindVolumeById(LeaderContext& context, VolumeId id);
+Result<VolumeEntry*> FindVolumeById(ClusterState& cluster, VolumeId id);
 Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name);
-bool IsVolumeSleeping(const LeaderContext& context, const VolumeEntry& volume);
-bool IsVolumeAwake(const LeaderContext& context, const VolumeEntry& volume);
+bool IsVolumeSleeping(const LeaderView& view, const VolumeEntry& volume);
+bool IsVolumeAwake(const LeaderView& view, const VolumeEntry& volume);
 
 // Fails with kTimeout and a message that contains `goal`, or with kNotFound after a deletion.
-Task<Result<>> WaitForVolume(LeaderContext& context, VolumeId id, std::string_view goal,
-                             Duration timeout, VolumePredicate predicate);
-Duration GetWakeTimeout(const LeaderContext& context);
+Task<Result<>> WaitForVolume(const LeaderView& view, Planner& planner, VolumeId id,
+                             std::string_view goal, Duration timeout, VolumePredicate predicate);
+Duration GetWakeTimeout(const LeaderEnvironment& environment);
 
 }  // namespace spindown

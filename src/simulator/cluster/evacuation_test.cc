@@ -185,11 +185,11 @@ TEST_F(EvacuationTest, ShutdownOfARemovedServerOutlastsASilentBmcAndItsLeader) {
   ASSERT_TRUE(server.IsPowered());
   cluster_->KillController(0);
   cluster_->StartController(0);
-  EXPECT_EQ(GetLeader().context().cluster.CountPoweredNodes(), 4);
+  EXPECT_EQ(GetLeader().cluster().CountPoweredNodes(), 4);
   server.SetBmcResponsive(true);
   world_.RunFor(1min);
   EXPECT_FALSE(server.IsPowered());
-  EXPECT_EQ(GetLeader().context().cluster.CountPoweredNodes(), 3);
+  EXPECT_EQ(GetLeader().cluster().CountPoweredNodes(), 3);
 }
 
 TEST_F(EvacuationTest, GracefulRestartMovesTheLogsAndBootsAnotherHomeFirst) {
@@ -199,7 +199,7 @@ TEST_F(EvacuationTest, GracefulRestartMovesTheLogsAndBootsAnotherHomeFirst) {
   const std::vector<NodeId> homes = GetHomeNodes();
   uint32_t moved_stream_count = 0;
   for (SimulatedServer& server : cluster_->servers()) {
-    const NodeEntry& node = GetLeader().context().cluster.nodes().at(server.id());
+    const NodeEntry& node = GetLeader().cluster().nodes().at(server.id());
     moved_stream_count += node.SumOccupancy().stream_count;
     ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(server.id(), NodeAction::kPrepareRestart)));
     EXPECT_EQ(node.SumOccupancy().stream_count, 0);

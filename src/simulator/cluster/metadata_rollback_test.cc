@@ -59,7 +59,7 @@ class MetadataRollbackTest : public testing::Test {
     const auto is_serving = [&] {
       const Leader* const leader = cluster_.FindLeader();
       if (leader == nullptr) return false;
-      return leader->context().cluster.IsServing(leader->context().cluster.volumes().at(1));
+      return leader->cluster().IsServing(leader->cluster().volumes().at(1));
     };
     return world_.RunUntil(is_serving, timeout);
   }
@@ -153,7 +153,7 @@ TEST_F(MetadataRollbackTest, PositionOfARemovedNodeIsNoEvidence) {
 }
 
 TEST_F(MetadataRollbackTest, DelayedHeartbeatsFromBeforeARestoreNeitherRefuteNorConfirmTheHistory) {
-  const TermPosition position = cluster_.FindLeader()->context().store.position();
+  const TermPosition position = cluster_.FindLeader()->store().position();
   const std::initializer_list<NodeId> absent_nodes = {3, 4, 7, 8};
   RestoreMetadata();
   RestartWithout(absent_nodes);

@@ -37,10 +37,10 @@ class OffServerTest : public testing::Test {
   }
 
   SimulatedServer& GetServer() { return cluster_.GetServer(node_); }
-  const LeaderContext& GetContext() { return cluster_.FindLeader()->context(); }
-  const NodeEntry& GetNode() { return GetContext().cluster.nodes().at(node_); }
+  const LeaderView& GetView() { return cluster_.FindLeader()->view(); }
+  const NodeEntry& GetNode() { return GetView().cluster.nodes().at(node_); }
   VolumeStatus GetStatus() {
-    return GetVolumeStatus(GetContext(), GetContext().cluster.volumes().rbegin()->second);
+    return GetVolumeStatus(GetView(), GetView().cluster.volumes().rbegin()->second);
   }
   bool WaitUntil(const std::function<bool()>& condition, Duration timeout) {
     for (; timeout > 0s && !condition(); timeout -= 1s) world_.RunFor(1s);
@@ -67,9 +67,9 @@ TEST_F(OffServerTest, ServerWithASilentBmcIsRepairedAndRejoinsOnceThatAnswers) {
   ASSERT_TRUE(WaitUntil([&] { return GetStatus().redundancy == 1; }, 16min));
   RestartController();
   EXPECT_EQ(GetStatus().redundancy, 1);
-  EXPECT_EQ(GetNodeStatus(GetContext(), GetNode()).power_state, NodePowerState::kFailed);
+  EXPECT_EQ(GetNodeStatus(GetView(), GetNode()).power_state, NodePowerState::kFailed);
   EXPECT_TRUE(WaitForRepair(10min));
-  EXPECT_FALSE(GetContext().cluster.IsPowered(GetNode()));
+  EXPECT_FALSE(GetView().cluster.IsPowered(GetNode()));
 
   GetServer().SetBmcResponsive(true);
   EXPECT_TRUE(WaitUntil([&] { return !GetNode().record().off_state.is_lost; }, 3min));

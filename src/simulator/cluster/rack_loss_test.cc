@@ -44,8 +44,8 @@ class RackLossTest : public testing::Test {
   }
   Leader& GetLeader() { return *cluster_->FindLeader(); }
   VolumeStatus GetStatus() {
-    const LeaderContext& context = GetLeader().context();
-    return GetVolumeStatus(context, context.cluster.volumes().at(1));
+    const LeaderView& view = GetLeader().view();
+    return GetVolumeStatus(view, view.cluster.volumes().at(1));
   }
   [[nodiscard]] bool WaitUntilSeparated() {
     world_.RunFor(10s);

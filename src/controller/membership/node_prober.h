@@ -1,0 +1,26 @@
+#pragma once
+
+#include "controller/state/cluster_state.h"
+#include "rpc/control_messages.h"
+#include "rpc/rpc.h"
+
+namespace spindown {
+
+// Sends the heartbeat requests of one term.
+class NodeProber {
+ public:
+  NodeProber(Network& network, uint64_t term) : network_(network), term_(term) {}
+
+  // Asks `node` for a heartbeat with a report. The result also shows whether its process is alive.
+  PendingCall<EmptyResponse> RequestHeartbeat(const NodeEntry& node) {
+    constexpr Duration kTimeout = 1s;
+    const RequestHeartbeatRequest request{term_, network_.GetLocalAddress()};
+    return CallPeer(network_, node.peer, request, kTimeout);
+  }
+
+ private:
+  Network& network_;
+  uint64_t term_;
+};
+
+}  // namespace spindown
