@@ -3,16 +3,15 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <limits>
 #include <set>
 
-#include "policy/forecast/queue_model.h"
-
+#include "device/disk_profile.h"
 #include "metadata/copy_rule.h"
+#include "policy/forecast/queue_model.h"
 
 namespace spindown {
 namespace {
-
-constexpr double kUrgentBacklogFraction = 0.6;
 
 PolicyKind GetPolicyKind(std::string_view name) {
   if (name == "always-on") return PolicyKind::kAlwaysOn;
@@ -20,7 +19,14 @@ PolicyKind GetPolicyKind(std::string_view name) {
   return name == "offload" ? PolicyKind::kOffload : PolicyKind::kAdaptive;
 }
 
-void UpdateNode(const NodeObservation& observed, NodeModel& node) {
+// A node that release 0.1.0 started last has stored no DeviceInfo, so the settings describe it.
+const DeviceInfo& GetDeviceInfo(const NodeRecord& record, uint32_t index,
+                                const DeviceInfo& configured_device) {
+  return index < record.devices.size() ? record.devices[index] : configured_device;
+}
+
+void UpdateNode(const PolicyConfig& policy, const DeviceInfo& configured_device,
+                const NodeObservation& observed, NodeModel& node) {
   const NodeRecord& record = observed.record;
   node.id = record.id;
   node.allows_same_rack_logs = record.allows_same_rack_logs;
@@ -34,6 +40,8 @@ void UpdateNode(const NodeObservation& observed, NodeModel& node) {
   node.is_restart_pending = IsRestartPending(record);
   node.boot_id = record.boot_id;
   node.unplanned_boot_id = record.unplanned_boot_id;
+  node.is_check_due = observed.is_check_due;
+  node.log_pressure = {};
   node.disks.resize(record.disk_count);
   for (uint32_t index = 0; index < record.disk_count; ++index) {
     DiskModel& disk = node.disks[index];
@@ -42,7 +50,52 @@ void UpdateNode(const NodeObservation& observed, NodeModel& node) {
     disk.is_usable = node.is_usable && disk.report.state != DiskState::kFailed;
     disk.is_destroyed = IsDestroyed(record, index);
     disk.is_retired = absl::c_linear_search(record.retired_disks, index);
+    const DeviceInfo& device = GetDeviceInfo(record, index, configured_device);
+    if (disk.max_read_rate == 0 || disk.access != device.access) {
+      disk.max_read_rate = GetMaxReadRate(device.access, policy);
+    }
+    disk.access = device.access;
+    disk.power = device.power;
+    const double fill = disk.report.log_fill_fraction;
+    if (disk.is_usable) node.log_pressure += {1, fill, fill, fill};
   }
+}
+
+ClusterDiskCosts SummarizeDiskCosts(const ClusterModel& model, const ClusterObservation& cluster,
+                                    const DeviceInfo& configured_device,
+                                    uint64_t configured_log_capacity) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  ClusterDiskCosts costs = {.min_home_capacity = UINT64_MAX,
+                            .min_read_rate = kInfinity,
+                            .min_transfer_bytes_per_second = kInfinity};
+  double disk_count = 0;
+  const auto add_disk = [&](const DeviceInfo& device, uint64_t log_capacity, double read_rate) {
+    disk_count += 1;
+    costs.mean_capacity += static_cast<double>(device.capacity);
+    costs.mean_log_capacity += static_cast<double>(log_capacity);
+    costs.min_home_capacity = std::min(costs.min_home_capacity, device.capacity - log_capacity);
+    costs.min_read_rate = std::min(costs.min_read_rate, read_rate);
+    if (const double rate = device.access.transfer_bytes_per_second; rate > 0) {
+      costs.min_transfer_bytes_per_second = std::min(costs.min_transfer_bytes_per_second, rate);
+    }
+    costs.max_spin_up_time = std::max(costs.max_spin_up_time, device.power.spin_up_time);
+  };
+  for (const auto& [id, observed] : cluster.nodes) {
+    const NodeRecord& record = observed.record;
+    if (record.is_removed) continue;
+    for (const DiskModel& disk : model.nodes[id].disks) {
+      add_disk(GetDeviceInfo(record, disk.id.index, configured_device),
+               record.log_capacity > 0 ? record.log_capacity : configured_log_capacity,
+               disk.max_read_rate);
+    }
+  }
+  if (disk_count == 0) {
+    add_disk(configured_device, configured_log_capacity,
+             GetMaxReadRate(configured_device.access, model.config.policy));
+  }
+  costs.mean_capacity /= disk_count;
+  costs.mean_log_capacity /= disk_count;
+  return costs;
 }
 
 void MarkDownRacks(const FailureDomainMap& domains, std::vector<NodeModel>& nodes) {
@@ -58,41 +111,21 @@ void MarkDownRacks(const FailureDomainMap& domains, std::vector<NodeModel>& node
   for (NodeModel& node : nodes) node.is_rack_down = down_racks.contains(domains.GetDomain(node.id));
 }
 
-// After a change of controller, a volume that was sleeping keeps sleeping.
 void InitializeVolume(const ClusterModel& model, VolumeModel& volume) {
   volume.counters = volume.observation->report.counters;
-  if (!volume.history.is_restored() || model.CountSpinningDisks(volume) > 0) return;
-  volume.power_state = VolumePowerState::kSleeping;
-  volume.stall_decision = StallDecision::kWithinBudget;
+  volume.was_found_sleeping = volume.history.is_restored() && model.CountSpinningDisks(volume) == 0;
 }
 
 void ResetNode(const ClusterModel& model, NodeModel& node) {
   node.age += model.elapsed;
   node.has_streams = false;
-  node.has_undrainable_streams = false;
-  node.resident_size = 0;
   node.manager_count = 0;
   node.waiting_request_count = 0;
-  node.demand = node.is_restart_pending ? NodeDemand::kReserve : NodeDemand::kNone;
-  node.reserve_cause = EnergyCause::kStandby;
-  node.is_capped = false;
-  node.is_power_off_deferred = false;
   for (DiskModel& disk : node.disks) {
     disk.has_homes = false;
     disk.pending_bytes = 0;
     disk.pending_age = {};
     disk.is_backlog_urgent = false;
-    disk.has_busy_volume = false;
-    disk.read_rate = 0;
-    disk.is_read_preferred = false;
-    disk.was_needed_for_homes = std::exchange(disk.is_needed_for_homes, false);
-    disk.is_log_member = false;
-    disk.is_needed_for_log = false;
-    disk.cause.reset();
-    disk.has_steady_volume = false;
-    disk.is_copying = false;
-    disk.has_sleep_command = false;
-    disk.should_reclaim_eagerly = false;
   }
 }
 
@@ -108,8 +141,8 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
   const uint64_t stalled_count = get_increment(&VolumeCounters::stalled_read_count);
 
   volume.age += model.elapsed;
-  volume.history.Observe(
-      {model.wall_time, model.elapsed, read_count, home_read_count, stalled_count});
+  volume.history.Observe({model.wall_time, model.elapsed, read_count, home_read_count,
+                          stalled_count, model.disk_costs.max_spin_up_time});
   volume.read_rate.AddSample(read_count, model.elapsed);
   volume.home_read_rate.AddSample(home_read_count, model.elapsed);
   const uint64_t write_count = get_increment(&VolumeCounters::write_count);
@@ -145,7 +178,8 @@ void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
     if (report.pending_bytes == 0) continue;
     disk.pending_bytes += report.pending_bytes;
     disk.pending_age = std::max(disk.pending_age, report.pending_age);
-    if (observed.report.backlog_fraction > kUrgentBacklogFraction) disk.is_backlog_urgent = true;
+    if (observed.report.backlog_fraction > kParameters.reclaim.urgent_backlog_fraction)
+      disk.is_backlog_urgent = true;
   }
 }
 
@@ -188,30 +222,43 @@ uint64_t NodeModel::SumLiveLogBytes() const {
   return size;
 }
 
-double NodeModel::SumReadRates() const {
-  double read_rate = 0;
-  for (const DiskModel& disk : disks) read_rate += disk.read_rate;
-  return read_rate;
+double NodeModel::SumStandbyWatts() const {
+  double watts = 0;
+  for (const DiskModel& disk : disks) watts += disk.power.standby_watts;
+  return watts;
+}
+
+PowerCosts NodeModel::GetMaxPowerCosts() const {
+  PowerCosts costs;
+  for (const DiskModel& disk : disks) {
+    for (const auto watts : {&PowerCosts::active_watts, &PowerCosts::idle_watts,
+                             &PowerCosts::standby_watts, &PowerCosts::spin_up_watts}) {
+      costs.*watts = std::max(costs.*watts, disk.power.*watts);
+    }
+  }
+  return costs;
 }
 
 ClusterModel::ClusterModel(const Config& cluster_config)
     : config(cluster_config),
       kind(GetPolicyKind(config.policy.name)),
-      profile(ResolveDiskProfile(config.disk)),
-      max_disk_read_rate(GetMaxReadRate(profile, config.policy)),
       stall_budget(config.policy.target_percentile) {}
 
 void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
   if (!cluster.nodes.empty()) nodes.resize(cluster.nodes.rbegin()->first + 1);
+  const DiskProfile profile = ResolveDiskProfile(config.disk);
+  const DeviceInfo configured_device = profile.DescribeDevice();
   for (const auto& [id, observed] : cluster.nodes) {
-    UpdateNode(observed, nodes[id]);
+    UpdateNode(config.policy, configured_device, observed, nodes[id]);
     domains.SetNode(observed.record);
   }
   MarkDownRacks(domains, nodes);
+  disk_costs = SummarizeDiskCosts(*this, cluster, configured_device, profile.log_capacity);
 
   std::erase_if(volumes, [&](const auto& entry) { return !cluster.volumes.contains(entry.first); });
   for (const auto& [id, observed] : cluster.volumes) {
-    VolumeModel& volume = volumes.try_emplace(id, profile.spin_up_time).first->second;
+    VolumeModel& volume = volumes[id];
+    volume.id = id;
     volume.observation = &observed;
     const std::optional<uint64_t> change_count =
         std::exchange(volume.change_count, observed.change_count);
@@ -220,35 +267,44 @@ void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
   }
 }
 
-void ClusterModel::Observe(const ClusterObservation& cluster) {
+void ClusterModel::Observe(const ClusterObservation& cluster,
+                           const std::optional<PowerCap>& current_cap) {
   UpdateMembership(cluster);
   elapsed = std::exchange(has_observed, true) ? cluster.time - time : Duration::zero();
   time = cluster.time;
   wall_time = cluster.wall_time;
   should_reclaim_all = cluster.should_reclaim_all;
+  cap = current_cap;
+  TrackStartTime(cap.has_value(), cap_start_time);
 
   for (NodeModel& node : nodes) ResetNode(*this, node);
   StallBudget::Sample total{.elapsed = elapsed};
+  double written_byte_rate = 0;
   for (auto& [id, volume] : volumes) {
-    volume.is_capped = false;
     ObserveCounters(*this, volume, total);
     ObserveDiskUse(*this, volume);
+    written_byte_rate += volume.written_byte_rate.per_second();
   }
+  log_fill_rate = kMinLoggerCount * written_byte_rate / disk_costs.mean_log_capacity;
   stall_budget.Observe(total);
   typical_bursts = EstimateTypicalBursts(*this);
 }
 
 StallRisk ClusterModel::EstimateStallRisk(const VolumeModel& volume) const {
-  if (profile.spin_up_time < config.policy.target_latency) return {};
+  if (disk_costs.max_spin_up_time < config.policy.target_latency) return {};
   return {volume.history.EstimateBurstRisk(typical_bursts.at(volume.volume_class())),
           volume.history.EstimateUnscheduledRisk()};
 }
 
-bool ClusterModel::HasServingDisk(const VolumeModel& volume, StallDecision decision) const {
-  return std::ranges::any_of(volume.layout.groups, [&](const HomeGroup& group) {
-    const std::optional<DiskId> disk = FindServingDisk(group);
-    return disk && GetDisk(*disk).stall_decision == decision;
-  });
+bool ClusterModel::HasBusyVolume(const NodeModel& node) const {
+  return std::ranges::any_of(decisions.sleep.disks.GetNodeValues(node.id),
+                             &VolumeStates::Disk::has_busy_volume);
+}
+
+double ClusterModel::SumReadRates(const NodeModel& node) const {
+  double read_rate = 0;
+  for (const auto& disk : decisions.sleep.disks.GetNodeValues(node.id)) read_rate += disk.read_rate;
+  return read_rate;
 }
 
 size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {
@@ -257,23 +313,12 @@ size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {
   });
 }
 
-LogUse ClusterModel::SumLogUse(bool (NodeModel::*is_included)() const) const {
-  LogUse use;
+LogPressure ClusterModel::SumLogPressure(NodePredicate is_included) const {
+  LogPressure pressure;
   for (const NodeModel& node : nodes) {
-    if (!(node.*is_included)()) continue;
-    for (const DiskModel& disk : node.disks) {
-      if (!disk.is_usable) continue;
-      use.log_count += 1;
-      use.total_fill += disk.report.log_fill_fraction;
-    }
+    if (is_included(node)) pressure += node.log_pressure;
   }
-  return use;
-}
-
-double ClusterModel::CountFilledLogs(Duration duration) const {
-  double byte_rate = 0;
-  for (const auto& [id, volume] : volumes) byte_rate += volume.written_byte_rate.per_second();
-  return 2 * byte_rate * ToSeconds(duration) / static_cast<double>(profile.log_capacity);
+  return pressure;
 }
 
 size_t ClusterModel::GetShedCount(size_t powered_count) const {
@@ -289,7 +334,7 @@ bool ClusterModel::IsMostlyIdle() const {
 bool ClusterModel::CanHostLog(const DiskModel& disk) const {
   const NodeModel& node = nodes[disk.id.node];
   return !disk.is_retired && !node.is_evacuating && !node.is_restart_pending &&
-         (node.is_log_host || (kind == PolicyKind::kIdleTimeout && !node.is_rotation_slot));
+         (IsLogHost(node) || (kind == PolicyKind::kIdleTimeout && !IsSwappable(node)));
 }
 
 std::optional<DiskId> ClusterModel::FindServingDisk(const HomeGroup& group) const {

@@ -1,12 +1,13 @@
 #include "policy/power_policy.h"
 
+#include "policy/caps/cap_exchange.h"
 #include "policy/caps/cap_planner.h"
 #include "policy/caps/reserve_planner.h"
+#include "policy/caps/swap_planner.h"
 #include "policy/cluster_model.h"
 #include "policy/logs/core_planner.h"
 #include "policy/logs/log_planner.h"
 #include "policy/logs/reclaim_planner.h"
-#include "policy/logs/rotation_planner.h"
 #include "policy/placement/load_balancer.h"
 #include "policy/placement/manager_planner.h"
 #include "policy/placement/migration_batch.h"
@@ -23,9 +24,8 @@
 namespace spindown {
 namespace {
 
-std::string_view DescribeDemand(const NodeModel& node) {
-  if (node.is_capped) return "power cap";
-  switch (node.demand) {
+std::string_view DescribeDemand(NodeDemand demand) {
+  switch (demand) {
     case NodeDemand::kNone:
       return "no volume needs it";
     case NodeDemand::kCheck:
@@ -35,10 +35,10 @@ std::string_view DescribeDemand(const NodeModel& node) {
     case NodeDemand::kScrub:
       return "scrub";
     case NodeDemand::kReclaim:
-      return "reclaim turn";
+      return "scheduled reclaim";
     case NodeDemand::kSecondHome:
       return "second home of an active or latency volume";
-    case NodeDemand::kStandbyHome:
+    case NodeDemand::kLastHome:
       return "last home of a sleeping standard volume";
     case NodeDemand::kRepair:
       return "repair or migration";
@@ -55,11 +55,14 @@ std::string_view DescribeDemand(const NodeModel& node) {
   }
 }
 
-EnergyCause GetPowerCause(const NodeModel& node) {
-  if (node.is_permanent) return EnergyCause::kStandby;
-  switch (node.demand) {
+EnergyCause GetPowerCause(const ClusterModel& model, const NodeModel& node) {
+  if (model.IsPermanent(node)) return EnergyCause::kStandby;
+  switch (model.GetDemand(node)) {
     case NodeDemand::kReserve:
-      return node.reserve_cause;
+      if (model.decisions.reclaim.demands[node.id] != NodeDemand::kNone) {
+        return EnergyCause::kReclaim;
+      }
+      return model.decisions.reserve.causes[node.id].value_or(EnergyCause::kStandby);
     case NodeDemand::kScrub:
       return EnergyCause::kScrub;
     case NodeDemand::kReclaim:
@@ -73,7 +76,7 @@ EnergyCause GetPowerCause(const NodeModel& node) {
   }
 }
 
-// The four policies share every planning step. They differ in the rules that the steps apply.
+// The four policies share every planning pass. They differ in the rules that the passes apply.
 class PlanningPolicy final : public PowerPolicy {
  public:
   explicit PlanningPolicy(const Config& config) : model_(config) {}
@@ -98,7 +101,9 @@ class PlanningPolicy final : public PowerPolicy {
     model_.UpdateMembership(cluster);
     SpaceMap space(model_, cluster, lost_disks);
     std::vector<HomeMove> moves = PlanReplacements(model_, lost_disks, space);
-    if (!moves.empty() || std::ranges::any_of(model_.nodes, &NodeModel::is_capped)) return moves;
+    if (!moves.empty() || std::ranges::any_of(model_.decisions.cap.is_capped, std::identity())) {
+      return moves;
+    }
     moves = PlanRackSeparation(model_, space);
     if (!moves.empty() || cluster.should_reclaim_all) return moves;
     ClusterLoad load = BuildClusterLoad(model_, space);
@@ -115,8 +120,7 @@ class PlanningPolicy final : public PowerPolicy {
   }
 
   void RestoreHistory(VolumeId volume, const std::string& history) override {
-    model_.volumes.try_emplace(volume, model_.profile.spin_up_time)
-        .first->second.history.Restore(history);
+    model_.volumes[volume].history.Restore(history);
   }
 
   std::vector<CycleBudgetRecord> TakeChangedCycleBudgets() override {
@@ -130,53 +134,67 @@ class PlanningPolicy final : public PowerPolicy {
  private:
   const PowerPlan& BuildPlan(const ClusterObservation& cluster,
                              const std::optional<PowerCap>& cap) {
-    model_.Observe(cluster);
-    model_.cap = cap;
-    if (!cap) model_.cap_state = {};
-    model_.TrackStartTime(cap.has_value(), model_.cap_state.start_time);
-    std::erase_if(plan_.volumes,
-                  [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
-
+    model_.Observe(cluster, cap);
     UpdateCycleBudgets(model_);
     ClassifyResidentVolumes(model_);
-    PlanVolumeStates(model_);
-    PlanNodeDemands(model_);
-    PlanMigrationBatch(model_);
-    PlanRotationSlots(model_);
-    PlanCoreNodes(model_);
-    PlanReclaimTurns(model_);
-    PlanScrubs(model_);
-    plan_.shed_reserve = reserve_planner_.PlanShedReserve(model_);
-    // A check is too short to replace a server of the reserve.
-    for (const auto& [id, observed] : cluster.nodes) {
-      if (observed.is_check_due) model_.nodes[id].RaiseDemand(NodeDemand::kCheck);
-    }
-    plan_.cap_obstacle = ApplyPowerCap(model_);
-    MarkNeededHomeDisks(model_);
-    log_planner_.PlanLogPairs(model_, plan_);
-    manager_planner_.PlanManagers(model_, plan_);
+    RunPasses();
 
+    std::erase_if(plan_.volumes,
+                  [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
+    manager_planner_.PlanManagers(model_, plan_);
+    plan_.shed_reserve = model_.decisions.reserve.nodes;
+    plan_.cap_obstacle = model_.decisions.cap.blocked_reason;
     for (const auto& [id, observed] : cluster.nodes) CopyNodePlan(model_.nodes[id]);
-    for (const auto& [id, volume] : model_.volumes) {
-      VolumePlan& plan = plan_.volumes[id];
-      plan.power_state = volume.is_capped ? VolumePowerState::kSleeping : volume.power_state;
-      plan.reason = volume.is_capped ? "a power cap keeps its servers off" : volume.reason;
-    }
+    for (const auto& [id, volume] : model_.volumes) CopyVolumePlan(volume);
     return plan_;
+  }
+
+  void RunPasses() {
+    Decisions& decisions = model_.decisions;
+    const auto store_result = [&]<typename PassResult>(PassResult& destination, PassResult result) {
+      decisions.demands.Merge(result.demands);
+      destination = std::move(result);
+    };
+    decisions.demands = {};
+    decisions.cap = {.machine_count = decisions.cap.machine_count};
+
+    decisions.sleep = PlanVolumeStates(model_);
+    store_result(decisions.homes, PlanNodeDemands(model_));
+    store_result(decisions.migration, PlanMigrationBatch(model_));
+    decisions.swaps = PlanSwappableNodes(model_);
+    store_result(decisions.core, PlanCoreNodes(model_));
+    store_result(decisions.reclaim, PlanCatchUps(model_));
+    store_result(decisions.scrub, PlanScrubs(model_));
+    store_result(decisions.reserve, PlanShedReserve(model_));
+    store_result(decisions.exchange, PlanCapExchange(model_));
+    decisions.cap = ApplyPowerCap(model_);
+    // An exchange that found no slot is selected anew in the next plan.
+    std::optional<CapExchange>& exchange = decisions.exchange.current;
+    if (exchange && decisions.cap.is_capped[exchange->node]) exchange.reset();
+    decisions.disks = PlanDiskUses(model_);
+    decisions.logs = log_planner_.PlanLogPairs(model_);
   }
 
   void CopyNodePlan(const NodeModel& node) {
     NodePlan& plan = plan_.nodes[node.id];
-    plan.should_be_powered = node.is_planned_on();
-    plan.is_power_off_deferred = node.is_power_off_deferred;
-    plan.reason = DescribeDemand(node);
-    plan.cause = GetPowerCause(node);
+    plan.should_be_powered = model_.IsPlannedOn(node);
+    plan.is_power_off_deferred = model_.decisions.cap.is_power_off_deferred[node.id];
+    plan.reason = model_.IsCapped(node) ? "power cap" : DescribeDemand(model_.GetDemand(node));
+    plan.cause = GetPowerCause(model_, node);
     plan.disks.clear();
     for (const DiskModel& disk : node.disks) plan.disks.push_back(BuildDiskPlan(model_, disk));
   }
 
+  void CopyVolumePlan(const VolumeModel& volume) {
+    const VolumeStates::Volume& state = model_.GetState(volume);
+    const bool is_capped = std::as_const(model_).decisions.cap.is_volume_capped[volume.id];
+    VolumePlan& plan = plan_.volumes[volume.id];
+    plan.power_state = is_capped ? VolumePowerState::kSleeping : state.power_state;
+    plan.reason = is_capped ? "a power cap keeps its servers off" : state.reason;
+    plan.log_pairs = model_.decisions.logs.pairs[volume.id];
+  }
+
   ClusterModel model_;
-  ReservePlanner reserve_planner_;
   LogPlanner log_planner_;
   ManagerPlanner manager_planner_;
   PowerPlan plan_;

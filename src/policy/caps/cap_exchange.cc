@@ -3,67 +3,67 @@
 #include <algorithm>
 #include <vector>
 
+#include "policy/caps/cap_planner.h"
+
 namespace spindown {
 namespace {
 
-constexpr Duration kDrainTime = 20s;
-// A node serves the reads that waited for it within this time after its spin-up.
-constexpr Duration kServiceTime = 15s;
-// Leaves the busy node time to return before its own reads time out.
-constexpr Duration kMaxTurnTime = 3min;
-// A new manager reports no waiting request until the gateway has resent it.
-constexpr Duration kMaxReportGap = 15s;
-// The reads that an exchange may stall in any case, and for each waiting request.
-constexpr double kMinAllowedStallCount = 5000;
-constexpr double kStallsPerWaitingRequest = 100;
-// The share of the slow reads that the latency target allows during a cap that exchanges may use.
-constexpr double kStallBudgetShare = 0.5;
-
 Duration GetExchangeTime(const ClusterModel& model) {
   const NodeConfig& server = model.config.node;
-  return kDrainTime + server.shutdown_time + server.boot_time + model.profile.spin_up_time +
-         kServiceTime;
+  return kParameters.exchanges.drain_time + server.shutdown_time + server.boot_time +
+         model.disk_costs.max_spin_up_time + kParameters.exchanges.service_time;
 }
 
 // The displaced reads wait for two exchanges. A few reads of an archive do not justify that for
 // many thousands, until the cap has lasted long enough to keep its latency target regardless.
-double GetMaxDisplacedReadRate(const ClusterModel& model, const NodeModel& starved) {
-  const double budget = kStallBudgetShare * model.stall_budget.GetAllowedSlowRate() *
-                        ToSeconds(model.time - model.cap_state.credit_start.value_or(model.time));
-  return std::max({kMinAllowedStallCount, budget,
-                   kStallsPerWaitingRequest * starved.waiting_request_count}) /
+double GetMaxDisplacedReadRate(const ClusterModel& model, const NodeModel& starved,
+                               const ExchangePlan& result) {
+  const double budget = kParameters.exchanges.stall_budget_share *
+                        model.stall_budget.GetAllowedSlowRate() *
+                        ToSeconds(model.time - result.credit_start.value_or(model.time));
+  return std::max(
+             {kParameters.exchanges.min_allowed_stall_count, budget,
+              kParameters.exchanges.stalls_per_waiting_request * starved.waiting_request_count}) /
          ToSeconds(2 * GetExchangeTime(model));
 }
 
-void TrackWait(const ClusterModel& model, NodeModel& node) {
+void TrackWait(const ClusterModel& model, const NodeModel& node, ExchangePlan& result) {
   const bool can_boot = model.cap && node.is_usable && !node.is_running_or_draining();
-  if (can_boot && node.demand == NodeDemand::kRequest) node.last_wait_time = model.time;
-  const bool is_awaited = can_boot && model.IsWithin(node.last_wait_time, kMaxReportGap);
-  if (is_awaited) node.RaiseDemand(NodeDemand::kRequest);
-  model.TrackStartTime(is_awaited, node.wait_start);
+  if (can_boot && model.GetDemand(node) == NodeDemand::kRequest)
+    result.waits[node.id].last_time = model.time;
+  const bool is_awaited = can_boot && model.IsWithin(result.waits[node.id].last_time,
+                                                     kParameters.exchanges.max_report_gap);
+  if (is_awaited) result.demands.Raise(node.id, NodeDemand::kRequest);
+  model.TrackStartTime(is_awaited, result.waits[node.id].start_time);
 }
 
-bool IsFinished(const ClusterModel& model, const CapExchange& exchange) {
+bool IsFinished(const ClusterModel& model, const CapExchange& exchange,
+                const NodeDemands& wait_demands) {
   const NodeModel& node = model.nodes[exchange.node];
-  if (!exchange.rejoin_time) return !node.is_usable || node.demand < NodeDemand::kUrgentReclaim;
-  const bool needs_turn = exchange.is_for_reclaim && !node.has_caught_up();
+  const NodeDemand demand = std::max(model.GetDemand(node), wait_demands[node.id]);
+  if (!exchange.rejoin_time) return !node.is_usable || demand < NodeDemand::kUrgentReclaim;
+  const bool needs_catch_up = exchange.is_for_reclaim && !node.has_caught_up();
   return !node.is_running() ||
-         !model.IsWithin(exchange.rejoin_time,
-                         needs_turn ? kMaxTurnTime : model.profile.spin_up_time + kServiceTime);
+         !model.IsWithin(exchange.rejoin_time, needs_catch_up
+                                                   ? kParameters.exchanges.max_catch_up_time
+                                                   : model.disk_costs.max_spin_up_time +
+                                                         kParameters.exchanges.service_time);
 }
 
 // Returns the node that reads have waited for longest, once exchanges for all awaited nodes and for
 // the busy one only just fit in the request timeout. Until then the cap may end or a slot free up.
-const NodeModel* FindStarvedNode(const ClusterModel& model) {
+const NodeModel* FindStarvedNode(const ClusterModel& model, const ExchangePlan& result) {
   std::vector<const NodeModel*> awaited;
   for (const NodeModel& node : model.nodes) {
-    if (node.wait_start && !node.is_starting_or_running()) awaited.push_back(&node);
+    if (result.waits[node.id].start_time && !node.is_starting_or_running())
+      awaited.push_back(&node);
   }
   if (awaited.empty()) return nullptr;
   const Duration max_wait_time =
       model.config.manager.request_timeout - ((std::ssize(awaited) + 1) * GetExchangeTime(model));
-  const NodeModel* const oldest = std::ranges::min(awaited, {}, &NodeModel::wait_start);
-  return model.IsWithin(oldest->wait_start, max_wait_time) ? nullptr : oldest;
+  const NodeModel* const oldest = std::ranges::min(
+      awaited, {}, [&](const NodeModel* node) { return result.waits[node->id].start_time; });
+  return model.IsWithin(result.waits[oldest->id].start_time, max_wait_time) ? nullptr : oldest;
 }
 
 // Returns the node with the oldest backlog among those that delayed writes wait for.
@@ -81,19 +81,21 @@ const NodeModel* FindNodeDelayingWrites(const ClusterModel& model) {
   return oldest;
 }
 
-// True if `node` holds a slot in which the nodes that must reclaim already take turns.
-bool HoldsFreeSlot(const NodeModel& node) {
+// True if `node` holds a slot that the nodes that must reclaim already share.
+bool HoldsFreeSlot(const NodeModel& node, NodeDemand demand) {
   return node.is_starting_or_running() && !node.has_streams &&
-         (node.demand == NodeDemand::kForcedReclaim || node.demand < NodeDemand::kCore);
+         (demand == NodeDemand::kForcedReclaim || demand < NodeDemand::kCore);
 }
 
-std::optional<CapExchange> SelectExchange(const ClusterModel& model) {
-  const NodeModel* const pinning =
-      std::ranges::any_of(model.nodes, HoldsFreeSlot) ? nullptr : FindNodeDelayingWrites(model);
-  if (const NodeModel* const starved = FindStarvedNode(model)) {
+std::optional<CapExchange> SelectExchange(const ClusterModel& model, const ExchangePlan& result) {
+  const bool has_free_slot = std::ranges::any_of(model.nodes, [&](const NodeModel& node) {
+    return HoldsFreeSlot(node, std::max(model.GetDemand(node), result.demands[node.id]));
+  });
+  const NodeModel* const pinning = has_free_slot ? nullptr : FindNodeDelayingWrites(model);
+  if (const NodeModel* const starved = FindStarvedNode(model, result)) {
     CapExchange exchange{.node = starved->id};
     if (pinning == nullptr) {
-      exchange.max_displaced_read_rate = GetMaxDisplacedReadRate(model, *starved);
+      exchange.max_displaced_read_rate = GetMaxDisplacedReadRate(model, *starved, result);
     }
     return exchange;
   }
@@ -103,20 +105,26 @@ std::optional<CapExchange> SelectExchange(const ClusterModel& model) {
 
 }  // namespace
 
-void UpdateCapExchange(ClusterModel& model) {
-  for (NodeModel& node : model.nodes) TrackWait(model, node);
-  std::optional<CapExchange>& exchange = model.cap_state.exchange;
-  model.TrackStartTime(model.cap && !(exchange && exchange->rejoin_time),
-                       model.cap_state.credit_start);
-  if (!model.cap || model.cap->is_soft) return exchange.reset();
+ExchangePlan PlanCapExchange(const ClusterModel& model) {
+  ExchangePlan result = model.decisions.exchange;
+  result.demands = {};
+  model.TrackStartTime(IsHardCapExceeded(model), result.excess_start);
+  for (const NodeModel& node : model.nodes) TrackWait(model, node, result);
+  std::optional<CapExchange>& exchange = result.current;
+  model.TrackStartTime(model.cap && !(exchange && exchange->rejoin_time), result.credit_start);
+  if (!model.cap || model.cap->is_soft) {
+    exchange.reset();
+    return result;
+  }
   if (exchange) {
     if (!exchange->rejoin_time && model.nodes[exchange->node].is_running()) {
       exchange->rejoin_time = model.time;
     }
-    if (!IsFinished(model, *exchange)) return;
+    if (!IsFinished(model, *exchange, result.demands)) return result;
   }
   // A further drain would delay a shed.
-  exchange = model.cap_state.excess_start ? std::nullopt : SelectExchange(model);
+  exchange = result.excess_start ? std::nullopt : SelectExchange(model, result);
+  return result;
 }
 
 }  // namespace spindown

@@ -4,9 +4,9 @@
 
 namespace spindown {
 
-// Starts and ends CapState::exchange. If a hard cap has no free slot, one node at a time
+// Starts and ends exchanges. If a hard cap has no free slot, one node at a time
 // takes the slot of a busy node: when a read of it is about to time out, or when writes are delayed
 // until it reclaims. The reads of the busy node wait meanwhile.
-void UpdateCapExchange(ClusterModel& model);
+ExchangePlan PlanCapExchange(const ClusterModel& model);
 
 }  // namespace spindown

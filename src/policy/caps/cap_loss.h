@@ -9,12 +9,12 @@ namespace spindown {
 // What keeping one node off costs under a cap, from least to most.
 enum class CapLoss : uint8_t {
   kNothing,
-  kIdleVolume,      // The last home of an awake volume that is not being read.
-  kBootForReclaim,  // A node whose backlog pins a full log, and that is not powered yet.
-  kUnfinishedTurn,  // A powered node that has not caught up with an urgent backlog.
-  kBootForRequest,  // A node that a request waits for, and that is not powered yet.
+  kIdleVolume,         // The last home of an awake volume that is not being read.
+  kBootForReclaim,     // A node whose backlog pins a full log, and that is not powered yet.
+  kUnfinishedCatchUp,  // A powered node that has not caught up with an urgent backlog.
+  kBootForRequest,     // A node that a request waits for, and that is not powered yet.
   kBusyVolume,
-  kStarvedRequest,  // The node of CapState::exchange.
+  kStarvedRequest,  // The node of the current exchange.
   kHotVolume,       // A busy node with more reads than that exchange may displace.
   kSlowDrain,       // A node whose logs cannot be drained in time.
   kLatencyVolume,
@@ -24,7 +24,7 @@ enum class CapLoss : uint8_t {
 // Evaluates the losses of one plan. They change as nodes are marked as capped.
 class CapLossEstimator {
  public:
-  explicit CapLossEstimator(ClusterModel& model);
+  CapLossEstimator(const ClusterModel& model, CapResult& result);
 
   CapLoss GetLoss(const NodeModel& node) const;
   // The home reads per second of the volumes that share their reads with `node`.
@@ -34,7 +34,7 @@ class CapLossEstimator {
 
  private:
   struct Home {
-    VolumeModel* volume;
+    const VolumeModel* volume;
     const HomeGroup* group;
   };
 
@@ -44,8 +44,9 @@ class CapLossEstimator {
   bool CanDrainForExchange(const NodeModel& node, CapLoss home_loss) const;
 
   const ClusterModel& model_;
+  CapResult& result_;
   std::vector<std::vector<Home>> homes_;  // Indexed by node ID.
-  LogUse running_logs_;
+  LogPressure running_logs_;
   bool are_logs_filling_ = false;
 };
 

@@ -11,9 +11,6 @@
 namespace spindown {
 namespace {
 
-constexpr Duration kMaxDeferralTime = 90s;
-constexpr double kMaxFillWithoutDeferral = 0.7;
-
 // The machines and the worst-case watts of a set of powered nodes.
 struct PowerUse {
   size_t machine_count = 0;
@@ -24,15 +21,16 @@ struct PowerUse {
 
 double EstimatePoweredWatts(const ClusterModel& model, const NodeModel& node) {
   if (!node.is_running_or_draining()) {
-    return GetBootPeakWatts(model.config.node, model.profile, node.disks.size());
+    return GetBootPeakWatts(model.config.node, node.GetMaxPowerCosts(), node.disks.size());
   }
   const size_t used_disk_count = std::ranges::count_if(node.disks, [](const DiskModel& disk) {
     return disk.has_homes || IsSpinning(disk.report.state);
   });
-  return GetPeakWatts(model.config.node, model.profile, node.disks.size(), used_disk_count);
+  return GetPeakWatts(model.config.node, node.GetMaxPowerCosts(), node.disks.size(),
+                      used_disk_count);
 }
 
-PowerUse SumPowerUse(const ClusterModel& model, bool (*is_powered)(const NodeModel&)) {
+PowerUse SumPowerUse(const ClusterModel& model, ClusterModel::NodePredicate is_powered) {
   PowerUse use;
   for (const NodeModel& node : model.nodes) {
     if (is_powered(node)) {
@@ -47,12 +45,6 @@ PowerUse SumPowerUse(const ClusterModel& model, bool (*is_powered)(const NodeMod
 
 bool IsPoweredNow(const NodeModel& node) {
   return node.is_starting_or_running() || node.is_running_or_draining();
-}
-
-// A node that is not in demand stays powered until its logs are drained.
-bool NeedsPower(const NodeModel& node) {
-  return node.is_planned_on() ||
-         (!node.is_capped && node.has_streams && node.is_running_or_draining());
 }
 
 // A set of nodes that can take logs, counted by rack. It stays empty in a cluster without racks.
@@ -84,8 +76,11 @@ class LogRackCounter {
 
 class CapPlanner {
  public:
-  explicit CapPlanner(ClusterModel& model)
-      : model_(model), losses_(model), use_(SumPowerUse(model, NeedsPower)) {
+  CapPlanner(const ClusterModel& model, CapResult& result)
+      : model_(model),
+        result_(result),
+        losses_(model, result),
+        use_(SumPowerUse(model, [this](const NodeModel& node) { return NeedsPower(node); })) {
     for (const NodeModel& node : model.nodes) {
       if (NeedsPower(node)) planned_racks_.AddNode(node);
       if (NeedsPower(node) && node.is_running_or_draining()) {
@@ -99,23 +94,23 @@ class CapPlanner {
   std::string MeetCap() {
     const PowerCap& cap = *model_.cap;
     const CapLoss max_loss = cap.is_soft ? CapLoss::kIdleVolume : CapLoss::kSlowDrain;
-    const std::vector<NodeModel*> candidates = ListCandidates();
+    const std::vector<const NodeModel*> candidates = ListCandidates();
     for (uint8_t level = 0; level <= std::to_underlying(max_loss); ++level) {
-      for (NodeModel* node : candidates) {
+      for (const NodeModel* node : candidates) {
         if (use_.IsWithin(cap)) return {};
-        if (node->is_capped || IsNeededForLogPair(*node)) continue;
+        if (result_.is_capped[node->id] || IsNeededForLogPair(*node)) continue;
         if (losses_.GetLoss(*node) <= CapLoss{level}) PowerOff(*node);
       }
     }
     // No other node can give up its slot, so under a hard cap the second rack does not boot.
-    for (NodeModel* node : candidates) {
+    for (const NodeModel* node : candidates) {
       if (cap.is_soft || use_.IsWithin(cap) || use_.machine_count <= kMinLoggerCount) break;
-      if (!node->is_capped && !node->is_running_or_draining() &&
+      if (!result_.is_capped[node->id] && !node->is_running_or_draining() &&
           planned_racks_.IsNeededForTwoRacks(*node) && losses_.GetLoss(*node) <= max_loss) {
         PowerOff(*node);
       }
     }
-    return use_.IsWithin(cap) ? std::string() : DescribeObstacle();
+    return use_.IsWithin(cap) ? std::string() : DescribeBlockedReason();
   }
 
   // The planned machines, plus as many of their average power as the cap has room for.
@@ -129,23 +124,33 @@ class CapPlanner {
   }
 
  private:
+  // A node that is not in demand stays powered until its logs are drained.
+  bool NeedsPower(const NodeModel& node) const {
+    return !result_.is_capped[node.id] &&
+           (model_.IsDemanded(node) || (node.has_streams && node.is_running_or_draining()));
+  }
+
   // A lower rank goes first: nodes with nothing to drain, and among equals those that would have to
   // boot. A node that has caught up gives its slot to the one with the oldest backlog or request.
   auto GetRank(const NodeModel& node) const {
-    const bool only_reclaims = node.demand == NodeDemand::kReclaim ||
-                               node.demand == NodeDemand::kUrgentReclaim ||
-                               node.demand == NodeDemand::kForcedReclaim;
+    const NodeDemand demand = model_.GetDemand(node);
+    const bool only_reclaims = demand == NodeDemand::kReclaim ||
+                               demand == NodeDemand::kUrgentReclaim ||
+                               demand == NodeDemand::kForcedReclaim;
     const Duration age =
-        only_reclaims ? node.GetBacklogAge() : model_.time - node.wait_start.value_or(model_.time);
-    return std::tuple(node.has_streams, node.has_streams && node.is_running(), node.demand,
+        only_reclaims
+            ? node.GetBacklogAge()
+            : model_.time -
+                  model_.decisions.exchange.waits[node.id].start_time.value_or(model_.time);
+    return std::tuple(node.has_streams, node.has_streams && node.is_running(), demand,
                       only_reclaims && !node.has_caught_up(), node.is_starting_or_running(), age,
-                      node.SumReadRates(), losses_.GetSharedReadRate(node), node.is_core,
-                      node.SumLiveLogBytes());
+                      model_.SumReadRates(node), losses_.GetSharedReadRate(node),
+                      model_.IsCore(node), node.SumLiveLogBytes());
   }
 
-  std::vector<NodeModel*> ListCandidates() const {
-    std::vector<NodeModel*> candidates;
-    for (NodeModel& node : model_.nodes) {
+  std::vector<const NodeModel*> ListCandidates() const {
+    std::vector<const NodeModel*> candidates;
+    for (const NodeModel& node : model_.nodes) {
       if (NeedsPower(node) && node.can_power_off) candidates.push_back(&node);
     }
     std::ranges::stable_sort(candidates, {}, [&](const NodeModel* node) { return GetRank(*node); });
@@ -161,7 +166,7 @@ class CapPlanner {
             (running_count_ <= kMinLoggerCount || running_racks_.IsNeededForTwoRacks(node)));
   }
 
-  void PowerOff(NodeModel& node) {
+  void PowerOff(const NodeModel& node) {
     use_.watts += model_.config.node.off_watts - EstimatePoweredWatts(model_, node);
     --use_.machine_count;
     planned_racks_.RemoveNode(node);
@@ -169,11 +174,11 @@ class CapPlanner {
       --running_count_;
       running_racks_.RemoveNode(node);
     }
-    node.is_capped = true;
+    result_.is_capped[node.id] = true;
     losses_.MarkCappedVolumes(node);
   }
 
-  std::string DescribeObstacle() const {
+  std::string DescribeBlockedReason() const {
     for (const NodeModel& node : model_.nodes) {
       if (!NeedsPower(node) || IsNeededForLogPair(node)) continue;
       const std::string name = FormatNodeName(node.id);
@@ -193,7 +198,8 @@ class CapPlanner {
                                       : "writes need logs on two powered machines";
   }
 
-  ClusterModel& model_;
+  const ClusterModel& model_;
+  CapResult& result_;
   CapLossEstimator losses_;
   PowerUse use_;
   size_t running_count_ = 0;  // Of the nodes in `use_`.
@@ -204,43 +210,44 @@ class CapPlanner {
 
 // If the remaining logs cannot take the records of the draining nodes, only reclaim can finish the
 // drains, and it needs the nodes that lack those records.
-void DeferPowerOffs(ClusterModel& model) {
-  const auto is_leaving = [](const NodeModel& node) {
-    return node.is_running_or_draining() && !node.is_planned_on();
+void DeferPowerOffs(const ClusterModel& model, CapResult& result) {
+  const auto is_planned_on = [&](const NodeModel& node) {
+    return model.IsDemanded(node) && !result.is_capped[node.id];
+  };
+  const auto is_leaving = [&](const NodeModel& node) {
+    return node.is_running_or_draining() && !is_planned_on(node);
   };
   const auto must_drain = [&](const NodeModel& node) {
-    return node.is_capped && node.is_running_or_draining() && node.has_streams;
+    return result.is_capped[node.id] && node.is_running_or_draining() && node.has_streams;
   };
-  if (!model.IsWithin(model.cap_state.excess_start, kMaxDeferralTime) ||
+  if (!model.IsWithin(model.decisions.exchange.excess_start, kParameters.caps.max_deferral_time) ||
       std::ranges::none_of(model.nodes, must_drain)) {
     return;
   }
-  const double total_fill = model.SumLogUse(&NodeModel::is_running_or_draining).total_fill +
-                            model.CountFilledLogs(kMaxDeferralTime);
-  if (total_fill <= kMaxFillWithoutDeferral * model.SumLogUse(&NodeModel::is_available).log_count) {
-    return;
-  }
-  for (NodeModel& node : model.nodes) {
-    node.is_power_off_deferred = is_leaving(node) && node.has_homes();
+  const double total_fill = model.SumLogPressure(&NodeModel::is_running_or_draining).total_fill +
+                            model.CountFilledLogs(kParameters.caps.max_deferral_time);
+  const LogPressure remaining_logs = model.SumLogPressure(
+      [&](const NodeModel& node) { return node.is_running() && is_planned_on(node); });
+  if (total_fill <= kParameters.caps.max_fill_without_deferral * remaining_logs.log_count) return;
+  for (const NodeModel& node : model.nodes) {
+    result.is_power_off_deferred[node.id] = is_leaving(node) && node.has_homes();
   }
 }
 
 }  // namespace
 
-std::string ApplyPowerCap(ClusterModel& model) {
-  CapState& state = model.cap_state;
-  const bool is_exceeded =
-      model.cap && !model.cap->is_soft && !SumPowerUse(model, IsPoweredNow).IsWithin(*model.cap);
-  model.TrackStartTime(is_exceeded, state.excess_start);
-  UpdateCapExchange(model);
+bool IsHardCapExceeded(const ClusterModel& model) {
+  return model.cap && !model.cap->is_soft && !SumPowerUse(model, IsPoweredNow).IsWithin(*model.cap);
+}
+
+CapResult ApplyPowerCap(const ClusterModel& model) {
   if (!model.cap) return {};
-  CapPlanner planner(model);
-  std::string obstacle = planner.MeetCap();
-  state.machine_count = is_exceeded ? std::nullopt : std::optional(planner.CountAllowedMachines());
-  // An exchange that found no slot is selected anew in the next plan.
-  if (state.exchange && model.nodes[state.exchange->node].is_capped) state.exchange.reset();
-  DeferPowerOffs(model);
-  return obstacle;
+  CapResult result;
+  CapPlanner planner(model, result);
+  result.blocked_reason = planner.MeetCap();
+  if (!model.decisions.exchange.excess_start) result.machine_count = planner.CountAllowedMachines();
+  DeferPowerOffs(model, result);
+  return result;
 }
 
 }  // namespace spindown

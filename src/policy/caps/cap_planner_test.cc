@@ -1,3 +1,4 @@
+#include "device/disk_profile.h"
 #include "policy/caps/peak_power.h"
 #include "policy/policy_test_fixture.h"
 
@@ -17,7 +18,8 @@ class WattCapTest : public PolicyFixture {
   NodeRecord& GetOffRecord() { return cluster_.nodes.at(6).record; }
 
   size_t CountPoweredNodesUnderCap() {
-    const double peak_watts = GetPeakWatts(config_.node, ResolveDiskProfile(config_.disk), 1, 1);
+    const double peak_watts =
+        GetPeakWatts(config_.node, ResolveDiskProfile(config_.disk).DescribeDevice().power, 1, 1);
     plan_ = policy_->PreviewCap(cluster_,
                                 {.max_watts = (4 * peak_watts) + (1.5 * config_.node.off_watts)});
     return CountPoweredNodes();

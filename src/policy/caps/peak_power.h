@@ -3,24 +3,23 @@
 #include <algorithm>
 
 #include "base/config/config.h"
-#include "device/disk_profile.h"
+#include "base/device_info.h"
 
 namespace spindown {
 
 // What a watt cap reserves for a running server: one spin-up while `used_disk_count` of its disks
 // are active.
-inline double GetPeakWatts(const NodeConfig& server, const DiskProfile& profile, size_t disk_count,
+inline double GetPeakWatts(const NodeConfig& server, const auto& disk, size_t disk_count,
                            size_t used_disk_count) {
-  return server.idle_watts + (profile.spin_up_watts - profile.standby_watts) +
-         (used_disk_count * (profile.active_watts - profile.standby_watts)) +
-         (disk_count * profile.standby_watts);
+  return server.idle_watts + (disk.spin_up_watts - disk.standby_watts) +
+         (used_disk_count * (disk.active_watts - disk.standby_watts)) +
+         (disk_count * disk.standby_watts);
 }
 
 // What a watt cap reserves for a boot: all disks spin up together, and then all can be active.
-inline double GetBootPeakWatts(const NodeConfig& server, const DiskProfile& profile,
-                               size_t disk_count) {
-  return std::max(server.boot_watts + (disk_count * profile.spin_up_watts),
-                  GetPeakWatts(server, profile, disk_count, disk_count));
+inline double GetBootPeakWatts(const NodeConfig& server, const auto& disk, size_t disk_count) {
+  return std::max(server.boot_watts + (disk_count * disk.spin_up_watts),
+                  GetPeakWatts(server, disk, disk_count, disk_count));
 }
 
 }  // namespace spindown

@@ -7,14 +7,6 @@
 namespace spindown {
 namespace {
 
-constexpr Duration kRecentReadTime = 10s;
-constexpr Duration kMinCapEndurance = 1h;
-// A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
-constexpr size_t kStandbyNodesPerUncountedNode = 8;
-// A stray burst takes a node out of the reserve for a spin-up and at most this time. A replacement
-// would finish its boot only afterwards.
-constexpr Duration kMaxBurstTime = 35s;
-
 bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
   const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
   const bool has_started = hour >= policy.shed_reserve_start_hour;
@@ -23,35 +15,37 @@ bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
                                                                         : has_started || !has_ended;
 }
 
-bool IsDrained(const NodeModel& node) {
-  return node.can_power_off && !node.is_core && !node.has_streams && node.manager_count == 0;
-}
-
-bool CanShed(const NodeModel& node) {
-  return IsDrained(node) && node.demand < NodeDemand::kCore && !node.has_recent_read;
+bool IsDrained(const ClusterModel& model, const NodeModel& node) {
+  return node.can_power_off && !model.IsCore(node) && !node.has_streams && node.manager_count == 0;
 }
 
 Duration GetMaxBurstTime(const ClusterModel& model) {
-  return model.profile.spin_up_time + kMaxBurstTime;
+  return model.disk_costs.max_spin_up_time + kParameters.reserve.max_burst_time;
 }
 
 // A read of a disk that spins for another reason does not wake its volume.
-void MarkRecentlyReadNodes(ClusterModel& model) {
-  for (NodeModel& node : model.nodes) node.has_recent_read = false;
+NodeTable<bool> FindSheddableNodes(const ClusterModel& model) {
+  NodeTable<bool> can_shed;
+  for (const NodeModel& node : model.nodes) {
+    can_shed[node.id] = IsDrained(model, node) && model.GetDemand(node) < NodeDemand::kCore;
+  }
   for (const auto& [id, volume] : model.volumes) {
-    if (volume.is_awake() || volume.history.idle_time() >= kRecentReadTime) continue;
+    if (model.IsAwake(volume) || volume.history.idle_time() >= kParameters.reserve.recent_read_time)
+      continue;
     VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-      model.nodes[disk.id.node].has_recent_read = true;
+      can_shed[disk.id.node] = false;
     });
   }
+  return can_shed;
 }
 
 // Prefers a node that is already powered, then one whose disks can afford a boot and a spin-down,
-// and then the one whose reclaim turn comes first.
-std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
-  std::vector<NodeModel*> candidates;
-  for (NodeModel& node : model.nodes) {
-    if (node.is_usable && node.demand == NodeDemand::kNone && CanShed(node)) {
+// and then the one whose catch-up comes first.
+std::vector<const NodeModel*> ListUnneededNodes(const ClusterModel& model,
+                                                const NodeTable<bool>& can_shed) {
+  std::vector<const NodeModel*> candidates;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_usable && model.GetDemand(node) == NodeDemand::kNone && can_shed[node.id]) {
       candidates.push_back(&node);
     }
   }
@@ -64,90 +58,94 @@ std::vector<NodeModel*> ListReserveCandidates(ClusterModel& model) {
   return candidates;
 }
 
-// If the logs would fill early in a cap, the cap must leave a slot for reclaim turns.
-bool NeedsRotationSlot(const ClusterModel& model) {
+// If the logs would fill early in a cap, the cap must leave a swappable node for catch-ups.
+bool NeedsSwappableNode(const ClusterModel& model) {
   double disk_count = 0;
   for (const NodeModel& node : model.nodes) {
-    if (node.is_core || node.is_serving_volumes()) disk_count += node.disks.size();
+    if (model.IsCore(node) || model.IsServingVolumes(node)) disk_count += node.disks.size();
   }
   return model.config.policy.shed_reserve_percent > 0 &&
-         model.CountFilledLogs(kMinCapEndurance) > disk_count;
+         model.CountFilledLogs(kParameters.reserve.min_cap_endurance) > disk_count;
 }
 
-}  // namespace
-
-void ReservePlanner::TrackBursts(const ClusterModel& model) {
-  burst_starts_.resize(model.nodes.size());
+void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, ShedReserve& result) {
+  result.burst_starts = model.decisions.reserve.burst_starts;
   const TimePoint overdue_start = model.time - GetMaxBurstTime(model);
   for (const NodeModel& node : model.nodes) {
-    std::optional<TimePoint>& start = burst_starts_[node.id];
-    model.TrackStartTime(!CanShed(node), start);
-    if (!node.is_running() || !IsDrained(node)) start = overdue_start;
+    std::optional<TimePoint>& start = result.burst_starts[node.id];
+    model.TrackStartTime(!can_shed[node.id], start);
+    if (!node.is_running() || !IsDrained(model, node)) start = overdue_start;
   }
   for (const auto& [id, volume] : model.volumes) {
-    const bool can_sleep_soon = volume.stall_decision == StallDecision::kWithinBudget &&
-                                volume.volume_class() != VolumeClass::kArchive;
-    if (!volume.is_awake() || can_sleep_soon) continue;
+    const bool can_sleep_soon =
+        model.GetState(volume).stall_decision == StallDecision::kWithinBudget &&
+        volume.volume_class() != VolumeClass::kArchive;
+    if (!model.IsAwake(volume) || can_sleep_soon) continue;
     VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-      burst_starts_[disk.id.node] = overdue_start;
+      result.burst_starts[disk.id.node] = overdue_start;
     });
   }
 }
 
-void ReservePlanner::FillReserve(ClusterModel& model) const {
+void FillReserve(const ClusterModel& model, const NodeTable<bool>& can_shed, ShedReserve& result) {
   size_t powered_count = 0;
   size_t sheddable_count = 0;
-  size_t standby_count = 0;
+  size_t permanent_count = 0;
   size_t booting_count = 0;
   size_t burst_count = 0;
   for (const NodeModel& node : model.nodes) {
     // A node that is not in demand stays powered while it drains.
-    if (!node.is_planned_on() &&
-        (!node.is_usable || node.power_state == NodePowerState::kOff || CanShed(node))) {
+    if (!model.IsPlannedOn(node) &&
+        (!node.is_usable || node.power_state == NodePowerState::kOff || can_shed[node.id])) {
       continue;
     }
     ++powered_count;
-    const bool is_in_burst = model.IsWithin(burst_starts_[node.id], GetMaxBurstTime(model));
-    if (!CanShed(node) && !is_in_burst) continue;
+    const bool is_in_burst = model.IsWithin(result.burst_starts[node.id], GetMaxBurstTime(model));
+    if (!can_shed[node.id] && !is_in_burst) continue;
     ++sheddable_count;
     if (is_in_burst) ++burst_count;
-    if (node.is_permanent) ++standby_count;
+    if (model.IsPermanent(node)) ++permanent_count;
     if (!node.is_running()) ++booting_count;
   }
   // Bursts use up the uncounted nodes before they cause a boot.
-  sheddable_count -=
-      std::max<size_t>(burst_count, DivideRoundingUp(standby_count, kStandbyNodesPerUncountedNode));
-  const size_t slot_count = NeedsRotationSlot(model) ? 1 : 0;
-  for (NodeModel* node : ListReserveCandidates(model)) {
+  sheddable_count -= std::max<size_t>(
+      burst_count,
+      DivideRoundingUp(permanent_count, kParameters.reserve.candidates_per_uncounted_node));
+  const size_t swappable_count = NeedsSwappableNode(model) ? 1 : 0;
+  for (const NodeModel* node : ListUnneededNodes(model, can_shed)) {
     // A running node is released only once its replacement has booted.
-    const size_t margin = slot_count + (node->is_running() ? booting_count : 0);
+    const size_t margin = swappable_count + (node->is_running() ? booting_count : 0);
     // A node that has overdrawn its start/stop budget could not afford its next boot.
     const bool must_stay_powered = node->is_starting_or_running() && node->GetBootCredit() < 0;
     const bool is_full = sheddable_count >= model.GetShedCount(powered_count) + margin;
     if (is_full && !must_stay_powered) continue;
-    node->reserve_cause = is_full ? EnergyCause::kCycleBudget : EnergyCause::kReserve;
-    node->RaiseDemand(NodeDemand::kReserve);
+    result.causes[node->id] = is_full ? EnergyCause::kCycleBudget : EnergyCause::kReserve;
+    result.demands.Raise(node->id, NodeDemand::kReserve);
     ++powered_count;
     ++sheddable_count;
   }
 }
 
-std::vector<NodeId> ReservePlanner::PlanShedReserve(ClusterModel& model) {
-  MarkRecentlyReadNodes(model);
-  TrackBursts(model);
+}  // namespace
+
+ShedReserve PlanShedReserve(const ClusterModel& model) {
+  ShedReserve result;
+  const NodeTable<bool> can_shed = FindSheddableNodes(model);
+  TrackBursts(model, can_shed, result);
   const PolicyConfig& policy = model.config.policy;
   if (!model.cap &&
       (IsReserveScheduled(policy, model.wall_time) ||
        IsReserveScheduled(policy, model.wall_time + 2 * model.config.node.boot_time))) {
-    FillReserve(model);
+    FillReserve(model, can_shed, result);
   }
-  std::vector<NodeId> reserve;
   for (const NodeModel& node : model.nodes) {
-    if (node.is_usable && node.power_state != NodePowerState::kOff && CanShed(node)) {
-      reserve.push_back(node.id);
+    if (node.is_usable && node.power_state != NodePowerState::kOff && can_shed[node.id]) {
+      result.nodes.push_back(node.id);
     }
+    // A check is too short to replace a server of the reserve.
+    if (node.is_check_due) result.demands.Raise(node.id, NodeDemand::kCheck);
   }
-  return reserve;
+  return result;
 }
 
 }  // namespace spindown

@@ -3,39 +3,32 @@
 #include <cmath>
 #include <limits>
 
+#include "policy/parameters.h"
+
 namespace spindown {
 namespace {
 
-// The mean of the square root of the distance between two uniform positions.
-constexpr double kMeanSeekFactor = 8.0 / 15;
-constexpr double kTypicalReadSize = 128 * kKiB;
-constexpr double kSquaredServiceTimeVariation = 0.1;
-// Cache hits and quiet disks leave the busiest disks this multiple of the allowed slow share.
-constexpr double kBusyDiskAllowance = 2;
-constexpr double kUtilizationStep = 0.01;
-constexpr double kMinUtilization = 0.05;
-constexpr double kMaxUtilization = 0.7;
-
 double GetSlowProbability(double utilization, double service_seconds, double target_seconds) {
-  const double mean_wait_if_busy =
-      service_seconds * (1 + kSquaredServiceTimeVariation) / (2 * (1 - utilization));
+  const double mean_wait_if_busy = service_seconds *
+                                   (1 + kParameters.queue_model.squared_service_time_variation) /
+                                   (2 * (1 - utilization));
   return utilization * std::exp((service_seconds - target_seconds) / mean_wait_if_busy);
 }
 
 }  // namespace
 
-double GetMaxReadRate(const DiskProfile& profile, const PolicyConfig& policy) {
-  if (!profile.has_mechanics) return std::numeric_limits<double>::infinity();
-  const double service_seconds = std::lerp(ToSeconds(profile.track_seek_time),
-                                           ToSeconds(profile.full_seek_time), kMeanSeekFactor) +
-                                 (ToSeconds(profile.rotation_time) / 2) +
-                                 (kTypicalReadSize / profile.transfer_bytes_per_second);
-  const double max_slow_probability = kBusyDiskAllowance * (1 - (policy.target_percentile / 100));
-  double utilization = kMaxUtilization;
-  while (utilization > kMinUtilization &&
+double GetMaxReadRate(const AccessCosts& access, const PolicyConfig& policy) {
+  if (access == AccessCosts{}) return std::numeric_limits<double>::infinity();
+  const double service_seconds =
+      ToSeconds(access.GetPositioningTime()) +
+      (kParameters.queue_model.typical_read_size / access.transfer_bytes_per_second);
+  const double max_slow_probability =
+      kParameters.queue_model.busy_disk_allowance * (1 - (policy.target_percentile / 100));
+  double utilization = kParameters.queue_model.max_utilization;
+  while (utilization > kParameters.queue_model.min_utilization &&
          GetSlowProbability(utilization, service_seconds, ToSeconds(policy.target_latency)) >
              max_slow_probability) {
-    utilization -= kUtilizationStep;
+    utilization -= kParameters.queue_model.utilization_step;
   }
   return utilization / service_seconds;
 }

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "base/config/policy_config.h"
-#include "device/disk_profile.h"
+#include "base/device_info.h"
 
 namespace spindown {
 
 // Returns the random reads per second that one disk serves within the latency target, according to
 // an M/G/1 model. Infinite for a disk without mechanics.
-double GetMaxReadRate(const DiskProfile& profile, const PolicyConfig& policy);
+double GetMaxReadRate(const AccessCosts& access, const PolicyConfig& policy);
 
 }  // namespace spindown

@@ -4,31 +4,18 @@
 
 #include "base/codec.h"
 #include "base/protobuf.h"
+#include "policy/parameters.h"
 
 namespace spindown {
 namespace {
 
 // The first byte of a saved history. The positional encoding of release 0.1.0 starts with 2.
 constexpr char kSavedFormatVersion = 3;
-constexpr uint32_t kSteadyMinuteCount = 4;
-// Beyond this time, cache hits neither start nor prolong an episode; see journal/cached-reads.md.
-constexpr Duration kMaxCachedTime = 20min;
-constexpr Duration kReportInterval = 5s;
-constexpr Duration kHistoryTimeConstant = 168h;
-// A peak above this multiple of the hourly rate ends before a migration could relieve it.
-constexpr double kMaxPeakFactor = 2.5;
-// The weight of the population's statistics against a volume's own, in wakes.
-constexpr double kPriorWakeCount = 8;
-// The prior odds that a volume that has never been read is unused, rather than typical.
-constexpr double kUnusedOdds = 0.25;
-// Assumed for a time of day that has not been observed yet: a start every two days. It is slower
-// than the volume's peak, and its later reads raise the allowance of its own window.
-constexpr Duration kUnknownStartInterval = 48h;
-constexpr double kUnknownStartPeakShare = 0.2;
 
 }  // namespace
 
 void ReadHistory::Observe(const Sample& sample) {
+  spin_up_time_ = sample.spin_up_time;
   UpdateAverages(sample);
   idle_time_ = sample.read_count > 0 ? 0s : idle_time_ + sample.elapsed;
   episode_idle_time_ += sample.elapsed;
@@ -37,11 +24,12 @@ void ReadHistory::Observe(const Sample& sample) {
     cached_time_ += sample.elapsed;
   }
   if (sample.home_read_count > 0 || sample.stalled_read_count > 0) cached_time_ = {};
-  if (episode_ && episode_idle_time_ >= kEpisodeGap) {
+  if (episode_ && episode_idle_time_ >= kParameters.history.episode_gap) {
     if (!IsSteady()) RecordWake(learned_.bursts);
     episode_.reset();
   }
-  const bool has_reads = sample.read_count > 0 && cached_time_ < kMaxCachedTime;
+  const bool has_reads =
+      sample.read_count > 0 && cached_time_ < kParameters.history.max_cached_time;
   if (has_reads) RecordReads(sample);
   schedule_.Observe(sample.wall_time, has_reads && IsSteady(), sample.home_read_count);
 }
@@ -52,17 +40,21 @@ WakeRisk ReadHistory::EstimateBurstRisk(const WakeRisk& prior) const {
   const WakeStatistics& own = learned_.bursts;
   if (!has_been_read()) {
     const double typical_likelihood = std::exp(-prior_rate * own.idle_seconds);
-    return {prior_rate * typical_likelihood / (typical_likelihood + kUnusedOdds), prior_size};
+    return {
+        prior_rate * typical_likelihood / (typical_likelihood + kParameters.history.unused_odds),
+        prior_size};
   }
-  const double wake_count = own.wake_count + kPriorWakeCount;
-  return {wake_count / (own.idle_seconds + (kPriorWakeCount / prior_rate)),
-          (own.early_read_count + (kPriorWakeCount * prior_size)) / wake_count};
+  const double wake_count = own.wake_count + kParameters.history.prior_wake_count;
+  return {
+      wake_count / (own.idle_seconds + (kParameters.history.prior_wake_count / prior_rate)),
+      (own.early_read_count + (kParameters.history.prior_wake_count * prior_size)) / wake_count};
 }
 
 WakeRisk ReadHistory::EstimateUnscheduledRisk() const {
   if (!schedule_.is_time_known()) {
-    return {1 / ToSeconds(kUnknownStartInterval),
-            kUnknownStartPeakShare * learned_.peak_read_rate * ToSeconds(spin_up_time_)};
+    return {1 / ToSeconds(kParameters.history.unknown_start_interval),
+            kParameters.history.unknown_start_peak_share * learned_.peak_read_rate *
+                ToSeconds(spin_up_time_)};
   }
   const WakeStatistics& starts = learned_.unscheduled_starts;
   if (starts.wake_count <= 0) return {};
@@ -84,11 +76,11 @@ void ReadHistory::Restore(const std::string& saved) {
 }
 
 bool ReadHistory::IsSteady() const {
-  return episode_ && episode_->active_minute_count >= kSteadyMinuteCount;
+  return episode_ && episode_->active_minute_count >= kParameters.history.steady_minute_count;
 }
 
 void ReadHistory::UpdateAverages(const Sample& sample) {
-  const double decay = GetDecayFactor(sample.elapsed, kHistoryTimeConstant);
+  const double decay = GetDecayFactor(sample.elapsed, kParameters.history.history_time_constant);
   const bool is_idle = !episode_ && !schedule_.GetForecast();
   for (WakeStatistics* statistics : {&learned_.bursts, &learned_.unscheduled_starts}) {
     statistics->idle_seconds =
@@ -101,26 +93,27 @@ void ReadHistory::UpdateAverages(const Sample& sample) {
   hourly_home_read_rate_.AddSample(sample.home_read_count, sample.elapsed);
   learned_.peak_read_rate = std::max(learned_.peak_read_rate * decay, read_rate_.per_second());
   const double sustained_rate =
-      std::min(home_read_rate_.per_second(), kMaxPeakFactor * hourly_home_read_rate_.per_second());
+      std::min(home_read_rate_.per_second(),
+               kParameters.history.max_peak_factor * hourly_home_read_rate_.per_second());
   learned_.peak_home_read_rate = std::max(learned_.peak_home_read_rate * decay, sustained_rate);
 }
 
 void ReadHistory::RecordReads(const Sample& sample) {
   if (!episode_) {
-    episode_ =
-        Episode{.start_time = sample.wall_time,
-                .was_unexpected = episode_idle_time_ >= kEpisodeGap && !schedule_.GetForecast(),
-                .was_time_known = schedule_.is_time_known()};
+    episode_ = Episode{.start_time = sample.wall_time,
+                       .was_unexpected = episode_idle_time_ >= kParameters.history.episode_gap &&
+                                         !schedule_.GetForecast(),
+                       .was_time_known = schedule_.is_time_known()};
   }
   learned_.has_been_read = true;
   episode_idle_time_ = {};
-  if (episode_->age <= spin_up_time_ + kReportInterval) {
+  if (episode_->age <= spin_up_time_ + kParameters.history.report_interval) {
     episode_->early_read_count += sample.read_count;
   }
   if (episode_->age - episode_->last_active_minute < 1min) return;
 
   episode_->last_active_minute = episode_->age;
-  if (++episode_->active_minute_count != kSteadyMinuteCount) return;
+  if (++episode_->active_minute_count != kParameters.history.steady_minute_count) return;
   schedule_.MarkBusy(episode_->start_time);
   if (episode_->was_time_known) RecordWake(learned_.unscheduled_starts);
 }

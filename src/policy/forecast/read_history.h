@@ -28,21 +28,18 @@ struct WakeRisk {
 };
 
 // What one volume's own reads say about its next ones. An episode is a sequence of reads without a
-// gap of kEpisodeGap. A short one is a burst, modelled as a Poisson event. A longer one is steady,
+// long gap. A short one is a burst, modelled as a Poisson event. A longer one is steady,
 // and enters the schedule. After a long time with only cache hits, these no longer count.
 class ReadHistory {
  public:
-  static constexpr Duration kEpisodeGap = 10min;
-
   struct Sample {
     WallTime wall_time;
     Duration elapsed{};
     uint64_t read_count = 0;
     uint64_t home_read_count = 0;
     uint64_t stalled_read_count = 0;  // Includes reads of a log in standby.
+    Duration spin_up_time{};
   };
-
-  explicit ReadHistory(Duration spin_up_time) : spin_up_time_(spin_up_time) {}
 
   void Observe(const Sample& sample);
 
@@ -96,7 +93,7 @@ class ReadHistory {
   void RecordReads(const Sample& sample);
   void RecordWake(WakeStatistics& statistics) const;
 
-  Duration spin_up_time_;
+  Duration spin_up_time_{};
   Learned learned_;
   WeeklySchedule schedule_;
   bool is_restored_ = false;

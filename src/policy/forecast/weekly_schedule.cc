@@ -4,13 +4,12 @@
 #include <cmath>
 #include <utility>
 
+#include "policy/parameters.h"
+
 namespace spindown {
 namespace {
 
 constexpr Duration kSlotDuration = Duration(24h) / WeeklySchedule::kSlotsPerDay;
-constexpr Duration kLeadTime = 10min;
-constexpr Duration kSuspensionDelay = 45min;
-constexpr int64_t kContinuousPercent = 80;
 
 // Levels are part of the metadata format.
 constexpr uint8_t kUnobserved = 0;
@@ -37,17 +36,17 @@ void WeeklySchedule::Observe(WallTime now, bool is_busy, uint64_t home_read_coun
 
   uint8_t daily_level = kUnobserved;
   forecast_level_ = kUnobserved;
-  for (const int64_t slot : {*slot_, GetSlot(now + kLeadTime)}) {
+  for (const int64_t slot : {*slot_, GetSlot(now + kParameters.schedule.lead_time)}) {
     const uint8_t level = GetDailyMaximum(slot);
     daily_level = std::max(daily_level, level);
     if (GetLevel(slot) != kSuspended) forecast_level_ = std::max(forecast_level_, level);
   }
   is_time_known_ = daily_level != kUnobserved;
   if (is_busy || daily_level < kBusy) last_correct_time_ = now;
-  const bool was_suspended =
-      std::exchange(is_suspended_, now - last_correct_time_ > kSuspensionDelay);
+  const bool was_suspended = std::exchange(
+      is_suspended_, now - last_correct_time_ > kParameters.schedule.suspension_delay);
   if (!is_suspended_ || was_suspended) return;
-  for (int64_t slot = GetSlot(now - kSuspensionDelay); slot < *slot_; ++slot) {
+  for (int64_t slot = GetSlot(now - kParameters.schedule.suspension_delay); slot < *slot_; ++slot) {
     if (GetLevel(slot) == kIdle) GetLevel(slot) = kSuspended;
   }
 }
@@ -96,7 +95,7 @@ void WeeklySchedule::SummarizeLevels() {
   const int64_t busy_count =
       std::ranges::count_if(levels_, [](uint8_t level) { return level >= kBusy; });
   is_day_known_ = observed_count * kSlotDuration >= 20h;
-  is_continuous_ = 100 * busy_count > kContinuousPercent * observed_count;
+  is_continuous_ = 100 * busy_count > kParameters.schedule.continuous_percent * observed_count;
 }
 
 }  // namespace spindown

@@ -12,41 +12,11 @@ namespace {
 
 constexpr size_t kGroupSize = 4;
 constexpr size_t kPairsPerGroup = kGroupSize / 2;
-// A change of a group makes managers resend their uncommitted records, and queued records count
-// toward a log's fill. Faster changes would cause each other, and no record would commit.
-constexpr Duration kMinChangeInterval = 1s;
-// What one group should take: a share of the disks' transfer rate, a rate of writes, and a
-// byte rate that leaves time to spin up the next disks before a log fills.
-constexpr Duration kMinFillTime = 2min;
-constexpr double kMinUsableLogShare = 0.2;
-constexpr double kGroupTransferShare = 0.15;
-constexpr double kGroupWritesPerSecond = 2500;
-// Balances idle volumes by count, and bounds the volumes that one change of a group affects.
-constexpr double kMinVolumeLoad = 1.0 / 400;
-constexpr double kToleratedBurstFactor = 2;
-constexpr double kShrinkLoad = 0.6;
-constexpr size_t kMaxGroupsPerVolume = 12;
-
-// Costs of logging on a disk. 1 is the cost of keeping an empty disk spinning.
-constexpr double kEmptyNodeCost = 0.9;
-constexpr double kEmptyDiskCost = 1;
-constexpr double kSharedDiskCost = 1.75;
-constexpr double kReplacementMargin = 0.5;
-// For each member of the group in the disk's rack, whose failure would then break both pairs.
-constexpr double kSharedRackCost = 10;
-// For each member of any group in the disk's rack, whose uplink all their appends share.
-constexpr double kRackTrafficCost = 2;
-constexpr double kFullLogCost = 100;
-// Among full logs, whose space can run out before a spin-up completes.
-constexpr double kFullStandbyLogCost = 3;
-// A log is replaced at this share of the fill at which its logger asks managers to re-log.
-constexpr double kFullLogShare = 0.93;
-// A read rate of this share of a disk's limit costs 1, because appends delay those reads.
-constexpr double kUnitCostReadShare = 0.03;
 
 // Ignores ordinary variation, but follows a steep rise before it saturates a log.
 double GetPlannedRate(const RateEstimator& average, const RateEstimator& recent) {
-  return std::max(average.per_second(), recent.per_second() / kToleratedBurstFactor);
+  return std::max(average.per_second(),
+                  recent.per_second() / kParameters.logs.tolerated_burst_factor);
 }
 
 double GetPlannedByteRate(const VolumeModel& volume) {
@@ -54,21 +24,17 @@ double GetPlannedByteRate(const VolumeModel& volume) {
 }
 
 double GetReplacementFill(const ClusterModel& model) {
-  return kFullLogShare * model.config.logger.release_fill_fraction;
+  return kParameters.logs.full_log_share * model.config.logger.release_fill_fraction;
 }
 
 // Once the typical log is full, a replacement has little space, and more groups must share the
 // writes.
 double EstimateUsableLogSize(const ClusterModel& model) {
-  double total_fill = 0;
-  double disk_count = 0;
-  for (const NodeModel& node : model.nodes) {
-    if (!node.is_core || !node.is_available()) continue;
-    for (const DiskModel& disk : node.disks) total_fill += disk.report.log_fill_fraction;
-    disk_count += static_cast<double>(node.disks.size());
-  }
-  const bool are_logs_full = total_fill > GetReplacementFill(model) * disk_count;
-  return (are_logs_full ? kMinUsableLogShare : 1) * static_cast<double>(model.profile.log_capacity);
+  const LogPressure logs = model.SumLogPressure(
+      [&](const NodeModel& node) { return model.IsCore(node) && model.IsAvailable(node); });
+  const bool are_logs_full = logs.ExceedsMeanFill(GetReplacementFill(model));
+  return (are_logs_full ? kParameters.logs.min_usable_log_share : 1) *
+         model.disk_costs.mean_log_capacity;
 }
 
 bool IsThrottling(const DiskModel& disk) {
@@ -79,60 +45,71 @@ bool IsThrottling(const DiskModel& disk) {
 double GetFillCost(const ClusterModel& model, const DiskModel& disk) {
   const double fill = disk.report.log_fill_fraction;
   const double replacement_fill = GetReplacementFill(model);
-  if (fill <= replacement_fill) return fill * kReplacementMargin / 2;
-  return fill + (kFullLogCost * (IsThrottling(disk) ? fill : replacement_fill)) +
-         (IsSpinning(disk.report.state) ? 0 : kFullStandbyLogCost);
+  if (fill <= replacement_fill) return fill * kParameters.logs.replacement_margin / 2;
+  return fill + (kParameters.logs.full_log_cost * (IsThrottling(disk) ? fill : replacement_fill)) +
+         (IsSpinning(disk.report.state) ? 0 : kParameters.logs.full_standby_log_cost);
 }
 
 bool IsEligible(const ClusterModel& model, DiskId id) {
-  return model.GetDisk(id).is_usable && model.nodes[id.node].is_available();
+  return model.GetDisk(id).is_usable && model.IsAvailable(model.nodes[id.node]);
 }
 
 double GetCost(const ClusterModel& model, const DiskModel& disk) {
-  double cost = disk.has_homes ? kSharedDiskCost : kEmptyDiskCost;
-  if (!disk.has_homes && !model.nodes[disk.id.node].has_homes()) cost = kEmptyNodeCost;
+  const DiskUse& use = model.decisions.disks[disk.id];
+  double cost =
+      disk.has_homes ? kParameters.logs.shared_disk_cost : kParameters.logs.empty_disk_cost;
+  if (!disk.has_homes && !model.nodes[disk.id.node].has_homes())
+    cost = kParameters.logs.empty_node_cost;
   // Only the adaptive policy can predict that a disk keeps spinning for its homes.
-  if (model.kind == PolicyKind::kAdaptive && disk.has_steady_volume) cost = 0;
-  cost += disk.read_rate / (kUnitCostReadShare * model.max_disk_read_rate);
-  if (disk.has_sleep_command ||
+  if (model.kind == PolicyKind::kAdaptive && use.has_steady_volume) cost = 0;
+  cost += model.decisions.sleep.disks[disk.id].read_rate /
+          (kParameters.logs.unit_cost_read_share * disk.max_read_rate);
+  if (use.has_sleep_command ||
       (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby)) {
-    cost += kSharedDiskCost;
+    cost += kParameters.logs.shared_disk_cost;
   }
-  if (disk.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks)) {
-    cost += kFullLogCost / 2;
+  if (use.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks)) {
+    cost += kParameters.logs.full_log_cost / 2;
   }
-  if (!model.CanHostLog(disk)) cost += 2 * kFullLogCost;
+  if (!model.CanHostLog(disk)) cost += 2 * kParameters.logs.full_log_cost;
   return cost + GetFillCost(model, disk);
 }
 
-void UpdateMinLogCosts(ClusterModel& model) {
-  for (NodeModel& node : model.nodes) {
-    node.min_log_cost = std::numeric_limits<double>::infinity();
+// The state of the search for the disks of all groups in one plan.
+struct Selection {
+  DiskTable<bool> is_member;
+  NodeTable<double> min_costs;  // Of a node's disks in no group. They prune the search.
+};
+
+void UpdateMinCosts(const ClusterModel& model, Selection& selection) {
+  for (const NodeModel& node : model.nodes) {
+    double min_cost = std::numeric_limits<double>::infinity();
     for (const DiskModel& disk : node.disks) {
-      if (!disk.is_log_member) {
-        node.min_log_cost = std::min(node.min_log_cost, GetCost(model, disk));
-      }
+      if (!selection.is_member[disk.id]) min_cost = std::min(min_cost, GetCost(model, disk));
     }
+    selection.min_costs[node.id] = min_cost;
   }
 }
 
-double CountLogMembers(const NodeModel& node) {
-  return static_cast<double>(std::ranges::count_if(node.disks, &DiskModel::is_log_member));
+double CountLogMembers(const NodeModel& node, const Selection& selection) {
+  return static_cast<double>(std::ranges::count(selection.is_member.GetNodeValues(node.id), true));
 }
 
 double GetNodeCost(const ClusterModel& model, const NodeModel& node,
-                   const std::vector<DiskId>& members) {
+                   const std::vector<DiskId>& members, const Selection& selection) {
   const auto rack_member_count = static_cast<double>(std::ranges::count_if(
       members, [&](DiskId member) { return !model.domains.AreSeparate(member.node, node.id); }));
-  return (CountLogMembers(node) * kReplacementMargin / 4) + (rack_member_count * kSharedRackCost);
+  return (CountLogMembers(node, selection) * kParameters.logs.replacement_margin / 4) +
+         (rack_member_count * kParameters.logs.shared_rack_cost);
 }
 
 // Omits the nodes that are not in a rack.
-std::map<FailureDomain, double> CountLogMembersByRack(const ClusterModel& model) {
+std::map<FailureDomain, double> CountLogMembersByRack(const ClusterModel& model,
+                                                      const Selection& selection) {
   std::map<FailureDomain, double> counts;
   for (const NodeModel& node : model.nodes) {
     if (!model.domains.IsInRack(node.id)) continue;
-    counts[model.domains.GetDomain(node.id)] += CountLogMembers(node);
+    counts[model.domains.GetDomain(node.id)] += CountLogMembers(node, selection);
   }
   return counts;
 }
@@ -152,23 +129,26 @@ bool CanJoin(const ClusterModel& model, NodeId node, std::span<const DiskId> mem
 }
 
 // Returns the cheapest disk that is in no group and can join `members`.
-std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members) {
+std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<DiskId>& members,
+                                   const Selection& selection) {
   std::optional<DiskId> best;
   double best_cost = std::numeric_limits<double>::infinity();
-  const std::map<FailureDomain, double> rack_counts = CountLogMembersByRack(model);
+  const std::map<FailureDomain, double> rack_counts = CountLogMembersByRack(model, selection);
   const bool has_pair = ContainsPair(model, members);
   // Placement fills nodes and their disks from the first.
   for (const NodeModel& node : std::views::reverse(model.nodes)) {
-    if (node.min_log_cost >= best_cost) continue;
-    if (!node.is_available() || !CanJoin(model, node.id, members)) continue;
-    double node_cost = GetNodeCost(model, node, members);
+    if (selection.min_costs[node.id] >= best_cost) continue;
+    if (!model.IsAvailable(node) || !CanJoin(model, node.id, members)) continue;
+    double node_cost = GetNodeCost(model, node, members, selection);
     if (model.domains.IsInRack(node.id)) {
-      node_cost += rack_counts.at(model.domains.GetDomain(node.id)) * kRackTrafficCost;
+      node_cost +=
+          rack_counts.at(model.domains.GetDomain(node.id)) * kParameters.logs.rack_traffic_cost;
     }
-    if (node.min_log_cost + node_cost >= best_cost) continue;
+    if (selection.min_costs[node.id] + node_cost >= best_cost) continue;
     for (const DiskModel& disk : std::views::reverse(node.disks)) {
       // A disk outside the core only completes a first pair.
-      if (!disk.is_usable || disk.is_log_member || (has_pair && !model.CanHostLog(disk))) {
+      if (!disk.is_usable || selection.is_member[disk.id] ||
+          (has_pair && !model.CanHostLog(disk))) {
         continue;
       }
       const double cost = GetCost(model, disk) + node_cost;
@@ -183,7 +163,8 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
 // `volume sleep` waits for this, so it does not depend on the other members' spin-ups.
 void LeaveSleepingHomeNodes(const ClusterModel& model, std::vector<DiskId>& members) {
   const auto sleeping_members = std::ranges::stable_partition(members, [&](DiskId id) {
-    return std::ranges::none_of(model.nodes[id.node].disks, &DiskModel::has_sleep_command);
+    return std::ranges::none_of(model.decisions.disks.GetNodeValues(id.node),
+                                &DiskUse::has_sleep_command);
   });
   const size_t min_size = std::max<size_t>(2, members.size() - sleeping_members.size());
   while (members.size() > min_size && !model.CanHostLog(model.GetDisk(members.back())) &&
@@ -192,18 +173,18 @@ void LeaveSleepingHomeNodes(const ClusterModel& model, std::vector<DiskId>& memb
   }
 }
 
-void FillGroup(ClusterModel& model, std::vector<DiskId>& members) {
+void FillGroup(const ClusterModel& model, std::vector<DiskId>& members, Selection& selection) {
   while (members.size() < kGroupSize) {
-    const std::optional<DiskId> best = FindBestDisk(model, members);
+    const std::optional<DiskId> best = FindBestDisk(model, members, selection);
     if (!best) break;
     members.push_back(*best);
-    model.GetDisk(*best).MarkLogMember(model.time);
+    selection.is_member[*best] = true;
   }
 }
 
 // Drops the most expensive member if a clearly cheaper disk exists. New members join at the end,
 // so they spin up while they are spares.
-void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
+void UpdateMembers(const ClusterModel& model, std::vector<DiskId>& members, Selection& selection) {
   const auto get_cost = [&](DiskId id) { return GetCost(model, model.GetDisk(id)); };
   const auto is_spinning = [&](DiskId id) { return IsSpinning(model.GetDisk(id).report.state); };
   const auto is_throttling = [&](DiskId id) { return IsThrottling(model.GetDisk(id)); };
@@ -212,14 +193,16 @@ void UpdateMembers(ClusterModel& model, std::vector<DiskId>& members) {
     const DiskId worst = std::ranges::max(members, {}, get_cost);
     std::vector<DiskId> others = members;
     std::erase(others, worst);
-    const std::optional<DiskId> best =
-        get_cost(worst) > kReplacementMargin ? FindBestDisk(model, others) : std::nullopt;
+    const std::optional<DiskId> best = get_cost(worst) > kParameters.logs.replacement_margin
+                                           ? FindBestDisk(model, others, selection)
+                                           : std::nullopt;
     const bool is_surplus = ContainsPair(model, others) && !model.CanHostLog(model.GetDisk(worst));
-    if (is_surplus || (best && get_cost(*best) + kReplacementMargin < get_cost(worst))) {
+    if (is_surplus ||
+        (best && get_cost(*best) + kParameters.logs.replacement_margin < get_cost(worst))) {
       members = std::move(others);
     }
   }
-  FillGroup(model, members);
+  FillGroup(model, members, selection);
   // A pair is as full as its fuller member.
   std::ranges::stable_partition(members, std::not_fn(is_throttling));
 }
@@ -266,19 +249,19 @@ std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel
 
 }  // namespace
 
-void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
+LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
+  LogAssignment result;
   usable_log_size_ = EstimateUsableLogSize(model);
   ResizeGroups(model);
   AssignVolumes(model);
-  const std::vector<std::vector<LogPair>> group_pairs = UpdateGroups(model);
+  const std::vector<std::vector<LogPair>> group_pairs = UpdateGroups(model, result);
 
   const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
   // The first group spins without volumes too, so that the first write to a new one need not wait.
   std::vector<bool> is_group_used(groups_.size());
   is_group_used[0] = !logs_on_homes;
   for (const auto& [id, volume] : model.volumes) {
-    std::vector<LogPair>& pairs = plan.volumes[id].log_pairs;
-    pairs.clear();
+    std::vector<LogPair>& pairs = result.pairs[id];
     if (logs_on_homes) pairs = BuildHomePairs(model, volume);
     if (!pairs.empty()) continue;
     const size_t first_index =
@@ -287,8 +270,8 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
     // or if a burst would saturate both of the group's pairs.
     const double load =
         std::max(GetSpaceLoad(volume), GetVolumeLoad(model, volume) / kPairsPerGroup);
-    const size_t group_count =
-        std::min({1 + static_cast<size_t>(load), kMaxGroupsPerVolume, groups_.size()});
+    const size_t group_count = std::min(
+        {1 + static_cast<size_t>(load), kParameters.logs.max_groups_per_volume, groups_.size()});
     for (size_t offset = 0; offset < group_count; ++offset) {
       const size_t index = (first_index + offset) % groups_.size();
       pairs.insert(pairs.end(), group_pairs[index].begin(), group_pairs[index].end());
@@ -297,51 +280,58 @@ void LogPlanner::PlanLogPairs(ClusterModel& model, PowerPlan& plan) {
   }
   for (size_t index = 0; index < groups_.size(); ++index) {
     if (!is_group_used[index]) continue;
-    for (const DiskId id : groups_[index].disks) {
-      model.GetDisk(id).is_needed_for_log = true;
-      model.GetDisk(id).AddCause(EnergyCause::kLogs);
-    }
+    for (const DiskId id : groups_[index].disks) result.disks[id].is_in_use = true;
   }
+  return result;
 }
 
-std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(ClusterModel& model) {
+std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& model,
+                                                           LogAssignment& result) {
+  Selection selection;
   for (LogGroup& group : groups_) {
     for (const DiskId id : std::exchange(group.disks, {})) {
       if (!IsEligible(model, id) || !CanJoin(model, id.node, group.disks)) continue;
       group.disks.push_back(id);
-      model.GetDisk(id).MarkLogMember(model.time);
+      selection.is_member[id] = true;
     }
   }
-  UpdateMinLogCosts(model);
+  UpdateMinCosts(model, selection);
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
     LeaveSleepingHomeNodes(model, group.disks);
-    if (model.IsWithin(group.change_time, kMinChangeInterval)) {
-      FillGroup(model, group.disks);
+    if (model.IsWithin(group.change_time, kParameters.logs.min_change_interval)) {
+      FillGroup(model, group.disks, selection);
     } else {
       const std::vector<DiskId> previous_disks = group.disks;
-      UpdateMembers(model, group.disks);
+      UpdateMembers(model, group.disks, selection);
       if (group.disks != previous_disks) group.change_time = model.time;
     }
     SeparateRacks(model, group.disks);
     group_pairs.push_back(BuildPairs(model, group.disks));
   }
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
+      const bool is_member = selection.is_member[disk.id];
+      result.disks[disk.id] = {
+          .is_member = is_member,
+          .last_member_time =
+              is_member ? model.time : model.decisions.logs.disks[disk.id].last_member_time};
+    }
+  }
   return group_pairs;
 }
 
 double LogPlanner::GetSpaceLoad(const VolumeModel& volume) const {
-  return GetPlannedByteRate(volume) * ToSeconds(kMinFillTime) / usable_log_size_;
+  return GetPlannedByteRate(volume) * ToSeconds(kParameters.logs.min_fill_time) / usable_log_size_;
 }
 
 double LogPlanner::GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const {
   const double transfer_load =
-      model.profile.has_mechanics
-          ? GetPlannedByteRate(volume) /
-                (kGroupTransferShare * model.profile.transfer_bytes_per_second)
-          : 0;
-  return std::max(
-      {kMinVolumeLoad, transfer_load, GetSpaceLoad(volume),
-       GetPlannedRate(volume.write_rate, volume.recent_write_rate) / kGroupWritesPerSecond});
+      GetPlannedByteRate(volume) /
+      (kParameters.logs.group_transfer_share * model.disk_costs.min_transfer_bytes_per_second);
+  return std::max({kParameters.logs.min_volume_load, transfer_load, GetSpaceLoad(volume),
+                   GetPlannedRate(volume.write_rate, volume.recent_write_rate) /
+                       kParameters.logs.group_writes_per_second});
 }
 
 void LogPlanner::ResizeGroups(const ClusterModel& model) {
@@ -349,10 +339,10 @@ void LogPlanner::ResizeGroups(const ClusterModel& model) {
   for (const auto& [id, volume] : model.volumes) load += GetVolumeLoad(model, volume);
   size_t disk_count = 0;
   for (const NodeModel& node : model.nodes) {
-    if (node.is_log_host && node.is_available()) disk_count += node.disks.size();
+    if (model.IsLogHost(node) && model.IsAvailable(node)) disk_count += node.disks.size();
   }
   const auto minimum = static_cast<size_t>(std::ceil(load));
-  const auto maximum = static_cast<size_t>(std::ceil(load / kShrinkLoad));
+  const auto maximum = static_cast<size_t>(std::ceil(load / kParameters.logs.shrink_load));
   const size_t count =
       std::min(std::clamp(groups_.size(), minimum, maximum), disk_count / (2 * kGroupSize));
   groups_.resize(std::max<size_t>(1, count));
@@ -375,7 +365,7 @@ void LogPlanner::AssignVolumes(const ClusterModel& model) {
     if (assigned != group_indexes_.end()) {
       LogGroup& current = groups_[assigned->second];
       // Compares the load of the other volumes, so that two busy ones are separated too.
-      if (lightest->load >= (current.load - load) * kShrinkLoad) continue;
+      if (lightest->load >= (current.load - load) * kParameters.logs.shrink_load) continue;
       current.load -= load;
     }
     lightest->load += load;

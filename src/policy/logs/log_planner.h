@@ -12,8 +12,7 @@ namespace spindown {
 // nodes: an active pair, and spares that take over when it fails or fills.
 class LogPlanner {
  public:
-  // Sets the log pairs of every volume in `plan`, and marks their disks.
-  void PlanLogPairs(ClusterModel& model, PowerPlan& plan);
+  LogAssignment PlanLogPairs(const ClusterModel& model);
 
  private:
   struct LogGroup {
@@ -28,7 +27,7 @@ class LogPlanner {
   void ResizeGroups(const ClusterModel& model);
   void AssignVolumes(const ClusterModel& model);
   // Selects the disks of each group, and returns its log pairs.
-  std::vector<std::vector<LogPair>> UpdateGroups(ClusterModel& model);
+  std::vector<std::vector<LogPair>> UpdateGroups(const ClusterModel& model, LogAssignment& result);
 
   double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;

@@ -4,9 +4,9 @@
 
 namespace spindown {
 
-// Starts and ends reclaim turns, and raises the demand for their nodes. During its turn a disk
-// spins and catches up with everything that was logged before the turn. Turns bound the age and
-// size of off-loaded data. The disks of a server that is off take their turns together.
-void PlanReclaimTurns(ClusterModel& model);
+// Starts and ends catch-ups, and demands their nodes. In a catch-up, a disk spins until it has
+// reclaimed everything that was logged before. That bounds the age and size of off-loaded data. The
+// disks of a server that is off catch up together.
+ReclaimSchedule PlanCatchUps(const ClusterModel& model);
 
 }  // namespace spindown

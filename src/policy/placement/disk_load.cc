@@ -31,12 +31,12 @@ void AddVolumeLoad(const VolumeModel& volume, double volume_load, ClusterLoad& c
 }
 
 // Returns a node outside the core that serves `volume`, or 0.
-NodeId FindStandbyNode(const ClusterModel& model, const VolumeModel& volume) {
-  NodeId standby_node = 0;
+NodeId FindNodeOutsideCore(const ClusterModel& model, const VolumeModel& volume) {
+  NodeId outside_node = 0;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-    if (!model.nodes[disk.id.node].is_core) standby_node = disk.id.node;
+    if (!model.IsCore(model.nodes[disk.id.node])) outside_node = disk.id.node;
   });
-  return standby_node;
+  return outside_node;
 }
 
 }  // namespace
@@ -46,7 +46,8 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
       cluster[node.id].push_back({.id = disk.id,
-                                  .can_start_move = node.is_running() && !disk.is_needed_for_log &&
+                                  .can_start_move = node.is_running() &&
+                                                    !model.IsNeededForLog(disk.id) &&
                                                     space.AcceptsHomes(disk.id)});
     }
   }
@@ -60,7 +61,7 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
                  is_peak_unknown ? kUnknownPeakFactor * volume.history.hourly_home_read_rate() : 0);
     const double weight =
         volume.is_resident && model.kind == PolicyKind::kAdaptive ? kResidentLoadWeight : 1;
-    AddVolumeLoad(volume, weight * peak_rate / model.max_disk_read_rate, cluster);
+    AddVolumeLoad(volume, weight * peak_rate / model.disk_costs.min_read_rate, cluster);
   }
   return cluster;
 }
@@ -82,9 +83,9 @@ std::optional<HomeMove> StartMove(const ClusterModel& model, const SpaceMap& spa
     // evictions avoid adding either to it. Large volumes bring the fewest bursts for their space.
     const bool needs_core = run.volume->needs_core;
     const auto get_rank = [&](const RunLoad& other) {
-      const NodeId standby_node = needs_core ? FindStandbyNode(model, *other.volume) : 0;
+      const NodeId outside_node = needs_core ? FindNodeOutsideCore(model, *other.volume) : 0;
       return std::tuple(
-          standby_node != 0 && standby_node != source.id.node,
+          outside_node != 0 && outside_node != source.id.node,
           needs_core && !std::ranges::count(source.runs, other.volume, &RunLoad::volume),
           needs_core ? UINT64_MAX - other.record().size : 0, other.GetDensity());
     };

@@ -26,11 +26,11 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
     const double load = disk.load + run.load;
     const bool is_remote = disk.id.node != source.id.node;
     if (!disk.can_start_move || load > kMaxTargetShare * (source.load - run.load) ||
-        (is_remote && !model.nodes[disk.id.node].has_last_homes)) {
+        (is_remote && !model.HasLastHomes(model.nodes[disk.id.node]))) {
       continue;
     }
     const std::tuple rank(std::max(load, kModerateLoadFraction),
-                          run.volume->is_resident && !model.nodes[disk.id.node].is_core,
+                          run.volume->is_resident && !model.IsCore(model.nodes[disk.id.node]),
                           run.volume->is_resident && disk.resident_size == 0, is_remote,
                           std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
                           disk.runs.empty(), load);
@@ -101,7 +101,9 @@ void PlanConsolidatingMoves(ClusterModel& model, const SpaceMap& space, ClusterL
   }
   std::vector<DiskLoad*> disks;
   for (DiskLoad& disk : cluster | std::views::join) disks.push_back(&disk);
-  const auto is_core = [&](const DiskLoad* disk) { return model.nodes[disk->id.node].is_core; };
+  const auto is_core = [&](const DiskLoad* disk) {
+    return model.IsCore(model.nodes[disk->id.node]);
+  };
   std::ranges::stable_sort(disks, std::greater(), [&](const DiskLoad* disk) {
     return std::pair(is_core(disk), disk->resident_size);
   });

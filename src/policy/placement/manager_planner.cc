@@ -22,8 +22,8 @@ double GetLoad(const VolumeModel& volume) { return kBaseLoad + volume.read_rate.
 
 // Falls back to other running nodes while no core node runs.
 NodeLoads ListHosts(const ClusterModel& model) {
-  const auto get_rank = [](const NodeModel& node) {
-    return std::tuple(node.is_running(), node.is_planned_on(), node.is_core);
+  const auto get_rank = [&](const NodeModel& node) {
+    return std::tuple(node.is_running(), model.IsPlannedOn(node), model.IsCore(node));
   };
   NodeLoads hosts;
   const auto best = std::ranges::max_element(model.nodes, {}, get_rank);
@@ -47,8 +47,9 @@ std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeMod
   const NodeModel& node =
       model.nodes[std::ranges::max_element(shares, {}, &decltype(shares)::value_type::second)
                       ->first];
-  const bool is_busy = volume.is_awake() && node.has_last_homes && node.has_busy_volume();
-  if (!node.is_available() || (!node.is_core && !is_busy)) return std::nullopt;
+  const bool is_busy =
+      model.IsAwake(volume) && model.HasLastHomes(node) && model.HasBusyVolume(node);
+  if (!model.IsAvailable(node) || (!model.IsCore(node) && !is_busy)) return std::nullopt;
   return node.id;
 }
 
@@ -85,7 +86,7 @@ std::optional<NodeId> ManagerPlanner::SelectColocatedHost(const ClusterModel& mo
 void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
   std::erase_if(colocations_, [&](const auto& entry) {
     const auto& [node, last_time] = entry.second;
-    return !model.nodes[node].is_available() || !model.IsWithin(last_time, kColocationHoldTime);
+    return !model.IsAvailable(model.nodes[node]) || !model.IsWithin(last_time, kColocationHoldTime);
   });
   NodeLoads hosts = ListHosts(model);
   std::vector<VolumeId> movable;

@@ -15,11 +15,11 @@ bool HasRoomFor(const ClusterModel& model, int64_t added_count) {
   int64_t batch_size = 0;
   int64_t replaceable_count = 0;
   for (const NodeModel& node : model.nodes) {
-    if (node.last_migration_time) {
+    if (model.decisions.migration.last_move_times[node.id]) {
       ++batch_size;
       // The server that it replaces stays powered during its boot.
       if (!node.is_running()) --replaceable_count;
-    } else if (node.demand == NodeDemand::kReserve && !node.is_permanent) {
+    } else if (model.GetDemand(node) == NodeDemand::kReserve && !model.IsPermanent(node)) {
       ++replaceable_count;
     }
   }
@@ -32,38 +32,38 @@ bool AddToMigrationBatch(ClusterModel& model, std::span<const NodeId> nodes) {
   std::set<NodeId> added_nodes;
   for (const NodeId id : nodes) {
     const NodeModel& node = model.nodes[id];
-    if (node.is_permanent || node.last_migration_time) continue;
+    if (model.IsPermanent(node) || model.decisions.migration.last_move_times[node.id]) continue;
     if (!node.is_usable || (!node.is_running() && node.GetBootCredit() < 1)) return false;
     added_nodes.insert(id);
   }
   if (!added_nodes.empty() && !HasRoomFor(model, std::ssize(added_nodes))) return false;
   for (const NodeId id : nodes) {
-    if (!model.nodes[id].is_permanent) model.nodes[id].last_migration_time = model.time;
+    if (!model.IsPermanent(model.nodes[id]))
+      model.decisions.migration.last_move_times[id] = model.time;
   }
   return true;
 }
 
-void PlanMigrationBatch(ClusterModel& model) {
-  const auto is_in_batch = [](const NodeModel& node) {
-    return node.last_migration_time.has_value();
-  };
-  if (std::ranges::none_of(model.nodes, is_in_batch)) return;
+MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
+  MigrationBatch result = {.last_move_times = model.decisions.migration.last_move_times};
+  auto& times = result.last_move_times;
+  if (std::ranges::none_of(times, [](const auto& time) { return time.has_value(); })) return result;
   for (const auto& [id, volume] : model.volumes) {
     for (const HomeGroup& group : volume.layout.groups) {
       if (group.copy_targets.empty()) continue;
       for (const DiskId disk : group.readable_disks) {
-        NodeModel& node = model.nodes[disk.node];
-        if (is_in_batch(node)) node.last_migration_time = model.time;
+        if (times[disk.node]) times[disk.node] = model.time;
       }
     }
   }
-  for (NodeModel& node : model.nodes) {
-    if (!model.cap && node.is_usable && model.IsWithin(node.last_migration_time, kBatchHoldTime)) {
-      node.RaiseDemand(NodeDemand::kRepair);
+  for (const NodeModel& node : model.nodes) {
+    if (!model.cap && node.is_usable && model.IsWithin(times[node.id], kBatchHoldTime)) {
+      result.demands.Raise(node.id, NodeDemand::kRepair);
     } else {
-      node.last_migration_time.reset();
+      times[node.id].reset();
     }
   }
+  return result;
 }
 
 }  // namespace spindown

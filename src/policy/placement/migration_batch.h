@@ -14,6 +14,6 @@ namespace spindown {
 bool AddToMigrationBatch(ClusterModel& model, std::span<const NodeId> nodes);
 
 // Keeps the servers of the batch powered, and removes those whose moves have ended.
-void PlanMigrationBatch(ClusterModel& model);
+MigrationBatch PlanMigrationBatch(const ClusterModel& model);
 
 }  // namespace spindown

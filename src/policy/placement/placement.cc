@@ -20,9 +20,10 @@ bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volum
 
 // A node that is off then boots only in an exchange, which some caps never allow.
 bool IsHardCapReached(const ClusterModel& model) {
-  const size_t powered_count = std::ranges::count_if(model.nodes, &NodeModel::is_planned_on);
+  const size_t powered_count = std::ranges::count_if(
+      model.nodes, [&](const NodeModel& node) { return model.IsPlannedOn(node); });
   return model.cap && !model.cap->is_soft &&
-         powered_count >= model.cap_state.machine_count.value_or(0);
+         powered_count >= model.decisions.cap.machine_count.value_or(0);
 }
 
 // Places a run of at most `range.length` bytes. A shorter one fills its disks exactly.
@@ -41,7 +42,7 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     const HomeRequest request = build_request(gear);
     const std::optional<DiskId> disk = space.FindDisk(request, [&](NodeId node) {
-      return gear > 0 || !needs_powered_home || model.nodes[node].is_planned_on();
+      return gear > 0 || !needs_powered_home || model.IsPlannedOn(model.nodes[node]);
     });
     if (!disk) return std::nullopt;
     uint64_t free_size = space.GetFreeSize(*disk);

@@ -17,7 +17,7 @@ constexpr size_t kMaxVolumesPerDisk = 6;
 SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
                    std::span<const DiskId> lost_disks)
     : model_(model),
-      max_run_size_(AlignUp((model.profile.capacity - model.profile.log_capacity) / kRunsPerDisk,
+      max_run_size_(AlignUp(model.disk_costs.min_home_capacity / kRunsPerDisk,
                             model.config.disk.extent_size)),
       nodes_(model.nodes.size()) {
   std::map<FailureDomain, size_t> rack_indexes;

@@ -6,17 +6,13 @@
 namespace spindown {
 namespace {
 
-// The share of a day's start/stop budget that a disk starts with. It repays that on its first day.
-constexpr double kInitialCycleShare = 0.4;
-// The share of the budget that accrues. The rest is left for spin-ups that no plan foresees.
-constexpr double kPlannedCycleShare = 0.95;
 constexpr Duration kDay = 24h;
 
 void AccrueCycles(const ClusterModel& model, Duration elapsed, NodeModel& node) {
   const double daily_cycles = model.config.policy.max_disk_cycles_per_day;
   const Duration repayment_time = std::clamp(kDay - node.budget_age, Duration::zero(), elapsed);
-  const double share = ((kPlannedCycleShare * ToSeconds(elapsed)) -
-                        (kInitialCycleShare * ToSeconds(repayment_time))) /
+  const double share = ((kParameters.cycles.planned_cycle_share * ToSeconds(elapsed)) -
+                        (kParameters.cycles.initial_cycle_share * ToSeconds(repayment_time))) /
                        ToSeconds(kDay);
   node.budget_age = std::min(kDay, node.budget_age + elapsed);
   for (DiskModel& disk : node.disks) {
@@ -29,7 +25,8 @@ void AccrueCycles(const ClusterModel& model, Duration elapsed, NodeModel& node) 
 void InitializeBudget(ClusterModel& model, NodeModel& node) {
   node.charged_boot_id = node.boot_id;
   for (DiskModel& disk : node.disks) {
-    disk.cycle_credit = kInitialCycleShare * model.config.policy.max_disk_cycles_per_day;
+    disk.cycle_credit =
+        kParameters.cycles.initial_cycle_share * model.config.policy.max_disk_cycles_per_day;
   }
   const auto stored = model.stored_cycle_budgets.extract(node.id);
   node.has_unsaved_cycles = stored.empty();

@@ -5,9 +5,9 @@
 namespace spindown {
 
 // Marks the disks that must spin for reads and repairs, on the nodes that are planned to be on.
-void MarkNeededHomeDisks(ClusterModel& model);
+DiskTable<DiskUse> PlanDiskUses(const ClusterModel& model);
 
-// Requires that the home disks, the reclaim turns and the log pairs have been planned.
+// Requires that the home disks, the catch-ups and the log pairs have been planned.
 DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk);
 
 }  // namespace spindown

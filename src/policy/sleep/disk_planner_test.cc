@@ -5,7 +5,7 @@ namespace {
 
 using DiskPlannerTest = PolicyFixture;
 
-TEST_F(DiskPlannerTest, LogThatATurnHasWokenSpinsUntilTheTurnEnds) {
+TEST_F(DiskPlannerTest, LogThatACatchUpHasWokenSpinsUntilTheCatchUpEnds) {
   config_.policy.name = "offload";
   StartCluster(6, 12);
   const VolumeId id = CreateVolume(kGiB);

@@ -4,7 +4,7 @@
 
 namespace spindown {
 
-// Raises the demand for the nodes that the volumes need.
-void PlanNodeDemands(ClusterModel& model);
+// Demands the nodes that the volumes need.
+HomeDemands PlanNodeDemands(const ClusterModel& model);
 
 }  // namespace spindown

@@ -12,9 +12,9 @@ constexpr double kOverBudgetStartShare = 0.5;
 constexpr double kOverBudgetEndShare = 0.05;
 
 // A first night does not count, because its risk of unscheduled starts does not recur.
-void UpdateOverBudgetShare(VolumeModel& volume) {
+void UpdateOverBudgetShare(const ClusterModel& model, VolumeModel& volume) {
   if (!volume.history.schedule().is_time_known()) return;
-  const bool is_over_budget = volume.stall_decision == StallDecision::kOverBudget;
+  const bool is_over_budget = model.GetState(volume).stall_decision == StallDecision::kOverBudget;
   volume.over_budget_share = std::lerp(is_over_budget ? 1.0 : 0.0, volume.over_budget_share,
                                        GetDecayFactor(kUpdateInterval, kOverBudgetTimeConstant));
 }
@@ -26,7 +26,7 @@ void ClassifyResidentVolumes(ClusterModel& model) {
   model.last_residency_time = model.time;
   const bool is_off_peak = model.IsMostlyIdle();
   for (auto& [id, volume] : model.volumes) {
-    if (is_off_peak) UpdateOverBudgetShare(volume);
+    if (is_off_peak) UpdateOverBudgetShare(model, volume);
     const bool is_often_awake = volume.over_budget_share >
                                 (volume.needs_core ? kOverBudgetEndShare : kOverBudgetStartShare);
     volume.is_resident =

@@ -5,18 +5,8 @@
 #include "base/scrub_schedule.h"
 
 namespace spindown {
-namespace {
 
-// One in this many servers may be powered only for its scrub.
-constexpr size_t kServersPerScrub = 8;
-
-bool IsScrubbing(const NodeModel& node) {
-  return std::ranges::any_of(node.disks, &DiskModel::is_needed_for_scrub);
-}
-
-}  // namespace
-
-void PlanScrubs(ClusterModel& model) {
+ScrubPlan PlanScrubs(const ClusterModel& model) {
   const ScrubSchedule schedule(model.config.node.scrub_period, model.config.time_scale);
   const auto is_due = [&](const DiskModel& disk) {
     const std::optional<WallTime> time = disk.report.verified_time;
@@ -30,23 +20,32 @@ void PlanScrubs(ClusterModel& model) {
                                        schedule.GetUnknownAgeTimeout());
   };
 
-  size_t powered_count = 0;
-  const auto demand_node = [&](NodeModel& node) {
-    if (node.demand == NodeDemand::kNone) ++powered_count;
-    node.RaiseDemand(NodeDemand::kScrub);
+  ScrubPlan result;
+  const auto needs_power = [&](const NodeModel& node) {
+    return std::max(model.GetDemand(node), result.demands[node.id]) == NodeDemand::kNone;
   };
-  for (NodeModel& node : model.nodes) {
-    for (DiskModel& disk : node.disks) disk.is_needed_for_scrub &= is_due(disk);
-    if (IsScrubbing(node)) demand_node(node);
+  size_t powered_count = 0;
+  const auto demand_node = [&](const NodeModel& node) {
+    if (needs_power(node)) ++powered_count;
+    result.demands.Raise(node.id, NodeDemand::kScrub);
+  };
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
+      if (!model.decisions.scrub.is_scrubbing[disk.id] || !is_due(disk)) continue;
+      result.is_scrubbing[disk.id] = true;
+      demand_node(node);
+    }
   }
-  const size_t max_powered_count = DivideRoundingUp(model.nodes.size(), kServersPerScrub);
-  for (NodeModel& node : model.nodes) {
+  const size_t max_powered_count =
+      DivideRoundingUp(model.nodes.size(), kParameters.nodes.servers_per_scrub);
+  for (const NodeModel& node : model.nodes) {
     if (std::ranges::none_of(node.disks, is_urgent)) continue;
-    if (node.demand == NodeDemand::kNone && powered_count >= max_powered_count) continue;
+    if (needs_power(node) && powered_count >= max_powered_count) continue;
     // The disks that would become urgent soon share the boot.
-    for (DiskModel& disk : node.disks) disk.is_needed_for_scrub = is_due(disk);
+    for (const DiskModel& disk : node.disks) result.is_scrubbing[disk.id] = is_due(disk);
     demand_node(node);
   }
+  return result;
 }
 
 }  // namespace spindown

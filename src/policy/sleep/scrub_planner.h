@@ -6,6 +6,6 @@ namespace spindown {
 
 // Powers the servers and spins the disks that have not spun for long enough to scrub their homes in
 // time. Requires the demands for volumes and for reclaim.
-void PlanScrubs(ClusterModel& model);
+ScrubPlan PlanScrubs(const ClusterModel& model);
 
 }  // namespace spindown

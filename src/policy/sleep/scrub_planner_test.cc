@@ -26,7 +26,7 @@ class ScrubPlannerTest : public PolicyFixture {
   std::vector<DiskId> off_disks_;
 };
 
-TEST_F(ScrubPlannerTest, ServersThatAreOffBootInTurnUntilTheyAreVerified) {
+TEST_F(ScrubPlannerTest, ServersThatAreOffBootInCatchUpUntilTheyAreVerified) {
   for (const DiskId id : off_disks_) SetAge(id, 25 * 24h);
   RunFor(11h);
   EXPECT_EQ(CountWokenDisks(), 0);

@@ -8,20 +8,25 @@
 namespace spindown {
 namespace {
 
-// A standby node whose volumes all sleep replaces a node that is powered only for the shed reserve.
-double GetReserveWatts(const ClusterModel& model, const NodeModel& node) {
-  const bool can_join_reserve = node.is_standby_candidate() &&
+// A reserve candidate whose volumes all sleep replaces a node that is powered only for the shed
+// reserve.
+double GetReserveWatts(const ClusterModel& model, const VolumeStates& states,
+                       const NodeModel& node) {
+  const bool can_join_reserve = model.IsReserveCandidate(node) &&
                                 model.config.policy.shed_reserve_percent > 0 &&
-                                !node.has_busy_volume();
-  return can_join_reserve ? model.GetStandbyNodeWatts() : 0;
+                                std::ranges::none_of(states.disks.GetNodeValues(node.id),
+                                                     &VolumeStates::Disk::has_busy_volume);
+  return can_join_reserve ? node.SumStandbyWatts() : 0;
 }
 
-SleepCandidate MakeDiskCandidate(const ClusterModel& model, const DiskModel& disk) {
-  return {.is_sleeping = disk.stall_decision == StallDecision::kNone
+SleepCandidate MakeDiskCandidate(const ClusterModel& model, const VolumeStates& states,
+                                 const DiskModel& disk) {
+  const StallDecision previous = model.decisions.sleep.disks[disk.id].stall_decision;
+  return {.is_sleeping = previous == StallDecision::kNone
                              ? !IsSpinning(disk.report.state)
-                             : disk.stall_decision == StallDecision::kWithinBudget,
-          .saved_watts =
-              model.GetStandbySavingWatts() + GetReserveWatts(model, model.nodes[disk.id.node])};
+                             : previous == StallDecision::kWithinBudget,
+          .saved_watts = disk.power.idle_watts - disk.power.standby_watts +
+                         GetReserveWatts(model, states, model.nodes[disk.id.node])};
 }
 
 void AddExposure(SleepCandidate::Exposure exposure, SleepCandidate& candidate) {
@@ -33,10 +38,10 @@ void AddExposure(SleepCandidate::Exposure exposure, SleepCandidate& candidate) {
   }
 }
 
-bool IsKeptAwake(const ClusterModel& model, const VolumeModel& volume) {
+bool IsKeptAwake(const ClusterModel& model, const VolumeStates& states, const VolumeModel& volume) {
   return volume.history.has_been_read() &&
-         model.HasServingDisk(volume, StallDecision::kOverBudget) &&
-         !model.HasServingDisk(volume, StallDecision::kWithinBudget);
+         HasServingDisk(model, states, volume, StallDecision::kOverBudget) &&
+         !HasServingDisk(model, states, volume, StallDecision::kWithinBudget);
 }
 
 StallDecision ToStallDecision(bool is_within_budget) {
@@ -45,46 +50,61 @@ StallDecision ToStallDecision(bool is_within_budget) {
 
 }  // namespace
 
-void SpendStallBudget(ClusterModel& model, std::span<VolumeModel* const> idle_volumes) {
+bool HasServingDisk(const ClusterModel& model, const VolumeStates& states,
+                    const VolumeModel& volume, StallDecision decision) {
+  return std::ranges::any_of(volume.layout.groups, [&](const HomeGroup& group) {
+    const std::optional<DiskId> disk = model.FindServingDisk(group);
+    return disk && states.disks[*disk].stall_decision == decision;
+  });
+}
+
+void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* const> idle_volumes,
+                      VolumeStates& states) {
   std::vector<StallRisk> risks;
   std::vector<SleepCandidate> candidates;
   absl::flat_hash_map<const DiskModel*, size_t> disk_candidates;
-  std::vector<std::pair<VolumeModel*, size_t>> archive_candidates;
-  for (VolumeModel* volume : idle_volumes) {
+  std::vector<std::pair<const VolumeModel*, size_t>> archive_candidates;
+  for (const VolumeModel* volume : idle_volumes) {
     const size_t risk_index = risks.size();
     risks.push_back(model.EstimateStallRisk(*volume));
     if (volume->volume_class() != VolumeClass::kArchive) {
       VisitServingDisks(model, *volume, [&](const DiskModel& disk, double share) {
         // A disk that spins for another reason neither saves energy nor stalls a read.
-        if (disk.has_busy_volume || disk.must_keep_spinning()) return;
+        if (states.disks[disk.id].has_busy_volume || disk.must_keep_spinning()) return;
         const auto [entry, is_new] = disk_candidates.try_emplace(&disk, candidates.size());
-        if (is_new) candidates.push_back(MakeDiskCandidate(model, disk));
+        if (is_new) candidates.push_back(MakeDiskCandidate(model, states, disk));
         AddExposure({risk_index, share}, candidates[entry->second]);
       });
       continue;
     }
     // An archive sleeps as a whole, because any of its disks would keep a server powered.
+    double server_watts = 0;
+    VisitServingDisks(model, *volume, [&](const DiskModel& disk, double /*share*/) {
+      server_watts = std::max(server_watts, model.nodes[disk.id.node].SumStandbyWatts());
+    });
     archive_candidates.emplace_back(volume, candidates.size());
-    candidates.push_back({.is_sleeping = volume->stall_decision == StallDecision::kWithinBudget,
-                          .saves_server = true,
-                          .saved_watts = model.GetStandbyNodeWatts(),
-                          .exposures = {{risk_index}}});
+    candidates.push_back(
+        {.is_sleeping = states.volumes[volume->id].stall_decision == StallDecision::kWithinBudget,
+         .saves_server = true,
+         .saved_watts = server_watts,
+         .exposures = {{risk_index}}});
   }
 
   const std::vector<bool> is_selected = model.stall_budget.SelectSleepers(risks, candidates);
-  for (NodeModel& node : model.nodes) {
-    for (DiskModel& disk : node.disks) {
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
       const auto entry = disk_candidates.find(&disk);
-      disk.stall_decision = entry == disk_candidates.end()
-                                ? StallDecision::kNone
-                                : ToStallDecision(is_selected[entry->second]);
+      states.disks[disk.id].stall_decision = entry == disk_candidates.end()
+                                                 ? StallDecision::kNone
+                                                 : ToStallDecision(is_selected[entry->second]);
     }
   }
-  for (VolumeModel* volume : idle_volumes) {
-    volume->stall_decision = ToStallDecision(!IsKeptAwake(model, *volume));
+  for (const VolumeModel* volume : idle_volumes) {
+    states.volumes[volume->id].stall_decision =
+        ToStallDecision(!IsKeptAwake(model, states, *volume));
   }
   for (const auto [archive, index] : archive_candidates) {
-    archive->stall_decision = ToStallDecision(is_selected[index]);
+    states.volumes[archive->id].stall_decision = ToStallDecision(is_selected[index]);
   }
 }
 

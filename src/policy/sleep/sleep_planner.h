@@ -7,7 +7,11 @@
 namespace spindown {
 
 // Decides which disks of `idle_volumes` keep spinning. A volume is within the stall budget unless
-// that leaves all its serving disks spinning. Requires DiskModel::has_busy_volume.
-void SpendStallBudget(ClusterModel& model, std::span<VolumeModel* const> idle_volumes);
+// that leaves all its serving disks spinning. Requires the busy disks in `states`.
+void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* const> idle_volumes,
+                      VolumeStates& states);
+
+bool HasServingDisk(const ClusterModel& model, const VolumeStates& states,
+                    const VolumeModel& volume, StallDecision decision);
 
 }  // namespace spindown

@@ -4,24 +4,13 @@
 #include <cmath>
 #include <ranges>
 
+#include "policy/parameters.h"
+
 namespace spindown {
 namespace {
 
 constexpr Duration kWindowDuration = 15min;
 constexpr double kWindowSeconds = ToSeconds(kWindowDuration);
-constexpr uint64_t kMinWindowReadCount = 1000;
-constexpr size_t kRecentWindowCount = 8;
-constexpr double kRateNoiseFactor = 1.25;
-// 1% of the windows may miss the target. Each window earns most of that as credit, and each unit of
-// credit doubles the planned risk, so that a violation is unlikely before it has been earned.
-constexpr double kCreditPerWindow = 0.0075;
-constexpr double kViolationRateWithoutCredit = 0.002;
-constexpr double kMinViolationCredit = -2;
-constexpr double kMaxViolationCredit = 2.5;
-// Keeping a server powered, and its share of the shed reserve, costs this many spinning disks.
-constexpr double kServerRiskFactor = 15;
-// A candidate keeps sleeping up to this multiple of the risk at which one may start to.
-constexpr double kHysteresis = 1.5;
 
 // Estimates the probability that the stalls of a set of sleeping volumes exceed an allowance.
 class ViolationModel {
@@ -71,7 +60,8 @@ double GetStallsPerJoule(std::span<const StallRisk> risks, const SleepCandidate&
     }
   }
   if (stalls_per_second <= 0) return 0;
-  return stalls_per_second / (candidate.saved_watts * (candidate.is_sleeping ? kHysteresis : 1));
+  return stalls_per_second /
+         (candidate.saved_watts * (candidate.is_sleeping ? kParameters.stalls.hysteresis : 1));
 }
 
 }  // namespace
@@ -83,7 +73,8 @@ void StallBudget::Observe(const Sample& sample) {
   window_.read_count += sample.read_count;
   window_.slow_read_count += sample.slow_read_count;
   window_.stalled_read_count += sample.stalled_read_count;
-  if (window_.elapsed >= kWindowDuration && window_.read_count >= kMinWindowReadCount) {
+  if (window_.elapsed >= kWindowDuration &&
+      window_.read_count >= kParameters.stalls.min_window_read_count) {
     FinishWindow();
   }
 }
@@ -97,7 +88,8 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
   }
   std::ranges::sort(ranking);
 
-  const double max_probability = kViolationRateWithoutCredit * std::exp2(violation_credit_);
+  const double max_probability =
+      kParameters.stalls.violation_rate_without_credit * std::exp2(violation_credit_);
   ViolationModel accepted(GetStallAllowance());
   std::vector<double> exposed_shares(risks.size());
   std::vector<bool> is_selected(candidates.size());
@@ -108,8 +100,8 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
       const double old_share = exposed_shares[risk_index];
       extended.Expose(risks[risk_index], old_share, old_share + share);
     }
-    const double factor = (candidate.saves_server ? kServerRiskFactor : 1) /
-                          (candidate.is_sleeping ? 1 : kHysteresis);
+    const double factor = (candidate.saves_server ? kParameters.stalls.server_risk_factor : 1) /
+                          (candidate.is_sleeping ? 1 : kParameters.stalls.hysteresis);
     const double probability = extended.GetProbability();
     if (probability > factor * max_probability && probability > accepted.GetProbability()) continue;
     accepted = extended;
@@ -126,9 +118,10 @@ double StallBudget::GetStallAllowance() const {
   if (!recent_allowances_.empty()) {
     std::vector<double> sorted(recent_allowances_.begin(), recent_allowances_.end());
     std::ranges::sort(sorted);
-    allowance = std::min(kRateNoiseFactor * allowance, sorted[sorted.size() / 4]);
+    allowance =
+        std::min(kParameters.stalls.rate_noise_factor * allowance, sorted[sorted.size() / 4]);
   }
-  return std::max({allowance, slow_share_ * kMinWindowReadCount, 1.0});
+  return std::max({allowance, slow_share_ * kParameters.stalls.min_window_read_count, 1.0});
 }
 
 void StallBudget::FinishWindow() {
@@ -140,13 +133,15 @@ void StallBudget::FinishWindow() {
   // Waking idle volumes does not relieve queueing, so stalls keep half of the allowance.
   const double stall_allowance = std::max(allowance, (allowance + other_slow_count) / 2);
   recent_allowances_.push_back(stall_allowance * kWindowSeconds / ToSeconds(window_.elapsed));
-  if (recent_allowances_.size() > kRecentWindowCount) recent_allowances_.pop_front();
+  if (recent_allowances_.size() > kParameters.stalls.recent_window_count)
+    recent_allowances_.pop_front();
 
-  if (allowance < 0) queueing_violation_hold_ = kRecentWindowCount * kWindowDuration;
+  if (allowance < 0)
+    queueing_violation_hold_ = kParameters.stalls.recent_window_count * kWindowDuration;
   const bool is_violated_by_stalls = allowance >= 0 && stall_count > allowance;
-  violation_credit_ =
-      std::clamp(violation_credit_ + kCreditPerWindow - (is_violated_by_stalls ? 1 : 0),
-                 kMinViolationCredit, kMaxViolationCredit);
+  violation_credit_ = std::clamp(
+      violation_credit_ + kParameters.stalls.credit_per_window - (is_violated_by_stalls ? 1 : 0),
+      kParameters.stalls.min_violation_credit, kParameters.stalls.max_violation_credit);
   window_ = {};
 }
 

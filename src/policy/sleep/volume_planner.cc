@@ -10,29 +10,6 @@ namespace {
 using enum EnergyCause;
 using enum VolumePowerState;
 
-constexpr Duration kOffloadIdleTime = 60s;
-constexpr Duration kWakeCommandHoldTime = 10min;
-constexpr Duration kSleepCommandHoldTime = 1h;
-constexpr Duration kInitialActiveTime = 2min;
-constexpr Duration kUnreadHoldTime = 20min;
-constexpr Duration kBurstHoldTime = 60s;
-// An awake volume takes its servers out of the shed reserve.
-constexpr Duration kReserveBurstHoldTime = 6s;
-constexpr Duration kOverloadHoldTime = 20min;
-constexpr Duration kRecurringOverloadHoldTime = 1h;
-// A window that queueing violates shows that load rises faster than servers boot.
-constexpr Duration kHoldTimeAfterViolation = 2h;
-// Converts a forecast 15-minute mean to the rate of its busier minutes.
-constexpr double kForecastPeakFactor = 1.5;
-// Second homes are activated when a disk exceeds this multiple of its sustainable read rate, or
-// when queueing uses this share of the cluster's allowed slow reads.
-constexpr double kOverloadFactor = 2.5;
-constexpr double kMaxQueueingShare = 0.6;
-// The share of either limit that makes a volume one of the causes.
-constexpr double kSignificantShare = 0.2;
-// In a large cluster no volume reaches that share of the allowed slow reads.
-constexpr double kSignificantSlowReadsPerSecond = 1;
-
 struct Decision {
   VolumePowerState state;
   std::string_view reason;
@@ -40,11 +17,19 @@ struct Decision {
   bool should_reclaim_eagerly = false;
 };
 
-void ApplyDecision(const Decision& decision, VolumeModel& volume) {
-  volume.power_state = decision.state;
-  volume.reason = decision.reason;
-  volume.cause = decision.cause;
-  volume.should_reclaim_eagerly = decision.should_reclaim_eagerly;
+void ApplyDecision(const Decision& decision, VolumeStates::Volume& state) {
+  state.power_state = decision.state;
+  state.reason = decision.reason;
+  state.cause = decision.cause;
+  state.should_reclaim_eagerly = decision.should_reclaim_eagerly;
+}
+
+// After a change of leader, a volume that was sleeping keeps sleeping.
+VolumeStates::Volume GetPreviousState(const ClusterModel& model, const VolumeModel& volume) {
+  if (volume.was_found_sleeping && !model.decisions.sleep.volumes.contains(volume.id)) {
+    return {.power_state = kSleeping, .stall_decision = StallDecision::kWithinBudget};
+  }
+  return model.GetState(volume);
 }
 
 // A `volume sleep` command holds until a read needs a home.
@@ -52,10 +37,11 @@ std::optional<Decision> DecideByCommand(const ClusterModel& model, const VolumeM
   const std::optional<VolumeCommand>& command = volume.observation->command;
   if (!command) return std::nullopt;
   if (!command->should_sleep) {
-    if (!model.IsWithin(command->time, kWakeCommandHoldTime)) return std::nullopt;
+    if (!model.IsWithin(command->time, kParameters.volumes.wake_command_hold_time))
+      return std::nullopt;
     return Decision{kActive, "woken by command", kSettings, true};
   }
-  if (!model.IsWithin(command->time, kSleepCommandHoldTime) ||
+  if (!model.IsWithin(command->time, kParameters.volumes.sleep_command_hold_time) ||
       volume.last_stall_time > command->time || volume.volume_class() == VolumeClass::kLatency) {
     return std::nullopt;
   }
@@ -67,8 +53,10 @@ Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
   const size_t spinning_count = model.CountSpinningDisks(volume);
   if (spinning_count == volume.layout.footprints.size())
     return {kActive, "recent I/O", kReads, true};
-  if (spinning_count > 0 || model.IsWithin(volume.last_stall_time, kBurstHoldTime) ||
-      volume.age < kOffloadIdleTime || volume.volume_class() == VolumeClass::kLatency) {
+  if (spinning_count > 0 ||
+      model.IsWithin(volume.last_stall_time, kParameters.volumes.burst_hold_time) ||
+      volume.age < kParameters.volumes.offload_idle_time ||
+      volume.volume_class() == VolumeClass::kLatency) {
     return {kReduced, "recent I/O", kReads, true};
   }
   return {kSleeping, "no I/O for 60 s", kReads, true};
@@ -76,10 +64,11 @@ Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
 
 Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
   if (volume.volume_class() == VolumeClass::kLatency) return {kActive, "class latency", kSettings};
-  if (model.IsWithin(volume.last_stall_time, kOffloadIdleTime)) return {kActive, "read miss"};
+  if (model.IsWithin(volume.last_stall_time, kParameters.volumes.offload_idle_time))
+    return {kActive, "read miss"};
   const Decision sleep = {kSleeping, "no read for 60 s"};
-  if (!volume.is_awake()) return sleep;
-  const Duration overdue_time = volume.history.idle_time() - kOffloadIdleTime;
+  if (!GetPreviousState(model, volume).is_awake()) return sleep;
+  const Duration overdue_time = volume.history.idle_time() - kParameters.volumes.offload_idle_time;
   if (overdue_time < 0s) return {kActive, "recent reads"};
   const bool is_reclaiming =
       std::ranges::any_of(volume.observation->report.home_disks, [&](const HomeDiskReport& report) {
@@ -92,7 +81,7 @@ Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
 // Returns nullopt for an idle volume, for which the stall budget decides.
 std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeModel& volume) {
   const ReadHistory& history = volume.history;
-  if (volume.age < kInitialActiveTime && !history.is_restored()) {
+  if (volume.age < kParameters.volumes.initial_active_time && !history.is_restored()) {
     return Decision{kActive, "new volume", kNewVolumes};
   }
   if (volume.volume_class() == VolumeClass::kLatency)
@@ -101,8 +90,9 @@ std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeMo
   if (model.config.policy.uses_forecast && history.schedule().GetForecast()) {
     return Decision{kReduced, "its schedule forecasts reads", kForecast};
   }
-  const Duration hold_time = history.has_been_read() ? ReadHistory::kEpisodeGap : kUnreadHoldTime;
-  if (volume.age < hold_time && volume.is_awake()) {
+  const Duration hold_time = history.has_been_read() ? kParameters.history.episode_gap
+                                                     : kParameters.volumes.unread_hold_time;
+  if (volume.age < hold_time && GetPreviousState(model, volume).is_awake()) {
     return Decision{kReduced, "not observed for long enough", kNewVolumes};
   }
   if (!model.config.policy.can_sleep_volumes) {
@@ -125,21 +115,24 @@ std::optional<Decision> DecideByPolicy(const ClusterModel& model, const VolumeMo
 }
 
 bool IsInBurst(const ClusterModel& model, const VolumeModel& volume) {
-  if (!model.IsWithin(volume.last_stall_time, 2 * kBurstHoldTime)) return false;
-  Duration hold_time = kBurstHoldTime;
+  if (!model.IsWithin(volume.last_stall_time, 2 * kParameters.volumes.burst_hold_time))
+    return false;
+  Duration hold_time = kParameters.volumes.burst_hold_time;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-    if (model.nodes[disk.id.node].is_standby_candidate()) hold_time = kReserveBurstHoldTime;
+    if (model.IsReserveCandidate(model.nodes[disk.id.node]))
+      hold_time = kParameters.volumes.reserve_burst_hold_time;
   });
   return model.IsWithin(volume.last_stall_time, hold_time) ||
          volume.history.idle_time() < hold_time;
 }
 
-Decision DecideIdle(const ClusterModel& model, const VolumeModel& volume) {
-  if (volume.stall_decision == StallDecision::kOverBudget) {
+Decision DecideIdle(const ClusterModel& model, const VolumeStates& states,
+                    const VolumeModel& volume) {
+  if (states.volumes[volume.id].stall_decision == StallDecision::kOverBudget) {
     return {kReduced, "idle, but its expected stalls exceed the stall budget", kStallBudget};
   }
   if (IsInBurst(model, volume)) return {kReduced, "read miss"};
-  if (model.HasServingDisk(volume, StallDecision::kOverBudget)) {
+  if (HasServingDisk(model, states, volume, StallDecision::kOverBudget)) {
     return {kSleeping, "idle, but the stall budget keeps one or more of its disks spinning"};
   }
   return {kSleeping, "idle, and its expected stalls fit the stall budget"};
@@ -148,22 +141,27 @@ Decision DecideIdle(const ClusterModel& model, const VolumeModel& volume) {
 double GetExpectedHomeReadRate(const ClusterModel& model, const VolumeModel& volume) {
   const double forecast =
       model.config.policy.uses_forecast ? volume.history.schedule().GetForecast().value_or(0) : 0;
-  return std::max(volume.home_read_rate.per_second(), kForecastPeakFactor * forecast);
+  return std::max(volume.home_read_rate.per_second(),
+                  kParameters.volumes.forecast_peak_factor * forecast);
 }
 
 // The queue model detects overload before reads are slow. The feedback covers what it cannot see,
 // such as skew within a volume.
-bool IsOverloaded(const ClusterModel& model, const VolumeModel& volume, double total_slow_rate) {
+bool IsOverloaded(const ClusterModel& model, const VolumeStates& states, const VolumeModel& volume,
+                  double total_slow_rate) {
   const double read_rate = GetExpectedHomeReadRate(model, volume);
-  const double significant_rate = kSignificantShare * model.max_disk_read_rate;
+  const double significant_rate =
+      kParameters.volumes.significant_share * model.disk_costs.min_read_rate;
   if (read_rate <= significant_rate) return false;
   const double allowed_slow_rate = model.stall_budget.GetAllowedSlowRate();
   bool is_overloaded =
-      total_slow_rate > kMaxQueueingShare * allowed_slow_rate &&
+      total_slow_rate > kParameters.volumes.max_queueing_share * allowed_slow_rate &&
       volume.queued_slow_read_rate.per_second() >
-          std::min(kSignificantShare * allowed_slow_rate, kSignificantSlowReadsPerSecond);
+          std::min(kParameters.volumes.significant_share * allowed_slow_rate,
+                   kParameters.volumes.significant_slow_reads_per_second);
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
-    if (disk.read_rate > kOverloadFactor * model.max_disk_read_rate &&
+    if (states.disks[disk.id].read_rate >
+            kParameters.volumes.overload_factor * disk.max_read_rate &&
         read_rate * share > significant_rate) {
       is_overloaded = true;
     }
@@ -172,58 +170,67 @@ bool IsOverloaded(const ClusterModel& model, const VolumeModel& volume, double t
 }
 
 // An overload that recurs soon after the second homes were released holds them longer.
-void RecordOverload(const ClusterModel& model, VolumeModel& volume) {
-  if (!model.IsWithin(volume.last_overload_time, volume.overload_hold_time)) {
-    const bool has_recurred = model.IsWithin(volume.last_overload_time, kRecurringOverloadHoldTime);
-    volume.overload_hold_time = has_recurred ? kRecurringOverloadHoldTime : kOverloadHoldTime;
+void RecordOverload(const ClusterModel& model, VolumeStates::Volume& state) {
+  if (!model.IsWithin(state.last_overload_time, state.overload_hold_time)) {
+    const bool has_recurred =
+        model.IsWithin(state.last_overload_time, kParameters.volumes.recurring_overload_hold_time);
+    state.overload_hold_time = has_recurred ? kParameters.volumes.recurring_overload_hold_time
+                                            : kParameters.volumes.overload_hold_time;
   }
-  volume.last_overload_time = model.time;
+  state.last_overload_time = model.time;
 }
 
-void ActivateSecondHomes(ClusterModel& model) {
+void ActivateSecondHomes(const ClusterModel& model, VolumeStates& states) {
   double total_slow_rate = 0;
   for (const auto& [id, volume] : model.volumes) {
     total_slow_rate += volume.queued_slow_read_rate.per_second();
     const double read_rate = GetExpectedHomeReadRate(model, volume);
-    VisitServingDisks(model, volume,
-                      [&](DiskModel& disk, double share) { disk.read_rate += read_rate * share; });
+    VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
+      states.disks[disk.id].read_rate += read_rate * share;
+    });
   }
   if (model.kind != PolicyKind::kAdaptive) return;
 
-  for (auto& [id, volume] : model.volumes) {
-    if (IsOverloaded(model, volume, total_slow_rate)) RecordOverload(model, volume);
+  for (const auto& [id, volume] : model.volumes) {
+    VolumeStates::Volume& state = states.volumes[id];
+    if (IsOverloaded(model, states, volume, total_slow_rate)) RecordOverload(model, state);
     const Duration hold_time = model.stall_budget.has_recent_queueing_violation()
-                                   ? kHoldTimeAfterViolation
-                                   : volume.overload_hold_time;
-    if (volume.is_awake() && model.IsWithin(volume.last_overload_time, hold_time)) {
-      volume.power_state = kActive;
-      volume.reason = "its read load needs every home";
+                                   ? kParameters.volumes.hold_time_after_violation
+                                   : state.overload_hold_time;
+    if (state.is_awake() && model.IsWithin(state.last_overload_time, hold_time)) {
+      state.power_state = kActive;
+      state.reason = "its read load needs every home";
     }
   }
 }
 
 }  // namespace
 
-void PlanVolumeStates(ClusterModel& model) {
-  std::vector<VolumeModel*> idle_volumes;
-  for (auto& [id, volume] : model.volumes) {
+VolumeStates PlanVolumeStates(const ClusterModel& model) {
+  VolumeStates states;
+  std::vector<const VolumeModel*> idle_volumes;
+  for (const auto& [id, volume] : model.volumes) {
+    VolumeStates::Volume& state = states.volumes[id] = GetPreviousState(model, volume);
     std::optional<Decision> decision = DecideByCommand(model, volume);
-    volume.is_commanded = decision.has_value();
+    state.is_commanded = decision.has_value();
     if (!decision) decision = DecideByPolicy(model, volume);
     if (!decision) {
       idle_volumes.push_back(&volume);
       continue;
     }
-    ApplyDecision(*decision, volume);
-    volume.stall_decision = StallDecision::kNone;
-    if (volume.is_awake()) {
-      VisitServingDisks(model, volume,
-                        [](DiskModel& disk, double /*share*/) { disk.has_busy_volume = true; });
-    }
+    ApplyDecision(*decision, state);
+    state.stall_decision = StallDecision::kNone;
+    if (!state.is_awake()) continue;
+    VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
+      states.disks[disk.id].has_busy_volume = true;
+    });
   }
-  SpendStallBudget(model, idle_volumes);
-  for (VolumeModel* volume : idle_volumes) ApplyDecision(DecideIdle(model, *volume), *volume);
-  ActivateSecondHomes(model);
+  SpendStallBudget(model, idle_volumes, states);
+  for (const VolumeModel* volume : idle_volumes) {
+    ApplyDecision(DecideIdle(model, states, *volume), states.volumes[volume->id]);
+  }
+  ActivateSecondHomes(model, states);
+  return states;
 }
 
 }  // namespace spindown

@@ -5,6 +5,6 @@
 namespace spindown {
 
 // Decides the power state of each volume, and estimates the read rate of each disk.
-void PlanVolumeStates(ClusterModel& model);
+VolumeStates PlanVolumeStates(const ClusterModel& model);
 
 }  // namespace spindown

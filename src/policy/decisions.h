@@ -1,0 +1,210 @@
+#pragma once
+
+// The result of each planning pass. A pass reads a constant ClusterModel and returns its result.
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "policy/power_policy.h"
+#include "policy/tables.h"
+
+namespace spindown {
+
+// Why a node is powered, in ascending importance.
+enum class NodeDemand : uint8_t {
+  kNone,
+  kCheck,
+  kReserve,
+  kScrub,
+  kReclaim,
+  kSecondHome,
+  kLastHome,
+  kRepair,
+  kUrgentReclaim,
+  kCore,
+  kServing,
+  kForcedReclaim,  // Its backlog pins a full log.
+  kRequest,        // A read or a recovery waits for it.
+};
+
+// The most important demand for each node.
+class NodeDemands {
+ public:
+  NodeDemand operator[](NodeId id) const { return demands_[id]; }
+  void Raise(NodeId id, NodeDemand minimum) { demands_[id] = std::max(demands_[id], minimum); }
+  void Merge(const NodeDemands& other) {
+    for (NodeId id = 0; const NodeDemand demand : other.demands_) Raise(id++, demand);
+  }
+
+ private:
+  NodeTable<NodeDemand> demands_;
+};
+
+// What SpendStallBudget decided for a disk or a volume.
+enum class StallDecision : uint8_t {
+  kNone,  // The volume is not idle, or the disk is no sleep candidate.
+  kWithinBudget,
+  kOverBudget,  // It keeps spinning although it is idle.
+};
+
+struct VolumeStates {
+  struct Volume {
+    VolumePowerState power_state = VolumePowerState::kActive;
+    std::string_view reason;
+    EnergyCause cause = EnergyCause::kReads;  // While it is awake.
+    bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
+    bool should_reclaim_eagerly = false;
+    StallDecision stall_decision = StallDecision::kNone;
+    std::optional<TimePoint> last_overload_time;
+    Duration overload_hold_time{};
+
+    bool is_awake() const { return power_state != VolumePowerState::kSleeping; }
+  };
+  struct Disk {
+    bool has_busy_volume = false;  // It serves a volume that is awake whatever the stall budget.
+    StallDecision stall_decision = StallDecision::kNone;
+    double read_rate = 0;  // Expected client reads per second if no second home shares them.
+  };
+
+  VolumeTable<Volume> volumes;
+  DiskTable<Disk> disks;
+};
+
+struct HomeDemands {
+  struct Node {
+    bool has_last_homes = false;           // It has serving homes of volumes other than archives.
+    bool is_permanent = false;             // Only a cap powers it off.
+    bool has_undrainable_streams = false;  // Of a volume whose recovery is blocked.
+    double resident_size = 0;              // The bytes that it serves of resident volumes.
+  };
+
+  NodeDemands demands;
+  NodeTable<Node> nodes;
+  std::vector<DiskId> forced_catch_ups;  // The backlog of these disks pins a full log.
+};
+
+struct MigrationBatch {
+  NodeDemands demands;
+  NodeTable<std::optional<TimePoint>> last_move_times;  // Set while the node is in the batch.
+};
+
+// Under a cap, a swappable node may be powered off so that another can reclaim or serve a read. It
+// stays free of logs, because full logs cannot be drained.
+struct SwapPlan {
+  NodeTable<bool> is_swappable;
+  bool are_logs_filling = false;
+  bool keeps_log_hosts = false;       // The logs of the serving nodes could not take all records.
+  bool needs_swappable_node = false;  // Even if every node serves volumes.
+};
+
+struct CoreSelection {
+  NodeDemands demands;
+  // Core nodes host the managers and logs, and are never part of the shed reserve.
+  NodeTable<bool> is_core;
+  // A core node, or one that serves volumes while writes outgrow the quiet disks of the core.
+  NodeTable<bool> is_log_host;
+};
+
+struct ReclaimSchedule {
+  struct Disk {
+    std::optional<TimePoint> catch_up_start;  // Set during a catch-up.
+    std::optional<TimePoint> last_urgent_time;
+    bool is_urgent = false;  // It keeps spinning between its catch-ups.
+  };
+
+  NodeDemands demands;
+  DiskTable<Disk> disks;
+  std::optional<TimePoint> last_log_pressure_time;
+};
+
+struct ScrubPlan {
+  NodeDemands demands;
+  DiskTable<bool> is_scrubbing;
+};
+
+struct ShedReserve {
+  NodeDemands demands;
+  std::vector<NodeId> nodes;                     // See PowerPlan::shed_reserve.
+  NodeTable<std::optional<EnergyCause>> causes;  // Of the nodes that it demands.
+  // Since when reads of idle volumes have kept each node out of the reserve.
+  NodeTable<std::optional<TimePoint>> burst_starts;
+};
+
+// A node that takes the slot of a busy node under a hard cap.
+struct CapExchange {
+  NodeId node = 0;
+  bool is_for_reclaim = false;
+  double max_displaced_read_rate = std::numeric_limits<double>::infinity();
+  std::optional<TimePoint> rejoin_time;
+};
+
+struct ExchangePlan {
+  // The first and the last plan in which reads or a recovery waited for a node's boot under a cap.
+  struct Wait {
+    std::optional<TimePoint> start_time;
+    std::optional<TimePoint> last_time;
+  };
+
+  NodeDemands demands;
+  NodeTable<Wait> waits;
+  std::optional<CapExchange> current;
+  std::optional<TimePoint> excess_start;  // Since then the powered nodes exceed a hard cap.
+  std::optional<TimePoint> credit_start;  // The start of the cap, or the end of the last exchange.
+};
+
+struct CapResult {
+  NodeTable<bool> is_capped;              // It is in demand, but the cap keeps it off.
+  NodeTable<bool> is_power_off_deferred;  // See NodePlan.
+  VolumeTable<bool> is_volume_capped;     // The cap leaves a run of it without a powered home.
+  std::optional<size_t> machine_count;    // That the cap allows. Unset until it is met.
+  std::string blocked_reason;             // What prevents meeting the cap.
+};
+
+struct DiskUse {
+  bool is_read_preferred = false;
+  bool is_needed_for_homes = false;
+  bool is_needed_for_log_reads = false;
+  bool has_steady_volume = false;  // It serves a volume that is likely to stay awake.
+  bool is_copying = false;         // It is the source or target of a repair or migration.
+  bool has_sleep_command = false;
+  bool should_reclaim_eagerly = false;
+  bool starts_catch_up = false;      // Its homes have just been woken.
+  std::optional<EnergyCause> cause;  // Of the need for its homes or its log.
+
+  void AddCause(EnergyCause added) { cause = std::min(added, cause.value_or(added)); }
+};
+
+struct LogAssignment {
+  struct Disk {
+    bool is_member = false;  // Of a log group.
+    bool is_in_use = false;  // Its group takes appends, or is about to.
+    std::optional<TimePoint> last_member_time;
+  };
+
+  DiskTable<Disk> disks;
+  VolumeTable<std::vector<LogPair>> pairs;
+};
+
+// In the order of the passes. A pass sees the results of earlier passes from the current plan, and
+// its own and those of later passes from the previous plan.
+struct Decisions {
+  VolumeStates sleep;
+  HomeDemands homes;
+  MigrationBatch migration;
+  SwapPlan swaps;
+  CoreSelection core;
+  ReclaimSchedule reclaim;
+  ScrubPlan scrub;
+  ShedReserve reserve;
+  ExchangePlan exchange;
+  CapResult cap;  // Each plan starts without capped nodes.
+  DiskTable<DiskUse> disks;
+  LogAssignment logs;
+
+  NodeDemands demands;  // Of the passes of the current plan so far.
+};
+
+}  // namespace spindown

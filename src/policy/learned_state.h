@@ -1,0 +1,46 @@
+#pragma once
+
+// What the policy has accumulated from the observations so far.
+
+#include <optional>
+
+#include "policy/forecast/read_history.h"
+#include "rpc/control_messages.h"
+
+namespace spindown {
+
+// See cycle_budget.h for the start/stop budget of both.
+struct LearnedDisk {
+  double cycle_credit = 0;  // The spin-ups and boots that its budget allows now.
+  CounterTracker spin_up_counter;
+};
+
+struct LearnedNode {
+  Duration age{};  // Since the first observation.
+  std::optional<BootId> charged_boot_id;
+  Duration budget_age{};
+  bool has_unsaved_cycles = false;
+};
+
+struct LearnedVolume {
+  Duration age{};  // Since the first observation.
+  // A previous leader had put it to sleep: it has a stored history, and no disk of it spun.
+  bool was_found_sleeping = false;
+  VolumeCounters counters;
+  ReadHistory history;
+  RateEstimator read_rate{10min};
+  RateEstimator home_read_rate{1min};
+  RateEstimator queued_slow_read_rate{5min};
+  RateEstimator write_rate{2min};
+  RateEstimator recent_write_rate{10s};
+  RateEstimator written_byte_rate{2min};
+  RateEstimator recent_written_byte_rate{10s};
+  std::optional<TimePoint> last_stall_time;
+
+  // See residency_planner.h.
+  double over_budget_share = 0;  // Of the recent off-peak time.
+  bool needs_core = false;   // Elsewhere, it would often keep its nodes out of the shed reserve.
+  bool is_resident = false;  // It is expected to stay awake around the clock.
+};
+
+}  // namespace spindown

@@ -1,0 +1,103 @@
+#pragma once
+
+// What follows from the current ClusterObservation alone. Each plan computes it anew.
+
+#include <algorithm>
+#include <optional>
+
+#include "base/device_info.h"
+#include "policy/observation.h"
+#include "policy/placement/volume_layout.h"
+
+namespace spindown {
+
+// The fill of the logs of a set of usable disks.
+struct LogPressure {
+  double log_count = 0;
+  double total_fill = 0;  // The sum of the logs' fill fractions.
+  double min_fill = 1;
+  double max_fill = 0;
+
+  void operator+=(const LogPressure& other) {
+    log_count += other.log_count;
+    total_fill += other.total_fill;
+    min_fill = std::min(min_fill, other.min_fill);
+    max_fill = std::max(max_fill, other.max_fill);
+  }
+  // True if the mean fill exceeds `mean_fill` once `added_fill` more logs have been filled.
+  bool ExceedsMeanFill(double mean_fill, double added_fill = 0) const {
+    return total_fill + added_fill > mean_fill * log_count;
+  }
+};
+
+struct ObservedDisk {
+  DiskId id;
+  DiskReport report;
+  AccessCosts access;
+  PowerCosts power;
+  double max_read_rate = 0;  // See GetMaxReadRate.
+  bool is_usable = true;     // Neither it nor its node has failed.
+  bool is_retired = false;
+  bool is_destroyed = false;  // As declared by an operator.
+  bool has_homes = false;
+
+  // What its homes lack.
+  uint64_t pending_bytes = 0;
+  Duration pending_age{};
+  bool is_backlog_urgent = false;
+
+  bool is_spinning_or_starting() const {
+    return IsSpinning(report.state) || report.state == DiskState::kSpinningUp;
+  }
+  bool can_catch_up() const { return is_usable && pending_bytes > 0; }
+};
+
+struct ObservedNode {
+  NodeId id = 0;
+  NodePowerState power_state = NodePowerState::kFailed;
+  bool is_usable = false;  // It is running, or can be powered on.
+  bool is_member = false;  // It is not removed, or has yet to shut down.
+  bool can_power_off = false;
+  bool is_evacuating = false;
+  bool is_restart_pending = false;  // It stays powered, but its duties move elsewhere.
+  bool is_check_due = false;        // See NodeObservation.
+  bool allows_same_rack_logs = false;
+  // A node of its rack has failed and none runs, so that its own boot is likely to fail.
+  bool is_rack_down = false;
+  BootId boot_id = 0;
+  BootId unplanned_boot_id = 0;
+  bool has_streams = false;
+  uint32_t manager_count = 0;
+  uint64_t waiting_request_count = 0;
+  LogPressure log_pressure;
+
+  bool is_running() const { return is_usable && power_state == NodePowerState::kOn; }
+  bool is_starting_or_running() const {
+    return is_running() || power_state == NodePowerState::kBooting;
+  }
+  bool is_running_or_draining() const {
+    return is_running() || (is_usable && power_state == NodePowerState::kDraining);
+  }
+};
+
+struct ObservedVolume {
+  VolumeId id = 0;
+  const VolumeObservation* observation = nullptr;  // Valid during one call of the policy.
+  std::optional<uint64_t> change_count;            // At which `layout` was built.
+  VolumeLayout layout;
+
+  VolumeClass volume_class() const { return observation->record.volume_class; }
+};
+
+// The costs of the members' disks, for decisions that concern no particular disk.
+struct ClusterDiskCosts {
+  double mean_capacity = 0;
+  double mean_log_capacity = 0;
+  uint64_t min_home_capacity = 0;  // All of the smallest disk except its log.
+  double min_read_rate = 0;        // The lowest ObservedDisk::max_read_rate.
+  // Infinite if no disk has mechanics.
+  double min_transfer_bytes_per_second = 0;
+  Duration max_spin_up_time{};
+};
+
+}  // namespace spindown

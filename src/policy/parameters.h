@@ -1,0 +1,229 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace spindown {
+
+// The tuning constants of the policy, by pass. They are not settings: only
+// benchmarks/policy_experiment varies them. It needs each on one line, as `type name = value;`.
+struct PolicyParameters {
+  struct History {
+    Duration episode_gap = 10min;
+    uint32_t steady_minute_count = 4;
+    // Beyond this time, cache hits neither start nor prolong an episode; see
+    // journal/cached-reads.md.
+    Duration max_cached_time = 20min;
+    Duration report_interval = 5s;
+    Duration history_time_constant = 168h;
+    // A peak above this multiple of the hourly rate ends before a migration could relieve it.
+    double max_peak_factor = 2.5;
+    // The weight of the population's statistics against a volume's own, in wakes.
+    double prior_wake_count = 8;
+    // The prior odds that a volume that has never been read is unused, rather than typical.
+    double unused_odds = 0.25;
+    // Assumed for a time of day that has not been observed yet: a start every two days. It is
+    // slower than the volume's peak, and its later reads raise the allowance of its own window.
+    Duration unknown_start_interval = 48h;
+    double unknown_start_peak_share = 0.2;
+  } history;
+
+  struct Schedule {
+    Duration lead_time = 10min;
+    Duration suspension_delay = 45min;
+    int64_t continuous_percent = 80;
+  } schedule;
+
+  struct QueueModel {
+    double typical_read_size = 128 * kKiB;
+    double squared_service_time_variation = 0.1;
+    // Cache hits and quiet disks leave the busiest disks this multiple of the allowed slow share.
+    double busy_disk_allowance = 2;
+    double utilization_step = 0.01;
+    double min_utilization = 0.05;
+    double max_utilization = 0.7;
+  } queue_model;
+
+  struct Volumes {
+    Duration offload_idle_time = 60s;
+    Duration wake_command_hold_time = 10min;
+    Duration sleep_command_hold_time = 1h;
+    Duration initial_active_time = 2min;
+    Duration unread_hold_time = 20min;
+    Duration burst_hold_time = 60s;
+    // An awake volume takes its servers out of the shed reserve.
+    Duration reserve_burst_hold_time = 6s;
+    Duration overload_hold_time = 20min;
+    Duration recurring_overload_hold_time = 1h;
+    // A window that queueing violates shows that load rises faster than servers boot.
+    Duration hold_time_after_violation = 2h;
+    // Converts a forecast 15-minute mean to the rate of its busier minutes.
+    double forecast_peak_factor = 1.5;
+    // Second homes are activated when a disk exceeds this multiple of its sustainable read rate, or
+    // when queueing uses this share of the cluster's allowed slow reads.
+    double overload_factor = 2.5;
+    double max_queueing_share = 0.6;
+    // The share of either limit that makes a volume one of the causes.
+    double significant_share = 0.2;
+    // In a large cluster no volume reaches that share of the allowed slow reads.
+    double significant_slow_reads_per_second = 1;
+  } volumes;
+
+  struct Stalls {
+    uint64_t min_window_read_count = 1000;
+    size_t recent_window_count = 8;
+    double rate_noise_factor = 1.25;
+    // 1% of the windows may miss the target. Each window earns most of that as credit, and each
+    // unit of credit doubles the planned risk, so that a violation is unlikely before it has been
+    // earned.
+    double credit_per_window = 0.0075;
+    double violation_rate_without_credit = 0.002;
+    double min_violation_credit = -2;
+    double max_violation_credit = 2.5;
+    // Keeping a server powered, and its share of the shed reserve, costs this many spinning disks.
+    double server_risk_factor = 15;
+    // A candidate keeps sleeping up to this multiple of the risk at which one may start to.
+    double hysteresis = 1.5;
+  } stalls;
+
+  struct Cycles {
+    // The share of a day's start/stop budget that a disk starts with. It repays that on its first
+    // day.
+    double initial_cycle_share = 0.4;
+    // The share of the budget that accrues. The rest is left for spin-ups that no plan foresees.
+    double planned_cycle_share = 0.95;
+  } cycles;
+
+  struct Nodes {
+    // A new node stays powered for this long, since its first volumes usually follow.
+    Duration initial_power_time = 10min;
+    // One in this many servers may be powered only for its scrub.
+    size_t servers_per_scrub = 8;
+  } nodes;
+
+  struct Disks {
+    Duration fixed_idle_timeout = 60s;
+    // Longer than the delay between a read miss and the plan that keeps its disk spinning.
+    Duration released_idle_timeout = 5s;
+    // Covers the time for which a manager can keep appending to a pair that is no longer planned.
+    Duration log_switch_time = 30s;
+    // Until this age, little is known about the read load of a volume.
+    Duration steady_age = 30min;
+  } disks;
+
+  struct Core {
+    // With three core nodes, any one failure leaves a log pair.
+    size_t min_core_count = 3;
+    // A node replaces a core node only if its resident size is higher by this share of a disk.
+    double core_hysteresis = 0.5;
+    // Read misses and scheduled jobs take some candidates out of the shed reserve at any time.
+    size_t candidates_per_spare = 3;
+    double quiet_disk_share = 0.08;
+    double overflow_start_fill = 0.6;
+    // Among thousands of logs, reclaim has always just emptied one.
+    double overflow_start_mean_fill = 0.65;
+    double overflow_end_fill = 0.2;
+  } core;
+
+  struct Reclaim {
+    // A backlog below this share of one log waits for `small_backlog_factor` reclaim intervals.
+    double small_backlog_share = 0.02;
+    int small_backlog_factor = 5;
+    // Every backlog is urgent if the usable logs exceed this fill, or would within `log_horizon`.
+    double urgent_log_fill = 0.6;
+    Duration log_horizon = 10min;
+    // Urgency outlasts its cause by this long, since the logs may fill again faster than a server
+    // boots.
+    Duration urgent_hold_time = 5min;
+    // One in this many servers may be powered only for a catch-up that is not urgent.
+    size_t servers_per_catch_up = 8;
+    double urgent_backlog_fraction = 0.6;
+    Duration caught_up_age = 30s;
+  } reclaim;
+
+  struct Logs {
+    // A change of a group makes managers resend their uncommitted records, and queued records count
+    // toward a log's fill. Faster changes would cause each other, and no record would commit.
+    Duration min_change_interval = 1s;
+    // What one group should take: a share of the disks' transfer rate, a rate of writes, and a
+    // byte rate that leaves time to spin up the next disks before a log fills.
+    Duration min_fill_time = 2min;
+    double min_usable_log_share = 0.2;
+    double group_transfer_share = 0.15;
+    double group_writes_per_second = 2500;
+    // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
+    double min_volume_load = 1.0 / 400;
+    double tolerated_burst_factor = 2;
+    double shrink_load = 0.6;
+    size_t max_groups_per_volume = 12;
+    // Costs of logging on a disk. 1 is the cost of keeping an empty disk spinning.
+    double empty_node_cost = 0.9;
+    double empty_disk_cost = 1;
+    double shared_disk_cost = 1.75;
+    double replacement_margin = 0.5;
+    // For each member of the group in the disk's rack, whose failure would then break both pairs.
+    double shared_rack_cost = 10;
+    // For each member of any group in the disk's rack, whose uplink all their appends share.
+    double rack_traffic_cost = 2;
+    double full_log_cost = 100;
+    // Among full logs, whose space can run out before a spin-up completes.
+    double full_standby_log_cost = 3;
+    // A log is replaced at this share of the fill at which its logger asks managers to re-log.
+    double full_log_share = 0.93;
+    // A read rate of this share of a disk's limit costs 1, because appends delay those reads.
+    double unit_cost_read_share = 0.03;
+  } logs;
+
+  struct Reserve {
+    Duration recent_read_time = 10s;
+    Duration min_cap_endurance = 1h;
+    // A read miss takes a node with sleeping volumes out of the reserve faster than another boots.
+    size_t candidates_per_uncounted_node = 8;
+    // A stray burst takes a node out of the reserve for a spin-up and at most this time. A
+    // replacement would finish its boot only afterwards.
+    Duration max_burst_time = 35s;
+  } reserve;
+
+  struct Caps {
+    // At this mean fill, the records of three nodes still fit in the logs of two.
+    double max_fill_without_swaps = 0.45;
+    Duration fill_horizon = 2min;
+    // In a shorter cap, a read of a node that is off is too unlikely to drain a node in advance.
+    Duration short_cap_time = 30min;
+    Duration max_deferral_time = 90s;
+    double max_fill_without_deferral = 0.7;
+    // A volume that was read within this time is being read.
+    Duration recent_read_time = 1min;
+    // After waiting this long for drains, a shed takes nodes without logs instead. The next plan
+    // and a shutdown then still fit in 30 s.
+    Duration max_drain_wait_time = 15s;
+    // A busy node with more live log bytes than this is not drained for an exchange. At about
+    // 40 MB/s, the drain would outlast the request that waits for it.
+    uint64_t max_exchange_drain_size = 3 * kGiB;
+    // A drain starts, and continues, only if it would fill the other nodes' logs at most this far.
+    double max_drain_start_fill = 0.8;
+    double max_drain_fill = 1;
+  } caps;
+
+  struct Exchanges {
+    Duration drain_time = 20s;
+    // A node serves the reads that waited for it within this time after its spin-up.
+    Duration service_time = 15s;
+    // Leaves the busy node time to return before its own reads time out.
+    Duration max_catch_up_time = 3min;
+    // A new manager reports no waiting request until the gateway has resent it.
+    Duration max_report_gap = 15s;
+    // The reads that an exchange may stall in any case, and for each waiting request.
+    double min_allowed_stall_count = 5000;
+    double stalls_per_waiting_request = 100;
+    // The share of the slow reads that the latency target allows during a cap that exchanges may
+    // use.
+    double stall_budget_share = 0.5;
+  } exchanges;
+};
+
+extern const PolicyParameters kParameters;
+
+}  // namespace spindown

@@ -1,0 +1,64 @@
+#pragma once
+
+// One value for each node, disk or volume. A key that was never written reads as the default value.
+
+#include <boost/container/vector.hpp>
+
+#include <map>
+
+#include "base/identifiers.h"
+
+namespace spindown {
+
+template <typename Value>
+inline const Value kDefaultValue{};
+
+// For small, dense keys. Writing a new key invalidates references.
+template <typename Value>
+class IndexedTable {
+ public:
+  const Value& operator[](size_t index) const {
+    return index < values_.size() ? values_[index] : kDefaultValue<Value>;
+  }
+  Value& operator[](size_t index) {
+    if (index >= values_.size()) values_.resize(index + 1);
+    return values_[index];
+  }
+  auto begin() const { return values_.begin(); }
+  auto end() const { return values_.end(); }
+
+ private:
+  boost::container::vector<Value> values_;  // Unlike std::vector, it can return a bool&.
+};
+
+template <typename Value>
+using NodeTable = IndexedTable<Value>;
+
+// Writing a new key invalidates references to the values of the same node.
+template <typename Value>
+class DiskTable {
+ public:
+  const Value& operator[](DiskId id) const { return nodes_[id.node][id.index]; }
+  Value& operator[](DiskId id) { return nodes_[id.node][id.index]; }
+  // May omit default values.
+  const IndexedTable<Value>& GetNodeValues(NodeId id) const { return nodes_[id]; }
+
+ private:
+  NodeTable<IndexedTable<Value>> nodes_;
+};
+
+template <typename Value>
+class VolumeTable {
+ public:
+  const Value& operator[](VolumeId id) const {
+    const auto entry = values_.find(id);
+    return entry == values_.end() ? kDefaultValue<Value> : entry->second;
+  }
+  Value& operator[](VolumeId id) { return values_[id]; }
+  bool contains(VolumeId id) const { return values_.contains(id); }
+
+ private:
+  std::map<VolumeId, Value> values_;
+};
+
+}  // namespace spindown
