@@ -86,6 +86,7 @@ struct AdoptedHome {
   DiskId disk;
   HomeKey key;
   HomeId new_id = 0;
+  bool is_tentative = false;  // Another home of the run replaces it if it is damaged.
 };
 
 // Keyed by volume ID and written only by the controller: the desired state of a volume.
@@ -112,6 +113,9 @@ struct VolumeRecord {
   std::vector<AdoptedHome> adopted_homes;
   // `volume accept-loss`: these outdated homes are given up although nothing replaces them. Sorted.
   std::vector<HomeId> abandoned_homes;
+  // The argument of `unlisted adopt`, and the size that it gave the volume.
+  std::string adopted_unlisted_id;
+  uint64_t adopted_size = 0;
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.

@@ -199,6 +199,8 @@ struct HeartbeatResponse {
 struct NodeReport {
   std::vector<DiskReport> disks;
   std::vector<VolumeReport> volumes;
+  // No other journal is known to mention the node, so a restore would not require its journal.
+  bool is_unknown_to_peers = false;
 };
 
 // Fails with kNotLeader on a standby controller.

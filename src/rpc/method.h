@@ -38,6 +38,7 @@ enum class Method : uint8_t {
 
   // To a node: rpc/restore_messages.h.
   kReplicateJournal = 22,
+  kVerifyHome = 23,
   kRelabelHome = 47,
 
   // Between node and controller: rpc/control_messages.h.

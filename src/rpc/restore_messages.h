@@ -20,6 +20,20 @@ struct ReplicateJournalRequest {
   std::string awaited_key;
 };
 
+struct VerifyHomeResponse {
+  uint64_t end_offset = 0;
+};
+
+// From the leader, for `unlisted adopt`; see ExtentStore::VerifyHome.
+struct VerifyHomeRequest {
+  static constexpr Method kMethod = Method::kVerifyHome;
+  using Response = VerifyHomeResponse;
+
+  DiskId disk;
+  HomeKey key;
+  uint64_t offset = 0;
+};
+
 // From the leader, for `unlisted adopt`; see ExtentStore::RelabelHome.
 struct RelabelHomeRequest {
   static constexpr Method kMethod = Method::kRelabelHome;
