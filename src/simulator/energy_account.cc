@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "simulator/volume_footprint.h"
 
 namespace spindown {
 namespace {
@@ -56,11 +57,21 @@ EnergyAccount::EnergyAccount(SimulatedCluster& cluster)
 void EnergyAccount::RecordRunStart() {
   run_start_ = ReadClusterMeters(cluster_);
   start_usage_ = SumDiskUsage();
+  cause_meter_.emplace(cluster_);
 }
+
+JoulesByCause EnergyAccount::ReadCauses() { return cause_meter_->Update().disk_joules; }
 
 void EnergyAccount::RecordRunEnd() {
   run_end_ = ReadClusterMeters(cluster_);
   end_usage_ = SumDiskUsage();
+  causes_ = cause_meter_->Update();
+  cause_meter_.reset();
+  for (const auto& [id, footprint] : ReadVolumeFootprints(cluster_)) {
+    for (const std::vector<NodeId>& nodes : footprint.home_node_sets) {
+      data_nodes_.insert(nodes.begin(), nodes.end());
+    }
+  }
   const Leader* const leader = cluster_.FindLeader();
   if (leader == nullptr) return;
   for (const auto& [id, node] : leader->plan().nodes) {
@@ -103,12 +114,40 @@ Json EnergyAccount::BuildReport() const {
   const double day_count = ToSeconds(run_end_.time - run_start_.time) / ToSeconds(24h);
   Json breakdown = BuildBreakdown();
   breakdown["final_reclaim_kwh"] = reclaim_disk_joules / kJoulesPerKilowattHour;
+  JoulesByCause cause_joules = causes_.disk_joules;
+  cause_joules[EnergyCause::kReclaim] += reclaim_disk_joules;
+  Json causes;
+  for (const auto& [cause, joules] : cause_joules) {
+    causes[FormatEnum(cause)] = joules / kJoulesPerKilowattHour;
+  }
   return {{"disk_kwh", disk_joules / kJoulesPerKilowattHour},
           {"cluster_kwh", cluster_joules / kJoulesPerKilowattHour},
           {"spin_up_count", spin_up_count},
           {"max_disk_cycles_per_day", max_spin_up_count > 0 ? max_spin_up_count / day_count : 0.0},
           {"final_reclaim_seconds", reclaim_seconds},
-          {"disk_energy", std::move(breakdown)}};
+          {"disk_energy", std::move(breakdown)},
+          {"disk_kwh_by_cause", std::move(causes)},
+          {"reserve_disk_kwh", causes_.reserve_disk_joules / kJoulesPerKilowattHour},
+          {"reserve_cluster_kwh", causes_.reserve_cluster_joules / kJoulesPerKilowattHour},
+          {"empty_servers", BuildEmptyServerReport()}};
+}
+
+Json EnergyAccount::BuildEmptyServerReport() const {
+  const size_t disk_count = cluster_.config().node.disk_count;
+  uint32_t server_count = 0;
+  double disk_joules = 0;
+  double chassis_joules = 0;
+  for (size_t server = 0; server < run_end_.chassis.size(); ++server) {
+    if (data_nodes_.contains(server + 1)) continue;
+    ++server_count;
+    chassis_joules += run_end_.chassis[server].joules - run_start_.chassis[server].joules;
+    for (size_t index = server * disk_count; index < (server + 1) * disk_count; ++index) {
+      disk_joules += run_end_.disks[index].joules - run_start_.disks[index].joules;
+    }
+  }
+  return {{"count", server_count},
+          {"disk_kwh", disk_joules / kJoulesPerKilowattHour},
+          {"cluster_kwh", (disk_joules + chassis_joules) / kJoulesPerKilowattHour}};
 }
 
 EnergyAccount::UsageTotals EnergyAccount::SumDiskUsage() {

@@ -2,9 +2,11 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include <optional>
 #include <set>
 #include <vector>
 
+#include "simulator/cause_meter.h"
 #include "simulator/cluster/simulated_cluster.h"
 
 namespace spindown {
@@ -31,6 +33,8 @@ class EnergyAccount {
   void RecordRunStart();
   void RecordRunEnd();
   void RecordReclaimEnd() { reclaim_end_ = ReadClusterMeters(cluster_); }
+  // Of the disks since the start of the run. Requires that the run has not ended.
+  JoulesByCause ReadCauses();
 
   // Returns the energy fields of `simulate --json`. During the final reclaim, a disk that spins for
   // that reclaim counts in full. Any other disk, and a server, counts with what it draws above its
@@ -49,6 +53,7 @@ class EnergyAccount {
 
   UsageTotals SumDiskUsage();
   nlohmann::ordered_json BuildBreakdown() const;
+  nlohmann::ordered_json BuildEmptyServerReport() const;
 
   SimulatedCluster& cluster_;
   DiskProfile profile_;
@@ -58,6 +63,9 @@ class EnergyAccount {
   MeterSnapshot run_start_;
   MeterSnapshot run_end_;
   MeterSnapshot reclaim_end_;
+  std::optional<CauseMeter> cause_meter_;  // Set during the run.
+  CauseMeter::Totals causes_;
+  std::set<NodeId> data_nodes_;               // With homes at the end of the run.
   std::set<size_t> reclaiming_disk_indexes_;  // Spinning only to reclaim at the end of the run.
 };
 

@@ -28,8 +28,10 @@ struct SummaryRow {
 constexpr auto kSummaryRows = std::to_array<SummaryRow>({
     {"Disk energy, kWh", "/disk_kwh", 3},
     {"Disk saving, %", "/disk_saving", 1, 100},
+    {"  Without empty servers, %", "/disk_saving_without_empty_servers", 1, 100},
     {"Cluster energy, kWh", "/cluster_kwh", 3},
     {"Cluster saving, %", "/cluster_saving", 1, 100},
+    {"  Without empty servers, %", "/cluster_saving_without_empty_servers", 1, 100},
     {"Reads", "/read_count"},
     {"Writes", "/write_count"},
     {"Read p99, ms", "/read_p99_ms", 1},
@@ -46,6 +48,8 @@ constexpr auto kSummaryRows = std::to_array<SummaryRow>({
     {"Recovery after power returned, s", "/power_cut/recovery_seconds", 1},
     {"Most start/stop cycles a day", "/max_disk_cycles_per_day", 1},
     {"Shed reserve held, %", "/shed_reserve/held_fraction", 2, 100},
+    {"Shed reserve's disk energy, kWh", "/reserve_disk_kwh", 3},
+    {"  With its servers, kWh", "/reserve_cluster_kwh", 3},
     {"Log wraps", "/log_wrap_count"},
     {"Failed reads", "/failed_read_count"},
     {"Stale reads", "/stale_read_count"},
@@ -54,10 +58,16 @@ constexpr auto kSummaryRows = std::to_array<SummaryRow>({
     {"Unsafe power-offs", "/unsafe_power_off_count"},
 });
 
+std::vector<std::string> BuildHeaderRow(std::string label,
+                                        std::span<const SimulationResult> results) {
+  std::vector<std::string> row = {std::move(label)};
+  for (const SimulationResult& result : results) row.push_back(result.report["policy"]);
+  return row;
+}
+
 // One column for each policy. Rows that the first report lacks are omitted.
 Table BuildSummaryTable(std::span<const SimulationResult> results) {
-  Table table = {{"Policy"}};
-  for (const SimulationResult& result : results) table.back().push_back(result.report["policy"]);
+  Table table = {BuildHeaderRow("Policy", results)};
   for (const SummaryRow& row : kSummaryRows) {
     const Json::json_pointer pointer(row.pointer);
     if (!results.front().report.contains(pointer)) continue;
@@ -68,6 +78,22 @@ Table BuildSummaryTable(std::span<const SimulationResult> results) {
           value.is_number()
               ? fmt::format("{:.{}f}", value.get<double>() * row.factor, row.decimal_count)
               : "-");
+    }
+  }
+  return table;
+}
+
+// Omits the causes to which no policy owes any energy.
+Table BuildCauseTable(std::span<const SimulationResult> results) {
+  Table table = {BuildHeaderRow("Disk energy by cause, kWh", results)};
+  for (const std::string_view cause : GetEnumNames(EnergyCause{})) {
+    const auto get_kwh = [&](const SimulationResult& result) -> double {
+      return result.report["disk_kwh_by_cause"][cause];
+    };
+    if (std::ranges::none_of(results, get_kwh)) continue;
+    table.push_back({std::string(cause)});
+    for (const SimulationResult& result : results) {
+      table.back().push_back(fmt::format("{:.3f}", get_kwh(result)));
     }
   }
   return table;
@@ -127,9 +153,13 @@ void AddSavings(std::span<SimulationResult> results) {
   if (baseline == results.end() || results.size() == 1) return;
   for (const std::string scope : {"disk", "cluster"}) {
     const double baseline_kwh = baseline->report[scope + "_kwh"];
+    const double occupied_kwh =
+        baseline_kwh - baseline->report["empty_servers"][scope + "_kwh"].get<double>();
     for (SimulationResult& result : results) {
       const double kwh = result.report[scope + "_kwh"];
       result.report[scope + "_saving"] = baseline_kwh > 0 ? 1 - (kwh / baseline_kwh) : 0;
+      result.report[scope + "_saving_without_empty_servers"] =
+          occupied_kwh > 0 ? 1 - (kwh / occupied_kwh) : 0;
     }
   }
 }
@@ -144,10 +174,13 @@ std::string FormatJsonReport(std::span<const SimulationResult> results) {
 
 std::string FormatTextReport(std::string_view title, std::span<const SimulationResult> results) {
   std::string text = fmt::format("{}\n{}\n\n", title, DescribeRun(results.front().report));
-  for (const std::vector<std::string>& row : BuildSummaryTable(results)) {
-    text += fmt::format("{:34}{:>14}\n", row.front(), fmt::join(std::span(row).subspan(1), ""));
+  for (const Table& table : {BuildSummaryTable(results), BuildCauseTable(results)}) {
+    for (const std::vector<std::string>& row : table) {
+      text += fmt::format("{:34}{:>14}\n", row.front(), fmt::join(std::span(row).subspan(1), ""));
+    }
+    text += '\n';
   }
-  return fmt::format("{}\n{}\n", text, fmt::join(ListNotes(results), "\n"));
+  return fmt::format("{}{}\n", text, fmt::join(ListNotes(results), "\n"));
 }
 
 std::string FormatHtmlReport(std::string_view title, std::span<const SimulationResult> results) {

@@ -27,8 +27,9 @@ void AccountForScrub(SimulatedCluster& cluster, Duration duration, uint64_t scru
   report["scrubbed_bytes"] = scrubbed_bytes;
   report["required_scrub_bytes"] = required_bytes;
   report["disk_energy"]["scrub_shortfall_kwh"] = kwh;
-  for (const char* field : {"disk_kwh", "cluster_kwh"}) {
-    report[field] = report[field].get<double>() + kwh;
+  for (const char* pointer : {"/disk_kwh", "/cluster_kwh", "/disk_kwh_by_cause/scrub"}) {
+    nlohmann::ordered_json& field = report.at(nlohmann::ordered_json::json_pointer(pointer));
+    field = field.get<double>() + kwh;
   }
 }
 

@@ -174,7 +174,7 @@ class Simulation {
             cluster_, driver_.ListRecentlyReadVolumes(kAwakeTimeAfterRead))];
       }
       if (elapsed % row_interval != 0s && elapsed < workload_.duration) continue;
-      timeline_.push_back(sampler.SampleRow(driver_.TakeRecentStatistics()));
+      timeline_.push_back(sampler.SampleRow(driver_.TakeRecentStatistics(), energy_.ReadCauses()));
       if (outputs_.timeline != nullptr) {
         WriteCsvRow(*outputs_.timeline, timeline_.back(), timeline_.size() == 1);
       }

@@ -63,7 +63,7 @@ TimelineSampler::TimelineSampler(SimulatedCluster& cluster)
       start_time_(cluster.world().clock().GetTime()),
       previous_meters_(ReadClusterMeters(cluster)) {}
 
-TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests) {
+TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests, JoulesByCause causes) {
   MeterSnapshot meters = ReadClusterMeters(cluster_);
   const double seconds = ToSeconds(meters.time - previous_meters_.time);
   TimelineRow row;
@@ -87,6 +87,11 @@ TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests) {
   row.values["spin_up_count"] = spin_up_count;
   row.values.update(ConvertToJson(requests));
   AddReportedValues(row.values);
+  for (const auto& [cause, joules] : causes) {
+    row.values[fmt::format("{}_watts", FormatEnum(cause))] =
+        RoundForOutput((joules - previous_causes_[cause]) / seconds);
+  }
+  previous_causes_ = std::move(causes);
   previous_meters_ = std::move(meters);
   return row;
 }

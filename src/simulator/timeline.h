@@ -33,8 +33,9 @@ class TimelineSampler {
   // The run starts now. `cluster` must outlive the sampler.
   explicit TimelineSampler(SimulatedCluster& cluster);
 
-  // Describes the time since the previous row, in which `requests` completed.
-  TimelineRow SampleRow(const RequestStatistics& requests);
+  // Describes the time since the previous row, in which `requests` completed. `causes` is
+  // cumulative since the start of the run.
+  TimelineRow SampleRow(const RequestStatistics& requests, JoulesByCause causes);
 
  private:
   void AddReportedValues(nlohmann::ordered_json& values);
@@ -42,6 +43,7 @@ class TimelineSampler {
   SimulatedCluster& cluster_;
   TimePoint start_time_;
   MeterSnapshot previous_meters_;
+  JoulesByCause previous_causes_;
   VolumeCounters previous_counters_;
 };
 

@@ -164,6 +164,26 @@ def test_morning_surge_starts_with_full_logs_and_wraps_them():
     assert report["failed_read_count"] == report["refused_write_count"] == 0
 
 
+def test_causes_add_up_to_the_disk_energy(tmp_path):
+    trace = write_rows(tmp_path / "trace.csv", "1,W,0,4096,0", "1,R,0,4096,7200000000")
+    timeline = tmp_path / "timeline.csv"
+
+    report = run_simulation("--trace", trace, "--compare", "always-on", "--timeline", timeline)
+
+    causes = report["disk_kwh_by_cause"]
+    assert sum(causes.values()) == pytest.approx(report["disk_kwh"])
+    assert min(causes[name] for name in ("new_volumes", "logs", "standby", "reserve")) > 0
+    assert causes["reserve"] <= report["reserve_disk_kwh"] < report["reserve_cluster_kwh"]
+    for row in csv.DictReader(timeline.read_text().splitlines()):
+        watts = sum(float(row[f"{name}_watts"]) for name in causes)
+        assert watts == pytest.approx(float(row["disk_watts"]), abs=0.01)
+    baseline = report["comparisons"][0]
+    assert baseline["disk_kwh_by_cause"]["settings"] == pytest.approx(baseline["disk_kwh"], 1e-3)
+    assert baseline["empty_servers"]["count"] == 6
+    expected_saving = 1 - report["disk_kwh"] / (baseline["disk_kwh"] * 2 / 8)
+    assert report["disk_saving_without_empty_servers"] == pytest.approx(expected_saving, abs=0.01)
+
+
 def test_html_report_embeds_every_policy_and_escapes_the_title(tmp_path):
     trace = write_rows(tmp_path / "<b>.csv", "1,W,0,4096,0", "1,R,0,4096,3600000000")
     report = run_simulation("--trace", trace, "--compare", "all", "--html", tmp_path / "page.html")
