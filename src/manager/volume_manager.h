@@ -104,7 +104,7 @@ class VolumeManager {
   VolumeContext volume_;
   RunTable runs_{volume_};
   StreamTable streams_{volume_};
-  WritePressure pressure_{volume_, runs_};
+  WritePressure pressure_{volume_, runs_, streams_};
   VolumeCache cache_{volume_};
   VolumeMetrics metrics_{volume_.host().config.policy};
   VolumeCopies copies_{volume_, runs_, streams_, cache_.write_buffer()};

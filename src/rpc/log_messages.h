@@ -67,6 +67,9 @@ struct FetchLogIndexResponse {
   std::vector<LogIndexEntry> entries;
   bool has_more = false;             // Repeat the request from the last index + 1.
   uint64_t committed_end_index = 0;  // The highest value in a durable append.
+  // Replaces `entries`, with four values for each: the increases of the index and of the version,
+  // modulo 2^64, the first sector, and twice the sector count plus `is_zero`.
+  std::vector<uint64_t> packed_entries;
 };
 
 // Answered from memory, except that the first request after a boot reads the log's summaries. An
@@ -79,6 +82,7 @@ struct FetchLogIndexRequest {
   uint32_t disk_index = 0;
   StreamId stream = 0;
   uint64_t first_index = 0;
+  bool accepts_packed_entries = false;
 };
 
 struct LogPiece {

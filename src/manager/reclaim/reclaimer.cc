@@ -63,7 +63,7 @@ void Reclaimer::AdvanceLazyVersion() {
     next_lazy_time_ = TimePoint::max();
     lazy_age_ = volume_.config().lazy_reclaim_age;
   }
-  const Duration interval = runs_.GetBacklogFraction() >= kLazyBacklogThreshold
+  const Duration interval = pressure_.GetBacklogFraction() >= kLazyBacklogThreshold
                                 ? std::min(kLargeBacklogBatchAge, lazy_age_)
                                 : lazy_age_;
   if (runs_.backlog().entry_count > 0) next_lazy_time_ = std::min(next_lazy_time_, now + interval);

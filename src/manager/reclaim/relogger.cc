@@ -1,6 +1,7 @@
 #include "manager/reclaim/relogger.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/payload_cursor.h"
 #include "manager/state/byte_ranges.h"
@@ -15,6 +16,11 @@ constexpr Duration kForcedReclaimDelay = 5s;
 constexpr size_t kMaxStreamCount = 256;  // Bounds the fan-out of a recovery.
 // Each release scans the redirect maps, so a stream is released in few steps.
 constexpr uint64_t kMaxReleaseStepCount = 32;
+// Dead records are truncated in steps of this share of their bound.
+constexpr uint64_t kTruncationStepCount = 16;
+// Above this ratio, the older half of each stream is released. That re-logs at most one range for
+// every four records that it frees.
+constexpr uint64_t kMinRecordsPerLiveRange = 8;
 constexpr size_t kMaxSweepEntryCount = 1U << 18U;
 constexpr size_t kMaxBatchEntryCount = 1024;
 constexpr uint64_t kMaxBatchSize = kMiB;
@@ -58,8 +64,9 @@ void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
 Task<> Relogger::RunLoop() {
   ChangeSignal::Subscription changes(volume_.relog_requested(), volume_.clock());
   while (true) {
+    TruncateDeadRecords();
     const Releases releases = PlanReleases();
-    if (releases.empty()) {
+    if (releases.empty() && !pressure_.HasManyRecords()) {
       co_await changes.Wait();
       continue;
     }
@@ -89,6 +96,8 @@ Relogger::Releases Relogger::PlanReleases() {
     } else if (now < stream.release_expiry && stream.start_index < stream.release_end_index) {
       releases[stream_id] = {stream.release_end_index, CanRelog(stream, false),
                              stream.release_fill_fraction >= kThrottleThreshold};
+    } else if (stream.start_index < stream.compaction_end_index) {
+      releases[stream_id] = {stream.compaction_end_index, CanRelog(stream, false), false};
     }
   }
   forced_reclaim_time_ =
@@ -109,13 +118,37 @@ bool Relogger::CanRelog(const Stream& stream, bool is_evacuation) const {
 
 // True if most of the volume's records are dead, so that re-logging shrinks its use of the logs.
 bool Relogger::IsCompactionUseful() const {
-  uint64_t record_count = 0;
-  for (const auto& [stream_id, stream] : streams_) {
-    record_count += stream.committed_end_index - stream.start_index;
-  }
   // A few records can pin a tail behind which the records of other volumes are dead.
-  return runs_.backlog().entry_count * 2 < record_count ||
+  return runs_.backlog().entry_count * 2 < streams_.record_count() ||
          runs_.backlog().data_size <= append_queue_.GetMaxRecordSize();
+}
+
+bool Relogger::HasManyDeadRecords() const {
+  return pressure_.HasManyRecords() &&
+         runs_.backlog().entry_count * kMinRecordsPerLiveRange < streams_.record_count();
+}
+
+void Relogger::TruncateDeadRecords() {
+  if (!pressure_.HasManyRecords()) return;
+  const uint64_t step = volume_.config().max_map_entry_count / kTruncationStepCount;
+  const Version version = runs_.committed_version();
+  if (version.value - pin_version_.value > step && IsCompactionUseful()) {
+    pin_version_ = version;
+    for (Run& run : runs_) run.RecomputePins();
+  }
+  uint64_t dead_count = 0;
+  for (const auto [stream_id, start_index] : streams_.ComputeStartIndexes(runs_)) {
+    dead_count += start_index - streams_.GetStream(stream_id).start_index;
+  }
+  if (dead_count > (pressure_.AreWritesDelayed() ? 0 : step)) {
+    volume_.RecordProbe("manager.dead_records_truncated");
+    committer_.RequestCommit();
+  } else if (HasManyDeadRecords()) {
+    for (auto& [stream_id, stream] : streams_) {
+      if (stream.start_index < stream.compaction_end_index) continue;
+      stream.compaction_end_index = std::midpoint(stream.committed_end_index, stream.start_index);
+    }
+  }
 }
 
 std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {

@@ -15,6 +15,8 @@ namespace spindown::manager {
 // draining member, and the part of a stream that a logger asks to release. A run whose homes accept
 // background I/O is reclaimed. Otherwise its live records are re-logged under the same versions,
 // and if that is impossible its reclaim is forced. A node that powers off gets both.
+//
+// It also keeps superseded records from accumulating, since a recovery must read them all.
 class Relogger final : private CommitListener {
  public:
   Relogger(const VolumeCopies& copies, const WritePressure& pressure, StateCommitter& committer,
@@ -49,6 +51,9 @@ class Relogger final : private CommitListener {
   Releases PlanReleases();
   bool CanRelog(const Stream& stream, bool is_evacuation) const;
   bool IsCompactionUseful() const;
+  bool HasManyDeadRecords() const;
+  // Truncates the records before the first live one of each stream, which needs no disk.
+  void TruncateDeadRecords();
   // Requests urgent or forced reclaim, and returns the runs whose records must be re-logged.
   std::vector<Run*> RequestReclaim(const Releases& releases);
   void RequestTruncation(const Releases& releases);
@@ -73,6 +78,7 @@ class Relogger final : private CommitListener {
   AppendQueue& append_queue_;
   // When an evacuation that has no stream to re-log to starts to force reclaim.
   TimePoint forced_reclaim_time_ = TimePoint::max();
+  Version pin_version_;  // The committed version when the pins were last made exact.
 };
 
 }  // namespace spindown::manager

@@ -12,6 +12,10 @@ namespace {
 // The event loop serves heartbeats and other volumes after this many records.
 constexpr size_t kRecordsPerTimeSlice = 65536;
 constexpr Duration kTimeSliceGap = 100us;
+// The records of one stripe of the volume are applied together, so that their part of the map stays
+// in the processor's cache.
+constexpr uint64_t kStripeSize = 8 * kMiB;
+constexpr size_t kRecordsPerBucket = 4096;
 // Copies that wait this long for full logs do not fit into the recovery reserves.
 constexpr Duration kMaxCopyStall = 1s;
 
@@ -65,30 +69,31 @@ Task<> Recovery::RecoverStreams() {
 
 Task<> Recovery::RecoverStream(Stream& stream) {
   StreamRecovery recovery(volume_, streams_, stream);
-  const RecoveredStream recovered = co_await recovery.Recover();
-  std::vector<Redirect>& records = records_[stream.id];
-  // A restore of the metadata without the manager's journal can revert a resize.
-  const uint64_t end_offset = runs_.end_offset();
-  for (const LogIndexEntry& entry : recovered.committed_entries) {
-    if (entry.range.offset >= end_offset || IsReclaimed(entry.range, entry.version)) continue;
-    records.push_back(
-        Redirect::Make(entry.range, entry.is_zero, entry.version, {stream.id, entry.index}));
-  }
+  RecoveredStream recovered = co_await recovery.Recover();
+  records_[stream.id] = std::move(recovered.committed_records);
   for (const LogRecord& record : recovered.tail) {
-    if (record.range.offset >= end_offset || record.version <= committer_.decided_version())
+    if (record.range.offset >= runs_.end_offset() ||
+        record.version <= committer_.decided_version()) {
       continue;
+    }
     tail_records_[{record.version, record.range}] = record;
   }
 }
 
-// The record that superseded such a record may have been truncated, so it must be ignored.
-bool Recovery::IsReclaimed(ByteRange range, Version version) const {
-  return version <= runs_.FindRun(range.offset).min_watermark();
+// A restore of the metadata without the manager's journal can revert a resize. The record that
+// superseded a reclaimed one may have been truncated.
+bool Recovery::IsObsolete(const Redirect& record) const {
+  return record.offset >= runs_.end_offset() ||
+         record.version <= runs_.FindRun(record.offset).min_watermark();
 }
 
 Task<> Recovery::RelogTails() {
   for (const auto& [stream_id, records] : records_) {
-    for (const Redirect& record : records) tail_records_.erase({record.version, record.range()});
+    for (const Redirect& record : records) {
+      if (tail_records_.empty()) co_return;
+      if (record.version < tail_records_.begin()->second.version) continue;
+      tail_records_.erase({record.version, record.range()});
+    }
   }
   // HandleCommit erases only records that this loop has passed.
   for (const auto& [key, record] : tail_records_) {
@@ -137,42 +142,50 @@ void Recovery::StartReclaim() {
 
 Task<> Recovery::ApplyRecords(Version version) {
   const TimePoint model_time = volume_.model_clock().GetTime();
-  size_t applied_count = 0;
-  for (std::vector<Redirect>& records : TakeRecords(version)) {
-    if (!std::ranges::is_sorted(records, {}, &Redirect::version)) {
-      std::ranges::stable_sort(records, {}, &Redirect::version);
-    }
-    for (const Redirect& record : std::exchange(records, {})) {
-      runs_.ApplyRecord(record, model_time);
-      // A reclaim pass must not start from incomplete maps.
-      if (++applied_count % kRecordsPerTimeSlice == 0 && !has_started_reclaim_) {
-        co_await volume_.clock().SleepFor(kTimeSliceGap);
-      }
+  for (Records& bucket : co_await TakeRecords(version)) {
+    for (; !bucket.empty(); bucket.pop_front()) {
+      runs_.MergeRecord(bucket.front(), model_time);
+      if (IsTimeSliceOver()) co_await volume_.clock().SleepFor(kTimeSliceGap);
     }
   }
   runs_.set_committed_version(version);
   for (auto& [stream_id, stream] : streams_) {
-    const std::vector<Redirect>& records = records_[stream_id];
+    const Records& records = records_[stream_id];
     stream.first_unapplied_index =
         records.empty() ? UINT64_MAX : std::ranges::min(records, {}, &Redirect::index).index;
   }
 }
 
-std::vector<std::vector<Redirect>> Recovery::TakeRecords(Version version) {
-  const auto is_taken = [&](const Redirect& record) { return record.version <= version; };
-  // Of the copies of one version the last is kept: that in the newest stream with intact members.
-  std::vector<std::vector<Redirect>> run_records(runs_.size());
+Task<std::vector<Recovery::Records>> Recovery::TakeRecords(Version version) {
+  // Of the copies of one version the first is kept: that in the newest stream with intact members.
+  std::deque<Records> stream_records;
+  size_t record_count = 0;
   for (const bool needs_evacuation : {true, false}) {
     for (const auto& [stream_id, stream] : streams_) {
       if (stream.NeedsEvacuation() != needs_evacuation) continue;
-      std::vector<Redirect>& records = records_[stream_id];
-      for (const Redirect& record : std::exchange(records, {})) {
-        (is_taken(record) ? run_records[runs_.FindRunIndex(record.offset)] : records)
-            .push_back(record);
-      }
+      stream_records.push_front(std::exchange(records_[stream_id], {}));
+      record_count += stream_records.front().size();
     }
   }
-  return run_records;
+  // Newest first, so that a superseded record costs only a lookup.
+  std::vector<Records> buckets(1 + (record_count / kRecordsPerBucket));
+  for (Records& records : stream_records) {
+    for (; !records.empty(); records.pop_back()) {
+      const Redirect& record = records.back();
+      if (!IsObsolete(record)) {
+        (record.version <= version ? buckets[record.offset / kStripeSize % buckets.size()]
+                                   : records_[record.stream])
+            .push_back(record);
+      }
+      if (IsTimeSliceOver()) co_await volume_.clock().SleepFor(kTimeSliceGap);
+    }
+  }
+  co_return buckets;
+}
+
+bool Recovery::IsTimeSliceOver() {
+  // A reclaim pass must not start from incomplete maps.
+  return ++processed_count_ % kRecordsPerTimeSlice == 0 && !has_started_reclaim_;
 }
 
 }  // namespace spindown::manager

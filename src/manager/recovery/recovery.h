@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -34,10 +35,12 @@ class Recovery final : private CommitListener {
   Task<> RecoverVolume();
 
  private:
+  using Records = std::deque<Redirect>;
+
   void SealStreamsOfInterruptedRecoveries();
   Task<> RecoverStreams();
   Task<> RecoverStream(Stream& stream);
-  bool IsReclaimed(ByteRange range, Version version) const;
+  bool IsObsolete(const Redirect& record) const;
 
   Task<> RelogTails();
   Task<> AwaitCopies();
@@ -47,8 +50,10 @@ class Recovery final : private CommitListener {
 
   // Moves the records up to `version` from `records_` to the redirect maps.
   Task<> ApplyRecords(Version version);
-  // Returns them by run index.
-  std::vector<std::vector<Redirect>> TakeRecords(Version version);
+  // Returns them in buckets, each of which changes only a small part of the maps.
+  Task<std::vector<Records>> TakeRecords(Version version);
+  // Counts one record of work. If it returns true, the caller must sleep for kTimeSliceGap.
+  bool IsTimeSliceOver();
 
   VolumeContext& volume_;
   RunTable& runs_;
@@ -58,7 +63,8 @@ class Recovery final : private CommitListener {
   AppendQueue& append_queue_;
   std::function<void()> start_reclaim_;
   bool has_started_reclaim_ = false;
-  std::map<StreamId, std::vector<Redirect>> records_;  // Committed and unapplied.
+  uint64_t processed_count_ = 0;
+  std::map<StreamId, Records> records_;  // Committed and unapplied.
   // The records whose copies have not committed yet. Hedging and interrupted recoveries leave
   // several copies of a record. One committed copy suffices.
   std::map<std::pair<Version, ByteRange>, LogRecord> tail_records_;

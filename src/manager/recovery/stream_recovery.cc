@@ -46,7 +46,7 @@ Task<> StreamRecovery::KeepIndexCurrent(size_t member) {
 }
 
 Task<> StreamRecovery::FetchIndex(size_t member) {
-  Result<MemberIndex> index = co_await FetchMemberIndex(volume_, stream_, member);
+  Result<MemberIndex> index = co_await FetchMemberIndex(volume_, stream_, member, &records_);
   if (!index) co_return;
   const auto [disk, opening_boot_id] = stream_.members[member];
   if (!stream_.end_index && index->boot_id != opening_boot_id) {
@@ -78,7 +78,7 @@ bool StreamRecovery::IsKnownUncommitted(uint64_t record_index) const {
   const auto is_missing_from = [&](size_t member) {
     const std::optional<MemberIndex>& index = indexes_[member];
     return index && index->boot_id == stream_.members[member].boot_id &&
-           (index->entries.empty() || index->entries.back().index < record_index);
+           index->record_indexes.end() <= record_index;
   };
   return is_missing_from(0) || is_missing_from(1);
 }
@@ -90,31 +90,30 @@ uint64_t StreamRecovery::ComputeCommittedEndIndex() const {
     if (index) end_index = std::max(end_index, index->committed_end_index);
   }
   if (!indexes_[0] || !indexes_[1]) return end_index;
-  return std::min(FindFirstMissingIndex(indexes_[0]->entries, end_index),
-                  FindFirstMissingIndex(indexes_[1]->entries, end_index));
+  return std::min(indexes_[0]->record_indexes.FindFirstAbsent(end_index),
+                  indexes_[1]->record_indexes.FindFirstAbsent(end_index));
 }
 
-std::vector<LogIndexEntry> StreamRecovery::MergeIndexes() const {
-  const auto get_entries = [&](size_t member) {
-    return indexes_[member] ? std::span(indexes_[member]->entries)
-                            : std::span<const LogIndexEntry>();
-  };
-  std::vector<LogIndexEntry> entries;
-  std::ranges::set_union(get_entries(0), get_entries(1), std::back_inserter(entries), {},
-                         &LogIndexEntry::index, &LogIndexEntry::index);
-  return entries;
+RangeSet StreamRecovery::MergeIndexes() const {
+  RangeSet record_indexes;
+  for (const std::optional<MemberIndex>& index : indexes_) {
+    if (!index) continue;
+    for (const ByteRange range : index->record_indexes.ranges()) record_indexes.Insert(range);
+  }
+  return record_indexes;
 }
 
 // Every remaining record counts as committed. The Relogger then copies them to another stream.
 RecoveredStream StreamRecovery::SalvageRecords() {
   volume_.RecordProbe("manager.stream_abandoned");
-  std::vector<LogIndexEntry> entries = MergeIndexes();
-  if (!entries.empty()) {
-    stream_.committed_end_index = std::max(stream_.committed_end_index, entries.back().index + 1);
-  }
+  const RangeSet record_indexes = MergeIndexes();
+  std::erase_if(records_, [&](const Redirect& record) {
+    return record.length == 0 || !record_indexes.Contains({record.index, 1});
+  });
+  stream_.committed_end_index = std::max(stream_.committed_end_index, record_indexes.end());
   stream_.has_lost_records = false;
   streams_.MarkDamaged(stream_);
-  return {.committed_entries = std::move(entries)};
+  return {.committed_records = std::move(records_)};
 }
 
 Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
@@ -122,28 +121,28 @@ Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
       std::ranges::count(volume_.record().abandoned_streams, stream_.id) > 0) {
     co_return SalvageRecords();
   }
-  std::vector<LogIndexEntry> entries;
-  if (IsTailKnown()) entries = MergeIndexes();
+  const RangeSet record_indexes = MergeIndexes();
   const uint64_t end_index = ComputeCommittedEndIndex();
   const bool is_complete =
-      IsTailKnown() && FindFirstMissingIndex(entries, stream_.start_index) >= end_index;
+      IsTailKnown() && record_indexes.FindFirstAbsent(stream_.start_index) >= end_index;
   stream_.has_lost_records = !is_complete && IsSettled(0) && IsSettled(1);
   if (!is_complete) co_return std::nullopt;
 
-  const size_t committed_count = end_index - stream_.start_index;
-  while (entries.size() > committed_count && IsKnownUncommitted(entries.back().index)) {
-    entries.pop_back();
+  std::vector<Redirect> tail_entries;
+  for (uint64_t index = end_index; index < record_indexes.end() && !IsKnownUncommitted(index);
+       ++index) {
+    if (record_indexes.Contains({index, 1})) {
+      tail_entries.push_back(records_[index - stream_.start_index]);
+    }
   }
-  Result<std::vector<LogRecord>> tail =
-      co_await ReadTail(std::span(entries).subspan(committed_count));
+  Result<std::vector<LogRecord>> tail = co_await ReadTail(tail_entries);
   if (!tail || stream_.has_lost_records) co_return std::nullopt;
-  entries.resize(committed_count);
+  records_.resize(end_index - stream_.start_index);
   stream_.committed_end_index = end_index;
-  co_return RecoveredStream{std::move(entries), *std::move(tail)};
+  co_return RecoveredStream{std::move(records_), *std::move(tail)};
 }
 
-Task<Result<std::vector<LogRecord>>> StreamRecovery::ReadTail(
-    std::span<const LogIndexEntry> entries) {
+Task<Result<std::vector<LogRecord>>> StreamRecovery::ReadTail(std::span<const Redirect> entries) {
   std::vector<LogRecord> records;
   std::vector<Result<Payload>> results(entries.size());
   TaskScope reads;
@@ -158,7 +157,7 @@ Task<Result<std::vector<LogRecord>>> StreamRecovery::ReadTail(
       co_return ForwardError(results[index]);
     }
     if (results[index]) {
-      records.push_back({entries[index].version, entries[index].range, *results[index]});
+      records.push_back({entries[index].version, entries[index].range(), *results[index]});
     } else {
       // A committed record would have an intact copy on one of the members.
       volume_.RecordProbe("manager.recovery_dropped_record");
@@ -167,7 +166,7 @@ Task<Result<std::vector<LogRecord>>> StreamRecovery::ReadTail(
   co_return records;
 }
 
-Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& result) {
+Task<> StreamRecovery::ReadTailRecord(Redirect entry, Result<Payload>& result) {
   result = std::unexpected(Error{ErrorCode::kNotFound});
   bool may_be_lost = false;
   const size_t first_member = indexes_[0] ? 0 : 1;
@@ -176,10 +175,10 @@ Task<> StreamRecovery::ReadTailRecord(LogIndexEntry entry, Result<Payload>& resu
     if (disk.IsAvailable()) {
       const ReadLogRequest request{.disk_index = disk.id.index,
                                    .stream = stream_.id,
-                                   .pieces = {{entry.index, entry.range}}};
+                                   .pieces = {{entry.index, entry.range()}}};
       auto response = co_await volume_.CallNode(disk, disk.boot_id, request,
                                                 kReadTimeout * read_timeout_factor_);
-      if (response && response->data.size() == entry.range.length) {
+      if (response && response->data.size() == entry.length) {
         result = std::move(response->data);
         co_return;
       }
@@ -200,7 +199,7 @@ void StreamRecovery::VerifyMembers() {
     const std::optional<MemberIndex>& index = indexes_[member];
     if (!index) {
       volume_.RecordProbe("manager.recovered_from_one_member");
-    } else if (FindFirstMissingIndex(index->entries, stream_.start_index) <
+    } else if (index->record_indexes.FindFirstAbsent(stream_.start_index) <
                stream_.committed_end_index) {
       streams_.MarkDamaged(stream_);
     } else {

@@ -12,7 +12,7 @@ namespace spindown::manager {
 
 struct RecoveredStream {
   // Every index from the stream's start index to its committed end index, unless it is abandoned.
-  std::vector<LogIndexEntry> committed_entries;
+  StreamRecords committed_records;
   // The records above those. Some may have been acknowledged, so all of them must be re-logged.
   std::vector<LogRecord> tail;
 };
@@ -42,12 +42,12 @@ class StreamRecovery {
   bool IsTailKnown() const;
   bool IsKnownUncommitted(uint64_t record_index) const;
   uint64_t ComputeCommittedEndIndex() const;
-  std::vector<LogIndexEntry> MergeIndexes() const;
+  RangeSet MergeIndexes() const;
   RecoveredStream SalvageRecords();
   Task<std::optional<RecoveredStream>> TryRecover();
-  Task<Result<std::vector<LogRecord>>> ReadTail(std::span<const LogIndexEntry> entries);
+  Task<Result<std::vector<LogRecord>>> ReadTail(std::span<const Redirect> entries);
   // `result` is kNotFound if neither member has an intact copy, and kUnavailable if one may have.
-  Task<> ReadTailRecord(LogIndexEntry entry, Result<Payload>& result);
+  Task<> ReadTailRecord(Redirect entry, Result<Payload>& result);
   void VerifyMembers();
   void ReportWaits();
 
@@ -56,6 +56,7 @@ class StreamRecovery {
   Stream& stream_;
   int read_timeout_factor_ = 1;
   std::array<std::optional<MemberIndex>, 2> indexes_;
+  StreamRecords records_;  // A superset of those in `indexes_`.
   // The member's log was emptied or rolled back after the stream opened, so its index does not
   // show where the stream ends.
   std::array<bool, 2> was_reset_{};

@@ -60,12 +60,13 @@ Task<bool> CopyVerifier::VerifyMember(StreamId stream_id, size_t member) {
   Stream* stream = streams_.FindStream(stream_id);
   if (stream == nullptr || !stream->disks[member]->IsAvailable()) co_return true;
   if (!stream->end_index) co_return false;
-  const Result<MemberIndex> index = co_await FetchMemberIndex(volume_, *stream, member);
+  const Result<MemberIndex> index =
+      co_await FetchMemberIndex(volume_, *stream, member, /*records=*/nullptr);
   stream = streams_.FindStream(stream_id);
   if (!index || stream == nullptr) co_return false;
   volume_.RecordProbe("manager.stream_member_verified");
   stream->verified_boot_ids[member] = index->boot_id;
-  if (FindFirstMissingIndex(index->entries, stream->start_index) < stream->committed_end_index) {
+  if (index->record_indexes.FindFirstAbsent(stream->start_index) < stream->committed_end_index) {
     streams_.MarkDamaged(*stream);
   }
   co_return true;

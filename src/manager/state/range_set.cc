@@ -33,6 +33,11 @@ bool RangeSet::Contains(ByteRange range) const {
   return next != ranges_.end() && next->Contains(range);
 }
 
+uint64_t RangeSet::FindFirstAbsent(uint64_t offset) const {
+  const auto next = std::ranges::upper_bound(ranges_, offset, {}, &ByteRange::end);
+  return next != ranges_.end() && next->offset <= offset ? next->end() : offset;
+}
+
 RangeSet::Ranges RangeSet::FindPresent(ByteRange range) const {
   Ranges present;
   for (auto next = std::ranges::upper_bound(ranges_, range.offset, {}, &ByteRange::end);

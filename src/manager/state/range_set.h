@@ -9,7 +9,7 @@
 
 namespace spindown::manager {
 
-// A small set of bytes, as sorted ranges that neither overlap nor touch.
+// A small set of offsets or indexes, as sorted ranges that neither overlap nor touch.
 class RangeSet {
  public:
   using Ranges = absl::InlinedVector<ByteRange, 1>;
@@ -19,11 +19,16 @@ class RangeSet {
 
   const std::vector<ByteRange>& ranges() const { return ranges_; }
 
+  // Above every element.
+  uint64_t end() const { return ranges_.empty() ? 0 : ranges_.back().end(); }
+
   // Both require a nonempty `range`.
   void Insert(ByteRange range);
   void Erase(ByteRange range);
 
   bool Contains(ByteRange range) const;
+  // Returns the lowest value from `offset` that is not in the set.
+  uint64_t FindFirstAbsent(uint64_t offset) const;
   // These return the parts of `range` that are in the set, and those that are not.
   Ranges FindPresent(ByteRange range) const;
   Ranges FindAbsent(ByteRange range) const;

@@ -77,9 +77,27 @@ void Run::SortHomes(std::span<const DiskId> disks) {
 
 void Run::ApplyRecord(const Redirect& record, TimePoint model_time) {
   SPINDOWN_CHECK(record.version >= last_version_ && range_.Contains(record.range()));
+  AssignRecord(record, model_time);
+}
+
+void Run::MergeRecord(const Redirect& record, TimePoint model_time) {
+  SPINDOWN_CHECK(record.version > min_watermark_ && range_.Contains(record.range()));
+  absl::InlinedVector<Redirect, 2> newest_parts;
+  uint64_t offset = record.offset;
+  redirects_.VisitRange(record.range(), [&](const Redirect& entry) {
+    if (entry.version < record.version) return true;
+    if (offset < entry.offset) newest_parts.push_back(record.Clip(offset, entry.offset));
+    offset = entry.end();
+    return true;
+  });
+  if (offset < record.end()) newest_parts.push_back(record.Clip(offset, record.end()));
+  for (const Redirect& part : newest_parts) AssignRecord(part, model_time);
+}
+
+void Run::AssignRecord(const Redirect& record, TimePoint model_time) {
   for (Home& home : homes_) {
     if (record.version <= home.watermark) continue;
-    if (!HasPendingData(home)) {
+    if (!HasPendingData(home) || record.version <= home.pending_after) {
       home.pending_after = {record.version.value - 1};
       home.pending_since = model_time;
     }
@@ -94,7 +112,7 @@ void Run::ApplyRecord(const Redirect& record, TimePoint model_time) {
       }
     });
   });
-  last_version_ = record.version;
+  last_version_ = std::max(last_version_, record.version);
   AddPin(record);
 }
 

@@ -91,6 +91,9 @@ class Run {
 
   // Adds a committed record. Requires a version of at least last_version().
   void ApplyRecord(const Redirect& record, TimePoint model_time);
+  // Adds the parts of a committed record for which the map has no equal or higher version.
+  // Requires a version above min_watermark() and above that of every pass.
+  void MergeRecord(const Redirect& record, TimePoint model_time);
   // Points the entries in copy.range() that still have copy.version to the location of `copy`.
   void RelocateRecord(const Redirect& copy);
   // Makes pins() exact.
@@ -110,6 +113,7 @@ class Run {
  private:
   template <typename Update>
   void UpdateRedirects(Update update);
+  void AssignRecord(const Redirect& record, TimePoint model_time);
   void AddPin(const Redirect& entry);
   void EraseReclaimedEntries();
 

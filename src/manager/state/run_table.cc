@@ -62,22 +62,21 @@ size_t RunTable::FindRunIndex(uint64_t offset) const {
   return entry - run_lookup_.begin();
 }
 
-void RunTable::ApplyRecord(const Redirect& entry, TimePoint model_time) {
-  FindRun(entry.offset).ApplyRecord(entry, model_time);
+void RunTable::MergeRecord(const Redirect& entry, TimePoint model_time) {
+  FindRun(entry.offset).MergeRecord(entry, model_time);
+  MarkWritten(entry);
+}
+
+void RunTable::MarkWritten(const Redirect& entry) {
   if (!entry.is_zero) allocation_.MarkWritten(entry.range());
   if (entry.version > loss_version_) lost_ranges_.Erase(entry.range());
 }
 
 void RunTable::ApplyNextRecord(const Redirect& entry) {
-  ApplyRecord(entry, volume_.model_clock().GetTime());
+  FindRun(entry.offset).ApplyRecord(entry, volume_.model_clock().GetTime());
+  MarkWritten(entry);
   committed_version_ = entry.version;
   if (entry.is_zero && !volume_.record().is_preallocated) allocation_.MarkZeroed(entry.range());
-}
-
-double RunTable::GetBacklogFraction() const {
-  const ManagerConfig& config = volume_.config();
-  return std::max(static_cast<double>(backlog_.entry_count) / config.max_map_entry_count,
-                  static_cast<double>(backlog_.data_size) / config.max_offloaded_size);
 }
 
 bool RunTable::MarkLost(ByteRange range) {

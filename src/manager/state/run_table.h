@@ -41,15 +41,14 @@ class RunTable {
   // Every version up to this one is committed and applied, and no higher one is applied.
   Version committed_version() const { return committed_version_; }
   void set_committed_version(Version version) { committed_version_ = version; }
-  // Applies a committed record to its run and to the allocation map, in the version order of that
-  // run. A recovery sets committed_version() after it has applied the records of every run.
-  void ApplyRecord(const Redirect& entry, TimePoint model_time);
+  // Applies a committed record to its run and to the allocation map, in any order. A recovery sets
+  // committed_version() after it has merged all records.
+  void MergeRecord(const Redirect& entry, TimePoint model_time);
   // Likewise for the successor of committed_version().
   void ApplyNextRecord(const Redirect& entry);
 
   const AllocationMap& allocation() const { return allocation_; }
   const Backlog& backlog() const { return backlog_; }
-  double GetBacklogFraction() const;
 
   const RangeSet& lost_ranges() const { return lost_ranges_; }
   // Gives up `range`, whose latest version has no intact copy, so that reclaim and repair of the
@@ -75,6 +74,8 @@ class RunTable {
     uint64_t end_offset = 0;
     Run* run = nullptr;
   };
+
+  void MarkWritten(const Redirect& entry);
 
   VolumeContext& volume_;
   std::vector<RunLookupEntry> run_lookup_;

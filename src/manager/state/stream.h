@@ -38,6 +38,8 @@ struct Stream : StreamRecord {
   uint64_t release_end_index = 0;
   double release_fill_fraction = 0;  // Of the fuller member.
   TimePoint release_expiry;
+  // The records below it are mostly superseded, and are released to shorten a recovery.
+  uint64_t compaction_end_index = 0;
 
   bool IsOpen() const { return !opening_node_revisions && !end_index; }
   // The stream predates a change of labels, an upgrade, or the return of a second rack.

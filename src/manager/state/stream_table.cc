@@ -76,10 +76,12 @@ std::map<StreamId, uint64_t> StreamTable::ComputeStartIndexes(const RunTable& ru
 }
 
 void StreamTable::TruncateStreams(const RunTable& runs) {
+  record_count_ = 0;
   for (const auto [stream_id, start_index] : ComputeStartIndexes(runs)) {
     Stream& stream = streams_.at(stream_id);
     SPINDOWN_CHECK(start_index >= stream.start_index);
     stream.start_index = start_index;
+    record_count_ += stream.committed_end_index - start_index;
     if (stream.end_index == start_index) streams_.erase(stream_id);
   }
 }

@@ -26,6 +26,11 @@ class StreamTable {
   auto& GetStream(this auto& self, StreamId stream_id) { return self.streams_.at(stream_id); }
   bool UsesDisk(DiskId disk) const;
 
+  // The committed records that are not truncated, which a recovery must read.
+  uint64_t record_count() const { return record_count_; }
+  // Call this when a committed end index has increased by `count`, except in a recovery.
+  void AddCommittedRecords(uint64_t count) { record_count_ += count; }
+
   // Assigns `record` its ID.
   Stream& AddStream(StreamRecord record);
   template <typename Predicate>
@@ -46,6 +51,7 @@ class StreamTable {
   VolumeContext& volume_;
   std::map<StreamId, Stream> streams_;
   StreamId next_stream_id_ = 1;
+  uint64_t record_count_ = 0;
 };
 
 }  // namespace spindown::manager

@@ -123,7 +123,7 @@ VolumeReport BuildVolumeReport(const VolumeContext& volume, const RunTable& runs
       .phase = volume.phase(),
       .record_revision = volume.record_revision(),
       .offloaded_bytes = runs.backlog().entry_count > 0 ? GetWorkSize(runs.backlog().data_size) : 0,
-      .backlog_fraction = runs.GetBacklogFraction(),
+      .backlog_fraction = pressure.GetBacklogFraction(),
       .are_writes_delayed = pressure.AreWritesDelayed()};
   const TimePoint now = volume.model_clock().GetTime();
   auto placement = volume.record().runs.begin();

@@ -1,26 +1,35 @@
 #pragma once
 
-#include "manager/state/run_table.h"
+#include "manager/state/stream_table.h"
 
 namespace spindown::manager {
 
-// Whether the writes of a volume are delayed until reclaim frees space.
+// Compares the logged data of a volume with its bounds, and decides whether its writes are delayed
+// until reclaim frees space.
 class WritePressure {
  public:
-  WritePressure(VolumeContext& volume, const RunTable& runs) : volume_(volume), runs_(runs) {}
+  WritePressure(VolumeContext& volume, const RunTable& runs, const StreamTable& streams)
+      : volume_(volume), runs_(runs), streams_(streams) {}
 
   bool is_short_of_log_space() const { return is_short_of_log_space_; }
-  void SetShortOfLogSpace(bool is_short) {
-    if (is_short && !is_short_of_log_space_) {
-      volume_.reclaim_requested().Notify();
-      volume_.host().request_report();
-    }
-    is_short_of_log_space_ = is_short;
-  }
+  void SetShortOfLogSpace(bool is_short);
 
+  // The thresholds that the backlog has reached.
+  struct Levels {
+    int reclaim = 0;
+    int relog = 0;
+  };
+  Levels GetLevels() const;
+  // Wakes reclaim and re-logging if commits have raised their levels above `previous`.
+  void NotifyRaisedLevels(Levels previous);
+
+  // The highest ratio to its bound of the map entries, their data and the untruncated records.
+  double GetBacklogFraction() const;
+  // True if superseded records should be truncated, long before their bound needs a reclaim.
+  bool HasManyRecords() const;
   // If true, reclaim overrides the power policy.
   bool AreWritesDelayed() const {
-    return is_short_of_log_space_ || runs_.GetBacklogFraction() >= kThrottleThreshold;
+    return is_short_of_log_space_ || GetBacklogFraction() >= kThrottleThreshold;
   }
   // True if `home` must be brought up to date even if that wakes its disk or boots its node.
   bool IsReclaimForced(const Run& run, const Home& home) const {
@@ -30,6 +39,7 @@ class WritePressure {
  private:
   VolumeContext& volume_;
   const RunTable& runs_;
+  const StreamTable& streams_;
   bool is_short_of_log_space_ = false;
 };
 

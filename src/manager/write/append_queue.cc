@@ -148,6 +148,8 @@ Task<> AppendQueue::AwaitCommits() {
 }
 
 void AppendQueue::HandleCommit(uint64_t first_position, uint64_t count, LogLocation first) {
+  const WritePressure::Levels levels = pressure_.GetLevels();
+  streams_.AddCommittedRecords(count);
   for (uint64_t position = first_position; position < first_position + count; ++position) {
     const LogLocation location{first.stream, first.index + (position - first_position)};
     if (position < first_position_ || queue_[position - first_position_].early_location) {
@@ -167,6 +169,7 @@ void AppendQueue::HandleCommit(uint64_t first_position, uint64_t count, LogLocat
     CommitOldestRecord(location);
   }
   committer_.ScheduleProgressCommit();
+  pressure_.NotifyRaisedLevels(levels);
   stream_wait_.reset();
   committed_.NotifyAll();
   if (sent_end_position_ < end_position()) send_requested_.NotifyOne();

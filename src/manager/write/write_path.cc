@@ -245,7 +245,7 @@ bool WritePath::AdmitWrite(const AcceptedWrite& write) {
     return wait_for(WaitReason::kLogPair);
   }
   if (appender->fill_fraction() >= kFullThreshold) return wait_for(WaitReason::kLogSpace);
-  const double fill_fraction = std::max(appender->fill_fraction(), runs_.GetBacklogFraction());
+  const double fill_fraction = std::max(appender->fill_fraction(), pressure_.GetBacklogFraction());
   if (fill_fraction >= kFullThreshold) return wait_for(WaitReason::kReclaim);
 
   admission_wait_.reset();
@@ -298,7 +298,9 @@ Task<> WritePath::RunBackpressureLoop() {
 }
 
 void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
-  ApplyRecord(record, location);
+  runs_.ApplyNextRecord(
+      Redirect::Make(record.range, record.data.empty(), record.version, location));
+  cache_.ApplyRecord(record);
   stall_start_time_.reset();
   metrics_.CountWrittenBytes(record.data.size());
   if (record.range.end() != writes_.front().range.end()) return;
@@ -306,21 +308,6 @@ void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
   CompleteWrite(writes_.front(), EmptyResponse{});
   writes_.pop_front();
   --sent_write_count_;
-}
-
-void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
-  const double previous_fraction = runs_.GetBacklogFraction();
-  runs_.ApplyNextRecord(
-      Redirect::Make(record.range, record.data.empty(), record.version, location));
-  cache_.ApplyRecord(record);
-  const double fraction = runs_.GetBacklogFraction();
-  const auto has_reached = [&](double threshold) {
-    return previous_fraction < threshold && fraction >= threshold;
-  };
-  if (previous_fraction == 0 || has_reached(kLazyBacklogThreshold) ||
-      has_reached(kThrottleThreshold)) {
-    volume_.reclaim_requested().Notify();
-  }
 }
 
 }  // namespace spindown::manager

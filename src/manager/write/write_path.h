@@ -60,7 +60,6 @@ class WritePath final : private CommitListener {
   void SendNextRecord(AcceptedWrite& write);
   Task<> RunBackpressureLoop();
   void HandleCommit(const LogRecord& record, LogLocation location) override;
-  void ApplyRecord(const LogRecord& record, LogLocation location);
 
   VolumeContext& volume_;
   RunTable& runs_;

@@ -1,0 +1,45 @@
+#include "manager/state/write_pressure.h"
+
+#include <algorithm>
+
+namespace spindown::manager {
+namespace {
+
+constexpr uint64_t kCompactionDivisor = 4;
+
+}  // namespace
+
+void WritePressure::SetShortOfLogSpace(bool is_short) {
+  if (is_short && !is_short_of_log_space_) {
+    volume_.reclaim_requested().Notify();
+    volume_.host().request_report();
+  }
+  is_short_of_log_space_ = is_short;
+}
+
+WritePressure::Levels WritePressure::GetLevels() const {
+  const double fraction = GetBacklogFraction();
+  return {.reclaim = (runs_.backlog().entry_count > 0 ? 1 : 0) +
+                     (fraction >= kLazyBacklogThreshold ? 1 : 0) +
+                     (fraction >= kThrottleThreshold ? 1 : 0),
+          .relog = HasManyRecords() ? 1 : 0};
+}
+
+void WritePressure::NotifyRaisedLevels(Levels previous) {
+  const Levels levels = GetLevels();
+  if (levels.reclaim > previous.reclaim) volume_.reclaim_requested().Notify();
+  if (levels.relog > previous.relog) volume_.relog_requested().Notify();
+}
+
+double WritePressure::GetBacklogFraction() const {
+  const ManagerConfig& config = volume_.config();
+  const uint64_t count = std::max(runs_.backlog().entry_count, streams_.record_count());
+  return std::max(static_cast<double>(count) / config.max_map_entry_count,
+                  static_cast<double>(runs_.backlog().data_size) / config.max_offloaded_size);
+}
+
+bool WritePressure::HasManyRecords() const {
+  return streams_.record_count() >= volume_.config().max_map_entry_count / kCompactionDivisor;
+}
+
+}  // namespace spindown::manager
