@@ -7,11 +7,6 @@ void Encoder::Write(const std::string& value) {
   fields += value;
 }
 
-void Encoder::Write(const Payload& value) {
-  WriteVarint(value.size());
-  attachment.Append(value);
-}
-
 void Decoder::Read(std::string& value) {
   const uint64_t size = ReadVarint();
   if (size > fields_.size()) {
@@ -22,21 +17,11 @@ void Decoder::Read(std::string& value) {
   fields_.remove_prefix(size);
 }
 
-void Decoder::Read(Payload& value) {
-  const uint64_t size = ReadVarint();
-  if (size > attachment_.size() - attachment_offset_) {
-    SetError(ErrorCode::kCorrupt);
-    return;
-  }
-  value = attachment_.Slice(attachment_offset_, size);
-  attachment_offset_ += size;
-}
-
 Result<> Decoder::Finish() const {
   if (error_ == ErrorCode::kUnsupportedVersion) {
     return MakeError(*error_, "encoded data has fields of a newer release; upgrade spindown");
   }
-  if (error_ || !fields_.empty() || attachment_offset_ != attachment_.size()) {
+  if (error_ || !fields_.empty()) {
     return MakeError(ErrorCode::kCorrupt, "encoded data is malformed");
   }
   return {};

@@ -18,8 +18,6 @@
 #include <type_traits>
 #include <utility>
 
-#include "base/check.h"
-#include "base/payload.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -34,10 +32,9 @@ concept Sequence = requires(T sequence) { sequence.emplace_back(); };
 
 }  // namespace codec_internal
 
-// Encodes values into `fields`. The contents of Payload values go to `attachment` without a copy.
+// Encodes values into `fields`.
 struct Encoder {
   std::string fields;
-  Payload attachment;
 
   template <typename T>
   void Write(const T& value) {
@@ -61,7 +58,6 @@ struct Encoder {
   void Write(Duration value) { Write(value.count()); }
   void Write(WallTime value) { Write(value.time_since_epoch()); }
   void Write(const std::string& value);
-  void Write(const Payload& value);
 
   void WriteVarint(uint64_t value) {
     constexpr size_t kMaxVarintSize = 10;
@@ -78,8 +74,7 @@ struct Encoder {
 // The caller validates the range of enumerations.
 class Decoder {
  public:
-  explicit Decoder(std::string_view fields, Payload attachment = {})
-      : fields_(fields), attachment_(std::move(attachment)) {}
+  explicit Decoder(std::string_view fields) : fields_(fields) {}
 
   template <typename T>
   void Read(T& value) {
@@ -106,7 +101,6 @@ class Decoder {
   void Read(Duration& value) { value = Duration(Read<Duration::rep>()); }
   void Read(WallTime& value) { value = WallTime(Read<Duration>()); }
   void Read(std::string& value);
-  void Read(Payload& value);
 
   template <typename T>
   T Read() {
@@ -133,23 +127,19 @@ class Decoder {
   void SetError(ErrorCode code);
 
   std::string_view fields_;
-  Payload attachment_;
-  uint64_t attachment_offset_ = 0;
   std::optional<ErrorCode> error_;
 };
 
-// Requires a `value` without Payload contents.
 template <typename T>
 std::string EncodeToString(const T& value) {
   Encoder encoder;
   encoder.Write(value);
-  SPINDOWN_CHECK(encoder.attachment.empty());
   return std::move(encoder.fields);
 }
 
 template <typename T>
-Result<T> DecodeFromString(std::string_view fields, Payload attachment = {}) {
-  Decoder decoder(fields, std::move(attachment));
+Result<T> DecodeFromString(std::string_view fields) {
+  Decoder decoder(fields);
   T value = decoder.Read<T>();
   if (const Result<> finished = decoder.Finish(); !finished) return ForwardError(finished);
   return value;

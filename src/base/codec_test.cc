@@ -58,14 +58,5 @@ TEST(CodecTest, OversizedIntegerOrElementCountIsCorrupt) {
   EXPECT_TRUE(HasError(DecodeFromString<std::vector<int>>(huge_number), ErrorCode::kCorrupt));
 }
 
-TEST(CodecTest, PayloadMustMatchItsAttachment) {
-  Encoder encoder;
-  encoder.Write(Payload::FromBytes("data"));
-  EXPECT_EQ(DecodeFromString<Payload>(encoder.fields, encoder.attachment).value().ToString(),
-            "data");
-  EXPECT_FALSE(DecodeFromString<Payload>(encoder.fields, Payload::FromBytes("dat")));
-  EXPECT_FALSE(DecodeFromString<Payload>(encoder.fields, Payload::FromBytes("datas")));
-}
-
 }  // namespace
 }  // namespace spindown

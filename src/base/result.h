@@ -28,7 +28,7 @@ enum class ErrorCode : uint8_t {
   kStaleHome,      // The home's durable watermark is lower than the request requires.
   kNotManager,     // The node does not manage the volume in the request's epoch.
   kNotLeader,      // The controller is not the elected leader.
-  kDetached,       // Another gateway has taken over the volume.
+  kDetached,       // A newer connection writes to the volume, or this one was fenced.
   kLimitExceeded,  // A documented limit or a queue bound was reached.
 };
 

@@ -25,6 +25,13 @@ fs::path GetLogDirectory(const fs::path& data_directory) {
   return data_directory / "member" / "wal";
 }
 
+// Removes and returns at most `max_size` bytes from the start of `input`.
+std::string_view ConsumeBytes(std::string_view& input, uint64_t max_size) {
+  const std::string_view bytes = input.substr(0, max_size);
+  input.remove_prefix(bytes.size());
+  return bytes;
+}
+
 // etcd's criterion for a record that it may truncate: its part of some sector holds only zeros.
 bool IsTorn(std::string_view bytes, uint64_t file_offset) {
   for (uint64_t size = kSectorSize - (file_offset % kSectorSize); !bytes.empty();

@@ -1,37 +1,26 @@
 #include "deployment/protobuf_fields.h"
 
+#include <protozero/pbf_reader.hpp>
+
 namespace spindown {
-namespace {
-
-uint64_t ConsumeVarint(std::string_view& input) {
-  uint64_t value = 0;
-  for (unsigned shift = 0; shift < 64 && !input.empty(); shift += 7) {
-    const uint64_t byte = static_cast<uint8_t>(ConsumeBytes(input, 1).front());
-    value |= (byte & 0x7FU) << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
-}
-
-}  // namespace
-
-std::string_view ConsumeBytes(std::string_view& input, uint64_t max_size) {
-  const std::string_view bytes = input.substr(0, max_size);
-  input.remove_prefix(bytes.size());
-  return bytes;
-}
 
 ProtobufFields ParseProtobufFields(std::string_view input) {
-  constexpr uint64_t kLengthDelimited = 2;
+  using enum protozero::pbf_wire_type;
   ProtobufFields message;
-  while (!input.empty()) {
-    const uint64_t tag = ConsumeVarint(input);
-    const uint64_t integer = ConsumeVarint(input);
-    const std::string_view bytes = ConsumeBytes(input, tag % 8 == kLengthDelimited ? integer : 0);
-    if (const uint64_t field = tag / 8; field < ProtobufFields::kFieldCount) {
-      message.integers[field] = integer;
-      message.bytes[field] = bytes;
+  try {
+    for (protozero::pbf_reader reader(input.data(), input.size()); reader.next();) {
+      const uint32_t number = reader.tag();
+      if (number < ProtobufFields::kFieldCount && reader.has_wire_type(varint)) {
+        message.integers[number] = reader.get_uint64();
+      } else if (number < ProtobufFields::kFieldCount && reader.has_wire_type(length_delimited)) {
+        const protozero::data_view bytes = reader.get_view();
+        message.bytes[number] = {bytes.data(), bytes.size()};
+      } else {
+        reader.skip();
+      }
     }
+  } catch (const protozero::exception&) {
+    return message;
   }
   return message;
 }

@@ -14,11 +14,7 @@ struct ProtobufFields {
   std::array<std::string_view, kFieldCount> bytes{};
 };
 
-// Removes and returns at most `max_size` bytes from the start of `input`.
-std::string_view ConsumeBytes(std::string_view& input, uint64_t max_size);
-
-// Supports only varint and length-delimited fields, like the messages in etcd's files. Malformed
-// input yields arbitrary fields.
+// Keeps varint and length-delimited fields. Malformed input yields the fields before the error.
 ProtobufFields ParseProtobufFields(std::string_view input);
 
 }  // namespace spindown
