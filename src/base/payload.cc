@@ -7,9 +7,21 @@ namespace spindown {
 
 BufferPtr Buffer::Allocate(size_t size) {
   if (size < kMinAlignedSize) return ::new (::operator new(sizeof(Buffer) + size)) Buffer(size);
-  auto* const buffer = ::new (::operator new(sizeof(Buffer) + kAlignment + size)) Buffer(size);
-  buffer->padding_size_ = -reinterpret_cast<uintptr_t>(buffer + 1) % kAlignment;
+  // A header or padding would move a power of two to the allocator's next size, which is 25% more.
+  auto* const buffer = ::new (::operator new(sizeof(Buffer))) Buffer(size);
+  void* block = ::operator new(size);
+  if (reinterpret_cast<uintptr_t>(block) % kAlignment != 0) {
+    ::operator delete(block);
+    block = ::operator new(size + kAlignment);
+  }
+  buffer->padding_size_ = -reinterpret_cast<uintptr_t>(block) % kAlignment;
+  buffer->bytes_ = static_cast<char*>(block) + buffer->padding_size_;
   return buffer;
+}
+
+void Buffer::Free(Buffer* buffer) {
+  if (buffer->size_ >= kMinAlignedSize) ::operator delete(buffer->bytes_ - buffer->padding_size_);
+  ::operator delete(buffer);
 }
 
 Payload Payload::FromBytes(std::string_view bytes) {

@@ -4,6 +4,7 @@
 #include <boost/container/vector.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -26,24 +27,32 @@ class alignas(16) Buffer {
 
   // The contents are uninitialized. Do not modify a range after a Payload refers to it.
   static boost::intrusive_ptr<Buffer> Allocate(size_t size);
+  // The memory that Allocate takes, with an allocator that rounds to three significant bits.
+  static constexpr uint64_t GetMemorySize(uint64_t size) {
+    const uint64_t mask = (std::bit_floor(size | 64U) / 4) - 1;
+    return size == 0 ? 0 : sizeof(Buffer) + ((size + mask) & ~mask);
+  }
 
-  std::span<char> bytes() { return {reinterpret_cast<char*>(this + 1) + padding_size_, size_}; }
+  std::span<char> bytes() { return {bytes_, size_}; }
   bool is_shared() const { return reference_count_ > 1; }
   // The CRC32C of all bytes. It may be set once a Payload refers to all of them.
   std::optional<uint32_t>& cached_crc32c() { return cached_crc32c_; }
 
  private:
-  explicit Buffer(size_t size) : size_(size) {}
+  explicit Buffer(size_t size) : bytes_(reinterpret_cast<char*>(this + 1)), size_(size) {}
+
+  static void Free(Buffer* buffer);
 
   // NOLINTBEGIN(readability-identifier-naming): boost::intrusive_ptr requires these names.
   friend void intrusive_ptr_add_ref(Buffer* buffer) { ++buffer->reference_count_; }
   friend void intrusive_ptr_release(Buffer* buffer) {
-    if (--buffer->reference_count_ == 0) ::operator delete(buffer);
+    if (--buffer->reference_count_ == 0) Free(buffer);
   }
   // NOLINTEND(readability-identifier-naming)
 
   uint32_t reference_count_ = 0;
-  uint32_t padding_size_ = 0;
+  uint32_t padding_size_ = 0;  // Before `bytes_`, in their allocation.
+  char* bytes_;
   size_t size_;
   std::optional<uint32_t> cached_crc32c_;
 };

@@ -31,6 +31,8 @@ class HomeGeometry {
   uint64_t GetMaxPartlyValidUnitCount() const;
   // Bounds the memory of the loaded pages. It holds all pages of kMaxUnitSize.
   uint64_t GetPageCacheSize() const;
+  // With the changes that the pages lack.
+  uint64_t GetTableMemorySize() const { return GetPageCacheSize() + (2 * GetJournalSize()); }
 
  private:
   uint64_t GetJournalSize() const;

@@ -42,9 +42,11 @@ Task<Result<>> HomeTable::Mount() {
   if (!has_checkpoint) checkpoint = co_await BuildFirstCheckpoint(*new_layout);
   if (!checkpoint) co_return ForwardError(checkpoint);
 
-  units_.emplace(
-      UnitTableOptions{options_.device, options_.runtime.probes, geometry_, options_.report_damage},
-      *checkpoint);
+  const auto page_cache_size = static_cast<uint64_t>(geometry_.GetPageCacheSize() *
+                                                     options_.runtime.memory.checksum_fraction());
+  units_.emplace(UnitTableOptions{options_.device, options_.runtime.probes, geometry_,
+                                  options_.report_damage, page_cache_size},
+                 *checkpoint);
   homes_.clear();
   for (const HomeEntry& entry : checkpoint->homes) homes_[entry.GetKey()] = entry;
   if (!has_checkpoint) co_return {};

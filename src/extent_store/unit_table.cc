@@ -138,7 +138,7 @@ Task<Result<bool>> UnitTable::PrefetchPage(IoContext context) {
     Page* const page = FindPage(prefetch_index_++);
     if (page == nullptr || page->contents) continue;
     if (!page->reference.is_format2 &&
-        loaded_size_ + page->reference.size > options_.geometry.GetPageCacheSize()) {
+        loaded_size_ + page->reference.size > options_.page_cache_size) {
       continue;
     }
     const Result<> loaded = co_await LoadPage(*page, context);
@@ -306,8 +306,11 @@ Task<Result<>> UnitTable::WritePage(Page& page, IoContext context) {
   reference.is_format2 = false;
   if (bytes.empty()) co_return {};
   bytes.PadWithZeros(kMaxPhysicalSectorSize);
-  co_return co_await options_.device.WriteDurably(
+  page.is_being_written = true;
+  const Result<> written = co_await options_.device.WriteDurably(
       {{GetSlotRange(reference.page_index, reference.slot).offset, std::move(bytes)}}, context);
+  page.is_being_written = !written;  // After an error, only the memory has the page.
+  co_return written;
 }
 
 void UnitTable::SetContents(Page& page, TablePage contents) {
@@ -322,12 +325,12 @@ void UnitTable::SetContents(Page& page, TablePage contents) {
 }
 
 void UnitTable::EvictPages(uint64_t needed_size) {
-  const uint64_t cache_size = options_.geometry.GetPageCacheSize();
+  const uint64_t cache_size = options_.page_cache_size;
   for (size_t count = loaded_pages_.size(); count > 0 && loaded_size_ + needed_size > cache_size;
        --count) {
     Page* const page = loaded_pages_.front();
     loaded_pages_.pop_front();
-    if (page->is_unsaved || page->is_rewritten || page->reference.size == 0) {
+    if (page->is_unsaved || page->is_being_written || page->reference.size == 0) {
       loaded_pages_.push_back(page);
     } else {
       loaded_size_ -= page->contents->size();

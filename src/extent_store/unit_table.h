@@ -23,6 +23,7 @@ struct UnitTableOptions {
   HomeGeometry geometry;
   // Called with the device range of a page that fails its checksum.
   std::function<void(ByteRange)> report_damage;
+  uint64_t page_cache_size = 0;  // Bounds the memory of the loaded pages.
 };
 
 // The UnitState of every unit of a home region: stored pages, and the changes that they lack; see
@@ -71,6 +72,7 @@ class UnitTable {
     std::optional<TablePage> contents;
     PageReference reference;
     bool is_unsaved = false;
+    bool is_being_written = false;
     bool is_rewritten = false;  // No durable checkpoint has `reference`.
   };
 

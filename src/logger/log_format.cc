@@ -115,9 +115,4 @@ std::optional<LogFrame> ParseFrame(std::string_view bytes, uint64_t nonce) {
   return LogFrame{.body = body, .size = sizeof(prefix) + body.size()};
 }
 
-Payload PadToSector(Payload payload, uint64_t sector_size) {
-  payload.Append(Segment{.length = AlignUp(payload.size(), sector_size) - payload.size()});
-  return payload;
-}
-
 }  // namespace spindown

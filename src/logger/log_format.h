@@ -167,6 +167,4 @@ struct LogFrame {
 // Returns the frame at the start of `bytes`, unless it is damaged, incomplete or of another nonce.
 std::optional<LogFrame> ParseFrame(std::string_view bytes, uint64_t nonce);
 
-Payload PadToSector(Payload payload, uint64_t sector_size = kSectorSize);
-
 }  // namespace spindown

@@ -6,8 +6,23 @@ namespace spindown {
 namespace {
 
 constexpr uint64_t kMaxFetchedEntryCount = 65536;
+// With the unused parts of the deques' blocks.
+constexpr uint64_t kEntryMemorySize = 25;
+constexpr uint64_t kStreamMemorySize = 2 * kKiB;
 
 }  // namespace
+
+uint64_t StreamIndex::GetMemorySize() const {
+  static_assert(sizeof(Entry) < kEntryMemorySize);
+  return (entries_.size() * kEntryMemorySize) + (checksums_.size() * sizeof(uint32_t));
+}
+
+uint64_t StreamIndex::GetMaxRecordCount(uint64_t data_size, uint64_t memory_size) {
+  // A record just above kLogBlockSize has two checksums.
+  const uint64_t checksum_size = 2 * (data_size / kLogBlockSize) * sizeof(uint32_t);
+  return std::max<uint64_t>(
+      (memory_size - std::min(checksum_size, memory_size / 2)) / kEntryMemorySize, 1);
+}
 
 void StreamIndex::AddRecord(const RecordDescriptor& record, SegmentAllocator& segments) {
   committed_end_index_ = std::max(committed_end_index_, record.committed_end_index);
@@ -95,6 +110,16 @@ std::optional<uint64_t> StreamIndex::FindEndIndex(SegmentSequence sequence) cons
   return std::prev(next)->end_index;
 }
 
+uint64_t LogIndex::GetMemorySize() const {
+  return record_memory_size_ + (streams_.size() * kStreamMemorySize);
+}
+
+void LogIndex::AddRecord(LogStream& stream, const RecordDescriptor& record) {
+  record_memory_size_ -= stream.index.GetMemorySize();
+  stream.index.AddRecord(record, segments_);
+  record_memory_size_ += stream.index.GetMemorySize();
+}
+
 LogStream& LogIndex::FindOrAddStream(StreamKey key) {
   LogStream*& stream = stream_lookup_[key];
   if (stream == nullptr) {
@@ -107,7 +132,9 @@ LogStream& LogIndex::FindOrAddStream(StreamKey key) {
 void LogIndex::TruncateStream(StreamKey key, uint64_t start_index) {
   LogStream* stream = FindStream(key);
   if (stream == nullptr) return;
+  record_memory_size_ -= stream->index.GetMemorySize();
   stream->index.TruncateRecords(start_index, segments_);
+  record_memory_size_ += stream->index.GetMemorySize();
   if (start_index != TruncateLogRequest::kRemoveStream) return;
   stream_lookup_.erase(key);
   streams_.erase(key);

@@ -26,6 +26,9 @@ class StreamIndex {
  public:
   uint64_t start_index() const { return start_index_; }
   uint64_t live_bytes() const { return live_bytes_; }
+  uint64_t GetMemorySize() const;
+  // Returns the most records with `data_size` bytes in all whose indexes fit in `memory_size`.
+  static uint64_t GetMaxRecordCount(uint64_t data_size, uint64_t memory_size);
 
   // Adds a record of the open segment. Records arrive in index order, possibly with gaps. One below
   // the start index is ignored.
@@ -88,12 +91,15 @@ class LogIndex {
   SegmentAllocator& segments() { return segments_; }
   const SegmentAllocator& segments() const { return segments_; }
   const std::map<StreamKey, LogStream>& streams() const { return streams_; }
+  uint64_t GetMemorySize() const;
 
   LogStream* FindStream(StreamKey key) {
     const auto entry = stream_lookup_.find(key);
     return entry == stream_lookup_.end() ? nullptr : entry->second;
   }
   LogStream& FindOrAddStream(StreamKey key);
+  // See StreamIndex.
+  void AddRecord(LogStream& stream, const RecordDescriptor& record);
   // Ignores an unknown stream. TruncateLogRequest::kRemoveStream removes the stream.
   void TruncateStream(StreamKey key, uint64_t start_index);
 
@@ -102,6 +108,7 @@ class LogIndex {
   std::map<StreamKey, LogStream> streams_;  // Ordered, for deterministic iteration.
   absl::flat_hash_map<StreamKey, LogStream*> stream_lookup_;
   uint64_t last_generation_ = 0;
+  uint64_t record_memory_size_ = 0;  // The sum of StreamIndex::GetMemorySize.
 };
 
 }  // namespace spindown

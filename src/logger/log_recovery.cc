@@ -163,6 +163,7 @@ class LogRecovery {
     FrameEncoder encoder;
     for (const GroupTrailer& group : scanner->groups()) {
       head.summary.Append(encoder.EncodeFrame(open_segment.nonce, group));
+      head.record_count += group.records.size();
     }
     co_return head;
   }
@@ -253,7 +254,7 @@ class LogRecovery {
     for (const GroupTrailer& group : groups) {
       for (const RecordDescriptor& record : group.records) {
         if (!IsPlausible(record, segment)) continue;
-        index_.FindOrAddStream(record.key).index.AddRecord(record, index_.segments());
+        index_.AddRecord(index_.FindOrAddStream(record.key), record);
       }
     }
   }

@@ -14,6 +14,7 @@ struct LogHead {
   uint64_t table_sequence = 0;  // Of the last segment table.
   uint64_t offset = 0;          // Of the next group, in the open segment.
   Payload summary;              // Of the open segment so far.
+  uint64_t record_count = 0;    // Likewise.
 };
 
 // Rebuilds the empty `index` from the segment table, the summaries of the sealed segments and a

@@ -16,8 +16,9 @@ using testing::IsSupersetOf;
 class LogRecoveryTest : public LoggerFixture {
  protected:
   void OverwriteLog(uint64_t offset, Payload data = Payload::FromBytes("damage")) {
+    data.PadWithZeros(kSectorSize);
     ASSERT_TRUE(world_.RunToCompletion(disk().GetLogRegion().WriteDurably(
-        {{offset, PadToSector(std::move(data))}}, {.priority = IoPriority::kLogAppend})));
+        {{offset, std::move(data)}}, {.priority = IoPriority::kLogAppend})));
   }
   void WriteTable(const SegmentTable& table) {
     OverwriteLog(GetGeometry().table_area().offset,

@@ -23,7 +23,8 @@ class LogUpgradeTest : public LoggerFixture {
       const uint64_t group_size = MakeRecord(1, index).data.size() + kSectorSize;
       pieces.push_back(EncodeGroup(segment, range.end() - group_size, index++));
     }
-    pieces.push_back({0, PadToSector(FrameEncoder().EncodeFrame(kSegmentTableNonce, table))});
+    pieces.push_back({0, FrameEncoder().EncodeFrame(kSegmentTableNonce, table)});
+    for (WritePiece& piece : pieces) piece.data.PadWithZeros(kSectorSize);
     EXPECT_TRUE(world_.RunToCompletion(disk().GetLogRegion().WriteDurably(pieces, {})));
     RestartLogger();
     return index;
@@ -41,7 +42,7 @@ class LogUpgradeTest : public LoggerFixture {
                      .data_sector = static_cast<uint32_t>(offset / kSectorSize),
                      .data_checksums = ComputeLogChecksums(record.data)}}};
     record.data.Append(FrameEncoder().EncodeFrame(segment.nonce, group));
-    return {offset, PadToSector(record.data)};
+    return {offset, record.data};
   }
 };
 

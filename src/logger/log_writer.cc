@@ -14,33 +14,46 @@ constexpr uint32_t kRelocationReserveDivisor = 16;
 constexpr uint64_t kMaxFreedSegmentCountInTable = 8;
 
 Payload PadToPhysicalSector(Payload payload) {
-  return PadToSector(std::move(payload), kMaxPhysicalSectorSize);
+  payload.PadWithZeros(kMaxPhysicalSectorSize);
+  return payload;
 }
 
-}  // namespace
-
-uint64_t GetMaxStoredSize(const AppendLogRequest& request) {
+uint64_t SumRecordSpace(const AppendLogRequest& request, uint64_t min_record_space) {
   if (request.records.empty()) return 0;
   uint64_t size = 0;
-  for (const LogRecord& record : request.records) size += GetMaxStoredSize(record.data.size());
+  for (const LogRecord& record : request.records) {
+    size += std::max(GetMaxStoredSize(record.data.size()), min_record_space);
+  }
   // A group that ends inside the append ends its segment, or exceeds half of kMaxGroupSize.
   return size + ((1 + (size / (kMaxGroupSize / 2))) * kMaxGroupPaddingSize);
 }
 
-LogWriter::LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index,
-                     Runtime& runtime)
+}  // namespace
+
+uint64_t GetMaxStoredSize(const AppendLogRequest& request) { return SumRecordSpace(request, 0); }
+
+LogWriter::LogWriter(const LogGeometry& geometry, uint64_t max_group_size, uint64_t max_index_size,
+                     LogIndex& index, Runtime& runtime)
     : geometry_(geometry),
       max_group_size_(std::min(max_group_size, kMaxGroupSize)),
       max_stored_record_size_(GetMaxStoredSize(geometry_.max_record_size()) + kMaxGroupPaddingSize),
+      min_record_space_(std::min(geometry_.capacity() / StreamIndex::GetMaxRecordCount(
+                                                            geometry_.capacity(), max_index_size),
+                                 geometry_.max_record_size())),
       index_(index),
       runtime_(runtime) {}
+
+uint64_t LogWriter::GetNeededSize(const AppendLogRequest& request) const {
+  return SumRecordSpace(request, min_record_space_);
+}
 
 uint64_t LogWriter::GetAvailableSize(AppendClass append_class) const {
   const uint64_t free_count = index_.segments().GetFreeCount();
   const uint64_t reserved_count = GetReservedSegmentCount(append_class);
   if (free_count < reserved_count) return 0;
+  const uint64_t open_space = std::min(GetOpenSegmentSpace(), GetOpenRecordSpace());
   return ((free_count - reserved_count) * (geometry_.segment_size() - max_stored_record_size_)) +
-         (std::max(GetOpenSegmentSpace(), max_stored_record_size_) - max_stored_record_size_);
+         (std::max(open_space, max_stored_record_size_) - max_stored_record_size_);
 }
 
 uint64_t LogWriter::GetTotalSize(AppendClass append_class) const {
@@ -50,11 +63,14 @@ uint64_t LogWriter::GetTotalSize(AppendClass append_class) const {
 
 bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
   const uint64_t stored_size = group_stored_size_ + GetMaxStoredSize(data.size());
+  const bool is_segment_full = stored_size + kMaxGroupPaddingSize > GetOpenSegmentSpace() ||
+                               min_record_space_ > GetOpenRecordSpace();
   if (group_.records.empty()) {
-    if (stored_size + kMaxGroupPaddingSize > GetOpenSegmentSpace()) SwitchSegment();
-  } else if (stored_size + kMaxGroupPaddingSize > std::min(GetOpenSegmentSpace(), kMaxGroupSize)) {
+    if (is_segment_full) SwitchSegment();
+  } else if (is_segment_full || stored_size + kMaxGroupPaddingSize > kMaxGroupSize) {
     return false;
   }
+  ++head_.record_count;
   if (!data.empty()) {
     descriptor.data_sector = (head_.offset + group_data_.size()) / kSectorSize;
     descriptor.data_checksums = ComputeLogChecksums(data);
@@ -80,7 +96,7 @@ std::vector<WritePiece> LogWriter::FinishGroup() {
 void LogWriter::CommitGroup() {
   for (const RecordDescriptor& record : group_.records) {
     if (LogStream* stream = index_.FindStream(record.key)) {
-      stream->index.AddRecord(record, index_.segments());
+      index_.AddRecord(*stream, record);
     }
   }
   group_.records.clear();
@@ -112,6 +128,11 @@ uint64_t LogWriter::GetOpenSegmentSpace() const {
   return geometry_.GetSegmentRange(segment->index).end() - head_.offset - head_.summary.size();
 }
 
+uint64_t LogWriter::GetOpenRecordSpace() const {
+  const uint64_t size = geometry_.segment_size();
+  return size - std::min(head_.record_count * min_record_space_, size);
+}
+
 uint64_t LogWriter::GetReservedSegmentCount(AppendClass append_class) const {
   const auto get_reserve = [this](uint32_t divisor) {
     return std::max(kMinReservedSegmentCount, geometry_.segment_count() / divisor);
@@ -135,6 +156,7 @@ void LogWriter::SwitchSegment() {
   index_.segments().OpenSegment(runtime_.random() | 1U);
   head_.offset = geometry_.GetSegmentRange(index_.segments().open_segment()->index).offset;
   head_.summary = {};
+  head_.record_count = 0;
   group_pieces_ = EncodeTable();
   const ByteRange new_segment{head_.offset, geometry_.segment_size()};
   // A segment without live records is freed when it is sealed, and may be the new one.

@@ -17,13 +17,17 @@ uint64_t GetMaxStoredSize(const AppendLogRequest& request);
 // caller makes the pieces of each group or table durable before it starts the next one.
 class LogWriter {
  public:
-  LogWriter(const LogGeometry& geometry, uint64_t max_group_size, LogIndex& index,
-            Runtime& runtime);
+  // A segment takes only so many records that the index of a full log fits in `max_index_size`.
+  // That also bounds the index after a boot, when truncated records reappear.
+  LogWriter(const LogGeometry& geometry, uint64_t max_group_size, uint64_t max_index_size,
+            LogIndex& index, Runtime& runtime);
 
   void SetHead(LogHead head) { head_ = std::move(head); }
   const LogGeometry& geometry() const { return geometry_; }
 
-  // Appends whose GetMaxStoredSize adds up to at most this always fit, and leave the reserves of
+  // Like GetMaxStoredSize, but a short record counts as its share of a segment's records.
+  uint64_t GetNeededSize(const AppendLogRequest& request) const;
+  // Appends whose GetNeededSize adds up to at most this always fit, and leave the reserves of
   // the classes after `append_class` free.
   uint64_t GetAvailableSize(AppendClass append_class) const;
   // The available size of an empty log.
@@ -49,12 +53,15 @@ class LogWriter {
 
  private:
   uint64_t GetOpenSegmentSpace() const;
+  // The space that would remain in the open segment if each record took `min_record_space_`.
+  uint64_t GetOpenRecordSpace() const;
   uint64_t GetReservedSegmentCount(AppendClass append_class) const;
   void SwitchSegment();
 
   LogGeometry geometry_;
   uint64_t max_group_size_;
   uint64_t max_stored_record_size_;  // Bounds the unused space at the end of a segment.
+  uint64_t min_record_space_;        // The segment space that a shorter record counts as.
   LogIndex& index_;
   Runtime& runtime_;
   LogHead head_;

@@ -12,7 +12,6 @@
 namespace spindown {
 namespace {
 
-constexpr size_t kMaxQueuedAppendCount = 65536;
 // How far below logger.release_fill_fraction one round of release requests aims.
 constexpr double kReleaseHysteresis = 0.1;
 
@@ -41,13 +40,20 @@ std::unexpected<Error> MakeMissingRecordError(StreamKey key, uint64_t index) {
 Logger::Logger(LoggerOptions options)
     : options_(std::move(options)),
       index_(LogGeometry(options_.device.GetSize())),
-      writer_(LogGeometry(options_.device.GetSize()), options_.max_group_size, index_,
-              options_.runtime) {}
+      writer_(LogGeometry(options_.device.GetSize()), options_.max_group_size,
+              options_.max_index_size, index_, options_.runtime),
+      index_charge_(options_.runtime.memory, MemoryUse::kLogIndexes),
+      append_charge_(options_.runtime.memory, MemoryUse::kLogAppends) {}
 
 void Logger::AppendRecords(AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
   PrefetchObject(*this);
-  if (request.records.empty()) {
-    tasks_.Spawn(ReportFill(request.header, std::move(reply)));
+  if (request.records.empty()) return tasks_.Spawn(ReportFill(request.header, std::move(reply)));
+  if (const uint64_t size = GetMaxStoredSize(request);
+      !append_charge_.CanAddSize(size) ||
+      append_charge_.size() >= options_.config.max_queued_size) {
+    options_.runtime.probes.RecordHit("logger.queue_full");
+    reply.Send(MakeError(ErrorCode::kNoSpace, "the queue of the log is full: queued_size={}",
+                         append_charge_.size()));
   } else if (CanServe(request.header)) {
     EnqueueAppend(std::move(request), std::move(reply));
   } else {
@@ -113,6 +119,7 @@ void Logger::TruncateStream(StreamKey key, uint64_t start_index) {
   // The node collects garbage after the index has been rebuilt, which repeats a skipped truncation.
   if (!is_loaded()) return;
   index_.TruncateStream(key, start_index);
+  index_charge_.SetSize(index_.GetMemorySize());
   work_available_.NotifyOne();
 }
 
@@ -194,7 +201,10 @@ Task<> Logger::ReportFill(ManagerHeader header, Reply<AppendLogResponse> reply) 
 }
 
 Task<> Logger::AppendWhenServable(AppendLogRequest request, Reply<AppendLogResponse> reply) {
+  const uint64_t size = GetMaxStoredSize(request);
+  append_charge_.AddSize(size);
   const Result<> servable = co_await WaitUntilServable(request.header);
+  append_charge_.SubtractSize(size);
   if (servable) {
     EnqueueAppend(std::move(request), std::move(reply));
   } else {
@@ -209,7 +219,9 @@ void Logger::EnqueueAppend(AppendLogRequest&& request, Reply<AppendLogResponse>&
   }
   // A duplicate is queued too, which delays its reply until the original is durable.
   EpochFence::WriteGuard guard = options_.fence.BeginWrite(request.header);
-  queued_appends_.emplace_back(std::move(request), std::move(reply), std::move(guard));
+  const uint64_t size = std::max(GetMaxStoredSize(request), kMaxGroupPaddingSize);
+  append_charge_.AddSize(size);
+  queued_appends_.emplace_back(std::move(request), std::move(reply), std::move(guard), size);
   work_available_.NotifyOne();
 }
 
@@ -236,11 +248,9 @@ Result<> Logger::AcceptRecords(AppendLogRequest& request) {
     Result<> valid = ValidateRecord(record, writer_.geometry().max_record_size());
     if (!valid) return valid;
   }
-  const uint64_t queued_size = queued_size_ + GetMaxStoredSize(request);
-  const uint64_t size_limit =
-      std::min(writer_.GetAvailableSize(request.append_class), options_.config.max_queued_size);
-  if ((!request.records.empty() && queued_size > size_limit) ||
-      queued_appends_.size() >= kMaxQueuedAppendCount) {
+  const uint64_t queued_size = queued_size_ + writer_.GetNeededSize(request);
+  const uint64_t size_limit = writer_.GetAvailableSize(request.append_class);
+  if (!request.records.empty() && queued_size > size_limit) {
     options_.runtime.probes.RecordHit("logger.no_space");
     return MakeError(ErrorCode::kNoSpace, "the log is full: queued_size={} size_limit={}",
                      queued_size, size_limit);
@@ -263,6 +273,7 @@ Task<> Logger::RunWriter() {
   Result<LogHead> head = co_await RecoverLog(options_.device, index_, options_.runtime.probes);
   if (!head) co_return FailLog(head.error());
   writer_.SetHead(*std::move(head));
+  index_charge_.SetSize(index_.GetMemorySize());
   state_ = State::kLoaded;
   loaded_.NotifyAll();
   options_.handle_state_change();
@@ -295,11 +306,14 @@ Task<Result<>> Logger::WriteQueuedAppends() {
         co_return written;
       }
       writer_.CommitGroup();
+      index_charge_.SetSize(index_.GetMemorySize());
     }
     const AppendLogResponse response{.fill_fraction = GetFillFraction()};
     for (; append_index < end_append_index; ++append_index) {
       writing_appends_[append_index].reply.Send(response);
       writing_appends_[append_index].guard.reset();
+      writing_appends_[append_index].request.records.clear();
+      append_charge_.SubtractSize(writing_appends_[append_index].charged_size);
     }
   }
   writing_appends_.clear();
@@ -313,8 +327,7 @@ size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
     const AppendLogRequest& request = writing_appends_[append_index].request;
     const StreamKey key = GetStreamKey(request);
     const LogStream* stream = index_.FindStream(key);
-    const uint64_t stored_size = GetMaxStoredSize(request);
-    if (!writer_.HasGroupSpace(stored_size)) break;
+    if (!writer_.HasGroupSpace(GetMaxStoredSize(request))) break;
     for (; record_index < request.records.size(); ++record_index) {
       const LogRecord& record = request.records[record_index];
       RecordDescriptor descriptor{
@@ -326,7 +339,7 @@ size_t Logger::FillGroup(size_t append_index, size_t& record_index) {
           .range = record.range};
       if (!writer_.TryAddRecord(std::move(descriptor), record.data)) return append_index;
     }
-    queued_size_ -= stored_size;
+    queued_size_ -= writer_.GetNeededSize(request);
   }
   return append_index;
 }
@@ -348,10 +361,14 @@ void Logger::FailLog(const Error& error) {
   state_ = State::kFailed;
   failure_ = Error{.code = ErrorCode::kIoError, .message = error.message};
   for (std::vector<PendingAppend>* appends : {&writing_appends_, &queued_appends_}) {
-    for (PendingAppend& append : *appends) append.reply.Send(std::unexpected(*failure_));
+    for (PendingAppend& append : *appends) {
+      append.reply.Send(std::unexpected(*failure_));
+      append_charge_.SubtractSize(append.charged_size);
+    }
     appends->clear();
   }
   index_ = LogIndex(writer_.geometry());
+  index_charge_.SetSize(0);
   loaded_.NotifyAll();
   options_.handle_state_change();
 }

@@ -26,6 +26,7 @@ struct LoggerOptions {
   // Called once the index has been rebuilt, and when the log fails.
   std::function<void()> handle_state_change;
   uint64_t max_group_size = config.max_group_commit_size;
+  uint64_t max_index_size = runtime.memory.GetLimit(MemoryUse::kLogIndexes);
 };
 
 // Serves rpc/log_messages.h from the log of one disk. The first request after a boot rebuilds the
@@ -64,6 +65,7 @@ class Logger {
     AppendLogRequest request;  // Without the records that were accepted earlier.
     Reply<AppendLogResponse> reply;
     EpochFence::WriteGuard guard;
+    uint64_t charged_size = 0;
   };
 
   bool CanServe(const ManagerHeader& header) const {
@@ -95,7 +97,9 @@ class Logger {
 
   std::vector<PendingAppend> queued_appends_;
   std::vector<PendingAppend> writing_appends_;
-  uint64_t queued_size_ = 0;  // GetMaxStoredSize of the appends with a record in no group yet.
+  uint64_t queued_size_ = 0;  // GetNeededSize of the appends with a record in no group yet.
+  MemoryCharge index_charge_;
+  MemoryCharge append_charge_;  // The sum of GetMaxStoredSize of the appends without a reply.
   uint64_t released_segment_count_ = 0;
   WaitQueue loaded_;
   WaitQueue work_available_;

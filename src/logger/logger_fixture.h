@@ -15,7 +15,8 @@ namespace spindown {
 
 // One boot of a process that serves the log of one disk.
 struct LoggerProcess {
-  LoggerProcess(VirtualWorld& world, VirtualStorage& storage, const Config& config, BootId boot_id)
+  LoggerProcess(VirtualWorld& world, VirtualStorage& storage, const Config& config, BootId boot_id,
+                uint64_t max_index_size)
       : process(world, "logger:1", &storage),
         disks(std::make_unique<SimulatedDisks>(process.runtime(), config)),
         server(process.network()),
@@ -25,7 +26,8 @@ struct LoggerProcess {
                 .device = disks->GetDisk(0).GetLogRegion(),
                 .fence = fence,
                 .log_filled = log_filled,
-                .handle_state_change = [] {}}) {
+                .handle_state_change = [] {},
+                .max_index_size = max_index_size}) {
     disks->SetOwner(1, 1);
     server.RegisterCallback<AppendLogRequest>([this](AppendLogRequest&& request, auto reply) {
       logger.AppendRecords(std::move(request), std::move(reply));
@@ -63,7 +65,7 @@ class LoggerFixture : public testing::TestWithParam<bool> {
   void RestartLogger() {
     if (node_) node_->process.CutPower();
     node_.reset();
-    node_.emplace(world_, storage_, config_, ++header_.boot_id);
+    node_.emplace(world_, storage_, config_, ++header_.boot_id, max_index_size_);
   }
 
   LogRecord MakeRecord(StreamId stream, uint64_t index) const {
@@ -138,6 +140,7 @@ class LoggerFixture : public testing::TestWithParam<bool> {
   Config config_;
   ManagerHeader header_{.volume = kVolume, .epoch = 1};
   uint64_t record_size_unit_ = kKiB;
+  uint64_t max_index_size_ = kTiB;
   std::optional<LoggerProcess> node_;
 };
 

@@ -186,6 +186,44 @@ TEST_P(LoggerTest, LargeIndexIsFetchedInPages) {
   EXPECT_EQ(last_page.entries.back().range.length, kGiB);
 }
 
+TEST_P(LoggerTest, ShortRecordsFillTheLogBeforeItsIndexExceedsItsMemory) {
+  config_.disk.log_capacity = 64 * kMiB;
+  max_index_size_ = 256 * kKiB;
+  RestartLogger();
+  const auto get_index_size = [&] {
+    return node_->process.runtime().memory.GetSize(MemoryUse::kLogIndexes);
+  };
+  AppendLogRequest request = MakeAppend(1, 0, 0);
+  request.append_class = AppendClass::kRecovery;
+  request.records.resize(100, {.range = {0, kSectorSize}});
+  while (RunAppend(request)) request.first_index += request.records.size();
+  EXPECT_TRUE(logger().IsShortOfSpace());
+  const uint64_t index_size = get_index_size();
+  EXPECT_GT(index_size, max_index_size_ / 2);
+  EXPECT_LE(index_size, max_index_size_);
+
+  RestartLogger();
+  EXPECT_EQ(FetchIndex(1).value().entries.size(), request.first_index);
+  EXPECT_EQ(get_index_size(), index_size);
+  logger().TruncateStream({kVolume, 1}, TruncateLogRequest::kRemoveStream);
+  EXPECT_EQ(get_index_size(), 0);
+}
+
+TEST_P(LoggerTest, QueueLimitHoldsWhileTheLogLoads) {
+  config_.logger.max_queued_size = 32 * kKiB;
+  std::vector<PendingCall<AppendLogResponse>> calls;
+  while (calls.size() < 20) calls.push_back(StartAppend(MakeAppend(1, calls.size())));
+  EXPECT_TRUE(HasError(world_.RunToCompletion(calls.back()), ErrorCode::kNoSpace));
+  EXPECT_FALSE(logger().is_loaded());
+  EXPECT_TRUE(world_.RunToCompletion(calls.front()));
+  const MemoryBudget& memory = node_->process.runtime().memory;
+  EXPECT_LT(memory.peak_size(), 48 * kKiB);
+  for (const auto& call : calls) {
+    if (!call.is_ready()) std::ignore = world_.RunToCompletion(call);
+  }
+  EXPECT_EQ(memory.GetSize(MemoryUse::kLogAppends), 0);
+}
+
 TEST_P(LoggerTest, FailedWriteFailsQueuedAppendsAndTheIndex) {
   AppendRange(1, 0, 1);
   node_->disks->InjectFault(0, {.is_failed = true});

@@ -48,7 +48,8 @@ Task<Result<std::optional<DirectoryIdentity>>> ReadDirectoryIdentity(Storage& st
 Task<Result<>> WriteDirectoryIdentity(Storage& storage, DirectoryIdentity identity) {
   const auto file = OpenIdentityFile(storage);
   if (!file) co_return ForwardError(file);
-  const Payload contents = PadToSector(FrameEncoder().EncodeFrame(kIdentityNonce, identity));
+  Payload contents = FrameEncoder().EncodeFrame(kIdentityNonce, identity);
+  contents.PadWithZeros(kSectorSize);
   co_return co_await (*file)->WriteDurably({{.offset = 0, .data = contents}});
 }
 

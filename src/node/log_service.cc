@@ -34,7 +34,9 @@ LogService::LogService(LogServiceOptions options) : options_(std::move(options))
         .log_filled = log_filled_,
         .handle_state_change = [this, disk_index] { HandleStateChange(disk_index); },
         .max_group_size =
-            SelectMaxGroupSize(node.config.logger, node.disks.GetDisk(disk_index).GetInfo())}));
+            SelectMaxGroupSize(node.config.logger, node.disks.GetDisk(disk_index).GetInfo()),
+        .max_index_size =
+            node.runtime.memory.GetLimit(MemoryUse::kLogIndexes) / node.disks.GetDiskCount()}));
   }
   options_.server.RegisterCallback<AppendLogRequest>(
       [this](AppendLogRequest&& request, Reply<AppendLogResponse> reply) {

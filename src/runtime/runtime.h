@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "runtime/clock.h"
+#include "runtime/memory_budget.h"
 #include "runtime/network.h"
 #include "runtime/storage.h"
 
@@ -33,6 +34,7 @@ struct Runtime {
   Storage& storage;
   Random& random;
   Probes& probes;
+  MemoryBudget memory{};
 };
 
 }  // namespace spindown

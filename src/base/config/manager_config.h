@@ -40,7 +40,7 @@ struct ManagerConfig {
     visitor.VisitDuration("manager.commit_interval_seconds", commit_interval, {1s, 1h},
                           "Delay of log truncation after reclaim, unless a log needs the space.");
     visitor.VisitNumber("manager.write_buffer_fraction", write_buffer_fraction, {0, 1},
-                        "Largest share of node.cache_size that holds writes awaiting reclaim.");
+                        "Largest share of the cache that holds writes awaiting reclaim.");
     visitor.VisitSize("manager.cache_block_size", cache_block_size, {4 * kKiB, kMiB},
                       "Unit of the read cache for rotating disks, rounded down to a power of two.");
     visitor.VisitSize("manager.read_ahead_size", read_ahead_size, {0, kMiB},

@@ -6,6 +6,7 @@ namespace spindown {
 
 struct NodeConfig {
   uint32_t disk_count = 12;
+  uint64_t memory_size = 4 * kGiB;
   uint64_t cache_size = 4 * kGiB;
   Duration boot_time = 60s;
   Duration shutdown_time = 7s;
@@ -18,8 +19,10 @@ struct NodeConfig {
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitCount("node.disk_count", disk_count, {1, 64}, "Disks in a server.");
+    visitor.VisitSize("node.memory_size", memory_size, {512 * kMiB, kTiB},
+                      "Memory of a node for its caches, buffers, checksums, maps and indexes.");
     visitor.VisitSize("node.cache_size", cache_size, {0, kTiB},
-                      "Memory of a server for cached reads and buffered writes.");
+                      "Largest part of node.memory_size for cached reads and buffered writes.");
     visitor.VisitDuration("node.boot_seconds", boot_time, {0s, 1h}, "Boot time of a server.");
     visitor.VisitDuration("node.shutdown_seconds", shutdown_time, {0s, 1h},
                           "Shutdown time of a server.");

@@ -10,7 +10,8 @@
 namespace spindown::manager {
 namespace {
 
-constexpr uint64_t kBlockOverhead = 192;  // Bytes of table and queue entries for each block.
+// Bytes of the buffer header and of the table and queue entries of each block.
+constexpr uint64_t kBlockOverhead = 224;
 constexpr uint64_t kProbationPercent = 10;
 constexpr size_t kPrefetchDistance = 4;
 constexpr uint8_t kMaxFrequency = 3;
@@ -87,6 +88,7 @@ void BlockCache::EvictExcessBlocks() {
       AdvanceMainQueue();
     }
   }
+  charge_.SetSize(blocks_.size() * (block_size_ + kBlockOverhead));
 }
 
 BlockCache::Key BlockCache::PopKey(std::deque<Key>& queue) {

@@ -11,6 +11,7 @@
 #include "base/payload.h"
 #include "base/random.h"
 #include "base/units.h"
+#include "runtime/memory_budget.h"
 
 namespace spindown::manager {
 
@@ -23,7 +24,8 @@ class BlockCache {
   using OwnerId = uint64_t;
 
   // `block_size` is a power of two.
-  explicit BlockCache(uint64_t block_size) : block_size_(block_size) {}
+  BlockCache(MemoryBudget& memory, uint64_t block_size)
+      : block_size_(block_size), charge_(memory, MemoryUse::kReadCache) {}
 
   uint64_t block_size() const { return block_size_; }
   OwnerId AllocateOwnerId() { return next_owner_id_++; }
@@ -70,6 +72,7 @@ class BlockCache {
 
   uint64_t block_size_;
   uint64_t capacity_ = 0;
+  MemoryCharge charge_;
   OwnerId next_owner_id_ = 0;
   absl::flat_hash_map<Key, Block, KeyHash> blocks_;
   std::deque<Key> probation_queue_;

@@ -22,8 +22,9 @@ class BlockCacheTest : public testing::Test {
     }
   }
 
-  BlockCache cache_{kBlockSize};
-  MemoryBudget budget_{cache_, 100 * kBlockSize, 0.5};
+  MemoryBudget memory_;
+  BlockCache cache_{memory_, kBlockSize};
+  CacheBudget budget_{memory_, cache_, 100 * kBlockSize, 0.5};
 };
 
 TEST_F(BlockCacheTest, WriteAcrossABlockBoundaryUpdatesOnlyCachedBlocks) {
@@ -78,7 +79,7 @@ TEST_F(BlockCacheTest, BufferedWritesTakeMemoryFromTheCacheUpToTheirLimit) {
     cached_count += IsCached(index) ? 1 : 0;
     buffered_count += buffer.Read({index + 1}, {0, 1}) ? 1 : 0;
   }
-  EXPECT_EQ(buffered_count, 49);
+  EXPECT_EQ(buffered_count, 48);
   EXPECT_GE(cached_count, 45);
   EXPECT_LE(cached_count, 50);
   EXPECT_GT(buffer.flush_version(), Version{170});

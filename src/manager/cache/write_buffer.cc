@@ -8,24 +8,31 @@
 
 namespace spindown::manager {
 
-MemoryBudget::MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction)
-    : cache_(cache),
-      total_size_(total_size),
-      max_buffered_size_(static_cast<uint64_t>(total_size * write_buffer_fraction)) {
-  cache_.SetCapacity(total_size_);
+CacheBudget::CacheBudget(MemoryBudget& memory, BlockCache& cache, uint64_t max_size,
+                         double write_buffer_fraction)
+    : memory_(memory),
+      cache_(cache),
+      max_size_(max_size),
+      write_buffer_fraction_(write_buffer_fraction),
+      charge_(memory, MemoryUse::kWriteBuffers) {
+  memory_.SetCacheObserver([this] { EnforceLimits(); });
+  EnforceLimits();
 }
 
-void MemoryBudget::EnforceLimits() {
-  while (buffered_size_ > max_buffered_size_) {
+void CacheBudget::EnforceLimits() {
+  const uint64_t capacity = std::min(max_size_, memory_.cache_capacity());
+  const auto max_buffered_size = static_cast<uint64_t>(capacity * write_buffer_fraction_);
+  while (buffered_size_ > max_buffered_size) {
     std::ranges::max(buffers_, {}, &WriteBuffer::size_)->DropOldestRecord();
   }
-  if (unflushed_size_ > max_buffered_size_ / 2) {
+  if (unflushed_size_ > max_buffered_size / 2) {
     std::ranges::max(buffers_, {}, &WriteBuffer::unflushed_size_)->RequestFlush();
   }
-  cache_.SetCapacity(total_size_ - buffered_size_);
+  cache_.SetCapacity(capacity - buffered_size_);
+  charge_.SetSize(buffered_size_);
 }
 
-WriteBuffer::WriteBuffer(MemoryBudget& budget, ChangeSignal& flush_requested)
+WriteBuffer::WriteBuffer(CacheBudget& budget, ChangeSignal& flush_requested)
     : budget_(budget), flush_requested_(flush_requested) {
   budget_.buffers_.push_back(this);
 }
@@ -41,7 +48,7 @@ void WriteBuffer::Append(const LogRecord& record) {
   if (records_.empty()) first_version_ = record.version;
   SPINDOWN_CHECK(record.version.value == first_version_.value + records_.size());
   records_.push_back({record.range.offset, CompactPayload(record.data)});
-  const uint64_t record_size = sizeof(Record) + record.data.size();
+  const uint64_t record_size = records_.back().GetMemorySize();
   size_ += record_size;
   unflushed_size_ += record_size;
   budget_.buffered_size_ += record_size;
@@ -67,7 +74,7 @@ void WriteBuffer::RequestFlush() {
 }
 
 void WriteBuffer::DropOldestRecord() {
-  const uint64_t record_size = sizeof(Record) + records_.front().data.size();
+  const uint64_t record_size = records_.front().GetMemorySize();
   size_ -= record_size;
   budget_.buffered_size_ -= record_size;
   if (first_version_ > flush_version_) {

@@ -15,21 +15,26 @@ namespace spindown::manager {
 
 class WriteBuffer;
 
-// Divides the memory of a node between its write buffers and its read cache, which gets whatever
-// the buffers do not use. At half of their limit it asks the largest buffer to flush; at the limit
-// it evicts that buffer's oldest records, which are then read from a log.
-class MemoryBudget {
+// Divides the cache capacity of a node between its write buffers and its read cache, which gets
+// whatever the buffers do not use. At half of their limit it asks the largest buffer to flush; at
+// the limit it evicts that buffer's oldest records, which are then read from a log.
+class CacheBudget {
  public:
-  MemoryBudget(BlockCache& cache, uint64_t total_size, double write_buffer_fraction);
+  // It uses MemoryBudget::cache_capacity, up to `max_size`.
+  CacheBudget(MemoryBudget& memory, BlockCache& cache, uint64_t max_size,
+              double write_buffer_fraction);
+  ~CacheBudget() { memory_.SetCacheObserver({}); }
 
  private:
   friend class WriteBuffer;
 
   void EnforceLimits();
 
+  MemoryBudget& memory_;
   BlockCache& cache_;
-  uint64_t total_size_;
-  uint64_t max_buffered_size_;
+  uint64_t max_size_;
+  double write_buffer_fraction_;
+  MemoryCharge charge_;  // Follows `buffered_size_`.
   uint64_t buffered_size_ = 0;
   uint64_t unflushed_size_ = 0;
   std::vector<WriteBuffer*> buffers_;
@@ -39,7 +44,7 @@ class MemoryBudget {
 class WriteBuffer {
  public:
   // Notifies `flush_requested` when flush_version() increases.
-  WriteBuffer(MemoryBudget& budget, ChangeSignal& flush_requested);
+  WriteBuffer(CacheBudget& budget, ChangeSignal& flush_requested);
   WriteBuffer(const WriteBuffer&) = delete;
   WriteBuffer& operator=(const WriteBuffer&) = delete;
   ~WriteBuffer();
@@ -56,11 +61,13 @@ class WriteBuffer {
   void DropThrough(Version version);
 
  private:
-  friend class MemoryBudget;
+  friend class CacheBudget;
 
   struct Record {
     uint64_t offset = 0;
     Payload data;
+
+    uint64_t GetMemorySize() const { return sizeof(Record) + Buffer::GetMemorySize(data.size()); }
   };
 
   const Record* FindRecord(Version version) const {
@@ -70,7 +77,7 @@ class WriteBuffer {
   void RequestFlush();
   void DropOldestRecord();
 
-  MemoryBudget& budget_;
+  CacheBudget& budget_;
   ChangeSignal& flush_requested_;
   std::deque<Record> records_;
   Version first_version_;

@@ -33,7 +33,7 @@ struct HostContext : ManagerHostOptions {
   ClusterView cluster;
   IoTuning tuning;  // For the cache, which holds the blocks of all disks.
   BlockCache cache;
-  MemoryBudget memory;
+  CacheBudget memory;
 
   RateLimiter relog_rate;  // Of re-logging that nothing waits for.
   RateLimiter reclaim_rate;
