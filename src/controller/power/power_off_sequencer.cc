@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/text.h"
 #include "metadata/copy_rule.h"
@@ -200,10 +201,16 @@ Task<> PowerOffSequencer::PermitAfterHeartbeats(Candidate candidate, PartnerGrou
   const TimePoint verification_time = environment_.GetTime();
   const TimePoint deadline =
       verification_time + environment_.config().node.heartbeat_interval + kHeartbeatMargin;
+  // A heartbeat of a later boot confirms nothing, because that boot's homes are unchecked.
+  std::map<NodeId, BootId> boot_ids;
+  for (const std::vector<NodeId>& group : groups) {
+    for (const NodeId id : group) boot_ids[id] = cluster_.nodes().at(id).record().boot_id;
+  }
   const auto has_confirmed_partner = [&](const std::vector<NodeId>& group) {
     return std::ranges::any_of(group, [&](NodeId id) {
       const NodeEntry& partner = cluster_.nodes().at(id);
-      return partner.lifecycle.heartbeat_time() > verification_time && StaysPowered(partner);
+      return partner.lifecycle.heartbeat_time() > verification_time &&
+             partner.record().boot_id == boot_ids.at(id) && StaysPowered(partner);
     });
   };
   while (environment_.GetTime() < deadline) {

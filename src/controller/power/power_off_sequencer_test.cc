@@ -126,6 +126,22 @@ TEST_F(PowerOffTest, HomeCountsAfterAnUnplannedBootOnlyOnceItIsVerified) {
   EXPECT_TRUE(WaitForNodeState(2, NodePowerState::kOff, 5s));
 }
 
+TEST_F(PowerOffTest, HeartbeatOfARestartedPartnerPermitsNoPowerOff) {
+  config.controller.failure_timeout = 1min;
+  ReplaceLeader();
+  CreateVolume();
+  world.RunFor(10s);
+  GetServer(2).power().Reset(ResetType::kForceOff);
+  script.off_nodes = {1};
+  world.RunFor(20s);
+  ASSERT_EQ(GetNodeState(1), NodePowerState::kDraining);
+  GetServer(2).power().PowerOnImmediately();
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, 2).record;
+  record.unplanned_boot_id = record.boot_id;
+  PutRecord(metadata, record);
+  EXPECT_FALSE(WaitForNodeState(1, NodePowerState::kOff, 1min));
+}
+
 TEST_F(PowerOffTest, UnverifiedHomeOfABlockedRecoveryDoesNotBlockPowerOff) {
   const VolumeId volume = CreateVolume();
   NodeRecord record = PeekRecord<NodeRecord>(metadata, 1).record;
