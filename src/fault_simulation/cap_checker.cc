@@ -74,8 +74,11 @@ bool CapChecker::IsPlanExecuted(const PowerCap& cap) {
     const auto plan = leader->plan().nodes.find(server.id());
     if (plan == leader->plan().nodes.end()) return false;
     if (server.power().power_state() == BmcPowerState::kOff) return !plan->second.should_be_powered;
-    return plan->second.should_be_powered &&
-           leader->observation().nodes.at(server.id()).power_state != NodePowerState::kOff;
+    const NodePowerState state = leader->observation().nodes.at(server.id()).power_state;
+    // The plan reserves no watts for a boot that the leader has not noticed.
+    const bool is_boot_unnoticed = cap.max_watts && state == NodePowerState::kOn &&
+                                   server.power().power_state() == BmcPowerState::kPoweringOn;
+    return plan->second.should_be_powered && state != NodePowerState::kOff && !is_boot_unnoticed;
   });
 }
 

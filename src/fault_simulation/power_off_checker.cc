@@ -24,9 +24,15 @@ PowerOffChecker::PowerOffChecker(SimulationContext& context, DurabilityChecker& 
 void PowerOffChecker::ObservePlan() {
   const Revision revision = context_.cluster.metadata().revision();
   if (std::exchange(observed_revision_, revision) != revision) {
+    const std::vector<NodeRecord> nodes = context_.ListMetadata<NodeRecord>();
     has_draining_node_ =
-        std::ranges::count(context_.ListMetadata<NodeRecord>(), NodePowerState::kDraining,
-                           &NodeRecord::power_state) > 0;
+        std::ranges::count(nodes, NodePowerState::kDraining, &NodeRecord::power_state) > 0;
+    for (const NodeRecord& node : nodes) {
+      if (node.is_removed && removed_nodes_.insert(node.id).second &&
+          !context_.IsDamaged(node.id)) {
+        CheckNoStreamRemains(node.id);
+      }
+    }
   }
   if (has_draining_node_) UpdateAwakeDurations(0s);
 }
@@ -57,7 +63,10 @@ void PowerOffChecker::CheckProcessEnd(SimulatedServer& server, ProcessEndCause c
   const Duration serving_duration = std::exchange(serving_durations_[server.id()], {});
   const auto record = context_.GetMetadata<NodeRecord>(server.id());
   if (record.is_removed) {
-    if (!context_.IsDamaged(server.id())) CheckNoStreamRemains(server.id());
+    // A restore can revive the streams of a volume that was deleted before the removal.
+    const bool is_restored_removal =
+        cause == ProcessEndCause::kRefusal && context_.was_store_replaced;
+    if (!context_.IsDamaged(server.id()) && !is_restored_removal) CheckNoStreamRemains(server.id());
     return;
   }
   if (cause == ProcessEndCause::kRefusal && !context_.is_metadata_rolled_back &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fault_simulation/durability_checker.h"
 #include "fault_simulation/simulation_context.h"
@@ -28,6 +29,7 @@ class PowerOffChecker {
   std::map<VolumeId, Duration> awake_durations_;  // Uninterrupted, in the leader's plan.
   std::map<NodeId, Duration> serving_durations_;
   Revision observed_revision_ = 0;
+  std::set<NodeId> removed_nodes_;  // Each was checked at its removal.
   bool has_draining_node_ = false;
   TaskScope tasks_;
 };
