@@ -143,7 +143,7 @@ bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& pu
   return true;
 }
 
-// Shares among the running nodes what a hard watt cap leaves when every awake disk is active.
+// Shares among the running nodes what a hard watt cap leaves when every disk is active.
 uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
   const std::optional<PowerCap>& cap = limits_.cap();
   if (!cap || !cap->max_watts || cap->is_soft) return 0;
@@ -153,18 +153,14 @@ uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
   double round_watts = 0;  // Of one more spin-up on every running node.
   for (const auto& [id, node] : cluster_.nodes()) {
     if (node.record().is_removed && !node.record().is_removal_pending) continue;
-    if (!node.is_running()) {
-      const bool may_boot = cluster_.IsPowered(node) || planner_.ShouldBePowered(id);
-      headroom_watts -=
-          may_boot ? GetBootPeakWatts(server, profile, node.record().disk_count) : server.off_watts;
-      continue;
-    }
-    headroom_watts -= server.idle_watts;
-    round_watts += profile.spin_up_watts - profile.standby_watts;
-    for (uint32_t index = 0; index < node.record().disk_count; ++index) {
-      const bool is_awake =
-          planner_.ShouldSpin({id, index}) || IsSpinning(node.observation.disks[index].state);
-      headroom_watts -= is_awake ? profile.active_watts : profile.standby_watts;
+    const uint32_t disk_count = node.record().disk_count;
+    if (node.is_running()) round_watts += profile.spin_up_watts - profile.standby_watts;
+    if (node.is_running() && !IsRestartPending(node.record())) {
+      headroom_watts -= server.idle_watts + (disk_count * profile.active_watts);
+    } else if (cluster_.IsPowered(node) || planner_.ShouldBePowered(id)) {
+      headroom_watts -= GetBootPeakWatts(server, profile, disk_count);
+    } else {
+      headroom_watts -= server.off_watts;
     }
   }
   if (headroom_watts >= round_watts * server.disk_count) return 0;

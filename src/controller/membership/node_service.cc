@@ -31,7 +31,7 @@ Task<Result<>> NodeService::ApplyAction(NodeId id, NodeAction action) {
     case NodeAction::kPowerCut:
       co_return co_await CutPower(*node);
     case NodeAction::kPrepareRestart:
-      co_return co_await restarts_.PrepareRestart(*node);
+      co_return co_await PrepareExternalRestart(*node);
     case NodeAction::kCancelRestart:
       co_return co_await restarts_.CancelRestart(*node);
   }
@@ -48,6 +48,16 @@ Task<Result<>> NodeService::RestartNode(NodeEntry& node, bool is_graceful) {
     status.error().message +=
         fmt::format("; repeat the command, or run `node undrain {}`", FormatNodeName(node.id()));
   }
+  co_return status;
+}
+
+Task<Result<>> NodeService::PrepareExternalRestart(const NodeEntry& node) {
+  Result<> status = co_await restarts_.PrepareRestart(node);
+  if (!status || !boots_.LacksRestartWatts(node)) co_return status;
+  status = co_await boots_.WaitForRestartWatts(node);
+  // The node can have become necessary during the wait.
+  if (status) co_return co_await restarts_.ConfirmRestart(node);
+  std::ignore = co_await restarts_.CancelRestart(node);
   co_return status;
 }
 

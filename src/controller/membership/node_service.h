@@ -30,6 +30,7 @@ class NodeService {
 
  private:
   Task<Result<>> RestartNode(NodeEntry& node, bool is_graceful);
+  Task<Result<>> PrepareExternalRestart(const NodeEntry& node);
   Task<Result<>> CutPower(NodeEntry& node);
 
   const LeaderEnvironment& environment_;

@@ -108,11 +108,19 @@ Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node) {
                               kStepTimeout);
   if (IsOff(node)) co_return {};
   if (status) status = co_await AddMark(node);
-  if (status) status = co_await WaitUntilUnneeded(node, environment_.GetTime() + kStepTimeout);
+  co_return co_await (status ? ConfirmRestart(node) : FailRestart(node, status.error()));
+}
+
+Task<Result<>> RestartPreparer::ConfirmRestart(const NodeEntry& node) {
+  const Result<> status = co_await WaitUntilUnneeded(node, environment_.GetTime() + kStepTimeout);
   if (status) co_return {};
-  if (HasError(status, ErrorCode::kTimeout)) std::ignore = co_await CancelRestart(node);
-  co_return MakeError(status.error().code, "cannot restart node {}: {}", FormatNodeName(node.id()),
-                      status.error().message);
+  co_return co_await FailRestart(node, status.error());
+}
+
+Task<Result<>> RestartPreparer::FailRestart(const NodeEntry& node, Error error) {
+  if (error.code == ErrorCode::kTimeout) std::ignore = co_await CancelRestart(node);
+  co_return MakeError(error.code, "cannot restart node {}: {}", FormatNodeName(node.id()),
+                      error.message);
 }
 
 Task<Result<>> RestartPreparer::CancelRestart(const NodeEntry& node) {

@@ -21,11 +21,14 @@ class RestartPreparer {
   // Completes when `node` is off, or holds no needed copy while every volume has all its copies.
   // After a timeout it removes the mark and names the cause.
   Task<Result<>> PrepareRestart(const NodeEntry& node);
+  // Repeats the wait of a successful PrepareRestart. Fails if the restart was cancelled since.
+  Task<Result<>> ConfirmRestart(const NodeEntry& node);
   Task<Result<>> CancelRestart(const NodeEntry& node);
 
  private:
   // Removes the mark if failures have left the logs no other nodes, so that writes continue.
   Task<> SuperviseMark();
+  Task<Result<>> FailRestart(const NodeEntry& node, Error error);
   Task<Result<>> AddMark(const NodeEntry& node);
   Task<Result<>> WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline);
 

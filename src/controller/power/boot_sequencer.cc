@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "controller/volumes/volume_status.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
@@ -24,6 +25,11 @@ constexpr Duration kSlotReleaseTime = 15min;
 auto InsertScoped(std::set<NodeId>& nodes, NodeId node) {
   nodes.insert(node);
   return absl::Cleanup([&nodes, node] { nodes.erase(node); });
+}
+
+std::unexpected<Error> MakeCapError(const NodeEntry& node) {
+  return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap",
+                   FormatNodeName(node.id()));
 }
 
 std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster) {
@@ -113,16 +119,18 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
   const auto restart = InsertScoped(restarting_nodes_, node.id());
   if (Result<> verified = co_await meter_.VerifyBmc(node); !verified) co_return verified;
   const auto can_start = [&] {
-    // A boot draws more watts than a running server. A draining node may already be off.
-    const bool holds_slot = !(limits_.cap() && limits_.cap()->max_watts) &&
-                            node.power_state() != NodePowerState::kOff &&
-                            node.power_state() != NodePowerState::kDraining &&
-                            cluster_.IsPowered(node);
+    // A boot draws more watts than a running server. A draining node may already be off, and
+    // a node that has registered may run on another server.
+    const bool holds_slot =
+        !(limits_.cap() && limits_.cap()->max_watts) &&
+        node.power_state() != NodePowerState::kOff &&
+        node.power_state() != NodePowerState::kDraining &&
+        node.GetBmcPowerState().value_or(BmcPowerState::kOff) != BmcPowerState::kOff;
     return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };
   const Duration timeout = environment_.GetBootTimeout();
   if (!co_await planner_.WaitUntil(can_start, timeout)) {
-    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap", name);
+    co_return MakeCapError(node);
   }
 
   const BootId boot_id = node.record().boot_id;
@@ -137,6 +145,17 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
                               timeout);
   if (has_rejoined()) co_return {};
   co_return MakeError(ErrorCode::kTimeout, "node {} did not rejoin after its restart", name);
+}
+
+bool BootSequencer::LacksRestartWatts(const NodeEntry& node) const {
+  return IsRestartPending(node.record()) && limits_.cap() && limits_.cap()->max_watts &&
+         !IsBootAdmitted(node);
+}
+
+Task<Result<>> BootSequencer::WaitForRestartWatts(const NodeEntry& node) {
+  const auto has_room = [&] { return !LacksRestartWatts(node); };
+  if (co_await planner_.WaitUntil(has_room, environment_.GetBootTimeout())) co_return {};
+  co_return MakeCapError(node);
 }
 
 void BootSequencer::SuperviseBoot(NodeEntry& node) {
@@ -387,8 +406,7 @@ Task<Result<>> BootSequencer::AttemptBootCommand(NodeEntry& node, ResetType type
   // During a slow commit the cap can change, and servers can join or power on by themselves.
   if ((was_admitted || limits_.cap() != admitting_cap) && !IsBootAdmitted(node)) {
     node.lifecycle.CancelBoot();
-    co_return MakeError(ErrorCode::kConflict, "booting node {} would exceed the power cap",
-                        FormatNodeName(node.id()));
+    co_return MakeCapError(node);
   }
   co_return co_await meter_.ResetServer(node, type);
 }

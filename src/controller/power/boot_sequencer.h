@@ -38,6 +38,9 @@ class BootSequencer {
   std::optional<PowerCap> GetPolicyCap() const;
   // Power-cycles `node` in any state, once a hard cap has room, and waits until it has rejoined.
   Task<Result<>> RestartNode(NodeEntry& node);
+  // True if a hard watt cap has no room for the pending restart of `node`.
+  bool LacksRestartWatts(const NodeEntry& node) const;
+  Task<Result<>> WaitForRestartWatts(const NodeEntry& node);
 
  private:
   void SuperviseBoot(NodeEntry& node);

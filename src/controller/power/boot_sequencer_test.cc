@@ -140,5 +140,31 @@ TEST_F(BootTest, BootAndRestartWaitForTheWattsOfAllSpinUps) {
   EXPECT_TRUE(WaitForNodeState(2, NodePowerState::kOn, 70s));
 }
 
+TEST_F(BootTest, ExternalRestartWaitsForTheWattsOfABoot) {
+  script.off_nodes = {3, 4, 5, 6, 7, 8, 9, 10};
+  world.RunFor(20s);
+  constexpr double kBootWatts = 120 + (2 * 13);
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_watts = (9 * 10) + kBootWatts}})));
+  EXPECT_FALSE(Await(GetLeader().ApplyNodeAction(1, NodeAction::kPrepareRestart)));
+  EXPECT_EQ(PeekRecord<NodeRecord>(metadata, 1).record.restart_boot_id, 0);
+
+  const auto preparation = GetLeader().ApplyNodeAction(1, NodeAction::kPrepareRestart);
+  world.RunFor(10s);
+  EXPECT_FALSE(preparation.is_ready());
+  script.off_nodes.insert(2);
+  EXPECT_TRUE(Await(preparation));
+}
+
+TEST_F(BootTest, RestartOfAnUnpoweredServerNeedsASlotEvenIfItsNodeCountsAsRunning) {
+  config.controller.failure_timeout = 1h;
+  ReplaceLeader();
+  GetServer(10).power().Reset(ResetType::kForceOff);
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 9}})));
+  world.RunFor(15s);
+  ASSERT_EQ(GetNodeState(10), NodePowerState::kOn);
+  EXPECT_FALSE(Await(GetLeader().ApplyNodeAction(10, NodeAction::kRestart)));
+  EXPECT_EQ(CountPoweredServers(), 9);
+}
+
 }  // namespace
 }  // namespace spindown

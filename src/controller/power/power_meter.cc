@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/power/bmc_identity.h"
+#include "metadata/copy_rule.h"
 #include "policy/caps/peak_power.h"
 
 namespace spindown {
@@ -130,18 +131,11 @@ double PowerMeter::GetReservedBootWatts(const NodeEntry& node) const {
 }
 
 double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
-  if (node.lifecycle.pending_boot()) return GetReservedBootWatts(node);
-  const size_t disk_count = node.record().disk_count;
-  size_t used_disk_count = 0;
-  for (size_t index = 0; index < disk_count; ++index) {
-    // The disks of a server whose node is not running may all spin.
-    if (!node.is_running() || node.occupancy[index].home_count > 0 ||
-        IsSpinning(node.observation.disks[index].state)) {
-      ++used_disk_count;
-    }
+  if (node.lifecycle.pending_boot() || IsRestartPending(node.record())) {
+    return GetReservedBootWatts(node);
   }
   const NodeConfig& server = environment_.config().node;
-  return GetPeakWatts(server, environment_.disk_profile(), disk_count, used_disk_count) -
+  return GetPeakWatts(server, environment_.disk_profile(), node.record().disk_count) -
          server.off_watts;
 }
 

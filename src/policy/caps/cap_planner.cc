@@ -20,14 +20,10 @@ struct PowerUse {
 };
 
 double EstimatePoweredWatts(const ClusterModel& model, const NodeModel& node) {
-  if (!node.is_running_or_draining()) {
+  if (!node.is_running_or_draining() || node.is_restart_pending) {
     return GetBootPeakWatts(model.config.node, node.GetMaxPowerCosts(), node.disks.size());
   }
-  const size_t used_disk_count = std::ranges::count_if(node.disks, [](const DiskModel& disk) {
-    return disk.has_homes || IsSpinning(disk.report.state);
-  });
-  return GetPeakWatts(model.config.node, node.GetMaxPowerCosts(), node.disks.size(),
-                      used_disk_count);
+  return GetPeakWatts(model.config.node, node.GetMaxPowerCosts(), node.disks.size());
 }
 
 PowerUse SumPowerUse(const ClusterModel& model, ClusterModel::NodePredicate is_powered) {

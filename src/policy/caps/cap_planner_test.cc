@@ -19,7 +19,7 @@ class WattCapTest : public PolicyFixture {
 
   size_t CountPoweredNodesUnderCap() {
     const double peak_watts =
-        GetPeakWatts(config_.node, ResolveDiskProfile(config_.disk).DescribeDevice().power, 1, 1);
+        GetPeakWatts(config_.node, ResolveDiskProfile(config_.disk).DescribeDevice().power, 1);
     plan_ = policy_->PreviewCap(cluster_,
                                 {.max_watts = (4 * peak_watts) + (1.5 * config_.node.off_watts)});
     return CountPoweredNodes();
@@ -38,6 +38,30 @@ TEST_F(WattCapTest, RemovedServerCountsOnlyUntilItHasShutDown) {
   EXPECT_EQ(CountPoweredNodesUnderCap(), 3);
   GetOffRecord().is_removal_pending = false;
   EXPECT_EQ(CountPoweredNodesUnderCap(), 4);
+}
+
+using PeakPowerTest = PolicyFixture;
+
+TEST_F(PeakPowerTest, WattCapReservesUnusedDisksAndPendingRestarts) {
+  constexpr uint32_t kDiskCount = 4;
+  config_.policy.name = "always-on";
+  StartCluster(4, kDiskCount);
+  RunFor(1min);
+  for (auto& [id, node] : cluster_.nodes) {
+    for (DiskReport& disk : node.disks) disk.state = DiskState::kStandby;
+  }
+  const auto count_powered_nodes = [&](double max_watts) {
+    plan_ = policy_->PreviewCap(cluster_, {.max_watts = max_watts});
+    return CountPoweredNodes();
+  };
+  const double watts =
+      4 * GetPeakWatts(config_.node, ResolveDiskProfile(config_.disk).DescribeDevice().power,
+                       kDiskCount);
+  EXPECT_EQ(count_powered_nodes(watts - 1), 3);
+  EXPECT_EQ(count_powered_nodes(watts + 1), 4);
+  NodeRecord& record = cluster_.nodes.at(1).record;
+  record.restart_boot_id = record.boot_id = 1;
+  EXPECT_EQ(count_powered_nodes(watts + 1), 3);
 }
 
 }  // namespace
