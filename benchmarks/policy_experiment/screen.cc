@@ -23,6 +23,8 @@ namespace {
 
 constexpr Duration kStep = 5s;
 constexpr double kStepSeconds = ToSeconds(kStep);
+// For speed, plans follow every step only after the first read of an idle volume.
+constexpr Duration kQuietPlanInterval = 1min;
 // Estimated from timelines of the simulator.
 constexpr double kHomeReadsPerRead = 0.26;
 constexpr double kHomeReadsPerSequentialRead = 0.05;
@@ -64,19 +66,21 @@ class CountSimulation {
   }
 
   nlohmann::json Run() {
+    const PowerPlan* plan = &policy_->UpdatePlan(cluster_);
     for (; elapsed_ < options_.duration; elapsed_ += kStep) {
       if (elapsed_ % 1min == 0s) {
         AdvanceMoves();
         DrawActivities();
       }
-      cluster_.volumes.begin()->second.report.home_disks.clear();
       for (auto& [id, volume] : cluster_.volumes) ServeRequests(volumes_[id - 1], volume.report);
-      ReportBacklogs();
       cluster_.time += kStep;
       cluster_.wall_time += kStep;
-      const PowerPlan& plan = policy_->UpdatePlan(cluster_);
-      for (auto& [id, volume] : cluster_.volumes) volume.manager = plan.volumes.at(id).manager;
-      for (auto& [id, node] : cluster_.nodes) FollowPlan(plan.nodes.at(id), node);
+      if (elapsed_ % kQuietPlanInterval == 0s || elapsed_ - last_wake_time_ <= 20s) {
+        ReportBacklogs();
+        plan = &policy_->UpdatePlan(cluster_);
+        for (auto& [id, volume] : cluster_.volumes) volume.manager = plan->volumes.at(id).manager;
+      }
+      for (auto& [id, node] : cluster_.nodes) FollowPlan(plan->nodes.at(id), node);
       if ((elapsed_ + kStep) % 15min != 0s || window_read_count_ < 1000) continue;
       if (window_slow_count_ * 100 > window_read_count_) {
         violations_.push_back(
@@ -96,6 +100,7 @@ class CountSimulation {
   struct Volume {
     VolumeLayout layout;
     VolumeActivity activity;
+    Duration last_read_time = -1h;
   };
   struct Disk {
     Duration ready_time{};
@@ -143,7 +148,7 @@ class CountSimulation {
 
   void DrawActivities() {
     for (uint32_t index = 0; index < volumes_.size(); ++index) {
-      auto& [layout, activity] = volumes_[index];
+      auto& [layout, activity, last_read_time] = volumes_[index];
       activity = workload_.get_activity(index, options_.calendar_start + elapsed_ + 30s);
       const double variation = std::lognormal_distribution(-0.125, 0.5)(random_);
       activity.read_rate *= variation;
@@ -178,7 +183,7 @@ class CountSimulation {
     return std::min(stalled_count, read_count);
   }
 
-  void ServeRequests(const Volume& volume, VolumeReport& report) {
+  void ServeRequests(Volume& volume, VolumeReport& report) {
     const VolumeActivity& activity = volume.activity;
     VolumeCounters& counters = report.counters;
     const uint64_t write_count = RoundRandomly(activity.write_rate * kStepSeconds);
@@ -196,6 +201,9 @@ class CountSimulation {
     }
     const uint64_t read_count = hot_count + sequential_count + cold_count;
     if (read_count == 0) return;
+    if (elapsed_ - std::exchange(volume.last_read_time, elapsed_) >= 10min) {
+      last_wake_time_ = elapsed_;
+    }
     const uint64_t stalled_count = ReadHomes(volume.layout, read_count, report);
     const uint64_t slow_count = stalled_count + RoundRandomly(read_count * kQueuedSlowShare);
     counters.read_count += read_count;
@@ -212,6 +220,7 @@ class CountSimulation {
   // The policy sums the backlogs by disk, so one volume reports them all.
   void ReportBacklogs() {
     std::vector<HomeDiskReport>& reports = cluster_.volumes.begin()->second.report.home_disks;
+    reports.clear();
     for (const auto& [id, node] : cluster_.nodes) {
       for (uint32_t index = 0; const Disk& disk : disks_.GetNodeValues(id)) {
         reports.push_back(
@@ -236,7 +245,7 @@ class CountSimulation {
   void FollowPlan(const NodePlan& plan, NodeObservation& node) {
     using enum NodePowerState;
     const NodeId id = node.record.id;
-    if (!plan.should_be_powered) {
+    if (!plan.should_be_powered && node.power_state != kBooting) {
       node.power_state = kOff;
       std::ranges::fill(node.disks, DiskReport{DiskState::kOff});
     } else if (node.power_state == kOff) {
@@ -291,6 +300,7 @@ class CountSimulation {
   std::unique_ptr<PowerPolicy> policy_;
   ClusterObservation cluster_;
   Duration elapsed_{};
+  Duration last_wake_time_{};
   std::vector<Volume> volumes_;
   DiskTable<Disk> disks_;
   NodeTable<Duration> boot_end_times_;

@@ -146,6 +146,7 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
   volume.read_rate.AddSample(read_count, model.elapsed);
   volume.home_read_rate.AddSample(home_read_count, model.elapsed);
   const uint64_t write_count = get_increment(&VolumeCounters::write_count);
+  volume.write_count += write_count;
   volume.write_rate.AddSample(write_count, model.elapsed);
   volume.recent_write_rate.AddSample(write_count, model.elapsed);
   const uint64_t written_bytes = get_increment(&VolumeCounters::written_bytes);
@@ -181,23 +182,6 @@ void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
     if (observed.report.backlog_fraction > kParameters.reclaim.urgent_backlog_fraction)
       disk.is_backlog_urgent = true;
   }
-}
-
-// The rate is that of the class. The size is that of all classes, since one has too few samples.
-std::map<VolumeClass, WakeRisk> EstimateTypicalBursts(const ClusterModel& model) {
-  WakeStatistics total;
-  std::map<VolumeClass, WakeStatistics> class_totals;
-  for (const auto& [id, volume] : model.volumes) {
-    total += volume.history.bursts();
-    class_totals[volume.volume_class()] += volume.history.bursts();
-  }
-  std::map<VolumeClass, WakeRisk> risks;
-  for (const auto& [volume_class, bursts] : class_totals) {
-    WakeRisk& risk = risks[volume_class];
-    if (bursts.wake_count <= 0 || bursts.idle_seconds <= 0) continue;
-    risk = {bursts.wake_count / bursts.idle_seconds, total.early_read_count / total.wake_count};
-  }
-  return risks;
 }
 
 }  // namespace
@@ -242,7 +226,7 @@ PowerCosts NodeModel::GetMaxPowerCosts() const {
 ClusterModel::ClusterModel(const Config& cluster_config)
     : config(cluster_config),
       kind(GetPolicyKind(config.policy.name)),
-      stall_budget(config.policy.target_percentile) {}
+      stall_budget(config.policy.target_percentile, 15min) {}
 
 void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
   if (!cluster.nodes.empty()) nodes.resize(cluster.nodes.rbegin()->first + 1);
@@ -278,7 +262,7 @@ void ClusterModel::Observe(const ClusterObservation& cluster,
   TrackStartTime(cap.has_value(), cap_start_time);
 
   for (NodeModel& node : nodes) ResetNode(*this, node);
-  StallBudget::Sample total{.elapsed = elapsed};
+  StallBudget::Sample total{.elapsed = elapsed, .wall_time = wall_time, .has_cap = cap.has_value()};
   double written_byte_rate = 0;
   for (auto& [id, volume] : volumes) {
     ObserveCounters(*this, volume, total);
@@ -287,13 +271,6 @@ void ClusterModel::Observe(const ClusterObservation& cluster,
   }
   log_fill_rate = kMinLoggerCount * written_byte_rate / disk_costs.mean_log_capacity;
   stall_budget.Observe(total);
-  typical_bursts = EstimateTypicalBursts(*this);
-}
-
-StallRisk ClusterModel::EstimateStallRisk(const VolumeModel& volume) const {
-  if (disk_costs.max_spin_up_time < config.policy.target_latency) return {};
-  return {volume.history.EstimateBurstRisk(typical_bursts.at(volume.volume_class())),
-          volume.history.EstimateUnscheduledRisk()};
 }
 
 bool ClusterModel::HasBusyVolume(const NodeModel& node) const {

@@ -78,7 +78,6 @@ struct ClusterModel {
   bool CanFormLogPair(NodeId first, NodeId second) const {
     return domains.CanFormLogPair(nodes[first], nodes[second]);
   }
-  StallRisk EstimateStallRisk(const VolumeModel& volume) const;
   bool IsWithin(std::optional<TimePoint> event_time, Duration duration) const {
     return event_time && time - *event_time < duration;
   }
@@ -142,7 +141,6 @@ struct ClusterModel {
   std::optional<TimePoint> cap_start_time;
   double log_fill_rate = 0;  // Logs per second.
   std::optional<TimePoint> last_residency_time;
-  std::map<VolumeClass, WakeRisk> typical_bursts;
   StallBudget stall_budget;
   std::map<NodeId, CycleBudgetRecord> stored_cycle_budgets;  // Until the node's first plan.
 

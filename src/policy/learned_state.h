@@ -27,6 +27,7 @@ struct LearnedVolume {
   // A previous leader had put it to sleep: it has a stored history, and no disk of it spun.
   bool was_found_sleeping = false;
   VolumeCounters counters;
+  uint64_t write_count = 0;  // During `age`.
   ReadHistory history;
   RateEstimator read_rate{10min};
   RateEstimator home_read_rate{1min};

@@ -24,16 +24,27 @@ struct PolicyParameters {
     double prior_wake_count = 8;
     // The prior odds that a volume that has never been read is unused, rather than typical.
     double unused_odds = 0.25;
-    // Assumed for a time of day that has not been observed yet: a start every two days. It is
-    // slower than the volume's peak, and its later reads raise the allowance of its own window.
+    // The same for starts, whose rates differ more between volumes than those of bursts.
+    double prior_start_count = 2;
+    // A start with fewer reads within a spin-up time is gradual, and stalls too few to count.
+    uint64_t min_start_read_count = 4;
+    // Assumed for a time of day that has not been observed yet: a start every two days, at this
+    // share of the volume's peak read rate.
     Duration unknown_start_interval = 48h;
-    double unknown_start_peak_share = 0.2;
+    double unknown_start_peak_share = 0.6;
+    // Until a volume has been in use, its peak read rate is estimated as this multiple of its mean
+    // write rate, and as at least this share of the mean estimate of its class.
+    double peak_reads_per_write = 11;
+    double unused_peak_share = 0.3;
+    // The later reads of a start raise the allowance of its window, which offsets the other stalls.
+    double net_start_stall_share = 0.6;
   } history;
 
   struct Schedule {
     Duration lead_time = 10min;
     Duration suspension_delay = 45min;
     int64_t continuous_percent = 80;
+    bool needs_recurrence = true;
   } schedule;
 
   struct QueueModel {
@@ -69,19 +80,25 @@ struct PolicyParameters {
     double significant_share = 0.2;
     // In a large cluster no volume reaches that share of the allowed slow reads.
     double significant_slow_reads_per_second = 1;
+    bool idle_reserve = true;
   } volumes;
 
   struct Stalls {
     uint64_t min_window_read_count = 1000;
-    size_t recent_window_count = 8;
+    // Queueing that violates a window is recent for this time.
+    Duration queueing_violation_hold_time = 2h;
+    // The allowance is forecast from the successors of past windows with a similar one. The width
+    // is the standard deviation of the similarity, in the natural logarithm of their ratio.
+    size_t past_window_count = 288;
+    double similarity_width = 1;
     double rate_noise_factor = 1.25;
-    // 1% of the windows may miss the target. Each window earns most of that as credit, and each
-    // unit of credit doubles the planned risk, so that a violation is unlikely before it has been
-    // earned.
-    double credit_per_window = 0.0075;
-    double violation_rate_without_credit = 0.002;
-    double min_violation_credit = -2;
-    double max_violation_credit = 2.5;
+    // The share of the windows that may miss the target. Each window earns it as credit, and each
+    // whole unit of credit multiplies the planned probability of a violation.
+    double credit_per_window = 0.01;
+    double violation_rate_without_credit = 0.0006;
+    double violation_rate_growth = 3;
+    double min_violation_credit = -1;
+    double max_violation_credit = 3.99;
     // Keeping a server powered, and its share of the shed reserve, costs this many spinning disks.
     double server_risk_factor = 15;
     // A candidate keeps sleeping up to this multiple of the risk at which one may start to.
@@ -118,8 +135,8 @@ struct PolicyParameters {
     size_t min_core_count = 3;
     // A node replaces a core node only if its resident size is higher by this share of a disk.
     double core_hysteresis = 0.5;
-    // Read misses and scheduled jobs take some candidates out of the shed reserve at any time.
-    size_t candidates_per_spare = 3;
+    // Under `adaptive`, the share of the permanently powered nodes that form the core.
+    double core_share = 0.3;
     double quiet_disk_share = 0.08;
     double overflow_start_fill = 0.6;
     // Among thousands of logs, reclaim has always just emptied one.

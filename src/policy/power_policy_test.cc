@@ -164,7 +164,7 @@ TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSlee
   }
   RunFor(270s);
   for (const auto& [id, volume] : plan_.volumes) servers.erase(volume.manager);
-  EXPECT_EQ(servers.size(), 4);
+  EXPECT_EQ(servers.size(), 7);
 }
 
 TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
@@ -209,7 +209,7 @@ TEST_F(PowerPolicyTest, SmallStallBudgetKeepsOnlyTheDiskWithTheMostBurstsSpinnin
     RecordReads(volumes[index % volumes.size()], 40);
     RunFor(3h);
   }
-  EXPECT_EQ(GetState(volumes[1]), kReduced);
+  EXPECT_EQ(GetState(volumes[1]), kSleeping);
   EXPECT_EQ(GetState(large), kSleeping);
   EXPECT_THAT(plan_.volumes.at(large).reason, testing::HasSubstr("disks spinning"));
 
@@ -474,16 +474,16 @@ TEST_F(PowerCapTest, LongCapKeepsOneServerExchangeableForArchiveReads) {
   StartBusyCluster();
   CreateVolume(770 * kGiB, VolumeClass::kArchive);
   RunFor(1h);
-  cluster_.cap = {.max_machine_count = 4};
+  cluster_.cap = {.max_machine_count = 3};
   const auto count_log_hosts = [&] {
     return std::ranges::count_if(plan_.nodes, [](const auto& entry) {
       return !entry.second.disks.front().should_drain_log;
     });
   };
   RunFor(20min);
-  EXPECT_EQ(count_log_hosts(), 4);
-  RunFor(20min);
   EXPECT_EQ(count_log_hosts(), 3);
+  RunFor(20min);
+  EXPECT_EQ(count_log_hosts(), 2);
 }
 
 TEST_F(PowerCapTest, DeepCapPutsLeastActiveVolumesToSleep) {

@@ -2,9 +2,8 @@
 
 // One value for each node, disk or volume. A key that was never written reads as the default value.
 
+#include <absl/container/node_hash_map.h>
 #include <boost/container/vector.hpp>
-
-#include <map>
 
 #include "base/identifiers.h"
 
@@ -58,7 +57,7 @@ class VolumeTable {
   bool contains(VolumeId id) const { return values_.contains(id); }
 
  private:
-  std::map<VolumeId, Value> values_;
+  absl::node_hash_map<VolumeId, Value> values_;
 };
 
 }  // namespace spindown

@@ -77,9 +77,8 @@ void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, She
     if (!node.is_running() || !IsDrained(model, node)) start = overdue_start;
   }
   for (const auto& [id, volume] : model.volumes) {
-    const bool can_sleep_soon =
-        model.GetState(volume).stall_decision == StallDecision::kWithinBudget &&
-        volume.volume_class() != VolumeClass::kArchive;
+    const bool can_sleep_soon = model.GetState(volume).stall_decision != StallDecision::kNone &&
+                                volume.volume_class() != VolumeClass::kArchive;
     if (!model.IsAwake(volume) || can_sleep_soon) continue;
     VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
       result.burst_starts[disk.id.node] = overdue_start;

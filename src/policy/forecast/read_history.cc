@@ -25,40 +25,21 @@ void ReadHistory::Observe(const Sample& sample) {
   }
   if (sample.home_read_count > 0 || sample.stalled_read_count > 0) cached_time_ = {};
   if (episode_ && episode_idle_time_ >= kParameters.history.episode_gap) {
-    if (!IsSteady()) RecordWake(learned_.bursts);
+    if (!is_in_use()) {
+      RecordWake(learned_.bursts);
+      const auto size = static_cast<double>(episode_->early_read_count);
+      burst_sizes_.sum += size;
+      burst_sizes_.square_sum += size * size;
+    }
     episode_.reset();
   }
   const bool has_reads =
       sample.read_count > 0 && cached_time_ < kParameters.history.max_cached_time;
   if (has_reads) RecordReads(sample);
+  const bool was_time_known = schedule_.is_time_known() || is_restored_;
   schedule_.Observe(sample.wall_time, has_reads && IsSteady(), sample.home_read_count);
-}
-
-WakeRisk ReadHistory::EstimateBurstRisk(const WakeRisk& prior) const {
-  const auto [prior_rate, prior_size] = prior;
-  if (prior_rate <= 0) return {};
-  const WakeStatistics& own = learned_.bursts;
-  if (!has_been_read()) {
-    const double typical_likelihood = std::exp(-prior_rate * own.idle_seconds);
-    return {
-        prior_rate * typical_likelihood / (typical_likelihood + kParameters.history.unused_odds),
-        prior_size};
-  }
-  const double wake_count = own.wake_count + kParameters.history.prior_wake_count;
-  return {
-      wake_count / (own.idle_seconds + (kParameters.history.prior_wake_count / prior_rate)),
-      (own.early_read_count + (kParameters.history.prior_wake_count * prior_size)) / wake_count};
-}
-
-WakeRisk ReadHistory::EstimateUnscheduledRisk() const {
-  if (!schedule_.is_time_known()) {
-    return {1 / ToSeconds(kParameters.history.unknown_start_interval),
-            kParameters.history.unknown_start_peak_share * learned_.peak_read_rate *
-                ToSeconds(spin_up_time_)};
-  }
-  const WakeStatistics& starts = learned_.unscheduled_starts;
-  if (starts.wake_count <= 0) return {};
-  return {starts.wake_count / starts.idle_seconds, starts.early_read_count / starts.wake_count};
+  // The starts of the first day are now forecast.
+  if (!was_time_known && schedule_.is_time_known()) learned_.unscheduled_starts = {};
 }
 
 std::string ReadHistory::Save() const {
@@ -88,6 +69,8 @@ void ReadHistory::UpdateAverages(const Sample& sample) {
     statistics->wake_count *= decay;
     statistics->early_read_count *= decay;
   }
+  burst_sizes_.sum *= decay;
+  burst_sizes_.square_sum *= decay;
   read_rate_.AddSample(sample.read_count, sample.elapsed);
   home_read_rate_.AddSample(sample.home_read_count, sample.elapsed);
   hourly_home_read_rate_.AddSample(sample.home_read_count, sample.elapsed);
@@ -102,8 +85,7 @@ void ReadHistory::RecordReads(const Sample& sample) {
   if (!episode_) {
     episode_ = Episode{.start_time = sample.wall_time,
                        .was_unexpected = episode_idle_time_ >= kParameters.history.episode_gap &&
-                                         !schedule_.GetForecast(),
-                       .was_time_known = schedule_.is_time_known()};
+                                         !schedule_.GetForecast()};
   }
   learned_.has_been_read = true;
   episode_idle_time_ = {};
@@ -113,9 +95,13 @@ void ReadHistory::RecordReads(const Sample& sample) {
   if (episode_->age - episode_->last_active_minute < 1min) return;
 
   episode_->last_active_minute = episode_->age;
-  if (++episode_->active_minute_count != kParameters.history.steady_minute_count) return;
-  schedule_.MarkBusy(episode_->start_time);
-  if (episode_->was_time_known) RecordWake(learned_.unscheduled_starts);
+  const uint32_t minute_count = ++episode_->active_minute_count;
+  if (minute_count == 2 && episode_->early_read_count >= kParameters.history.min_start_read_count) {
+    RecordWake(learned_.unscheduled_starts);
+  }
+  if (minute_count == kParameters.history.steady_minute_count) {
+    schedule_.MarkBusy(episode_->start_time);
+  }
 }
 
 void ReadHistory::RecordWake(WakeStatistics& statistics) const {

@@ -21,15 +21,16 @@ struct WakeStatistics {
   }
 };
 
-// Events that would wake a sleeping volume.
-struct WakeRisk {
-  double wakes_per_second = 0;
-  double stalls_per_wake = 0;
+// Exponentially weighted sums of the early reads of each burst, and of their squares.
+struct BurstSizeMoments {
+  double sum = 0;
+  double square_sum = 0;
 };
 
 // What one volume's own reads say about its next ones. An episode is a sequence of reads without a
-// long gap. A short one is a burst, modelled as a Poisson event. A longer one is steady,
-// and enters the schedule. After a long time with only cache hits, these no longer count.
+// long gap. One of a single minute is a burst. The beginning of a longer one is a start. After
+// a few minutes it is steady, and enters the schedule. After a long time with only cache hits,
+// these no longer count.
 class ReadHistory {
  public:
   struct Sample {
@@ -51,14 +52,15 @@ class ReadHistory {
   bool is_in_use() const { return episode_ && episode_->active_minute_count > 1; }
   const WeeklySchedule& schedule() const { return schedule_; }
   const WakeStatistics& bursts() const { return learned_.bursts; }
+  const BurstSizeMoments& burst_sizes() const { return burst_sizes_; }
+  // The abrupt starts that the schedule did not forecast.
+  const WakeStatistics& unscheduled_starts() const { return learned_.unscheduled_starts; }
   // The highest five-minute rate of home reads in recent days, without isolated bursts.
   double peak_home_read_rate() const { return learned_.peak_home_read_rate; }
   double hourly_home_read_rate() const { return hourly_home_read_rate_.per_second(); }
 
-  // `prior` is the burst risk of a typical comparable volume.
-  WakeRisk EstimateBurstRisk(const WakeRisk& prior) const;
-  // The risk of a steady episode that the schedule does not forecast.
-  WakeRisk EstimateUnscheduledRisk() const;
+  // The highest five-minute rate of all reads in recent days.
+  double peak_read_rate() const { return learned_.peak_read_rate; }
 
   std::string Save() const;
   // Ignores a `saved` value that cannot be decoded; the history is then learned again.
@@ -81,7 +83,6 @@ class ReadHistory {
   struct Episode {
     WallTime start_time;
     bool was_unexpected = false;  // It ended an idle period that the schedule did not question.
-    bool was_time_known = false;
     Duration age{};
     Duration last_active_minute{};
     uint32_t active_minute_count = 1;
@@ -95,6 +96,7 @@ class ReadHistory {
 
   Duration spin_up_time_{};
   Learned learned_;
+  BurstSizeMoments burst_sizes_;
   WeeklySchedule schedule_;
   bool is_restored_ = false;
   Duration idle_time_{};

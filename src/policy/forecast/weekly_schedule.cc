@@ -37,7 +37,7 @@ void WeeklySchedule::Observe(WallTime now, bool is_busy, uint64_t home_read_coun
   uint8_t daily_level = kUnobserved;
   forecast_level_ = kUnobserved;
   for (const int64_t slot : {*slot_, GetSlot(now + kParameters.schedule.lead_time)}) {
-    const uint8_t level = GetDailyMaximum(slot);
+    const uint8_t level = GetRecurringLevel(slot);
     daily_level = std::max(daily_level, level);
     if (GetLevel(slot) != kSuspended) forecast_level_ = std::max(forecast_level_, level);
   }
@@ -71,12 +71,21 @@ uint8_t& WeeklySchedule::GetLevel(int64_t slot) {
   return levels_[((slot % kSlotCount) + kSlotCount) % kSlotCount];
 }
 
-uint8_t WeeklySchedule::GetDailyMaximum(int64_t slot) {
+uint8_t WeeklySchedule::GetRecurringLevel(int64_t slot) {
+  const auto was_busy = [&](int64_t days_ago) {
+    return GetLevel(slot - (days_ago * kSlotsPerDay)) >= kBusy;
+  };
   uint8_t maximum = kUnobserved;
+  int busy_count = 0;
+  int idle_count = 0;
   for (int64_t offset = 0; offset < kSlotCount; offset += kSlotsPerDay) {
-    maximum = std::max(maximum, GetLevel(slot + offset));
+    const uint8_t level = GetLevel(slot + offset);
+    maximum = std::max(maximum, level);
+    if (level != kUnobserved) ++(level >= kBusy ? busy_count : idle_count);
   }
-  return maximum;
+  const bool recurs = !kParameters.schedule.needs_recurrence || busy_count > idle_count ||
+                      (was_busy(1) && was_busy(2)) || was_busy(7);
+  return recurs ? maximum : std::min(maximum, kIdle);
 }
 
 void WeeklySchedule::FinishSlot() {
@@ -94,6 +103,7 @@ void WeeklySchedule::SummarizeLevels() {
   const int64_t observed_count = kSlotCount - std::ranges::count(levels_, kUnobserved);
   const int64_t busy_count =
       std::ranges::count_if(levels_, [](uint8_t level) { return level >= kBusy; });
+  has_been_busy_ = busy_count > 0;
   is_day_known_ = observed_count * kSlotDuration >= 20h;
   is_continuous_ = 100 * busy_count > kParameters.schedule.continuous_percent * observed_count;
 }

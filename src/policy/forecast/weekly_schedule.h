@@ -9,8 +9,8 @@
 namespace spindown {
 
 // Learns when a volume is busy, in 15-minute slots of one week. A slot is forecast busy if the
-// volume was busy at that time on any of the last seven days. A forecast that has been wrong for 45
-// minutes is suspended, and is not repeated a week later, so days off need no calendar.
+// volume was busy at that time on most days, on both of the last two, or a week ago. A forecast
+// that stays wrong is suspended, and is not repeated a week later, so days off need no calendar.
 class WeeklySchedule {
  public:
   static constexpr int64_t kSlotsPerDay = 96;
@@ -33,18 +33,22 @@ class WeeklySchedule {
   // True if the volume was busy for nearly all of the observed time.
   bool is_continuous() const { return is_continuous_; }
 
+  bool has_been_busy() const { return has_been_busy_; }
+
   const Levels& levels() const { return levels_; }
   void RestoreLevels(const Levels& levels);
 
  private:
   uint8_t& GetLevel(int64_t slot);
-  uint8_t GetDailyMaximum(int64_t slot);
+  // The highest level at this time of day, or at most idle if its reads do not recur.
+  uint8_t GetRecurringLevel(int64_t slot);
   void FinishSlot();
   void SummarizeLevels();
 
   Levels levels_{};
   bool is_day_known_ = false;
   bool is_continuous_ = false;
+  bool has_been_busy_ = false;
   std::optional<int64_t> slot_;
   bool is_slot_busy_ = false;
   uint64_t slot_home_read_count_ = 0;

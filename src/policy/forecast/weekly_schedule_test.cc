@@ -10,13 +10,15 @@ class WeeklyScheduleTest : public testing::Test {
   // The volume has 10 reads a second from 08:00 to 18:00 on the first five days of each week.
   void RunUntil(int day, Duration time_of_day) {
     for (; time_ < day * 24h + time_of_day; time_ += 1min) {
-      const bool is_busy = (time_ / 24h) % 7 < 5 && time_ % 24h >= 8h && time_ % 24h < 18h;
+      const bool is_busy = (time_ / 24h) % 7 < 5 && time_ % 24h >= 8h &&
+                           time_ % 24h < (time_ / 24h == late_day_ ? 22h : 18h);
       schedule_.Observe(WallTime(time_), is_busy, is_busy ? 600 : 0);
     }
   }
 
   WeeklySchedule schedule_;
   Duration time_{};
+  int late_day_ = -1;  // On this day the reads continue until 22:00.
 };
 
 TEST_F(WeeklyScheduleTest, ForecastStartsBeforeTheBusyPeriod) {
@@ -27,6 +29,12 @@ TEST_F(WeeklyScheduleTest, ForecastStartsBeforeTheBusyPeriod) {
   EXPECT_FALSE(schedule_.GetForecast());
   RunUntil(1, 7h + 55min);
   EXPECT_NEAR(schedule_.GetForecast().value(), 10, 0.5);
+}
+
+TEST_F(WeeklyScheduleTest, OneLateEveningIsNotForecastOnTheNextDay) {
+  late_day_ = 1;
+  RunUntil(2, 18h + 20min);
+  EXPECT_FALSE(schedule_.GetForecast());
 }
 
 TEST_F(WeeklyScheduleTest, DayOffSuspendsForecastAndIsRememberedNextWeek) {

@@ -115,7 +115,9 @@ size_t CountReserveCandidates(const ClusterModel& model, size_t permanent_count)
   if (model.cap) return 0;
   const size_t shed_count = model.GetShedCount(permanent_count);
   if (model.kind != PolicyKind::kAdaptive) return shed_count;
-  return shed_count + DivideRoundingUp(shed_count, kParameters.core.candidates_per_spare);
+  const auto core_count =
+      static_cast<size_t>(std::lround(kParameters.core.core_share * permanent_count));
+  return std::max(shed_count + 1, permanent_count - core_count);
 }
 
 // The core is the part of the permanently powered nodes that is needed around the clock. The

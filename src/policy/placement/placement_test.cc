@@ -169,12 +169,12 @@ class ConsolidationTest : public PlacementTest {
   }
 };
 
-TEST_F(ConsolidationTest, VolumesOverTheStallBudgetMoveToTheCoreAndMovesStop) {
-  const size_t initial_count = CountPoweredNodes();
+TEST_F(ConsolidationTest, VolumesOverTheStallBudgetNeedNoReserveServerAndMovesStop) {
+  EXPECT_EQ(CountPoweredNodes(), 8);
   int round_count = 0;
   while (ApplyMoves() > 0) ASSERT_LT(++round_count, 1000);
   RunFor(15min);
-  EXPECT_LE(CountPoweredNodes(), initial_count - 2);
+  EXPECT_EQ(CountPoweredNodes(), 8);
 }
 
 TEST_F(ConsolidationTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
@@ -185,7 +185,7 @@ TEST_F(ConsolidationTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
   }
   ASSERT_FALSE(second_nodes.empty());
   RunFor(9min);
-  EXPECT_EQ(CountPoweredNodes(), initial_count);
+  EXPECT_EQ(CountPoweredNodes(), initial_count + 2);
   for (const NodeId id : second_nodes) EXPECT_EQ(plan_.nodes.at(id).reason, "repair or migration");
   RunFor(2min);
   for (const NodeId id : second_nodes) EXPECT_NE(plan_.nodes.at(id).reason, "repair or migration");

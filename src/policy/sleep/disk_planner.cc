@@ -13,6 +13,10 @@ bool HoldsDisks(const ClusterModel& model, const VolumeModel& volume) {
           volume.volume_class() == VolumeClass::kLatency);
 }
 
+bool IsOverStallBudget(const ClusterModel& model, const VolumeModel& volume) {
+  return model.GetState(volume).stall_decision == StallDecision::kOverBudget;
+}
+
 void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
                      DiskId id, EnergyCause cause, DiskUse& use) {
   use.is_read_preferred = true;
@@ -20,6 +24,7 @@ void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const
   if (model.decisions.sleep.disks[id].stall_decision == StallDecision::kOverBudget) {
     use.is_needed_for_homes = true;
     use.AddCause(EnergyCause::kStallBudget);
+    if (IsOverStallBudget(model, volume)) use.has_steady_volume = true;
   }
   if (!HoldsDisks(model, volume)) return;
   use.is_needed_for_homes = true;
@@ -140,7 +145,9 @@ DiskTable<DiskUse> PlanDiskUses(const ClusterModel& model) {
     for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group, uses);
   }
   for (const auto& [id, volume] : model.volumes) {
-    if (model.IsAwake(volume)) MarkUnreclaimedLogs(model, *volume.observation, uses);
+    if (model.IsAwake(volume) || IsOverStallBudget(model, volume)) {
+      MarkUnreclaimedLogs(model, *volume.observation, uses);
+    }
     MarkCatchUpSourceLogs(model, *volume.observation, uses);
   }
   // A home that wakes catches up at once.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/forecast/stall_risk.h"
+
 namespace spindown {
 namespace {
 
@@ -60,13 +62,14 @@ bool HasServingDisk(const ClusterModel& model, const VolumeStates& states,
 
 void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* const> idle_volumes,
                       VolumeStates& states) {
+  const StallRiskEstimator estimator(model);
   std::vector<StallRisk> risks;
   std::vector<SleepCandidate> candidates;
   absl::flat_hash_map<const DiskModel*, size_t> disk_candidates;
   std::vector<std::pair<const VolumeModel*, size_t>> archive_candidates;
   for (const VolumeModel* volume : idle_volumes) {
     const size_t risk_index = risks.size();
-    risks.push_back(model.EstimateStallRisk(*volume));
+    risks.push_back(estimator.EstimateRisk(*volume));
     if (volume->volume_class() != VolumeClass::kArchive) {
       VisitServingDisks(model, *volume, [&](const DiskModel& disk, double share) {
         // A disk that spins for another reason neither saves energy nor stalls a read.

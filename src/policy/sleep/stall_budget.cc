@@ -1,6 +1,7 @@
 #include "policy/sleep/stall_budget.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <ranges>
 
@@ -8,49 +9,6 @@
 
 namespace spindown {
 namespace {
-
-constexpr Duration kWindowDuration = 15min;
-constexpr double kWindowSeconds = ToSeconds(kWindowDuration);
-
-// Estimates the probability that the stalls of a set of sleeping volumes exceed an allowance.
-class ViolationModel {
- public:
-  explicit ViolationModel(double allowance) : allowance_(allowance) {}
-
-  // Raises the share of a volume's reads that would stall from `old_share` to `new_share`.
-  void Expose(const StallRisk& risk, double old_share, double new_share) {
-    const double mean = risk.bursts.wakes_per_second * kWindowSeconds * risk.bursts.stalls_per_wake;
-    burst_mean_ += mean * (new_share - old_share);
-    burst_half_variance_ +=
-        mean * risk.bursts.stalls_per_wake * ((new_share * new_share) - (old_share * old_share));
-    start_probability_ += GetStartProbability(risk.unscheduled_starts, new_share) -
-                          GetStartProbability(risk.unscheduled_starts, old_share);
-  }
-
-  // Bursts are approximated by the compound Poisson distribution with exponential sizes that has
-  // their mean and variance. Unscheduled starts are rare and large, so each counts separately.
-  double GetProbability() const {
-    if (burst_half_variance_ <= 0) return start_probability_;
-    const double burst_size = burst_half_variance_ / burst_mean_;
-    const double expected_count = burst_mean_ / burst_size;
-    const double allowed_count = allowance_ / burst_size;
-    const double tail = 0.5 * std::erfc(std::sqrt(allowed_count) - std::sqrt(expected_count)) *
-                        std::sqrt(std::sqrt(expected_count / allowed_count));
-    return start_probability_ + std::min(expected_count, tail);
-  }
-
- private:
-  double GetStartProbability(const WakeRisk& starts, double share) const {
-    const double stall_count = starts.stalls_per_wake * share;
-    if (stall_count <= 0) return 0;
-    return starts.wakes_per_second * kWindowSeconds * std::exp(-allowance_ / stall_count);
-  }
-
-  double allowance_;
-  double burst_mean_ = 0;
-  double burst_half_variance_ = 0;
-  double start_probability_ = 0;
-};
 
 double GetStallsPerJoule(std::span<const StallRisk> risks, const SleepCandidate& candidate) {
   double stalls_per_second = 0;
@@ -68,12 +26,18 @@ double GetStallsPerJoule(std::span<const StallRisk> risks, const SleepCandidate&
 
 void StallBudget::Observe(const Sample& sample) {
   read_rate_.AddSample(sample.read_count, sample.elapsed);
+  window_read_rate_.AddSample(sample.read_count, sample.elapsed);
   queueing_violation_hold_ -= std::min(queueing_violation_hold_, sample.elapsed);
   window_.elapsed += sample.elapsed;
   window_.read_count += sample.read_count;
   window_.slow_read_count += sample.slow_read_count;
   window_.stalled_read_count += sample.stalled_read_count;
-  if (window_.elapsed >= kWindowDuration &&
+  window_.has_cap = window_.has_cap || sample.has_cap;
+  const Duration offset =
+      window_offset_.value_or(sample.wall_time.time_since_epoch() % window_duration_) +
+      sample.elapsed;
+  window_offset_ = offset % window_duration_;
+  if (offset >= window_duration_ &&
       window_.read_count >= kParameters.stalls.min_window_read_count) {
     FinishWindow();
   }
@@ -88,9 +52,9 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
   }
   std::ranges::sort(ranking);
 
-  const double max_probability =
-      kParameters.stalls.violation_rate_without_credit * std::exp2(violation_credit_);
-  ViolationModel accepted(GetStallAllowance());
+  const double max_probability = GetMaxViolationProbability();
+  ViolationModel accepted(ForecastAllowance(), window_duration_);
+  double accepted_probability = 0;
   std::vector<double> exposed_shares(risks.size());
   std::vector<bool> is_selected(candidates.size());
   for (const size_t index : ranking | std::views::values) {
@@ -98,51 +62,82 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
     ViolationModel extended = accepted;
     for (const auto [risk_index, share] : candidate.exposures) {
       const double old_share = exposed_shares[risk_index];
-      extended.Expose(risks[risk_index], old_share, old_share + share);
+      extended.AddExposure(risks[risk_index], old_share, old_share + share);
     }
     const double factor = (candidate.saves_server ? kParameters.stalls.server_risk_factor : 1) /
                           (candidate.is_sleeping ? 1 : kParameters.stalls.hysteresis);
     const double probability = extended.GetProbability();
-    if (probability > factor * max_probability && probability > accepted.GetProbability()) continue;
+    if (probability > factor * max_probability && probability > accepted_probability) continue;
     accepted = extended;
+    accepted_probability = probability;
     for (const auto [risk_index, share] : candidate.exposures) exposed_shares[risk_index] += share;
     is_selected[index] = true;
   }
   return is_selected;
 }
 
-// The lower quartile of recent windows ignores a temporary rise of the read rate, such as a backup
-// job. The current rate replaces it after a fall that noise does not explain.
-double StallBudget::GetStallAllowance() const {
-  double allowance = GetAllowedSlowRate() * kWindowSeconds;
-  if (!recent_allowances_.empty()) {
-    std::vector<double> sorted(recent_allowances_.begin(), recent_allowances_.end());
-    std::ranges::sort(sorted);
-    allowance =
-        std::min(kParameters.stalls.rate_noise_factor * allowance, sorted[sorted.size() / 4]);
+double StallBudget::GetMaxViolationProbability() const {
+  return kParameters.stalls.violation_rate_without_credit *
+         std::pow(kParameters.stalls.violation_rate_growth, std::floor(violation_credit_));
+}
+
+// Steady readers give a narrow distribution. Reads that come and go give a wide one, whose low end
+// causes most violations. No scenario is higher than noise around the current rate explains.
+std::vector<AllowanceScenario> StallBudget::ForecastAllowance() const {
+  const PolicyParameters::Stalls& parameters = kParameters.stalls;
+  const double minimum = std::max(1.0, slow_share_ * parameters.min_window_read_count);
+  const double current =
+      std::max(minimum, slow_share_ * window_read_rate_.per_second() * ToSeconds(window_duration_));
+  const double maximum = parameters.rate_noise_factor * current;
+  // Two buckets for each factor of two below the maximum.
+  std::array<AllowanceScenario, 12> sums;
+  sums.fill({0, 0});
+  double total_weight = 0;
+  const auto add_sample = [&](double allowance, double weight) {
+    const auto index = static_cast<size_t>(2 * std::log2(maximum / allowance));
+    AllowanceScenario& sum = sums[std::min(index, sums.size() - 1)];
+    sum.allowance += weight * allowance;
+    sum.probability += weight;
+    total_weight += weight;
+  };
+  add_sample(current, 1);
+  for (size_t index = 1; index < past_allowances_.size(); ++index) {
+    const double distance = std::log(std::max(minimum, past_allowances_[index - 1]) / current) /
+                            parameters.similarity_width;
+    add_sample(std::clamp(past_allowances_[index], minimum, maximum),
+               std::exp(-distance * distance / 2));
   }
-  return std::max({allowance, slow_share_ * kParameters.stalls.min_window_read_count, 1.0});
+  std::vector<AllowanceScenario> scenarios;
+  for (const auto [weighted_allowance, weight] : sums) {
+    if (weight > 0) scenarios.push_back({weighted_allowance / weight, weight / total_weight});
+  }
+  return scenarios;
 }
 
 void StallBudget::FinishWindow() {
-  const auto stall_count = static_cast<double>(window_.stalled_read_count);
+  const PolicyParameters::Stalls& parameters = kParameters.stalls;
+  const Sample window = std::exchange(window_, {});
+  const auto stall_count = static_cast<double>(window.stalled_read_count);
   const double other_slow_count =
-      std::max(0.0, static_cast<double>(window_.slow_read_count) - stall_count);
+      std::max(0.0, static_cast<double>(window.slow_read_count) - stall_count);
   const double allowance =
-      (slow_share_ * static_cast<double>(window_.read_count)) - other_slow_count;
+      (slow_share_ * static_cast<double>(window.read_count)) - other_slow_count;
+  if (allowance < 0) queueing_violation_hold_ = parameters.queueing_violation_hold_time;
+  // Reads that wait for a cap say nothing about the risk of sleep.
+  if (window.has_cap) return;
   // Waking idle volumes does not relieve queueing, so stalls keep half of the allowance.
   const double stall_allowance = std::max(allowance, (allowance + other_slow_count) / 2);
-  recent_allowances_.push_back(stall_allowance * kWindowSeconds / ToSeconds(window_.elapsed));
-  if (recent_allowances_.size() > kParameters.stalls.recent_window_count)
-    recent_allowances_.pop_front();
+  past_allowances_.push_back(stall_allowance * ToSeconds(window_duration_) /
+                             ToSeconds(std::max(window.elapsed, window_duration_)));
+  if (past_allowances_.size() > parameters.past_window_count) past_allowances_.pop_front();
 
-  if (allowance < 0)
-    queueing_violation_hold_ = kParameters.stalls.recent_window_count * kWindowDuration;
-  const bool is_violated_by_stalls = allowance >= 0 && stall_count > allowance;
-  violation_credit_ = std::clamp(
-      violation_credit_ + kParameters.stalls.credit_per_window - (is_violated_by_stalls ? 1 : 0),
-      kParameters.stalls.min_violation_credit, kParameters.stalls.max_violation_credit);
-  window_ = {};
+  const double repayment = std::min(advanced_credit_, parameters.credit_per_window);
+  advanced_credit_ -= repayment;
+  violation_credit_ += parameters.credit_per_window - repayment;
+  // Queueing uses up credit but causes no debt, because no number of spinning disks would repay it.
+  if (stall_count > allowance && (allowance >= 0 || violation_credit_ >= 1)) violation_credit_ -= 1;
+  violation_credit_ = std::clamp(violation_credit_, parameters.min_violation_credit,
+                                 parameters.max_violation_credit);
 }
 
 }  // namespace spindown

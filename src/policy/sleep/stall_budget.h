@@ -6,15 +6,10 @@
 #include <span>
 #include <vector>
 
-#include "policy/forecast/read_history.h"
+#include "policy/forecast/rate_estimator.h"
+#include "policy/sleep/violation_model.h"
 
 namespace spindown {
-
-// The events that would stall reads of an idle volume if all its disks were in standby.
-struct StallRisk {
-  WakeRisk bursts;
-  WakeRisk unscheduled_starts;
-};
 
 // A disk, or a set of disks, that serves only idle volumes.
 struct SleepCandidate {
@@ -30,7 +25,7 @@ struct SleepCandidate {
 };
 
 // Spends the slow reads that the latency target allows on the sleeps that save the most energy. The
-// target must hold in nearly every 15-minute window, so the budget bounds the probability that a
+// target must hold in nearly every window, so the budget bounds the probability that a
 // window's stalls exceed its allowance, not their mean.
 class StallBudget {
  public:
@@ -39,9 +34,13 @@ class StallBudget {
     uint64_t read_count = 0;
     uint64_t slow_read_count = 0;
     uint64_t stalled_read_count = 0;
+    WallTime wall_time;
+    bool has_cap = false;
   };
 
-  explicit StallBudget(double target_percentile) : slow_share_(1 - (target_percentile / 100)) {}
+  // Windows start at multiples of `window_duration` in wall time.
+  StallBudget(double target_percentile, Duration window_duration)
+      : slow_share_(1 - (target_percentile / 100)), window_duration_(window_duration) {}
 
   // Takes the reads of the whole cluster.
   void Observe(const Sample& sample);
@@ -56,15 +55,20 @@ class StallBudget {
   bool has_recent_queueing_violation() const { return queueing_violation_hold_ > 0s; }
 
  private:
-  double GetStallAllowance() const;
+  std::vector<AllowanceScenario> ForecastAllowance() const;
+  double GetMaxViolationProbability() const;
   void FinishWindow();
 
   double slow_share_;
+  Duration window_duration_;
   RateEstimator read_rate_{5min};
+  RateEstimator window_read_rate_{window_duration_ / 3};
+  std::optional<Duration> window_offset_;  // Since the last multiple of the window duration.
   Sample window_;
-  std::deque<double> recent_allowances_;
-  // Windows that stalls were allowed to violate, minus those that they did violate.
-  double violation_credit_ = 0;
+  std::deque<double> past_allowances_;
+  // Windows that may be violated, minus those that were. The first one is granted in advance.
+  double violation_credit_ = 1;
+  double advanced_credit_ = 1;
   Duration queueing_violation_hold_{};  // Counts down.
 };
 

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kVolumeCount = 60;
 
 StallBudget MakeBudget(uint64_t reads_per_second, uint64_t stalls_per_second = 0) {
-  StallBudget budget(99);
+  StallBudget budget(99, 15min);
   for (int second = 0; second < 3600; ++second) {
     budget.Observe({1s, reads_per_second, stalls_per_second, stalls_per_second});
   }
@@ -71,8 +71,23 @@ TEST_F(StallBudgetTest, SharesOfOneVolumeAddUp) {
 TEST_F(StallBudgetTest, WindowsWithinTheTargetIncreaseSleeping) {
   StallBudget budget = MakeBudget(15);
   const size_t initial_count = CountSleepers(budget);
-  for (Duration elapsed{}; elapsed < 48h; elapsed += 1s) budget.Observe({1s, 15});
+  for (Duration elapsed{}; elapsed < 72h; elapsed += 1s) budget.Observe({1s, 15});
   EXPECT_GT(CountSleepers(budget), initial_count);
+}
+
+TEST_F(StallBudgetTest, ReadsThatOftenPauseAllowFewerSleepersThanSteadyOnes) {
+  StallBudget budget(99, 15min);
+  for (Duration elapsed{}; elapsed < 12h; elapsed += 1s) {
+    budget.Observe({1s, elapsed % 3h < 15min ? 2U : 30U});
+  }
+  EXPECT_LT(2 * CountSleepers(budget), CountSleepers(MakeBudget(30)));
+}
+
+TEST_F(StallBudgetTest, WindowsUnderACapSpendNoCredit) {
+  StallBudget budget = MakeBudget(20);
+  const size_t initial_count = CountSleepers(budget);
+  for (Duration elapsed{}; elapsed < 1h; elapsed += 1s) budget.Observe({1s, 20, 1, 1, {}, true});
+  EXPECT_EQ(CountSleepers(budget), initial_count);
 }
 
 TEST_F(StallBudgetTest, ViolatedWindowsReduceSleeping) {

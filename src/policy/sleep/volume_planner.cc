@@ -128,7 +128,9 @@ bool IsInBurst(const ClusterModel& model, const VolumeModel& volume) {
 
 Decision DecideIdle(const ClusterModel& model, const VolumeStates& states,
                     const VolumeModel& volume) {
-  if (states.volumes[volume.id].stall_decision == StallDecision::kOverBudget) {
+  // Only an awake archive has a powered home.
+  if ((volume.volume_class() == VolumeClass::kArchive || !kParameters.volumes.idle_reserve) &&
+      states.volumes[volume.id].stall_decision == StallDecision::kOverBudget) {
     return {kReduced, "idle, but its expected stalls exceed the stall budget", kStallBudget};
   }
   if (IsInBurst(model, volume)) return {kReduced, "read miss"};
