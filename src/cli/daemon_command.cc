@@ -55,6 +55,8 @@ void AddControllerDaemon(Command group) {
       .SetValueName("HOST:PORT")
       .Require();
   command.AddOption("--bmc-user", options.bmc_user_name, "Redfish user name.");
+  command.AddFlag("--allow-unverified-etcd", options.allows_unverified_etcd,
+                  "Accept members that `daemon etcd` does not run. Damage to one can lose data.");
 }
 
 void AddGatewayDaemon(Command group) {
@@ -96,6 +98,8 @@ void AddEtcdDaemon(Command group) {
       .AddOption("--destroyed-member", options.destroyed_member_address,
                  "A member whose data is lost. Start without its answer.")
       .SetValueName("HOST:PORT");
+  command.AddFlag("--allow-unlocked-memory", options.allows_unlocked_memory,
+                  "Start under a low RLIMIT_MEMLOCK. Damage to this member can then spread.");
 }
 
 }  // namespace

@@ -158,6 +158,7 @@ Result<> RunControllerDaemon(const ControllerDaemonOptions& options) {
           [&api](HttpRequest request) { return api.HandleRequest(std::move(request)); }));
   DaemonTasks tasks(process.loop);
   tasks.SpawnMain(MonitorFeatureLevel(*process.metadata, process.environment->runtime().clock));
+  if (!options.allows_unverified_etcd) tasks.SpawnMain(etcd_monitor.RejectUnverifiedMembers());
   tasks.Spawn(etcd_monitor.ProbeMembers());
   return tasks.Run();
 }
@@ -219,7 +220,8 @@ Result<> RunEtcdDaemon(const EtcdDaemonOptions& options) {
                               .listen_address = options.listen_address,
                               .member_addresses = absl::StrSplit(options.member_addresses, ','),
                               .should_bootstrap = options.should_bootstrap,
-                              .destroyed_member_address = options.destroyed_member_address};
+                              .destroyed_member_address = options.destroyed_member_address,
+                              .allows_unlocked_memory = options.allows_unlocked_memory};
   SPINDOWN_ASSIGN_OR_RETURN(member.credentials,
                             DaemonCredentials::Load(options.credentials_directory));
   SPINDOWN_ASSIGN_OR_RETURN(

@@ -29,6 +29,7 @@ struct NodeDaemonOptions : DaemonOptions {
 struct ControllerDaemonOptions : DaemonOptions {
   std::string api_listen_address;
   std::string bmc_user_name = BmcCredentials().user_name;
+  bool allows_unverified_etcd = false;
 };
 
 struct GatewayDaemonOptions : DaemonOptions {
@@ -46,6 +47,7 @@ struct EtcdDaemonOptions : DaemonOptions {
   std::string member_addresses;
   bool should_bootstrap = false;
   std::string destroyed_member_address;
+  bool allows_unlocked_memory = false;
 };
 
 // Each assembles one cluster process, and runs it until it fails or is told to exit.

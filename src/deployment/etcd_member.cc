@@ -115,6 +115,10 @@ std::string GetEtcdPeerAddress(const std::string& address) {
 Result<> ExecuteEtcdMember(const EtcdMemberOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(ValidateOptions(options));
   SPINDOWN_RETURN_IF_ERROR(CheckEtcdVersion());
+  // Members on loopback addresses share one machine, so they cannot tolerate damage to it anyway.
+  if (!options.allows_unlocked_memory && !IsLoopbackHost(ParseHostPort(options.address)->host)) {
+    SPINDOWN_RETURN_IF_ERROR(CheckEtcdMemoryLockLimit());
+  }
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory));
   // The admission can empty the data directory, after which the member must not bootstrap.
   const bool is_new_cluster = options.should_bootstrap && !HasEtcdData(options.data_directory);

@@ -21,6 +21,7 @@ struct EtcdMemberOptions {
   bool should_bootstrap = false;
   // A member whose data the operator declares lost, so that this one does not wait for its answer.
   std::string destroyed_member_address;
+  bool allows_unlocked_memory = false;  // See CheckEtcdMemoryLockLimit.
   DaemonCredentials credentials;
 
   std::string GetPeerUrl(const std::string& member_address) const {

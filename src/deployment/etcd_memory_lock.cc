@@ -18,6 +18,8 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kExitTimeout = 5s;
+// Twice etcd's quota, because two mappings overlap while the database grows.
+constexpr uint64_t kRequiredLockSize = 4 * kGiB;
 constexpr const char* kLockFileName = "mlock.lock";
 
 // Follows the growth of the file, and its replacement by a snapshot or a defragmentation.
@@ -42,6 +44,20 @@ constexpr const char* kLockFileName = "mlock.lock";
 }
 
 }  // namespace
+
+// The trial also accounts for CAP_IPC_LOCK. It populates no page.
+Result<> CheckEtcdMemoryLockLimit() {
+  void* const mapping =
+      mmap(nullptr, kRequiredLockSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const bool is_locked =
+      mapping != MAP_FAILED && mlock2(mapping, kRequiredLockSize, MLOCK_ONFAULT) == 0;
+  if (mapping != MAP_FAILED) munmap(mapping, kRequiredLockSize);
+  if (is_locked) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "RLIMIT_MEMLOCK must be at least {} bytes, or damage to this member's disk can "
+                   "spread to other members; raise it, or pass --allow-unlocked-memory",
+                   kRequiredLockSize);
+}
 
 Result<> StartEtcdMemoryLock(const std::filesystem::path& data_directory) {
   const auto child = ForkMemberChild([&] {

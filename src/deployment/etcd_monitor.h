@@ -20,6 +20,9 @@ class EtcdMonitor {
 
   // Runs until it is cancelled.
   Task<> ProbeMembers();
+  // Completes only with an error, if `daemon etcd` does not run every member. Other members vote
+  // and serve without a check for a rollback or for damage.
+  Task<Result<>> RejectUnverifiedMembers();
   // A member is unhealthy until it first answers.
   const EtcdHealth& health() const { return health_; }
 

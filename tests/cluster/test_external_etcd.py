@@ -62,7 +62,9 @@ def back_up_metadata(deployment, *arguments, exit_code=0):
 
 def test_cluster_serves_and_fails_over_within_its_prefix(deployment, etcd_credentials):
     start_external_etcd(deployment, etcd_credentials)
-    deployment.start_services("--etcd-prefix=/site-10/")
+    deployment.start_services(
+        "--etcd-prefix=/site-10/", controller_flags=("--allow-unverified-etcd",)
+    )
     volume = deployment.create_volume("share")
     data = os.urandom(4096)
     deployment.connect("share").pwrite(data, 0)
@@ -73,6 +75,13 @@ def test_cluster_serves_and_fails_over_within_its_prefix(deployment, etcd_creden
     back_up_metadata(deployment, "--etcd-prefix=/site-1/", exit_code=1)
     result = back_up_metadata(deployment, "--etcd-prefix=/site-1", exit_code=2)
     assert "must end with '/'" in result.stderr
+
+
+def test_controller_refuses_unverified_members_by_default(deployment, etcd_credentials):
+    start_external_etcd(deployment, etcd_credentials)
+    api = f"--api-listen={deployment.get_address(HOSTS[0], 'api')}"
+    command = deployment.build_command(HOSTS[0], "controller", api, deployment.etcd_option)
+    assert "--allow-unverified-etcd" in run_spindown(*command[1:], exit_code=2).stderr
 
 
 def test_disabled_json_gateway_is_named(deployment, etcd_credentials):

@@ -59,13 +59,13 @@ class Deployment(ExitStack):
             directory = f"--dir={self.directory}/etcd/{host}"
             self.start_daemon(host, "etcd", directory, members, "--bootstrap")
 
-    def start_services(self, *arguments: str) -> None:
+    def start_services(self, *arguments: str, controller_flags: tuple[str, ...] = ()) -> None:
         """Start every role but etcd. arguments go to the controllers, nodes and gateway."""
         settings = ["--set=cluster.time_scale=20", "--set=node.disk_count=2"]
         shared = [self.etcd_option, *settings, *arguments]
         for host in HOSTS:
             api = f"--api-listen={self.get_address(host, 'api')}"
-            self.start_daemon(host, "controller", api, *shared)
+            self.start_daemon(host, "controller", api, *shared, *controller_flags)
             bmc = f"--bmc-url={self.get_url(host, 'bmc')}/redfish/v1/Systems/1"
             node = [f"--dir={self.directory}/nodes/{host}", f"--rack={host}", bmc, *shared]
             server = [f"--dir={self.directory}/bmc/{host}", *settings, "--"]
