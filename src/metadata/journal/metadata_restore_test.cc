@@ -170,6 +170,39 @@ TEST_F(MetadataRestoreTest, NodeWithoutAJournalDoesNotCountAsPoweredOff) {
   EXPECT_EQ(GetRestored<NodeRecord>(2).power_state, NodePowerState::kOn);
 }
 
+TEST_F(MetadataRestoreTest, FlagAppliesToAJournalThatAppearsCurrent) {
+  ASSERT_TRUE(Restore({.nodes_without_journal = {2}}));
+  EXPECT_EQ(GetRestored<NodeRecord>(1).boot_id, 1);
+  EXPECT_EQ(GetRestored<NodeRecord>(2).boot_id, 1 + 65536);
+}
+
+TEST_F(MetadataRestoreTest, LogsOfANodeWithoutAJournalCountAsReset) {
+  sources[2] = {};
+  ASSERT_TRUE(Restore({.nodes_without_journal = {2}}));
+  EXPECT_THAT(GetRestored<NodeRecord>(1).log_reset_boot_ids, testing::ElementsAre(0));
+  EXPECT_THAT(GetRestored<NodeRecord>(2).log_reset_boot_ids, testing::ElementsAre(1 + 65536));
+}
+
+TEST_F(MetadataRestoreTest, UnreadableHomeIsRetainedIfItsSourceIsLostWithTheManager) {
+  AddRecord(1, 1, VolumeRecord{.id = 1, .name = "share", .runs = {{}, {}}});
+  AddRecord(1, 1, EpochRecord{.id = 1, .manager = 2});
+  VolumeState state{.id = 1, .next_home_id = 5};
+  state.runs = {{.homes = {{1, {2, 0}}, {2, {1, 0}}}}, {.homes = {{3, {1, 0}}, {4, {2, 0}}}}};
+  for (RunState& run : state.runs) run.homes[1].is_readable = false;
+  AddRecord(1, 1, state);
+  sources[2] = {};
+  ASSERT_TRUE(Restore({.removed_nodes = {2}}));
+  EXPECT_TRUE(GetRestored<VolumeRecord>(1).skipped_home_ids.Contains(2));
+  EXPECT_FALSE(GetRestored<VolumeRecord>(1).skipped_home_ids.Contains(4));
+}
+
+TEST_F(MetadataRestoreTest, RackLabelComesFromTheJournalOfAPeer) {
+  AddRecord(1, 3, NodeRecord{.id = 3, .rack = "r3", .boot_id = 1});
+  EXPECT_THAT(Restore().error().message, HasSubstr("node n03 is missing"));
+  ASSERT_TRUE(Restore({.nodes_without_journal = {3}}));
+  EXPECT_EQ(GetRestored<NodeRecord>(3).rack, "r3");
+}
+
 TEST_F(MetadataRestoreTest, OldBackupGivesUpNoCopy) {
   AddRecord(kBackup, 1,
             NodeRecord{.id = 1, .boot_id = 1, .is_removal_pending = true, .destroyed_disks = {0}},

@@ -86,16 +86,24 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
     const auto intent = FindOwnRecord<BootIntentRecord>(sources, id).value_or(BootIntentRecord());
     // A journal that lacks the latest boot of its node was rolled back.
     const BootId latest_boot_id = std::max(node.boot_id, bounds.boot_id);
-    if (own_record && std::max(own_record->boot_id, intent.boot_id) >= latest_boot_id) {
-      // A boot on a rolled-back store can have a lower revision than the boot before it.
-      if (own_record->boot_id > node.boot_id && !node.is_removed) node = *own_record;
-    } else if (options.removed_nodes.contains(id) || options.nodes_without_journal.contains(id)) {
+    const bool is_journal_current =
+        own_record && std::max(own_record->boot_id, intent.boot_id) >= latest_boot_id;
+    // A boot on a rolled-back store can have a lower revision than the boot before it.
+    if (is_journal_current && own_record->boot_id > node.boot_id && !node.is_removed) {
+      node = *own_record;
+    }
+    node.disk_count = std::max(node.disk_count, bounds.disk_count);
+    node.log_reset_boot_ids.resize(node.disk_count);
+    // A rolled-back journal appears current if no other source has a later boot.
+    if (options.removed_nodes.contains(id) || options.nodes_without_journal.contains(id)) {
       exempted_nodes.insert(id);
-      node.boot_id = latest_boot_id + kSkippedBootCount;
+      node.boot_id = std::max(latest_boot_id, intent.boot_id) + kSkippedBootCount;
       node.unplanned_boot_id = node.boot_id;
+      // The journal may have held the only record of a log reset, or of the disk generations.
+      std::ranges::fill(node.log_reset_boot_ids, node.boot_id);
       // The record can precede a boot, in which the node took log records.
       node.power_state = NodePowerState::kOn;
-    } else if (!node.is_removed) {
+    } else if (!is_journal_current && !node.is_removed) {
       missing_names.push_back(FormatNodeName(id));
     }
     // No source has the NodeRecord of that boot, but streams can name its ID or an earlier one.
@@ -107,8 +115,6 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
     // No journal records a cancellation, and the node or disk can hold new copies since then.
     node.is_removal_pending = false;
     node.destroyed_disks.clear();
-    node.disk_count = std::max(node.disk_count, bounds.disk_count);
-    node.log_reset_boot_ids.resize(node.disk_count);
     merged.ReplaceRecord(id, node);
   }
   if (missing_names.empty()) return exempted_nodes;

@@ -79,6 +79,20 @@ Result<RestoredVolume> ExtractVolume(MetadataSnapshot& merged, VolumeId id) {
   return RestoredVolume{*std::move(record), std::move(epoch), std::move(state), is_resize_lost};
 }
 
+// A missing journal may have held the only record that a copy has finished. If no other home of the
+// run is known to survive, that copy becomes unlisted data when a manager replaces it.
+void RetainUnreadableHomes(RestoredVolume& volume, const std::set<NodeId>& nodes_without_journal) {
+  const auto is_surviving = [&](const HomeRecord& home) {
+    return home.is_readable && !nodes_without_journal.contains(home.disk.node);
+  };
+  for (const RunState& run : volume.state.runs) {
+    if (std::ranges::any_of(run.homes, is_surviving)) continue;
+    for (const HomeRecord& home : run.homes) {
+      if (!home.is_readable) volume.record.skipped_home_ids.Insert({home.id, home.id});
+    }
+  }
+}
+
 void InsertVolume(MetadataSnapshot& merged, const RestoredVolume& volume) {
   const VolumeId id = volume.record.id;
   merged.ReplaceRecord(id, volume.record);
@@ -125,6 +139,7 @@ Result<> ReconcileVolumes(RestoredMetadata& restored,
       name = new_name;
     }
     if (nodes_without_journal.contains(volume->epoch.manager)) {
+      RetainUnreadableHomes(*volume, nodes_without_journal);
       warnings.push_back(
           fmt::format("volume {} can lack its latest writes, because its manager {} has no journal",
                       name, FormatNodeName(volume->epoch.manager)));
