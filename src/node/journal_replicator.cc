@@ -1,16 +1,35 @@
 #include "node/journal_replicator.h"
 
+#include <algorithm>
+
 #include "metadata/cluster_record.h"
 
 namespace spindown {
 namespace {
 
 constexpr Duration kReplicationTimeout = 2s;
+constexpr Duration kRetryDelay = 250ms;
 constexpr size_t kMaxConfirmingPeerCount = 3;
 constexpr size_t kMaxWaitingRequestCount = 256;
 
 Task<> ForwardSuccess(PendingCall<EmptyResponse> call, Promise<bool> success) {
   if (co_await call) success.SetValue(true);
+}
+
+bool HasVolumeKey(const MetadataSnapshot& snapshot) {
+  return std::ranges::any_of(snapshot.values(),
+                             [](const auto& entry) { return ParseVolumeKey(entry.first) != 0; });
+}
+
+bool CompletesHome(const VolumeState& previous, const VolumeState& state) {
+  for (size_t index = 0; index < std::min(previous.runs.size(), state.runs.size()); ++index) {
+    const std::vector<HomeRecord>& previous_homes = previous.runs[index].homes;
+    for (const HomeRecord& home : state.runs[index].homes) {
+      const auto found = std::ranges::find(previous_homes, home.id, &HomeRecord::id);
+      if (home.is_readable && (found == previous_homes.end() || !found->is_readable)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -20,7 +39,8 @@ JournalReplicator::JournalReplicator(Runtime& runtime, RpcServer& server, Journa
     : runtime_(runtime),
       store_(store),
       node_(node),
-      cluster_id_(store.snapshot().FindRecord<ClusterRecord>("").value_or(ClusterRecord()).id) {
+      cluster_id_(store.snapshot().FindRecord<ClusterRecord>("").value_or(ClusterRecord()).id),
+      is_unknown_to_peers_(!HasVolumeKey(store.snapshot())) {
   store.SetCommitObserver([this](const MetadataSnapshot& changes) { ReplicateCommit(changes); });
   store.SetReadObserver([this](const MetadataSnapshot& changes) { ReplicateFence(changes); });
   server.RegisterTask<ReplicateJournalRequest>(
@@ -56,8 +76,32 @@ Task<Result<EmptyResponse>> JournalReplicator::HandleRequest(ReplicateJournalReq
 
 Task<Result<>> JournalReplicator::ReplicateVolumeRecord(VolumeId volume) {
   // A restore would take a VolumeRecord without its VolumeState for an unwritten volume.
-  const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(CopyVolumeRecords(volume)),
-                                        MakeKey<VolumeRecord>(volume)};
+  return ReplicateToAnyPeer(CopyVolumeRecords(volume), MakeKey<VolumeRecord>(volume));
+}
+
+Task<> JournalReplicator::ReplicateNodeRecord() {
+  const std::string key = MakeKey<NodeRecord>(node_);
+  MetadataSnapshot records;
+  records.MergeKey(store_.snapshot(), key);
+  for (;; co_await runtime_.clock.SleepFor(kRetryDelay)) {
+    while (running_peers_.empty()) co_await views_changed_.Wait();
+    if (co_await ReplicateToAnyPeer(records, key)) break;
+  }
+  is_unknown_to_peers_ = false;
+}
+
+Task<> JournalReplicator::ConfirmCompletedHomes() {
+  while (!unconfirmed_records_.empty()) {
+    auto entry = unconfirmed_records_.extract(unconfirmed_records_.begin());
+    if (co_await ReplicateToAnyPeer(entry.mapped(), MakeKey<VolumeState>(entry.key()))) continue;
+    unconfirmed_records_.insert(std::move(entry));  // Unless a later commit has replaced it.
+    co_await runtime_.clock.SleepFor(kRetryDelay);
+  }
+}
+
+Task<Result<>> JournalReplicator::ReplicateToAnyPeer(MetadataSnapshot records,
+                                                     std::string awaited_key) {
+  const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(records), awaited_key};
   const Promise<bool> confirmation;
   const Future<bool> confirmed = confirmation.GetFuture();
   TaskScope calls;
@@ -67,7 +111,8 @@ Task<Result<>> JournalReplicator::ReplicateVolumeRecord(VolumeId volume) {
   }
   if (!calls.empty()) co_await runtime_.clock.WaitFor(confirmed.completed(), kReplicationTimeout);
   if (confirmation.is_set()) co_return {};
-  co_return MakeError(ErrorCode::kUnavailable, "no other node has journaled volume {}", volume);
+  first_peer_index_ += kMaxConfirmingPeerCount;
+  co_return MakeError(ErrorCode::kUnavailable, "no other node has journaled key {}", awaited_key);
 }
 
 Task<Result<>> JournalReplicator::ReplicateVolumeState(VolumeId volume, PeerId peer) {
@@ -79,17 +124,17 @@ Task<Result<>> JournalReplicator::ReplicateVolumeState(VolumeId volume, PeerId p
   co_return {};
 }
 
-std::vector<PeerId> JournalReplicator::SelectConfirmingPeers() {
+std::vector<PeerId> JournalReplicator::SelectConfirmingPeers() const {
   std::vector<PeerId> peers;
   std::vector<PeerId> same_domain_peers;
   for (const auto& [node, peer] : running_peers_) {
     if (checkpoint_.removed_nodes.Contains(node)) continue;
     (domains_.AreSeparate(node_, node) ? peers : same_domain_peers).push_back(peer);
   }
-  if (peers.empty()) peers = std::move(same_domain_peers);
+  if (peers.empty() && allows_same_rack_) peers = std::move(same_domain_peers);
   std::vector<PeerId> selected_peers;
   while (selected_peers.size() < std::min(peers.size(), kMaxConfirmingPeerCount)) {
-    selected_peers.push_back(peers[next_peer_index_++ % peers.size()]);
+    selected_peers.push_back(peers[(first_peer_index_ + selected_peers.size()) % peers.size()]);
   }
   return selected_peers;
 }
@@ -120,6 +165,7 @@ void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
   JournalKnownNodes(response.changed_nodes);
   for (const NodeView& view : response.changed_nodes) {
     domains_.SetNode(view);
+    if (view.id == node_) allows_same_rack_ = view.allows_same_rack_logs;
     checkpoint_.nodes.Insert({view.id, view.id});
     if (view.is_removed) checkpoint_.removed_nodes.Insert({view.id, view.id});
     if (view.id != node_ && (view.power_state == NodePowerState::kOn ||
@@ -129,6 +175,7 @@ void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
       running_peers_.erase(view.id);
     }
   }
+  if (!response.view_cursor) views_changed_.NotifyAll();
   if (!response.position || response.position == checkpoint_.position || response.view_cursor) {
     return;
   }
@@ -167,6 +214,9 @@ void JournalReplicator::ReplicateVolume(VolumeId volume, const MetadataSnapshot&
   for (const NodeId target : SelectTargets(previous, state)) {
     CallPeer(runtime_.network, running_peers_.at(target), request, kReplicationTimeout);
   }
+  if (!CompletesHome(previous, state)) return;
+  unconfirmed_records_[volume] = std::move(records);
+  if (confirmation_.empty()) confirmation_.Spawn(ConfirmCompletedHomes());
 }
 
 std::set<NodeId> JournalReplicator::SelectTargets(const VolumeState& previous,

@@ -22,6 +22,9 @@ namespace spindown {
 // Each committed VolumeState goes, with the other records of its volume, to the members of its
 // newest stream and to the nodes of its new streams and homes. So does a new fence token. Each node
 // also journals a CheckpointRecord and a KnownNodesRecord.
+//
+// The NodeRecord of this boot, and a VolumeState that completes a home, are resent until a second
+// node has confirmed them.
 class JournalReplicator {
  public:
   // The arguments must outlive the replicator.
@@ -35,15 +38,22 @@ class JournalReplicator {
 
   void ApplyResponse(const HeartbeatResponse& response);
   // Succeeds once the journaled VolumeRecord of `volume` is durable on a second node, which is in
-  // another failure domain if one runs there. The caller retries after kUnavailable.
+  // another failure domain unless a log pair may be within one. Retry after kUnavailable.
   Task<Result<>> ReplicateVolumeRecord(VolumeId volume);
   // Succeeds once the journaled VolumeState of `volume` is durable on `peer`.
   Task<Result<>> ReplicateVolumeState(VolumeId volume, PeerId peer);
+  // Completes once the journaled NodeRecord of this node is durable on a second node, which is in
+  // another failure domain if one runs there.
+  Task<> ReplicateNodeRecord();
+  // True until that has happened, unless the node has taken part in a volume in an earlier boot.
+  bool is_unknown_to_peers() const { return is_unknown_to_peers_; }
 
  private:
   Task<Result<EmptyResponse>> HandleRequest(ReplicateJournalRequest request);
   MetadataSnapshot CopyVolumeRecords(VolumeId volume) const;
-  std::vector<PeerId> SelectConfirmingPeers();
+  Task<Result<>> ReplicateToAnyPeer(MetadataSnapshot records, std::string awaited_key);
+  Task<> ConfirmCompletedHomes();
+  std::vector<PeerId> SelectConfirmingPeers() const;
   void ReplicateCommit(const MetadataSnapshot& changes);
   void JournalKnownNodes(const std::vector<NodeView>& views);
   void ReplicateFence(const MetadataSnapshot& changes);
@@ -56,10 +66,15 @@ class JournalReplicator {
   uint64_t cluster_id_;
   std::map<NodeId, PeerId> running_peers_;
   FailureDomainMap domains_;
+  bool allows_same_rack_ = false;
   CheckpointRecord checkpoint_;
   KnownNodesRecord known_nodes_ =
       store_.snapshot().FindRecord<KnownNodesRecord>("").value_or(KnownNodesRecord());
-  size_t next_peer_index_ = 0;  // A retry uses other peers.
+  size_t first_peer_index_ = node_;  // A retry uses other peers.
+  bool is_unknown_to_peers_;
+  WaitQueue views_changed_;
+  std::map<VolumeId, MetadataSnapshot> unconfirmed_records_;  // With a completed home.
+  TaskScope confirmation_;
   size_t waiting_request_count_ = 0;
   TaskScope tasks_;
 };

@@ -135,15 +135,54 @@ TEST_F(VolumeRecordReplicationTest, StateIsDurableOnTheGivenPeerOnSuccess) {
   EXPECT_TRUE(peer.store.snapshot().FindRecord<VolumeState>(1));
 }
 
+TEST_F(VolumeRecordReplicationTest, CompletedHomeIsResentUntilAPeerHasIt) {
+  for (const bool is_readable : {false, true}) {
+    const VolumeState state{.id = 1, .runs = {{.homes = {{.id = 1, .is_readable = is_readable}}}}};
+    ASSERT_TRUE(world.RunToCompletion(
+        manager.store.Commit({.puts = {{MakeKey<VolumeState>(1), EncodeRecord(state)}}})));
+  }
+  world.RunFor(10s);
+  AddNodeView(2, "r2");
+  world.RunFor(1s);
+  const auto state = peer.store.snapshot().FindRecord<VolumeState>(1);
+  ASSERT_TRUE(state);
+  EXPECT_TRUE(state->runs[0].homes[0].is_readable);
+}
+
+TEST_F(VolumeRecordReplicationTest, NodeIsUnknownUntilAPeerHasItsRecord) {
+  ASSERT_TRUE(world.RunToCompletion(
+      SwapRecord(manager.store, 1, Stored<NodeRecord>{{.id = 1, .rack = "r1", .boot_id = 1}})));
+  TaskScope tasks;
+  tasks.Spawn(manager.replicator.ReplicateNodeRecord());
+  AddNodeView(3, "r2");  // It is unreachable.
+  world.RunFor(10s);
+  EXPECT_TRUE(manager.replicator.is_unknown_to_peers());
+  AddNodeView(2, "r2");
+  world.RunFor(3s);
+  EXPECT_FALSE(manager.replicator.is_unknown_to_peers());
+  EXPECT_EQ(peer.store.snapshot().FindRecord<NodeRecord>(1).value().rack, "r1");
+}
+
 TEST_F(VolumeRecordReplicationTest, FailsWithoutARunningPeer) {
   EXPECT_TRUE(HasError(ReplicateRecord(), ErrorCode::kUnavailable));
 }
 
-TEST_F(VolumeRecordReplicationTest, SameRackSufficesOnlyIfNoOtherRackRuns) {
+TEST_F(VolumeRecordReplicationTest, SameRackSufficesWithoutAnotherRack) {
   AddNodeView(2, "r1");
   EXPECT_TRUE(ReplicateRecord());
   AddNodeView(3, "r2");  // It is unreachable.
   EXPECT_TRUE(HasError(ReplicateRecord(), ErrorCode::kUnavailable));
+}
+
+TEST_F(VolumeRecordReplicationTest, FailedRackIsAwaitedUntilTheLeaderRelaxesTheConstraint) {
+  AddNodeView(2, "r1");
+  HeartbeatResponse response;
+  response.changed_nodes = {{.id = 3, .power_state = NodePowerState::kFailed, .rack = "r2"}};
+  manager.replicator.ApplyResponse(response);
+  EXPECT_TRUE(HasError(ReplicateRecord(), ErrorCode::kUnavailable));
+  response.changed_nodes = {{.id = 1, .rack = "r1", .allows_same_rack_logs = true}};
+  manager.replicator.ApplyResponse(response);
+  EXPECT_TRUE(ReplicateRecord());
 }
 
 }  // namespace

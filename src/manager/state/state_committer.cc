@@ -96,6 +96,11 @@ Task<> StateCommitter::ReloadRecord() {
     runs_.AppendRuns({});
     co_await Commit();
   }
+  // A restore without the journal of this node must not lose writes to the added range.
+  const auto& replicate_record = volume_.host().replicate_volume_record;
+  if (replicate_record && volume_.size() < volume_.record().size) {
+    while (!co_await replicate_record(volume_.id())) co_await volume_.clock().SleepFor(kRetryDelay);
+  }
   volume_.ActivateRecord(record.revision);
   volume_.conditions_changed().Notify();
   volume_.host().request_report();

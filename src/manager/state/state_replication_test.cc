@@ -8,6 +8,7 @@ class StateReplicationTest : public ManagerFixture {
  protected:
   StateReplicationTest() {
     replicate_volume_state_ = [this](VolumeId, PeerId) { return ReplicateState(); };
+    replicate_volume_record_ = [this](VolumeId) { return ReplicateState(); };
     StartCluster();
   }
 
@@ -40,6 +41,18 @@ TEST_F(StateReplicationTest, FirstWriteOfAStreamWaitsForTheJournalsOfItsMembers)
   are_journals_available_ = true;
   EXPECT_TRUE(world_.RunToCompletion(std::move(write)));
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(StateReplicationTest, ResizeWaitsForASecondJournal) {
+  are_journals_available_ = false;
+  record_.size += kRunSize;
+  record_.runs.push_back({{2 * kRunSize, kRunSize}, {{1, 0}, {2, 0}}});
+  StoreRecord();
+  world_.RunFor(20s);
+  EXPECT_EQ(Call(OpenVolumeRequest{})->size, 2 * kRunSize);
+  are_journals_available_ = true;
+  world_.RunFor(1s);
+  EXPECT_EQ(Call(OpenVolumeRequest{})->size, 3 * kRunSize);
 }
 
 TEST_F(StateReplicationTest, LaterWritesNeedNoJournal) {

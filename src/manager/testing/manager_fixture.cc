@@ -31,7 +31,7 @@ ManagerFixture::ManagerProcess::ManagerProcess(ManagerFixture& fixture, Epoch ep
       host(MakeManagerHost(
           {process.runtime(), metadata, server, fixture.config_, kManagerNode, epoch, [] {},
            ResolveDiskProfile(fixture.config_.disk).DescribeDevice().access.GetBreakEvenSize(),
-           /*replicate_volume_record=*/nullptr, fixture.replicate_volume_state_})) {}
+           fixture.replicate_volume_record_, fixture.replicate_volume_state_})) {}
 
 ManagerFixture::ManagerFixture() {
   spdlog::set_level(spdlog::level::off);

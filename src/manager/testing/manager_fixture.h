@@ -93,6 +93,7 @@ class ManagerFixture : public testing::Test {
 
   Config config_;
   std::map<NodeId, std::string> racks_;  // Labels. Set them before StartCluster.
+  decltype(ManagerHostOptions::replicate_volume_record) replicate_volume_record_;
   decltype(ManagerHostOptions::replicate_volume_state) replicate_volume_state_;
   VolumeRecord record_;
   VolumeDirective directive_;
