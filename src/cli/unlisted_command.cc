@@ -10,6 +10,7 @@ struct UnlistedOptions : ClientOptions {
   std::string id;
   std::string name;
   bool should_accept_gaps = false;
+  bool is_forced = false;
 };
 
 Result<> ListUnlisted(const ClientOptions& options) {
@@ -37,7 +38,7 @@ Result<> AdoptUnlisted(const UnlistedOptions& options) {
 }
 
 Result<> DiscardUnlisted(const UnlistedOptions& options) {
-  return options.CallAndPrint(MakeDiscardRequest(options.id),
+  return options.CallAndPrint(MakeDiscardRequest(options.id, options.is_forced),
                               [&](const ApiJson&) { fmt::print("Discarded {}.\n", options.id); });
 }
 
@@ -62,6 +63,8 @@ void AddUnlistedCommand(Command root) {
   auto [discard, discard_options] = AddClientCommand(
       group, "discard", DiscardUnlisted, "Erase the unlisted homes and log records with this ID.");
   AddIdArgument(discard, discard_options);
+  discard.AddFlag("--force", discard_options.is_forced,
+                  "Erase homes although no adopted volume has all copies of their ranges.");
 }
 
 }  // namespace spindown

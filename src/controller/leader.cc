@@ -126,8 +126,8 @@ Future<Result<>> Leader::AdoptUnlistedVolume(AdoptionRequest request) {
   return StartVolumeOperation(unlisted_.AdoptVolume(std::move(request)));
 }
 
-Future<Result<>> Leader::DiscardUnlistedVolume(std::string unlisted_id) {
-  return StartVolumeOperation(unlisted_.DiscardVolume(std::move(unlisted_id)));
+Future<Result<>> Leader::DiscardUnlistedVolume(std::string unlisted_id, bool is_forced) {
+  return StartVolumeOperation(unlisted_.DiscardVolume(std::move(unlisted_id), is_forced));
 }
 
 Future<Result<>> Leader::ApplyNodeAction(NodeId node, NodeAction action) {

@@ -79,7 +79,7 @@ class Leader {
   Future<Result<>> SetVolumeSleeping(VolumeId volume, bool should_sleep);
   // See UnlistedService.
   Future<Result<>> AdoptUnlistedVolume(AdoptionRequest request);
-  Future<Result<>> DiscardUnlistedVolume(std::string unlisted_id);
+  Future<Result<>> DiscardUnlistedVolume(std::string unlisted_id, bool is_forced = false);
 
   Future<Result<>> ApplyNodeAction(NodeId node, NodeAction action);
 

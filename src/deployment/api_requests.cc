@@ -114,8 +114,8 @@ ApiRequest MakeAdoptionRequest(const std::string& unlisted_id, const std::string
           .is_idempotent = false};
 }
 
-ApiRequest MakeDiscardRequest(const std::string& unlisted_id) {
-  return {"DELETE", GetUnlistedTarget(unlisted_id)};
+ApiRequest MakeDiscardRequest(const std::string& unlisted_id, bool is_forced) {
+  return {"DELETE", GetUnlistedTarget(unlisted_id) + (is_forced ? "?force=true" : "")};
 }
 
 }  // namespace spindown

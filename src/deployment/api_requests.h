@@ -42,6 +42,6 @@ ApiRequest MakeReplacementEndRequest(const std::string& node_name, uint32_t disk
 
 ApiRequest MakeAdoptionRequest(const std::string& unlisted_id, const std::string& volume_name,
                                bool should_accept_gaps);
-ApiRequest MakeDiscardRequest(const std::string& unlisted_id);
+ApiRequest MakeDiscardRequest(const std::string& unlisted_id, bool is_forced);
 
 }  // namespace spindown

@@ -14,6 +14,7 @@ namespace {
 
 // Pieces in one device write. A fenced request stops at the next batch.
 constexpr size_t kBatchPieceCount = 1024;
+constexpr uint64_t kVerificationSize = 4 * kMiB;
 
 ByteRange GetRange(const WritePiece& piece) { return {piece.offset, piece.data.size()}; }
 ByteRange GetRange(ByteRange range) { return range; }
@@ -87,6 +88,32 @@ class DiskExtentStore final : public ExtentStore {
   void DropHome(uint32_t disk_index, HomeKey key) override {
     disks_.at(disk_index)->DropHome(key);
     RequestMaintenance();
+  }
+
+  Task<Result<uint64_t>> VerifyHome(uint32_t disk_index, HomeKey key, uint64_t offset) override {
+    HomeDisk& disk = *disks_.at(disk_index);
+    if (const Result<> mounted = co_await disk.Mount(); !mounted) co_return ForwardError(mounted);
+    const auto found = disk.homes().find(key);
+    if (found == disk.homes().end() ||
+        !IsValidRange({offset, kSectorSize}, found->second->entry.run)) {
+      co_return MakeError(ErrorCode::kNotFound,
+                          "the disk has no home {} of volume {} with offset={}", key.id, key.volume,
+                          offset);
+    }
+    const HomePtr home = found->second;
+    const IoContext context{key.volume, IoPriority::kBackground};
+    const ByteRange window{
+        offset, std::min(ListHomeDataRequest::kMaxLength, home->entry.run.end() - offset)};
+    const auto written = co_await disk.FindWrittenRanges(*home, window, context);
+    if (!written) co_return ForwardError(written);
+    if (written->empty()) co_return window.end();
+    const uint64_t start_offset = std::max(offset, written->front().offset);
+    const ByteRange range{start_offset, std::min(kVerificationSize, window.end() - start_offset)};
+    const auto damaged = co_await disk.FindDamage(*home, range, context);
+    if (!damaged) co_return ForwardError(damaged);
+    if (damaged->empty()) co_return range.end();
+    co_return MakeError(ErrorCode::kCorrupt, "home {} of volume {} is damaged at offset {}", key.id,
+                        key.volume, damaged->front().offset);
   }
 
   Task<Result<>> RelabelHome(uint32_t disk_index, HomeKey key, HomeKey new_key,

@@ -16,7 +16,7 @@ namespace spindown {
 
 // Serves rpc/home_messages.h for all disks of one node; see docs/formats/homes.md.
 //
-// Of the methods below, only MountDisk and RelabelHome wake a disk.
+// Of the methods below, only MountDisk, VerifyHome and RelabelHome wake a disk.
 class ExtentStore {
  public:
   virtual ~ExtentStore() = default;
@@ -29,6 +29,9 @@ class ExtentStore {
   // The home stops serving at once. Its space is freed when its disk is next used or found
   // spinning; a restart before that lists it again. Ignores an unknown `key`.
   virtual void DropHome(uint32_t disk_index, HomeKey key) = 0;
+  // Reads the next written part of the home `key` from the volume offset `offset`, and returns the
+  // offset up to which it is intact. Fails with kCorrupt for damage, and with kNotFound.
+  virtual Task<Result<uint64_t>> VerifyHome(uint32_t disk_index, HomeKey key, uint64_t offset) = 0;
   // Durably gives the home `key` another key and watermark, and keeps its data. Succeeds if that is
   // already done. Fails with kNotFound if the disk has neither key.
   virtual Task<Result<>> RelabelHome(uint32_t disk_index, HomeKey key, HomeKey new_key,

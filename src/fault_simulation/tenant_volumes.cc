@@ -11,6 +11,7 @@ constexpr uint64_t kVolumeSize = 16 * kKiB;
 constexpr uint64_t kNameCount = 2;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kUnlistedTimeout = 5min;
+constexpr Duration kDiscardTimeout = 20min;
 
 }  // namespace
 
@@ -66,7 +67,14 @@ Task<> TenantVolumes::RecoverUnlisted(Tenant tenant) {
                                        adopted.error().message);
   }
   context_.world.probes().RecordHit("tenant.adopted");
-  std::ignore = co_await (co_await context_.cluster.WaitForLeader())->DiscardUnlistedVolume(id);
+  const TimePoint discard_deadline = context_.clock.GetTime() + kDiscardTimeout;
+  for (;; co_await context_.clock.SleepFor(kPollInterval)) {
+    Leader* const leader = co_await context_.cluster.WaitForLeader();
+    const Result<> discarded = co_await leader->DiscardUnlistedVolume(id);
+    if (!HasError(discarded, ErrorCode::kConflict)) break;
+    if (context_.clock.GetTime() < discard_deadline) continue;
+    co_return context_.ReportViolation("the discard stays refused: {}", discarded.error().message);
+  }
   tenants_[request.name] = tenant;
 }
 

@@ -85,6 +85,7 @@ class NodeServices {
     for (const auto& [page, revision] : registration.epoch_pages) RaiseEpochs(page);
     if (journal != nullptr) replicator_.emplace(options.runtime, server_, *journal, node_);
     RegisterHandlers();
+    if (replicator_) tasks_.Spawn(ReplicateNodeRecord());
     tasks_.Spawn(WatchDisks());
     tasks_.Spawn(heartbeats_.SendHeartbeats());
   }
@@ -118,6 +119,8 @@ class NodeServices {
         });
     server_.RegisterTask<RelabelHomeRequest>(
         tasks_, [this](RelabelHomeRequest request) { return RelabelHome(request); });
+    server_.RegisterTask<VerifyHomeRequest>(
+        tasks_, [this](VerifyHomeRequest request) { return VerifyHome(request); });
     server_.RegisterCallback<RequestHeartbeatRequest>(
         [this](const RequestHeartbeatRequest& request, Reply<EmptyResponse> reply) {
           heartbeats_.UpdateLeader(request.term, request.leader_address);
@@ -141,11 +144,24 @@ class NodeServices {
     co_return EmptyResponse{};
   }
 
+  Result<> CheckDiskIsLocal(DiskId disk) const {
+    if (disk.node == node_ && disk.index < options_.disks.GetDiskCount()) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "disk {} of node {} is not on this node",
+                     disk.index, FormatNodeName(disk.node));
+  }
+
+  Task<Result<VerifyHomeResponse>> VerifyHome(VerifyHomeRequest request) {
+    if (const Result<> local = CheckDiskIsLocal(request.disk); !local)
+      co_return ForwardError(local);
+    const Result<uint64_t> end_offset =
+        co_await extent_store_->VerifyHome(request.disk.index, request.key, request.offset);
+    if (!end_offset) co_return ForwardError(end_offset);
+    co_return VerifyHomeResponse{*end_offset};
+  }
+
   Task<Result<EmptyResponse>> RelabelHome(RelabelHomeRequest request) {
-    if (request.disk.node != node_ || request.disk.index >= options_.disks.GetDiskCount()) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "disk {} of node {} is not on this node",
-                          request.disk.index, FormatNodeName(request.disk.node));
-    }
+    if (const Result<> local = CheckDiskIsLocal(request.disk); !local)
+      co_return ForwardError(local);
     const Result<> relabelled = co_await extent_store_->RelabelHome(
         request.disk.index, request.key, request.new_key, request.new_watermark);
     garbage_collector_.RequestVolume(request.key.volume);
@@ -164,7 +180,8 @@ class NodeServices {
   }
 
   NodeReport BuildReport() {
-    NodeReport report{.volumes = managers_->BuildReports()};
+    NodeReport report{.volumes = managers_->BuildReports(),
+                      .is_unknown_to_peers = replicator_ && replicator_->is_unknown_to_peers()};
     report.disks.reserve(options_.disks.GetDiskCount());
     for (uint32_t index = 0; index < options_.disks.GetDiskCount(); ++index) {
       const Logger& logger = *log_service_.loggers()[index];
@@ -175,6 +192,11 @@ class NodeServices {
       if (logger.failure()) disk.state = DiskState::kFailed;
     }
     return report;
+  }
+
+  Task<> ReplicateNodeRecord() {
+    co_await replicator_->ReplicateNodeRecord();
+    heartbeats_.RequestReport();
   }
 
   Task<Result<>> ReplicateVolumeRecord(VolumeId volume) {

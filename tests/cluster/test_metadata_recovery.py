@@ -130,6 +130,7 @@ def test_unlisted_homes_are_kept_until_they_are_adopted_or_discarded(start_clust
     assert (
         "already exists" in cluster.run("unlisted", "adopt", unlisted_id, "new", exit_code=1).stderr
     )
+    assert "--force" in cluster.run("unlisted", "discard", unlisted_id, exit_code=1).stderr
     cluster.run("unlisted", "adopt", unlisted_id, "adopted")
     assert cluster.connect("adopted").pread(2 * MIB, 0) == data + bytes(MIB)
     cluster.wait_for_volume("adopted", redundancy=2)

@@ -101,4 +101,5 @@ def test_operations_on_unlisted_data_match_their_description(start_cluster):
     api = DescribedApi(cluster)
     api.call_operation("listUnlisted", {}, None)
     api.call_operation("adoptUnlisted", parameters, {"name": "adopted", "accept_gaps": False})
+    cluster.wait_for_volume("adopted", redundancy=2)
     api.call_operation("discardUnlisted", parameters, None)

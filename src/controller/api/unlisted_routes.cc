@@ -38,7 +38,9 @@ Result<Future<Result<>>> AdoptVolume(Leader& leader, const ApiCall& call) {
 }
 
 Result<Future<Result<>>> DiscardVolume(Leader& leader, const ApiCall& call) {
-  return leader.DiscardUnlistedVolume(call.parameters[0]);
+  SPINDOWN_ASSIGN_OR_RETURN(const bool is_forced,
+                            ReadQuerySwitch(call.target, "force", "false", "true"));
+  return leader.DiscardUnlistedVolume(call.parameters[0], is_forced);
 }
 
 using enum ApiRole;

@@ -90,6 +90,9 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
   }
   if (request.report) {
     node.lifecycle.RecordReport();
+    if (!request.report->is_unknown_to_peers && !std::exchange(node.is_known_to_peers, true)) {
+      cluster_.changed().Set();
+    }
     ApplyDiskReports(node, std::move(request.report->disks));
     for (VolumeReport& report : request.report->volumes) ApplyVolumeReport(std::move(report));
     reported_.NotifyAll();

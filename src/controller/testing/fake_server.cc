@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "metadata/leader_record.h"
+#include "rpc/restore_messages.h"
 
 namespace spindown {
 
@@ -37,6 +38,11 @@ uint32_t FakeServer::Start() {
   server_->RegisterCallback<RequestHeartbeatRequest>([this](auto /*request*/, auto reply) {
     heartbeat_requested_.Set();
     reply.Send(EmptyResponse{});
+  });
+  server_->RegisterCallback<VerifyHomeRequest>([this](auto request, auto reply) {
+    if (has_damaged_homes && request.offset > 0)
+      return reply.Send(MakeError(ErrorCode::kCorrupt, "checksum mismatch"));
+    reply.Send(VerifyHomeResponse{request.offset + (256 * kMiB)});
   });
   heartbeats_.Spawn(SendHeartbeats(record.boot_id));
   return id_;
@@ -84,9 +90,10 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
     const Stored<LeaderRecord> leader = PeekRecord<LeaderRecord>(metadata_, "");
     if (leader.revision == 0) continue;
     Network& network = process_->network();
-    const auto response =
-        co_await CallPeer(network, network.ResolvePeer(leader.record.address),
-                          HeartbeatRequest{id_, boot_id, id_, version, BuildReport()}, 500ms);
+    HeartbeatRequest request{id_, boot_id, id_, version, BuildReport()};
+    request.restore_generation = restore_generation;
+    const auto response = co_await CallPeer(network, network.ResolvePeer(leader.record.address),
+                                            std::move(request), 500ms);
     if (!response || response->version < version) continue;
     version = response->version;
     received_view_count += response->changed_nodes.size();
@@ -100,7 +107,7 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
 }
 
 NodeReport FakeServer::BuildReport() const {
-  NodeReport report;
+  NodeReport report{.is_unknown_to_peers = is_unknown_to_peers};
   report.disks.resize(config_.node.disk_count);
   for (size_t index = 0; index < directive.disks.size(); ++index) {
     if (!directive.disks[index].idle_timeout) report.disks[index].state = DiskState::kIdle;

@@ -51,6 +51,9 @@ class FakeServer final : public ServerProcess {
   bool is_bmc_silent = false;
   bool should_obey_power_off = true;
   bool has_failed_disk = false;
+  bool is_unknown_to_peers = false;
+  bool has_damaged_homes = false;
+  uint64_t restore_generation = 0;
   NodeId leaving_home_node = 0;
 
   // The state of the node, which tests inspect and modify.

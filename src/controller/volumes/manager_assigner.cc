@@ -102,6 +102,7 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
     if (is_manager_healthy && target_id == volume.epoch.manager) continue;
     const NodeEntry* const target = cluster_.FindNode(target_id);
     if (target == nullptr || target->power_state() != NodePowerState::kOn) continue;
+    if (!target->is_known_to_peers) continue;
     if (is_manager_healthy && IsHandoverPremature(volume, *target)) continue;
     has_deferred_assignments_ = true;
     const std::string_view failover_cause = FindFailoverCause(volume);

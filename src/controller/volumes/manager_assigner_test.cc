@@ -29,6 +29,17 @@ TEST_F(ManagerAssignerTest, EpochPagesHoldTheEpochOfEveryVolume) {
   }
 }
 
+TEST_F(ManagerAssignerTest, NodeThatNoOtherJournalMentionsBecomesNoManager) {
+  const VolumeId volume = CreateVolume();
+  GetServer(2).is_unknown_to_peers = true;
+  ReplaceLeader();
+  GetServer(1).Crash();
+  world.RunFor(5s);
+  EXPECT_NE(GetEpoch(volume).manager, 2);
+  GetServer(2).is_unknown_to_peers = false;
+  EXPECT_TRUE(world.RunUntil([&] { return GetEpoch(volume).manager == 2; }, 2s));
+}
+
 TEST_F(ManagerAssignerTest, HandoversAreRateLimited) {
   config.controller.handovers_per_second = 2;
   for (int index = 0; index < 10; ++index) CreateVolume(fmt::format("v{}", index));

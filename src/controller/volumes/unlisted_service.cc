@@ -1,10 +1,15 @@
 #include "controller/volumes/unlisted_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/text.h"
+#include "controller/volumes/adoption_verifier.h"
+#include "controller/volumes/volume_status.h"
 #include "controller/volumes/volume_wait.h"
 #include "metadata/copy_rule.h"
+#include "metadata/history_records.h"
 #include "rpc/restore_messages.h"
 #include "rpc/rpc.h"
 #include "rpc/storage_messages.h"
@@ -18,6 +23,9 @@ constexpr Duration kRetryDelay = 1s;
 }  // namespace
 
 Task<Result<>> UnlistedService::Load() {
+  std::optional<RestoreRecord> restore;
+  if (Result<> loaded = co_await store_.LoadSingleton(restore); !loaded) co_return loaded;
+  if (restore) restore_generation_ = restore->generation;
   auto records = co_await store_.List<UnlistedDataRecord>();
   if (!records) co_return ForwardError(records);
   for (Stored<UnlistedDataRecord>& stored : *records) ApplyRecord(std::move(stored));
@@ -41,9 +49,10 @@ void UnlistedService::ApplyPlan() {
   }
 }
 
-std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes() const {
+std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes(VolumeId adopting_volume) const {
   std::set<std::pair<DiskId, HomeKey>> adopted_homes;
   for (const auto& [id, volume] : cluster_.volumes()) {
+    if (id == adopting_volume) continue;
     for (const AdoptedHome& home : volume.record().adopted_homes) {
       adopted_homes.emplace(home.disk, home.key);
     }
@@ -62,6 +71,7 @@ std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes() const {
 }
 
 Task<Result<>> UnlistedService::AdoptVolume(AdoptionRequest request) {
+  if (Result<> searched = co_await WaitForDiskSearches(); !searched) co_return searched;
   const Result<VolumeId> id = co_await StoreAdoption(request);
   if (!id) co_return ForwardError(id);
   pending_adoptions_.insert(*id);
@@ -70,10 +80,16 @@ Task<Result<>> UnlistedService::AdoptVolume(AdoptionRequest request) {
       [&](const VolumeEntry& volume) { return cluster_.IsServing(volume); });
 }
 
-Task<Result<>> UnlistedService::DiscardVolume(std::string unlisted_id) {
+Task<Result<>> UnlistedService::DiscardVolume(std::string unlisted_id, bool is_forced) {
   const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   const Result<UnlistedVolume> volume = FindVolume(unlisted_id);
   if (!volume) co_return ForwardError(volume);
+  if (const Result<> replaced = CheckIsReplaced(unlisted_id, *volume); !replaced && !is_forced) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "the homes of {} may hold the only intact copy of some data, because {}; "
+                        "pass --force to erase them anyway",
+                        unlisted_id, replaced.error().message);
+  }
   std::set<NodeId> nodes;
   for (const UnlistedVolume::Part& part : volume->parts) nodes.insert(part.node);
   for (const NodeId node : nodes) {
@@ -87,6 +103,53 @@ Task<Result<>> UnlistedService::DiscardVolume(std::string unlisted_id) {
   }
   events_.RecordEvent("unlisted_discarded", unlisted_id, "discarded by request");
   co_return {};
+}
+
+// A copy verifies each sector that it reads, and a volume with a lost range has no redundancy.
+Result<> UnlistedService::CheckIsReplaced(const std::string& unlisted_id,
+                                          const UnlistedVolume& remainder) const {
+  if (remainder.GetSize() == 0) return {};
+  Result<> replaced = MakeError(ErrorCode::kConflict, "no volume has adopted them");
+  for (const auto& [id, volume] : cluster_.volumes()) {
+    const VolumeRecord& record = volume.record();
+    if (record.adopted_unlisted_id != unlisted_id) continue;
+    const uint32_t copy_count =
+        cluster_.IsServing(volume) ? GetVolumeStatus(view_, volume).redundancy : 0;
+    if (remainder.GetSize() > record.adopted_size) {
+      replaced = MakeError(ErrorCode::kConflict, "volume {} lacks their last run", record.name);
+    } else if (copy_count < record.replica_count) {
+      replaced = MakeError(ErrorCode::kConflict, "volume {} has {} of {} copies", record.name,
+                           copy_count, record.replica_count);
+    } else {
+      return {};
+    }
+  }
+  return replaced;
+}
+
+// A node that has not searched its disks can hold the only intact home of a run, or further runs.
+Task<Result<>> UnlistedService::WaitForDiskSearches() {
+  std::vector<std::string> names;
+  const auto request_searches = [&] {
+    names.clear();
+    for (auto& [id, node] : cluster_.nodes()) {
+      if (records_[id].record.scanned_generation >= restore_generation_ ||
+          node.record().is_removed || node.record().off_state.is_lost ||
+          node.power_state() == NodePowerState::kFailed) {
+        continue;
+      }
+      node.observation.is_check_due = true;
+      names.push_back(FormatNodeName(id));
+    }
+    return names.empty();
+  };
+  if (request_searches() ||
+      co_await planner_.WaitUntil(request_searches, GetWakeTimeout(environment_)))
+    co_return {};
+  co_return MakeError(
+      ErrorCode::kTimeout,
+      "{} must run to search for unlisted data; end any power cap, and repeat the command",
+      fmt::join(names, ", "));
 }
 
 Result<UnlistedVolume> UnlistedService::FindVolume(const std::string& unlisted_id) const {
@@ -136,6 +199,7 @@ Task<Result<VolumeId>> UnlistedService::StoreAdoption(const AdoptionRequest& req
 
 // The volume gets a manager once its record lists no adopted home. Its deletion ends the task.
 Task<> UnlistedService::CompleteAdoption(VolumeId id) {
+  co_await SelectIntactHomes(id);
   for (;; co_await environment_.clock().SleepFor(kRetryDelay)) {
     if (!co_await TryRelabelHomes(id)) continue;
     const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
@@ -146,6 +210,57 @@ Task<> UnlistedService::CompleteAdoption(VolumeId id) {
     const auto revision = co_await store_.Write({.puts = {MakePut(id, record)}});
     if (revision) co_return cluster_.ApplyVolumeRecord({std::move(record), *revision});
   }
+}
+
+Task<> UnlistedService::SelectIntactHomes(VolumeId id) {
+  const VolumeEntry* volume = cluster_.FindVolume(id);
+  if (volume == nullptr ||
+      std::ranges::none_of(volume->record().adopted_homes, &AdoptedHome::is_tentative))
+    co_return;
+  UnlistedVolume source = ListVolumes(id)[volume->record().adopted_unlisted_id];
+  std::erase_if(source.parts, [&](const UnlistedVolume::Part& part) {
+    return IsDestroyed(cluster_.nodes().at(part.node).record(), part.data.disk_index);
+  });
+  AdoptionVerifier verifier(environment_, cluster_);
+  for (size_t index = 0; index < volume->record().runs.size(); ++index) {
+    const ByteRange run = volume->record().runs[index].range;
+    if (run.end() <= volume->record().adopted_size)
+      verifier.AddRun(index, source.ListCandidateHomes(run));
+  }
+  for (; volume != nullptr; volume = cluster_.FindVolume(id)) {
+    VolumeReport& report = volume->observation.report;
+    report.needed_nodes = verifier.ListNeededNodes();
+    report.blocked_reason = "the verification of its unlisted homes";
+    if (verifier.is_complete()) {
+      const Result<> stored = co_await StoreSelectedHomes(id, verifier.selected_homes());
+      if (stored) co_return;
+      spdlog::warn("cannot store the adopted homes of volume {}: {}", id, stored.error().message);
+    }
+    co_await environment_.clock().SleepFor(kRetryDelay);
+  }
+}
+
+// The volume has had no manager, so the leader is still the only writer of its state.
+Task<Result<>> UnlistedService::StoreSelectedHomes(VolumeId id,
+                                                   std::map<size_t, UnlistedVolume::Part> homes) {
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  auto state = co_await store_.Get<VolumeState>(id);
+  if (!state) co_return ForwardError(state);
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
+  if (!volume) co_return ForwardError(volume);
+  VolumeRecord record = (*volume)->record();
+  const RunPlacer place_runs = planner_.policy().MakeRunPlacer(cluster_.observation());
+  for (const auto& [run_index, home] : homes) {
+    Result<> replaced =
+        ReplaceAdoptedHome(run_index, home, place_runs, cluster_.domains(), record, state->record);
+    if (!replaced) co_return replaced;
+  }
+  for (AdoptedHome& home : record.adopted_homes) home.is_tentative = false;
+  const auto revision =
+      co_await store_.Write({.puts = {MakePut(id, record), MakePut(id, state->record)}});
+  if (!revision) co_return ForwardError(revision);
+  cluster_.ApplyVolumeRecord({std::move(record), *revision});
+  co_return co_await cluster_.RefreshVolumeState(id);
 }
 
 // Returns true once no node lists one of the homes under its old key.

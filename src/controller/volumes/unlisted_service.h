@@ -38,15 +38,17 @@ class UnlistedService {
   Task<Result<>> Load();
   // Reads the UnlistedDataRecord of the sender again if that has changed.
   void HandleHeartbeat(const HeartbeatRequest& request);
-  // Relabels the homes of adopted volumes, also those of an earlier term.
+  // Verifies and relabels the homes of adopted volumes, also those of an earlier term.
   void ApplyPlan();
 
-  // By FormatUnlistedId. Omits data that is discarded, being adopted or on a removed node.
-  std::map<std::string, UnlistedVolume> ListVolumes() const;
+  // By FormatUnlistedId. Omits data that is discarded, on a removed node, or being adopted by
+  // another volume than `adopting_volume`.
+  std::map<std::string, UnlistedVolume> ListVolumes(VolumeId adopting_volume = 0) const;
   // Completes when the new volume serves. Its other homes stay unlisted.
   Task<Result<>> AdoptVolume(AdoptionRequest request);
   // Completes when the deletion is recorded. A node erases the data when it next uses the disk.
-  Task<Result<>> DiscardVolume(std::string unlisted_id);
+  // Unless `is_forced`, it fails with kConflict while no adopted volume replaces the homes.
+  Task<Result<>> DiscardVolume(std::string unlisted_id, bool is_forced);
 
  private:
   Result<UnlistedVolume> FindVolume(const std::string& unlisted_id) const;
@@ -54,6 +56,10 @@ class UnlistedService {
   Task<> RefreshRecord(NodeId node);
   Task<Result<VolumeId>> StoreAdoption(const AdoptionRequest& request);
   Task<> CompleteAdoption(VolumeId id);
+  Task<Result<>> WaitForDiskSearches();
+  Task<> SelectIntactHomes(VolumeId id);
+  Task<Result<>> StoreSelectedHomes(VolumeId id, std::map<size_t, UnlistedVolume::Part> homes);
+  Result<> CheckIsReplaced(const std::string& unlisted_id, const UnlistedVolume& remainder) const;
   Task<bool> TryRelabelHomes(VolumeId id);
   Task<Result<>> MarkDiscarded(NodeId node, const UnlistedVolume& volume);
 
@@ -65,6 +71,7 @@ class UnlistedService {
   const LeaderView& view_;
   VolumeCreator& creator_;
   std::map<NodeId, Stored<UnlistedDataRecord>> records_;
+  uint64_t restore_generation_ = 0;
   std::set<NodeId> refreshing_nodes_;
   std::set<VolumeId> pending_adoptions_;  // Without a task yet.
   TaskScope tasks_;

@@ -12,6 +12,31 @@ using testing::ElementsAre;
 
 class UnlistedServiceTest : public ControllerFixture {
  protected:
+  void StoreUnlistedHome(NodeId node, Version watermark, ByteRange run = {0, kGiB}) {
+    PutRecord(metadata,
+              UnlistedDataRecord{.id = node, .entries = {{0, {7, 5, node}, run, watermark}}});
+  }
+
+  // A FakeServer relabels no home, so the volume does not start to serve.
+  NodeId AdoptAndGetSelectedNode() {
+    ReplaceLeader();
+    EXPECT_TRUE(HasError(Await(GetLeader().AdoptUnlistedVolume({"7-00000005", "share"})),
+                         ErrorCode::kTimeout));
+    const VolumeRecord record = PeekRecord<VolumeRecord>(metadata, 1).record;
+    const AdoptedHome home = record.adopted_homes.at(0);
+    EXPECT_FALSE(home.is_tentative);
+    EXPECT_EQ(home.key.id, home.disk.node);
+    EXPECT_EQ(record.runs[0].disks[0], home.disk);
+    EXPECT_NE(record.runs[0].disks[1].node, home.disk.node);
+    EXPECT_EQ(PeekRecord<VolumeState>(metadata, 1).record.runs[0].homes[0].disk, home.disk);
+    return home.disk.node;
+  }
+
+  std::string GetDiscardRefusal() {
+    const Result<> discarded = Await(GetLeader().DiscardUnlistedVolume("7-00000005"));
+    return discarded ? "" : discarded.error().message;
+  }
+
   IdRanges GetDeletedIds() const {
     const KeyValue entry = metadata.Get(MakeKey<DeletedVolumesRecord>(""));
     return DecodeRecord<DeletedVolumesRecord>(entry).value().record.ids;
@@ -42,9 +67,54 @@ TEST_F(UnlistedServiceTest, HomesUseSpaceUntilTheirDiscardIsRecorded) {
   EXPECT_THAT(Await(GetLeader().AdoptUnlistedVolume({"7-00000005", "share"})).error().message,
               testing::HasSubstr("--accept-gaps"));
 
-  ASSERT_TRUE(Await(GetLeader().DiscardUnlistedVolume("7-00000005")));
+  EXPECT_THAT(GetDiscardRefusal(), testing::HasSubstr("no volume has adopted"));
+  ASSERT_TRUE(Await(GetLeader().DiscardUnlistedVolume("7-00000005", /*is_forced=*/true)));
   EXPECT_EQ(GetLeader().observation().nodes.at(3).GetUnlistedBytes(0), 0);
   EXPECT_TRUE(PeekRecord<UnlistedDataRecord>(metadata, 3).record.entries.at(0).is_discarded);
+}
+
+TEST_F(UnlistedServiceTest, AdoptionTakesTheNewestIntactHome) {
+  for (const NodeId node : {1, 2, 3}) StoreUnlistedHome(node, {node});
+  GetServer(3).has_damaged_homes = true;
+  EXPECT_EQ(AdoptAndGetSelectedNode(), 2);
+}
+
+TEST_F(UnlistedServiceTest, AdoptionPrefersADamagedHomeToAnUnfinishedCopy) {
+  StoreUnlistedHome(2, {});
+  StoreUnlistedHome(3, {10});
+  GetServer(3).has_damaged_homes = true;
+  EXPECT_EQ(AdoptAndGetSelectedNode(), 3);
+}
+
+TEST_F(UnlistedServiceTest, AdoptionWaitsForNodesThatHaveNotSearchedTheirDisks) {
+  StoreUnlistedHome(3, {10});
+  ASSERT_TRUE(metadata.Commit({.puts = {MakePut("", RestoreRecord{1})}}));
+  for (FakeServer& server : servers) server.restore_generation = 1;
+  ReplaceLeader();
+  EXPECT_THAT(Await(GetLeader().AdoptUnlistedVolume({"7-00000005", "share"})).error().message,
+              testing::HasSubstr("n10 must run to search"));
+}
+
+TEST_F(UnlistedServiceTest, DiscardRequiresAllCopiesOfEveryRange) {
+  StoreUnlistedHome(2, {10});
+  StoreUnlistedHome(3, {11});
+  ASSERT_EQ(AdoptAndGetSelectedNode(), 3);
+  EXPECT_THAT(GetDiscardRefusal(), testing::HasSubstr("0 of 2 copies"));
+  const auto report_copies = [&](uint32_t copy_count) {
+    ReplaceLeader();
+    world.RunFor(5s);
+    GetServer(GetEpoch(1).manager).reports.at(1).intact_home_count = copy_count;
+    world.RunFor(1s);
+  };
+  PutRecord(metadata, UnlistedDataRecord{.id = 3});  // As after the relabelling.
+  report_copies(1);
+  EXPECT_THAT(GetDiscardRefusal(), testing::HasSubstr("1 of 2 copies"));
+  StoreUnlistedHome(4, {10}, {kGiB, kGiB});
+  report_copies(2);
+  EXPECT_THAT(GetDiscardRefusal(), testing::HasSubstr("lacks their last run"));
+  PutRecord(metadata, UnlistedDataRecord{.id = 4});
+  report_copies(2);
+  EXPECT_EQ(GetDiscardRefusal(), "");
 }
 
 TEST_F(UnlistedServiceTest, UpgradeRecordsEarlierDeletionsUnlessThereWasARestore) {

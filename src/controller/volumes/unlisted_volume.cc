@@ -6,6 +6,18 @@
 #include "base/result_macros.h"
 
 namespace spindown {
+namespace {
+
+// The disks of a new run are in separate racks, so one of them is separate from `home`.
+Result<DiskId> PlaceSecondHome(VolumeId volume, const UnlistedVolume::Part& home,
+                               const RunPlacer& place_runs, const FailureDomainMap& domains) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto runs,
+                            place_runs({.id = volume, .size = home.data.run.length}));
+  const std::vector<DiskId>& disks = runs.front().disks;
+  return disks[domains.AreSeparate(home.node, disks[1].node) ? 1 : 0];
+}
+
+}  // namespace
 
 std::vector<UnlistedVolume::Part> UnlistedVolume::SelectNewestHomes() const {
   std::map<uint64_t, Part> homes_by_offset;
@@ -18,6 +30,17 @@ std::vector<UnlistedVolume::Part> UnlistedVolume::SelectNewestHomes() const {
   for (const auto& [offset, home] : homes_by_offset) {
     if (homes.empty() || homes.back().data.run.end() <= offset) homes.push_back(home);
   }
+  return homes;
+}
+
+std::vector<UnlistedVolume::Part> UnlistedVolume::ListCandidateHomes(ByteRange run) const {
+  std::vector<Part> homes;
+  std::ranges::copy_if(parts, std::back_inserter(homes),
+                       [&](const Part& part) { return part.data.run == run; });
+  std::ranges::stable_sort(homes, std::greater<>(),
+                           [](const Part& part) { return part.data.watermark; });
+  const auto may_be_unfinished = [](const Part& part) { return part.data.watermark == Version(); };
+  if (!std::ranges::all_of(homes, may_be_unfinished)) std::erase_if(homes, may_be_unfinished);
   return homes;
 }
 
@@ -63,18 +86,35 @@ Result<VolumeState> PlanAdoption(const UnlistedVolume& source, const RunPlacer& 
       for (const RunPlacement& run : runs) add_run(run);
     }
     const DiskId disk{node, home.disk_index};
-    record.adopted_homes.push_back({disk, home.key, state.next_home_id});
-    // The disks of a new run are in separate racks, so one of them is separate from `disk`.
-    SPINDOWN_ASSIGN_OR_RETURN(const auto candidates,
-                              place_runs({.id = record.id, .size = home.run.length}));
-    const std::vector<DiskId>& disks = candidates.front().disks;
-    add_run({home.run, {disk, disks[domains.AreSeparate(node, disks[1].node) ? 1 : 0]}});
+    record.adopted_homes.push_back({disk, home.key, state.next_home_id, /*is_tentative=*/true});
+    SPINDOWN_ASSIGN_OR_RETURN(const DiskId second_disk,
+                              PlaceSecondHome(record.id, {node, home}, place_runs, domains));
+    add_run({home.run, {disk, second_disk}});
     state.runs.back().homes[0].watermark = kAdoptedWatermark;
     state.runs.back().homes[1].is_readable = false;
     record.size = home.run.end();
   }
+  record.adopted_unlisted_id = FormatUnlistedId(source.parts.front().data.key);
+  record.adopted_size = record.size;
   state.allocated = {{0, record.size}};
   return state;
+}
+
+Result<> ReplaceAdoptedHome(size_t run_index, const UnlistedVolume::Part& replacement,
+                            const RunPlacer& place_runs, const FailureDomainMap& domains,
+                            VolumeRecord& record, VolumeState& state) {
+  std::vector<HomeRecord>& homes = state.runs.at(run_index).homes;
+  const auto adopted = std::ranges::find(record.adopted_homes, homes[0].id, &AdoptedHome::new_id);
+  if (adopted == record.adopted_homes.end()) return {};  // The run is an accepted gap.
+  adopted->key = replacement.data.key;
+  if (std::exchange(adopted->disk, replacement.GetDisk()) == replacement.GetDisk()) return {};
+  homes[0].disk = adopted->disk;
+  if (!domains.AreSeparate(replacement.node, homes[1].disk.node)) {
+    SPINDOWN_ASSIGN_OR_RETURN(homes[1].disk,
+                              PlaceSecondHome(record.id, replacement, place_runs, domains));
+  }
+  record.runs[run_index].disks = {homes[0].disk, homes[1].disk};
+  return {};
 }
 
 }  // namespace spindown

@@ -17,10 +17,14 @@ struct UnlistedVolume {
   struct Part {
     NodeId node = 0;
     UnlistedData data;
+
+    DiskId GetDisk() const { return {node, data.disk_index}; }
   };
 
   // The newest home of each run, in offset order.
   std::vector<Part> SelectNewestHomes() const;
+  // The homes of `run`, newest first. Omits a home that can be an unfinished copy, unless all can.
+  std::vector<Part> ListCandidateHomes(ByteRange run) const;
   // The end of the last run that has a home.
   uint64_t GetSize() const;
   // The bytes below GetSize() that have no home.
@@ -37,5 +41,11 @@ std::string FormatUnlistedId(HomeKey key);
 // `place_runs`, and returns the matching state. Missing runs get new homes, and are lost ranges.
 Result<VolumeState> PlanAdoption(const UnlistedVolume& source, const RunPlacer& place_runs,
                                  const FailureDomainMap& domains, VolumeRecord& record);
+
+// Makes `replacement` the adopted home of a run in a planned adoption. The run's second home moves
+// if it shares a failure domain with `replacement`.
+Result<> ReplaceAdoptedHome(size_t run_index, const UnlistedVolume::Part& replacement,
+                            const RunPlacer& place_runs, const FailureDomainMap& domains,
+                            VolumeRecord& record, VolumeState& state);
 
 }  // namespace spindown
