@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "deployment/api_requests.h"
+#include "fault_simulation/simulated_session.h"
 #include "rpc/log_messages.h"
 
 namespace spindown::fault_simulation {
@@ -130,13 +132,13 @@ Task<> ClientWorkload::FenceVolumes() {
   const Duration max_interval = context_.scenario.fault_phase_duration / 2;
   while (true) {
     co_await context_.clock.SleepFor(DrawDuration(random_, max_interval / 100, max_interval));
-    Leader* leader = co_await context_.cluster.WaitForLeader();
+    co_await context_.cluster.WaitForLeader();
     const VolumeId volume = 1 + random_.DrawBelow(context_.scenario.volumes.size());
-    const uint64_t old_token = context_.GetMetadata<VolumeRecord>(volume).fence_token;
+    const auto record = context_.GetMetadata<VolumeRecord>(volume);
     TriggerBursts();
-    if (!co_await leader->FenceVolume(volume)) continue;
+    if (!co_await CallApi(context_, MakeFenceRequest(record.name))) continue;
     context_.world.probes().RecordHit("operator.fence");
-    fences_.RecordFence(volume, old_token);
+    fences_.RecordFence(volume, record.fence_token);
 
     // A write that is still unresolved would be missing from this read, and appear in a later one.
     Client successor{.volume = volume,

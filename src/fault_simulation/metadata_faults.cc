@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "deployment/power_commands.h"
 #include "fault_simulation/operator_commands.h"
+#include "fault_simulation/simulated_session.h"
 #include "metadata/copy_rule.h"
 #include "metadata/failure_domain.h"
 #include "metadata/history_records.h"
@@ -52,12 +54,25 @@ MetadataSnapshot CopyVolumeRecords(const MemoryMetadataServer& server) {
   return records;
 }
 
+// True if a running server has log streams and no working disk.
+bool HasUndrainableServer(const Leader& leader) {
+  return std::ranges::any_of(leader.cluster().nodes(), [](const auto& entry) {
+    const NodeEntry& node = entry.second;
+    const auto& disks = node.observation.disks;
+    return node.is_running() && node.SumOccupancy().stream_count > 0 &&
+           std::ranges::count(disks, DiskState::kFailed, &DiskReport::state) == std::ssize(disks);
+  });
+}
+
 // A cap of two machines allows no exchange; see docs/power-control.md. The operator ends one that
-// keeps off every undamaged home of a run, but only for the `volumes` that predate the cap.
+// leaves no log pair, or that keeps off every undamaged home of a run of the earlier `volumes`.
 Task<> EndBlockingCap(SimulationContext& context, std::vector<VolumeRecord> volumes) {
   co_await context.clock.SleepFor(kBlockedReadTimeout);
   const auto caps = context.ListMetadata<CapRecord>();
   if (caps.empty() || caps.front().cap.max_machine_count > 2) co_return;
+  if (HasUndrainableServer(*co_await context.cluster.WaitForLeader())) {
+    co_return co_await RestoreCluster(context);
+  }
   const auto can_serve = [&](const HomeRecord& home) {
     return home.is_readable && !context.IsDamaged(home.disk.node) &&
            context.cluster.GetServer(home.disk.node).IsPowered();
@@ -88,8 +103,8 @@ Task<> MetadataFaultInjector::InjectFaultAndRestore() {
   TaskScope cap_operator;
   if (should_shed) {
     cap_operator.Spawn(EndBlockingCap(context_, context_.ListMetadata<VolumeRecord>()));
-    Leader* const leader = co_await context_.cluster.WaitForLeader();
-    std::ignore = co_await leader->SetCap({.shed_percent = 30});
+    std::ignore =
+        co_await CallApi(context_, MakeCapRequest(MakePowerOrigin(context_), {.shed_percent = 30}));
   }
   co_await context_.clock.SleepFor(DrawDuration(random, 1s, 2min));
   if (random.DrawBernoulli(0.3)) co_await TakeBackup();

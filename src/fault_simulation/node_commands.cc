@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "deployment/api_requests.h"
 #include "deployment/evacuation.h"
 #include "deployment/rolling_restart.h"
 #include "fault_simulation/simulated_session.h"
@@ -160,40 +161,41 @@ Task<> RunRollingRestartStep(SimulationContext& context, NodeId node) {
 
 }  // namespace
 
-Task<> DrainNodes(SimulationContext& context, Leader& /*leader*/) {
+Task<> DrainNodes(SimulationContext& context) {
   return EvacuateRandomUnits(context, /*is_whole_node=*/true, /*should_remove=*/false);
 }
 
-Task<> RemoveNodes(SimulationContext& context, Leader& /*leader*/) {
+Task<> RemoveNodes(SimulationContext& context) {
   return EvacuateRandomUnits(context, /*is_whole_node=*/true, /*should_remove=*/true);
 }
 
-Task<> ReplaceDisks(SimulationContext& context, Leader& /*leader*/) {
+Task<> ReplaceDisks(SimulationContext& context) {
   return EvacuateRandomUnits(context, /*is_whole_node=*/false, /*should_remove=*/false);
 }
 
-Task<> CancelRandomEvacuation(SimulationContext& context, Leader& leader) {
+Task<> CancelRandomEvacuation(SimulationContext& context) {
   std::vector<StorageUnit> units;
   for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
     if (node.is_evacuating || IsRestartPending(node)) units.push_back({node.id});
     for (const uint32_t index : node.retired_disks) units.push_back({node.id, index});
   }
   if (units.empty()) co_return;
-  std::ignore = co_await CancelEvacuation(context, leader, DrawElement(context.random, units));
+  std::ignore = co_await CancelEvacuation(context, DrawElement(context.random, units));
 }
 
-Task<Result<>> CancelEvacuation(SimulationContext& context, Leader& leader, StorageUnit unit) {
+Task<Result<ApiJson>> CancelEvacuation(SimulationContext& context, StorageUnit unit) {
   CancellationCounts& cancellations = context.cancellations[unit];
   ++cancellations.started_count;
-  const Future<Result<>> operation = unit.disk_index
-                                         ? leader.CancelEvacuation(unit)
-                                         : leader.ApplyNodeAction(unit.node, NodeAction::kUndrain);
-  const Result<> result = co_await operation;
+  const std::string name = FormatNodeName(unit.node);
+  Result<ApiJson> result =
+      co_await CallApi(context, unit.disk_index ? MakeReplacementEndRequest(name, *unit.disk_index)
+                                                : MakeUndrainRequest(name));
   ++cancellations.ended_count;
   co_return result;
 }
 
-Task<> DeclareDamageDestroyed(SimulationContext& context, Leader& leader) {
+Task<> DeclareDamageDestroyed(SimulationContext& context) {
+  const Leader& leader = *co_await context.cluster.WaitForLeader();
   StorageUnit unit{context.damaged_node};
   for (uint32_t index = 0; index < context.cluster.config().node.disk_count; ++index) {
     if (!context.is_machine_destroyed &&
@@ -202,11 +204,17 @@ Task<> DeclareDamageDestroyed(SimulationContext& context, Leader& leader) {
     }
   }
   if (!context.is_machine_destroyed && !unit.disk_index) co_return;
-  spdlog::info("declare {} destroyed", FormatStorageUnit(unit));
-  std::ignore = co_await leader.DeclareDestroyed(unit);
+  std::ignore = co_await DeclareDestroyed(context, unit);
 }
 
-Task<> ResetNode(SimulationContext& context, Leader& leader) {
+Task<Result<ApiJson>> DeclareDestroyed(SimulationContext& context, StorageUnit unit) {
+  spdlog::info("declare {} destroyed", FormatStorageUnit(unit));
+  const std::string name = FormatNodeName(unit.node);
+  return CallApi(context, unit.disk_index ? MakeDiskDestructionRequest(name, *unit.disk_index)
+                                          : MakeNodeDestructionRequest(name));
+}
+
+Task<> ResetNode(SimulationContext& context) {
   using enum NodeAction;
   const NodeId node = context.DrawServer().id();
   const NodeAction action =
@@ -216,7 +224,8 @@ Task<> ResetNode(SimulationContext& context, Leader& leader) {
   if (action == kRestartGracefully) {
     co_await RunRollingRestartStep(context, node);
   } else {
-    std::ignore = co_await leader.ApplyNodeAction(node, action);
+    const auto make_request = action == kRestart ? MakeRestartRequest : MakePowerCutRequest;
+    std::ignore = co_await CallApi(context, make_request(FormatNodeName(node)));
   }
   context.requested_resets.erase(node);
 }

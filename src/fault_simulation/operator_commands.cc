@@ -2,8 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
+#include "base/text.h"
+#include "deployment/api_requests.h"
+#include "deployment/power_commands.h"
 #include "fault_simulation/node_commands.h"
+#include "fault_simulation/simulated_session.h"
 #include "metadata/retention_records.h"
 
 namespace spindown::fault_simulation {
@@ -13,83 +18,122 @@ constexpr Duration kOperatorResponseTime = 3min;
 constexpr uint64_t kResizeStep = 36 * kKiB;
 constexpr uint64_t kMaxVolumeSize = kMiB;
 
-VolumeId DrawVolume(SimulationContext& context) {
-  return 1 + context.random.DrawBelow(context.scenario.volumes.size());
+VolumeRecord DrawVolume(SimulationContext& context) {
+  return context.GetMetadata<VolumeRecord>(
+      1 + context.random.DrawBelow(context.scenario.volumes.size()));
 }
 
-Task<> SetVolumeSleeping(SimulationContext& context, Leader& leader) {
-  const VolumeId volume = DrawVolume(context);
-  std::ignore = co_await leader.SetVolumeSleeping(volume, context.random.DrawBernoulli(0.7));
+PowerOrigin DrawPowerOrigin(SimulationContext& context) {
+  return MakePowerOrigin(context, DrawChoice<std::string>(context.random, {"operator", "ups"}));
 }
 
-Task<> ResizeVolume(SimulationContext& context, Leader& leader) {
-  const auto volume = context.GetMetadata<VolumeRecord>(DrawVolume(context));
-  std::ignore = co_await leader.UpdateVolume(
-      volume.id, {.size = std::min(volume.size + kResizeStep, kMaxVolumeSize)});
+Task<> SendRequest(SimulationContext& context, ApiRequest request) {
+  std::ignore = co_await CallApi(context, std::move(request));
 }
 
-Task<> CreateOrDeleteVolume(SimulationContext& context, Leader& leader) {
-  const VolumeId last_id = context.ListMetadata<VolumeRecord>().back().id;
-  if (last_id > context.scenario.volumes.size()) {
-    std::ignore = co_await leader.DeleteVolume(last_id);
-  } else {
-    std::ignore = co_await leader.CreateVolume({.name = "temporary", .size = kResizeStep});
-  }
+Task<> SetVolumeSleeping(SimulationContext& context) {
+  const auto make_request = context.random.DrawBernoulli(0.7) ? MakeSleepRequest : MakeWakeRequest;
+  return SendRequest(context, make_request(DrawVolume(context).name));
 }
 
-Task<> SetCap(SimulationContext& context, Leader& leader) {
+Task<> ResizeVolume(SimulationContext& context) {
+  const VolumeRecord volume = DrawVolume(context);
+  return SendRequest(
+      context, MakeResizeRequest(volume.name, std::min(volume.size + kResizeStep, kMaxVolumeSize)));
+}
+
+Task<> SetVolumeClass(SimulationContext& context) {
+  constexpr auto kClassNames = GetEnumNames(VolumeClass{});
+  const std::string volume_class(kClassNames[context.random.DrawBelow(kClassNames.size())]);
+  return SendRequest(context, MakeClassChangeRequest(DrawVolume(context).name, volume_class));
+}
+
+Task<> GrantOrRevokeAccess(SimulationContext& context) {
+  const auto make_request =
+      context.random.DrawBernoulli(0.5) ? MakeGrantRequest : MakeRevocationRequest;
+  return SendRequest(context, make_request(DrawVolume(context).name, "client"));
+}
+
+Task<> CreateOrDeleteVolume(SimulationContext& context) {
+  const VolumeRecord last = context.ListMetadata<VolumeRecord>().back();
+  const bool has_flag = context.random.DrawBernoulli(0.5);
+  return SendRequest(context,
+                     last.id > context.scenario.volumes.size()
+                         ? MakeVolumeDeletionRequest(last.name, /*is_forced=*/has_flag)
+                         : MakeVolumeCreationRequest("temporary", kResizeStep,
+                                                     {.should_return_immediately = has_flag}));
+}
+
+Task<> SetCap(SimulationContext& context) {
   Random& random = context.random;
   const uint32_t machine_count = 1 + random.DrawBelow(context.cluster.servers().size());
   const double watts = machine_count * context.cluster.config().node.boot_watts;
-  auto request = DrawChoice<CapRequest>(random, {{.shed_percent = 30},
-                                                 {.cap = {.max_machine_count = machine_count}},
-                                                 {.cap = {.max_watts = watts}}});
-  request.cap.is_soft = random.DrawBernoulli(0.2);
-  if (random.DrawBernoulli(0.5)) request.expires_after = DrawDuration(random, 1s, 2min);
-  std::ignore = co_await leader.SetCap(request);
+  auto arguments = DrawChoice<CapArguments>(
+      random, {{.shed_percent = 30}, {.max_machines = machine_count}, {.max_watts = watts}});
+  arguments.is_soft = random.DrawBernoulli(0.2);
+  arguments.is_dry_run = random.DrawBernoulli(0.05);
+  if (random.DrawBernoulli(0.5)) {
+    arguments.expiry_seconds = ToSeconds(DrawDuration(random, 1s, 2min));
+  }
+  return SendRequest(context, MakeCapRequest(DrawPowerOrigin(context), arguments));
 }
 
-Task<> RestorePower(SimulationContext& /*context*/, Leader& leader) {
-  std::ignore = co_await leader.RestorePower();
+Task<> RestorePower(SimulationContext& context) {
+  const PowerRestoreArguments arguments{.is_for_all_sources = context.random.DrawBernoulli(0.7)};
+  SimulatedSession session(context);
+  std::ignore = co_await RunPowerRestore(session, DrawPowerOrigin(context), arguments);
 }
 
-Task<> StartEmergency(SimulationContext& context, Leader& leader) {
+Task<> StartEmergency(SimulationContext& context) {
   context.is_emergency_possible = true;
-  std::ignore = co_await leader.StartEmergency(DrawDuration(context.random, 5s, 2min));
+  const double deadline_seconds = ToSeconds(DrawDuration(context.random, 5s, 2min));
+  SimulatedSession session(context);
+  std::ignore = co_await RunPowerEmergency(session, DrawPowerOrigin(context), deadline_seconds);
 }
 
 // Without lost records, it must change nothing.
-Task<> AcceptLoss(SimulationContext& context, Leader& leader) {
-  std::ignore = co_await leader.AcceptVolumeLoss(DrawVolume(context));
+Task<> AcceptLoss(SimulationContext& context) {
+  return SendRequest(
+      context, MakeLossAcceptanceRequest(DrawVolume(context).name, /*allows_stale_reads=*/true));
 }
 
-Task<> Quiesce(SimulationContext& /*context*/, Leader& leader) {
-  std::ignore = co_await leader.Quiesce();
-}
+Task<> Quiesce(SimulationContext& context) { return SendRequest(context, MakeQuiesceRequest()); }
 
-Task<> AddNode(SimulationContext& context, Leader& /*leader*/) {
+Task<> AddNode(SimulationContext& context) {
   if (context.cluster.servers().size() < kMaxServerCount) context.cluster.AddServer();
   co_return;
 }
 
-Task<> SetPolicy(SimulationContext& context, Leader& leader) {
-  std::ignore = co_await leader.SetPolicy(DrawPolicyName(context.random));
+Task<> SetPolicy(SimulationContext& context) {
+  return SendRequest(context, MakePolicyRequest(DrawPolicyName(context.random)));
 }
 
-Task<> SetReclaimAll(SimulationContext& context, Leader& leader) {
-  leader.SetReclaimAll(context.random.DrawBernoulli(0.5));
-  co_return;
+// No state of the cluster may crash a view.
+Task<> QueryCluster(SimulationContext& context) {
+  const std::string volume_target = GetVolumeTarget(DrawVolume(context).name);
+  const std::vector<std::string> targets = {"/v1/status",   "/v1/disks",
+                                            "/v1/unlisted", "/v1/power/report",
+                                            volume_target,  volume_target + "/explanation"};
+  for (const std::string& target : targets) co_await SendRequest(context, {.target = target});
+}
+
+// The CLI has no such command.
+Task<> SetReclaimAll(SimulationContext& context) {
+  (co_await context.cluster.WaitForLeader())->SetReclaimAll(context.random.DrawBernoulli(0.5));
 }
 
 struct CommandType {
   std::string_view probe_name;
-  Task<> (*send)(SimulationContext&, Leader&);
+  Task<> (*send)(SimulationContext&);
   double enabled_probability;
 };
 
 constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.sleep_or_wake", SetVolumeSleeping, 0.5},
     {"operator.resize", ResizeVolume, 0.2},
+    {"operator.set_class", SetVolumeClass, 0.1},
+    {"operator.grant_or_revoke", GrantOrRevokeAccess, 0.05},
+    {"operator.query", QueryCluster, 0.1},
     {"operator.create_or_delete", CreateOrDeleteVolume, 0.2},
     {"operator.cap", SetCap, 0.5},
     {"operator.restore", RestorePower, 0.8},
@@ -107,8 +151,8 @@ constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.reclaim_all", SetReclaimAll, 0.4},
 });
 
-void DeclareAwaitedMemberLost(SimulationContext& context, Leader& leader,
-                              const StreamRecord& stream) {
+void FindAwaitedMembers(SimulationContext& context, const Leader& leader,
+                        const StreamRecord& stream, std::set<StorageUnit>& units) {
   const auto& nodes = leader.observation().nodes;
   for (size_t index = 0; index < stream.members.size(); ++index) {
     const DiskId disk = stream.members[index].disk;
@@ -119,20 +163,19 @@ void DeclareAwaitedMemberLost(SimulationContext& context, Leader& leader,
     }
     if (context.is_machine_destroyed) {
       context.world.probes().RecordHit("operator.remove_awaited_node");
-      leader.DeclareDestroyed({disk.node});
+      units.insert({disk.node});
     } else if (nodes.at(disk.node).disks[disk.index].state == DiskState::kFailed) {
       context.world.probes().RecordHit("operator.replace_awaited_disk");
-      leader.DeclareDestroyed({disk.node, disk.index});
+      units.insert({disk.node, disk.index});
     }
   }
 }
 
-// `send` is Future<Result<T>>(Leader&), or returns such a Task.
+// `send` is Task<Result<ApiJson>>().
 template <typename Send>
 Task<> RetryCommand(SimulationContext& context, Send send) {
   while (true) {
-    Leader* leader = co_await context.cluster.WaitForLeader();
-    const auto result = co_await send(*leader);
+    const Result<ApiJson> result = co_await send();
     // kNotFound: the node has been removed.
     if (result || HasError(result, ErrorCode::kNotFound)) co_return;
     spdlog::info("the command failed: {}", result.error().message);
@@ -151,42 +194,45 @@ Task<> SendOperatorCommands(SimulationContext& context, TaskScope& commands) {
   const Duration max_interval = context.scenario.fault_phase_duration / 2;
   while (!types.empty()) {
     co_await context.clock.SleepFor(DrawDuration(random, max_interval / 100, max_interval));
-    Leader* leader = co_await context.cluster.WaitForLeader();
+    co_await context.cluster.WaitForLeader();
     const CommandType& type = types[random.DrawBelow(types.size())];
     context.world.probes().RecordHit(type.probe_name);
-    commands.Spawn(type.send(context, *leader));
+    commands.Spawn(type.send(context));
   }
 }
 
 Task<> RestoreCluster(SimulationContext& context) {
-  co_await RetryCommand(context, [](Leader& leader) { return leader.RestorePower(); });
+  SimulatedSession session(context);
+  co_await RetryCommand(context,
+                        [&] { return RunPowerRestore(session, MakePowerOrigin(context), {}); });
   for (const NodeRecord& node : context.ListMetadata<NodeRecord>()) {
     std::vector<StorageUnit> units = {{node.id}};
     for (uint32_t index = 0; index < node.disk_count; ++index) {
       if (!IsDestroyed(node, index)) units.push_back({node.id, index});
     }
     for (const StorageUnit unit : units) {
-      co_await RetryCommand(
-          context, [&](Leader& leader) { return CancelEvacuation(context, leader, unit); });
+      co_await RetryCommand(context, [&] { return CancelEvacuation(context, unit); });
     }
   }
 }
 
 Task<> RemoveDestroyedMachine(SimulationContext& context) {
   for (const NodeId node : context.ListDestroyedNodes()) {
-    co_await RetryCommand(context, [&](Leader& leader) { return leader.DeclareDestroyed({node}); });
+    co_await RetryCommand(context, [&] { return DeclareDestroyed(context, {node}); });
   }
 }
 
 Task<> DeclareAwaitedMembersLost(SimulationContext& context) {
   while (true) {
     co_await context.clock.SleepFor(kOperatorResponseTime);
-    Leader* leader = co_await context.cluster.WaitForLeader();
+    const Leader* const leader = co_await context.cluster.WaitForLeader();
+    std::set<StorageUnit> units;
     for (const VolumeState& volume : context.ListMetadata<VolumeState>()) {
       for (const StreamRecord& stream : volume.streams) {
-        if (!stream.end_index) DeclareAwaitedMemberLost(context, *leader, stream);
+        if (!stream.end_index) FindAwaitedMembers(context, *leader, stream, units);
       }
     }
+    for (const StorageUnit unit : units) std::ignore = co_await DeclareDestroyed(context, unit);
   }
 }
 
@@ -197,8 +243,7 @@ Task<> DiscardUnlistedLogRecords(SimulationContext& context) {
       if (data.is_home() || data.is_discarded) continue;
       const std::string id = FormatUnlistedId(data.key);
       spdlog::info("discard the unlisted data {}", id);
-      Leader* const leader = co_await context.cluster.WaitForLeader();
-      std::ignore = co_await leader->DiscardUnlistedVolume(id);
+      co_await SendRequest(context, MakeDiscardRequest(id, /*is_forced=*/false));
     }
   }
 }

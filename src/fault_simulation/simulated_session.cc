@@ -29,18 +29,36 @@ Task<> ServeRequest(Controller& controller, ApiRequest request, Promise<Result<A
 }  // namespace
 
 Task<Result<ApiJson>> SimulatedSession::Call(ApiRequest request) {
-  for (;; co_await SleepFor(kRetryInterval)) {
+  for (const TimePoint start_time = GetTime();; co_await SleepFor(kRetryInterval)) {
     co_await context_.cluster.WaitForLeader();
     const Promise<Result<ApiJson>> promise;
     context_.cluster.SpawnOnLeader(
         [&](Controller& controller) { return ServeRequest(controller, request, promise); });
     Result<ApiJson> response = co_await promise.GetFuture();
-    if (!HasError(response, ErrorCode::kNotLeader) &&
-        !HasError(response, ErrorCode::kUnavailable) &&
-        (request.method == "GET" || !context_.random.DrawBernoulli(kResponseLossProbability))) {
+    if (request.method != "GET" && context_.random.DrawBernoulli(kResponseLossProbability)) {
+      response = MakeError(ErrorCode::kUnavailable, "the response was lost");
+    }
+    const bool may_repeat = HasError(response, ErrorCode::kNotLeader) ||
+                            (HasError(response, ErrorCode::kUnavailable) && request.is_idempotent);
+    if (!may_repeat || GetTime() - start_time >= request.retry_timeout.value_or(Duration::max())) {
       co_return response;
     }
   }
+}
+
+Task<Result<ApiJson>> CallApi(SimulationContext& context, ApiRequest request) {
+  SimulatedSession session(context);
+  Result<ApiJson> response = co_await session.Call(request);
+  spdlog::debug("{} {}: {}", request.method, request.target,
+                response ? "success" : response.error().message);
+  co_return response;
+}
+
+PowerOrigin MakePowerOrigin(const SimulationContext& context, std::string source) {
+  return {.source = std::move(source),
+          .host = "console",
+          .boot_id = "1",
+          .monotonic_ns = static_cast<uint64_t>(context.GetElapsedTime() / 1ns)};
 }
 
 }  // namespace spindown::fault_simulation

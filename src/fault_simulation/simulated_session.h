@@ -6,7 +6,7 @@
 namespace spindown::fault_simulation {
 
 // Delivers requests to the ApiHandler of the simulated leader. It loses some responses, and repeats
-// a request whose outcome is unknown.
+// an idempotent request whose outcome is unknown, without a default timeout.
 class SimulatedSession final : public ApiSession {
  public:
   explicit SimulatedSession(SimulationContext& context) : context_(context) {}
@@ -19,5 +19,11 @@ class SimulatedSession final : public ApiSession {
  private:
   SimulationContext& context_;
 };
+
+// Runs a command that consists of one request.
+Task<Result<ApiJson>> CallApi(SimulationContext& context, ApiRequest request);
+
+// The origin of a power command that `source` starts now.
+PowerOrigin MakePowerOrigin(const SimulationContext& context, std::string source = "operator");
 
 }  // namespace spindown::fault_simulation
