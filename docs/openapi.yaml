@@ -1062,11 +1062,12 @@ components:
     Disk:
       type: object
       additionalProperties: false
-      required: [node, index, home_count, placed_bytes, capacity_bytes, live_log_bytes,
+      required: [node, index, identity, home_count, placed_bytes, capacity_bytes, live_log_bytes,
                  log_fill_fraction, replacement, state, watts, joules, spin_up_count]
       properties:
         node: {type: string}
         index: {type: integer}
+        identity: {type: string, description: "The WWN, or the name of a simulated disk's files."}
         home_count: {type: integer}
         placed_bytes: {type: integer}
         capacity_bytes: {type: integer}

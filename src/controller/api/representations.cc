@@ -72,9 +72,11 @@ ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStat
   const DiskReport report = node.is_running() || occupancy.stream_count > 0
                                 ? node.observation.disks[index]
                                 : DiskReport();
+  const std::vector<DeviceInfo>& devices = node.record().devices;
   ApiJson disk = {
       {"node", FormatNodeName(node.id())},
       {"index", index},
+      {"identity", index < devices.size() ? devices[index].identity : ""},
       {"home_count", occupancy.home_count},
       {"placed_bytes", occupancy.placed_bytes + node.observation.GetUnlistedBytes(index)},
       {"capacity_bytes", node.record().home_capacity},

@@ -55,6 +55,8 @@ NodeStatus GetNodeStatus(const LeaderView& view, const NodeEntry& node) {
     }
     if (is_reading_current) continue;
     status.disks[index].state = report.state;
+    status.disks[index].spin_up_count =
+        std::max<uint64_t>(status.disks[index].spin_up_count, report.spin_up_count);
     status.disks[index].watts = view.environment.disk_profile().GetWatts(report.state);
   }
   return status;
