@@ -101,6 +101,9 @@ struct VolumeReport {
   uint32_t intact_home_count = UINT32_MAX;
   // Sorted. Their files are empty or old, and their runs have no verified home to copy.
   std::vector<HomeId> outdated_homes;
+  // By run index: the client reads that needed a home or stalled, cumulative within the epoch.
+  // Trailing zeros are omitted.
+  std::vector<uint32_t> run_read_counts;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,

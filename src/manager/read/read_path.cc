@@ -65,6 +65,9 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   while (!barrier_.HasPassed(ticket)) co_await barrier_.round_passed().Wait();
 
   if (result.has_read_home) metrics_.CountHomeRead();
+  if (result.has_read_home || result.has_stalled) {
+    metrics_.CountRunRead(runs_.FindRunIndex(range.offset));
+  }
   metrics_.CountRead(volume_.model_clock().GetTime() - arrival_time, result.has_stalled);
   if (result.data) {
     reply.Send(ReadVolumeResponse{*std::move(result.data)});

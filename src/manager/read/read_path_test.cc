@@ -39,6 +39,16 @@ TEST_F(ReadPathTest, WriteAboveTheCachedSizeInvalidatesItsBlocks) {
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
+TEST_F(ReadPathTest, OnlyReadsOfAHomeCountForTheirRun) {
+  config_.node.cache_size = kGiB;
+  record_.is_preallocated = true;
+  StartCluster();
+  const ByteRange sector = {record_.runs.at(1).range.offset, kSectorSize};
+  EXPECT_EQ(Read(sector), "0");
+  EXPECT_EQ(Read(sector), "0");
+  EXPECT_THAT(GetReport().run_read_counts, ElementsAre(0, 1));
+}
+
 TEST_F(ReadPathTest, ReadAheadFollowsTheDiskOfTheHome) {
   config_.node.cache_size = kGiB;
   record_.is_preallocated = true;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "base/config/config.h"
 #include "rpc/control_messages.h"
@@ -18,6 +19,10 @@ class VolumeMetrics {
   void CountWrittenBytes(uint64_t size) { counters_.written_bytes += size; }
   void CountWrite() { ++counters_.write_count; }
   void CountHomeRead() { ++counters_.home_read_count; }
+  void CountRunRead(size_t run_index) {
+    if (run_index >= run_read_counts_.size()) run_read_counts_.resize(run_index + 1);
+    ++run_read_counts_[run_index];
+  }
   // `has_stalled`: the read has waited for a spin-up or a boot.
   void CountRead(Duration latency, bool has_stalled) {
     ++counters_.read_count;
@@ -32,12 +37,14 @@ class VolumeMetrics {
   void AddToReport(VolumeReport& report) const {
     report.counters = counters_;
     report.read_latency_counts = read_latency_counts_;
+    report.run_read_counts = run_read_counts_;
   }
 
  private:
   const PolicyConfig& policy_;
   VolumeCounters counters_;
   decltype(VolumeReport::read_latency_counts) read_latency_counts_{};
+  std::vector<uint32_t> run_read_counts_;
 };
 
 }  // namespace spindown::manager
