@@ -980,11 +980,13 @@ components:
     HomeDisk:
       type: object
       additionalProperties: false
-      required: [node, index, state, pending_bytes, awake_volumes]
+      required: [node, index, state, cause, cause_description, pending_bytes, awake_volumes]
       properties:
         node: {type: string}
         index: {type: integer}
         state: {$ref: "#/components/schemas/DiskState"}
+        cause: {type: [string, "null"], description: Why the disk spins. Null if it does not.}
+        cause_description: {type: [string, "null"]}
         pending_bytes: {type: integer}
         awake_volumes: {type: array, items: {type: string}}
     NodeList:
@@ -1157,13 +1159,29 @@ components:
     PowerReport:
       type: object
       additionalProperties: false
-      required: [from, to, baseline_note, cluster, disks, servers, volumes]
+      required: [from, to, baseline_note, cluster, disks, causes, are_causes_estimated, servers,
+                 volumes]
       properties:
         from: {type: string, format: date}
         to: {type: string, format: date}
         baseline_note: {type: string}
         cluster: {$ref: "#/components/schemas/Energy"}
         disks: {$ref: "#/components/schemas/Energy"}
+        causes:
+          type: array
+          description: The energy of the disks by cause, the largest first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, kwh, share_percent, description]
+            properties:
+              name: {type: string}
+              kwh: {type: number}
+              share_percent: {type: number}
+              description: {type: string}
+        are_causes_estimated:
+          type: boolean
+          description: A BMC does not meter disks, so their energy follows from their states.
         servers: {type: array, items: {$ref: "#/components/schemas/Energy"}}
         volumes: {type: array, items: {$ref: "#/components/schemas/Energy"}}
     Energy:

@@ -121,11 +121,20 @@ std::string FormatEnergyTable(const char* heading, const ApiJson& rows) {
                             {"ESTIMATED SAVING %", "estimated_saving_percent"}});
 }
 
+std::string FormatCauseTable(const ApiJson& report) {
+  const bool is_estimated = report.value("are_causes_estimated", false);
+  return FormatTable(report.value("causes", ApiJson::array()),
+                     {{"DISK ENERGY BY CAUSE", "name"},
+                      {is_estimated ? "ESTIMATED KWH" : "KWH", "kwh", FormatEnergy},
+                      {"SHARE %", "share_percent"},
+                      {"MEANING", "description"}});
+}
+
 void PrintEnergyReport(const ApiJson& report) {
-  fmt::print("Energy from {} to {}\n\n{}\n{}\n{}\n{}\n", FormatValue(report.at("from")),
+  fmt::print("Energy from {} to {}\n\n{}\n{}\n{}\n{}\n{}\n", FormatValue(report.at("from")),
              FormatValue(report.at("to")),
              FormatEnergyTable("TOTAL", ApiJson::array({report.at("cluster"), report.at("disks")})),
-             FormatEnergyTable("SERVER", report.at("servers")),
+             FormatCauseTable(report), FormatEnergyTable("SERVER", report.at("servers")),
              FormatEnergyTable("VOLUME", report.at("volumes")),
              FormatValue(report.at("baseline_note")));
   for (const ApiJson& server : report.at("servers")) {

@@ -69,6 +69,7 @@ void PrintExplanation(const ApiJson& explanation) {
              FormatTable(explanation.at("disks"), {{"NODE", "node"},
                                                    {"DISK", "index"},
                                                    {"STATE", "state"},
+                                                   {"CAUSE", "cause"},
                                                    {"TO RECLAIM", "pending_bytes", FormatSizeValue},
                                                    {"AWAKE FOR", "awake_volumes"}}));
   PrintEventTable(explanation);

@@ -127,6 +127,7 @@ class Leader {
   const GatewayRegistry& gateways() const { return gateways_; }
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
+  const EnergyLedger& ledger() const { return ledger_; }
   const Timeline& timeline() const { return timeline_; }
   const ShutdownService& shutdown() const { return shutdown_; }
   bool is_emergency() const { return shutdown_.is_emergency(); }
@@ -165,7 +166,7 @@ class Leader {
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   GatewayRegistry gateways_{environment_, store_};
   FeatureLevelTracker feature_level_{environment_, store_, events_, cluster_, history_, gateways_};
-  EnergyLedger ledger_{environment_, store_, cluster_};
+  EnergyLedger ledger_{environment_, store_, cluster_, planner_};
   PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_};
   Timeline timeline_{environment_, cluster_, limits_, meter_};
   ManagerAssigner assigner_{environment_, store_, events_, cluster_, planner_, limits_};

@@ -34,6 +34,11 @@ struct VolumeAccount {
   Energy energy;
 };
 
+struct CauseAccount {
+  std::string name;  // Of an EnergyCause.
+  double joules = 0;
+};
+
 // Keyed by `day` modulo EnergyLedger::kRetention.
 struct EnergyDayRecord {
   static constexpr std::string_view kKeyPrefix = "energy/";
@@ -42,6 +47,8 @@ struct EnergyDayRecord {
   Energy disks;
   std::vector<ServerAccount> servers;
   std::vector<VolumeAccount> volumes;
+  std::vector<CauseAccount> causes;
+  double estimated_disk_joules = 0;  // The part of `causes` that no BMC metered by disk.
 };
 
 struct MeterCounters {

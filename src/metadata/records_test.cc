@@ -61,6 +61,9 @@ TEST(RecordsTest, TelemetryRecordsDecodeFromGoldenBytes) {
       "0208a09c01121b09000000000000f03f1100000000000000401900000000000008401a1f0802121b090000000000"
       "00f03f11000000000000004019000000000000084022240a057368617265121b09000000000000f03f1100000000"
       "00000040190000000000000840");
+  ExpectGoldenBytes<EnergyDayRecord>(
+      "energy/", {.causes = {{.name = "logs", .joules = 2}}, .estimated_disk_joules = 1},
+      "022a0f0a046c6f677311000000000000004031000000000000f03f");
   ExpectGoldenBytes<MeterRecord>(
       "meters", {.counters = {{.node = 2, .joules = 5, .disk_joules = 4, .system_uuid = "uuid"}}},
       "020a1a0802110000000000001440190000000000001040220475756964");

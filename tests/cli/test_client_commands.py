@@ -61,6 +61,20 @@ def test_listings_have_readable_and_json_forms(shared_cluster):
     assert "kwh" in csv.DictReader(report.splitlines()).fieldnames
 
 
+def test_power_report_and_explanation_give_causes(shared_cluster):
+    shared_cluster.run("volume", "create", "pinned", "--size", "64M", "--class", "latency")
+    shared_cluster.run("volume", "wake", "pinned")
+
+    disks = shared_cluster.run_json("volume", "explain", "pinned")["disks"]
+    report = shared_cluster.run_json("power", "report")
+
+    assert {disk["cause"] for disk in disks} == {"settings"}
+    kwh_by_cause = {cause["name"]: cause["kwh"] for cause in report["causes"]}
+    assert kwh_by_cause["settings"] > 0
+    assert sum(kwh_by_cause.values()) == pytest.approx(report["disks"]["kwh"])
+    assert "\ncause,settings," in shared_cluster.run("power", "report", "--csv").stdout
+
+
 def test_endpoint_requires_a_token_with_sufficient_permissions(shared_cluster):
     endpoint = f"--endpoint={shared_cluster.get_status()['leader_url']}"
     token = f"--token-file={shared_cluster.credentials_directory / 'read-only.token'}"

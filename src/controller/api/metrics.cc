@@ -64,6 +64,10 @@ void AddPowerMetrics(MetricSet& metrics, const Leader& leader) {
   if (cap.max_machine_count) {
     metrics.AddSample("power_cap_machines", "The machine cap.", *cap.max_machine_count);
   }
+  for (const auto& [cause, joules] : leader.ledger().term_joules()) {
+    metrics.AddSample("disk_energy_joules_total", "Energy of all disks in this term, by cause.",
+                      joules, {{"cause", std::string(FormatEnum(cause))}});
+  }
   const ShedReserve reserve = leader.caps().GetShedReserve();
   metrics.AddSample("shed_reserve_machines", "Servers that can be shed now.",
                     reserve.machine_count);

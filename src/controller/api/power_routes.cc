@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "base/result_macros.h"
+#include "base/text.h"
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
@@ -71,6 +72,31 @@ ApiJson DescribeServerEnergy(const std::string& name, const Energy& energy) {
   return row;
 }
 
+// The rows add up to the metered and the estimated energy of the disks. The largest comes first.
+ApiJson DescribeCauses(const EnergyReport& report) {
+  constexpr double kRoundingErrorShare = 1e-9;
+  const double total_joules = report.disks.joules + report.estimated_disk_joules;
+  std::vector<ApiJson> rows;
+  const auto add_row = [&](std::string_view name, std::string_view description, double joules) {
+    if (joules <= kRoundingErrorShare * total_joules) return;
+    rows.push_back({{"name", name},
+                    {"kwh", joules / kJoulesPerKilowattHour},
+                    {"share_percent", 100 * joules / total_joules},
+                    {"description", description}});
+  };
+  double unknown_joules = total_joules;
+  for (const auto& [name, joules] : report.cause_joules) {
+    const Result<EnergyCause> cause = ParseEnum<EnergyCause>(name);
+    if (!cause) continue;
+    add_row(name, DescribeCause(*cause), joules);
+    unknown_joules -= joules;
+  }
+  add_row("unknown", "drawn while no controller recorded causes", unknown_joules);
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const ApiJson& row) { return row.at("kwh").get<double>(); });
+  return rows;
+}
+
 ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
   Energy cluster;
   ApiJson servers = ApiJson::array();
@@ -85,6 +111,8 @@ ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
           {"baseline_note", kBaselineNote},
           {"cluster", DescribeServerEnergy("cluster", cluster)},
           {"disks", DescribeEnergy("disks", report.disks)},
+          {"causes", DescribeCauses(report)},
+          {"are_causes_estimated", report.estimated_disk_joules > 0},
           {"servers", std::move(servers)},
           {"volumes", std::move(volumes)}};
 }
@@ -94,7 +122,7 @@ std::string FormatCsv(const ApiJson& report) {
   std::string csv = "kind,name,kwh,estimated_baseline_kwh,estimated_saving_percent\n";
   const auto append_row = [&](std::string_view kind, const ApiJson& energy) {
     const auto format_field = [&](const char* field, int precision) {
-      const ApiJson& value = energy.at(field);
+      const ApiJson value = energy.value(field, ApiJson());
       return value.is_null() ? "" : fmt::format("{:.{}f}", value.get<double>(), precision);
     };
     csv += fmt::format("{},{},{},{},{}\n", kind, energy["name"].get<std::string>(),
@@ -103,6 +131,7 @@ std::string FormatCsv(const ApiJson& report) {
   };
   append_row("total", report["cluster"]);
   append_row("total", report["disks"]);
+  for (const ApiJson& cause : report["causes"]) append_row("cause", cause);
   for (const ApiJson& server : report["servers"]) append_row("server", server);
   for (const ApiJson& volume : report["volumes"]) append_row("volume", volume);
   return csv;

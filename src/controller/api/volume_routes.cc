@@ -60,11 +60,15 @@ Task<Result<HttpResponse>> ShowVolume(const ApiCall& call) {
 ApiJson ExplainDisks(const LeaderView& view, const VolumeEntry& volume) {
   std::map<DiskId, ApiJson> disks;
   for (const DiskId disk : GetVolumeStatus(view, volume).home_disks) {
-    disks[disk] = {{"node", FormatNodeName(disk.node)},
-                   {"index", disk.index},
-                   {"state", FormatEnum(view.cluster.GetDiskState(disk))},
-                   {"pending_bytes", 0},
+    const DiskState state = view.cluster.GetDiskState(disk);
+    disks[disk] = {{"node", FormatNodeName(disk.node)}, {"index", disk.index},
+                   {"state", FormatEnum(state)},        {"cause", nullptr},
+                   {"cause_description", nullptr},      {"pending_bytes", 0},
                    {"awake_volumes", ApiJson::array()}};
+    if (!IsSpinning(state) && state != DiskState::kSpinningUp) continue;
+    const EnergyCause cause = GetEnergyCause(view.planner.plan(), disk, state);
+    disks[disk]["cause"] = FormatEnum(cause);
+    disks[disk]["cause_description"] = DescribeCause(cause);
   }
   for (const HomeDiskReport& report : volume.observation.report.home_disks) {
     if (disks.contains(report.disk)) disks[report.disk]["pending_bytes"] = report.pending_bytes;

@@ -55,7 +55,8 @@ class Planner {
   EventLog& events_;
   ClusterState& cluster_;
   std::unique_ptr<PowerPolicy> policy_;
-  const PowerPlan* plan_ = nullptr;
+  PowerPlan initial_plan_;  // Empty.
+  const PowerPlan* plan_ = &initial_plan_;
   std::map<VolumeId, VolumePowerState> volume_states_;
   WaitQueue planned_;
   Semaphore policy_mutex_{1};

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/text.h"
+
 namespace spindown {
 namespace {
 
@@ -14,11 +16,6 @@ constexpr Duration kMaxReadingGap = 1min;
 
 uint32_t GetDayKey(EnergyLedger::Day day) {
   return static_cast<uint32_t>((day.time_since_epoch() % EnergyLedger::kRetention).count());
-}
-
-// A counter that has decreased was reset to zero.
-double GetIncrease(double previous, double current) {
-  return current >= previous - 1 ? std::max(current - previous, 0.0) : current;
 }
 
 }  // namespace
@@ -75,13 +72,17 @@ double EnergyLedger::AddCounters(const NodeEntry& node, const BmcReading& readin
   const MeterCounters previous =
       std::exchange(counters_.try_emplace(node.id(), current).first->second, current);
   if (!previous.system_uuid.empty() && previous.system_uuid != current.system_uuid) return 0;
-  const double joules = GetIncrease(previous.joules, current.joules);
-  const double disk_joules = GetIncrease(previous.disk_joules, current.disk_joules);
+  const double joules = GetJoulesIncrease(previous.joules, current.joules);
+  const double disk_joules = GetJoulesIncrease(previous.disk_joules, current.disk_joules);
 
   double chassis_baseline = joules - disk_joules;
   double disk_baseline = disk_joules;
   if (seconds && node.reading->disks.size() == reading.disks.size()) {
     disk_baseline = EstimateBaseline(node, reading, *seconds);
+    JoulesByCause causes;
+    AttributeDiskEnergy(planner_.plan(), node.id(), node.is_running(), *node.reading, reading,
+                        causes);
+    AddCauses(causes);
     if (!node.is_running() || node.lifecycle.state_change_time() > node.reading_time) {
       chassis_baseline = environment_.config().node.idle_watts * *seconds;
     }
@@ -100,6 +101,7 @@ double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& rea
   const double watts = std::midpoint(node.reading->watts, reading.watts);
   double baseline_watts = watts;
   if (node.is_running()) {
+    EstimateCauses(node, seconds);
     for (const DiskReport& disk : node.observation.disks) {
       if (disk.state == DiskState::kStandby || disk.state == DiskState::kSpinningUp) {
         baseline_watts += profile.idle_watts - profile.GetWatts(disk.state);
@@ -114,10 +116,31 @@ double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& rea
   return watts * seconds;
 }
 
+void EnergyLedger::EstimateCauses(const NodeEntry& node, double seconds) {
+  JoulesByCause causes;
+  for (uint32_t index = 0; const DiskReport& disk : node.observation.disks) {
+    const double joules = environment_.disk_profile().GetWatts(disk.state) * seconds;
+    causes[GetEnergyCause(planner_.plan(), {node.id(), index++}, disk.state)] += joules;
+    day_report_.estimated_disk_joules += joules;
+  }
+  AddCauses(causes);
+}
+
+void EnergyLedger::AddCauses(const JoulesByCause& causes) {
+  for (const auto& [cause, joules] : causes) {
+    term_joules_[cause] += joules;
+    day_report_.cause_joules[std::string(FormatEnum(cause))] += joules;
+  }
+}
+
 Task<> EnergyLedger::Save() {
   const Semaphore::Permit permit = co_await save_mutex_.Acquire();
   AttributeToVolumes();
-  EnergyDayRecord record{.day = day_.time_since_epoch().count(), .disks = day_report_.disks};
+  EnergyDayRecord record{.day = day_.time_since_epoch().count(),
+                         .disks = day_report_.disks,
+                         .estimated_disk_joules = day_report_.estimated_disk_joules};
+  for (const auto& [name, joules] : day_report_.cause_joules)
+    record.causes.push_back({name, joules});
   for (const auto& [node, energy] : day_report_.servers) record.servers.push_back({node, energy});
   for (const auto& [name, energy] : day_report_.volumes) record.volumes.push_back({name, energy});
   MeterRecord meters;
@@ -155,7 +178,7 @@ double EnergyLedger::EstimateBaseline(const NodeEntry& node, const BmcReading& r
   for (size_t index = 0; index < reading.disks.size(); ++index) {
     const DiskMeterReading& previous = node.reading->disks[index];
     const DiskMeterReading& current = reading.disks[index];
-    const double joules = GetIncrease(previous.joules, current.joules);
+    const double joules = GetJoulesIncrease(previous.joules, current.joules);
     const bool has_spun = IsSpinning(previous.state) && IsSpinning(current.state) &&
                           previous.spin_up_count == current.spin_up_count;
     const double baseline = has_spun ? joules : environment_.disk_profile().idle_watts * seconds;
@@ -183,6 +206,8 @@ Task<Result<>> EnergyLedger::AddStoredDay(Day day, EnergyReport& report) {
   const EnergyDayRecord& record = stored->record;
   if (record.day != day.time_since_epoch().count()) co_return {};
   report.disks.Add(record.disks);
+  report.estimated_disk_joules += record.estimated_disk_joules;
+  for (const auto& [name, joules] : record.causes) report.cause_joules[name] += joules;
   for (const auto& [node, energy] : record.servers) report.servers[node].Add(energy);
   for (const auto& [name, energy] : record.volumes) report.volumes[name].Add(energy);
   co_return {};

@@ -9,6 +9,8 @@
 #include "controller/election/leader_store.h"
 #include "controller/state/cluster_state.h"
 #include "controller/state/leader_environment.h"
+#include "controller/state/planner.h"
+#include "controller/telemetry/energy_attribution.h"
 #include "metadata/energy_records.h"
 
 namespace spindown {
@@ -18,6 +20,10 @@ struct EnergyReport {
   std::map<NodeId, Energy> servers;  // Including their disks.
   // By name. A disk's energy is divided among the volumes on it; see GetDiskShares.
   std::map<std::string, Energy> volumes;
+  // The disks' energy by the name of its EnergyCause. It lacks periods without readings.
+  std::map<std::string, double, std::less<>> cause_joules;
+  // The part of `cause_joules` that is not in `disks`, because it follows from reported states.
+  double estimated_disk_joules = 0;
 };
 
 // Returns the volume's fraction of the placed bytes of each disk that it is placed on.
@@ -32,8 +38,8 @@ class EnergyLedger {
   static constexpr std::chrono::days kRetention{400};
 
   EnergyLedger(const LeaderEnvironment& environment, LeaderStore& store,
-               const ClusterState& cluster)
-      : environment_(environment), store_(store), cluster_(cluster) {}
+               const ClusterState& cluster, const Planner& planner)
+      : environment_(environment), store_(store), cluster_(cluster), planner_(planner) {}
 
   // Reads the latest day and starts saving periodically.
   Task<Result<>> Load();
@@ -44,6 +50,7 @@ class EnergyLedger {
   Task<> Save();
   // Both days are inclusive.
   Task<Result<EnergyReport>> BuildReport(Day first_day, Day last_day);
+  const JoulesByCause& term_joules() const { return term_joules_; }
 
  private:
   Day GetToday() const;
@@ -52,6 +59,8 @@ class EnergyLedger {
                      std::optional<double> seconds);
   double IntegrateWatts(const NodeEntry& node, const BmcReading& reading, double seconds);
   double EstimateBaseline(const NodeEntry& node, const BmcReading& reading, double seconds);
+  void EstimateCauses(const NodeEntry& node, double seconds);
+  void AddCauses(const JoulesByCause& causes);
   void AttributeToVolumes();
   Task<Result<>> AddStoredDay(Day day, EnergyReport& report);
   Task<> SavePeriodically();
@@ -59,6 +68,8 @@ class EnergyLedger {
   const LeaderEnvironment& environment_;
   LeaderStore& store_;
   const ClusterState& cluster_;
+  const Planner& planner_;
+  JoulesByCause term_joules_ = MakeJoulesByCause();
   Day day_;
   EnergyReport day_report_;
   std::map<NodeId, MeterCounters> counters_;

@@ -33,6 +33,33 @@ TEST_F(EnergyLedgerTest, FailoverLosesNoMeteredEnergy) {
   EXPECT_NEAR(unrecorded + recorded, GetServer(1).power().GetReading().joules, 10);
 }
 
+double SumCauses(const EnergyReport& report) {
+  double total = 0;
+  for (const auto& [name, joules] : report.cause_joules) total += joules;
+  return total;
+}
+
+TEST_F(EnergyLedgerTest, CausesAddUpToTheDiskEnergyAndSurviveAFailover) {
+  script.off_nodes = {5};
+  world.RunFor(100s);
+  script.off_nodes = {};
+  world.RunFor(100s);
+  const EnergyReport report = BuildReport(0, 0);
+  EXPECT_NEAR(SumCauses(report), report.disks.joules, 1e-6);
+  EXPECT_GT(report.cause_joules.at("boots"), 0);
+  EXPECT_EQ(report.estimated_disk_joules, 0);
+  ReplaceLeader();
+  EXPECT_EQ(BuildReport(0, 0).cause_joules.at("boots"), report.cause_joules.at("boots"));
+}
+
+TEST_F(EnergyLedgerTest, CausesAreEstimatedWithoutDiskMeters) {
+  GetServer(1).power().SetSensors(BmcSensors::kWattsOnly);
+  world.RunFor(1000s);
+  const EnergyReport report = BuildReport(0, 0);
+  EXPECT_NEAR(report.estimated_disk_joules, 1000 * 2 * 2.0, 100);  // Two disks in standby.
+  EXPECT_NEAR(SumCauses(report), report.disks.joules + report.estimated_disk_joules, 1e-6);
+}
+
 TEST_F(EnergyLedgerTest, DaysAreReportedSeparately) {
   GetLeaderProcess().process.clock().JumpWallTime(23h + 50min);
   world.RunFor(30min);
