@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <algorithm>
+
 #include "metadata/cluster_record.h"
 
 namespace spindown {
@@ -163,6 +165,12 @@ void JournalReplicator::JournalKnownNodes(const std::vector<NodeView>& views) {
 
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
   JournalKnownNodes(response.changed_nodes);
+  // A restore must not revive a deleted volume whose homes were on a node that was removed since.
+  if (std::ranges::any_of(response.changed_nodes, [&](const NodeView& view) {
+        return view.is_removed && !checkpoint_.removed_nodes.Contains(view.id);
+      })) {
+    tasks_.Spawn(store_.RefreshDeletedVolumes());
+  }
   for (const NodeView& view : response.changed_nodes) {
     domains_.SetNode(view);
     if (view.id == node_) allows_same_rack_ = view.allows_same_rack_logs;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/memory/memory_metadata_store.h"
+#include "metadata/retention_records.h"
 #include "runtime/virtual/virtual_process.h"
 
 namespace spindown {
@@ -71,6 +72,19 @@ TEST_F(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManag
   ASSERT_TRUE(world.RunToCompletion(GetRecord<VolumeRecord>(manager.store, 1)));
   world.RunFor(1s);
   EXPECT_EQ(peer.store.snapshot().FindRecord<VolumeRecord>(1).value().fence_token, 7);
+}
+
+TEST_F(JournalReplicatorTest, RemovalOfANodeJournalsTheEarlierDeletions) {
+  world.RunFor(1s);
+  DeletedVolumesRecord deleted;
+  deleted.ids.Insert({3, 3});
+  ASSERT_TRUE(
+      server.Commit({.puts = {{MakeKey<DeletedVolumesRecord>(""), EncodeRecord(deleted)}}}));
+  HeartbeatResponse response;
+  response.changed_nodes = {{.id = 2, .is_removed = true}};
+  manager.replicator.ApplyResponse(response);
+  world.RunFor(1s);
+  EXPECT_TRUE(manager.store.snapshot().FindRecord<DeletedVolumesRecord>(""));
 }
 
 TEST(KnownNodesTest, NewNodeIsJournaledWithoutANewPosition) {

@@ -34,6 +34,8 @@ class JournaledStore final : public MetadataStore {
   bool AddToJournal(const MetadataSnapshot& changes);
   // Like AddToJournal, but completes once `changes` are durable.
   Task<> WaitUntilJournaled(MetadataSnapshot changes);
+  // Journals the current DeletedVolumesRecord, if the store is available.
+  Task<> RefreshDeletedVolumes();
   // `observer` receives the values of each successful Commit, before snapshot() has them.
   void SetCommitObserver(std::function<void(const MetadataSnapshot&)> observer) {
     commit_observer_ = std::move(observer);
@@ -44,7 +46,6 @@ class JournaledStore final : public MetadataStore {
   }
 
  private:
-  Task<> RefreshDeletedVolumes();
   Task<Result<>> LoadGeneration();
   Task<> JournalEntry(const KeyValue& entry);
   Task<> JournalBootIntent(const Transaction& transaction);
