@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "deployment/api_requests.h"
+#include "fault_simulation/simulated_session.h"
 #include "metadata/retention_records.h"
 
 namespace spindown::fault_simulation {
@@ -18,16 +20,17 @@ constexpr Duration kDiscardTimeout = 20min;
 Task<std::optional<TenantVolumes::Tenant>> TenantVolumes::RecreateVolume() {
   const std::string name = fmt::format("tenant{}", context_.random.DrawBelow(kNameCount));
   if (auto entry = tenants_.extract(name)) co_await VerifyVolume(entry.mapped());
-  Leader* leader = co_await context_.cluster.WaitForLeader();
-  if (const VolumeId id = FindVolume(name).id; id != 0) {
-    if (!co_await leader->DeleteVolume(id)) co_return std::nullopt;
+  if (FindVolume(name).id != 0) {
+    std::ignore = co_await CallApi(context_, MakeVolumeDeletionRequest(name, /*is_forced=*/false));
+    if (FindVolume(name).id != 0) co_return std::nullopt;
     context_.world.probes().RecordHit("tenant.deleted");
-    leader = co_await context_.cluster.WaitForLeader();
   }
   // Every read of a preallocated volume reaches a home.
-  const VolumeSpecification specification{
-      .name = name, .size = kVolumeSize, .is_preallocated = context_.random.DrawBernoulli(0.7)};
-  if (!co_await leader->CreateVolume(specification)) co_return std::nullopt;
+  const VolumeCreationArguments arguments{.should_preallocate = context_.random.DrawBernoulli(0.7),
+                                          .should_return_immediately = true};
+  if (!co_await CallApi(context_, MakeVolumeCreationRequest(name, kVolumeSize, arguments))) {
+    co_return std::nullopt;
+  }
 
   Tenant tenant{FindVolume(name), fmt::format("{:>{}}", ++write_count_, kSectorSize)};
   const std::optional<std::string> data = co_await AccessSector(tenant.record, "");
@@ -57,11 +60,15 @@ Task<> TenantVolumes::RecoverUnlisted(Tenant tenant) {
   const AdoptionRequest request{.unlisted_id = id, .name = "adopted-" + id};
   const TimePoint deadline = context_.clock.GetTime() + kUnlistedTimeout;
   for (;; co_await context_.clock.SleepFor(kPollInterval)) {
-    Leader* const leader = co_await context_.cluster.WaitForLeader();
-    const Result<> adopted = co_await leader->AdoptUnlistedVolume(request);
+    std::ignore = co_await CallApi(
+        context_, MakeAdoptionRequest(id, request.name, /*should_accept_gaps=*/false));
     tenant.record = FindVolume(request.name);
     if (tenant.record.id != 0) break;
     if (context_.clock.GetTime() < deadline) continue;
+    // The API client reports a lack of space as kConflict.
+    const Result<> adopted =
+        co_await (co_await context_.cluster.WaitForLeader())->AdoptUnlistedVolume(request);
+    if (adopted) continue;
     if (HasError(adopted, ErrorCode::kNoSpace)) co_return;
     co_return context_.ReportViolation("P1: the unlisted homes of {} were not kept: {}", id,
                                        adopted.error().message);
@@ -69,8 +76,7 @@ Task<> TenantVolumes::RecoverUnlisted(Tenant tenant) {
   context_.world.probes().RecordHit("tenant.adopted");
   const TimePoint discard_deadline = context_.clock.GetTime() + kDiscardTimeout;
   for (;; co_await context_.clock.SleepFor(kPollInterval)) {
-    Leader* const leader = co_await context_.cluster.WaitForLeader();
-    const Result<> discarded = co_await leader->DiscardUnlistedVolume(id);
+    const auto discarded = co_await CallApi(context_, MakeDiscardRequest(id, /*is_forced=*/false));
     if (!HasError(discarded, ErrorCode::kConflict)) break;
     if (context_.clock.GetTime() < discard_deadline) continue;
     co_return context_.ReportViolation("the discard stays refused: {}", discarded.error().message);
