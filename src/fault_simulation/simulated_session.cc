@@ -29,7 +29,7 @@ Task<> ServeRequest(Controller& controller, ApiRequest request, Promise<Result<A
 }  // namespace
 
 Task<Result<ApiJson>> SimulatedSession::Call(ApiRequest request) {
-  for (const TimePoint start_time = GetTime();; co_await SleepFor(kRetryInterval)) {
+  for (std::optional<TimePoint> deadline;; co_await SleepFor(kRetryInterval)) {
     co_await context_.cluster.WaitForLeader();
     const Promise<Result<ApiJson>> promise;
     context_.cluster.SpawnOnLeader(
@@ -40,9 +40,10 @@ Task<Result<ApiJson>> SimulatedSession::Call(ApiRequest request) {
     }
     const bool may_repeat = HasError(response, ErrorCode::kNotLeader) ||
                             (HasError(response, ErrorCode::kUnavailable) && request.is_idempotent);
-    if (!may_repeat || GetTime() - start_time >= request.retry_timeout.value_or(Duration::max())) {
-      co_return response;
-    }
+    if (!may_repeat) co_return response;
+    deadline = deadline.value_or(GetTime() +
+                                 request.retry_timeout.value_or(ApiClientOptions().retry_timeout));
+    if (GetTime() >= *deadline) co_return response;
   }
 }
 

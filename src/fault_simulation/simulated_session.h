@@ -6,7 +6,7 @@
 namespace spindown::fault_simulation {
 
 // Delivers requests to the ApiHandler of the simulated leader. It loses some responses, and repeats
-// an idempotent request whose outcome is unknown, without a default timeout.
+// an idempotent request whose outcome is unknown.
 class SimulatedSession final : public ApiSession {
  public:
   explicit SimulatedSession(SimulationContext& context) : context_(context) {}
