@@ -17,7 +17,10 @@ void WorkloadOptions::AddTo(Command command, const std::vector<std::string_view>
                               .RequireChoice({workload_names.begin(), workload_names.end()})
                               .SetValueName("NAME");
   const Option trace =
-      command.AddOption("--trace", trace_paths, "MSR Cambridge or Alibaba CSV; plain, gzip or xz.")
+      command
+          .AddOption(
+              "--trace", trace_paths,
+              "MSR Cambridge or Alibaba CSV, blkparse output or a fio log; may be compressed.")
           .Exclude(workload)
           .SetValueName("FILE");
   command.AddOption("--volumes", volumes_path, "Rows of device_id,size_bytes[,class] for --trace.")

@@ -1,24 +1,17 @@
 #include "workload/csv_reader.h"
 
 #include <absl/strings/ascii.h>
-#include <archive.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 
-#include "base/files.h"
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "base/units.h"
 
 namespace spindown {
 namespace {
-
-constexpr size_t kBufferSize = 64 * kKiB;
-constexpr size_t kMaxLineLength = 4 * kKiB;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 bool IsPadding(char character) { return character == ' ' || character == '\t' || character == '"'; }
 
@@ -61,40 +54,18 @@ bool EqualsIgnoringCase(std::string_view left, std::string_view right) {
   return std::ranges::equal(left, right, {}, absl::ascii_tolower, absl::ascii_tolower);
 }
 
-std::string_view GetArchiveError(archive* input) {
-  const char* message = archive_error_string(input);
-  return message == nullptr ? "the compressed data is truncated" : message;
-}
-
 }  // namespace
 
-CsvReader::CsvReader(std::string path, ArchivePtr input)
-    : path_(std::move(path)), input_(std::move(input)), buffer_(kBufferSize) {}
-
 Result<CsvReader> CsvReader::Open(const std::string& path) {
-  if (access(path.c_str(), R_OK) != 0) return MakeFileError("read", path);
-  ArchivePtr input(archive_read_new(), archive_read_free);
-  archive_read_support_filter_gzip(input.get());
-  archive_read_support_filter_xz(input.get());
-  archive_read_support_format_raw(input.get());
-  archive_read_support_format_empty(input.get());
-  archive_entry* entry = nullptr;
-  int status = archive_read_open_filename(input.get(), path.c_str(), kBufferSize);
-  if (status == ARCHIVE_OK) status = archive_read_next_header(input.get(), &entry);
-  if (status < ARCHIVE_OK) {
-    return MakeError(ErrorCode::kIoError, "cannot read {}: {}", path, GetArchiveError(input.get()));
-  }
-  if (status == ARCHIVE_EOF) input.reset();
-  return CsvReader(path, std::move(input));
+  SPINDOWN_ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
+  return CsvReader(std::move(lines));
 }
 
 Result<bool> CsvReader::ReadRow() {
   while (true) {
     std::string_view line;
-    SPINDOWN_ASSIGN_OR_RETURN(const bool has_line, ReadLine(line));
+    SPINDOWN_ASSIGN_OR_RETURN(const bool has_line, lines_.ReadLine(line));
     if (!has_line) return false;
-    if (line.contains('\0')) return MakeRowError("unexpected NUL byte; expected UTF-8 text");
-    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     SplitLine(line);
     if (fields_.empty() || line == "#" || line.starts_with("# ")) continue;
     has_data_row_ = has_data_row_ || std::ranges::any_of(fields_, IsNumber);
@@ -102,39 +73,10 @@ Result<bool> CsvReader::ReadRow() {
     if (fields_.size() == 1) continue;
     has_several_header_rows_ = !header_.empty();
     header_.assign(fields_.begin(), fields_.end());
-    header_line_number_ = line_number_;
+    header_line_number_ = lines_.line_number();
   }
   if (!columns_.empty()) SPINDOWN_RETURN_IF_ERROR(ArrangeFields());
   return true;
-}
-
-Result<bool> CsvReader::ReadLine(std::string_view& line) {
-  ++line_number_;
-  // The longest line and its CRLF must be in the buffer together.
-  while (input_ && unread_.size() < kMaxLineLength + 2) SPINDOWN_RETURN_IF_ERROR(RefillBuffer());
-  if (unread_.empty()) return false;
-  const auto is_line_end = [](char character) { return character == '\n' || character == '\r'; };
-  line = {unread_.begin(), std::ranges::find_if(unread_, is_line_end)};
-  if (line.size() > kMaxLineLength) {
-    return MakeRowError(fmt::format("the line is longer than {} bytes", kMaxLineLength));
-  }
-  unread_.remove_prefix(line.size());
-  if (unread_.starts_with('\r')) unread_.remove_prefix(1);
-  if (unread_.starts_with('\n')) unread_.remove_prefix(1);
-  return true;
-}
-
-Result<> CsvReader::RefillBuffer() {
-  const size_t kept_size = unread_.size();
-  if (kept_size > 0) std::memmove(buffer_.data(), unread_.data(), kept_size);
-  const la_ssize_t read_size =
-      archive_read_data(input_.get(), &buffer_[kept_size], buffer_.size() - kept_size);
-  if (read_size < 0) {
-    return MakeRowError(fmt::format("cannot decompress: {}", GetArchiveError(input_.get())));
-  }
-  if (read_size == 0) input_.reset();
-  unread_ = {buffer_.data(), kept_size + read_size};
-  return {};
 }
 
 void CsvReader::SplitLine(std::string_view line) {
@@ -161,10 +103,7 @@ Result<> CsvReader::SetColumns(std::span<const CsvColumn> columns) {
       std::ranges::none_of(columns, [&](const CsvColumn& column) { return HasHeading(column); });
   if (is_title) header_.clear();
   Result<std::vector<CsvSource>> sources = MapHeader(header_, columns);
-  if (!sources) {
-    return MakeError(ErrorCode::kCorrupt, "{}:{}: {}", path_, header_line_number_,
-                     sources.error().message);
-  }
+  if (!sources) return lines_.MakeLineError(header_line_number_, sources.error().message);
   columns_ = columns;
   sources_ = *std::move(sources);
   return ArrangeFields();
@@ -225,7 +164,7 @@ Result<size_t> CsvReader::GetChoice(size_t column,
 }
 
 std::unexpected<Error> CsvReader::MakeRowError(std::string_view cause) const {
-  return MakeError(ErrorCode::kCorrupt, "{}:{}: {}", path_, line_number_, cause);
+  return lines_.MakeLineError(cause);
 }
 
 std::unexpected<Error> CsvReader::MakeFieldError(size_t column, std::string_view expected) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -9,12 +8,11 @@
 
 #include "base/result.h"
 #include "workload/csv_header.h"
-
-struct archive;
+#include "workload/line_reader.h"
 
 namespace spindown {
 
-// Streams the data rows of a plain, gzip or xz file whose fields are numbers and identifiers.
+// Streams the data rows of a file whose fields are numbers and identifiers.
 // Fields are separated by a comma, semicolon, tab or vertical bar, and may be quoted or padded.
 // Blank lines, "# " comments and leading rows without a number are skipped; the last such row with
 // several fields is the header, which gives the order and the units of the columns.
@@ -22,6 +20,7 @@ namespace spindown {
 class CsvReader {
  public:
   static Result<CsvReader> Open(const std::string& path);
+  explicit CsvReader(LineReader lines) : lines_(std::move(lines)) {}
 
   // Advances to the next data row. Returns false at the end of the file.
   Result<bool> ReadRow();
@@ -44,20 +43,10 @@ class CsvReader {
   std::unexpected<Error> MakeFieldError(size_t column, std::string_view expected) const;
 
  private:
-  using ArchivePtr = std::unique_ptr<archive, int (*)(archive*)>;
-
-  CsvReader(std::string path, ArchivePtr input);
-
-  Result<bool> ReadLine(std::string_view& line);
-  Result<> RefillBuffer();
   void SplitLine(std::string_view line);
   Result<> ArrangeFields();
 
-  std::string path_;
-  ArchivePtr input_;  // Null at the end of the file.
-  std::vector<char> buffer_;
-  std::string_view unread_;  // Within `buffer_`.
-  uint64_t line_number_ = 0;
+  LineReader lines_;
   bool has_data_row_ = false;
   std::vector<std::string> header_;
   uint64_t header_line_number_ = 0;

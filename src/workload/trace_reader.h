@@ -5,29 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "base/units.h"
-#include "workload/csv_reader.h"
+#include "workload/trace_parser.h"
 
 namespace spindown {
 
-// Bounds that keep arithmetic on the values of a trace free of overflow.
-inline constexpr uint64_t kMaxTraceOffset = uint64_t{1} << 60U;
-// In microseconds. It excludes Unix time in nanoseconds, unless a header names that unit.
-inline constexpr uint64_t kMaxTraceTimestamp = 100'000'000'000'000'000;
-inline constexpr std::chrono::microseconds kMaxTraceDuration = std::chrono::years(10);
-
-inline constexpr CsvColumn kTimestampColumn{"timestamp_us", "timestamp time ts",
-                                            CsvUnit::kMicroseconds};
-inline constexpr CsvColumn kDeviceColumn{"device_id", "deviceid device dev volumeid volume"};
-
-struct TraceRow {
-  int64_t timestamp_us = 0;
-  std::string device_id;  // In lower case. "host_disk" in an MSR trace.
-  bool is_write = false;
-  ByteRange range;  // Widened to whole sectors.
-};
-
-// Streams the rows of MSR Cambridge and Alibaba trace files, merged by timestamp.
+// Streams the rows of trace files, merged by timestamp and widened to whole sectors.
 class TraceReader {
  public:
   // Fails if a file has no request.
@@ -38,20 +20,19 @@ class TraceReader {
   Result<const TraceRow*> ReadRow();
   // Names the file and line of the last row.
   std::unexpected<Error> MakeRowError(std::string_view cause) const {
-    return current_->csv.MakeRowError(cause);
+    return current_->parser->MakeRowError(cause);
   }
 
  private:
   struct TraceFile {
-    CsvReader csv;
+    std::unique_ptr<TraceParser> parser;
     size_t index = 0;
-    bool is_msr = false;
     TraceRow row;
   };
   using TraceFilePtr = std::unique_ptr<TraceFile>;
 
   static bool IsLater(const TraceFilePtr& left, const TraceFilePtr& right);
-  // Parses the current row of `file`, and adds the file to the heap.
+  // Reads the next row of `file`, and adds the file to the heap unless it has ended.
   Result<> EnqueueFile(TraceFilePtr file);
 
   std::vector<TraceFilePtr> heap_;

@@ -69,6 +69,66 @@ TEST_F(TraceWorkloadTest, MsrFilesAreMergedByTime) {
   EXPECT_EQ(description.calendar_start, 72h + 17h);  // Thursday, 22 February 2007, 17:00 UTC.
 }
 
+TEST_F(TraceWorkloadTest, BlkparseRequestsCountOnceAndOtherLinesAreSkipped) {
+  const std::string path = WriteFile(R"(Input file sda.blktrace.0 added
+  8,0    1        1     0.000000000     0  C   W 64 + 8 [0]
+  8,0    1        2     1.000000000   700  A  RA 2048 + 8 <- (8,1) 0
+  8,0    1        3     1.000000000   700  Q  RA 2048 + 8 [Web Content]
+  8,0    1        4     1.000010000   700  D  RA 2048 + 8 [Web Content]
+  8,0    1        0     1.000020000     0  m   N bfq700S dispatched
+  8,0    1        5     1.000030000   700 UT   N [swapper] 1
+  8,0    1        6     1.200000000   700  Q FWS [jbd2/sda1-8]
+  8,0    1        7     1.300000000   700  Q  DS 0 + 4194304 [fstrim]
+259,16   0        1     1.500000000   700  Q FWFS 4096 + 16 [writer]
+CPU1 (sda):
+ Reads Queued:           1,        4KiB  Writes Queued:           0,        0KiB
+
+Throughput (R/W): 2KiB/s / 5KiB/s
+)");
+  EXPECT_THAT(ReadTrace({{path}}), ElementsAre(WorkloadRequest{0s, 0, false, {kMiB, 4096}},
+                                               WorkloadRequest{500ms, 1, true, {2 * kMiB, 8192}}));
+  EXPECT_EQ(description.volumes[1].name, "device-259_16");
+}
+
+TEST_F(TraceWorkloadTest, BlkparseWithoutQueueEventsUsesIssueEvents) {
+  const std::string path = WriteFile("8,0 1 1 0.0 7 D R 0 + 8 [a]\n8,0 1 2 0.1 0 C R 0 + 8 [0]\n");
+  EXPECT_THAT(ReadTrace({{path}}), ElementsAre(WorkloadRequest{0s, 0, false, {0, 4096}}));
+}
+
+TEST_F(TraceWorkloadTest, FioLogHasAVolumeForEachFile) {
+  const std::string path = WriteFile(R"(fio version 3 iolog
+20 /dev/vdz add
+141 /dev/vdz open
+145 /dev/vdz read 8192 4096
+200 /dev/vdz sync 8192 0
+300 /dev/vdz trim 0 4096
+200145 /mnt/My disk/a.0 write 512 512
+200150 /dev/vdz close
+)");
+  EXPECT_THAT(ReadTrace({{path}}), ElementsAre(WorkloadRequest{0s, 0, false, {8192, 4096}},
+                                               WorkloadRequest{200ms, 1, true, {512, 512}}));
+  EXPECT_EQ(description.volumes[0].name, "vdz");
+  EXPECT_EQ(description.volumes[1].name, "mnt_my_disk_a.0");
+}
+
+TEST_F(TraceWorkloadTest, ErrorNamesTheFormatOfACapture) {
+  for (const auto& [contents, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"fio version 2 iolog\n/dev/vdz add\n", "is a fio version 2 iolog"},
+           {"\x07tae", "is binary blktrace data"},
+           {"PK\x03\x04", "is a ZIP archive"},
+           {"dd-7 [001] 1.0: block_rq_issue: 8,0 R 4096 () 8 + 8 [dd]", "is ftrace or perf output"},
+           {"some text", ":1: no request found; expected MSR"},
+           {"8,0 1 1 0.0 7 Q R 0 + 8 [a]\n8,0 1 2 0.1 7 Q R 8 + 1", ":2: the event is incomplete"},
+           {"8,0 1 1 0.0 7 Q R 0 + 8 [a]\n8,0 1", ":2: expected an event in the default format"},
+           {"8,0 1 1 0.0 7 Q R 0 + 99999 [a]", ":1: length is 51199488"},
+           {"fio version 3 iolog\n1 a read 0", ":2: expected TIMESTAMP FILE"},
+           {"fio version 3 iolog\n1 a read -1 5", ":2: offset is \"-1\""},
+           {"fio version 3 iolog\n1 a read 0 5\n2 A read 0 5", ":3: the files \"a\" and \"A\""},
+           {"fio version 3 iolog\n1 a read 0 5\nfio version 3 iolog", ":3: a second log"}}) {
+    EXPECT_THAT(GetError(OpenTraceWorkload({{WriteFile(contents)}})), HasSubstr(expected));
+  }
+}
+
 TEST_F(TraceWorkloadTest, FormattingVariantsAreEquivalent) {
   for (const char* contents :
        {"7,R,512,1024,5", "7,R,512.0,1.024E+03,5e0", "\uFEFF7,R,512,1024,5\r\n",

@@ -16,6 +16,8 @@ constexpr const char* kAlibabaTrace = "0,R,4096,512,1000\n1,W,100,7000,2000\n0,W
 std::vector<std::string> MakeSeeds() {
   return {kAlibabaTrace,
           "Timestamp;Hostname\r\n128166402466057946;host;2;Write;3171905536;\"61440\";3994\r\n",
+          "8,0 1 1 0.5 700 Q WS 4096 + 16 [writer]\nCPU1 (sda):\n Reads Queued: 0\n",
+          "fio version 3 iolog\n1 /dev/vdz add\n30 /dev/vdz read 8192 4096\n",
           "device_id,size_bytes,class\n0,1048576\n1,8192,archive\n",
           "5,power_cap_percent,30\n# comment\n9,power_cap_clear\n7,kill_node,3\n"};
 }
