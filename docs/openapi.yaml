@@ -98,6 +98,11 @@ paths:
       operationId: discardUnlisted
       summary: Erase unlisted homes and log records.
       x-role: administrator
+      parameters:
+        - name: force
+          in: query
+          description: Erase homes although no adopted volume has all copies of their ranges.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: Success.

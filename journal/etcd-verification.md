@@ -33,3 +33,12 @@ lagging member, so agreement of all existing databases suffices too.
 A running member keeps its index in memory, but sends snapshots from the file. etcd 3.4 has no option to lock the file in
 memory, and `exec` drops mappings, so a child process holds the lock. A supervising parent would have
 changed which process a signal reaches.
+
+## Members that cannot be verified
+
+A client cannot stop a rolled-back member of an external etcd from voting, so such an etcd needs a flag. Controllers
+recognize their own members by name. A marker key was rejected: members of earlier releases have none, and it would survive a
+move of the data to another etcd.
+
+A member that cannot lock its database now refuses to start. Ending it only when the database outgrows the limit was
+rejected, because all three would end together.

@@ -31,3 +31,17 @@ boot ID, and the seed passes.
 A restore refused two journals that had only lost power. Since 5f38e93 each append also wrote its padding, and a torn
 write left a valid frame with a flipped bit in the padding. Ignoring the padding would hide a damaged, unaligned frame of
 release 0.1.0. The first append of a boot now zeroes a torn frame in a separate write, and no append writes padding.
+
+## Records that only one journal had
+
+| Record | Effect of a restore without that journal | Change |
+| --- | --- | --- |
+| The ID of a node that joined while all others were off | It had become a manager, but no source required its journal (40405236 and 40411362 at `9c71e9f`). | The leader assigns it no manager until a peer has its `NodeRecord`. |
+| A rack label | The node counted as a rack of its own until its next boot (40315907). | Each boot sends the `NodeRecord` to a peer. |
+| A log reset, and the disk generations | By reasoning: if the other member was lost too, a recovery took a rolled-back log for complete. | All logs of such a node count as reset. Replication was rejected, because the damage can follow the last boot. |
+| A resize | By reasoning: one lost message dropped the acknowledged writes to the added range. | The manager waits for a peer before it exposes the size. |
+| The end of a copy | By reasoning: if the source was lost with the manager, the next manager erased the complete copy as unfinished. | The state is resent until a peer has it, and the restore keeps such a copy as unlisted data. |
+| A dropped home | None. Its node journals the state before it erases the home. | |
+
+With the first change applied to `9c71e9f` for the new node, both seeds pass. Only 40411362 keeps the time of its restore,
+so only that one confirms the change.

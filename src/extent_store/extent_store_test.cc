@@ -129,6 +129,19 @@ TEST_F(ExtentStoreTest, RelabelledHomeKeepsItsDataAcrossARestart) {
   EXPECT_TRUE(HasError(Read(MakeHome(3, 1, 2)), ErrorCode::kStaleHome));
 }
 
+TEST_F(ExtentStoreTest, VerificationReportsDamageAndUnknownHomes) {
+  const auto verify_home = [&](HomeId id, uint64_t offset) {
+    return world_.RunToCompletion(server_->store->VerifyHome(0, {1, 0, id}, offset));
+  };
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 1));
+  EXPECT_GT(verify_home(1, kGiB).value(), kGiB);
+  EXPECT_TRUE(HasError(verify_home(2, kGiB), ErrorCode::kNotFound));
+  EXPECT_TRUE(HasError(verify_home(1, 0), ErrorCode::kNotFound));
+  storage_.GetContents("disk00.homes")
+      .Write(Superblock::kAreaSize + GetDataRange().offset, Payload::FromZeros(kSectorSize));
+  EXPECT_TRUE(HasError(verify_home(1, kGiB), ErrorCode::kCorrupt));
+}
+
 TEST_F(ExtentStoreTest, RolledBackAndEmptyDisksAreStale) {
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 1));
   const VirtualStorage::Snapshot snapshot = storage_.TakeSnapshot();

@@ -151,8 +151,8 @@ class NodeServices {
   }
 
   Task<Result<VerifyHomeResponse>> VerifyHome(VerifyHomeRequest request) {
-    if (const Result<> local = CheckDiskIsLocal(request.disk); !local)
-      co_return ForwardError(local);
+    const Result<> checked = CheckDiskIsLocal(request.disk);
+    if (!checked) co_return ForwardError(checked);
     const Result<uint64_t> end_offset =
         co_await extent_store_->VerifyHome(request.disk.index, request.key, request.offset);
     if (!end_offset) co_return ForwardError(end_offset);
@@ -160,8 +160,8 @@ class NodeServices {
   }
 
   Task<Result<EmptyResponse>> RelabelHome(RelabelHomeRequest request) {
-    if (const Result<> local = CheckDiskIsLocal(request.disk); !local)
-      co_return ForwardError(local);
+    const Result<> checked = CheckDiskIsLocal(request.disk);
+    if (!checked) co_return ForwardError(checked);
     const Result<> relabelled = co_await extent_store_->RelabelHome(
         request.disk.index, request.key, request.new_key, request.new_watermark);
     garbage_collector_.RequestVolume(request.key.volume);

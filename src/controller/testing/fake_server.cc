@@ -40,8 +40,9 @@ uint32_t FakeServer::Start() {
     reply.Send(EmptyResponse{});
   });
   server_->RegisterCallback<VerifyHomeRequest>([this](auto request, auto reply) {
-    if (has_damaged_homes && request.offset > 0)
+    if (has_damaged_homes && request.offset > 0) {
       return reply.Send(MakeError(ErrorCode::kCorrupt, "checksum mismatch"));
+    }
     reply.Send(VerifyHomeResponse{request.offset + (256 * kMiB)});
   });
   heartbeats_.Spawn(SendHeartbeats(record.boot_id));

@@ -144,8 +144,9 @@ Task<Result<>> UnlistedService::WaitForDiskSearches() {
     return names.empty();
   };
   if (request_searches() ||
-      co_await planner_.WaitUntil(request_searches, GetWakeTimeout(environment_)))
+      co_await planner_.WaitUntil(request_searches, GetWakeTimeout(environment_))) {
     co_return {};
+  }
   co_return MakeError(
       ErrorCode::kTimeout,
       "{} must run to search for unlisted data; end any power cap, and repeat the command",
@@ -215,8 +216,9 @@ Task<> UnlistedService::CompleteAdoption(VolumeId id) {
 Task<> UnlistedService::SelectIntactHomes(VolumeId id) {
   const VolumeEntry* volume = cluster_.FindVolume(id);
   if (volume == nullptr ||
-      std::ranges::none_of(volume->record().adopted_homes, &AdoptedHome::is_tentative))
+      std::ranges::none_of(volume->record().adopted_homes, &AdoptedHome::is_tentative)) {
     co_return;
+  }
   UnlistedVolume source = ListVolumes(id)[volume->record().adopted_unlisted_id];
   std::erase_if(source.parts, [&](const UnlistedVolume::Part& part) {
     return IsDestroyed(cluster_.nodes().at(part.node).record(), part.data.disk_index);
@@ -224,8 +226,9 @@ Task<> UnlistedService::SelectIntactHomes(VolumeId id) {
   AdoptionVerifier verifier(environment_, cluster_);
   for (size_t index = 0; index < volume->record().runs.size(); ++index) {
     const ByteRange run = volume->record().runs[index].range;
-    if (run.end() <= volume->record().adopted_size)
+    if (run.end() <= volume->record().adopted_size) {
       verifier.AddRun(index, source.ListCandidateHomes(run));
+    }
   }
   for (; volume != nullptr; volume = cluster_.FindVolume(id)) {
     VolumeReport& report = volume->observation.report;
