@@ -92,27 +92,30 @@ Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequent
                                  volume_.id())};
   }
 
-  // The fills of a sequence usually complete in offset order.
-  const auto last_fill = std::ranges::find_if(
-      fills_, [&](const CacheFill& fill) { return fill.range.Contains({range.end() - 1, 1}); });
-  if (last_fill != fills_.end()) {
-    const bool has_stalled = last_fill->reader->has_stalled();
-    co_await last_fill->completed.Wait();
-    if (std::optional<Payload> cached = cache_.Read(range)) {
-      co_return {.data = *std::move(cached), .has_stalled = has_stalled};
+  const ByteRange blocks = AlignOutward(range, volume_.host().tuning.cache_block_size);
+  if (!CanCache(range)) co_return co_await ReadWithoutCache(range, deadline);
+  RangeReader reader(copies_, IoPriority::kClientRead);
+  if (const ByteRange fill = SelectFillRange(range, sequential_length); fill.length > 0) {
+    reader.AddRange(fill);
+    if (!reader.NeedsOnlySourceOf(range)) co_return co_await ReadWithoutCache(range, deadline);
+    const Result<Payload> data = co_await ReadIntoCache(fill, reader, deadline);
+    // The destroyed sector of a failed fill may be outside of `range`.
+    if (!data) co_return co_await ReadWithoutCache(range, deadline);
+    if (fill.Contains(range)) {
+      co_return {data->Slice(range.offset - fill.offset, range.length), reader.has_read_home(),
+                 reader.has_stalled()};
     }
   }
 
-  RangeReader fill_reader(copies_, IoPriority::kClientRead);
-  const ByteRange fill_range = SelectFillRange(range, sequential_length);
-  fill_reader.AddRange(fill_range);
-  if (fill_reader.NeedsOnlySourceOf(range)) {
-    if (const Result<Payload> data = co_await ReadIntoCache(fill_range, fill_reader, deadline)) {
-      co_return {data->Slice(range.offset - fill_range.offset, range.length),
-                 fill_reader.has_read_home(), fill_reader.has_stalled()};
-    }
+  bool has_stalled = reader.has_stalled();
+  for (ByteRange remaining = blocks; CacheFill* const fill = FindFirstFill(remaining);) {
+    remaining = MakeRange(std::min(fill->range.end(), blocks.end()), blocks.end());
+    has_stalled = has_stalled || fill->reader->has_stalled();
+    co_await fill->completed.Wait();
   }
-  // This also follows a failed fill, whose destroyed sector may be outside of `range`.
+  if (std::optional<Payload> cached = cache_.Read(range, /*is_sequential=*/true)) {
+    co_return {*std::move(cached), reader.has_read_home(), has_stalled};
+  }
   co_return co_await ReadWithoutCache(range, deadline);
 }
 
@@ -160,7 +163,8 @@ void ReadPath::ExtendPrefetch(Sequence& sequence) {
 }
 
 Task<> ReadPath::Prefetch(ByteRange range) {
-  if (cache_.Contains(range)) co_return;
+  range = TrimToMissingBlocks(range);
+  if (range.length == 0) co_return;
   RangeReader reader(copies_, IoPriority::kClientRead);
   reader.AddRange(range);
   if (!reader.NeedsOnlySourceOf(range) || !reader.AreSourcesSpinning()) co_return;
@@ -193,17 +197,49 @@ uint64_t ReadPath::GetReadAheadSize(uint64_t offset) const {
   return volume_.host().GetTuning(*runs_.FindRun(offset).homes().front().status).read_ahead_size;
 }
 
-ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
+bool ReadPath::CanCache(ByteRange range) const {
   const HostContext& host = volume_.host();
-  const IoTuning& tuning = host.tuning;
-  if (range.length > tuning.max_cached_request_size) return {};
+  const ByteRange blocks = AlignOutward(range, host.tuning.cache_block_size);
+  return range.length <= host.tuning.max_cached_request_size &&
+         runs_.FindRun(range.offset).range().Contains(blocks) &&
+         blocks.length <= host.config.node.cache_size;
+}
+
+ReadPath::CacheFill* ReadPath::FindFirstFill(ByteRange range) {
+  CacheFill* first = nullptr;
+  if (range.length == 0) return first;
+  for (CacheFill& fill : fills_) {
+    if (!fill.range.Overlaps(range)) continue;
+    if (first == nullptr || fill.range.offset < first->range.offset) first = &fill;
+  }
+  return first;
+}
+
+bool ReadPath::IsMissing(uint64_t block_offset) {
+  return !cache_.Contains({block_offset, 1}) && FindFirstFill({block_offset, 1}) == nullptr;
+}
+
+ByteRange ReadPath::TrimToMissingBlocks(ByteRange blocks) {
+  const uint64_t block_size = volume_.host().tuning.cache_block_size;
+  uint64_t start = blocks.offset;
+  uint64_t end = blocks.end();
+  while (start < end && !IsMissing(start)) start += block_size;
+  while (start + block_size < end && !IsMissing(end - block_size)) end -= block_size;
+  return MakeRange(start, end);
+}
+
+ByteRange ReadPath::SelectFillRange(ByteRange range, uint64_t sequential_length) {
+  const uint64_t block_size = volume_.host().tuning.cache_block_size;
+  const ByteRange missing = TrimToMissingBlocks(AlignOutward(range, block_size));
+  if (missing.length == 0) return missing;
   const ByteRange run = runs_.FindRun(range.offset).range();
   const uint64_t min_read_ahead = GetReadAheadSize(range.offset);
   const uint64_t read_ahead =
       std::clamp(sequential_length, min_read_ahead, min_read_ahead * kMaxReadAheadFactor);
-  const uint64_t end_offset = std::max(range.end(), std::min(range.end() + read_ahead, run.end()));
-  const ByteRange fill = AlignOutward(MakeRange(range.offset, end_offset), tuning.cache_block_size);
-  return run.Contains(fill) && fill.length <= host.config.node.cache_size ? fill : ByteRange{};
+  const uint64_t max_end = std::min(range.end() + read_ahead, AlignDown(run.end(), block_size));
+  uint64_t end = missing.end();
+  while (end < max_end && IsMissing(end)) end += block_size;
+  return MakeRange(missing.offset, end);
 }
 
 }  // namespace spindown::manager

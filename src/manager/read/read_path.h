@@ -63,7 +63,13 @@ class ReadPath {
   // Returns the sequence that `range` continues, as it was before. A new one has `read_size` 0.
   Sequence TrackSequence(ByteRange range);
   uint64_t GetReadAheadSize(uint64_t offset) const;
-  // Returns the blocks to read for a miss of `range`, or an empty range if it cannot be cached.
+  bool CanCache(ByteRange range) const;
+  // Of the fills that overlap `range`, returns the one with the lowest offset, or null.
+  CacheFill* FindFirstFill(ByteRange range);
+  // True if the block is neither cached nor part of a fill.
+  bool IsMissing(uint64_t block_offset);
+  ByteRange TrimToMissingBlocks(ByteRange blocks);
+  // Returns the missing blocks of `range` with their read-ahead. The result can be empty.
   ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);
 
   const VolumeCopies& copies_;

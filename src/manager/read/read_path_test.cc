@@ -124,6 +124,21 @@ TEST_F(PrefetchTest, ReorderedScanIsPrefetched) {
   EXPECT_EQ(GetReport().counters.home_read_count, home_read_count);
 }
 
+TEST_F(PrefetchTest, ConcurrentUnalignedReadsTransferEachBlockOnce) {
+  const ByteRange written_block = {2 * kMiB, kBlock.length};
+  Write(written_block, 'a');
+  ReclaimEverything();
+  ReadSequence({kRunSize, kReadSize});
+  std::vector<decltype(Send(ReadVolumeRequest{}))> reads;
+  for (const uint64_t index : {1, 0, 2, 4, 3, 5}) {
+    reads.push_back(Send(ReadVolumeRequest{.range = {(index * kMiB) + kSectorSize, kMiB}}));
+  }
+  // 6.5 MiB take 41 ms to transfer.
+  world_.RunFor(60ms);
+  for (const auto& read : reads) EXPECT_TRUE(read.is_ready());
+  EXPECT_EQ(Read(written_block), "aaaaaaaa");
+}
+
 TEST_F(PrefetchTest, StridedAndRepeatedReadsAreNotPrefetched) {
   for (uint64_t index = 0; index < 7; ++index) ReadSequence({index * kMiB, kReadSize});
   for (int count = 0; count < 100; ++count) ReadSequence({0, kReadSize});
