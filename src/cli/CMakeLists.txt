@@ -13,6 +13,7 @@ spindown_add_module(cli DEPENDS
   spindown_nbd
   spindown_node
   spindown_replay
+  spindown_scsi
   spindown_simulator
 )
 set_source_files_properties(command.cc PROPERTIES

@@ -44,6 +44,10 @@ void AddNodeDaemon(Command group) {
   command.AddFlag("--take-over", options.should_take_over,
                   "Move the node to this address although the directory is empty or outdated, or "
                   "the previous address is silent.");
+  command
+      .AddOption("--device", options.device_paths,
+                 "Formatted SCSI disks, in any order. Default: simulated disks.")
+      .SetValueName("DEVICE");
   options.config.AddShorthand(command, "--disks", "node.disk_count");
 }
 

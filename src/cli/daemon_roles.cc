@@ -10,6 +10,7 @@
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "cli/node_disks.h"
 #include "controller/api/api_server.h"
 #include "controller/controller.h"
 #include "controller/membership/gateway_heartbeat.h"
@@ -24,9 +25,7 @@
 #include "runtime/posix/address.h"
 #include "runtime/posix/posix_environment.h"
 #include "runtime/posix/tcp.h"
-#include "simulator/hardware/bmc/bmc_agent.h"
 #include "simulator/hardware/bmc/bmc_simulator.h"
-#include "simulator/hardware/simulated_disks.h"
 
 namespace spindown {
 namespace {
@@ -107,13 +106,14 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
   MemberProcess process;
   SPINDOWN_RETURN_IF_ERROR(process.Initialize(options, /*serves_rpc=*/true));
   Runtime& runtime = process.environment->runtime();
-  const auto disks = std::make_unique<SimulatedDisks>(runtime, process.config);
-  const std::unique_ptr<BmcAgent> bmc_agent = BmcAgent::Start(process.loop, *disks);
+  SPINDOWN_ASSIGN_OR_RETURN(const NodeDisks disks,
+                            OpenNodeDisks(process.loop, runtime, process.config, options.directory,
+                                          options.device_paths));
   const std::unique_ptr<Node> node =
       MakeJournaledNode({.runtime = runtime,
                          .metadata = *process.metadata,
                          .config = process.config,
-                         .disks = *disks,
+                         .disks = *disks.array,
                          .id = id,
                          .rack = options.rack,
                          .bmc_url = options.bmc_url,
@@ -125,7 +125,7 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
   tasks.SpawnMain(node->Run());
   SPINDOWN_RETURN_IF_ERROR(tasks.Run());
   spdlog::info("shutting down");
-  bmc_agent->ReportShutdown();
+  if (disks.bmc_agent) disks.bmc_agent->ReportShutdown();
   return {};
 }
 

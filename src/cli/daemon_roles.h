@@ -23,6 +23,7 @@ struct NodeDaemonOptions : DaemonOptions {
   std::string rack;
   std::string bmc_url;
   std::string system_uuid;
+  std::vector<std::string> device_paths;
   bool should_take_over = false;
 };
 

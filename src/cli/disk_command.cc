@@ -6,6 +6,7 @@
 #include "cli/table.h"
 #include "deployment/api_requests.h"
 #include "deployment/evacuation.h"
+#include "device/posix/drive_format.h"
 
 namespace spindown {
 namespace {
@@ -17,6 +18,11 @@ struct ReplaceOptions : ClientOptions {
   bool is_destroyed = false;
 };
 
+struct FormatOptions {
+  std::string device_path;
+  bool should_erase_cluster_data = false;
+};
+
 std::string FormatPercentage(const ApiJson& fraction) {
   return fmt::format("{:.0f}%", 100 * fraction.get<double>());
 }
@@ -25,6 +31,7 @@ void PrintDiskTable(const ApiJson& response) {
   fmt::print("{}",
              FormatTable(response.at("disks"), {{"NODE", "node"},
                                                 {"DISK", "index"},
+                                                {"IDENTITY", "identity"},
                                                 {"STATE", "state"},
                                                 {"WATTS", "watts"},
                                                 {"SPIN-UPS", "spin_up_count"},
@@ -73,10 +80,27 @@ Result<> ReplaceDisk(const ReplaceOptions& options) {
   return {};
 }
 
+Result<> FormatDisk(const FormatOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const ScsiDrive drive, ScsiDrive::Open(options.device_path));
+  SPINDOWN_RETURN_IF_ERROR(FormatDrive(drive, options.should_erase_cluster_data));
+  fmt::print("Formatted {}. Pass it to `spindown daemon node --device`.\n", drive.name());
+  return {};
+}
+
+void AddFormatCommand(Command group) {
+  Command command =
+      group.AddSubcommand("format", "Erase a SCSI disk of this host for use by a node.");
+  auto& options = command.BindAction(FormatDisk);
+  command.AddOption("DEVICE", options.device_path, "A whole disk without a signature.").Require();
+  command.AddFlag("--erase-cluster-data", options.should_erase_cluster_data,
+                  "Also erase a disk that a node has used.");
+}
+
 }  // namespace
 
 void AddDiskCommand(Command root) {
-  const Command group = root.AddSubcommand("disk", "List and replace disks.");
+  const Command group = root.AddSubcommand("disk", "Format, list and replace disks.");
+  AddFormatCommand(group);
   AddClientCommand(group, "list", ListDisks, "List the disks.");
   auto [command, options] = AddClientCommand(
       group, "replace", ReplaceDisk, "Move a disk's data away, so that it can be exchanged.");

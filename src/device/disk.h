@@ -3,10 +3,12 @@
 #include <memory>
 #include <vector>
 
+#include "base/config/config.h"
 #include "device/block_device.h"
 #include "device/device.h"
 #include "device/disk_health.h"
 #include "device/disk_layout.h"
+#include "device/disk_profile.h"
 #include "device/io_statistics.h"
 #include "device/spin_up_limiter.h"
 #include "rpc/control_messages.h"
@@ -43,6 +45,13 @@ struct DiskArrayOptions {
   Duration failure_timeout{};
   Duration target_read_latency{};
 };
+
+inline DiskArrayOptions MakeDiskArrayOptions(const Config& config) {
+  return {.log_size = ResolveDiskProfile(config.disk).log_capacity,
+          .max_concurrent_spin_ups = config.disk.max_concurrent_spin_ups,
+          .failure_timeout = config.disk.failure_timeout,
+          .target_read_latency = config.policy.target_latency};
+}
 
 // The disks of one server. They must outlive the users of their regions.
 class DiskArray {

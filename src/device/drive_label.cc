@@ -1,0 +1,66 @@
+#include "device/drive_label.h"
+
+#include <algorithm>
+
+#include "base/device_info.h"
+#include "base/protobuf.h"
+#include "base/result_macros.h"
+#include "device/envelope.h"
+
+namespace spindown {
+namespace {
+
+constexpr EnvelopeFormat kFormat{.magic = "SPINLABL", .version = 1};
+
+}  // namespace
+
+Payload EncodeDriveLabel(const DriveLabel& label) {
+  Payload stored = kFormat.Wrap(EncodeProtobuf(label));
+  stored.PadWithZeros(kMaxPhysicalSectorSize);
+  return stored;
+}
+
+Result<DriveLabel> DecodeDriveLabel(const Payload& stored) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string body, kFormat.Unwrap(stored));
+  return DecodeProtobuf<DriveLabel>(body);
+}
+
+Result<DriveLabel> AssembleArray(std::span<const LabelledDrive> drives, uint64_t new_array_id,
+                                 uint64_t new_capacity) {
+  const LabelledDrive& newest = *std::ranges::max_element(
+      drives, {}, [](const LabelledDrive& drive) { return drive.label.sequence; });
+  DriveLabel label = newest.label;
+  if (label.is_unused()) {
+    const LabelledDrive& smallest = *std::ranges::min_element(drives, {}, &LabelledDrive::capacity);
+    if (new_capacity > smallest.capacity) {
+      return MakeError(ErrorCode::kInvalidArgument, "disk.capacity={} exceeds the {} bytes of {}",
+                       new_capacity, smallest.capacity, smallest.wwn);
+    }
+    label = {.array_id = new_array_id,
+             .capacity = new_capacity != 0 ? new_capacity : smallest.capacity};
+  }
+
+  const auto is_absent = [&](const std::string& wwn) {
+    return std::ranges::count(drives, wwn, &LabelledDrive::wwn) == 0;
+  };
+  for (const LabelledDrive& drive : drives) {
+    if (!drive.label.is_unused() && drive.label.array_id != label.array_id) {
+      return MakeError(ErrorCode::kInvalidArgument, "drives {} and {} belong to different nodes",
+                       newest.wwn, drive.wwn);
+    }
+    if (!drive.label.is_unused() || drive.capacity < label.capacity ||
+        std::ranges::count(label.wwns, drive.wwn) > 0) {
+      continue;
+    }
+    if (const auto vacant = std::ranges::find_if(label.wwns, is_absent);
+        vacant != label.wwns.end()) {
+      *vacant = drive.wwn;
+    } else {
+      label.wwns.push_back(drive.wwn);
+    }
+  }
+  if (label != newest.label) ++label.sequence;
+  return label;
+}
+
+}  // namespace spindown

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/config/config.h"
+#include "device/disk.h"
+#include "runtime/posix/event_loop.h"
+
+namespace spindown {
+
+// Opens the drives at `paths`, in any order, and updates their labels; see AssembleArray. Sets
+// `config.disk.capacity` to that of the array.
+//
+// The first start fails unless every drive is usable. Later, an absent or unusable drive only fails
+// its own disk. `loop` and `runtime` must outlive the result.
+Task<Result<std::unique_ptr<DiskArray>>> OpenScsiDisks(EventLoop& loop, Runtime& runtime,
+                                                       Config& config,
+                                                       std::span<const std::string> paths);
+
+}  // namespace spindown

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <type_traits>
+
+#include "runtime/future.h"
+#include "runtime/posix/event_loop.h"
+
+namespace boost::asio {
+class thread_pool;  // NOLINT(readability-identifier-naming)
+}
+
+namespace spindown {
+
+// Threads that make blocking system calls for an event loop.
+class WorkerPool {
+ public:
+  WorkerPool(EventLoop& loop, uint32_t thread_count);
+  // Blocks until the running calls have returned. The futures of the others never complete.
+  ~WorkerPool();
+
+  // Calls `function` on a worker. It is destroyed on the loop's thread, so it may own a Payload.
+  template <typename Function, typename T = std::invoke_result_t<Function&>>
+  Future<T> Call(Function function) {
+    const Promise<T> promise;
+    const auto result = std::make_shared<std::optional<T>>();
+    Enqueue({.run = [function = std::move(function), result] { result->emplace(function()); },
+             .complete = [promise, result] { promise.SetValue(std::move(**result)); }});
+    return promise.GetFuture();
+  }
+
+ private:
+  struct Job {
+    std::function<void()> run;
+    std::function<void()> complete;
+  };
+
+  void Enqueue(Job job);
+
+  EventLoop& loop_;
+  std::unique_ptr<boost::asio::thread_pool> threads_;
+};
+
+}  // namespace spindown
