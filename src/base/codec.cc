@@ -4,7 +4,8 @@ namespace spindown {
 
 void Encoder::Write(const std::string& value) {
   WriteVarint(value.size());
-  fields += value;
+  ReserveSpace(value.size());
+  size_ += value.copy(&buffer_[size_], value.size());
 }
 
 void Decoder::Read(std::string& value) {
@@ -25,18 +26,6 @@ Result<> Decoder::Finish() const {
     return MakeError(ErrorCode::kCorrupt, "encoded data is malformed");
   }
   return {};
-}
-
-uint64_t Decoder::ReadVarint() {
-  uint64_t value = 0;
-  for (unsigned shift = 0; shift < 64 && !fields_.empty(); shift += 7) {
-    const uint64_t byte = static_cast<uint8_t>(fields_.front());
-    fields_.remove_prefix(1);
-    value |= (byte & 0x7FU) << shift;
-    if (byte < 0x80) return value;
-  }
-  SetError(ErrorCode::kCorrupt);
-  return 0;
 }
 
 void Decoder::SetError(ErrorCode code) {

@@ -8,7 +8,9 @@
 // and never by reordering or removing them.
 
 #include <boost/pfr/core.hpp>
+#include <protozero/varint.hpp>
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <optional>
@@ -24,6 +26,8 @@
 namespace spindown {
 namespace codec_internal {
 
+inline constexpr size_t kMaxVarintSize = protozero::max_varint_length;
+
 template <typename T>
 concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
 
@@ -32,9 +36,11 @@ concept Sequence = requires(T sequence) { sequence.emplace_back(); };
 
 }  // namespace codec_internal
 
-// Encodes values into `fields`.
-struct Encoder {
-  std::string fields;
+class Encoder {
+ public:
+  // The encoding of the values that were written since the last Clear.
+  std::string_view fields() const { return {buffer_.data(), size_}; }
+  void Clear() { size_ = 0; }
 
   template <typename T>
   void Write(const T& value) {
@@ -59,15 +65,17 @@ struct Encoder {
   void Write(WallTime value) { Write(value.time_since_epoch()); }
   void Write(const std::string& value);
 
-  void WriteVarint(uint64_t value) {
-    constexpr size_t kMaxVarintSize = 10;
-    size_t size = fields.size();
-    fields.resize_and_overwrite(size + kMaxVarintSize, [&](char* bytes, size_t /*capacity*/) {
-      for (; value >= 0x80; value >>= 7U) bytes[size++] = static_cast<char>(value | 0x80U);
-      bytes[size] = static_cast<char>(value);
-      return size + 1;
-    });
+ private:
+  void ReserveSpace(size_t size) {
+    if (size_ + size > buffer_.size()) buffer_.resize(2 * (size_ + size));
   }
+  void WriteVarint(uint64_t value) {
+    ReserveSpace(codec_internal::kMaxVarintSize);
+    size_ += protozero::add_varint_to_buffer(&buffer_[size_], value);
+  }
+
+  std::string buffer_;
+  size_t size_ = 0;
 };
 
 // Decodes untrusted input. After the first error, reads yield zeros and Finish reports the error.
@@ -123,7 +131,19 @@ class Decoder {
     });
   }
 
-  uint64_t ReadVarint();
+  uint64_t ReadVarint() {
+    uint64_t value = 0;
+    for (size_t index = 0; index < std::min(fields_.size(), codec_internal::kMaxVarintSize);
+         ++index) {
+      const uint64_t byte = static_cast<uint8_t>(fields_[index]);
+      value |= (byte & 0x7FU) << (7 * index);
+      if (byte >= 0x80) continue;
+      fields_.remove_prefix(index + 1);
+      return value;
+    }
+    SetError(ErrorCode::kCorrupt);
+    return 0;
+  }
   void SetError(ErrorCode code);
 
   std::string_view fields_;
@@ -134,7 +154,7 @@ template <typename T>
 std::string EncodeToString(const T& value) {
   Encoder encoder;
   encoder.Write(value);
-  return std::move(encoder.fields);
+  return std::string(encoder.fields());
 }
 
 template <typename T>

@@ -6,6 +6,7 @@
 // absent ones at their defaults. A struct therefore evolves by appending fields, and never by
 // reordering or removing them or by changing a default.
 
+#include <absl/container/fixed_array.h>
 #include <boost/pfr/core.hpp>
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
@@ -208,13 +209,24 @@ struct ProtobufEncoder {
     } else if constexpr (!protobuf::Repeated<T>) {
       WriteValue(writer, number, field);
     } else if constexpr (protobuf::Varint<typename T::value_type>) {
-      protozero::packed_field_uint64 packed(writer, number);
-      for (const auto element : field) packed.add_element(protobuf::ToVarint(element));
+      WritePackedVarints(writer, number, field);
     } else if constexpr (protobuf::Number<typename T::value_type>) {
       writer.add_packed_double(number, field.begin(), field.end());
     } else {
       for (const auto& element : field) WriteValue(writer, number, element);
     }
+  }
+
+  // protozero's packed fields append each byte separately.
+  template <typename T>
+  static void WritePackedVarints(protozero::pbf_writer& writer, uint32_t number, const T& field) {
+    if (field.empty()) return;
+    absl::FixedArray<char> bytes(field.size() * protozero::max_varint_length);
+    size_t size = 0;
+    for (const auto element : field) {
+      size += protozero::add_varint_to_buffer(bytes.data() + size, protobuf::ToVarint(element));
+    }
+    writer.add_bytes(number, bytes.data(), size);
   }
 
   template <typename T>

@@ -147,9 +147,9 @@ class FrameEncoder {
  public:
   template <typename Body>
   Payload EncodeFrame(uint64_t nonce, const Body& body) {
-    encoder_.fields.clear();
+    encoder_.Clear();
     encoder_.Write(body);
-    return StoreFrame(nonce, encoder_.fields);
+    return StoreFrame(nonce, encoder_.fields());
   }
   Payload StoreFrame(uint64_t nonce, std::string_view body);
 

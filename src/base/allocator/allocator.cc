@@ -57,6 +57,7 @@ void* operator new(size_t size) {
   FreeStack& stack = free_stacks[GetSizeClass(size)];
   if (stack.top == nullptr) return mi_new(size);
   --stack.block_count;
+  __builtin_prefetch(stack.top->next);
   return std::exchange(stack.top, stack.top->next);
 }
 
