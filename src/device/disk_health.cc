@@ -14,8 +14,9 @@ Task<> DiskHealth::WaitForFailure() {
   while (!failure_) co_await failed_.Wait();
 }
 
-void DiskHealth::Fail(std::string_view reason) {
+void DiskHealth::Fail(std::string_view reason, std::optional<FailedCommand> command) {
   if (failure_) return;
+  failed_command_ = command;
   failure_ = MakeError(ErrorCode::kIoError, "disk {} of node {} has failed: {}", disk_index_,
                        FormatNodeName(owner_.node), reason)
                  .error();

@@ -5,6 +5,7 @@
 
 #include "base/identifiers.h"
 #include "base/result.h"
+#include "device/io_context.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
@@ -18,7 +19,12 @@ struct DiskOwner {
   bool has_format2_size = false;
 };
 
-// Records the failure of one disk, which lasts until the process restarts.
+struct FailedCommand {
+  CommandKind kind = CommandKind::kRead;
+  ByteRange range;
+};
+
+// Records the failure of one disk, which lasts for the rest of the node's boot.
 class DiskHealth {
  public:
   // The references must outlive the object.
@@ -27,15 +33,18 @@ class DiskHealth {
 
   // Has the code kIoError.
   const std::optional<Error>& failure() const { return failure_; }
+  // Set if the failure may be transient. The disk works again once this command succeeds.
+  const std::optional<FailedCommand>& failed_command() const { return failed_command_; }
   Task<> WaitForFailure();
 
   // Only the first call has an effect.
-  void Fail(std::string_view reason);
+  void Fail(std::string_view reason, std::optional<FailedCommand> command = std::nullopt);
   // Fails a persistently slow disk.
   void RecordServiceTime(Duration service_time);
 
  private:
   std::optional<Error> failure_;
+  std::optional<FailedCommand> failed_command_;
   uint32_t slow_command_count_ = 0;  // Consecutive.
   Probes& probes_;
   const DiskOwner& owner_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/byte_ranges.h"
 #include "base/result_macros.h"
 #include "device/superblock.h"
 
@@ -13,22 +14,8 @@ namespace {
 constexpr uint32_t kQueueDepth = 256;
 constexpr uint64_t kRegionOffset = Superblock::kAreaSize;
 constexpr uint64_t kMinHoleSize = 64 * kKiB;
-
-template <typename T>
-void CompleteCommand(Result<T> result, DeviceCommand& command, CommandObserver& observer) {
-  if (!result) {
-    command.error = std::move(result.error());
-  } else if constexpr (!std::is_void_v<T>) {
-    command.data = *std::move(result);
-  }
-  observer.HandleCompletion(command);
-}
-
-template <typename T>
-Task<> AwaitCommand(Future<Result<T>> operation, DeviceCommand& command,
-                    CommandObserver& observer) {
-  CompleteCommand(co_await operation, command, observer);
-}
+// If no sector at this distance is readable either, an error is not that of one sector.
+constexpr uint64_t kProbeDistance = 64 * kKiB;
 
 }  // namespace
 
@@ -50,6 +37,49 @@ FileDevice::FileDevice(Storage& storage, const FileDeviceOptions& options)
   }
 }
 
+template <typename T>
+void FileDevice::CompleteCommand(Result<T> result, const Access& access) {
+  if constexpr (!std::is_void_v<T>) {
+    if (!result) return tasks_.Spawn(ReadEachSector(access));
+    access.command.data = *std::move(result);
+  } else if (!result) {
+    access.command.error = std::move(result.error());
+    // A File stays failed after a failed sync, so the next command opens it again.
+    files_[std::to_underlying(access.kind)].opened_size = 0;
+  }
+  access.observer.HandleCompletion(access.command);
+}
+
+template <typename T>
+Task<> FileDevice::AwaitCommand(Future<Result<T>> operation, Access access) {
+  CompleteCommand(co_await operation, access);
+}
+
+Task<> FileDevice::ReadEachSector(Access access) {
+  const auto& [command, observer, range, kind] = access;
+  const RegionFile& region_file = files_[std::to_underlying(kind)];
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    const ByteRange sector =
+        GetAlignedPrefix(MakeRange(offset, range.end()), kMaxPhysicalSectorSize);
+    const Result<Payload> data = co_await region_file.file->Read({&sector, 1});
+    if (data) {
+      command.data.Append(*data);
+      offset = sector.end();
+      continue;
+    }
+    command.data = {};
+    for (const uint64_t other_offset : {offset - kProbeDistance, offset + kProbeDistance}) {
+      const ByteRange other{other_offset, kSectorSize};
+      if (other_offset < region_file.size && co_await region_file.file->Read({&other, 1})) {
+        command.unreadable_range = {command.range.offset + offset - range.offset, sector.length};
+      }
+    }
+    if (command.unreadable_range.length == 0) command.error = data.error();
+    break;
+  }
+  observer.HandleCompletion(command);
+}
+
 template <typename Start>
 void FileDevice::Execute(DeviceCommand& command, CommandObserver& observer, Start start) {
   const auto mapping = std::ranges::find_if(
@@ -64,11 +94,12 @@ void FileDevice::Execute(DeviceCommand& command, CommandObserver& observer, Star
       return observer.HandleCompletion(command);
     }
   }
+  const Access access{command, observer, range, mapping->kind};
   auto operation = start(*region_file.file, range, mapping->kind);
   if (operation.is_ready()) {
-    CompleteCommand(operation.operator co_await().await_resume(), command, observer);
+    CompleteCommand(operation.operator co_await().await_resume(), access);
   } else {
-    tasks_.Spawn(AwaitCommand(std::move(operation), command, observer));
+    tasks_.Spawn(AwaitCommand(std::move(operation), access));
   }
 }
 

@@ -22,8 +22,8 @@ struct FileDeviceOptions {
 // A device in two sparse files, one for each region of its DiskLayout; see docs/formats/disk.md.
 // They are opened on first use. A command must lie within one range of a RegionLayout.
 //
-// The device always spins. A file system names no damaged range, so each of its errors fails the
-// device.
+// The device always spins. A file system names no damaged range, so a failed read is repeated for
+// each physical sector. An unreadable sector near a readable one is a medium error.
 class FileDevice final : public Device {
  public:
   // `storage` must outlive the device.
@@ -51,10 +51,21 @@ class FileDevice final : public Device {
     uint64_t file_offset = 0;
     RegionKind kind = RegionKind::kLog;
   };
+  struct Access {
+    DeviceCommand& command;
+    CommandObserver& observer;
+    ByteRange file_range;
+    RegionKind kind;
+  };
 
   // Completes `command` with the result of `start(file, file_range, kind)`.
   template <typename Start>
   void Execute(DeviceCommand& command, CommandObserver& observer, Start start);
+  template <typename T>
+  Task<> AwaitCommand(Future<Result<T>> operation, Access access);
+  template <typename T>
+  void CompleteCommand(Result<T> result, const Access& access);
+  Task<> ReadEachSector(Access access);
   Result<> OpenFile(RegionKind kind, uint64_t min_size);
 
   std::vector<Mapping> mappings_;

@@ -7,6 +7,8 @@
 
 namespace spindown {
 
+enum class CommandKind : uint8_t { kRead, kWrite, kDiscard };
+
 // Tells the IoScheduler for whom an operation runs.
 struct IoContext {
   // The volumes of one priority get equal shares of a disk. 0 for structures that volumes share.

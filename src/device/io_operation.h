@@ -21,7 +21,7 @@ class IoOperation : public Pooled,
                     public boost::intrusive::list_base_hook<
                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  enum class Kind : uint8_t { kRead, kWrite, kDiscard };
+  using Kind = CommandKind;
 
   IoOperation(const IoOperation&) = delete;
   IoOperation& operator=(const IoOperation&) = delete;

@@ -296,7 +296,9 @@ void IoScheduler::HandleCompletion(DeviceCommand& completed) {
     options_.health.RecordServiceTime(command->service_time);
   }
   if (command->unreadable_range.length > 0) options_.runtime.probes.RecordHit("disk.medium_error");
-  if (command->error) options_.health.Fail(command->error->message);
+  if (command->error) {
+    options_.health.Fail(command->error->message, {{operation.kind(), command->range}});
+  }
   if (options_.health.failure()) AbortOperations();
 
   operation.CompleteCommand(*command);
@@ -330,7 +332,9 @@ Task<> IoScheduler::DetectStalledCommands() {
     co_await options_.runtime.clock.SleepFor(options_.failure_timeout / kStallIntervalCount);
     // Only the oldest command is timed, because the others may be queued behind it in the device.
     if (!commands_.empty() && ++commands_.front().stall_interval_count > kStallIntervalCount) {
-      options_.health.Fail("a command has exceeded disk.failure_timeout_seconds");
+      const ByteRange sector{commands_.front().range.offset, kSectorSize};
+      options_.health.Fail("a command has exceeded disk.failure_timeout_seconds",
+                           {{Kind::kRead, sector}});
     }
   }
 }

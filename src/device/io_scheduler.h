@@ -39,6 +39,8 @@ class IoScheduler final : private CommandObserver, private Timer {
 
   // True while the head of a rotating disk has work.
   bool IsActive() const { return has_seeks_ && foreground_count_ + background_count_ > 0; }
+  // Includes the aborted operations whose commands the device still has.
+  bool HasOperations() const { return !operations_.empty(); }
   // See VersionedDevice.
   bool IsIdle() const { return IsIdle(clock_.GetTime()); }
   bool TakesAppends() const;

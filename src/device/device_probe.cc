@@ -1,0 +1,45 @@
+#include "device/device_probe.h"
+
+#include <string>
+
+#include "base/checksum.h"
+
+namespace spindown {
+namespace {
+
+struct CommandWaiter final : CommandObserver {
+  void HandleCompletion(DeviceCommand& command) override { completed.SetValue(!command.error); }
+
+  Promise<bool> completed;
+};
+
+Task<bool> ExecuteCommand(Device& device, CommandKind kind, DeviceCommand& command) {
+  CommandWaiter waiter;
+  const Future<bool> completed = waiter.completed.GetFuture();
+  if (kind == CommandKind::kRead) {
+    device.Read(command, waiter);
+  } else if (kind == CommandKind::kWrite) {
+    device.WriteDurably(command, waiter);
+  } else {
+    device.Discard(command, waiter);
+  }
+  co_return co_await completed;
+}
+
+}  // namespace
+
+Task<bool> ProbeDevice(Device& device, FailedCommand failed) {
+  DeviceCommand command{.range = failed.range};
+  if (failed.kind != CommandKind::kWrite) {
+    co_return co_await ExecuteCommand(device, failed.kind, command);
+  }
+  // Zeros would need no space in a file system.
+  const Payload data = Payload::FromBytes(std::string(failed.range.length, '?'));
+  command.data = data;
+  if (!co_await ExecuteCommand(device, CommandKind::kWrite, command)) co_return false;
+  command = {.range = failed.range};
+  if (!co_await ExecuteCommand(device, CommandKind::kRead, command)) co_return false;
+  co_return ComputeDataChecksum(command.data) == ComputeDataChecksum(data);
+}
+
+}  // namespace spindown
