@@ -89,17 +89,21 @@ Scenario DrawScenario(Random& random) {
   }
   // A separate sequence, so that the racks do not change the other draws of a seed.
   scenario.cluster.racks = DrawRacks(Random(~Random(random)()), scenario.cluster.node_count);
+  Random memory_random(Random(random)() + 1);
+  scenario.cluster.config.node.memory_size =
+      DrawChoice(memory_random, {256 * kKiB, 8 * kMiB, 4 * kGiB, 4 * kGiB});
   return scenario;
 }
 
 std::string DescribeScenario(const Scenario& scenario) {
   const Config& config = scenario.cluster.config;
   std::string text = fmt::format(
-      "nodes={} disks={} controllers={} policy={} profile={} log={} cache={} boot={}s timeout={}s",
+      "nodes={} disks={} controllers={} policy={} profile={} log={} memory={} cache={} "
+      "boot={}s timeout={}s",
       scenario.cluster.node_count, config.node.disk_count, scenario.cluster.controller_count,
       config.policy.name, config.disk.profile, FormatSize(config.disk.log_capacity),
-      FormatSize(config.node.cache_size), ToSeconds(config.node.boot_time),
-      ToSeconds(config.manager.request_timeout));
+      FormatSize(config.node.memory_size), FormatSize(config.node.cache_size),
+      ToSeconds(config.node.boot_time), ToSeconds(config.manager.request_timeout));
   for (const VolumeSpecification& volume : scenario.volumes) {
     text += fmt::format(" {}={}x{},{}", volume.name, volume.replica_count, FormatSize(volume.size),
                         FormatEnum(volume.volume_class));

@@ -10,6 +10,7 @@ constexpr Duration kMaxReadTimeWithoutBoot = 30s;
 constexpr double kMaxWriteP99Milliseconds = 30;
 constexpr double kMaxViolatedWindowFraction = 0.01;
 constexpr double kMaxDiskCyclesPerDay = 12;
+constexpr double kMaxScrubAgeDays = 30;
 // A wake-up can take a server out of the reserve faster than a replacement boots.
 constexpr double kMinReserveHeldFraction = 0.999;
 
@@ -35,6 +36,8 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
           kMaxViolatedWindowFraction * report.at("window_count").get<double>());
   require("write_p99_ms", std::less(), kMaxWriteP99Milliseconds);
   require("max_disk_cycles_per_day", std::less_equal(), kMaxDiskCyclesPerDay);
+  require("max_node_memory_bytes", std::less_equal(), config.node.memory_size);
+  require("max_scrub_age_days", std::less_equal(), kMaxScrubAgeDays);
   const auto& reserve = report.at("shed_reserve");
   if (reserve.value("held_fraction", 0.0) + reserve.value("held_by_spare_fraction", 0.0) <
       kMinReserveHeldFraction) {

@@ -6,6 +6,7 @@
 
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "controller/api/scrub_status.h"
 #include "simulator/durability_audit.h"
 #include "simulator/event_executor.h"
 #include "simulator/event_log_writer.h"
@@ -14,6 +15,7 @@
 #include "simulator/gates.h"
 #include "simulator/initial_volumes.h"
 #include "simulator/log_pruner.h"
+#include "simulator/memory_account.h"
 #include "simulator/power_checks.h"
 #include "simulator/scrub_account.h"
 
@@ -58,6 +60,7 @@ class Simulation {
                                              scenario_.config.policy.target_latency}),
         cluster_(world_, BuildClusterOptions()),
         energy_(cluster_),
+        memory_(cluster_),
         pruner_(cluster_),
         driver_(cluster_, checker_, recorder_) {
     cluster_.AddProcessEndObserver(std::bind_front(&Simulation::CheckProcessEnd, this));
@@ -173,12 +176,21 @@ class Simulation {
         ++reserve_sample_counts_[CheckShedReserve(
             cluster_, driver_.ListRecentlyReadVolumes(kAwakeTimeAfterRead))];
       }
+      if (elapsed % 10min == 0s) SampleScrubAge();
       if (elapsed % row_interval != 0s && elapsed < workload_.duration) continue;
       timeline_.push_back(sampler.SampleRow(driver_.TakeRecentStatistics(), energy_.ReadCauses()));
       if (outputs_.timeline != nullptr) {
         WriteCsvRow(*outputs_.timeline, timeline_.back(), timeline_.size() == 1);
       }
     }
+  }
+
+  void SampleScrubAge() {
+    const Leader* const leader = cluster_.FindLeader();
+    if (leader == nullptr) return;
+    const WallTime now = clock().GetWallTime();
+    max_scrub_age_ = std::max<Duration>(
+        max_scrub_age_, now - GetScrubStatus(leader->view()).oldest_verified_time.value_or(now));
   }
 
   // Runs until it is cancelled.
@@ -262,12 +274,14 @@ class Simulation {
                    {"start_hour", ToSeconds(workload_.calendar_start) / ToSeconds(1h)},
                    {"simulated_hours", ToSeconds(workload_.duration) / ToSeconds(1h)}};
     report.update(energy_.BuildReport());
+    report.update(memory_.BuildReport());
     report.update(ConvertToJson(recorder_.BuildReport()));
     Json hit_counts = Json::object();
     for (const auto& [name, count] : probes.hit_counts()) hit_counts[std::string(name)] = count;
     AccountForScrub(cluster_, workload_.duration,
                     kMiB * hit_counts.value("extent_store.mebibyte_scrubbed", uint64_t{0}), report);
-    report.update({{"stale_read_count", driver_.stale_read_count()},
+    report.update({{"max_scrub_age_days", ToSeconds(max_scrub_age_) / ToSeconds(24h)},
+                   {"stale_read_count", driver_.stale_read_count()},
                    {"lost_write_count",
                     std::max(stored_copies_.lost_range_count, read_back_.wrong_read_count)},
                    {"single_copy_write_count", stored_copies_.single_copy_range_count},
@@ -298,6 +312,7 @@ class Simulation {
   LatencyRecorder recorder_;
   SimulatedCluster cluster_;
   EnergyAccount energy_;
+  MemoryAccount memory_;
   LogPruner pruner_;
   LoadDriver driver_;
   std::optional<EventExecutor> events_;  // Set from the start of the run.
@@ -307,6 +322,7 @@ class Simulation {
   LogUsage initial_logs_;
   std::vector<TimelineRow> timeline_;
   std::map<ReserveStatus, uint64_t> reserve_sample_counts_;
+  Duration max_scrub_age_{};
   uint64_t power_off_count_ = 0;
   uint64_t unsafe_power_off_count_ = 0;
   uint64_t unreclaimed_bytes_ = 0;

@@ -249,6 +249,8 @@ Relogger::Batch Relogger::TakeBatch(std::span<const Redirect>& entries) {
 }
 
 Task<bool> Relogger::RelogBatch(const Batch& batch) {
+  const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kBackgroundReads,
+                            batch.data_size);
   RangeReader reader(copies_, IoPriority::kUrgentReclaim);
   for (const Redirect& entry : batch.entries) {
     if (!entry.is_zero) reader.AddRange(entry.range());

@@ -18,12 +18,17 @@ constexpr uint64_t kStripeSize = 8 * kMiB;
 constexpr size_t kRecordsPerBucket = 4096;
 // Copies that wait this long for full logs do not fit into the recovery reserves.
 constexpr Duration kMaxCopyStall = 1s;
+// A record is freed as it enters a map, whose leaves can be half empty.
+constexpr uint64_t kRecordMemorySize = 2 * sizeof(Redirect);
+constexpr Duration kMemoryPollInterval = 100ms;
 
 }  // namespace
 
 Task<> Recovery::RecoverVolume() {
   SealStreamsOfInterruptedRecoveries();
+  co_await ReserveMemory();
   co_await RecoverStreams();
+  charge_.SetSize(ComputeMemorySize());
   co_await RelogTails();
 
   const Version version = Version::Make(volume_.epoch(), 0);
@@ -52,6 +57,33 @@ void Recovery::SealStreamsOfInterruptedRecoveries() {
   }
   streams_.EraseStreams(
       [](const Stream& stream) { return stream.end_index == stream.start_index; });
+}
+
+uint64_t Recovery::ComputeMemorySize() const {
+  uint64_t record_count = 0;
+  for (const auto& [stream_id, stream] : streams_) {
+    const uint64_t end_index = stream.end_index.value_or(stream.committed_end_index);
+    record_count += end_index - std::min(stream.start_index, end_index);
+  }
+  return record_count * kRecordMemorySize;
+}
+
+// A recovery may exceed the limit of its MemoryUse at the expense of the cache. The excess ends up
+// in the maps, where it delays writes and forces reclaim.
+Task<> Recovery::ReserveMemory() {
+  const MemoryBudget& memory = volume_.host().runtime.memory;
+  const uint64_t size = ComputeMemorySize();
+  const auto can_others_free_memory = [&] {
+    return memory.GetSize(MemoryUse::kRecoveries) > 0 ||
+           memory.GetFreeSize(MemoryUse::kRedirectMaps) == 0;
+  };
+  ScopedCount wait;
+  while (size > memory.cache_capacity() / 2 && can_others_free_memory()) {
+    if (!wait) volume_.RecordProbe("manager.recovery_awaited_memory");
+    wait = volume_.waits().BeginWait(WaitReason::kMemory);
+    co_await volume_.clock().SleepFor(kMemoryPollInterval);
+  }
+  charge_.SetSize(size);
 }
 
 Task<> Recovery::RecoverStreams() {
@@ -143,6 +175,7 @@ void Recovery::StartReclaim() {
 Task<> Recovery::ApplyRecords(Version version) {
   const TimePoint model_time = volume_.model_clock().GetTime();
   for (Records& bucket : co_await TakeRecords(version)) {
+    charge_.SubtractSize(std::min(bucket.size() * kRecordMemorySize, charge_.size()));
     for (; !bucket.empty(); bucket.pop_front()) {
       runs_.MergeRecord(bucket.front(), model_time);
       if (IsTimeSliceOver()) co_await volume_.clock().SleepFor(kTimeSliceGap);

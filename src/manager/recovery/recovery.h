@@ -29,7 +29,8 @@ class Recovery final : private CommitListener {
         pressure_(pressure),
         committer_(committer),
         append_queue_(append_queue),
-        start_reclaim_(std::move(start_reclaim)) {}
+        start_reclaim_(std::move(start_reclaim)),
+        charge_(volume.host().runtime.memory, MemoryUse::kRecoveries) {}
 
   // Completes when the volume may serve. Requires a running StreamReconciler. Call it once.
   Task<> RecoverVolume();
@@ -38,6 +39,9 @@ class Recovery final : private CommitListener {
   using Records = std::deque<Redirect>;
 
   void SealStreamsOfInterruptedRecoveries();
+  // Returns the memory for the records that are known to be committed, and for their map entries.
+  uint64_t ComputeMemorySize() const;
+  Task<> ReserveMemory();
   Task<> RecoverStreams();
   Task<> RecoverStream(Stream& stream);
   bool IsObsolete(const Redirect& record) const;
@@ -62,6 +66,7 @@ class Recovery final : private CommitListener {
   StateCommitter& committer_;
   AppendQueue& append_queue_;
   std::function<void()> start_reclaim_;
+  MemoryCharge charge_;
   bool has_started_reclaim_ = false;
   uint64_t processed_count_ = 0;
   std::map<StreamId, Records> records_;  // Committed and unapplied.

@@ -12,6 +12,11 @@ constexpr size_t kMaxLeafSize = kLeafCapacity - 2;
 
 }  // namespace
 
+uint64_t RedirectMap::GetMemorySize() const {
+  constexpr uint64_t kLeafOverhead = 64;
+  return (capacity_ * sizeof(Redirect)) + ((leaves_.size() - 1) * kLeafOverhead);
+}
+
 void RedirectMap::Prefetch(uint64_t offset) const {
   PrefetchEntries(leaves_.upper_bound(offset)->second);
 }
@@ -40,6 +45,7 @@ void RedirectMap::EraseThrough(Version version) {
       data_size_ += entry.data_size();
     }
   }
+  capacity_ = entry_count_ - packed.size() + packed.capacity();
   packed_leaves.emplace(UINT64_MAX, std::move(packed));
   leaves_ = std::move(packed_leaves);
 }
@@ -69,7 +75,9 @@ void RedirectMap::ReplaceEntries(Leaf& leaf, size_t index, size_t count, const R
 
   const auto first = leaf.begin() + index;
   if (new_count > count) {
+    capacity_ -= leaf.capacity();
     leaf.insert(first, new_count - count, entry);
+    capacity_ += leaf.capacity();
   } else {
     leaf.erase(first + new_count, first + count);
   }
@@ -84,6 +92,7 @@ void RedirectMap::SplitLeaf(Leaf& leaf) {
   const uint64_t boundary = middle->offset;
   Leaf lower_half;
   lower_half.reserve(kLeafCapacity);
+  capacity_ += kLeafCapacity;
   lower_half.assign(leaf.begin(), middle);
   leaf.erase(leaf.begin(), middle);
   leaves_.emplace(boundary, std::move(lower_half));

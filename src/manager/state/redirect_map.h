@@ -59,6 +59,7 @@ class RedirectMap {
 
   uint64_t entry_count() const { return entry_count_; }
   uint64_t data_size() const { return data_size_; }
+  uint64_t GetMemorySize() const;
 
   // Replaces the contents of entry.range(). Calls `on_replaced(Redirect)` for each replaced part.
   template <typename Callback>
@@ -113,6 +114,7 @@ class RedirectMap {
   absl::btree_map<uint64_t, Leaf> leaves_;
   uint64_t entry_count_ = 0;
   uint64_t data_size_ = 0;
+  uint64_t capacity_ = 0;  // Of all leaves, in entries.
 };
 
 }  // namespace spindown::manager

@@ -13,6 +13,8 @@ namespace spindown::manager {
 
 // Bounds the reads, the writes and the other requests that one manager holds.
 inline constexpr size_t kMaxQueuedRequestCount = 65536;
+// The memory of such a request, without its data.
+inline constexpr uint64_t kRequestMemorySize = kKiB;
 
 // What every component of one manager needs: the volume's identity and instructions, requests in
 // its epoch, and the signals between the components. It holds no state of the volume's contents.

@@ -41,6 +41,8 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
       return "writes are suspended for a shutdown";
     case WaitReason::kMetadata:
       return "the metadata store is unavailable";
+    case WaitReason::kMemory:
+      return "recovery waits for other volumes to free a part of node.memory_size";
   }
   std::unreachable();
 }

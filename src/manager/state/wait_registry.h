@@ -31,6 +31,7 @@ enum class WaitReason : uint8_t {
   kReclaim,
   kQuiesce,
   kMetadata,
+  kMemory,
 };
 
 // Counts what the requests and the recovery of one volume wait for, for its report.

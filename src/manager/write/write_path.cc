@@ -112,7 +112,9 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
     reply.Send(std::unexpected(MakeNoSpaceError()));
     return;
   }
-  if (writes_.size() >= kMaxQueuedRequestCount) {
+  const uint64_t memory_size = kRequestMemorySize + request.data.size();
+  if (writes_.size() >= kMaxQueuedRequestCount || !charge_.CanAddSize(memory_size)) {
+    volume_.RecordProbe("manager.write_queue_full");
     reply.Send(MakeQueueFullError(volume_));
     return;
   }
@@ -122,7 +124,8 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
   next_refusal_time_ = std::min(next_refusal_time_, deadline);
   last_fence_token_ = request.fence_token;
   writes_.emplace_back(request.connection_number, request.write_id, request.range,
-                       std::move(request.data), deadline, std::move(reply));
+                       std::move(request.data), deadline, std::move(reply), memory_size);
+  charge_.AddSize(memory_size);
   SendWaitingWrites();
 }
 
@@ -174,6 +177,7 @@ void WritePath::CompleteWrite(AcceptedWrite& write, const Result<EmptyResponse>&
     statuses_[write.id - first_write_id_] =
         result ? WriteStatus::kCommitted : WriteStatus::kRefused;
   }
+  charge_.SubtractSize(write.memory_size);
   write.reply.Send(result);
   if (auto duplicate = duplicate_replies_.extract({write.connection_number, write.id})) {
     duplicate.mapped().Send(result);

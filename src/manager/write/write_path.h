@@ -37,6 +37,7 @@ class WritePath final : private CommitListener {
     Payload data;
     TimePoint deadline;  // Model time.
     Reply<EmptyResponse> reply;
+    uint64_t memory_size = 0;
     uint64_t sent_length = 0;
   };
 
@@ -77,6 +78,7 @@ class WritePath final : private CommitListener {
 
   // All records of the first `sent_write_count_` writes are in the AppendQueue.
   std::deque<AcceptedWrite> writes_;
+  MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};  // Of `writes_`.
   size_t sent_write_count_ = 0;
   uint64_t last_sequence_ = 0;
   // The latest duplicate of a write in `writes_`, by connection number and write ID.
