@@ -155,7 +155,7 @@ Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAcces
   const uint64_t unit_size = GetUnitSize();
   ByteRanges ranges;
   for (UnitRead& unit : units) {
-    if (unit.needed_sectors == 0) continue;
+    if (unit.needed_sectors == 0 && !access.is_replacement) continue;
     std::optional<UnitState> state = table_.units().FindState(unit.index);
     if (!state) {
       const auto loaded = co_await table_.units().LoadState(unit.index, access.context);
@@ -163,6 +163,7 @@ Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAcces
       state = *loaded;
     }
     unit.state = unit.table_state = *state;
+    if (unit.needed_sectors == 0) continue;
     unit.is_read = state->is_written ? (unit.needed_sectors & ~state->invalid_sectors) != 0
                                      : access.is_preallocated;
     if (unit.is_read) AppendOrExtendRange(ranges, {unit.index * unit_size, unit_size});
@@ -228,7 +229,7 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
   if (!plan) co_return ForwardError(plan);
 
   const uint64_t new_count = std::ranges::count_if(units, [](const UnitRead& unit) {
-    return unit.state.is_written && !unit.table_state.is_partly_valid();
+    return unit.needed_sectors != 0 && unit.state.is_written && !unit.table_state.is_partly_valid();
   });
   if (new_count > 0 && table_.units().partly_valid_unit_count() + reserved_unit_count_ + new_count >
                            table_.geometry().GetMaxPartlyValidUnitCount()) {
@@ -270,13 +271,15 @@ Result<WritePlan> ChecksummedDevice::PlanWrite(std::span<const UnitUpdate> updat
     UnitRead& unit = units[index];
     if (unit.HasNewDamage()) probes_.RecordHit("extent_store.damage_found_by_write");
     // Only a repair reduces the count after damage, so half of the space is kept for intact units.
-    if (unit.state == kDamagedUnit && table_.units().partly_valid_unit_count() >= max_count / 2) {
+    if (unit.needed_sectors != 0 && unit.state == kDamagedUnit &&
+        table_.units().partly_valid_unit_count() >= max_count / 2) {
       return MakeError(ErrorCode::kCorrupt, "the unit at offset={} must be repaired first",
                        updates[index].unit.offset);
     }
     // A unit that holds zeros already need not be padded with them.
     if (unit.is_read && !unit.state.is_written) unit.state.is_written = unit.data.IsAllZeros();
-    plan.AddUpdate(updates[index], unit.state, unit.data, access.is_preallocated);
+    plan.AddUpdate(updates[index], unit.state, unit.data, access.is_preallocated,
+                   access.is_replacement);
   }
   return plan;
 }

@@ -236,13 +236,16 @@ class DiskExtentStore final : public ExtentStore {
 
   Task<Result<ListHomeDataResponse>> ListData(ListHomeDataRequest request) {
     const Result<HomePtr> home = co_await OpenRange(request, ListHomeDataRequest::kMaxLength);
-    if (HasError(home, ErrorCode::kNoSpace)) co_return ListHomeDataResponse();
+    if (HasError(home, ErrorCode::kNoSpace) && !request.home.is_replacement) {
+      co_return ListHomeDataResponse();
+    }
     if (!home) co_return ForwardError(home);
     auto ranges = co_await disks_[request.home.disk_index]->FindWrittenRanges(
         **home, request.range, {request.header.volume});
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
     if (!ranges) co_return ForwardError(ranges);
-    co_return ListHomeDataResponse{*std::move(ranges)};
+    co_return ListHomeDataResponse{*std::move(ranges),
+                                   disks_[request.home.disk_index]->data().GetUnitSize()};
   }
 
   static std::unexpected<Error> MakeDroppedError(const Home& home) {
@@ -287,12 +290,15 @@ class DiskExtentStore final : public ExtentStore {
     if (home.stage == Home::Stage::kReserved) {
       status = co_await disk.ZeroHome(home, request.priority);
     }
-    const DataAccess access{{request.header.volume, request.priority}, home.entry.is_preallocated};
+    const DataAccess access{{request.header.volume, request.priority},
+                            home.entry.is_preallocated,
+                            request.home.is_replacement};
     if (status) status = co_await WritePieces(disk.data(), home, request, access);
     if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
     if (status && (request.new_watermark || home.stage != Home::Stage::kStored)) {
-      status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()));
+      status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()),
+                                       request.completes_home);
     }
     co_return status;
   }

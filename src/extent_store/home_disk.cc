@@ -54,7 +54,8 @@ Result<HomePtr> HomeDisk::OpenHome(const ManagerHeader& header, const HomeRefere
     return MakeError(ErrorCode::kNotFound, "home {} of volume {} was dropped", reference.id,
                      volume);
   }
-  const Version watermark = home ? home->durable_watermark : Version();
+  const bool is_usable = home && (reference.is_replacement || !home->entry.is_incomplete);
+  const Version watermark = is_usable ? home->durable_watermark : Version();
   if (watermark < reference.minimum_watermark) {
     probes_.RecordHit("extent_store.stale_home");
     return MakeError(ErrorCode::kStaleHome,
@@ -84,7 +85,7 @@ Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
 
 Task<Result<std::vector<ByteRange>>> HomeDisk::FindWrittenRanges(const Home& home, ByteRange range,
                                                                  IoContext context) {
-  if (home.entry.is_preallocated) co_return std::vector{range};
+  if (home.entry.is_preallocated && !home.entry.is_incomplete) co_return std::vector{range};
   ByteRanges written_ranges;
   for (const ByteRange part : home.MapStoredRange(range)) {
     const Result<ByteRanges> found = co_await table().units().FindWrittenRanges(part, context);
@@ -106,12 +107,13 @@ Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const Home& home, Byte
   co_return home.MapToVolume(damaged_ranges);
 }
 
-Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark) {
+Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark, bool completes_home) {
   if (home.is_dropped) co_return {};
   for (const ByteRange fragment : home.entry.fragments) {
     for (const ByteRange unit : data_.TakeUnrepairedUnits(fragment)) RecordDeviceDamage(unit);
   }
-  if (home.stage != Home::Stage::kStored || watermark > home.entry.watermark) {
+  if (home.stage != Home::Stage::kStored || watermark > home.entry.watermark || completes_home) {
+    if (completes_home) home.entry.is_incomplete = false;
     home.entry.watermark = std::max(home.entry.watermark, watermark);
     table().PutHome(home.entry);
   }
@@ -145,7 +147,8 @@ std::vector<HomeSummary> HomeDisk::ListHomes() const {
   std::vector<HomeSummary> summaries;
   summaries.reserve(homes_.size());
   for (const auto& [key, home] : homes_) {
-    summaries.push_back({key, home->entry.run, home->durable_watermark});
+    summaries.push_back(
+        {key, home->entry.run, home->entry.is_incomplete ? Version() : home->durable_watermark});
   }
   return summaries;
 }
@@ -219,7 +222,8 @@ Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& referenc
                   .run = run,
                   .fragments = allocator_.Allocate(run.length),
                   .volume_nonce = key.volume_nonce,
-                  .is_preallocated = reference.is_preallocated};
+                  .is_preallocated = reference.is_preallocated,
+                  .is_incomplete = reference.is_replacement};
   if (!entry.fragments.empty() &&
       table_size_ + entry.GetMaxEncodedSize() <= table().geometry().GetHomeListCapacity()) {
     return AddHome(std::move(entry), Home::Stage::kReserved);

@@ -44,7 +44,7 @@ class HomeDisk {
                                                   IoContext context);
   // Durably records a zeroed `home`, with at least `watermark`, and the checksums of all completed
   // writes.
-  Task<Result<>> StoreHome(Home& home, Version watermark);
+  Task<Result<>> StoreHome(Home& home, Version watermark, bool completes_home = false);
   // The next commit of the table stores the changed entry of `home`, if that is a stored one.
   void UpdateEntry(const Home& home);
 

@@ -23,6 +23,34 @@ Task<> CutNodePower(FaultState& state) {
   state.PowerOn(server);
 }
 
+// Lasts long enough for a repair to begin. Once a home is bypassed, the storage faults may hit the
+// run's last readable home or its replacement.
+Task<> SuspendHomeNode(FaultState& state) {
+  SimulationContext& context = state.context;
+  const VolumeId volume = 1 + state.random.DrawBelow(context.scenario.volumes.size());
+  const auto draw_home = [&] {
+    const std::vector<RunState> runs = context.GetMetadata<VolumeState>(volume).runs;
+    return runs.empty() ? HomeRecord()
+                        : runs[0].homes[state.random.DrawBelow(runs[0].homes.size())];
+  };
+  const NodeId node = draw_home().disk.node;
+  if (node == 0) co_return;
+  SimulatedServer& server = state.cluster.GetServer(node);
+  spdlog::info("keep {} from running", server.address());
+  const TimePoint end_time = context.clock.GetTime() + DrawDuration(state.random, 20s, 3min);
+  while (!state.is_stopped && context.clock.GetTime() < end_time) {
+    if (server.is_running()) server.KillProcess();
+    if (state.random.DrawBernoulli(0.05)) state.workload.TriggerBursts();
+    if (context.damaged_node == 0 && draw_home().bypassed_watermark) {
+      context.damaged_node = draw_home().disk.node;
+    }
+    co_await context.clock.SleepFor(200ms);
+  }
+  if (!server.is_running() && server.power().power_state() == BmcPowerState::kOn) {
+    server.RestartProcess();
+  }
+}
+
 Task<> CutMainsPower(FaultState& state) {
   if (!std::exchange(state.has_mains_power, false)) co_return;
   state.cluster.SetMainsPower(false);
@@ -78,6 +106,7 @@ std::vector<FaultType> ListProcessFaults() {
   return {
       {"fault.kill_node", KillNode},
       {"fault.cut_node_power", CutNodePower},
+      {"fault.suspend_home_node", SuspendHomeNode},
       {"fault.cut_mains_power", CutMainsPower},
       {"fault.kill_controller", KillController},
       {"fault.kill_gateway", KillGateway},

@@ -8,6 +8,7 @@
 
 #include "base/payload_cursor.h"
 #include "base/prefetch.h"
+#include "rpc/log_index_packing.h"
 
 namespace spindown {
 namespace {
@@ -66,7 +67,9 @@ Task<Result<FetchLogIndexResponse>> Logger::FetchIndex(FetchLogIndexRequest requ
   if (!servable) co_return ForwardError(servable);
   const LogStream* stream = index_.FindStream(GetStreamKey(request));
   if (stream == nullptr) co_return FetchLogIndexResponse{};
-  co_return stream->index.ListEntries(request.first_index);
+  FetchLogIndexResponse response = stream->index.ListEntries(request.first_index);
+  if (request.accepts_packed_entries) PackLogIndexEntries(response);
+  co_return response;
 }
 
 Task<Result<DataResponse>> Logger::ReadRecords(ReadLogRequest request) {

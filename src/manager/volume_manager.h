@@ -117,7 +117,7 @@ class VolumeManager {
   ReadPath read_path_{copies_, cache_, metrics_, barrier_};
   Reclaimer reclaimer_{copies_, cache_.write_buffer(), pressure_, committer_, append_queue_};
   Relogger relogger_{copies_, pressure_, committer_, append_queue_};
-  HomeReconciler home_reconciler_{copies_, pressure_, committer_};
+  HomeReconciler home_reconciler_{copies_, pressure_, committer_, reclaimer_};
   CopyVerifier verifier_{volume_, runs_, streams_, committer_};
 
   uint64_t connection_count_ = 0;

@@ -29,6 +29,7 @@ struct HomeEntry {
   VolumeNonce volume_nonce = 0;
   bool is_preallocated = false;
   ScrubProgress scrub;
+  bool is_incomplete = false;  // See HomeReference::is_replacement.
 
   HomeKey GetKey() const { return {volume, volume_nonce, id}; }
   // An upper bound for any values.

@@ -174,6 +174,14 @@ struct StreamRecord {
   }
 };
 
+// Marks an unreadable home that takes every reclaimed write. Its valid ranges are its written units
+// and `zeroed_ranges`. They are as current as a readable home with its watermark, and contain every
+// write between `base_watermark` and that watermark.
+struct Replacement {
+  Version base_watermark;
+  std::vector<ByteRange> zeroed_ranges;  // Sorted.
+};
+
 // One copy of one run. A disk creates it on first use, with watermark 0 and zeros as contents.
 struct HomeRecord {
   HomeId id = 0;
@@ -186,6 +194,17 @@ struct HomeRecord {
   // A sector has failed its checksum. The home serves its intact sectors, but counts as a copy only
   // after all of it has been checked and repaired.
   bool is_damaged = false;
+  std::optional<Replacement> replacement;
+  // Set on an unreadable home that truncation may have passed: the watermark that it still has on
+  // its disk. With the valid ranges of a replacement it is complete. Its `watermark` only limits
+  // truncation.
+  std::optional<Version> bypassed_watermark;
+
+  void MarkBypassed() {
+    is_readable = false;
+    bypassed_watermark = bypassed_watermark.value_or(watermark);
+    watermark = {UINT64_MAX};
+  }
 };
 
 // Counts the nodes of the `homes` that satisfy `is_copy`. While a home moves between two disks of

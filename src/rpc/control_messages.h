@@ -128,6 +128,8 @@ struct DiskView {
   bool is_destroyed = false;      // An operator has given up its copies.
   // The bit width of AccessCosts::GetBreakEvenSize. Unset if the device is unknown.
   std::optional<uint8_t> break_even_bit_width;
+  bool is_lost = false;     // Its node is off, and has OffState::is_lost.
+  bool may_return = false;  // Its node is absent, but within its repair delay.
   bool operator==(const DiskView&) const = default;
 };
 

@@ -24,6 +24,10 @@ struct HomeReference {
   Version minimum_watermark;
   // The home counts as fully written: a request for its unwritten space accesses the disk too.
   bool is_preallocated = false;
+  // The written units of the home are its valid ones, so they include those that hold only zeros.
+  // A home that such a request creates is incomplete: other requests and HomeSummary see watermark
+  // 0, until a WriteHomeRequest completes it.
+  bool is_replacement = false;
 };
 
 // A home as its disk lists it.
@@ -66,6 +70,7 @@ struct FindHomeDamageRequest {
 
 struct ListHomeDataResponse {
   std::vector<ByteRange> written_ranges;  // In offset order.
+  uint64_t unit_size = 0;
 };
 
 // Returns the parts of `range` that may hold data. The others read as zeros. It reads no data.
@@ -97,6 +102,7 @@ struct WriteHomeRequest {
   std::vector<WritePiece> pieces;
   std::vector<ByteRange> zero_ranges;
   std::optional<Version> new_watermark;
+  bool completes_home = false;  // Together with `new_watermark`.
 
   uint64_t GetDataSize() const {
     uint64_t size = 0;

@@ -9,6 +9,7 @@ struct ControllerConfig {
   Duration election_timeout = 2s;
   Duration reset_delay = 30s;
   Duration repair_delay = 15min;
+  Duration rack_repair_delay = 4h;
   Duration off_check_interval = 72h;
   Duration boot_interval = 200ms;
   Duration emergency_hold_time = 10min;
@@ -26,6 +27,9 @@ struct ControllerConfig {
                           "Not divided by cluster.time_scale.");
     visitor.VisitDuration("controller.repair_delay_seconds", repair_delay, {0s, 8760h},
                           "Time from the failure of a node to the rebuild of its homes elsewhere.");
+    visitor.VisitDuration(
+        "controller.rack_repair_delay_seconds", rack_repair_delay, {0s, 8760h},
+        "Time from the outage of a whole rack to the rebuild of its homes elsewhere.");
     visitor.VisitDuration("controller.off_check_interval_seconds", off_check_interval, {10s, 8760h},
                           "Longest time for which a server stays off before it boots to show that "
                           "it and its disks still work.");

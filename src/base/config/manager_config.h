@@ -30,7 +30,8 @@ struct ManagerConfig {
     visitor.VisitDuration("manager.append_interval_ms", append_interval, {0ms, 20ms},
                           "Shortest time between two batches of appends of a volume.");
     visitor.VisitCount("manager.max_map_entry_count", max_map_entry_count, {16, 1'000'000'000},
-                       "Logged ranges of a volume at which its writes wait for reclaim.");
+                       "Logged ranges or untruncated records of a volume at which its writes wait "
+                       "for reclaim. Bounds the time of a failover.");
     visitor.VisitSize("manager.max_offloaded_size", max_offloaded_size, {64 * kKiB, 1024 * kTiB},
                       "Logged data of a volume at which its writes wait for reclaim.");
     visitor.VisitDuration("manager.lazy_reclaim_age_seconds", lazy_reclaim_age, {1s, 24h},

@@ -50,6 +50,7 @@ struct NodeEntry {
   std::vector<DiskOccupancy> occupancy;
   std::set<VolumeId> home_volumes;  // Those whose state lists a home on this node.
   uint32_t manager_count = 0;
+  bool has_repair_delay_passed = false;  // False unless it has failed or is lost.
 
   NodeId id() const { return observation.record.id; }
   const NodeRecord& record() const { return observation.record; }

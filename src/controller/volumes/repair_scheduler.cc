@@ -13,10 +13,10 @@ namespace {
 constexpr Duration kMinInterval = 1s;
 constexpr Duration kMaxInterval = 1min;
 
-// A home on a failed node pins the logs. Above these fractions, its repair must start before
-// controller.repair_delay_seconds, or writes would be refused.
+// A home on a failed node pins the logs. Above these fractions, it gets a replacement before the
+// repair delay has passed, or writes would be refused. The copy still waits for that delay.
 constexpr double kUrgentLogFill = 0.5;
-constexpr double kUrgentBacklogFraction = 0.7;
+constexpr double kUrgentBacklogFraction = 0.5;
 constexpr Duration kUrgentRepairDelay = 10s;
 
 // Until a destroyed home is given up, the logs keep a second copy of new writes. This delay covers
@@ -52,6 +52,7 @@ std::string FormatMoveEnd(std::optional<DiskId> disk) {
 }  // namespace
 
 void RepairScheduler::ApplyPlan() {
+  delay_.UpdateNodes(cluster_);
   const TimePoint now = environment_.model_clock().GetTime();
   if (!tasks_.empty() || now < earliest_time_ || limits_.is_shutting_down()) return;
   std::vector<DiskId> lost_disks = FindLostDisks();
@@ -70,13 +71,13 @@ void RepairScheduler::ApplyPlan() {
 }
 
 bool RepairScheduler::IsNodeLost(const NodeEntry& node) const {
-  if (node.record().off_state.is_lost) return true;
-  if (node.power_state() != NodePowerState::kFailed) return node.record().is_removed;
+  if (node.record().is_removed || node.has_repair_delay_passed) return true;
+  if (node.power_state() != NodePowerState::kFailed && !node.record().off_state.is_lost) {
+    return false;
+  }
   const Duration failed_time = environment_.GetTime() - node.lifecycle.state_change_time();
-  return failed_time >=
-             environment_.ToClockDuration(environment_.config().controller.repair_delay) ||
-         (failed_time >= environment_.ToClockDuration(kUrgentRepairDelay) &&
-          IsPinningLogs(cluster_, node.id()));
+  return failed_time >= environment_.ToClockDuration(kUrgentRepairDelay) &&
+         IsPinningLogs(cluster_, node.id());
 }
 
 std::vector<DiskId> RepairScheduler::FindLostDisks() const {

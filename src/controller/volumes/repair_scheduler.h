@@ -10,6 +10,7 @@
 #include "controller/state/planner.h"
 #include "controller/state/power_limits.h"
 #include "controller/telemetry/event_log.h"
+#include "controller/volumes/repair_delay.h"
 
 namespace spindown {
 
@@ -41,6 +42,7 @@ class RepairScheduler {
   ClusterState& cluster_;
   Planner& planner_;
   const PowerLimits& limits_;
+  RepairDelay delay_{environment_};
   std::vector<DiskId> lost_disks_;
   uint64_t home_change_count_ = 0;
   size_t evacuating_count_ = 0;

@@ -275,6 +275,7 @@ Task<Result<>> RangeReader::ReadDamagedPieces(TimePoint deadline) {
       if (half.length == 0) continue;
       RangeReader reader(copies_, priority_);
       reader.is_bisection_ = true;
+      reader.AllowReplacement(planner_.replacement());
       reader.AddRange(half);
       if (const Result<> read = co_await reader.Read(deadline); !read) {
         newly_lost_range_ = reader.newly_lost_range_;

@@ -25,6 +25,7 @@ class RangeReader {
   // The caller must not suspend between the constructor, these calls and Read.
   // `source` is read only where no other copy is intact.
   void AvoidSource(const Source& source) { planner_.ExcludeSource(source); }
+  void AllowReplacement(ReplacementSource source) { planner_.AllowReplacement(source); }
   void AddRange(ByteRange range) { planner_.PlanRange(range, plan_); }
   // Equivalent to AddRange for each of these current entries of `run` that has data, but faster.
   void AddEntries(Run& run, std::span<const Redirect> entries);

@@ -105,13 +105,20 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
     }
   };
   for (const Home& home : run.homes()) {
-    if (home.is_readable && !home.IsOutdated() && home.watermark >= version) {
+    const bool is_allowed = home.id == replacement_.home && home.replacement;
+    if ((is_allowed || (home.is_readable && !home.IsOutdated())) && home.watermark >= version) {
       consider_source({.disk = home.status, .run = &run, .home = home.id});
     }
   }
   if (stream != 0 && best_cost.rank > SourceRank::kSpinningLog) {
     for (DiskStatus* const disk : copies_.streams.GetStream(stream).disks) {
       consider_source({.disk = disk, .stream = stream});
+    }
+  }
+  if (best.disk != nullptr || replacement_.home != 0) return best;
+  for (const Home& home : run.homes()) {
+    if (run.FindReplacement(home) != nullptr) {
+      return {.disk = home.status, .run = &run, .home = home.id, .is_bypassed = true};
     }
   }
   return best;
@@ -121,6 +128,11 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   if (source.disk == nullptr || source.disk->is_removed) return SourceRank::kDestroyed;
   const DiskStatus& disk = *source.disk;
   if (!disk.IsAvailable()) return RankUnavailableDisk(disk.power_state);
+  if (source.is_bypassed) return SourceRank::kCatchingUp;
+  if (replacement_.home != 0 && source.home == replacement_.home &&
+      disk.boot_id != replacement_.boot_id) {
+    return SourceRank::kFailed;
+  }
   const TimePoint now = copies_.volume.clock().GetTime();
   const bool is_log = source.home == 0;
   if (now < disk.unreachable_until) return SourceRank::kUnreachable;

@@ -22,7 +22,13 @@ struct Source {
   Run* run = nullptr;          // Of a home.
   HomeId home = 0;
   StreamId stream = 0;
+  bool is_bypassed = false;  // The home cannot be read until it has caught up.
   bool operator==(const Source&) const = default;
+};
+
+struct ReplacementSource {
+  HomeId home = 0;
+  BootId boot_id = 0;
 };
 
 // From best to worst.
@@ -37,6 +43,7 @@ enum class SourceRank : uint8_t {
   kStandbyHome,
   kUnreachable,
   // The ranks below cannot be read now.
+  kCatchingUp,
   kNodeBooting,
   kNodeOff,
   kFailed,  // The node or the disk. A restart may cure it.
@@ -66,6 +73,9 @@ class ReadPlanner {
   void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;
   SourceRank RankSource(const Source& source) const;
 
+  // Requires that all planned ranges are valid in this replacement, in the given boot of its node.
+  void AllowReplacement(ReplacementSource replacement) { replacement_ = replacement; }
+  ReplacementSource replacement() const { return replacement_; }
   void ExcludeSource(const Source& source) { excluded_sources_.push_back(source); }
   bool HasExcludedSource() const { return !excluded_sources_.empty(); }
 
@@ -77,6 +87,7 @@ class ReadPlanner {
 
   const VolumeCopies& copies_;
   IoPriority priority_;
+  ReplacementSource replacement_;
   std::vector<Source> excluded_sources_;
 };
 

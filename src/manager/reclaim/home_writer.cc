@@ -23,6 +23,10 @@ std::vector<HomeId> ListReadableHomes(const Run& run) {
   return ids;
 }
 
+std::unexpected<Error> MakeInvalidatedError(HomeId home_id) {
+  return MakeError(ErrorCode::kConflict, "home {} is no longer a replacement", home_id);
+}
+
 // Returns the part of `range` before its first entry in the redirect map.
 ByteRange GetUnloggedPrefix(const Run& run, ByteRange range) {
   ByteRange prefix = range;
@@ -34,6 +38,10 @@ ByteRange GetUnloggedPrefix(const Run& run, ByteRange range) {
 }
 
 }  // namespace
+
+ByteRange GetListWindow(const Run& run, uint64_t offset) {
+  return IntersectRanges(run.range(), AlignOutward({offset, 1}, ListHomeDataRequest::kMaxLength));
+}
 
 void HomeBatch::AddRange(ByteRange range) {
   AppendMerged(data_ranges_, range);
@@ -69,6 +77,28 @@ HomeWriter::HomeWriter(const VolumeCopies& copies, Run& run, Home& home, IoPrior
       priority_(priority) {
   SPINDOWN_CHECK(!home.has_writer);
   home.has_writer = true;
+}
+
+Task<Result<ValidRanges>> HomeWriter::ListValidRanges(ByteRange window) {
+  const ListHomeDataRequest request{.home = reference_, .range = window};
+  auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
+  if (!response) {
+    runs_.HandleHomeError(run_, home_id_, response.error());
+    co_return ForwardError(response);
+  }
+  const std::optional<Replacement>& replacement = GetHome().replacement;
+  if (!replacement) co_return MakeInvalidatedError(home_id_);
+  if (response->unit_size == 0 ||
+      volume_.host().config.disk.extent_size % response->unit_size != 0) {
+    co_return MakeError(ErrorCode::kUnsupportedVersion,
+                        "unit_size={} does not divide disk.extent_size", response->unit_size);
+  }
+  ValidRanges valid{RangeSet(response->written_ranges), RangeSet(response->written_ranges),
+                    response->unit_size};
+  for (const ByteRange range : RangeSet(replacement->zeroed_ranges).FindPresent(window)) {
+    valid.ranges.Insert(range);
+  }
+  co_return valid;
 }
 
 Task<Result<uint64_t>> HomeWriter::SkipUnwrittenSpace(uint64_t offset) {
@@ -160,6 +190,35 @@ Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark
   co_return co_await AwaitResponse();
 }
 
+Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
+                                       std::span<const ByteRange> zero_ranges) {
+  const BatchLimits limits = volume_.host().GetTuning(disk_).background_batch;
+  HomeBatch batch(limits);
+  batch.zero_ranges_.assign(zero_ranges.begin(), zero_ranges.end());
+  for (const ByteRange range : data_ranges) {
+    for (uint64_t offset = range.offset; offset < range.end();) {
+      // The alignment keeps each checksum unit within one batch.
+      const ByteRange part = GetAlignedPrefix(MakeRange(offset, range.end()), limits.data_size);
+      offset = part.end();
+      batch.AddRange(part);
+      if (!batch.IsFull()) continue;
+      const Result<> sent = co_await WriteBatch(std::exchange(batch, HomeBatch(limits)));
+      if (!sent) co_return sent;
+    }
+  }
+  if (batch.IsEmpty()) co_return {};
+  co_return co_await WriteBatch(std::move(batch));
+}
+
+Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
+  // A retry of the request in flight must not complete the home.
+  if (call_) {
+    if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
+  }
+  completes_home_ = true;
+  co_return co_await WriteLastBatch(HomeBatch(), new_watermark);
+}
+
 Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new_watermark) {
   Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
   if (!pieces) co_return ForwardError(pieces);
@@ -192,6 +251,11 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
 }
 
 Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
+  // A replacement may have what the readable homes have lost. Its own copy skips those ranges.
+  if (std::ranges::any_of(run_.homes(),
+                          [&](const Home& home) { return run_.HoldsTruncatedWrites(home); })) {
+    co_return GetHome().is_readable ? std::nullopt : std::optional(range);
+  }
   const ByteRange window = IntersectRanges(run_.range(), {range.offset, kLossSearchSize});
   ByteRange extended = GetUnloggedPrefix(run_, window);
   const std::vector<HomeId> home_ids = ListReadableHomes(run_);
@@ -213,6 +277,7 @@ Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
 }
 
 void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {
+  reader.AllowReplacement(replacement_);
   if (GetHome().is_readable) reader.AvoidSource({.disk = &disk_, .run = &run_, .home = home_id_});
   const std::vector<Redirect> entries = std::exchange(batch.entries_, {});
   if (!entries.empty() && runs_.lost_ranges().ranges().empty()) {
@@ -232,7 +297,8 @@ void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
                                             .sequence = ++GetHome().write_sequence,
                                             .pieces = std::move(pieces),
                                             .zero_ranges = sent_batch_.zero_ranges_,
-                                            .new_watermark = sent_watermark_},
+                                            .new_watermark = sent_watermark_,
+                                            .completes_home = completes_home_},
                            timeout);
 }
 
@@ -243,12 +309,14 @@ Task<Result<>> HomeWriter::AwaitResponse() {
       co_await volume_.clock().WaitFor(call_->completed(), kTargetPollInterval);
     }
     const Result<EmptyResponse> response = co_await *call_;
+    if (IsInvalidated()) co_return MakeInvalidatedError(home_id_);
     if (response) {
       call_.reset();
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }
     runs_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
+    if (HasError(response, ErrorCode::kCorrupt)) runs_.InvalidateIncompleteHome(run_, GetHome());
     // kOutOfOrder answers the second delivery of a duplicated request.
     if (attempt == kMaxAttemptCount ||
         (!HasError(response, ErrorCode::kTimeout) && !HasError(response, ErrorCode::kUnavailable) &&

@@ -37,6 +37,16 @@ class HomeBatch {
   uint64_t data_size_ = 0;
 };
 
+// Of a replacement, within one window.
+struct ValidRanges {
+  RangeSet ranges;
+  RangeSet written_ranges;  // The others are zeroed.
+  uint64_t unit_size = 0;
+};
+
+// Returns the part of `run` around `offset` that one ListHomeDataRequest covers.
+ByteRange GetListWindow(const Run& run, uint64_t offset);
+
 // Copies the current contents of ranges to one home, reading each batch while the previous one is
 // written. It is the home's only writer while it exists. All of its requests name one boot of the
 // home's node, so a watermark is never raised over batches that a restart could have lost.
@@ -52,6 +62,14 @@ class HomeWriter {
   // A home with a writer is never dropped.
   Home& GetHome() const { return *run_.FindHome(home_id_); }
 
+  void set_priority(IoPriority priority) { priority_ = priority; }
+  // Also reads from the home of `replacement`. Requires that all written ranges are valid there.
+  void AllowSource(const HomeWriter& replacement) {
+    replacement_ = {replacement.home_id_, replacement.boot_id_};
+  }
+
+  // Requires a replacement, and that no batch within `window` is in flight.
+  Task<Result<ValidRanges>> ListValidRanges(ByteRange window);
   // Returns an offset of the run, or its end, such that the home has no data from `offset` up to
   // it.
   Task<Result<uint64_t>> SkipUnwrittenSpace(uint64_t offset);
@@ -68,6 +86,11 @@ class HomeWriter {
   Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
+  // Like WriteBatch, for any number of batches. Both lists are sorted, and all ranges are disjoint.
+  Task<Result<>> WriteRanges(std::span<const ByteRange> data_ranges,
+                             std::span<const ByteRange> zero_ranges);
+  // Like WriteLastBatch, at the end of a copy.
+  Task<Result<>> CompleteHome(Version new_watermark);
 
  private:
   // Asks a readable home. If none answers, the result is all of `range`.
@@ -81,6 +104,8 @@ class HomeWriter {
   void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();
   Duration GetTimeout(size_t piece_count) const;
+  // True if the home was a replacement and has been given up.
+  bool IsInvalidated() const { return reference_.is_replacement && !GetHome().replacement; }
   bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
 
   const VolumeCopies& copies_;
@@ -92,6 +117,8 @@ class HomeWriter {
   BootId boot_id_;
   HomeReference reference_;
   IoPriority priority_;
+  ReplacementSource replacement_;
+  bool completes_home_ = false;
   // The request in flight.
   HomeBatch sent_batch_;
   std::optional<Version> sent_watermark_;

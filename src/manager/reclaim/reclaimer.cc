@@ -5,6 +5,7 @@
 #include <numbers>
 #include <utility>
 
+#include "manager/reclaim/replacement_pass.h"
 #include "manager/repair/home_repair.h"
 #include "manager/state/byte_ranges.h"
 
@@ -130,7 +131,7 @@ bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
 }
 
 bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
-  return home.is_readable && !home.IsOutdated() && !home.has_writer && !home.is_drop_pending &&
+  return home.TakesReclaim() && !home.has_writer && !home.is_reserved &&
          home.status->IsAvailable() &&
          (IsPassDue(run, home) || IsRepairDue(home) || IsScanDue(run, home)) &&
          volume_.clock().GetTime() >= home.retry_time;
@@ -183,9 +184,22 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
 }
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
-  const Version watermark = writer.GetHome().watermark;
   const Version new_watermark = runs_.committed_version();
   run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock().GetTime());
+  if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
+  const Result<> written = co_await (writer.GetHome().replacement
+                                         ? WriteReplacementPass(copies_, run, writer, new_watermark)
+                                         : WritePass(run, writer, new_watermark));
+  Home& home = writer.GetHome();
+  if (!written || (!home.is_readable && !home.replacement)) co_return written;
+  run.CompletePass(home);
+  volume_.relog_requested().Notify();
+  committer_.ScheduleCommit();
+  co_return {};
+}
+
+Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Version new_watermark) {
+  const Version watermark = writer.GetHome().watermark;
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
@@ -205,11 +219,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
     if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
     co_await volume_.host().reclaim_rate.WaitUntilReady();
   }
-  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
-  if (!written || !writer.GetHome().is_readable) co_return written;
-  run.CompletePass(writer.GetHome());
-  volume_.relog_requested().Notify();
-  co_return {};
+  co_return co_await writer.WriteLastBatch(std::move(batch), new_watermark);
 }
 
 }  // namespace spindown::manager

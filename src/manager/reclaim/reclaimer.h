@@ -9,9 +9,9 @@
 
 namespace spindown::manager {
 
-// Writes pending data to the readable homes of a volume, and rewrites their damaged ranges. A pass
-// covers the pending data of one home in offset order.
-// Different disks work in parallel.
+// Writes pending data to the readable homes and replacements of a volume, and rewrites damaged
+// ranges. A pass covers the pending data of one home in offset order. Different disks work in
+// parallel.
 //
 // DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
 // is old, or when its memory, its log space or its share of the backlog bound is needed. kNone:
@@ -24,6 +24,10 @@ class Reclaimer {
   // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
 
+  // For a copy, which is the only writer of its home.
+  bool IsPassDue(const Run& run, const Home& home) const;
+  Task<Result<>> RunPass(Run& run, HomeWriter& writer);
+
  private:
   void AdvanceLazyVersion();
   // Returns true if more work can become due without a notification.
@@ -32,13 +36,12 @@ class Reclaimer {
   void DropReclaimedBuffers();
   Duration GetEagerBatchAge(const DiskStatus& disk) const;
   bool IsUrgent(const Run& run, const Home& home) const;
-  bool IsPassDue(const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
 
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
   Task<> UpdateHome(Run& run, Home& home);
   void CommitProgress(const DiskStatus& disk);
-  Task<Result<>> RunPass(Run& run, HomeWriter& writer);
+  Task<Result<>> WritePass(const Run& run, HomeWriter& writer, Version new_watermark);
 
   const VolumeCopies& copies_;
   VolumeContext& volume_;

@@ -29,6 +29,15 @@ Task<bool> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, con
 }  // namespace
 
 Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run) {
+  const auto is_intact = [](const Home& home) {
+    return home.is_readable && !home.status->is_removed;
+  };
+  for (Home& home : run.homes()) {
+    if ((home.replacement || home.bypassed_watermark) &&
+        std::ranges::any_of(run.homes(), is_intact)) {
+      runs.InvalidateHome(run, home);
+    }
+  }
   ScopedCount wait;
   while (std::ranges::count_if(run.homes(), &Home::is_readable) > 1) {
     Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);

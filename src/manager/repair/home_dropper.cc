@@ -184,7 +184,7 @@ Task<bool> HomeDropper::CommitDrop(const Drop& drop) {
 }
 
 void HomeDropper::SetDropPending(Home& home, bool is_pending) {
-  if (std::exchange(home.is_drop_pending, is_pending) && !is_pending) {
+  if (std::exchange(home.is_reserved, is_pending) && !is_pending) {
     volume_.reclaim_requested().Notify();
   }
 }

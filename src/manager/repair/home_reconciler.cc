@@ -3,12 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 #include <vector>
 
-#include "manager/state/byte_ranges.h"
 #include "metadata/copy_rule.h"
+#include "metadata/feature_level.h"
 
 namespace spindown::manager {
 namespace {
@@ -44,12 +45,14 @@ void RemoveHomes(Run& run, Predicate is_obsolete) {
 Task<> HomeReconciler::RunLoop() {
   ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
+    co_await ReadFeatureLevel();
     bool is_converged = true;
     for (size_t index = 0; index < runs_.size(); ++index) {
       NormalizeHomes(index);
       is_converged &= runs_[index].homes().size() == volume_.record().runs[index].disks.size();
     }
     is_converged &= !StartCopies();
+    bypass_.StartDueBypasses();
     dropper_.StartDrops(/*is_copying=*/!active_targets_.empty());
     committer_.CommitChangedHomes();
     co_await (is_converged ? changes.Wait() : changes.WaitFor(kMinRetryDelay));
@@ -67,7 +70,7 @@ bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) con
     const bool is_stored =
         run_index < stored_runs.size() &&
         std::ranges::count(stored_runs[run_index].homes, other.id, &HomeRecord::id) > 0;
-    if (other.id == home.id || other.is_leaving || !is_stored) continue;
+    if (other.id == home.id || other.is_leaving || other.bypassed_watermark || !is_stored) continue;
     other_nodes.push_back(other.disk.node);
   }
   if (domains.SpansTwoDomains(other_nodes)) return false;
@@ -81,42 +84,113 @@ bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) con
 void HomeReconciler::NormalizeHomes(size_t run_index) {
   Run& run = runs_[run_index];
   for (Home& home : run.homes()) {
-    if (home.is_readable && home.status->is_removed) runs_.InvalidateHome(run, home);
+    const bool has_data = home.is_readable || home.replacement || home.bypassed_watermark;
+    if (has_data && home.status->is_removed) runs_.InvalidateHome(run, home);
+    // This follows an interrupted catch-up.
+    if (home.bypassed_watermark && !home.has_writer) run.BypassHome(home);
   }
   const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
+    if (home.bypassed_watermark && run.FindReplacement(home) == nullptr) return true;
+    if (home.replacement && runs_.IsDesired(run_index, home)) return false;
     return !home.is_readable && CountTrustedCopies(run) >= disks.size() &&
            !IsNeededForTwoRacks(run_index, home);
   });
   run.SortHomes(disks);
 }
 
+bool HomeReconciler::HasLostHome(size_t run_index) const {
+  const size_t copy_count = CountCopies(runs_[run_index].homes(), [](const Home& home) {
+    return home.is_readable && !home.status->IsLost();
+  });
+  return copy_count < volume_.record().runs[run_index].disks.size();
+}
+
+bool HomeReconciler::AwaitsReturn(size_t run_index) const {
+  const auto may_return = [&](const Home& home) {
+    return (home.is_readable || home.bypassed_watermark) && home.status->view.may_return &&
+           !runs_.IsDesired(run_index, home);
+  };
+  const auto is_copy = [&](const Home& home) {
+    return may_return(home) ||
+           (home.IsVerified() && !home.status->IsLost() && runs_.IsDesired(run_index, home));
+  };
+  return CountCopies(runs_[run_index].homes(), is_copy) >=
+         volume_.record().runs[run_index].disks.size();
+}
+
+Task<> HomeReconciler::ReadFeatureLevel() {
+  const auto needs_repair = [&](size_t index) {
+    const auto is_missing = [&](DiskId disk) { return !runs_[index].FindReadableHome(disk); };
+    return std::ranges::any_of(volume_.record().runs[index].disks, is_missing) &&
+           HasLostHome(index);
+  };
+  if (can_use_replacements_ ||
+      std::ranges::none_of(std::views::iota(size_t{0}, runs_.size()), needs_repair)) {
+    co_return;
+  }
+  const auto stored =
+      co_await GetRecord<FeatureLevelRecord>(volume_.host().metadata, std::string());
+  if (stored && stored->record.level >= kReplacementFeatureLevel) can_use_replacements_ = true;
+}
+
 bool HomeReconciler::StartCopies() {
   // Runs with the fewest copies come first.
   std::vector<std::tuple<size_t, size_t, DiskId>> missing_homes;
   for (size_t index = 0; index < runs_.size(); ++index) {
+    Run& run = runs_[index];
+    const Home* const bypassed = copier_.FindHomeToCatchUp(run);
+    if (bypassed != nullptr && IsRunIdle(index) && HasCopySlot(*bypassed->status)) {
+      tasks_.Spawn(RunStep(index, bypassed->disk,
+                           CopyInSlot(bypassed->disk, copier_.CatchUpHome(run, bypassed->id))));
+    }
     for (const DiskId disk : volume_.record().runs[index].disks) {
-      if (runs_[index].FindReadableHome(disk) != nullptr) continue;
+      if (run.FindReadableHome(disk) != nullptr) continue;
       runs_.AddDesiredDisk(disk);
-      missing_homes.emplace_back(CountReadableCopies(runs_[index]), index, disk);
+      missing_homes.emplace_back(CountReadableCopies(run), index, disk);
     }
   }
   std::ranges::sort(missing_homes);
   for (const auto& [readable_count, index, disk] : missing_homes) {
-    if (active_targets_.size() == kMaxCopiesPerVolume) break;
-    DiskStatus& target = volume_.host().cluster.GetDisk(disk);
-    const CopyState& copy = copy_states_[index];
-    if (!copy.is_active && volume_.clock().GetTime() >= copy.retry_time &&
-        CanStartCopy(runs_[index], target)) {
-      tasks_.Spawn(BuildHome(index, target));
-    }
+    if (IsRunIdle(index)) StartCopy(index, volume_.host().cluster.GetDisk(disk));
   }
   return !missing_homes.empty();
 }
 
+bool HomeReconciler::IsRunIdle(size_t run_index) const {
+  const auto copy = copy_states_.find(run_index);
+  return copy == copy_states_.end() ||
+         (!copy->second.is_active && volume_.clock().GetTime() >= copy->second.retry_time);
+}
+
+void HomeReconciler::StartCopy(size_t run_index, DiskStatus& target) {
+  const Run& run = runs_[run_index];
+  HomeId replacement_id = 0;
+  for (const Home& home : run.homes()) {
+    if (home.disk != target.id) continue;
+    const Home* const source = run.FindReplacement(home);
+    if (source != nullptr && !source->status->IsLost()) return;  // The home can catch up instead.
+    if (home.replacement) replacement_id = home.id;
+  }
+  if (replacement_id == 0 && can_use_replacements_.value_or(false) && HasLostHome(run_index)) {
+    if (target.IsLost()) return;
+    tasks_.Spawn(RunStep(run_index, target.id, AddReplacement(run_index, target)));
+  } else if (CanStartCopy(run, target) && (replacement_id == 0 || !AwaitsReturn(run_index))) {
+    Task<Result<>> copy = replacement_id != 0 ? FillReplacement(run_index, replacement_id)
+                                              : AddAndFillHome(run_index, target);
+    tasks_.Spawn(RunStep(run_index, target.id, CopyInSlot(target.id, std::move(copy))));
+  }
+}
+
+bool HomeReconciler::HasCopySlot(const DiskStatus& target) const {
+  return active_targets_.size() < kMaxCopiesPerVolume && !active_targets_.contains(target.id);
+}
+
 bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) const {
-  if (!target.IsAvailable() || active_targets_.contains(target.id)) return false;
+  if (!target.IsAvailable() || !HasCopySlot(target) || copier_.FindHomeToCatchUp(run) != nullptr) {
+    return false;
+  }
   const bool is_forced = std::ranges::any_of(run.homes(), [&](const Home& home) {
     return (!home.is_readable || !home.status->IsAvailable()) &&
            pressure_.IsReclaimForced(run, home);
@@ -129,28 +203,32 @@ bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) cons
          runs_.allocation().FindAllocated(run.range()).empty();
 }
 
-Task<> HomeReconciler::BuildHome(size_t run_index, DiskStatus& target) {
+Task<> HomeReconciler::RunStep(size_t run_index, DiskId target, Task<Result<>> step) {
   CopyState& copy = copy_states_[run_index];
   copy.is_active = true;
-  active_targets_.insert(target.id);
-  const Semaphore::Permit permit = co_await volume_.host().copy_slots.Acquire();
-
-  if (const Result<> copied = co_await AddAndFillHome(run_index, target)) {
-    volume_.RecordProbe("manager.home_copied");
+  if (const Result<> result = co_await step) {
     copy_states_.erase(run_index);
   } else {
     volume_.RecordProbe("manager.home_copy_failed");
     spdlog::warn("volume {}: the copy of run {} to disk {} of {} failed: {}", volume_.id(),
-                 run_index, target.id.index, FormatNodeName(target.id.node),
-                 copied.error().message);
+                 run_index, target.index, FormatNodeName(target.node), result.error().message);
     const Duration delay = std::clamp(copy.retry_delay * 2, kMinRetryDelay, kMaxRetryDelay);
     copy = {.retry_delay = delay, .retry_time = volume_.clock().GetTime() + delay};
   }
-  active_targets_.erase(target.id);
   volume_.conditions_changed().Notify();
 }
 
-Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& target) {
+Task<Result<>> HomeReconciler::CopyInSlot(DiskId target, Task<Result<>> copy) {
+  active_targets_.insert(target);
+  const Semaphore::Permit permit = co_await volume_.host().copy_slots.Acquire();
+  const Result<> copied = co_await copy;
+  if (copied) volume_.RecordProbe("manager.home_copied");
+  active_targets_.erase(target);
+  co_return copied;
+}
+
+Task<Result<HomeId>> HomeReconciler::AddHome(size_t run_index, DiskStatus& target,
+                                             bool is_replacement) {
   const auto node = co_await GetRecord<NodeRecord>(volume_.host().metadata, target.id.node);
   if (!node) co_return ForwardError(node);
   if (IsLeaving(node->record, target.id.index)) {
@@ -162,6 +240,7 @@ Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& targ
       std::in_place, copies_, run,
       run.AddUnreadableHome(home_id, target, volume_.model_clock().GetTime()),
       IoPriority::kBackground);
+  if (is_replacement) writer->GetHome().replacement = {.base_watermark = run.min_watermark()};
   // A home ID must be stored before its first use, or a later manager could reuse it.
   HomeChange addition{.run_index = run_index,
                       .home = home_id,
@@ -177,6 +256,10 @@ Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& targ
   const bool adds_copy = std::ranges::none_of(
       run.homes(), [&](const Home& home) { return home.is_readable && is_on_target_node(home); });
   RemoveHomes(run, [&](const Home& home) {
+    if (home.bypassed_watermark || run.HoldsTruncatedWrites(home) ||
+        (home.replacement && runs_.IsDesired(run_index, home))) {
+      return false;
+    }
     return !home.is_readable && (adds_copy || is_on_target_node(home)) &&
            !IsNeededForTwoRacks(run_index, home);
   });
@@ -184,40 +267,32 @@ Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& targ
   if (committer_.stored_state().runs[run_index].homes.size() != run.homes().size()) {
     co_await committer_.Commit();
   }
-  co_return co_await CopyRun(run_index, *writer);
+  co_return home_id;
 }
 
-Task<Result<>> HomeReconciler::CopyRun(size_t run_index, HomeWriter& writer) {
+Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& target) {
+  const Result<HomeId> home_id = co_await AddHome(run_index, target, /*is_replacement=*/false);
+  if (!home_id) co_return ForwardError(home_id);
   Run& run = runs_[run_index];
-  const Version new_watermark = runs_.committed_version();
-  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock().GetTime());
-  const BatchLimits limits = volume_.host().GetTuning(*writer.GetHome().status).background_batch;
-  HomeBatch batch(limits);
-  for (ByteRange window{run.range().offset, 0}; window.end() < run.range().end();) {
-    window = IntersectRanges(run.range(), {window.end(), ListHomeDataRequest::kMaxLength});
-    uint64_t copied_offset = window.offset;
-    // A range that is written later holds only versions above `new_watermark`, and zeros.
-    for (const ByteRange needed : co_await writer.FindRangesToCopy(window)) {
-      for (uint64_t offset = needed.offset; offset < needed.end(); offset = copied_offset) {
-        if (std::ranges::count(volume_.record().runs[run_index].disks, writer.GetHome().disk) ==
-            0) {
-          co_return MakeError(ErrorCode::kConflict, "the placement has changed");
-        }
-        const ByteRange range = GetAlignedPrefix(MakeRange(offset, needed.end()), limits.data_size);
-        batch.AddRange(range);
-        writer.CountCopiedRange(MakeRange(std::exchange(copied_offset, range.end()), range.end()));
-        if (!batch.IsFull()) continue;
-        const Result<> sent = co_await writer.WriteBatch(std::exchange(batch, HomeBatch(limits)));
-        if (!sent) co_return sent;
-      }
-    }
-    writer.CountCopiedRange(MakeRange(copied_offset, window.end()));
-  }
-  const Result<> written = co_await writer.WriteLastBatch(std::move(batch), new_watermark);
-  if (!written) co_return written;
-  writer.GetHome().is_readable = true;
-  run.CompletePass(writer.GetHome());
+  HomeWriter writer(copies_, run, *run.FindHome(*home_id), IoPriority::kBackground);
+  co_return co_await copier_.FillHome(run_index, writer);
+}
+
+Task<Result<>> HomeReconciler::AddReplacement(size_t run_index, DiskStatus& target) {
+  const Semaphore::Permit permit = co_await addition_slots_.Acquire();
+  const Result<HomeId> home_id = co_await AddHome(run_index, target, /*is_replacement=*/true);
+  if (!home_id) co_return ForwardError(home_id);
   co_return {};
+}
+
+Task<Result<>> HomeReconciler::FillReplacement(size_t run_index, HomeId home_id) {
+  const Result<> filled = co_await copier_.FillReplacement(run_index, home_id);
+  // The units of an upgraded disk can be larger than a very small disk.extent_size.
+  if (HasError(filled, ErrorCode::kUnsupportedVersion)) {
+    can_use_replacements_ = false;
+    runs_.InvalidateHome(runs_[run_index], *runs_[run_index].FindHome(home_id));
+  }
+  co_return filled;
 }
 
 }  // namespace spindown::manager

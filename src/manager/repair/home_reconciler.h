@@ -4,8 +4,9 @@
 #include <map>
 #include <set>
 
-#include "manager/reclaim/home_writer.h"
+#include "manager/repair/home_bypass.h"
 #include "manager/repair/home_dropper.h"
+#include "manager/repair/run_copier.h"
 #include "manager/state/state_committer.h"
 #include "manager/state/write_pressure.h"
 
@@ -13,19 +14,20 @@ namespace spindown::manager {
 
 // Converges the homes of each run to the disks of the VolumeRecord: repair, migration and drain.
 //
-// Each attempt to fill a home gets a new HomeId, so that it starts from zeros. The home is stored
-// as unreadable before the copy, which holds back truncation. The copy covers the allocated ranges,
-// and reclaim then adds the writes that arrived meanwhile. The HomeDropper then drops the
-// undesired home.
+// A new home is stored as unreadable, which holds back truncation, and is then filled. In a
+// migration each attempt gets a new HomeId, so that it starts from zeros. A run that has lost a
+// home gets a replacement at once instead, which takes reclaim while it waits for its copy. The
+// HomeDropper then drops the undesired home.
 class HomeReconciler {
  public:
   HomeReconciler(const VolumeCopies& copies, const WritePressure& pressure,
-                 StateCommitter& committer)
+                 StateCommitter& committer, Reclaimer& reclaimer)
       : copies_(copies),
         volume_(copies.volume),
         runs_(copies.runs),
         pressure_(pressure),
-        committer_(committer) {}
+        committer_(committer),
+        copier_(copies, reclaimer) {}
 
   // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
@@ -40,22 +42,39 @@ class HomeReconciler {
   // Invalidates the homes of removed nodes, drops the unneeded unreadable ones, and sorts the rest.
   void NormalizeHomes(size_t run_index);
   bool IsNeededForTwoRacks(size_t run_index, const Home& home) const;
+  bool HasLostHome(size_t run_index) const;
+  // True if the run is complete again once some nodes return within their repair delay.
+  bool AwaitsReturn(size_t run_index) const;
+  Task<> ReadFeatureLevel();
+
   // Returns true if a desired home is missing.
   bool StartCopies();
+  bool IsRunIdle(size_t run_index) const;
+  void StartCopy(size_t run_index, DiskStatus& target);
+  bool HasCopySlot(const DiskStatus& target) const;
   bool CanStartCopy(const Run& run, const DiskStatus& target) const;
-  Task<> BuildHome(size_t run_index, DiskStatus& target);
-  // Fails without adding a home if `target` has a leaving mark.
+  // A run has one step at a time, and waits after one that has failed.
+  Task<> RunStep(size_t run_index, DiskId target, Task<Result<>> step);
+  Task<Result<>> CopyInSlot(DiskId target, Task<Result<>> copy);
+  // Returns a home without a writer. Fails without adding one if `target` has a leaving mark.
+  Task<Result<HomeId>> AddHome(size_t run_index, DiskStatus& target, bool is_replacement);
   Task<Result<>> AddAndFillHome(size_t run_index, DiskStatus& target);
-  Task<Result<>> CopyRun(size_t run_index, HomeWriter& writer);
+  Task<Result<>> AddReplacement(size_t run_index, DiskStatus& target);
+  Task<Result<>> FillReplacement(size_t run_index, HomeId home_id);
 
   const VolumeCopies& copies_;
   VolumeContext& volume_;
   RunTable& runs_;
   const WritePressure& pressure_;
   StateCommitter& committer_;
+  RunCopier copier_;
+  HomeBypass bypass_{volume_, runs_, pressure_, committer_};
   HomeDropper dropper_{volume_, runs_, committer_};
   std::map<size_t, CopyState> copy_states_;  // By run index.
   std::set<DiskId> active_targets_;
+  std::optional<bool> can_use_replacements_;  // Unset below the feature level.
+  // Bounds the comparisons of one transaction.
+  Semaphore addition_slots_{32};
   TaskScope tasks_;
 };
 

@@ -49,7 +49,7 @@ struct DiskStatus {
   bool HasFailed() const { return IsNodeRunning() && view.state == DiskState::kFailed; }
   // True if the disk or its node has failed or was removed.
   bool IsLost() const {
-    return is_removed || power_state == NodePowerState::kFailed || HasFailed();
+    return is_removed || view.is_lost || power_state == NodePowerState::kFailed || HasFailed();
   }
   bool IsSpinning() const { return IsNodeRunning() && spindown::IsSpinning(view.state); }
   bool AllowsBackgroundIo() const {

@@ -26,17 +26,33 @@ const Home* Run::FindReadableHome(DiskId disk) const {
   return found == homes_.end() ? nullptr : &*found;
 }
 
+const Home* Run::FindReplacement(const Home& home) const {
+  const Home* best = nullptr;
+  if (!home.bypassed_watermark) return best;
+  for (const Home& other : homes_) {
+    if (other.replacement && other.replacement->base_watermark <= *home.bypassed_watermark &&
+        (best == nullptr || !best->status->IsAvailable())) {
+      best = &other;
+    }
+  }
+  return best;
+}
+
 bool Run::HasVerifiedHome() const {
   return std::ranges::any_of(
       homes_, [](const Home& home) { return home.IsVerified() && !home.status->IsLost(); });
 }
 
 HomeReference Run::MakeReference(const Home& home) const {
+  const bool has_watermark =
+      home.is_readable || (home.replacement && home.watermark > home.replacement->base_watermark);
   return {.disk_index = home.disk.index,
           .id = home.id,
           .run = range_,
-          .minimum_watermark = home.is_readable ? home.watermark : Version{},
-          .is_preallocated = is_preallocated_};
+          .minimum_watermark =
+              has_watermark ? home.watermark : home.bypassed_watermark.value_or(Version{}),
+          .is_preallocated = is_preallocated_,
+          .is_replacement = home.replacement.has_value()};
 }
 
 void Run::LoadHomes(std::span<const HomeRecord> records, ClusterView& cluster) {
@@ -55,12 +71,26 @@ Home& Run::AddUnreadableHome(HomeId id, DiskStatus& disk, TimePoint model_time) 
 
 void Run::MakeUnreadable(Home& home, TimePoint model_time) {
   home.is_readable = false;
+  home.replacement.reset();
+  home.bypassed_watermark.reset();
   home.watermark = home.pending_after = min_watermark_;
   home.pending_size = redirects_.data_size();
   home.pending_since = model_time;
   home.copied_size = 0;
   home.damaged_ranges.clear();
   home.is_damaged = false;
+}
+
+void Run::BeginCatchUp(Home& home, TimePoint model_time) {
+  home.watermark = home.pending_after =
+      std::max(min_watermark_, home.bypassed_watermark.value_or(Version{}));
+  home.pending_size = SumDataSize(home.watermark, last_version_);
+  home.pending_since = model_time;
+}
+
+void Run::BypassHome(Home& home) {
+  home.MarkBypassed();
+  EraseReclaimedEntries();
 }
 
 void Run::RemoveHome(HomeId id) {
@@ -159,6 +189,15 @@ void Run::CompletePass(Home& home) {
   EraseReclaimedEntries();
 }
 
+uint64_t Run::SumDataSize(Version after, Version through) const {
+  uint64_t size = 0;
+  redirects_.VisitRange(range_, [&](const Redirect& entry) {
+    if (entry.version > after && entry.version <= through) size += entry.data_size();
+    return true;
+  });
+  return size;
+}
+
 void Run::AddPin(const Redirect& entry) {
   // The streams that take appends are usually last.
   const auto pin =
@@ -173,7 +212,7 @@ void Run::AddPin(const Redirect& entry) {
 void Run::EraseReclaimedEntries() {
   SPINDOWN_CHECK(!homes_.empty());
   const Version lowest = std::ranges::min_element(homes_, {}, &Home::watermark)->watermark;
-  SPINDOWN_CHECK(lowest >= min_watermark_);
+  SPINDOWN_CHECK(lowest >= min_watermark_ && lowest < Version{UINT64_MAX});
   if (lowest == min_watermark_) return;
   min_watermark_ = lowest;
   UpdateRedirects([&] {

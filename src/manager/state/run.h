@@ -31,8 +31,8 @@ struct Home : HomeRecord {
 
   // One task at a time writes a home; otherwise older data could overwrite newer data.
   bool has_writer = false;
-  // No further writer may start, because a home with a writer cannot be dropped.
-  bool is_drop_pending = false;
+  // No reclaim may start, because a drop or a copy waits for the current writer.
+  bool is_reserved = false;
   uint64_t write_sequence = 0;
   TimePoint retry_time;  // Of reclaim or repair after a failure.
   uint64_t copied_size = 0;
@@ -40,6 +40,7 @@ struct Home : HomeRecord {
   uint64_t scanned_size = 0;  // While is_damaged: the prefix of the run that has been repaired.
   std::optional<BootId> outdated_boot_id;  // In which its disk had a lower watermark.
 
+  bool TakesReclaim() const { return replacement || (is_readable && !IsOutdated()); }
   // True for a readable home whose files are empty or old, but that no other home can replace. It
   // stays listed, because a later boot may find the right files.
   bool IsOutdated() const { return is_readable && outdated_boot_id == status->boot_id; }
@@ -75,6 +76,12 @@ class Run {
   std::span<const Home> homes() const { return homes_; }
   Home* FindHome(HomeId id);
   const Home* FindReadableHome(DiskId disk) const;
+  // Returns a replacement that has every write that `home` lacks, if `home` is bypassed.
+  const Home* FindReplacement(const Home& home) const;
+  // True for a replacement that has writes whose log records may be truncated.
+  bool HoldsTruncatedWrites(const Home& home) const {
+    return home.replacement && home.replacement->base_watermark < min_watermark_;
+  }
   bool HasVerifiedHome() const;
   bool HasPendingData(const Home& home) const { return home.watermark < last_version_; }
   HomeReference MakeReference(const Home& home) const;
@@ -84,7 +91,10 @@ class Run {
   // The home is at min_watermark(), which holds back truncation until it is filled.
   Home& AddUnreadableHome(HomeId id, DiskStatus& disk, TimePoint model_time);
   void MakeUnreadable(Home& home, TimePoint model_time);
-  // Requires that another home remains.
+  // Makes a bypassed home hold back truncation, so that it lacks no further records.
+  void BeginCatchUp(Home& home, TimePoint model_time);
+  // Both require that another home remains which is not bypassed.
+  void BypassHome(Home& home);
   void RemoveHome(HomeId id);
   // Orders the homes like `disks`. Of equally good homes, a read uses the first.
   void SortHomes(std::span<const DiskId> disks);
@@ -116,6 +126,8 @@ class Run {
   void AssignRecord(const Redirect& record, TimePoint model_time);
   void AddPin(const Redirect& entry);
   void EraseReclaimedEntries();
+  // Returns the size of the data with a version in (`after`, `through`].
+  uint64_t SumDataSize(Version after, Version through) const;
 
   ByteRange range_;
   Backlog& backlog_;

@@ -90,8 +90,13 @@ bool RunTable::MarkLost(ByteRange range) {
   return true;
 }
 
+bool RunTable::IsDesired(size_t run_index, const Home& home) const {
+  return std::ranges::count(volume_.record().runs[run_index].disks, home.disk) > 0 &&
+         (home.is_readable || runs_[run_index].FindReadableHome(home.disk) == nullptr);
+}
+
 bool RunTable::CanReclaim(const Home& home) const {
-  return home.is_readable && !home.IsOutdated() && home.status->AllowsBackgroundIo() &&
+  return home.TakesReclaim() && home.status->AllowsBackgroundIo() &&
          volume_.clock().GetTime() >= std::max(home.retry_time, home.status->unreachable_until);
 }
 
@@ -105,8 +110,9 @@ void RunTable::HandleHomeError(Run& run, HomeId home_id, const Error& error,
   Home* const home = run.FindHome(home_id);
   if (home == nullptr) return;
   volume_.HandleDiskError(*home->status, error);
-  if (!home->is_readable) return;
-  if (error.code == ErrorCode::kStaleHome) {
+  if (!home->is_readable) {
+    if (error.code == ErrorCode::kStaleHome) InvalidateIncompleteHome(run, *home);
+  } else if (error.code == ErrorCode::kStaleHome) {
     volume_.RecordProbe("manager.stale_home");
     if (home->IsOutdated()) return;
     home->outdated_boot_id = home->status->boot_id;
@@ -119,6 +125,13 @@ void RunTable::HandleHomeError(Run& run, HomeId home_id, const Error& error,
     volume_.RecordProbe("manager.corrupt_home");
     home->damaged_ranges.insert(home->damaged_ranges.end(), read_ranges.begin(), read_ranges.end());
     volume_.reclaim_requested().Notify();
+  }
+}
+
+void RunTable::InvalidateIncompleteHome(Run& run, Home& home) {
+  if ((home.replacement || home.bypassed_watermark) &&
+      (run.HasVerifiedHome() || std::ranges::none_of(run.homes(), &Home::is_readable))) {
+    InvalidateHome(run, home);
   }
 }
 

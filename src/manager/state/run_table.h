@@ -59,6 +59,8 @@ class RunTable {
   // True if `disk` has had a home in this epoch, or was passed to AddDesiredDisk.
   bool UsesDisk(DiskId disk) const { return home_disks_.contains(disk); }
   void AddDesiredDisk(DiskId disk) { home_disks_.insert(disk); }
+  // True if the record names the disk of `home`, and no other home there is readable.
+  bool IsDesired(size_t run_index, const Home& home) const;
   // True if the power policy allows reclaim to `home` now, and the last attempt did not just fail.
   bool CanReclaim(const Home& home) const;
   // Likewise for every home of `run` that has pending data.
@@ -68,6 +70,8 @@ class RunTable {
   void HandleHomeError(Run& run, HomeId home_id, const Error& error,
                        std::span<const ByteRange> read_ranges = {});
   void InvalidateHome(Run& run, Home& home);
+  // Gives up a replacement or a bypassed home that has lost data, unless the run may depend on it.
+  void InvalidateIncompleteHome(Run& run, Home& home);
 
  private:
   struct RunLookupEntry {

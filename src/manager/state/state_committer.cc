@@ -17,7 +17,9 @@ constexpr int kTruncateAttemptCount = 3;
 
 bool IsSameHome(const HomeRecord& left, const HomeRecord& right) {
   return left.id == right.id && left.is_readable == right.is_readable &&
-         left.is_leaving == right.is_leaving && left.is_damaged == right.is_damaged;
+         left.is_leaving == right.is_leaving && left.is_damaged == right.is_damaged &&
+         left.replacement.has_value() == right.replacement.has_value() &&
+         left.bypassed_watermark == right.bypassed_watermark;
 }
 
 bool HasSameLayout(const VolumeState& first, const VolumeState& second) {
@@ -33,9 +35,12 @@ bool HasSameLayout(const VolumeState& first, const VolumeState& second) {
 
 // Makes `change` keep what `stored` has, without conditions.
 void SettleHomeChange(HomeChange& change, const VolumeState& stored) {
-  change.is_listed =
-      change.run_index < stored.runs.size() &&
-      std::ranges::count(stored.runs[change.run_index].homes, change.home, &HomeRecord::id) > 0;
+  change.is_listed = change.run_index < stored.runs.size() &&
+                     std::ranges::any_of(
+                         stored.runs[change.run_index].homes,
+                         [&](const HomeRecord& home) {
+                           return home.id == change.home && (!change.is_bypass || home.is_readable);
+                         });
   change.comparisons.clear();
   change.is_permitted = nullptr;
 }
@@ -237,9 +242,14 @@ VolumeState StateCommitter::BuildSnapshot() const {
   streams_.AddToSnapshot(snapshot);
   runs_.AddToSnapshot(snapshot);
   for (const HomeChange& change : home_changes_) {
-    std::erase_if(snapshot.runs[change.run_index].homes, [&](const HomeRecord& home) {
-      return home.id == change.home && !change.is_listed;
-    });
+    if (change.is_listed) continue;
+    std::vector<HomeRecord>& homes = snapshot.runs[change.run_index].homes;
+    const auto home = std::ranges::find(homes, change.home, &HomeRecord::id);
+    if (!change.is_bypass) {
+      homes.erase(home);
+    } else if (home->is_readable) {
+      home->MarkBypassed();
+    }
   }
   return snapshot;
 }

@@ -16,6 +16,7 @@ struct HomeChange {
   size_t run_index = 0;
   HomeId home = 0;
   bool is_listed = false;  // In the snapshots: true for an addition.
+  bool is_bypass = false;  // The home is bypassed instead of dropped, which counts as unlisted.
   std::vector<Transaction::Comparison> comparisons;
   std::function<bool()> is_permitted;  // Optional. Evaluated for each snapshot.
 };

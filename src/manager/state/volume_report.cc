@@ -24,8 +24,10 @@ void AddPendingData(const WritePressure& pressure, const Run& run, TimePoint now
     // An empty home has nothing to lose, but this report must not vouch for a later boot.
     disk.verified_boot_id =
         std::min(disk.verified_boot_id,
-                 home.watermark > Version{} ? home.verified_boot_id : home.status->boot_id);
-    if (!home.is_readable || !run.HasPendingData(home)) continue;
+                 home.watermark > Version{} && !home.replacement && !home.bypassed_watermark
+                     ? home.verified_boot_id
+                     : home.status->boot_id);
+    if ((!home.is_readable && !home.replacement) || !run.HasPendingData(home)) continue;
     disk.pending_bytes += GetWorkSize(home.pending_size);
     disk.pending_age = std::max(disk.pending_age, now - home.pending_since);
     if (!home.status->IsNodeRunning() && pressure.IsReclaimForced(run, home)) {

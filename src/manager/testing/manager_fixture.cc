@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/feature_level.h"
 #include "metadata/records.h"
 
 namespace spindown::manager {
@@ -58,6 +59,9 @@ void ManagerFixture::StartCluster() {
     if (node > 2) GetDisk(node).Wake();
   }
   world_.RunFor(14s);
+  ASSERT_TRUE(
+      metadata_.Commit({.puts = {{MakeKey<FeatureLevelRecord>(""),
+                                  EncodeRecord(FeatureLevelRecord{kSupportedFeatureLevel})}}}));
   StoreRecord();
   StartManager();
   tasks_.Spawn(RunController());

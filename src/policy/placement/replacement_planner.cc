@@ -17,6 +17,7 @@ class ReplacementPlanner {
       : model_(model), lost_disks_(lost_disks.begin(), lost_disks.end()), space_(space) {}
 
   std::vector<HomeMove> PlanMoves() && {
+    for (const auto& [id, volume] : model_.volumes) RevertRepairs(*volume.observation);
     std::vector<PendingRun> runs = ListPendingRuns();
     for (const Remedy remedy :
          {Remedy::kSeparateRacks, Remedy::kSeparateNodes, Remedy::kFewerHomes}) {
@@ -41,6 +42,11 @@ class ReplacementPlanner {
 
   bool MustLeave(DiskId disk) const {
     return lost_disks_.contains(disk) || model_.nodes[disk.node].is_evacuating;
+  }
+
+  bool IsPending(const VolumeRecord& record, std::span<const DiskId> disks) const {
+    return disks.size() < record.replica_count ||
+           std::ranges::any_of(disks, [&](DiskId disk) { return MustLeave(disk); });
   }
 
   bool HasUsableDisksInTwoRacks(std::vector<DiskId> disks) const {
@@ -70,13 +76,39 @@ class ReplacementPlanner {
       const VolumeRecord& record = volume.observation->record;
       for (uint32_t index = 0; index < record.runs.size(); ++index) {
         const std::vector<DiskId>& disks = record.runs[index].disks;
-        if (disks.size() < record.replica_count ||
-            std::ranges::any_of(disks, [&](DiskId disk) { return MustLeave(disk); })) {
-          runs.push_back({volume.observation, index, disks});
-        }
+        if (IsPending(record, disks)) runs.push_back({volume.observation, index, disks});
       }
     }
     return runs;
+  }
+
+  // Leaves the pending runs to ReplaceHomes.
+  void RevertRepairs(const VolumeObservation& volume) {
+    const size_t run_count = std::min(volume.record.runs.size(), volume.state.runs.size());
+    for (uint32_t index = 0; index < run_count && moves_.size() < kMaxReplacementCount; ++index) {
+      const std::vector<DiskId>& disks = volume.record.runs[index].disks;
+      const std::vector<HomeRecord>& homes = volume.state.runs[index].homes;
+      const auto replacement = std::ranges::find_if(homes, [&](const HomeRecord& home) {
+        return home.replacement && std::ranges::count(disks, home.disk) > 0;
+      });
+      if (replacement == homes.end() || IsPending(volume.record, disks)) continue;
+      std::vector<DiskId> other_homes = disks;
+      std::erase(other_homes, replacement->disk);
+      const auto original = std::ranges::find_if(homes, [&](const HomeRecord& home) {
+        return home.is_readable && space_.AcceptsHomes(home.disk) &&
+               model_.nodes[home.disk.node].is_running() &&
+               std::ranges::count(disks, home.disk.node, &DiskId::node) == 0 &&
+               SpansTwoRacksWith(other_homes, home.disk);
+      });
+      if (original == homes.end()) continue;
+      moves_.push_back({volume.record.id, index, replacement->disk, original->disk,
+                        "the lost home has returned"});
+    }
+  }
+
+  bool SpansTwoRacksWith(std::vector<DiskId> disks, DiskId target) const {
+    disks.push_back(target);
+    return model_.domains.SpansTwoDomains(disks, &DiskId::node);
   }
 
   void ReplaceHomes(PendingRun& run, Remedy remedy) {
