@@ -63,6 +63,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The loss of one rack would destroy data of volume {{ $labels.volume }}."
+      - alert: SpindownLinkBroken
+        expr: spindown_broken_links > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.source }} cannot reach running peers."
       - alert: SpindownNodeFailed
         expr: spindown_node_failed == 1
         for: 5m

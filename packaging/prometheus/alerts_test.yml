@@ -254,3 +254,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "A copy was not verified within the scrub period."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_broken_links{source="n01"}', values: _x9 2x9}
+    alert_rule_test:
+      - {alertname: SpindownLinkBroken, eval_time: 8m}
+      - alertname: SpindownLinkBroken
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, source: n01}
+            exp_annotations: {summary: "n01 cannot reach running peers."}

@@ -40,6 +40,9 @@ Controller::Controller(ControllerOptions options)
     leader_->HandleProbe(request);
     reply.Send(EmptyResponse{});
   });
+  server_.RegisterCallback<ReportLinksRequest>([this](const auto& request, auto reply) {
+    reply.Send(leader() != nullptr ? leader()->HandleLinkReport(request) : MakeStandbyError());
+  });
   tasks_.Spawn(RunTerms());
 }
 

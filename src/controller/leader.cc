@@ -12,6 +12,7 @@ constexpr Duration kPlanInterval = 5s;  // Model time.
 // The shortest time between plans grows with the cluster, as the cost of a plan does.
 constexpr Duration kMinPlanInterval = 10ms;
 constexpr Duration kMinPlanIntervalPerNode = 250us;
+constexpr Duration kIsolationPollInterval = 500ms;
 constexpr Duration kRefreshTimeout = 500ms;
 
 template <typename T>
@@ -194,28 +195,43 @@ Task<Result<>> Leader::Load() {
 
 Task<> Leader::RunControlLoop() {
   Clock& clock = environment_.clock();
-  for (;;) {
-    const TimePoint next_plan_time = clock.GetTime() + environment_.ToClockDuration(kPlanInterval);
+  for (bool has_plan = false;; has_plan = true) {
+    isolation_.Update();
+    links_.Update();
+    const bool is_isolated = isolation_.is_isolated() && !limits_.is_shutting_down();
+    const TimePoint next_plan_time =
+        clock.GetTime() +
+        (is_isolated ? kIsolationPollInterval : environment_.ToClockDuration(kPlanInterval));
     cluster_.observation().cap = boots_.GetPolicyCap();
     history_.Update();
-    planner_.UpdatePlan();
-    shutdown_.ApplyPlan();
-    if (history_.is_confirmed()) assigner_.ApplyPlan();
-    power_offs_.ApplyPlan();
-    boots_.ApplyPlan();
-    publisher_.PublishPlan();
-    if (history_.is_confirmed()) {
-      rack_monitor_.UpdateNodeRecords();
-      repairs_.ApplyPlan();
-      evacuations_.ApplyPlan();
-      unlisted_.ApplyPlan();
+    if (!has_plan || !is_isolated || !isolation_.ShouldKeepPlan() || planner_.has_waiters()) {
+      planner_.UpdatePlan();
     }
-    sleeps_.ApplyPlan();
+    shutdown_.ApplyPlan();
+    if (is_isolated) {
+      boots_.ApplyPlan();
+    } else {
+      ApplyPlan();
+    }
     timeline_.Update();
     co_await clock.SleepFor(kMinPlanInterval +
                             kMinPlanIntervalPerNode * std::ssize(cluster_.nodes()));
     co_await cluster_.changed().WaitUntil(clock, next_plan_time);
   }
+}
+
+void Leader::ApplyPlan() {
+  if (history_.is_confirmed()) assigner_.ApplyPlan();
+  power_offs_.ApplyPlan();
+  boots_.ApplyPlan();
+  publisher_.PublishPlan();
+  if (history_.is_confirmed()) {
+    rack_monitor_.UpdateNodeRecords();
+    repairs_.ApplyPlan();
+    evacuations_.ApplyPlan();
+    unlisted_.ApplyPlan();
+  }
+  sleeps_.ApplyPlan();
 }
 
 Task<Result<>> Leader::CollectReports() {

@@ -9,6 +9,8 @@
 #include "controller/membership/gateway_registry.h"
 #include "controller/membership/heartbeat_service.h"
 #include "controller/membership/history_gate.h"
+#include "controller/membership/isolation_detector.h"
+#include "controller/membership/link_table.h"
 #include "controller/membership/node_service.h"
 #include "controller/membership/off_node_monitor.h"
 #include "controller/membership/rack_monitor.h"
@@ -62,6 +64,9 @@ class Leader {
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   void HandleProbe(ProbeLeaderRequest probe) { feature_level_.RecordStandby(probe.feature_level); }
   void HandleHeartbeat(GatewayHeartbeatRequest request, Reply<EmptyResponse> reply);
+  Result<ReportLinksResponse> HandleLinkReport(const ReportLinksRequest& request) {
+    return links_.HandleReport(request);
+  }
 
   // Completes when the volume serves requests.
   Future<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
@@ -124,6 +129,7 @@ class Leader {
   const PowerMeter& meter() const { return meter_; }
   const CapService& caps() const { return caps_; }
   const FeatureLevelTracker& feature_level() const { return feature_level_; }
+  const LinkTable& links() const { return links_; }
   const GatewayRegistry& gateways() const { return gateways_; }
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
@@ -144,6 +150,7 @@ class Leader {
 
   Task<Result<>> Load();
   Task<> RunControlLoop();
+  void ApplyPlan();
   Task<Result<>> CollectReports();
   Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last);
   Task<Result<>> EndPowerLimits(RestoreRequest request);
@@ -163,13 +170,15 @@ class Leader {
   HeartbeatService heartbeats_{environment_, events_, cluster_, planner_, prober_, publisher_};
   FailureDetector failure_detector_{environment_, cluster_, prober_};
   OffNodeMonitor off_nodes_{environment_, events_, cluster_, limits_, history_};
+  IsolationDetector isolation_{environment_, store_, events_, cluster_};
+  LinkTable links_{environment_, store_, events_, cluster_};
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   GatewayRegistry gateways_{environment_, store_};
   FeatureLevelTracker feature_level_{environment_, store_, events_, cluster_, history_, gateways_};
   EnergyLedger ledger_{environment_, store_, cluster_, planner_};
   PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_};
   Timeline timeline_{environment_, cluster_, limits_, meter_};
-  ManagerAssigner assigner_{environment_, store_, events_, cluster_, planner_, limits_};
+  ManagerAssigner assigner_{environment_, store_, events_, cluster_, planner_, limits_, links_};
   PowerOffSequencer power_offs_{environment_, cluster_, view_, prober_};
   BootSequencer boots_{environment_, store_, events_, cluster_, planner_, limits_, prober_, meter_};
   RepairScheduler repairs_{environment_, store_, events_, cluster_, planner_, limits_};

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "connectivity/link_monitor.h"
 #include "gateway/volume_session.h"
 #include "metadata/export_name.h"
 #include "metadata/records.h"
@@ -14,7 +15,10 @@ namespace {
 class SessionClient final : public VolumeClient {
  public:
   SessionClient(Runtime& runtime, MetadataStore& metadata, std::string gateway_name)
-      : runtime_(runtime),
+      : links_({.runtime = runtime,
+                .metadata = metadata,
+                .describe_sender = [this, gateway_name] { return DescribeGateway(gateway_name); }}),
+        runtime_(links_.runtime()),
         metadata_(metadata),
         watchdog_(runtime.clock),
         registry_(runtime, metadata, std::move(gateway_name)) {}
@@ -41,6 +45,14 @@ class SessionClient final : public VolumeClient {
   }
 
  private:
+  ReportLinksRequest DescribeGateway(const std::string& name) const {
+    ReportLinksRequest report{.gateway_name = name};
+    for (const auto& [id, session] : sessions_by_id_) {
+      if (!session.expired()) report.open_volumes.push_back(id);
+    }
+    return report;
+  }
+
   Task<Result<OpenedVolume>> OpenAtManager(ExportName name) {
     const auto session = co_await ResolveSession(name.volume_name);
     if (!session) co_return ForwardError(session);
@@ -104,6 +116,7 @@ class SessionClient final : public VolumeClient {
     return session;
   }
 
+  LinkMonitor links_;
   Runtime& runtime_;
   MetadataStore& metadata_;
   FailoverWatchdog watchdog_;

@@ -46,6 +46,10 @@ enum class Method : uint8_t {
   kRequestHeartbeat = 49,
   kGatewayHeartbeat = 50,
   kProbeLeader = 51,
+
+  // rpc/link_messages.h.
+  kReportLinks = 56,
+  kProbeLinks = 57,
 };
 
 inline constexpr size_t kMethodLimit = 64;

@@ -28,6 +28,8 @@ class Future {
   explicit Future(boost::intrusive_ptr<FutureState<T>> state) : state_(std::move(state)) {}
 
   bool is_ready() const { return state_->value.has_value(); }
+  // Requires is_ready(). The value is in its moved-from state once the future was awaited.
+  const T& PeekValue() const { return *state_->value; }
   // Notified when the future becomes ready. Use it with Clock::WaitUntil.
   WaitQueue& completed() const { return state_->completed; }
 

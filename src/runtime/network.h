@@ -66,7 +66,8 @@ class Network {
   // Null stops serving.
   virtual void SetHandler(RequestHandler* handler) = 0;
   // Sends `request` without retries; never runs a handler inline. Fails with kUnavailable if the
-  // connection is refused or reset, and with kTimeout up to 50 ms after `timeout`.
+  // connection is refused or reset, and with kTimeout up to 50 ms after `timeout`, or earlier
+  // if the host is unreachable.
   virtual Future<Result<MessagePtr>> Call(PeerId peer, MethodId method, MessagePtr request,
                                           MessageDecoder response_decoder, Duration timeout) = 0;
 };

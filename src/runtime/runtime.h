@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string_view>
 
 #include "base/random.h"
@@ -34,7 +35,13 @@ struct Runtime {
   Storage& storage;
   Random& random;
   Probes& probes;
-  MemoryBudget memory{};
+  std::shared_ptr<MemoryBudget> shared_memory_budget = std::make_shared<MemoryBudget>();
+  MemoryBudget& memory = *shared_memory_budget;
+
+  // The result shares everything else with this runtime.
+  Runtime WithNetwork(Network& other) const {
+    return {clock, model_clock, other, storage, random, probes, shared_memory_budget};
+  }
 };
 
 }  // namespace spindown

@@ -91,6 +91,7 @@ Task<> Election::RenewTerm(WaitQueue& term_ended) {
                                  .puts = {{kRenewalKey, ""}}});
   if (HasError(renewed, ErrorCode::kConflict)) term_ended.NotifyAll();
   if (!renewed) co_return;
+  if (!IsRecentlyRenewed()) renewed_since_ = runtime_.clock.GetTime();
   renewal_time_ = std::max(renewal_time_, start_time);
   if (*renewed < position_.renewal_revision) co_return;
   ++renewal_count_;
@@ -104,6 +105,10 @@ Task<> Election::RenewTerm(WaitQueue& term_ended) {
 
 bool Election::IsRecentlyRenewed() const {
   return runtime_.clock.GetTime() - renewal_time_ < timeout_;
+}
+
+Duration Election::GetRenewedDuration() const {
+  return IsRecentlyRenewed() ? runtime_.clock.GetTime() - renewed_since_ : Duration();
 }
 
 Task<bool> Election::ReadLeader() {
@@ -144,7 +149,7 @@ Task<bool> Election::ClaimTerm(Revision renewal_revision) {
     record.past_terms.erase(record.past_terms.begin());
   }
   const std::string key = MakeKey<LeaderRecord>("");
-  renewal_time_ = runtime_.clock.GetTime();
+  renewal_time_ = renewed_since_ = runtime_.clock.GetTime();
   const Result<Revision> revision =
       co_await metadata_.Commit({.comparisons = {{key, leader_.revision},
                                                  {kRenewalKey, renewal_revision},

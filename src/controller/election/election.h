@@ -28,6 +28,8 @@ class Election {
   const Stored<LeaderRecord>& leader() const { return leader_; }
   // False while the store is unreachable, and after a pause of this process.
   bool IsRecentlyRenewed() const;
+  // For how long IsRecentlyRenewed has been true without interruption.
+  Duration GetRenewedDuration() const;
   // A renewal of this term that follows every commit, except those of about the last second.
   const TermPosition& position() const { return position_; }
   // Why no controller may lead: the store has a RollbackRecord. Otherwise empty.
@@ -55,6 +57,7 @@ class Election {
   TimePoint position_time_;
   Revision renewal_count_ = 0;  // Since `position_`.
   std::string refusal_;
+  TimePoint renewed_since_;
   TimePoint renewal_time_;
   TimePoint leader_activity_time_;  // Of the last observed election, renewal or answer.
   int backoff_factor_ = 1;

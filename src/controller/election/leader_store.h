@@ -26,6 +26,7 @@ class LeaderStore {
   // from blocking during an outage, and a deposed leader from commanding a BMC.
   Task<Result<>> ConfirmTerm();
   bool IsTermConfirmed() const { return election_.IsRecentlyRenewed(); }
+  Duration GetConfirmedDuration() const { return election_.GetRenewedDuration(); }
   const LeaderRecord& leader() const { return election_.leader().record; }
   uint64_t term() const { return leader().term; }
   const TermPosition& position() const { return election_.position(); }

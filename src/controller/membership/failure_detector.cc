@@ -97,11 +97,11 @@ Task<> FailureDetector::ProbeNode(NodeEntry& node) {
   probed_nodes_.erase(node.id());
   if (HasError(response, ErrorCode::kUnavailable) &&
       node.lifecycle.heartbeat_time() == heartbeat_time) {
-    co_await ConfirmFailure(node, "the node process refuses connections");
+    co_await ConfirmFailure(node, "the node process refuses connections", /*is_timeout=*/false);
   }
 }
 
-Task<> FailureDetector::ConfirmFailure(NodeEntry& node, const char* reason) {
+Task<> FailureDetector::ConfirmFailure(NodeEntry& node, const char* reason, bool is_timeout) {
   if (!confirming_nodes_.insert(node.id()).second) co_return;
   const TimePoint heartbeat_time = node.lifecycle.heartbeat_time();
   if (node.power_state() == NodePowerState::kDraining) {
@@ -111,7 +111,7 @@ Task<> FailureDetector::ConfirmFailure(NodeEntry& node, const char* reason) {
   confirming_nodes_.erase(node.id());
   if (!node.is_running() || node.lifecycle.heartbeat_time() != heartbeat_time) co_return;
   environment_.probes().RecordHit("controller.node_failed");
-  node.lifecycle.MarkFailed(reason);
+  node.lifecycle.MarkFailed(reason, is_timeout);
 }
 
 }  // namespace spindown

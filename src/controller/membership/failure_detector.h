@@ -30,7 +30,7 @@ class FailureDetector {
   Task<> AnnounceTerm(const NodeEntry& node, TermAnnouncement& announcement);
   Task<> MonitorHeartbeats();
   Task<> ProbeNode(NodeEntry& node);
-  Task<> ConfirmFailure(NodeEntry& node, const char* reason);
+  Task<> ConfirmFailure(NodeEntry& node, const char* reason, bool is_timeout = true);
 
   const LeaderEnvironment& environment_;
   ClusterState& cluster_;

@@ -22,10 +22,13 @@ bool IsBmcUnusable(const NodeEntry& node) { return node.is_bmc_silent || !node.r
 
 // If most running servers have a silent BMC too, the silence is no evidence about any one server.
 bool IsManagementNetworkDown(const ClusterState& cluster) {
+  const bool is_any_running = std::ranges::any_of(
+      cluster.nodes(), [](const auto& entry) { return entry.second.is_running(); });
   size_t bmc_count = 0;
   size_t silent_count = 0;
   for (const auto& [id, node] : cluster.nodes()) {
-    if (!node.is_running() || node.record().bmc_url.empty()) continue;
+    const bool may_run = is_any_running ? node.is_running() : node.lifecycle.IsSilent();
+    if (!may_run || node.record().bmc_url.empty()) continue;
     ++bmc_count;
     if (node.is_bmc_silent) ++silent_count;
   }

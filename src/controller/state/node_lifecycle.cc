@@ -17,6 +17,11 @@ std::optional<BmcPowerState> NodeLifecycle::GetBmcPowerState() const {
   return reading_time_ < min_reading_time_ ? std::nullopt : bmc_power_state_;
 }
 
+bool NodeLifecycle::IsSilent() const {
+  return state() == NodePowerState::kFailed && has_timed_out_ && !pending_boot_ &&
+         GetBmcPowerState().value_or(BmcPowerState::kOn) == BmcPowerState::kOn;
+}
+
 bool NodeLifecycle::HasBootEnded(BootId boot_id) const {
   return boot_id != node_.record.boot_id || node_.record.power_state == NodePowerState::kOff ||
          (pending_boot_ && boot_id <= pending_boot_->ignored_boot_id);
@@ -49,6 +54,7 @@ void NodeLifecycle::RecordBmcPowerState(std::optional<BmcPowerState> state,
 bool NodeLifecycle::RecordHeartbeat(BootId boot_id) {
   const bool is_first = std::exchange(heartbeat_boot_id_, boot_id) != boot_id;
   heartbeat_time_ = clock_.GetTime();
+  if (is_first || !is_running()) running_since_ = heartbeat_time_;
   if (is_running()) return is_first;
   if (state() == NodePowerState::kFailed ||
       (pending_boot_ && pending_boot_->ignored_boot_id != 0)) {
@@ -63,7 +69,8 @@ void NodeLifecycle::RecordReport() {
   if (!std::exchange(report_time_, heartbeat_time_)) changed_.Set();
 }
 
-void NodeLifecycle::MarkFailed(std::string reason) {
+void NodeLifecycle::MarkFailed(std::string reason, bool is_timeout) {
+  has_timed_out_ = is_timeout;
   SetState(NodePowerState::kFailed, std::move(reason));
 }
 

@@ -41,6 +41,10 @@ class NodeLifecycle {
   // 0 before the first heartbeat of this term.
   BootId heartbeat_boot_id() const { return heartbeat_boot_id_; }
   TimePoint heartbeat_time() const { return heartbeat_time_; }
+  // Of the first heartbeat since the node last booted or failed, or else of the election.
+  TimePoint running_since() const { return running_since_; }
+  // True if it has failed by a timeout alone, so that it may still run.
+  bool IsSilent() const;
   // Of the last report of the current boot.
   std::optional<TimePoint> report_time() const { return report_time_; }
   // After the last failure or restart.
@@ -59,7 +63,7 @@ class NodeLifecycle {
   bool RecordHeartbeat(BootId boot_id);
   // The last heartbeat carried a report.
   void RecordReport();
-  void MarkFailed(std::string reason);
+  void MarkFailed(std::string reason, bool is_timeout = false);
 
   // Precedes the commit of kDraining, whose transition gets `reason`.
   void SetDrainReason(std::string reason) { state_reason_ = std::move(reason); }
@@ -90,6 +94,8 @@ class NodeLifecycle {
   std::string state_reason_;
   BootId heartbeat_boot_id_ = 0;
   TimePoint heartbeat_time_ = clock_.GetTime();
+  TimePoint running_since_ = clock_.GetTime();
+  bool has_timed_out_ = false;
   std::optional<TimePoint> report_time_;
   std::optional<TimePoint> rejoin_time_;
   std::optional<PendingBoot> pending_boot_;

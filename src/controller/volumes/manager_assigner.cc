@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "controller/volumes/manager_router.h"
+
 namespace spindown {
 namespace {
 
@@ -94,18 +96,23 @@ size_t ManagerAssigner::CountRecoveries() const {
 std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   std::vector<Assignment> assignments;
   has_deferred_assignments_ = false;
+  ManagerRouter router(cluster_, planner_, links_);
   for (const auto& [id, volume] : cluster_.volumes()) {
     if (!volume.record().adopted_homes.empty()) continue;
-    const NodeId target_id = planner_.plan().volumes.at(id).manager;
+    const NodeId target_id = router.SelectManager(volume, planner_.plan().volumes.at(id).manager);
     const bool is_manager_healthy = cluster_.HasRunningManager(volume) &&
                                     volume.observation.report.phase != ManagerPhase::kStopped;
     if (is_manager_healthy && target_id == volume.epoch.manager) continue;
     const NodeEntry* const target = cluster_.FindNode(target_id);
     if (target == nullptr || target->power_state() != NodePowerState::kOn) continue;
     if (!target->is_known_to_peers) continue;
-    if (is_manager_healthy && IsHandoverPremature(volume, *target)) continue;
+    const bool is_cut_off = router.CountUnreachableDependencies(volume, volume.epoch.manager) >
+                            router.CountUnreachableDependencies(volume, target_id);
+    if (is_manager_healthy && !is_cut_off && IsHandoverPremature(volume, *target)) continue;
     has_deferred_assignments_ = true;
-    const std::string_view failover_cause = FindFailoverCause(volume);
+    const std::string_view failover_cause = is_manager_healthy && is_cut_off
+                                                ? "a link of the previous node is broken"
+                                                : FindFailoverCause(volume);
     const bool is_failover = !failover_cause.empty();
     const std::string_view cause = is_failover ? failover_cause : AdmitHandover(volume, target_id);
     if (cause.empty()) continue;

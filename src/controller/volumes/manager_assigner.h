@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/election/leader_store.h"
+#include "controller/membership/link_table.h"
 #include "controller/state/cluster_state.h"
 #include "controller/state/leader_environment.h"
 #include "controller/state/planner.h"
@@ -19,13 +20,15 @@ namespace spindown {
 class ManagerAssigner {
  public:
   ManagerAssigner(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
-                  ClusterState& cluster, const Planner& planner, const PowerLimits& limits)
+                  ClusterState& cluster, const Planner& planner, const PowerLimits& limits,
+                  const LinkTable& links)
       : environment_(environment),
         store_(store),
         events_(events),
         cluster_(cluster),
         planner_(planner),
-        limits_(limits) {}
+        limits_(limits),
+        links_(links) {}
 
   void ApplyPlan();
   // Held while epochs are written. Deleting a volume takes it, so that no epoch outlives a volume.
@@ -59,6 +62,7 @@ class ManagerAssigner {
   ClusterState& cluster_;
   const Planner& planner_;
   const PowerLimits& limits_;
+  const LinkTable& links_;
   std::map<VolumeId, AssignmentHistory> recent_assignments_;
   TimePoint handover_window_end_;
   uint32_t window_handover_count_ = 0;

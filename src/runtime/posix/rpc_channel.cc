@@ -11,6 +11,13 @@ constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kStallTimeout = 3s;
 constexpr Duration kIdleTimeout = 60s;
 constexpr uint64_t kMaxQueuedRequestSize = 256 * kMiB;
+constexpr Duration kUnreachableDelay = 100ms;
+
+// The controller takes kUnavailable as evidence of a lost process, and may then reset its server.
+Error ToCallError(const Error& error) {
+  return {error.code == ErrorCode::kTimeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+          error.message};
+}
 
 }  // namespace
 
@@ -128,8 +135,10 @@ void RemoteChannel::SendRequest(Request request) {
 Task<> RemoteChannel::RunConnection() {
   Result<std::unique_ptr<ByteStream>> stream = co_await Connect();
   if (!stream) {
+    // A missing route fails at once, and callers repeat a call that timed out without a delay.
+    if (HasError(stream, ErrorCode::kTimeout)) co_await loop_.clock().SleepFor(kUnreachableDelay);
     unsent_requests_.clear();
-    FailAllCalls({ErrorCode::kUnavailable, stream.error().message});
+    FailAllCalls(ToCallError(stream.error()));
     co_return;
   }
   stream_ = *std::move(stream);
@@ -140,7 +149,7 @@ Task<> RemoteChannel::RunConnection() {
   const Error error = co_await ReadResponses();
   idle_timer_.CancelAll();
   stream_.reset();
-  FailAllCalls({ErrorCode::kUnavailable, error.message});
+  FailAllCalls(ToCallError(error));
 }
 
 Task<Result<std::unique_ptr<ByteStream>>> RemoteChannel::Connect() {

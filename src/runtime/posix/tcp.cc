@@ -156,7 +156,10 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::strin
   if (!peer) co_return ForwardError(peer);
   Connector connector(loop, timeout);
   if (const error_code error = co_await connector.ConnectToHost(*peer)) {
-    const bool is_timeout = error == boost::asio::error::timed_out;
+    // None of these errors shows that the peer's process is gone.
+    const bool is_timeout = error == boost::asio::error::timed_out ||
+                            error == boost::asio::error::host_unreachable ||
+                            error == boost::asio::error::network_unreachable;
     co_return MakeError(is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
                         "cannot connect to {}: {}", address, error.message());
   }

@@ -19,7 +19,9 @@ constexpr size_t kHeaderBufferSize = 2 * kKiB;
 Result<size_t> CheckTransfer(ssize_t size) {
   if (size >= 0) return size;
   if (errno == EAGAIN || errno == EINTR) return 0;
-  return MakeError(ErrorCode::kUnavailable, "{}", std::generic_category().message(errno));
+  const bool is_timeout = errno == ETIMEDOUT || errno == EHOSTUNREACH || errno == ENETUNREACH;
+  return MakeError(is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{}",
+                   std::generic_category().message(errno));
 }
 
 }  // namespace

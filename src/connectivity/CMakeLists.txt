@@ -1,0 +1,1 @@
+spindown_add_module(connectivity DEPENDS spindown_metadata spindown_rpc)

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "connectivity/sampling_network.h"
+#include "metadata/metadata_store.h"
+
+namespace spindown {
+
+// Forwards to another MetadataStore, and calls `report_failure` after each transport error.
+class MonitoredStore final : public MetadataStore {
+ public:
+  MonitoredStore(MetadataStore& store, std::function<void()> report_failure)
+      : store_(store), report_failure_(std::move(report_failure)) {}
+
+  Task<Result<KeyValue>> Get(std::string key) override {
+    return MonitorOperation(store_.Get(std::move(key)));
+  }
+  Task<Result<KeyValue>> GetConfirmed(std::string key) override {
+    return MonitorOperation(store_.GetConfirmed(std::move(key)));
+  }
+  Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
+    return MonitorOperation(store_.List(std::move(prefix)));
+  }
+  Task<Result<Revision>> Commit(Transaction transaction) override {
+    return MonitorOperation(store_.Commit(std::move(transaction)));
+  }
+
+ private:
+  template <typename T>
+  Task<Result<T>> MonitorOperation(Task<Result<T>> operation) {
+    Result<T> result = co_await operation;
+    if (IsTransportError(result)) report_failure_();
+    co_return result;
+  }
+
+  MetadataStore& store_;
+  std::function<void()> report_failure_;
+};
+
+}  // namespace spindown

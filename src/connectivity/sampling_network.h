@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "runtime/network.h"
+
+namespace spindown {
+
+// True if `result` shows that no answer arrived, as opposed to an error from the peer.
+template <typename T>
+bool IsTransportError(const Result<T>& result) {
+  return HasError(result, ErrorCode::kTimeout) || HasError(result, ErrorCode::kUnavailable);
+}
+
+// Forwards to another Network, and keeps one call to each peer as a sample. It sends nothing
+// itself.
+class SamplingNetwork final : public Network {
+ public:
+  explicit SamplingNetwork(Network& network) : network_(network) {}
+
+  const std::string& GetLocalAddress() const override { return network_.GetLocalAddress(); }
+  PeerId ResolvePeer(std::string_view address) override;
+  void SetHandler(RequestHandler* handler) override { network_.SetHandler(handler); }
+  // Requires a `peer` from this object's ResolvePeer.
+  Future<Result<MessagePtr>> Call(PeerId peer, MethodId method, MessagePtr request,
+                                  MessageDecoder response_decoder, Duration timeout) override;
+
+  // Returns the peers whose sample has failed, or was already pending at the previous call.
+  std::vector<std::string> TakeSuspectedAddresses();
+  bool has_samples() const { return !samples_.empty(); }
+  WaitQueue& sample_added() { return sample_added_; }
+
+ private:
+  struct Sample {
+    size_t peer_index = 0;
+    Future<Result<MessagePtr>> response;
+    bool is_overdue = false;
+  };
+
+  Network& network_;
+  // Both are indexed by PeerId.
+  std::vector<std::string> addresses_;
+  std::vector<bool> is_sampled_;
+  std::vector<Sample> samples_;
+  WaitQueue sample_added_;
+};
+
+}  // namespace spindown

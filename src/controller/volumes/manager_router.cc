@@ -1,0 +1,108 @@
+#include "controller/volumes/manager_router.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "controller/volumes/volume_status.h"
+
+namespace spindown {
+
+ManagerRouter::ManagerRouter(const ClusterState& cluster, const Planner& planner,
+                             const LinkTable& links)
+    : cluster_(cluster), planner_(planner), links_(links) {
+  if (links.reports().empty()) return;
+  const FailureDomainMap& domains = cluster.domains();
+  for (const auto& [name, report] : links.reports()) {
+    if (report.node != 0) continue;
+    Gateway& gateway = gateways_.emplace_back(report);
+    for (const NodeId id : report.unreachable_nodes) {
+      gateway.suspected_domains.insert(domains.GetDomain(id));
+    }
+  }
+  std::vector<NodeId> loggers;
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (node.power_state() == NodePowerState::kOn && !node.record().is_evacuating) {
+      loggers.push_back(id);
+    }
+  }
+  for (const auto& [id, node] : cluster.nodes()) {
+    const std::set<NodeId>& disconnected = links.GetDisconnectedNodes(id);
+    if (disconnected.empty()) continue;
+    std::vector<NodeId> reachable_loggers;
+    std::ranges::set_difference(loggers, disconnected, std::back_inserter(reachable_loggers));
+    if (!domains.SpansTwoDomains(reachable_loggers)) nodes_without_log_pair_.insert(id);
+  }
+}
+
+NodeId ManagerRouter::SelectManager(const VolumeEntry& volume, NodeId planned_node) {
+  if (links_.reports().empty()) return planned_node;
+  const auto is_on = [](const NodeEntry* node) {
+    return node != nullptr && node->power_state() == NodePowerState::kOn && node->is_known_to_peers;
+  };
+  for (const NodeId id : {planned_node, volume.epoch.manager}) {
+    const NodeEntry* const node = cluster_.FindNode(id);
+    if (is_on(node) && !IsSuspected(volume, *node) &&
+        CountUnreachableDependencies(volume, id) == 0) {
+      return id;
+    }
+  }
+  std::optional<std::tuple<size_t, bool, bool, bool, uint32_t, NodeId>> best;
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (!is_on(&node)) continue;
+    const std::tuple cost(CountUnreachableDependencies(volume, id), IsSuspected(volume, node),
+                          id != volume.epoch.manager, !planner_.ShouldBePowered(id),
+                          node.manager_count + added_manager_counts_[id], id);
+    if (!best || cost < *best) best = cost;
+  }
+  if (!best) return planned_node;
+  const NodeId selected = std::get<5>(*best);
+  ++added_manager_counts_[selected];
+  return selected;
+}
+
+size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, NodeId node) const {
+  size_t count = std::ranges::count_if(gateways_, [&](const Gateway& gateway) {
+    return gateway.report.unreachable_nodes.contains(node) &&
+           gateway.report.volumes.contains(volume.id());
+  });
+  // Without one of the others, no gateway is served.
+  const size_t weight = gateways_.size() + 1;
+  if (links_.IsMetadataUnreachable(node)) count += weight;
+  const std::set<NodeId>& disconnected = links_.GetDisconnectedNodes(node);
+  if (disconnected.empty()) return count;
+  if (nodes_without_log_pair_.contains(node)) count += weight;
+
+  const auto is_disconnected = [&](const auto& copy) {
+    return disconnected.contains(copy.disk.node);
+  };
+  const auto is_run_unreachable = [&](const RunState& run) {
+    return std::ranges::any_of(run.homes, is_disconnected) &&
+           std::ranges::none_of(run.homes, [&](const HomeRecord& home) {
+             return !is_disconnected(home) && IsIntact(cluster_, home);
+           });
+  };
+  const auto is_stream_unreachable = [&](const StreamRecord& stream) {
+    return std::ranges::any_of(stream.members, is_disconnected) &&
+           std::ranges::none_of(stream.members, [&](const StreamMember& member) {
+             return !is_disconnected(member) && cluster_.IsDiskReachable(member.disk) &&
+                    (stream.end_index ||
+                     cluster_.nodes().at(member.disk.node).record().boot_id == member.boot_id);
+           });
+  };
+  const VolumeState& state = volume.observation.state;
+  if (std::ranges::any_of(state.runs, is_run_unreachable)) count += weight;
+  if (std::ranges::any_of(state.streams, is_stream_unreachable)) count += weight;
+  return count;
+}
+
+// A gateway reports the other nodes of a rack only a few seconds after the first.
+bool ManagerRouter::IsSuspected(const VolumeEntry& volume, const NodeEntry& node) const {
+  if (node.id() == volume.epoch.manager) return false;
+  return node.observation.is_partitioned ||
+         std::ranges::any_of(gateways_, [&](const Gateway& gateway) {
+           return gateway.suspected_domains.contains(cluster_.domains().GetDomain(node.id())) &&
+                  gateway.report.volumes.contains(volume.id());
+         });
+}
+
+}  // namespace spindown
