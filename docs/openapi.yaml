@@ -765,7 +765,7 @@ components:
       type: object
       additionalProperties: false
       required: [nodes, gateways, volumes, etcd_members, power, repair, scrub, single_rack,
-                 capacity, policy, feature_level, outdated_members, leader_url]
+                 capacity, policy, feature_level, outdated_members, leader_url, broken_links]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
@@ -778,6 +778,18 @@ components:
         capacity: {$ref: "#/components/schemas/Capacity"}
         policy: {$ref: "#/components/schemas/PolicyName"}
         feature_level: {type: integer, description: The level that every member supports.}
+        broken_links:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [source, targets]
+            properties:
+              source: {type: string, description: 'A node, or "gateway NAME".'}
+              targets:
+                type: array
+                items: {type: string}
+                description: 'The running nodes that it cannot reach, and "etcd".'
         outdated_members:
           type: array
           items: {type: string}

@@ -100,6 +100,15 @@ std::string FormatEtcdHealth(const ApiJson& members) {
                      fmt::join(unhealthy_urls, ", "));
 }
 
+std::string FormatBrokenLinks(const ApiJson& links) {
+  if (links.empty()) return "none";
+  const ApiJson& link = *std::ranges::max_element(
+      links, {}, [](const ApiJson& entry) { return entry.at("targets").size(); });
+  return fmt::format(
+      "{} cannot reach {}{}", FormatValue(link.at("source")), FormatShortList(link.at("targets")),
+      links.size() > 1 ? fmt::format("; --json lists {} more sources", links.size() - 1) : "");
+}
+
 bool IsNodeUnhealthy(const ApiJson& node) {
   return node.at("power_state") == "failed" ||
          std::ranges::any_of(node.at("disks"),
@@ -143,6 +152,7 @@ void PrintStatusSection(const ApiJson& status, const StatusSection& section) {
 void PrintStatus(const ApiJson& status) {
   fmt::print("{}", FormatFields(status, {{"Leader", "leader_url"},
                                          {"etcd members", "etcd_members", FormatEtcdHealth},
+                                         {"Broken links", "broken_links", FormatBrokenLinks},
                                          {"Feature level", "feature_level"},
                                          {"Not upgraded", "outdated_members", FormatShortList},
                                          {"Power policy", "policy"},

@@ -44,6 +44,14 @@ ApiJson DescribeGateways(const GatewayRegistry& registry) {
   return gateways;
 }
 
+ApiJson DescribeBrokenLinks(const LinkTable& table) {
+  ApiJson links = ApiJson::array();
+  for (const auto& [name, report] : table.reports()) {
+    links.push_back({{"source", name}, {"targets", report.ListTargets()}});
+  }
+  return links;
+}
+
 ApiJson SummarizeRepairs(const ApiJson& volumes) {
   uint32_t degraded_count = 0;
   uint32_t migrating_count = 0;
@@ -90,6 +98,7 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"gateways", DescribeGateways(leader.gateways())},
                     {"volumes", nullptr},
                     {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
+                    {"broken_links", DescribeBrokenLinks(leader.links())},
                     {"power", DescribePower(leader)},
                     {"repair", nullptr},
                     {"scrub", DescribeScrub(GetScrubStatus(leader.view()))},
