@@ -21,7 +21,7 @@ PolicyKind GetPolicyKind(std::string_view name) {
 
 // A node that release 0.1.0 started last has stored no DeviceInfo, so the settings describe it.
 const DeviceInfo& GetDeviceInfo(const NodeRecord& record, uint32_t index,
-                                const DeviceInfo& configured_device) {
+                                const DeviceInfo& configured_device [[clang::lifetimebound]]) {
   return index < record.devices.size() ? record.devices[index] : configured_device;
 }
 
@@ -142,7 +142,7 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
 
   volume.age += model.elapsed;
   volume.history.Observe({model.wall_time, model.elapsed, read_count, home_read_count,
-                          stalled_count, model.disk_costs.max_spin_up_time});
+                          stalled_count, model.disk_costs.max_spin_up_time, model.is_busy});
   volume.read_rate.AddSample(read_count, model.elapsed);
   volume.home_read_rate.AddSample(home_read_count, model.elapsed);
   const uint64_t write_count = get_increment(&VolumeCounters::write_count);
@@ -179,8 +179,9 @@ void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
     if (report.pending_bytes == 0) continue;
     disk.pending_bytes += report.pending_bytes;
     disk.pending_age = std::max(disk.pending_age, report.pending_age);
-    if (observed.report.backlog_fraction > kParameters.reclaim.urgent_backlog_fraction)
+    if (observed.report.backlog_fraction > kParameters.reclaim.urgent_backlog_fraction) {
       disk.is_backlog_urgent = true;
+    }
   }
 }
 
@@ -226,7 +227,7 @@ PowerCosts NodeModel::GetMaxPowerCosts() const {
 ClusterModel::ClusterModel(const Config& cluster_config)
     : config(cluster_config),
       kind(GetPolicyKind(config.policy.name)),
-      stall_budget(config.policy.target_percentile, 15min) {}
+      stall_budget(config.policy.target_percentile, config.policy.target_window) {}
 
 void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
   if (!cluster.nodes.empty()) nodes.resize(cluster.nodes.rbegin()->first + 1);
@@ -262,6 +263,9 @@ void ClusterModel::Observe(const ClusterObservation& cluster,
   TrackStartTime(cap.has_value(), cap_start_time);
 
   for (NodeModel& node : nodes) ResetNode(*this, node);
+  const auto steady_count = std::ranges::count_if(
+      volumes, [](const auto& entry) { return entry.second.history.IsAlmostSteady(); });
+  is_busy = steady_count > std::max(1.0, kParameters.history.busy_cluster_share * volumes.size());
   StallBudget::Sample total{.elapsed = elapsed, .wall_time = wall_time, .has_cap = cap.has_value()};
   double written_byte_rate = 0;
   for (auto& [id, volume] : volumes) {

@@ -139,6 +139,7 @@ struct ClusterModel {
   bool has_observed = false;
   Duration elapsed{};  // Since the previous plan.
   std::optional<TimePoint> cap_start_time;
+  bool is_busy = false;      // Many volumes are being read steadily.
   double log_fill_rate = 0;  // Logs per second.
   std::optional<TimePoint> last_residency_time;
   StallBudget stall_budget;

@@ -28,6 +28,8 @@ struct PolicyParameters {
     double prior_start_count = 2;
     // A start with fewer reads within a spin-up time is gradual, and stalls too few to count.
     uint64_t min_start_read_count = 4;
+    // Starts are counted separately while more than this share of the volumes is read steadily.
+    double busy_cluster_share = 0.25;
     // Assumed for a time of day that has not been observed yet: a start every two days, at this
     // share of the volume's peak read rate.
     Duration unknown_start_interval = 48h;
@@ -41,8 +43,8 @@ struct PolicyParameters {
   } history;
 
   struct Schedule {
-    Duration lead_time = 10min;
-    Duration suspension_delay = 45min;
+    Duration lead_time = 2min;
+    Duration suspension_delay = 20min;
     int64_t continuous_percent = 80;
     bool needs_recurrence = true;
   } schedule;
@@ -90,19 +92,26 @@ struct PolicyParameters {
     // The allowance is forecast from the successors of past windows with a similar one. The width
     // is the standard deviation of the similarity, in the natural logarithm of their ratio.
     size_t past_window_count = 288;
-    double similarity_width = 1;
+    double similarity_width = 0.5;
     double rate_noise_factor = 1.25;
     // The share of the windows that may miss the target. Each window earns it as credit, and each
     // whole unit of credit multiplies the planned probability of a violation.
     double credit_per_window = 0.01;
-    double violation_rate_without_credit = 0.0006;
-    double violation_rate_growth = 3;
+    double violation_rate_with_one_credit = 0.003;
+    double violation_rate_growth = 4;
+    // Without credit, the next violation misses the target, so each missing unit divides it by
+    // more.
+    double violation_rate_backoff = 12;
     double min_violation_credit = -1;
     double max_violation_credit = 3.99;
     // Keeping a server powered, and its share of the shed reserve, costs this many spinning disks.
     double server_risk_factor = 15;
     // A candidate keeps sleeping up to this multiple of the risk at which one may start to.
     double hysteresis = 1.5;
+    // A sleeping candidate is ranked as if it saved this multiple of its watts.
+    double rank_hysteresis = 2;
+    // A wake costs its stalls to this power.
+    double wake_size_exponent = 3;
   } stalls;
 
   struct Cycles {

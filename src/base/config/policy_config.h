@@ -11,6 +11,7 @@ struct PolicyConfig {
   std::string name = "adaptive";
   double target_percentile = 99;
   Duration target_latency = 20ms;
+  Duration target_window = 15min;
   double max_disk_cycles_per_day = 12;
   Duration reclaim_interval = 150min;
   uint32_t shed_reserve_percent = 30;
@@ -38,6 +39,9 @@ struct PolicyConfig {
                         "Percentage of reads that must complete within policy.target_latency_ms.");
     visitor.VisitDuration("policy.target_latency_ms", target_latency, {1ms, 10min},
                           "Read latency target.");
+    visitor.VisitDuration(
+        "policy.target_window_seconds", target_window, {15min, 24h},
+        "Period over which the read latency target must hold. A longer one lets more disks sleep.");
     visitor.VisitNumber("policy.max_disk_cycles_per_day", max_disk_cycles_per_day, {4, 1e6},
                         "Start/stop budget of a disk under the adaptive policy.");
     visitor.VisitDuration("policy.reclaim_interval_seconds", reclaim_interval, {1s, 168h},

@@ -29,8 +29,9 @@ double GetMaxDisplacedReadRate(const ClusterModel& model, const NodeModel& starv
 
 void TrackWait(const ClusterModel& model, const NodeModel& node, ExchangePlan& result) {
   const bool can_boot = model.cap && node.is_usable && !node.is_running_or_draining();
-  if (can_boot && model.GetDemand(node) == NodeDemand::kRequest)
+  if (can_boot && model.GetDemand(node) == NodeDemand::kRequest) {
     result.waits[node.id].last_time = model.time;
+  }
   const bool is_awaited = can_boot && model.IsWithin(result.waits[node.id].last_time,
                                                      kParameters.exchanges.max_report_gap);
   if (is_awaited) result.demands.Raise(node.id, NodeDemand::kRequest);
@@ -55,8 +56,9 @@ bool IsFinished(const ClusterModel& model, const CapExchange& exchange,
 const NodeModel* FindStarvedNode(const ClusterModel& model, const ExchangePlan& result) {
   std::vector<const NodeModel*> awaited;
   for (const NodeModel& node : model.nodes) {
-    if (result.waits[node.id].start_time && !node.is_starting_or_running())
+    if (result.waits[node.id].start_time && !node.is_starting_or_running()) {
       awaited.push_back(&node);
+    }
   }
   if (awaited.empty()) return nullptr;
   const Duration max_wait_time =

@@ -30,8 +30,10 @@ NodeTable<bool> FindSheddableNodes(const ClusterModel& model) {
     can_shed[node.id] = IsDrained(model, node) && model.GetDemand(node) < NodeDemand::kCore;
   }
   for (const auto& [id, volume] : model.volumes) {
-    if (model.IsAwake(volume) || volume.history.idle_time() >= kParameters.reserve.recent_read_time)
+    if (model.IsAwake(volume) ||
+        volume.history.idle_time() >= kParameters.reserve.recent_read_time) {
       continue;
+    }
     VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
       can_shed[disk.id.node] = false;
     });

@@ -37,13 +37,17 @@ class RateEstimator {
   explicit RateEstimator(Duration time_constant) : time_constant_(time_constant) {}
 
   void AddSample(uint64_t count, Duration elapsed) {
-    per_second_ = (per_second_ * GetDecayFactor(elapsed, time_constant_)) +
-                  (static_cast<double>(count) / ToSeconds(time_constant_));
+    const double decay = GetDecayFactor(elapsed, time_constant_);
+    // The events of a long interval are spread over it, or they would overstate the rate.
+    const double weight = elapsed > kMaxShortInterval ? (1 - decay) / ToSeconds(elapsed)
+                                                      : 1 / ToSeconds(time_constant_);
+    per_second_ = (per_second_ * decay) + (static_cast<double>(count) * weight);
     if (per_second_ < kNegligibleRate) per_second_ = 0;
   }
   double per_second() const { return per_second_; }
 
  private:
+  static constexpr Duration kMaxShortInterval = 10s;
   static constexpr double kNegligibleRate = 1e-9;
 
   Duration time_constant_;

@@ -16,6 +16,7 @@ constexpr char kSavedFormatVersion = 3;
 
 void ReadHistory::Observe(const Sample& sample) {
   spin_up_time_ = sample.spin_up_time;
+  is_cluster_busy_ = sample.is_cluster_busy;
   UpdateAverages(sample);
   idle_time_ = sample.read_count > 0 ? 0s : idle_time_ + sample.elapsed;
   episode_idle_time_ += sample.elapsed;
@@ -30,6 +31,8 @@ void ReadHistory::Observe(const Sample& sample) {
       const auto size = static_cast<double>(episode_->early_read_count);
       burst_sizes_.sum += size;
       burst_sizes_.square_sum += size * size;
+    } else if (!IsSteady()) {
+      RecordStart();
     }
     episode_.reset();
   }
@@ -56,6 +59,11 @@ void ReadHistory::Restore(const std::string& saved) {
   schedule_.RestoreLevels(decoded->levels);
 }
 
+bool ReadHistory::IsAlmostSteady() const {
+  return episode_ && episode_idle_time_ < 2min &&
+         episode_->active_minute_count + 1 >= kParameters.history.steady_minute_count;
+}
+
 bool ReadHistory::IsSteady() const {
   return episode_ && episode_->active_minute_count >= kParameters.history.steady_minute_count;
 }
@@ -63,9 +71,12 @@ bool ReadHistory::IsSteady() const {
 void ReadHistory::UpdateAverages(const Sample& sample) {
   const double decay = GetDecayFactor(sample.elapsed, kParameters.history.history_time_constant);
   const bool is_idle = !episode_ && !schedule_.GetForecast();
-  for (WakeStatistics* statistics : {&learned_.bursts, &learned_.unscheduled_starts}) {
-    statistics->idle_seconds =
-        (statistics->idle_seconds * decay) + (is_idle ? ToSeconds(sample.elapsed) : 0);
+  for (WakeStatistics* statistics :
+       {&learned_.bursts, &learned_.unscheduled_starts, &busy_time_starts_}) {
+    statistics->idle_seconds *= decay;
+    if (is_idle && (statistics == &learned_.bursts || statistics == &unscheduled_starts())) {
+      statistics->idle_seconds += ToSeconds(sample.elapsed);
+    }
     statistics->wake_count *= decay;
     statistics->early_read_count *= decay;
   }
@@ -95,13 +106,14 @@ void ReadHistory::RecordReads(const Sample& sample) {
   if (episode_->age - episode_->last_active_minute < 1min) return;
 
   episode_->last_active_minute = episode_->age;
-  const uint32_t minute_count = ++episode_->active_minute_count;
-  if (minute_count == 2 && episode_->early_read_count >= kParameters.history.min_start_read_count) {
-    RecordWake(learned_.unscheduled_starts);
-  }
-  if (minute_count == kParameters.history.steady_minute_count) {
-    schedule_.MarkBusy(episode_->start_time);
-  }
+  if (++episode_->active_minute_count != kParameters.history.steady_minute_count) return;
+  schedule_.MarkBusy(episode_->start_time);
+  RecordStart();
+}
+
+void ReadHistory::RecordStart() {
+  if (episode_->early_read_count < kParameters.history.min_start_read_count) return;
+  RecordWake(is_cluster_busy_ ? busy_time_starts_ : learned_.unscheduled_starts);
 }
 
 void ReadHistory::RecordWake(WakeStatistics& statistics) const {

@@ -40,6 +40,7 @@ class ReadHistory {
     uint64_t home_read_count = 0;
     uint64_t stalled_read_count = 0;  // Includes reads of a log in standby.
     Duration spin_up_time{};
+    bool is_cluster_busy = false;
   };
 
   void Observe(const Sample& sample);
@@ -50,11 +51,16 @@ class ReadHistory {
   bool is_restored() const { return is_restored_; }
   // True while an episode that is more than one burst continues.
   bool is_in_use() const { return episode_ && episode_->active_minute_count > 1; }
+  // True if the current episode is steady, or will be if its reads continue for another minute.
+  bool IsAlmostSteady() const;
   const WeeklySchedule& schedule() const { return schedule_; }
   const WakeStatistics& bursts() const { return learned_.bursts; }
   const BurstSizeMoments& burst_sizes() const { return burst_sizes_; }
-  // The abrupt starts that the schedule did not forecast.
-  const WakeStatistics& unscheduled_starts() const { return learned_.unscheduled_starts; }
+  // The abrupt starts that the schedule did not forecast, at times when the cluster was as busy as
+  // now.
+  const WakeStatistics& unscheduled_starts() const {
+    return is_cluster_busy_ ? busy_time_starts_ : learned_.unscheduled_starts;
+  }
   // The highest five-minute rate of home reads in recent days, without isolated bursts.
   double peak_home_read_rate() const { return learned_.peak_home_read_rate; }
   double hourly_home_read_rate() const { return hourly_home_read_rate_.per_second(); }
@@ -92,10 +98,13 @@ class ReadHistory {
   bool IsSteady() const;
   void UpdateAverages(const Sample& sample);
   void RecordReads(const Sample& sample);
+  void RecordStart();
   void RecordWake(WakeStatistics& statistics) const;
 
   Duration spin_up_time_{};
   Learned learned_;
+  bool is_cluster_busy_ = false;
+  WakeStatistics busy_time_starts_;
   BurstSizeMoments burst_sizes_;
   WeeklySchedule schedule_;
   bool is_restored_ = false;

@@ -27,7 +27,7 @@ TEST_F(WeeklyScheduleTest, ForecastStartsBeforeTheBusyPeriod) {
   RunUntil(1, 7h);
   EXPECT_TRUE(schedule_.is_time_known());
   EXPECT_FALSE(schedule_.GetForecast());
-  RunUntil(1, 7h + 55min);
+  RunUntil(1, 7h + 59min + 30s);
   EXPECT_NEAR(schedule_.GetForecast().value(), 10, 0.5);
 }
 
@@ -42,7 +42,7 @@ TEST_F(WeeklyScheduleTest, DayOffSuspendsForecastAndIsRememberedNextWeek) {
   EXPECT_TRUE(schedule_.GetForecast());
   RunUntil(5, 9h);
   EXPECT_FALSE(schedule_.GetForecast());
-  RunUntil(7, 7h + 55min);
+  RunUntil(7, 7h + 59min + 30s);
   EXPECT_TRUE(schedule_.GetForecast());
   RunUntil(12, 8h);
   EXPECT_FALSE(schedule_.GetForecast());

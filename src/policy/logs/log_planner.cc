@@ -58,8 +58,9 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   const DiskUse& use = model.decisions.disks[disk.id];
   double cost =
       disk.has_homes ? kParameters.logs.shared_disk_cost : kParameters.logs.empty_disk_cost;
-  if (!disk.has_homes && !model.nodes[disk.id.node].has_homes())
+  if (!disk.has_homes && !model.nodes[disk.id.node].has_homes()) {
     cost = kParameters.logs.empty_node_cost;
+  }
   // Only the adaptive policy can predict that a disk keeps spinning for its homes.
   if (model.kind == PolicyKind::kAdaptive && use.has_steady_volume) cost = 0;
   cost += model.decisions.sleep.disks[disk.id].read_rate /

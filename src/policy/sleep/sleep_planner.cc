@@ -10,25 +10,12 @@
 namespace spindown {
 namespace {
 
-// A reserve candidate whose volumes all sleep replaces a node that is powered only for the shed
-// reserve.
-double GetReserveWatts(const ClusterModel& model, const VolumeStates& states,
-                       const NodeModel& node) {
-  const bool can_join_reserve = model.IsReserveCandidate(node) &&
-                                model.config.policy.shed_reserve_percent > 0 &&
-                                std::ranges::none_of(states.disks.GetNodeValues(node.id),
-                                                     &VolumeStates::Disk::has_busy_volume);
-  return can_join_reserve ? node.SumStandbyWatts() : 0;
-}
-
-SleepCandidate MakeDiskCandidate(const ClusterModel& model, const VolumeStates& states,
-                                 const DiskModel& disk) {
+SleepCandidate MakeDiskCandidate(const ClusterModel& model, const DiskModel& disk) {
   const StallDecision previous = model.decisions.sleep.disks[disk.id].stall_decision;
   return {.is_sleeping = previous == StallDecision::kNone
                              ? !IsSpinning(disk.report.state)
                              : previous == StallDecision::kWithinBudget,
-          .saved_watts = disk.power.idle_watts - disk.power.standby_watts +
-                         GetReserveWatts(model, states, model.nodes[disk.id.node])};
+          .saved_watts = disk.power.idle_watts - disk.power.standby_watts};
 }
 
 void AddExposure(SleepCandidate::Exposure exposure, SleepCandidate& candidate) {
@@ -75,7 +62,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
         // A disk that spins for another reason neither saves energy nor stalls a read.
         if (states.disks[disk.id].has_busy_volume || disk.must_keep_spinning()) return;
         const auto [entry, is_new] = disk_candidates.try_emplace(&disk, candidates.size());
-        if (is_new) candidates.push_back(MakeDiskCandidate(model, states, disk));
+        if (is_new) candidates.push_back(MakeDiskCandidate(model, disk));
         AddExposure({risk_index, share}, candidates[entry->second]);
       });
       continue;

@@ -3,23 +3,28 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <ranges>
+#include <queue>
 
 #include "policy/parameters.h"
 
 namespace spindown {
 namespace {
 
-double GetStallsPerJoule(std::span<const StallRisk> risks, const SleepCandidate& candidate) {
-  double stalls_per_second = 0;
+// Large wakes cause the violations, so the cost of a volume's exposed share is convex: the first of
+// its disks to sleep costs less than the last.
+double GetCostPerWatt(std::span<const StallRisk> risks, std::span<const double> exposed_shares,
+                      const SleepCandidate& candidate) {
+  const double exponent = kParameters.stalls.wake_size_exponent;
+  double cost = 0;
   for (const auto [index, share] : candidate.exposures) {
-    for (const WakeRisk& wakes : {risks[index].bursts, risks[index].unscheduled_starts}) {
-      stalls_per_second += share * wakes.wakes_per_second * wakes.stalls_per_wake;
+    for (const auto [rate, size] : {risks[index].bursts, risks[index].unscheduled_starts}) {
+      cost += rate * (std::pow(size * (exposed_shares[index] + share), exponent) -
+                      std::pow(size * exposed_shares[index], exponent));
     }
   }
-  if (stalls_per_second <= 0) return 0;
-  return stalls_per_second /
-         (candidate.saved_watts * (candidate.is_sleeping ? kParameters.stalls.hysteresis : 1));
+  if (cost <= 0) return 0;
+  return cost /
+         (candidate.saved_watts * (candidate.is_sleeping ? kParameters.stalls.rank_hysteresis : 1));
 }
 
 }  // namespace
@@ -45,20 +50,25 @@ void StallBudget::Observe(const Sample& sample) {
 
 std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
                                               std::span<const SleepCandidate> candidates) const {
-  std::vector<std::pair<double, size_t>> ranking;
-  ranking.reserve(candidates.size());
+  std::vector<double> exposed_shares(risks.size());
+  using Rank = std::pair<double, size_t>;
+  std::priority_queue<Rank, std::vector<Rank>, std::greater<>> ranking;
   for (size_t index = 0; index < candidates.size(); ++index) {
-    ranking.emplace_back(GetStallsPerJoule(risks, candidates[index]), index);
+    ranking.emplace(GetCostPerWatt(risks, exposed_shares, candidates[index]), index);
   }
-  std::ranges::sort(ranking);
 
   const double max_probability = GetMaxViolationProbability();
   ViolationModel accepted(ForecastAllowance(), window_duration_);
   double accepted_probability = 0;
-  std::vector<double> exposed_shares(risks.size());
   std::vector<bool> is_selected(candidates.size());
-  for (const size_t index : ranking | std::views::values) {
+  while (!ranking.empty()) {
+    const auto [ranked_cost, index] = ranking.top();
+    ranking.pop();
     const SleepCandidate& candidate = candidates[index];
+    if (const double cost = GetCostPerWatt(risks, exposed_shares, candidate); cost > ranked_cost) {
+      ranking.emplace(cost, index);
+      continue;
+    }
     ViolationModel extended = accepted;
     for (const auto [risk_index, share] : candidate.exposures) {
       const double old_share = exposed_shares[risk_index];
@@ -77,8 +87,11 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
 }
 
 double StallBudget::GetMaxViolationProbability() const {
-  return kParameters.stalls.violation_rate_without_credit *
-         std::pow(kParameters.stalls.violation_rate_growth, std::floor(violation_credit_));
+  const PolicyParameters::Stalls& parameters = kParameters.stalls;
+  const double factor =
+      violation_credit_ >= 1 ? parameters.violation_rate_growth : parameters.violation_rate_backoff;
+  return parameters.violation_rate_with_one_credit *
+         std::pow(factor, std::floor(violation_credit_) - 1);
 }
 
 // Steady readers give a narrow distribution. Reads that come and go give a wide one, whose low end

@@ -90,6 +90,16 @@ TEST_F(StallBudgetTest, WindowsUnderACapSpendNoCredit) {
   EXPECT_EQ(CountSleepers(budget), initial_count);
 }
 
+TEST_F(StallBudgetTest, WindowOfOneDayLetsDaytimeReadsCoverTheStallsOfTheNight) {
+  for (const Duration window : {Duration(15min), Duration(24h)}) {
+    StallBudget budget(99, window);
+    for (Duration elapsed{}; elapsed < 44h; elapsed += 1s) {
+      budget.Observe({1s, elapsed % 24h < 10h ? 1000U : 2U});
+    }
+    EXPECT_EQ(CountSleepers(budget) == kVolumeCount, window == 24h);
+  }
+}
+
 TEST_F(StallBudgetTest, ViolatedWindowsReduceSleeping) {
   EXPECT_LT(CountSleepers(MakeBudget(20, 1)), CountSleepers(MakeBudget(20)));
 }

@@ -37,8 +37,9 @@ std::optional<Decision> DecideByCommand(const ClusterModel& model, const VolumeM
   const std::optional<VolumeCommand>& command = volume.observation->command;
   if (!command) return std::nullopt;
   if (!command->should_sleep) {
-    if (!model.IsWithin(command->time, kParameters.volumes.wake_command_hold_time))
+    if (!model.IsWithin(command->time, kParameters.volumes.wake_command_hold_time)) {
       return std::nullopt;
+    }
     return Decision{kActive, "woken by command", kSettings, true};
   }
   if (!model.IsWithin(command->time, kParameters.volumes.sleep_command_hold_time) ||
@@ -115,12 +116,14 @@ std::optional<Decision> DecideByPolicy(const ClusterModel& model, const VolumeMo
 }
 
 bool IsInBurst(const ClusterModel& model, const VolumeModel& volume) {
-  if (!model.IsWithin(volume.last_stall_time, 2 * kParameters.volumes.burst_hold_time))
+  if (!model.IsWithin(volume.last_stall_time, 2 * kParameters.volumes.burst_hold_time)) {
     return false;
+  }
   Duration hold_time = kParameters.volumes.burst_hold_time;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-    if (model.IsReserveCandidate(model.nodes[disk.id.node]))
+    if (model.IsReserveCandidate(model.nodes[disk.id.node])) {
       hold_time = kParameters.volumes.reserve_burst_hold_time;
+    }
   });
   return model.IsWithin(volume.last_stall_time, hold_time) ||
          volume.history.idle_time() < hold_time;
