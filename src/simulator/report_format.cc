@@ -7,6 +7,9 @@
 #include <array>
 #include <vector>
 
+#include "base/text.h"
+#include "simulator/report_verdict.h"
+
 namespace spindown {
 namespace {
 
@@ -186,8 +189,12 @@ std::string FormatTextReport(std::string_view title, std::span<const SimulationR
 std::string FormatHtmlReport(std::string_view title, std::span<const SimulationResult> results) {
   Json page = {{"title", title},
                {"description", DescribeRun(results.front().report)},
+               {"verdict", BuildVerdict(results.front().report)},
                {"table", BuildSummaryTable(results)},
                {"notes", ListNotes(results)}};
+  for (const auto& [cause, joules] : MakeJoulesByCause()) {
+    page["cause_descriptions"][FormatEnum(cause)] = DescribeCause(cause);
+  }
   for (const SimulationResult& result : results) {
     page["runs"].push_back(
         {{"report", result.report}, {"columns", ConvertToColumns(result.timeline)}});

@@ -270,6 +270,7 @@ class Simulation {
                    {"disk_profile", config.disk.profile},
                    {"volume_count", workload_.volumes.size()},
                    {"seed", scenario_.seed},
+                   {"target_percentile", config.policy.target_percentile},
                    {"target_latency_ms", 1000 * ToSeconds(config.policy.target_latency)},
                    {"start_hour", ToSeconds(workload_.calendar_start) / ToSeconds(1h)},
                    {"simulated_hours", ToSeconds(workload_.duration) / ToSeconds(1h)}};

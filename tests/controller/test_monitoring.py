@@ -1,17 +1,13 @@
 """Metrics, alert rules and the dashboard."""
 
-import os
 import re
-import shutil
 import time
-from urllib.parse import urlsplit
 
 import pytest
 from harness.api import ApiClient
+from harness.browser import open_browser
 from harness.commands import REPOSITORY_ROOT, run_program
 from harness.waiting import wait_until
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 RULES_DIRECTORY = REPOSITORY_ROOT / "packaging/prometheus"
@@ -37,21 +33,7 @@ def cluster(start_module_cluster):
 @pytest.fixture
 def browser(cluster, tmp_path):
     url = cluster.get_status()["leader_url"]
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for feature in ("gpu", "quic", "background-networking", "component-update", "sync"):
-        options.add_argument(f"--disable-{feature}")
-    options.add_argument("--headless")
-    options.add_argument("--no-first-run")
-    options.add_argument("--disable-dev-shm-usage")
-    options.add_argument("--no-proxy-server")
-    options.add_argument(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {urlsplit(url).hostname}")
-    options.add_argument(f"--user-data-dir={tmp_path}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")  # Chromium does not start as root without it.
-    options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        driver.get(url)
+    with open_browser(url, tmp_path) as driver:
         yield driver
 
 

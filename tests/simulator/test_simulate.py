@@ -6,6 +6,7 @@ import re
 
 import pytest
 
+from harness.browser import open_browser
 from harness.commands import run_spindown
 
 SMALL_CLUSTER = ("--nodes", 8, "--disks-per-node", 4, "--set", "disk.capacity=16G")
@@ -182,6 +183,24 @@ def test_causes_add_up_to_the_disk_energy(tmp_path):
     assert baseline["empty_servers"]["count"] == 6
     expected_saving = 1 - report["disk_kwh"] / (baseline["disk_kwh"] * 2 / 8)
     assert report["disk_saving_without_empty_servers"] == pytest.approx(expected_saving, abs=0.01)
+
+
+def test_html_report_opens_with_its_verdict_and_fits_a_phone(tmp_path):
+    path = tmp_path / "page.html"
+    report = run_simulation(*OFFICE_HOUR, "--set", "policy.target_latency_ms=1", "--html", path)
+    phone = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True}
+
+    with open_browser(path.as_uri(), tmp_path) as browser:
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+        browser.refresh()
+        values = [item.text for item in browser.find_elements("css selector", "#verdict strong")]
+        marks = browser.find_elements("css selector", ".violated")
+        assert browser.execute_script("return document.documentElement.scrollWidth") == 360
+        assert browser.get_log("browser") == []
+
+    savings = [f"{report[field]:.1%}" for field in ("disk_saving", "cluster_saving")]
+    assert values[:3] == [*savings, "Missed"]
+    assert len(marks) == report["violated_window_count"] == 4
 
 
 def test_html_report_embeds_every_policy_and_escapes_the_title(tmp_path):

@@ -23,7 +23,13 @@ Json ConvertCountsToJson(const RequestStatistics& requests) {
 Json ConvertWindowsToJson(const WindowSummary& windows) {
   Json json = ConvertToJson(windows.requests);
   json["window_count"] = windows.window_count;
-  json["violated_window_count"] = windows.violated_window_count;
+  json["violated_window_count"] = windows.violated_windows.size();
+  json["is_target_met"] = windows.is_target_met;
+  json["violated_window_hours"] = Json::array();
+  for (const auto [start, end] : windows.violated_windows) {
+    json["violated_window_hours"].push_back(
+        {ToSeconds(start) / ToSeconds(1h), ToSeconds(end) / ToSeconds(1h)});
+  }
   return json;
 }
 
@@ -136,9 +142,15 @@ WindowSummary LatencyRecorder::SummarizeWindows(Disturbance disturbance) const {
     if (window.disturbance == disturbance) summary.requests.Merge(window.requests);
   }
   uint64_t remaining_read_count = summary.requests.read_latencies.count();
+  summary.is_target_met = remaining_read_count == 0 ||
+                          !MissesTarget(summary.requests.slow_read_count, remaining_read_count);
   uint64_t read_count = 0;
   uint64_t slow_read_count = 0;
+  Duration start{};
+  Duration end{};
   for (const Window& window : windows_) {
+    if (read_count == 0) start = end;
+    end += kWindowDuration;
     if (window.disturbance != disturbance || remaining_read_count == 0) continue;
     remaining_read_count -= window.requests.read_latencies.count();
     read_count += window.requests.read_latencies.count();
@@ -146,7 +158,8 @@ WindowSummary LatencyRecorder::SummarizeWindows(Disturbance disturbance) const {
     const bool is_too_small = std::min(read_count, remaining_read_count) < kMinWindowReadCount;
     if (is_too_small && remaining_read_count > 0) continue;
     ++summary.window_count;
-    if (MissesTarget(slow_read_count, read_count)) ++summary.violated_window_count;
+    if (MissesTarget(slow_read_count, read_count))
+      summary.violated_windows.emplace_back(start, end);
     read_count = slow_read_count = 0;
   }
   return summary;

@@ -6,6 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/histogram.h"
@@ -37,7 +38,8 @@ struct RequestStatistics {
 struct WindowSummary {
   RequestStatistics requests;
   uint64_t window_count = 0;
-  uint64_t violated_window_count = 0;
+  std::vector<std::pair<Duration, Duration>> violated_windows;  // Their starts and ends.
+  bool is_target_met = true;                                    // By all their reads together.
 };
 
 struct LatencyReport {

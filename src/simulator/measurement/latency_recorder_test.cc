@@ -36,6 +36,16 @@ TEST_F(LatencyRecorderTest, SparseWindowJoinsTheNextAndLastSparseWindowJoinsTheP
   EXPECT_EQ(BuildJson()["violated_window_count"], 0);
 }
 
+TEST_F(LatencyRecorderTest, ViolatedWindowSpansTheWindowsThatItJoins) {
+  RecordReads(10000, 0min, 1ms);
+  RecordReads(50, 30min, 10s);
+  RecordReads(1000, 45min, 1ms);
+  EXPECT_EQ(BuildJson()["violated_window_hours"].dump(), "[[0.5,1.0]]");
+  EXPECT_EQ(BuildJson()["is_target_met"], true);
+  RecordReads(100, 30min, 10s);
+  EXPECT_EQ(BuildJson()["is_target_met"], false);
+}
+
 TEST_F(LatencyRecorderTest, ImmediateFailureCountsAsSlowRead) {
   recorder_.RecordRequest({}, 1us, /*has_succeeded=*/false);
   EXPECT_EQ(BuildJson()["failed_read_count"], 1);
