@@ -29,11 +29,11 @@ class Host final : public ManagerHost {
   }
 
   void UpdateNodeViews(std::span<const NodeView> changed_nodes) override {
-    const std::vector<DiskId> changed_disks = context_.cluster.UpdateNodes(changed_nodes);
-    if (changed_disks.empty()) return;
-    for (const auto& [volume, assignment] : assignments_) {
-      if (assignment.manager) assignment.manager->HandleViewChange(changed_disks);
-    }
+    NotifyManagers(context_.cluster.UpdateNodes(changed_nodes));
+  }
+
+  void SetUnreachableNodes(std::span<const NodeId> nodes) override {
+    NotifyManagers(context_.cluster.SetUnreachableNodes(nodes));
   }
 
   void ApplyDirectives(std::span<const VolumeDirective> volumes) override {
@@ -75,6 +75,13 @@ class Host final : public ManagerHost {
   static std::unexpected<Error> MakeNotManagerError(VolumeId volume) {
     return MakeError(ErrorCode::kNotManager, "this node does not manage volume {} in that epoch",
                      volume);
+  }
+
+  void NotifyManagers(const std::vector<DiskId>& changed_disks) {
+    if (changed_disks.empty()) return;
+    for (const auto& [volume, assignment] : assignments_) {
+      if (assignment.manager) assignment.manager->HandleViewChange(changed_disks);
+    }
   }
 
   void RebuildManagerLookup() {

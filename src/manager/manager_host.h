@@ -20,6 +20,8 @@ class ManagerHost {
 
   // Apply the views of a heartbeat response before its directives.
   virtual void UpdateNodeViews(std::span<const NodeView> changed_nodes) = 0;
+  // The managers treat `nodes` as failed, whatever their views say. Replaces the previous set.
+  virtual void SetUnreachableNodes(std::span<const NodeId> nodes) = 0;
   // Starts, updates and stops managers, so that exactly `volumes` are managed.
   virtual void ApplyDirectives(std::span<const VolumeDirective> volumes) = 0;
   virtual std::vector<VolumeReport> BuildReports() = 0;

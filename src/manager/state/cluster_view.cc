@@ -27,6 +27,16 @@ std::vector<DiskId> ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
   return changed_disks;
 }
 
+std::vector<DiskId> ClusterView::SetUnreachableNodes(std::span<const NodeId> nodes) {
+  std::vector<DiskId> changed_disks;
+  if (std::ranges::equal(nodes, unreachable_nodes_)) return changed_disks;
+  unreachable_nodes_ = {nodes.begin(), nodes.end()};
+  for (auto& [id, disk] : disks_) {
+    if (id.node < nodes_.size() && ApplyView(nodes_[id.node], disk)) changed_disks.push_back(id);
+  }
+  return changed_disks;
+}
+
 std::string_view ClusterView::GetRack(NodeId node) const {
   return node < nodes_.size() ? nodes_[node].rack : std::string_view();
 }
@@ -55,10 +65,15 @@ bool ClusterView::ApplyView(const NodeView& node, DiskStatus& disk) {
   const DiskView& view = node.disks[disk.id.index];
   const PeerId peer = runtime_.network.ResolvePeer(node.address);
   const bool is_removed = node.is_removed || view.is_destroyed;
+  const bool is_running =
+      node.power_state == NodePowerState::kOn || node.power_state == NodePowerState::kDraining;
+  const NodePowerState power_state = is_running && unreachable_nodes_.contains(node.id)
+                                         ? NodePowerState::kFailed
+                                         : node.power_state;
   auto fields = std::tie(disk.view, disk.power_state, disk.is_removed, disk.boot_id,
                          disk.unplanned_boot_id, disk.peer);
   const auto new_fields =
-      std::tie(view, node.power_state, is_removed, node.boot_id, node.unplanned_boot_id, peer);
+      std::tie(view, power_state, is_removed, node.boot_id, node.unplanned_boot_id, peer);
   if (fields == new_fields) return false;
 
   if (disk.boot_id != node.boot_id) disk.slow_until = disk.unreachable_until = {};

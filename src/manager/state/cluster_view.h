@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -68,6 +69,8 @@ class ClusterView {
 
   // Returns the disks whose DiskStatus has changed, or all of them if CanFormLogPair may have.
   std::vector<DiskId> UpdateNodes(std::span<const NodeView> nodes);
+  // These nodes count as failed while they run. Returns the disks whose DiskStatus has changed.
+  std::vector<DiskId> SetUnreachableNodes(std::span<const NodeId> nodes);
 
   // The reference stays valid and current. An unknown disk is reported as off.
   DiskStatus& GetDisk(DiskId id);
@@ -86,6 +89,7 @@ class ClusterView {
 
   Runtime& runtime_;
   std::vector<NodeView> nodes_;  // Indexed by NodeId.
+  std::set<NodeId> unreachable_nodes_;
   FailureDomainMap domains_;
   std::map<DiskId, DiskStatus> disks_;
   uint64_t min_log_capacity_ = UINT64_MAX;
