@@ -20,7 +20,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 The cost is that parallel writers no longer work, so `CAN_MULTI_CONN` is gone. Linux 6.12 then refuses `-C 2`.
 With one connection through a stalled proxy, it abandoned A and wrote B on a new connection, and the read
-returned B. A client that ignores the flag and resends on an older connection is still not protected.
+returned B. A client that ignores the flag and resends on an older connection needs [a switch](#resending-on-an-older-connection).
 
 A fenced write closes its connection without a reply, so that a client which reconnects can resend it.
 Dropping the unread writes of half-closed sockets became unnecessary; it had also dropped those before a `DISC`.
@@ -63,12 +63,29 @@ A duplicate name remains harmful only while its gateway cannot reach etcd, from 
 
 ## Resending on an older connection
 
-The cluster sees: O opens, N opens, O writes, N writes for the first time. That is a live migration if N's write
-is new, and a stale write if it was delayed. NBD requests carry no time or sequence number that tells them apart.
+A client sends A on a new connection N, where it is delayed. It resends A on an older connection O, writes B there,
+and then A arrives on N. A read must return B. No default can serve both this client and QEMU's live migration.
 
-| Option | Result |
-| --- | --- |
-| A write also fences newer connections that have not written | Exact, but QEMU without `reconnect-delay` returns `EIO` after each live migration. |
-| Refuse a first write that equals a write of an older connection | Needs a checksum of every write for as long as a newer connection is idle, also across failovers. A migration target can repeat a write of its source. |
+A logging mock server recorded a migration of QEMU 7.2 whose guest writes A and B on the source, and A on the target:
+O opens, N opens, O writes A, O writes B, O flushes, N writes A. O closes only later. A read must return A.
 
-Neither was built.
+The resending client can send the same bytes at the same times, and a proxy hides its close. NBD has no timestamp
+and no message that a server starts, so the server can only answer the write, or close:
+
+| Response to N's first write | Resending client | Target, by default | Target with `reconnect-delay` |
+| --- | --- | --- | --- |
+| Apply it (the default) | Stale | Works | Works |
+| Close N (`manager.fence_newer_connections`) | Exact | `EIO`, measured | Reconnects and resends, measured |
+| `ESHUTDOWN` | Exact | Fails, measured | Fails, measured |
+| Wait until O has flushed | Stale after any flush | Works | Works |
+| Wait until O has closed | Stale after its close | Stalls until the source exits | Likewise |
+| Acknowledge, and apply at N's next request | Stale if that request was delayed too | A crash loses an acknowledged write | Likewise |
+| Close N if the write equals one of O | Stale if the resend was split or merged | `EIO` if it repeats a write | Works |
+
+Only the first two were built. The last would also need a checksum of every write while a newer connection is
+idle, across failovers.
+
+The default serves the client that follows the specification. Closing is a switch, because QEMU's `reconnect-delay`
+is 0 unless it is set. With it, the manager remembers how many handshakes preceded the last write, and refuses their
+attachment. Two more rules were needed. A new manager refuses all connections of earlier epochs except the stored
+writer. O is refused as soon as N's attachment starts, or a resend could overtake N's write while that waits for etcd.

@@ -186,7 +186,17 @@ Task<> ClientWorkload::OpenSession(Client& client) {
 Task<> ClientWorkload::OvertakeDelayedWrite(Client& client) {
   context_.world.probes().RecordHit("client.delayed_write");
   // The delayed write is then the first one of its connection.
-  if (random_.DrawBernoulli(0.5)) client.session->Close();
+  std::shared_ptr<Session> older_session;
+  const absl::Cleanup closer = [&] {
+    if (older_session) older_session->Close();
+  };
+  if (context_.cluster.config().manager.fences_newer_connections && random_.DrawBernoulli(0.5)) {
+    context_.world.probes().RecordHit("client.resend_on_older_connection");
+    older_session = client.session;
+    co_await OpenSession(client);
+  } else if (random_.DrawBernoulli(0.5)) {
+    client.session->Close();
+  }
   co_await Connect(client);
   const TimePoint stall_end_time = context_.clock.GetTime() + DrawDuration(random_, 20ms, 20s);
   client.session->stall_end_time = stall_end_time;
@@ -198,6 +208,7 @@ Task<> ClientWorkload::OvertakeDelayedWrite(Client& client) {
   Client abandoning_client = client;
   abandoning_client.timeout = 1ms;
   co_await SendRequest(abandoning_client, make_write());
+  if (older_session) client.session = std::move(older_session);
   co_await Connect(client);
   co_await SendRequest(client, make_write());
   co_await context_.clock.SleepUntil(stall_end_time + 200ms);

@@ -86,7 +86,7 @@ Task<Result<>> VolumeManager::AwaitRecovery() {
 
 // The epoch and the barrier order the numbers across managers, so none needs to be stored.
 Task<Result<OpenVolumeResponse>> VolumeManager::BuildResponse(OpenVolumeRequest /*request*/) {
-  const uint64_t connection_number = Version::Make(volume_.epoch(), ++connection_count_).value;
+  const uint64_t connection_number = write_path_.IssueConnectionNumber();
   co_await barrier_.Pass();
   co_return OpenVolumeResponse{volume_.size(), connection_number};
 }

@@ -120,7 +120,6 @@ class VolumeManager {
   HomeReconciler home_reconciler_{copies_, pressure_, committer_, reclaimer_};
   CopyVerifier verifier_{volume_, runs_, streams_, committer_};
 
-  uint64_t connection_count_ = 0;
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
   TaskScope tasks_;
 };

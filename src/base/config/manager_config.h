@@ -20,6 +20,10 @@ struct ManagerConfig {
   // An interval combines the appends of a busy volume into fewer messages. Off because it delays
   // writes by up to its length. Set it if the packet rate limits the hosts. See journal/scale.md.
   Duration append_interval{};
+  // Also protects a client that resends on an older connection. Off because a live migration then
+  // fails unless QEMU has reconnect-delay. Set it if every client reconnects. See
+  // journal/connection-order.md.
+  bool fences_newer_connections = false;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitDuration("manager.request_timeout_seconds", request_timeout, {1s, 24h},
@@ -46,6 +50,9 @@ struct ManagerConfig {
                       "Unit of the read cache for rotating disks, rounded down to a power of two.");
     visitor.VisitSize("manager.read_ahead_size", read_ahead_size, {0, kMiB},
                       "Data read past a cache miss on a rotating disk; more if it is sequential.");
+    visitor.VisitFlag(
+        "manager.fence_newer_connections", fences_newer_connections,
+        "A write also fences newer NBD connections. A migration target must then reconnect.");
   }
 };
 

@@ -53,7 +53,7 @@ WritePath::WritePath(VolumeContext& volume, RunTable& runs, const WritePressure&
 }
 
 Task<Result<EmptyResponse>> WritePath::Attach(uint64_t connection_number) {
-  if (connection_number < committer_.attachment_generation()) {
+  if (!MayAttach(connection_number)) {
     volume_.RecordProbe("manager.delayed_first_write_refused");
     co_return MakeDetachedError(volume_);
   }
@@ -64,6 +64,14 @@ Task<Result<EmptyResponse>> WritePath::Attach(uint64_t connection_number) {
   EnforceStoredWriter();
   co_await AwaitWritesBelow(connection_number);
   co_return EmptyResponse{};
+}
+
+// An earlier manager may have accepted a write after each of its handshakes.
+bool WritePath::MayAttach(uint64_t connection_number) const {
+  const uint64_t attached_number = committer_.attachment_generation();
+  if (connection_number <= attached_number) return connection_number == attached_number;
+  return !volume_.config().fences_newer_connections ||
+         connection_number > Version::Make(volume_.epoch(), connection_count_at_last_write_).value;
 }
 
 Task<> WritePath::ResolveFencedWrites() {
@@ -123,6 +131,7 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
                              std::clamp(request.age, Duration::zero(), timeout);
   next_refusal_time_ = std::min(next_refusal_time_, deadline);
   last_fence_token_ = request.fence_token;
+  connection_count_at_last_write_ = connection_count_;
   writes_.emplace_back(request.connection_number, request.write_id, request.range,
                        std::move(request.data), deadline, std::move(reply), memory_size);
   charge_.AddSize(memory_size);
@@ -130,7 +139,9 @@ void WritePath::Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) 
 }
 
 Result<> WritePath::ValidateWrite(const WriteVolumeRequest& request) const {
-  if (request.connection_number != writer_number_) {
+  if (request.connection_number != writer_number_ ||
+      (volume_.config().fences_newer_connections &&
+       writer_number_ != committer_.attachment_generation())) {
     return MakeDetachedError(volume_);
   }
   if (request.write_id < first_write_id_) {

@@ -22,6 +22,10 @@ class WritePath final : private CommitListener {
             VolumeCache& cache, VolumeMetrics& metrics, StateCommitter& committer,
             AppendQueue& append_queue);
 
+  // Exceeds every earlier number, also those of earlier epochs.
+  uint64_t IssueConnectionNumber() {
+    return Version::Make(volume_.epoch(), ++connection_count_).value;
+  }
   Task<Result<EmptyResponse>> Attach(uint64_t connection_number);
   // Completes when each accepted write with an outdated fence token is committed or refused.
   Task<> ResolveFencedWrites();
@@ -44,6 +48,7 @@ class WritePath final : private CommitListener {
   // The previous writer continues until its successor is stored, so that an attachment during an
   // outage of the metadata store stalls no other connection.
   void EnforceStoredWriter();
+  bool MayAttach(uint64_t connection_number) const;
   Task<> AwaitWritesBelow(uint64_t connection_number);
   Result<> ValidateWrite(const WriteVolumeRequest& request) const;
   void ForgetResolvedWrites(uint64_t resolved_below);
@@ -70,6 +75,8 @@ class WritePath final : private CommitListener {
   StateCommitter& committer_;
   AppendQueue& append_queue_;
 
+  uint64_t connection_count_ = 0;
+  uint64_t connection_count_at_last_write_ = 0;
   uint64_t writer_number_ = 0;     // Of the connection whose writes are accepted.
   uint64_t last_fence_token_ = 0;  // Of the latest accepted write.
   // The status of each write ID of that connection, from `first_write_id_`.

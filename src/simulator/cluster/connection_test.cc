@@ -13,7 +13,11 @@ constexpr ByteRange kFirstSector{0, kSectorSize};
 
 class ClusterConnectionTest : public testing::Test {
  protected:
-  ClusterConnectionTest() { CreateVolume(); }
+  explicit ClusterConnectionTest(const ManagerConfig& manager = {})
+      : cluster_(world_,
+                 {.config = {.node = {.disk_count = 1}, .manager = manager}, .node_count = 4}) {
+    CreateVolume();
+  }
 
   template <typename Awaitable>
   auto Await(Awaitable awaitable) {
@@ -35,7 +39,7 @@ class ClusterConnectionTest : public testing::Test {
   Result<> DeleteVolume() { return Await(GetLeader().DeleteVolume(kVolume)); }
 
   VirtualWorld world_;
-  SimulatedCluster cluster_{world_, {.config = {.node = {.disk_count = 1}}, .node_count = 4}};
+  SimulatedCluster cluster_;
   std::optional<SimulatedGateway> gateway_{std::in_place, cluster_, "gateway:1"};
   std::unique_ptr<VolumeConnection> connection_;
 };
@@ -146,6 +150,40 @@ TEST_F(ClusterConnectionTest, ListIsBoundedAndNamesEveryGateway) {
   EXPECT_EQ(list.connections.size(), ConnectionListRecord::kMaxDetailedCount + 1);
   EXPECT_EQ(list.connections.back().gateway_name, "gateway:1");
   EXPECT_EQ(list.connections.back().number, list.writer_number);
+}
+
+class NewerConnectionTest : public ClusterConnectionTest {
+ protected:
+  NewerConnectionTest() : ClusterConnectionTest({.fences_newer_connections = true}) {
+    Connect();
+    EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+    newer_connection_ = Await(second_gateway_.client->Open("share")).value();
+  }
+
+  SimulatedGateway second_gateway_{cluster_, "gateway:2"};
+  std::unique_ptr<VolumeConnection> newer_connection_;
+};
+
+TEST_F(NewerConnectionTest, WriteOfAnOlderConnectionFencesItAlsoAfterAPowerCut) {
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  cluster_.SetMainsPower(false);
+  cluster_.SetMainsPower(true);
+  EXPECT_TRUE(HasError(Await(newer_connection_->WriteZeros(kFirstSector)), ErrorCode::kDetached));
+
+  newer_connection_ = Await(second_gateway_.client->Open("share")).value();
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  EXPECT_TRUE(HasError(Await(newer_connection_->WriteZeros(kFirstSector)), ErrorCode::kDetached));
+  Connect();
+  EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+}
+
+TEST_F(NewerConnectionTest, OlderConnectionCannotOvertakeAFirstWriteThatWaitsForTheStore) {
+  cluster_.metadata().SetFaults({.is_unavailable = true});
+  const auto first_write = newer_connection_->WriteZeros(kFirstSector);
+  world_.RunFor(1s);
+  EXPECT_TRUE(HasError(Await(connection_->WriteZeros(kFirstSector)), ErrorCode::kDetached));
+  cluster_.metadata().SetFaults({});
+  EXPECT_TRUE(Await(first_write));
 }
 
 }  // namespace
