@@ -1,17 +1,31 @@
 #include "device/disk.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
+#include "device/device_probe.h"
 #include "device/disk_region.h"
 
 namespace spindown {
+namespace {
+
+// In model time. Each probe is a start/stop cycle, and each recovery interrupts the node.
+constexpr Duration kMinProbeDelay = 5s;
+constexpr Duration kMaxProbeDelay = 4h;
+constexpr Duration kProbeDelayResetTime = 24h;
+constexpr Duration kQuiescencePollInterval = 10ms;
+
+}  // namespace
 
 class DiskArray::DeviceStack final : public Disk {
  public:
-  DeviceStack(DiskArray& array, uint32_t index, std::unique_ptr<Device> device)
+  DeviceStack(DiskArray& array, uint32_t index, std::unique_ptr<Device> device,
+              Duration probe_delay = kMinProbeDelay)
       : device_(std::move(device)),
+        probe_delay_(probe_delay),
         layout_(AlignDown(device_->GetInfo().capacity, kMaxPhysicalSectorSize),
                 array.options_.log_size),
         health_(array.runtime_.probes, array.owner_, index),
@@ -39,6 +53,23 @@ class DiskArray::DeviceStack final : public Disk {
                      RegionKind::kHomes) {
     spin_.Start();
     tasks_.Spawn(FailOnRemoval());
+    tasks_.Spawn(ProbeAfterFailure(array, index));
+  }
+
+  bool has_recovered() const { return has_recovered_; }
+  bool CanRestart() const { return !health_.failure() || has_recovered_; }
+  // True if the device has neither a command nor a change of its power state in progress.
+  bool IsQuiescent() const {
+    return !scheduler_.HasOperations() && spin_.state() != DiskState::kSpinningUp &&
+           spin_.state() != DiskState::kSpinningDown;
+  }
+  // Requires both of the above.
+  static void Restart(DiskArray& array, uint32_t index) {
+    std::unique_ptr<Device> device = std::move(array.GetStack(index).device_);
+    const Duration probe_delay = array.GetStack(index).probe_delay_;
+    array.disks_[index].reset();
+    array.disks_[index] =
+        std::make_unique<DeviceStack>(array, index, std::move(device), probe_delay);
   }
 
   const DeviceInfo& GetInfo() const override { return device_->GetInfo(); }
@@ -76,7 +107,41 @@ class DiskArray::DeviceStack final : public Disk {
     health_.Fail(error.message);
   }
 
+  Task<> ProbeAfterFailure(DiskArray& array, uint32_t index) {
+    Clock& clock = array.runtime_.model_clock;
+    const TimePoint start_time = clock.GetTime();
+    co_await health_.WaitForFailure();
+    const std::optional<FailedCommand> command = health_.failed_command();
+    if (!command) co_return;
+    if (clock.GetTime() - start_time >= kProbeDelayResetTime) probe_delay_ = kMinProbeDelay;
+    while (!has_recovered_) {
+      co_await clock.SleepFor(GetInfo().power.spin_down_time + probe_delay_);
+      probe_delay_ = std::min(2 * probe_delay_, kMaxProbeDelay);
+      if (scheduler_.HasOperations()) continue;
+      {
+        const IoPriority priority = IoPriority::kBackground;
+        SpinUpLimiter::Ticket ticket(array.spin_up_limiter_, priority);
+        co_await ticket.WaitUntilGranted();
+        const Future<Result<>> spin_up = device_->SpinUp();
+        // A stuck spin-up must release its ticket, and no other request may follow it.
+        if (!spin_up.is_ready() &&
+            !co_await clock.WaitFor(spin_up.completed(), GetInfo().power.spin_up_time +
+                                                             array.options_.failure_timeout)) {
+          co_return;
+        }
+        if (!co_await spin_up) continue;
+      }
+      has_recovered_ = co_await ProbeDevice(*device_, *command);
+      if (!has_recovered_) std::ignore = co_await device_->SpinDown();
+    }
+    spdlog::warn("disk {} works again", index);
+    array.runtime_.probes.RecordHit("disk.recovered");
+    array.disk_recovered_.NotifyAll();
+  }
+
   std::unique_ptr<Device> device_;
+  Duration probe_delay_;
+  bool has_recovered_ = false;
   DiskLayout layout_;
   DiskHealth health_;
   SpinController spin_;
@@ -91,6 +156,28 @@ void DiskArray::AddDisk(std::unique_ptr<Device> device) {
   SPINDOWN_CHECK(kMaxPhysicalSectorSize % info.physical_sector_size == 0 && info.queue_depth > 0);
   SPINDOWN_CHECK(options_.log_size < info.capacity);
   disks_.push_back(std::make_unique<DeviceStack>(*this, disks_.size(), std::move(device)));
+}
+
+DiskArray::DeviceStack& DiskArray::GetStack(uint32_t index) const {
+  return static_cast<DeviceStack&>(GetDisk(index));
+}
+
+Task<> DiskArray::WaitForRecoveredDisk() {
+  for (;; co_await disk_recovered_.Wait()) {
+    for (uint32_t index = 0; index < GetDiskCount(); ++index) {
+      if (GetStack(index).has_recovered()) co_return;
+    }
+  }
+}
+
+Task<> DiskArray::RestartDisks() {
+  for (uint32_t index = 0; index < GetDiskCount(); ++index) {
+    // An operation of a region can have several steps, between which no time passes.
+    do {
+      co_await runtime_.model_clock.SleepFor(kQuiescencePollInterval);
+    } while (GetStack(index).CanRestart() && !GetStack(index).IsQuiescent());
+    if (GetStack(index).CanRestart()) DeviceStack::Restart(*this, index);
+  }
 }
 
 void DiskArray::ApplyDirective(const NodeDirective& directive) {

@@ -17,9 +17,9 @@ namespace spindown {
 
 // A device with its scheduler, its spin control and its two regions; see docs/disks.md.
 //
-// It becomes kFailed, until the process restarts, after a device error other than a medium error,
-// an overdue request, persistently slow accesses, or if a superblock names another disk or a newer
-// format. Every operation then fails with kIoError.
+// It becomes kFailed, until DiskArray::RestartDisks or the end of the process, after a device error
+// other than a medium error, an overdue request, persistently slow accesses, or if a superblock
+// names another disk or a newer format. Every operation then fails with kIoError.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -78,14 +78,24 @@ class DiskArray {
   // Notified when a disk changes its state, other than between kActive and kIdle.
   WaitQueue& GetStateChangeQueue() { return state_changed_; }
 
+  // Completes when a disk that failed by a device error or a stalled command has passed a probe.
+  // The probes of one disk become rarer, also across RestartDisks.
+  Task<> WaitForRecoveredDisk();
+  // Awaits the operations in progress, and puts each working or recovered disk in the state after
+  // AddDisk. Requires that nothing refers to a disk.
+  Task<> RestartDisks();
+
  private:
   class DeviceStack;
+
+  DeviceStack& GetStack(uint32_t index) const;
 
   Runtime& runtime_;
   DiskArrayOptions options_;
   DiskOwner owner_;
   SpinUpLimiter spin_up_limiter_;
   WaitQueue state_changed_;
+  WaitQueue disk_recovered_;
   std::vector<std::unique_ptr<Disk>> disks_;
 };
 

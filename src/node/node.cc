@@ -9,6 +9,7 @@
 #include "node/heartbeat_sender.h"
 #include "node/journal_replicator.h"
 #include "node/log_service.h"
+#include "node/node_memory.h"
 #include "node/registration.h"
 #include "rpc/restore_messages.h"
 
@@ -30,6 +31,8 @@ uint64_t GetMaxBreakEvenSize(const DiskArray& disks) {
   }
   return size;
 }
+
+enum class BootEnd : uint8_t { kPoweredOff, kDiskRecovered };
 
 // The components of a registered node. They serve from construction to destruction.
 class NodeServices {
@@ -87,11 +90,12 @@ class NodeServices {
     RegisterHandlers();
     if (replicator_) tasks_.Spawn(ReplicateNodeRecord());
     tasks_.Spawn(WatchDisks());
+    tasks_.Spawn(EndBootForRecoveredDisk());
     tasks_.Spawn(heartbeats_.SendHeartbeats());
   }
 
-  // Completes with the result of Node::Run.
-  Future<Result<>> GetOutcome() const { return outcome_.GetFuture(); }
+  // Fails like Node::Run.
+  Future<Result<BootEnd>> GetOutcome() const { return outcome_.GetFuture(); }
 
  private:
   void RaiseEpochs(const EpochPageRecord& page) {
@@ -179,6 +183,12 @@ class NodeServices {
     }
   }
 
+  Task<> EndBootForRecoveredDisk() {
+    co_await options_.disks.WaitForRecoveredDisk();
+    co_await power_offs_.Join();
+    outcome_.SetValue(BootEnd::kDiskRecovered);
+  }
+
   NodeReport BuildReport() {
     NodeReport report{.volumes = managers_->BuildReports(),
                       .is_unknown_to_peers = replicator_ && replicator_->is_unknown_to_peers()};
@@ -231,13 +241,13 @@ class NodeServices {
     managers_->ApplyDirectives(response.directive->volumes);
     if (response.directive->power_off_revision > power_off_revision_) {
       power_off_revision_ = response.directive->power_off_revision;
-      tasks_.Spawn(PowerOff(power_off_revision_));
+      power_offs_.Spawn(PowerOff(power_off_revision_));
     }
   }
 
   Task<> PowerOff(Revision revision) {
     if (co_await SwapToPoweredOff(options_, node_, boot_id_, revision, BuildReport().disks)) {
-      outcome_.SetValue({});
+      outcome_.SetValue(BootEnd::kPoweredOff);
     } else {
       options_.runtime.probes.RecordHit("node.power_off_cancelled");
     }
@@ -248,7 +258,7 @@ class NodeServices {
   BootId boot_id_;
   Revision power_off_revision_ = 0;
   bool is_history_confirmed_ = false;
-  Promise<Result<>> outcome_;
+  Promise<Result<BootEnd>> outcome_;
   RpcServer server_;
   // Logs and homes are fenced separately, as if they were on different machines, so that a
   // manager's recovery never waits for a background write to a home.
@@ -260,6 +270,7 @@ class NodeServices {
   LogService log_service_;
   std::unique_ptr<ExtentStore> extent_store_;
   std::unique_ptr<ManagerHost> managers_;
+  TaskScope power_offs_;
   TaskScope tasks_;
 };
 
@@ -270,16 +281,28 @@ class StorageNode final : public Node {
     if (journal != nullptr) options_.metadata = *journal;
   }
 
+  // A disk that has failed may have lost writes, so it returns only in a new boot. As after a
+  // crash, the managers then verify the node's copies.
   Task<Result<>> Run() override {
+    while (true) {
+      const Result<BootEnd> end = co_await RunBoot();
+      if (!end) co_return ForwardError(end);
+      if (*end == BootEnd::kPoweredOff) co_return {};
+      co_await options_.disks.RestartDisks();
+    }
+  }
+
+ private:
+  Task<Result<BootEnd>> RunBoot() {
     const Result<Registration> registration = co_await RegisterNode(options_);
     if (!registration) co_return ForwardError(registration);
     spdlog::info("node {} serves on {} with boot_id={}", FormatNodeName(registration->node),
                  options_.runtime.network.GetLocalAddress(), registration->boot_id);
+    ConfigureMemory(options_);
     const auto services = std::make_unique<NodeServices>(options_, *registration, journal_);
     co_return co_await services->GetOutcome();
   }
 
- private:
   NodeOptions options_;
   JournaledStore* journal_;
 };

@@ -126,6 +126,24 @@ TEST_F(NodeTest, AllocatedIdSurvivesRestartsAndAnEmptyDirectory) {
   EXPECT_EQ(controller_->heartbeats.back().boot_id, 3U);
 }
 
+TEST_F(NodeTest, DiskOnATemporarilyFullFileSystemReturnsInAnUnplannedBoot) {
+  StartNode();
+  AppendTwoRecords(1);
+  storage_.SetFull(true);
+  EXPECT_TRUE(HasError(CallNode(AppendLogRequest{.stream = 2, .records = {{.range = kSector}}}),
+                       ErrorCode::kIoError));
+  world_.RunFor(10min);
+  EXPECT_EQ(GetNodeRecord().boot_id, 1U);
+
+  storage_.SetFull(false);
+  ASSERT_TRUE(world_.RunUntil([&] { return controller_->heartbeats.back().boot_id == 2; }, 11min));
+  EXPECT_EQ(GetNodeRecord().unplanned_boot_id, 2U);
+  EXPECT_EQ(CountRecords(1), 2U);
+  AppendTwoRecords(3);
+  world_.RunFor(1h);
+  EXPECT_EQ(GetNodeRecord().boot_id, 2U);
+}
+
 TEST_F(NodeTest, CommitsWithUnknownOutcomeAllocateOneId) {
   metadata_.SetFaults({.unknown_outcome_probability = 1});
   StartNode();

@@ -32,7 +32,8 @@ uint64_t GetReorderWindowSize(ByteRange range) {
 void ReadPath::Read(ByteRange range, Reply<ReadVolumeResponse> reply) {
   if (const Result<> valid = volume_.ValidateRange(range, kMaxVolumeRequestSize); !valid) {
     reply.Send(ForwardError(valid));
-  } else if (read_count_ >= kMaxQueuedRequestCount) {
+  } else if (read_count_ >= kMaxQueuedRequestCount ||
+             !charge_.CanAddSize(kRequestMemorySize + range.length)) {
     reply.Send(
         MakeError(ErrorCode::kUnavailable, "the read queue of volume {} is full", volume_.id()));
   } else {
@@ -44,6 +45,7 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   cache_.Prefetch(range.offset);
   PrefetchObject(runs_.FindRun(range.offset));
   const ScopedCount count = IncrementScoped(read_count_);
+  charge_.AddSize(kRequestMemorySize);
   const TimePoint arrival_time = volume_.model_clock().GetTime();
   const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
   const Sequence sequence = TrackSequence(range);
@@ -62,7 +64,10 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
     result = co_await ServeMiss(range, sequence.read_size,
                                 arrival_time + volume_.config().request_timeout);
   }
+  const uint64_t held_size = barrier_.HasPassed(ticket) ? 0 : range.length;
+  charge_.AddSize(held_size);
   while (!barrier_.HasPassed(ticket)) co_await barrier_.round_passed().Wait();
+  charge_.SubtractSize(kRequestMemorySize + held_size);
 
   if (result.has_read_home) metrics_.CountHomeRead();
   if (result.has_read_home || result.has_stalled) {

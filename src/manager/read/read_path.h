@@ -79,6 +79,8 @@ class ReadPath {
   VolumeMetrics& metrics_;
   ReadBarrier& barrier_;
   uint32_t read_count_ = 0;
+  // Of the reads in progress, and of the data of those that wait for the barrier.
+  MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};
   uint32_t prefetch_count_ = 0;
   std::array<Sequence, 8> recent_sequences_{};  // Most recently extended first.
   boost::intrusive::list<CacheFill, boost::intrusive::constant_time_size<false>> fills_;
