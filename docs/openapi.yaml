@@ -1033,6 +1033,9 @@ components:
         data_directory: {type: string}
         watts: {type: number}
         joules: {type: number}
+        memory_bytes: {type: integer, description: Used or reserved. 0 unless the node runs.}
+        memory_limit_bytes: {type: integer, description: 0 unless the node runs.}
+        memory_by_use: {type: object, additionalProperties: {type: integer}}
         live_log_bytes: {type: integer}
         log_fill_fraction: {type: number, description: Of its fullest log.}
         home_count: {type: integer}

@@ -176,6 +176,7 @@ void PrintNodeTable(const ApiJson& response) {
                                                       {"WATTS", "watts"},
                                                       {"HOMES", "home_count"},
                                                       {"LOG", "live_log_bytes", FormatSizeValue},
+                                                      {"MEMORY", "memory_bytes", FormatSizeValue},
                                                       {"DISKS", "disks", FormatDiskStates},
                                                       {"REASON", "reason"}}));
   for (const ApiJson& node : response.at("nodes")) {

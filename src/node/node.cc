@@ -192,6 +192,8 @@ class NodeServices {
   NodeReport BuildReport() {
     NodeReport report{.volumes = managers_->BuildReports(),
                       .is_unknown_to_peers = replicator_ && replicator_->is_unknown_to_peers()};
+    const MemoryBudget& memory = options_.runtime.memory;
+    report.memory = {memory.total_size(), {memory.sizes().begin(), memory.sizes().end()}};
     report.disks.reserve(options_.disks.GetDiskCount());
     for (uint32_t index = 0; index < options_.disks.GetDiskCount(); ++index) {
       const Logger& logger = *log_service_.loggers()[index];

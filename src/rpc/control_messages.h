@@ -201,11 +201,17 @@ struct HeartbeatResponse {
   std::string refusal;  // If not empty, the node must exit: the store was rolled back or restored.
 };
 
+struct MemoryReport {
+  uint64_t limit_bytes = 0;
+  std::vector<uint64_t> used_bytes;  // Indexed by MemoryUse.
+};
+
 struct NodeReport {
   std::vector<DiskReport> disks;
   std::vector<VolumeReport> volumes;
   // No other journal is known to mention the node, so a restore would not require its journal.
   bool is_unknown_to_peers = false;
+  MemoryReport memory;
 };
 
 // Fails with kNotLeader on a standby controller.

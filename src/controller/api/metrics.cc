@@ -74,6 +74,18 @@ void AddPowerMetrics(MetricSet& metrics, const Leader& leader) {
   metrics.AddSample("shed_reserve_watts", "Power that can be shed now.", reserve.watts);
 }
 
+void AddMemoryMetrics(MetricSet& metrics, const MemoryReport& memory,
+                      const Labels::value_type& node_label) {
+  if (memory.used_bytes.empty()) return;
+  metrics.AddSample("node_memory_limit_bytes", "The node's memory budget.", memory.limit_bytes,
+                    {node_label});
+  for (size_t index = 0; index < std::min(memory.used_bytes.size(), kMemoryUseCount); ++index) {
+    metrics.AddSample(
+        "node_memory_bytes", "Memory that the node uses or reserves.", memory.used_bytes[index],
+        {node_label, {"use", std::string(FormatEnum(static_cast<MemoryUse>(index)))}});
+  }
+}
+
 void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
   std::map<NodePowerState, uint32_t> node_counts;
   std::map<DiskState, uint32_t> disk_counts;
@@ -102,6 +114,7 @@ void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
     }
     add("node_live_log_bytes", "Live records in the node's logs.", status.live_log_bytes);
     add("node_log_fill_ratio", "Fill of the node's fullest log.", status.max_log_fill_fraction);
+    if (node.is_running()) AddMemoryMetrics(metrics, node.memory, labels[0]);
     if (!node.metered_joules) continue;
     add("node_energy_joules_total", "Metered energy of a server.", *node.metered_joules);
     if (!node.reading || node.reading->disks.empty()) continue;

@@ -42,6 +42,13 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
   const NodeStatus status = GetNodeStatus(leader.view(), node);
   ApiJson disks = ApiJson::array();
   for (const DiskMeterReading& disk : status.disks) disks.push_back(DescribeMeter(disk));
+  const MemoryReport memory = node.is_running() ? node.memory : MemoryReport();
+  uint64_t memory_bytes = 0;
+  ApiJson memory_by_use = ApiJson::object();
+  for (uint8_t index = 0; const uint64_t size : memory.used_bytes) {
+    memory_bytes += size;
+    memory_by_use[std::string(FormatEnum(MemoryUse{index++}))] = size;
+  }
   return {{"name", FormatNodeName(record.id)},
           {"id", record.id},
           {"pid", ToNullable(status.process_id)},
@@ -58,6 +65,9 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"is_metered", node.is_metered()},
           {"live_log_bytes", status.live_log_bytes},
           {"log_fill_fraction", status.max_log_fill_fraction},
+          {"memory_bytes", memory_bytes},
+          {"memory_limit_bytes", memory.limit_bytes},
+          {"memory_by_use", std::move(memory_by_use)},
           {"home_count", node.SumOccupancy().home_count},
           {"is_evacuating", record.is_evacuating},
           {"is_removal_pending", record.is_removal_pending},

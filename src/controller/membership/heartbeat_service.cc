@@ -93,6 +93,7 @@ Result<HeartbeatResponse> HeartbeatService::AcceptHeartbeat(NodeEntry& node,
     if (!request.report->is_unknown_to_peers && !std::exchange(node.is_known_to_peers, true)) {
       cluster_.changed().Set();
     }
+    node.memory = std::move(request.report->memory);
     ApplyDiskReports(node, std::move(request.report->disks));
     for (VolumeReport& report : request.report->volumes) ApplyVolumeReport(std::move(report));
     reported_.NotifyAll();

@@ -35,6 +35,7 @@ struct NodeEntry {
   Revision record_revision = 0;
   PeerId peer{};
   uint32_t process_id = 0;
+  MemoryReport memory;
   bool is_known_to_peers = false;  // See NodeReport. Until then the node becomes no manager.
   // The version of the node's latest directive, until a heartbeat acknowledges it.
   std::optional<ControlVersion> unacknowledged_version;
