@@ -2,7 +2,9 @@
 
 // These structs are part of the wire and metadata formats: append fields at the end.
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
@@ -30,6 +32,13 @@ struct AccessCosts {
   bool operator==(const AccessCosts&) const = default;
 };
 
+// Of a disk whose enclosure can power its slot off.
+struct SlotCosts {
+  double off_watts = 0;
+  Duration power_on_time{};  // Until the disk serves. It draws spin-up power meanwhile.
+  bool operator==(const SlotCosts&) const = default;
+};
+
 struct PowerCosts {
   double active_watts = 0;
   double idle_watts = 0;
@@ -37,6 +46,12 @@ struct PowerCosts {
   double spin_up_watts = 0;
   Duration spin_up_time{};
   Duration spin_down_time{};
+  std::optional<SlotCosts> slot;
+
+  // The longest time for which a request can wait for the stopped disk.
+  Duration GetMaxWakeTime() const {
+    return std::max(spin_up_time, slot.value_or(SlotCosts{}).power_on_time);
+  }
   bool operator==(const PowerCosts&) const = default;
 };
 

@@ -16,7 +16,8 @@ Result<NodeDisks> OpenNodeDisks(EventLoop& loop, Runtime& runtime, Config& confi
                      data_directory.string(), device_paths.empty() ? "with" : "without");
   }
   if (device_paths.empty()) {
-    auto disks = std::make_unique<SimulatedDisks>(runtime, config);
+    auto disks =
+        std::make_unique<SimulatedDisks>(runtime, config, nullptr, BmcAgent::ReadOffSlots());
     std::unique_ptr<BmcAgent> bmc_agent = BmcAgent::Start(loop, *disks);
     return NodeDisks{std::move(disks), std::move(bmc_agent)};
   }

@@ -34,7 +34,7 @@ class CommandObserver {
   ~CommandObserver() = default;
 };
 
-enum class DevicePowerState : uint8_t { kSpinning, kStandby };
+enum class DevicePowerState : uint8_t { kSpinning, kStandby, kSlotOff };
 
 // A drive as its host sees it; see docs/disks.md. It serves commands in any order, knows no
 // priorities and cannot cancel a command. A faulty one may never complete a request.
@@ -53,10 +53,15 @@ class Device {
   // A hint that the contents of the range are no longer needed. It does not access the medium.
   virtual void Discard(DeviceCommand& command, CommandObserver& observer) = 0;
 
-  // At most one of these three may be in progress.
+  // At most one of these four may be in progress.
   virtual Future<Result<DevicePowerState>> GetPowerState() = 0;
-  virtual Future<Result<>> SpinUp() = 0;
+  virtual Future<Result<>> SpinUp() = 0;  // Powers the slot on first, if it is off.
   virtual Future<Result<>> SpinDown() = 0;
+  // Requires standby and PowerCosts::slot. The slot stays off through a boot of the server.
+  virtual Future<Result<>> PowerOffSlot() {
+    return MakeReadyFuture<Result<>>(
+        MakeError(ErrorCode::kInvalidArgument, "{} has no slot power control", GetInfo().identity));
+  }
 
   // Completes if the host learns without a command that the device is gone. Call it once.
   virtual Future<Error> WaitForRemoval() { return Promise<Error>().GetFuture(); }

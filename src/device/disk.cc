@@ -78,7 +78,7 @@ class DiskArray::DeviceStack final : public Disk {
   DiskRegion& GetHomeRegion() override { return home_region_; }
   DiskState GetState() const override { return log_region_.GetState(); }
   void ApplyDirective(const DiskDirective& directive) override {
-    spin_.SetIdleTimeout(directive.idle_timeout);
+    spin_.SetIdleTimeout(directive.idle_timeout, directive.should_power_off_slot);
   }
   void Wake() override { spin_.Wake(IoPriority::kClientRead); }
   const IoStatistics& GetStatistics() const override { return scheduler_.statistics(); }
@@ -91,7 +91,8 @@ class DiskArray::DeviceStack final : public Disk {
             .client_read_count = statistics.client_read_count,
             .slow_client_read_count = statistics.slow_client_read_count,
             .client_read_busy_time = busy_times[std::to_underlying(IoPriority::kClientRead)],
-            .busy_time = std::reduce(busy_times.begin(), busy_times.end())};
+            .busy_time = std::reduce(busy_times.begin(), busy_times.end()),
+            .is_slot_off = spin_.is_slot_off()};
   }
 
  private:

@@ -17,6 +17,7 @@ constexpr uint64_t kMinLogCapacity = 64 * kKiB;
 constexpr uint64_t kDefaultLogPercent = 5;
 constexpr double kMinRotationRpm = 1000;
 constexpr double kMinTransferMibPerSecond = 1;
+constexpr double kSlotOffWatts = 0.1;
 
 struct NamedProfile {
   std::string_view name;
@@ -31,13 +32,14 @@ struct NamedProfile {
   double spin_up_watts;
   double spin_up_seconds;
   double spin_down_seconds;
+  double slot_power_on_seconds;
 };
 
 constexpr std::array<NamedProfile, 4> kNamedProfiles = {{
-    {"sas-10k", 900, 10000, 0.5, 8.0, 160, 8.7, 4.6, 2.0, 13, 10, 3},
-    {"sas-15k", 900, 15000, 0.3, 7.0, 160, 16, 12, 2.6, 14, 10, 3},
-    {"nearline-7200", 2000, 7200, 0.6, 17.0, 140, 9.6, 5.7, 1.15, 29, 10, 3},
-    {"passthrough", 900, 0, 0, 0, 0, 8.7, 4.6, 2.0, 13, 0, 0},
+    {"sas-10k", 900, 10000, 0.5, 8.0, 160, 8.7, 4.6, 2.0, 13, 10, 3, 20},
+    {"sas-15k", 900, 15000, 0.3, 7.0, 160, 16, 12, 2.6, 14, 10, 3, 20},
+    {"nearline-7200", 2000, 7200, 0.6, 17.0, 140, 9.6, 5.7, 1.15, 29, 10, 3, 20},
+    {"passthrough", 900, 0, 0, 0, 0, 8.7, 4.6, 2.0, 13, 0, 0, 0},
 }};
 
 double SelectValue(double configured, double profile_value) {
@@ -46,7 +48,8 @@ double SelectValue(double configured, double profile_value) {
 
 }  // namespace
 
-double DiskProfile::GetWatts(DiskState state) const {
+double DiskProfile::GetWatts(DiskState state, bool is_slot_off) const {
+  if (is_slot_off && slot) return slot->off_watts;
   switch (state) {
     case DiskState::kActive:
       return active_watts;
@@ -68,7 +71,7 @@ DeviceInfo DiskProfile::DescribeDevice() const {
   return {.capacity = capacity,
           .access = {rotation_time, track_seek_time, full_seek_time, transfer_bytes_per_second},
           .power = {active_watts, idle_watts, standby_watts, spin_up_watts, spin_up_time,
-                    spin_down_time}};
+                    spin_down_time, slot}};
 }
 
 uint64_t GetHomeRegionSize(const DiskConfig& config) {
@@ -128,6 +131,11 @@ DiskProfile ResolveDiskProfile(const DiskConfig& config) {
       .spin_down_time =
           FromSeconds(SelectValue(config.spin_down_seconds, named->spin_down_seconds)),
   };
+  if (config.has_slot_power_control) {
+    profile.slot = {
+        SelectValue(config.slot_off_watts, kSlotOffWatts),
+        FromSeconds(SelectValue(config.slot_power_on_seconds, named->slot_power_on_seconds))};
+  }
   if (!profile.has_mechanics) return profile;
   profile.rotation_time = FromSeconds(60 / SelectValue(config.rotation_rpm, named->rotation_rpm));
   profile.track_seek_time =

@@ -26,8 +26,13 @@ struct DiskProfile {
   double spin_up_watts = 0;
   Duration spin_up_time{};
   Duration spin_down_time{};
+  std::optional<SlotCosts> slot;
 
-  double GetWatts(DiskState state) const;
+  // See DiskReport::is_slot_off. The state kOff alone stands for a server that is off.
+  double GetWatts(DiskState state, bool is_slot_off = false) const;
+  // A node spins up every disk when it starts, to check its generations. Those in slots that were
+  // off have not done so during the boot.
+  Duration GetNodeStartTime() const { return slot ? slot->power_on_time : 0s; }
   // The result has no identity.
   DeviceInfo DescribeDevice() const;
 };

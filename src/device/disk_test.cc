@@ -25,7 +25,7 @@ class DiskTest : public testing::Test {
   void Restart(uint64_t cluster_id = 1, NodeId node = 1) {
     disks_.reset();
     process_.emplace(world_, "n01:1", &storage_);
-    disks_ = std::make_unique<SimulatedDisks>(process_->runtime(), config_);
+    disks_ = std::make_unique<SimulatedDisks>(process_->runtime(), config_, nullptr, off_slots_);
     disks_->SetOwner(cluster_id, node);
   }
 
@@ -80,6 +80,7 @@ class DiskTest : public testing::Test {
   VirtualWorld world_;
   VirtualStorage storage_;
   Config config_;
+  OffSlots off_slots_;
   std::optional<VirtualProcess> process_;
   std::unique_ptr<SimulatedDisks> disks_;
 };
@@ -89,6 +90,60 @@ TEST_F(DiskTest, BootLeavesDisksSpinningAndUnmounted) {
   EXPECT_EQ(GetDisk().GetState(), DiskState::kIdle);
   EXPECT_TRUE(storage_.ListFiles().empty());
   EXPECT_NEAR(disks_->ReadMeters()[0].joules, 460, 1e-6);
+}
+
+class SlotPowerTest : public DiskTest {
+ protected:
+  static constexpr DiskDirective kPowerOff = {.idle_timeout = 5s, .should_power_off_slot = true};
+
+  SlotPowerTest() {
+    config_.disk.has_slot_power_control = true;
+    Restart();
+  }
+};
+
+TEST_F(SlotPowerTest, ReadPowersTheSlotOn) {
+  ASSERT_TRUE(Write({0, kSectorSize}, 'a'));
+  GetDisk().ApplyDirective(kPowerOff);
+  world_.RunFor(10s);
+  EXPECT_TRUE(GetDisk().BuildReport().is_slot_off);
+  const double initial_joules = disks_->ReadMeters()[0].joules;
+  world_.RunFor(100s);
+
+  const auto read = StartRead();
+  world_.RunFor(20s);
+
+  EXPECT_FALSE(read.is_ready());
+  EXPECT_NEAR(disks_->ReadMeters()[0].joules - initial_joules, (100 * 0.1) + (20 * 13), 1e-6);
+  EXPECT_EQ(Read(), std::string(kSectorSize, 'a'));
+  EXPECT_EQ(GetDisk().BuildReport().spin_up_count, 1);
+}
+
+TEST_F(SlotPowerTest, ReturnToStandbyCostsASpinUp) {
+  GetDisk().ApplyDirective(kPowerOff);
+  world_.RunFor(10s);
+  GetDisk().ApplyDirective({.idle_timeout = 5s});
+  world_.RunFor(1h);
+  EXPECT_EQ(disks_->ReadMeters()[0].state, DiskState::kStandby);
+  EXPECT_EQ(GetDisk().BuildReport().spin_up_count, 1);
+}
+
+TEST_F(SlotPowerTest, FirstPowerOnAfterABootIsTheCycleOfThatBoot) {
+  off_slots_ = {0};
+  Restart();
+  world_.RunFor(1h);
+  EXPECT_TRUE(GetDisk().BuildReport().is_slot_off);
+  EXPECT_TRUE(Read());
+  EXPECT_EQ(GetDisk().BuildReport().spin_up_count, 0);
+  EXPECT_EQ(disks_->ReadMeters()[0].spin_up_count, 1);
+}
+
+TEST_F(SlotPowerTest, DiskWithoutSlotControlStaysInStandby) {
+  config_.disk.has_slot_power_control = false;
+  Restart();
+  GetDisk().ApplyDirective(kPowerOff);
+  world_.RunFor(10s);
+  EXPECT_EQ(disks_->ReadMeters()[0].state, DiskState::kStandby);
 }
 
 TEST_F(DiskTest, MeterCoversAWholePowerCycle) {

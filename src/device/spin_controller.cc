@@ -18,9 +18,12 @@ void SpinController::Start() {
   power_cycles_.Spawn(RunPowerCycles());
 }
 
-void SpinController::SetIdleTimeout(std::optional<Duration> timeout) {
+void SpinController::SetIdleTimeout(std::optional<Duration> timeout, bool should_power_off_slot) {
   idle_timeout_ = timeout;
-  if (!timeout && !is_ready_) RequestSpinUp(IoPriority::kBackground);
+  should_power_off_slot_ = should_power_off_slot && options_.device.GetInfo().power.slot;
+  if ((!timeout && !is_ready_) || (is_slot_off_ && !should_power_off_slot_)) {
+    RequestSpinUp(IoPriority::kBackground);
+  }
   demand_changed_.NotifyAll();
 }
 
@@ -82,10 +85,10 @@ Task<Result<T>> SpinController::AwaitDevice(Future<Result<T>> request, std::stri
 
 Task<> SpinController::RunPowerCycles() {
   Device& device = options_.device;
-  if (co_await AwaitDevice(device.GetPowerState(), "power state", 0s) ==
-      DevicePowerState::kStandby) {
-    co_await SpinUpOnDemand();
-  }
+  const Result<DevicePowerState> initial_state =
+      co_await AwaitDevice(device.GetPowerState(), "power state", 0s);
+  is_boot_cycle_pending_ = is_slot_off_ = initial_state == DevicePowerState::kSlotOff;
+  if (initial_state != DevicePowerState::kSpinning) co_await SpinUpOnDemand();
   while (true) {
     co_await SpinUntilIdle();
     std::ignore =
@@ -95,15 +98,30 @@ Task<> SpinController::RunPowerCycles() {
   }
 }
 
+Task<> SpinController::WaitForDemand() {
+  while (!wake_priority_) {
+    if (!should_power_off_slot_ || is_slot_off_) {
+      co_await demand_changed_.Wait();
+      continue;
+    }
+    is_slot_off_ = true;
+    std::ignore = co_await AwaitDevice(options_.device.PowerOffSlot(), "slot power-off", 0s);
+    options_.handle_state_change();
+  }
+}
+
 Task<> SpinController::SpinUpOnDemand() {
-  while (!wake_priority_) co_await demand_changed_.Wait();
+  co_await WaitForDemand();
   SpinUpLimiter::Ticket ticket(options_.limiter, *wake_priority_);
   co_await ticket.WaitUntilGranted();
-  ++spin_up_count_;
-  SetState(DiskState::kSpinningUp);
+  if (!std::exchange(is_boot_cycle_pending_, false)) ++spin_up_count_;
   Device& device = options_.device;
+  const PowerCosts& power = device.GetInfo().power;
+  const Duration duration =
+      std::exchange(is_slot_off_, false) ? power.GetMaxWakeTime() : power.spin_up_time;
+  SetState(DiskState::kSpinningUp);
   spin_up_ = device.SpinUp();
-  std::ignore = co_await AwaitDevice(*spin_up_, "spin-up", device.GetInfo().power.spin_up_time);
+  std::ignore = co_await AwaitDevice(*spin_up_, "spin-up", duration);
   spin_up_.reset();
 }
 

@@ -37,10 +37,14 @@ class SpinController {
   DiskState state() const { return state_; }
   // True while the device accepts reads and writes.
   bool is_ready() const { return is_ready_; }
+  // The state is kStandby meanwhile.
+  bool is_slot_off() const { return is_slot_off_; }
+  // Omits the first spin-up of a slot that was off at the start: that is the cycle of the boot.
   uint64_t spin_up_count() const { return spin_up_count_; }
 
   // Without a timeout, the disk spins up and keeps spinning. Until the first call, it does neither.
-  void SetIdleTimeout(std::optional<Duration> timeout);
+  // A slot that is off and should not be returns to standby through a spin-up.
+  void SetIdleTimeout(std::optional<Duration> timeout, bool should_power_off_slot = false);
   // Spins the disk up if necessary and restarts the idle timer.
   void Wake(IoPriority priority);
   // The disk spins up if necessary, and stays ready between these calls.
@@ -55,12 +59,16 @@ class SpinController {
   template <typename T>
   Task<Result<T>> AwaitDevice(Future<Result<T>> request, std::string_view name, Duration duration);
   Task<> RunPowerCycles();
+  Task<> WaitForDemand();
   Task<> SpinUpOnDemand();
   Task<> SpinUntilIdle();
   Task<> StopAfterFailure();
 
   DiskState state_ = DiskState::kStandby;
   bool is_ready_ = false;
+  bool is_slot_off_ = false;
+  bool should_power_off_slot_ = false;
+  bool is_boot_cycle_pending_ = false;
   bool is_waiting_for_operations_ = false;
   std::optional<IoPriority> wake_priority_;  // Set while a spin-up is required.
   uint32_t operation_count_ = 0;

@@ -88,7 +88,8 @@ Scenario DrawScenario(Random& random) {
         .is_preallocated = random.DrawBernoulli(0.3),
     });
   }
-  // A separate sequence, so that the racks do not change the other draws of a seed.
+  // Separate sequences, so that these do not change the other draws of a seed.
+  scenario.cluster.config.disk.has_slot_power_control = Random(Random(random)()).DrawBernoulli(0.3);
   scenario.cluster.racks = DrawRacks(Random(~Random(random)()), scenario.cluster.node_count);
   Random memory_random(Random(random)() + 1);
   scenario.cluster.config.node.memory_size =
@@ -109,6 +110,7 @@ std::string DescribeScenario(const Scenario& scenario) {
     text += fmt::format(" {}={}x{},{}", volume.name, volume.replica_count, FormatSize(volume.size),
                         FormatEnum(volume.volume_class));
   }
+  if (config.disk.has_slot_power_control) text += " slot_power_control";
   for (const std::string& rack : scenario.cluster.racks) text += " rack=" + rack;
   return text;
 }

@@ -78,7 +78,7 @@ ClusterDiskCosts SummarizeDiskCosts(const ClusterModel& model, const ClusterObse
     if (const double rate = device.access.transfer_bytes_per_second; rate > 0) {
       costs.min_transfer_bytes_per_second = std::min(costs.min_transfer_bytes_per_second, rate);
     }
-    costs.max_spin_up_time = std::max(costs.max_spin_up_time, device.power.spin_up_time);
+    costs.max_spin_up_time = std::max(costs.max_spin_up_time, device.power.GetMaxWakeTime());
   };
   for (const auto& [id, observed] : cluster.nodes) {
     const NodeRecord& record = observed.record;

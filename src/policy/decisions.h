@@ -66,6 +66,7 @@ struct VolumeStates {
   struct Disk {
     bool has_busy_volume = false;  // It serves a volume that is awake whatever the stall budget.
     StallDecision stall_decision = StallDecision::kNone;
+    bool needs_slot_power = false;  // The stall budget allows standby, but not a power-off.
     double read_rate = 0;  // Expected client reads per second if no second home shares them.
   };
 
@@ -170,6 +171,7 @@ struct DiskUse {
   bool has_steady_volume = false;  // It serves a volume that is likely to stay awake.
   bool is_copying = false;         // It is the source or target of a repair or migration.
   bool has_sleep_command = false;
+  bool has_latency_home = false;
   bool should_reclaim_eagerly = false;
   bool starts_catch_up = false;      // Its homes have just been woken.
   std::optional<EnergyCause> cause;  // Of the need for its homes or its log.

@@ -29,6 +29,8 @@ struct DiskReport {
   double log_fill_fraction = 0;  // Of the space that client writes may use.
   // All data of its homes was verified or written after this time, if that is known.
   std::optional<WallTime> verified_time;
+  // Its enclosure has powered it off. The state is kStandby, because any I/O still wakes it.
+  bool is_slot_off = false;
 };
 
 // At this log_fill_fraction or backlog_fraction, managers slow writes down and force reclaim.
@@ -151,6 +153,7 @@ struct DiskDirective {
   // Unset: spin the disk up and keep it spinning. Set: spin it down after this time without I/O or
   // a WakeDisksRequest. I/O always spins a disk up.
   std::optional<Duration> idle_timeout;
+  bool should_power_off_slot = false;  // After the spin-down, if its enclosure can.
   bool operator==(const DiskDirective&) const = default;
 };
 

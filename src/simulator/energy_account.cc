@@ -163,8 +163,7 @@ Json EnergyAccount::BuildBreakdown() const {
   double remaining_joules = run_end_.disk_joules - run_start_.disk_joules;
   for (size_t index = 0; index < end_usage_.state_seconds.size(); ++index) {
     const auto state = static_cast<DiskState>(index);
-    if (state == DiskState::kOff) continue;
-    const double joules = profile_.GetWatts(state) *
+    const double joules = profile_.GetWatts(state, state == DiskState::kOff) *
                           (end_usage_.state_seconds[index] - start_usage_.state_seconds[index]);
     breakdown[fmt::format("{}_kwh", FormatEnum(state))] = joules / kJoulesPerKilowattHour;
     remaining_joules -= joules;

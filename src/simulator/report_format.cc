@@ -103,9 +103,10 @@ Table BuildCauseTable(std::span<const SimulationResult> results) {
 }
 
 std::string DescribeRun(const Json& report) {
-  return fmt::format("Virtual time, {:g} hours; {} servers of {} {} disks; {} volumes; seed {}",
+  return fmt::format("Virtual time, {:g} hours; {} servers of {} {} disks{}; {} volumes; seed {}",
                      report["simulated_hours"].get<double>(), report["node_count"].dump(),
                      report["disks_per_node"].dump(), report["disk_profile"].get<std::string>(),
+                     report["has_slot_power_control"] == true ? " with slot power-off" : "",
                      report["volume_count"].dump(), report["seed"].dump());
 }
 

@@ -268,6 +268,7 @@ class Simulation {
                    {"node_count", scenario_.node_count},
                    {"disks_per_node", config.node.disk_count},
                    {"disk_profile", config.disk.profile},
+                   {"has_slot_power_control", config.disk.has_slot_power_control},
                    {"volume_count", workload_.volumes.size()},
                    {"seed", scenario_.seed},
                    {"target_percentile", config.policy.target_percentile},

@@ -23,6 +23,12 @@ struct DiskConfig {
   double spin_up_watts = kProfileValue;
   double spin_up_seconds = kProfileValue;
   double spin_down_seconds = kProfileValue;
+  double slot_off_watts = kProfileValue;
+  double slot_power_on_seconds = kProfileValue;
+
+  // Saves about ten more points of disk energy (journal/slot-power.md). It is off because most
+  // enclosures cannot switch single slots. Turn it on to model one that can.
+  bool has_slot_power_control = false;
 
   uint32_t max_concurrent_spin_ups = 12;
   Duration failure_timeout = 60s;
@@ -38,6 +44,8 @@ struct DiskConfig {
     visitor.VisitSize("disk.extent_size", extent_size, {4 * kKiB, kGiB},
                       "Unit of space allocation.");
     VisitProfileOverrides(visitor);
+    visitor.VisitFlag("disk.slot_power_control", has_slot_power_control,
+                      "The enclosure can power single disks off, and the policy adaptive does so.");
     visitor.VisitCount("disk.max_concurrent_spin_ups", max_concurrent_spin_ups, {1, 64},
                        "Disks of one server that may spin up at the same time.");
     visitor.VisitDuration("disk.failure_timeout_seconds", failure_timeout, {1s, 1h},
@@ -60,6 +68,9 @@ struct DiskConfig {
     visit("disk.spin_up_watts", spin_up_watts, 1e3, "Power while spinning up.");
     visit("disk.spin_up_seconds", spin_up_seconds, 3600, "Spin-up time.");
     visit("disk.spin_down_seconds", spin_down_seconds, 3600, "Spin-down time.");
+    visit("disk.slot_off_watts", slot_off_watts, 1e3, "Power of a slot that is off.");
+    visit("disk.slot_power_on_seconds", slot_power_on_seconds, 3600,
+          "Spin-up time after the slot was off.");
   }
 };
 

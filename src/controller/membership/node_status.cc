@@ -54,10 +54,11 @@ NodeStatus GetNodeStatus(const LeaderView& view, const NodeEntry& node) {
           std::max(status.max_log_fill_fraction, report.log_fill_fraction);
     }
     if (is_reading_current) continue;
-    status.disks[index].state = report.state;
+    const bool is_slot_off = report.is_slot_off && report.state == DiskState::kStandby;
+    status.disks[index].state = is_slot_off ? DiskState::kOff : report.state;
     status.disks[index].spin_up_count =
         std::max<uint64_t>(status.disks[index].spin_up_count, report.spin_up_count);
-    status.disks[index].watts = view.environment.disk_profile().GetWatts(report.state);
+    status.disks[index].watts = view.environment.disk_profile().GetWatts(report.state, is_slot_off);
   }
   return status;
 }

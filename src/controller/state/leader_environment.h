@@ -25,7 +25,10 @@ class LeaderEnvironment {
     return std::chrono::duration_cast<Duration>(model_duration / config_.time_scale);
   }
   // Clock time after which a boot or a shutdown is considered to have failed.
-  Duration GetBootTimeout() const { return ToClockDuration(config_.node.boot_time * 3 / 2) + 20s; }
+  Duration GetBootTimeout() const {
+    return ToClockDuration((config_.node.boot_time * 3 / 2) + disk_profile().GetNodeStartTime()) +
+           20s;
+  }
   Duration GetShutdownTimeout() const {
     return ToClockDuration(config_.node.shutdown_time * 2) + 5s;
   }

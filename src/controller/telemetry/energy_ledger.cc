@@ -104,7 +104,7 @@ double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& rea
     EstimateCauses(node, seconds);
     for (const DiskReport& disk : node.observation.disks) {
       if (disk.state == DiskState::kStandby || disk.state == DiskState::kSpinningUp) {
-        baseline_watts += profile.idle_watts - profile.GetWatts(disk.state);
+        baseline_watts += profile.idle_watts - profile.GetWatts(disk.state, disk.is_slot_off);
       }
     }
   } else if (node.reading->power_state == BmcPowerState::kOff &&
@@ -119,7 +119,8 @@ double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& rea
 void EnergyLedger::EstimateCauses(const NodeEntry& node, double seconds) {
   JoulesByCause causes;
   for (uint32_t index = 0; const DiskReport& disk : node.observation.disks) {
-    const double joules = environment_.disk_profile().GetWatts(disk.state) * seconds;
+    const double joules =
+        environment_.disk_profile().GetWatts(disk.state, disk.is_slot_off) * seconds;
     causes[GetEnergyCause(planner_.plan(), {node.id(), index++}, disk.state)] += joules;
     day_report_.estimated_disk_joules += joules;
   }

@@ -70,7 +70,8 @@ Task<Result<>> WaitForVolume(const LeaderView& view, Planner& planner, VolumeId 
 // Allows for a shutdown, a boot and staggered spin-ups.
 Duration GetWakeTimeout(const LeaderEnvironment& environment) {
   return environment.GetShutdownTimeout() + environment.GetBootTimeout() +
-         environment.ToClockDuration(4 * environment.disk_profile().spin_up_time) +
+         environment.ToClockDuration(
+             4 * environment.disk_profile().DescribeDevice().power.GetMaxWakeTime()) +
          kVolumeWaitSlack;
 }
 

@@ -129,6 +129,7 @@ class ArrayOpener {
     }
     DeviceInfo info = ResolveDiskProfile(config_.disk).DescribeDevice();
     info.queue_depth = DeviceInfo().queue_depth;
+    info.power.slot.reset();  // No enclosure is controlled.
     for (const std::string& wwn : label.wwns) {
       info.identity = wwn;
       ThreadedDrive drive{MakeError(ErrorCode::kNotFound, "drive {} is absent or unusable", wwn)};

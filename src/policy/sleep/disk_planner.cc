@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "policy/sleep/slot_planner.h"
+
 namespace spindown {
 namespace {
 
@@ -54,6 +56,7 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
       MarkServingDisk(model, volume, group, id,
                       is_overloaded ? EnergyCause::kReadLoad : state.cause, use);
     }
+    if (volume.volume_class() == VolumeClass::kLatency) use.has_latency_home = true;
     has_home = true;
     has_spinning_home = has_spinning_home || is_spinning;
     if (model.GetState(volume).should_reclaim_eagerly) use.should_reclaim_eagerly = true;
@@ -172,6 +175,7 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
                                        !(model.IsPlannedOn(node) && model.CanHostLog(disk)),
                    .is_drain_urgent = model.decisions.swaps.are_logs_filling &&
                                       model.IsSwappable(node) && node.has_streams};
+  plan.directive.should_power_off_slot = ShouldPowerOffSlot(model, disk);
   if (DelaysShed(model, disk)) {
     plan.directive.idle_timeout.reset();
     plan.cause = EnergyCause::kReclaim;

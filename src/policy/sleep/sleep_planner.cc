@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "policy/forecast/stall_risk.h"
+#include "policy/sleep/slot_planner.h"
 
 namespace spindown {
 namespace {
@@ -80,6 +81,16 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
          .exposures = {{risk_index}}});
   }
 
+  std::vector<std::pair<DiskId, size_t>> slot_candidates;
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
+      states.disks[disk.id].needs_slot_power = false;
+      if (!disk.power.slot || !disk_candidates.contains(&disk)) continue;
+      const auto index = AddSlotCandidate(disk, disk_candidates.at(&disk), risks, candidates);
+      if (index) slot_candidates.emplace_back(disk.id, *index);
+    }
+  }
+
   const std::vector<bool> is_selected = model.stall_budget.SelectSleepers(risks, candidates);
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
@@ -92,6 +103,9 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
   for (const VolumeModel* volume : idle_volumes) {
     states.volumes[volume->id].stall_decision =
         ToStallDecision(!IsKeptAwake(model, states, *volume));
+  }
+  for (const auto [disk, index] : slot_candidates) {
+    states.disks[disk].needs_slot_power = !is_selected[index];
   }
   for (const auto [archive, index] : archive_candidates) {
     states.volumes[archive->id].stall_decision = ToStallDecision(is_selected[index]);

@@ -51,10 +51,18 @@ void StallBudget::Observe(const Sample& sample) {
 std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
                                               std::span<const SleepCandidate> candidates) const {
   std::vector<double> exposed_shares(risks.size());
+  // A cheap successor makes the step before it cheaper.
+  const auto get_cost = [&](const SleepCandidate& candidate) {
+    const double cost = GetCostPerWatt(risks, exposed_shares, candidate);
+    if (!candidate.successor) return cost;
+    const SleepCandidate& next = candidates[*candidate.successor];
+    const double weight = next.saved_watts / (candidate.saved_watts + next.saved_watts);
+    return std::min(cost, std::lerp(cost, GetCostPerWatt(risks, exposed_shares, next), weight));
+  };
   using Rank = std::pair<double, size_t>;
   std::priority_queue<Rank, std::vector<Rank>, std::greater<>> ranking;
   for (size_t index = 0; index < candidates.size(); ++index) {
-    ranking.emplace(GetCostPerWatt(risks, exposed_shares, candidates[index]), index);
+    if (!candidates[index].is_successor) ranking.emplace(get_cost(candidates[index]), index);
   }
 
   const double max_probability = GetMaxViolationProbability();
@@ -65,7 +73,7 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
     const auto [ranked_cost, index] = ranking.top();
     ranking.pop();
     const SleepCandidate& candidate = candidates[index];
-    if (const double cost = GetCostPerWatt(risks, exposed_shares, candidate); cost > ranked_cost) {
+    if (const double cost = get_cost(candidate); cost > ranked_cost) {
       ranking.emplace(cost, index);
       continue;
     }
@@ -82,6 +90,7 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
     accepted_probability = probability;
     for (const auto [risk_index, share] : candidate.exposures) exposed_shares[risk_index] += share;
     is_selected[index] = true;
+    if (candidate.successor) ranking.emplace(0, *candidate.successor);
   }
   return is_selected;
 }

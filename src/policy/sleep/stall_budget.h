@@ -22,6 +22,9 @@ struct SleepCandidate {
   bool saves_server = false;
   double saved_watts = 0;
   absl::InlinedVector<Exposure, 4> exposures;  // At most one for each volume.
+  // The index of a candidate that deepens this sleep, and that competes once this one is selected.
+  std::optional<size_t> successor;
+  bool is_successor = false;
 };
 
 // Spends the slow reads that the latency target allows on the sleeps that save the most energy. The

@@ -21,7 +21,8 @@ struct SimulatedServer::Instance {
   explicit Instance(SimulatedServer& server)
       : process(server.options_.world, server.address_, &server.storage_),
         metadata(server.options_.metadata, process),
-        disks(std::make_unique<SimulatedDisks>(process.runtime(), server.options_.config)),
+        disks(std::make_unique<SimulatedDisks>(process.runtime(), server.options_.config, nullptr,
+                                               server.power_.GetOffSlots())),
         node(MakeSimulatedNode(server.options_.storage.holds_tags,
                                {.runtime = process.runtime(),
                                 .metadata = metadata,

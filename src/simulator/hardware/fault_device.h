@@ -42,6 +42,7 @@ class FaultDevice final : public Device, private CommandObserver {
   Future<Result<DevicePowerState>> GetPowerState() override { return device_->GetPowerState(); }
   Future<Result<>> SpinUp() override;
   Future<Result<>> SpinDown() override { return device_->SpinDown(); }
+  Future<Result<>> PowerOffSlot() override { return device_->PowerOffSlot(); }
   Future<Error> WaitForRemoval() override { return removal_.GetFuture(); }
 
   // Replaces the previous fault.

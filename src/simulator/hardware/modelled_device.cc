@@ -6,9 +6,10 @@
 namespace spindown {
 
 ModelledDevice::ModelledDevice(std::unique_ptr<Device> medium, Clock& model_clock,
-                               const DiskProfile& profile, double initial_angle)
+                               const DiskProfile& profile, double initial_angle, bool is_slot_off)
     : clock_(model_clock),
       medium_(std::move(medium)),
+      state_(is_slot_off && profile.slot ? DiskState::kOff : DiskState::kIdle),
       profile_(profile),
       info_(medium_->GetInfo()),
       state_change_time_(model_clock.GetTime()) {
@@ -84,6 +85,9 @@ void ModelledDevice::Fire() {
 }
 
 Future<Result<DevicePowerState>> ModelledDevice::GetPowerState() {
+  if (state_ == DiskState::kOff) {
+    return MakeReadyFuture<Result<DevicePowerState>>(DevicePowerState::kSlotOff);
+  }
   return MakeReadyFuture<Result<DevicePowerState>>(
       state_ == DiskState::kIdle ? DevicePowerState::kSpinning : DevicePowerState::kStandby);
 }
@@ -91,12 +95,21 @@ Future<Result<DevicePowerState>> ModelledDevice::GetPowerState() {
 Future<Result<>> ModelledDevice::SpinUp() {
   if (state_ == DiskState::kIdle) return MakeReadyFuture(Result<>());
   ++spin_up_count_;
-  return StartTransition(DiskState::kSpinningUp, profile_.spin_up_time, DiskState::kIdle);
+  const Duration duration =
+      state_ == DiskState::kOff ? profile_.slot->power_on_time : profile_.spin_up_time;
+  return StartTransition(DiskState::kSpinningUp, duration, DiskState::kIdle);
 }
 
 Future<Result<>> ModelledDevice::SpinDown() {
   if (state_ == DiskState::kStandby) return MakeReadyFuture(Result<>());
   return StartTransition(DiskState::kSpinningDown, profile_.spin_down_time, DiskState::kStandby);
+}
+
+Future<Result<>> ModelledDevice::PowerOffSlot() {
+  if (!profile_.slot) return Device::PowerOffSlot();
+  SPINDOWN_CHECK(state_ == DiskState::kStandby);
+  SetState(DiskState::kOff);
+  return MakeReadyFuture(Result<>());
 }
 
 Future<Result<>> ModelledDevice::StartTransition(DiskState state, Duration duration,
@@ -132,10 +145,10 @@ DiskStateTimes ModelledDevice::GetStateTimes() const {
 DiskMeterReading ModelledDevice::ReadMeter() const {
   const DiskState state = is_armed() ? DiskState::kActive : state_;
   DiskMeterReading reading{
-      .state = state, .watts = profile_.GetWatts(state), .spin_up_count = spin_up_count_};
+      .state = state, .watts = GetWatts(state), .spin_up_count = spin_up_count_};
   const DiskStateTimes times = GetStateTimes();
   for (size_t index = 0; index < times.size(); ++index) {
-    reading.joules += profile_.GetWatts(static_cast<DiskState>(index)) * ToSeconds(times[index]);
+    reading.joules += GetWatts(static_cast<DiskState>(index)) * ToSeconds(times[index]);
   }
   return reading;
 }

@@ -16,7 +16,8 @@ namespace spindown {
 using DiskStateTimes = std::array<Duration, 7>;  // Indexed by DiskState.
 
 // Adds the timing, the power states and the energy meter of a disk profile to a device that holds
-// the data; see docs/disks.md. It spins at its construction, as after the boot of its server.
+// the data; see docs/disks.md. It spins at its construction, as after the boot of its server,
+// unless its slot is off. That is its state kOff.
 //
 // A read goes to `medium` at once, and a write when the drive starts it. A command completes when
 // both that and its modelled access have.
@@ -24,7 +25,7 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
  public:
   // `model_clock` must outlive the device. See PlatterModel for `initial_angle`.
   ModelledDevice(std::unique_ptr<Device> medium, Clock& model_clock, const DiskProfile& profile,
-                 double initial_angle);
+                 double initial_angle, bool is_slot_off = false);
   ~ModelledDevice() override;
 
   const DeviceInfo& GetInfo() const override { return info_; }
@@ -36,6 +37,7 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
   Future<Result<DevicePowerState>> GetPowerState() override;
   Future<Result<>> SpinUp() override;
   Future<Result<>> SpinDown() override;
+  Future<Result<>> PowerOffSlot() override;
   Future<Error> WaitForRemoval() override { return medium_->WaitForRemoval(); }
 
   // For a power cut: completes the writes that have not started, without executing them. Their
@@ -58,13 +60,16 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
   void StartAccess();
   void HandleCompletion(DeviceCommand& command) override;
   void Fire() override;
+  double GetWatts(DiskState state) const {
+    return profile_.GetWatts(state, state == DiskState::kOff);
+  }
   void SetState(DiskState state);
   Future<Result<>> StartTransition(DiskState state, Duration duration, DiskState final_state);
   Task<> FinishTransition(Duration duration, DiskState final_state, Promise<Result<>> promise);
 
   Clock& clock_;
   std::unique_ptr<Device> medium_;
-  DiskState state_ = DiskState::kIdle;  // Never kActive.
+  DiskState state_;  // Never kActive.
   Duration busy_time_{};
   std::vector<PendingCommand> pending_commands_;
   std::optional<PlatterModel> platter_;  // Unset for a profile without mechanics.

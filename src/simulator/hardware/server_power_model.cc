@@ -60,6 +60,7 @@ void ServerPowerModel::SetMainsPower(bool has_mains_power) {
     Reset(ResetType::kOn);
   } else {
     ForceOff();
+    for (DiskAccount& disk : disks_) disk.is_slot_off = false;
   }
 }
 
@@ -71,6 +72,14 @@ void ServerPowerModel::HandleShutdown() {
 }
 
 void ServerPowerModel::HandleCrash() { DetachProcess(); }
+
+OffSlots ServerPowerModel::GetOffSlots() const {
+  OffSlots slots;
+  for (uint32_t index = 0; index < disks_.size(); ++index) {
+    if (disks_[index].is_slot_off) slots.insert(index);
+  }
+  return slots;
+}
 
 BmcReading ServerPowerModel::GetReading() {
   const TimePoint now = clock_.GetTime();
@@ -108,7 +117,7 @@ BmcReading ServerPowerModel::ReadSensors() {
 void ServerPowerModel::SetPowerState(BmcPowerState state) {
   if (power_state_ == BmcPowerState::kOff && state != BmcPowerState::kOff) {
     ++power_on_count_;
-    for (DiskAccount& disk : disks_) ++disk.spin_up_count;
+    for (DiskAccount& disk : disks_) disk.spin_up_count += disk.is_slot_off ? 0 : 1;
   }
   power_state_ = state;
   double watts = config_.idle_watts;
@@ -123,8 +132,10 @@ void ServerPowerModel::SetPowerState(BmcPowerState state) {
 }
 
 void ServerPowerModel::SetDiskState(DiskAccount& disk, DiskState state) {
-  disk.state = state;
-  disk.meter.SetWatts(profile_.GetWatts(state), clock_.GetTime());
+  disk.state = disk.is_slot_off ? DiskState::kOff : state;
+  const bool is_enclosure_on = power_state_ != BmcPowerState::kOff;
+  disk.meter.SetWatts(profile_.GetWatts(disk.state, disk.is_slot_off && is_enclosure_on),
+                      clock_.GetTime());
 }
 
 void ServerPowerModel::StartProcess() {
@@ -142,6 +153,7 @@ void ServerPowerModel::DetachProcess() {
   for (size_t index = 0; index < disks_.size(); ++index) {
     const DiskMeterReading& reading = readings[index];
     const bool is_spinning = IsSpinning(reading.state) || reading.state == DiskState::kSpinningUp;
+    disks_[index].is_slot_off = reading.state == DiskState::kOff;
     SetDiskState(disks_[index], is_spinning ? DiskState::kIdle : DiskState::kStandby);
     disks_[index].meter.AddJoules(reading.joules);
     disks_[index].spin_up_count += reading.spin_up_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -12,6 +13,9 @@
 #include "simulator/hardware/energy_meter.h"
 
 namespace spindown {
+
+// The indexes of the disks whose slots are powered off.
+using OffSlots = std::set<uint32_t>;
 
 // The node process of a server, real or simulated, as its BMC controls it.
 class ServerProcess {
@@ -55,6 +59,8 @@ class ServerPowerModel {
   BmcPowerState power_state() const { return power_state_; }
   // How often the server has left the state kOff.
   uint64_t power_on_count() const { return power_on_count_; }
+  // As the last process left them. A mains failure or a new model turns every slot on.
+  OffSlots GetOffSlots() const;
   // The true values, also while the sensors have failed.
   BmcReading GetReading();
   // What the BMC reports.
@@ -70,6 +76,7 @@ class ServerPowerModel {
     DiskState state = DiskState::kOff;
     EnergyMeter meter;
     uint64_t spin_up_count = 0;
+    bool is_slot_off = false;
   };
 
   void SetPowerState(BmcPowerState state);

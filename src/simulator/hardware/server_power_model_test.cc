@@ -40,6 +40,25 @@ TEST_F(ServerPowerModelTest, MetersCoverOffBootRunAndShutdown) {
   EXPECT_EQ(successor.GetReading().disks[0].spin_up_count, 3);
 }
 
+TEST_F(ServerPowerModelTest, SlotStaysOffThroughABootButNotThroughAMainsFailure) {
+  config_.disk.has_slot_power_control = true;
+  ServerPowerModel model(world_.clock(), config_, process_);
+  model.PowerOnImmediately();
+  process_.readings = {{.state = DiskState::kOff}};
+  model.HandleShutdown();
+  world_.RunFor(100s);
+  model.Reset(ResetType::kOn);
+  world_.RunFor(59s);
+
+  const DiskMeterReading disk = model.GetReading().disks[0];
+  EXPECT_EQ(disk.state, DiskState::kOff);
+  EXPECT_NEAR(disk.joules, (7 + 59) * 0.1, 1e-6);
+  EXPECT_EQ(disk.spin_up_count, 1);
+  EXPECT_EQ(model.GetOffSlots(), OffSlots{0});
+  model.SetMainsPower(false);
+  EXPECT_TRUE(model.GetOffSlots().empty());
+}
+
 TEST_F(ServerPowerModelTest, PowerOnDuringAShutdownBootsAfterIt) {
   model_.PowerOnImmediately();
   model_.HandleShutdown();

@@ -5,11 +5,8 @@
 namespace spindown {
 
 SimulatedDisks::SimulatedDisks(Runtime& runtime, const Config& config,
-                               const MediumWrapper& wrap_medium)
-    : DiskArray(runtime, {.log_size = ResolveDiskProfile(config.disk).log_capacity,
-                          .max_concurrent_spin_ups = config.disk.max_concurrent_spin_ups,
-                          .failure_timeout = config.disk.failure_timeout,
-                          .target_read_latency = config.policy.target_latency}) {
+                               const MediumWrapper& wrap_medium, const OffSlots& off_slots)
+    : DiskArray(runtime, MakeDiskArrayOptions(config)) {
   const DiskProfile profile = ResolveDiskProfile(config.disk);
   for (uint32_t index = 0; index < config.node.disk_count; ++index) {
     // The page cache keeps the host's latency out of the modelled one.
@@ -20,8 +17,9 @@ SimulatedDisks::SimulatedDisks(Runtime& runtime, const Config& config,
                                            .uses_direct_io = !profile.has_mechanics});
     Device& medium = *file;
     if (wrap_medium) file = wrap_medium(std::move(file));
-    auto model = std::make_unique<ModelledDevice>(std::move(file), runtime.model_clock, profile,
-                                                  runtime.random.DrawFraction());
+    auto model =
+        std::make_unique<ModelledDevice>(std::move(file), runtime.model_clock, profile,
+                                         runtime.random.DrawFraction(), off_slots.contains(index));
     models_.push_back(model.get());
     auto device = std::make_unique<FaultDevice>(std::move(model), medium, runtime.model_clock,
                                                 runtime.random);

@@ -8,6 +8,7 @@
 #include "device/disk.h"
 #include "simulator/hardware/fault_device.h"
 #include "simulator/hardware/modelled_device.h"
+#include "simulator/hardware/server_power_model.h"
 
 namespace spindown {
 
@@ -19,7 +20,8 @@ class SimulatedDisks final : public DiskArray {
   using MediumWrapper = std::function<std::unique_ptr<Device>(std::unique_ptr<Device>)>;
 
   // Has config.node.disk_count disks. `runtime` must outlive the object.
-  SimulatedDisks(Runtime& runtime, const Config& config, const MediumWrapper& wrap_medium = {});
+  SimulatedDisks(Runtime& runtime, const Config& config, const MediumWrapper& wrap_medium = {},
+                 const OffSlots& off_slots = {});
 
   void InjectFault(uint32_t disk_index, const DiskFault& fault) {
     fault_devices_.at(disk_index)->InjectFault(fault);

@@ -14,6 +14,8 @@ struct AgentReport {
   static constexpr EnvelopeFormat kFormat{.magic = "SPINAGNT", .version = 1};
   // The environment variable with the path of the file.
   static constexpr const char* kPathVariable = "SPINDOWN_BMC_REPORT";
+  // The one with the indexes of the slots that are off at the start, separated by commas.
+  static constexpr const char* kOffSlotsVariable = "SPINDOWN_BMC_OFF_SLOTS";
 
   WallTime time;
   std::vector<DiskMeterReading> disks;

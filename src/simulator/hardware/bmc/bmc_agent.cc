@@ -1,5 +1,7 @@
 #include "simulator/hardware/bmc/bmc_agent.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -67,6 +69,15 @@ class FileBmcAgent final : public BmcAgent {
 };
 
 }  // namespace
+
+OffSlots BmcAgent::ReadOffSlots() {
+  OffSlots slots;
+  const auto list = absl::NullSafeStringView(std::getenv(AgentReport::kOffSlotsVariable));
+  for (const absl::string_view text : absl::StrSplit(list, ',')) {
+    if (uint32_t index = 0; absl::SimpleAtoi(text, &index)) slots.insert(index);
+  }
+  return slots;
+}
 
 std::unique_ptr<BmcAgent> BmcAgent::Start(EventLoop& loop, SimulatedDisks& disks) {
   return std::make_unique<FileBmcAgent>(loop, disks);

@@ -11,6 +11,8 @@ namespace spindown {
 // publishes the disk meters. On SIGPWR it tears the writes in progress and kills the process.
 class BmcAgent {
  public:
+  // Returns the slots that the previous process of this server left off.
+  static OffSlots ReadOffSlots();
   // `disks` must outlive the agent.
   static std::unique_ptr<BmcAgent> Start(EventLoop& loop, SimulatedDisks& disks);
   virtual ~BmcAgent() = default;

@@ -1,5 +1,6 @@
 #include "simulator/hardware/bmc/hosted_server.h"
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -71,6 +72,8 @@ uint32_t HostedServer::Start() {
     std::ignore = std::remove(report_path_.c_str());
     setenv(AgentReport::kPathVariable, report_path_.c_str(), /*replace=*/1);
     setenv(kSystemUuidVariable, model_.system_uuid().c_str(), /*replace=*/1);
+    setenv(AgentReport::kOffSlotsVariable, absl::StrJoin(model_.GetOffSlots(), ",").c_str(),
+           /*replace=*/1);
     auto started =
         DetachedProcess::Start({definition_.arguments, definition_.log_file,
                                 GetServerPidPath(host_.state_directory, definition_.name)});
