@@ -12,6 +12,12 @@ std::string FormatDisk(DiskId disk) {
   return fmt::format("{}/{}", FormatNodeName(disk.node), disk.index);
 }
 
+std::string_view DescribeHomeState(const HomeRecord& home) {
+  if (home.replacement) return " replacement";
+  if (home.bypassed_watermark) return " bypassed";
+  return home.is_readable ? "" : " unreadable";
+}
+
 std::string DescribeVolumeState(const VolumeState& state) {
   std::string text = fmt::format("volume {} attachment={}", state.id, state.attachment_generation);
   for (const StreamRecord& stream : state.streams) {
@@ -23,10 +29,19 @@ std::string DescribeVolumeState(const VolumeState& state) {
     for (const HomeRecord& home : run.homes) {
       text +=
           fmt::format(" home{}({} {}.{}{})", home.id, FormatDisk(home.disk), home.watermark.epoch(),
-                      home.watermark.sequence(), home.is_readable ? "" : " unreadable");
+                      home.watermark.sequence(), DescribeHomeState(home));
     }
   }
   return text;
+}
+
+bool HasCompleteCopy(const RunState& run) {
+  return std::ranges::any_of(run.homes, [&](const HomeRecord& home) {
+    const auto has_later_writes = [&](const HomeRecord& other) {
+      return other.replacement && other.replacement->base_watermark <= home.bypassed_watermark;
+    };
+    return home.is_readable || std::ranges::any_of(run.homes, has_later_writes);
+  });
 }
 
 }  // namespace
@@ -82,8 +97,8 @@ void MetadataChecker::CheckVolumeState(const VolumeState& previous, const Volume
   }
   Require(open_epochs.size() <= 2, current.id, "the open streams span at most two epochs");
   for (const RunState& run : current.runs) {
-    Require(std::ranges::any_of(run.homes, &HomeRecord::is_readable), current.id,
-            "each run has a readable home");
+    Require(HasCompleteCopy(run), current.id,
+            "each run has a readable home, or a bypassed one with its replacement");
   }
 }
 
