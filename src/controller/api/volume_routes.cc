@@ -56,14 +56,22 @@ Task<Result<HttpResponse>> ShowVolume(const ApiCall& call) {
   co_return MakeApiResponse(*body);
 }
 
+bool IsSlotOff(const ClusterState& cluster, DiskId disk) {
+  return cluster.IsDiskReachable(disk) &&
+         cluster.nodes().at(disk.node).observation.disks[disk.index].is_slot_off;
+}
+
 // Lists the volume's disks, each with the other awake volumes that have a home on it.
 ApiJson ExplainDisks(const LeaderView& view, const VolumeEntry& volume) {
   std::map<DiskId, ApiJson> disks;
   for (const DiskId disk : GetVolumeStatus(view, volume).home_disks) {
     const DiskState state = view.cluster.GetDiskState(disk);
-    disks[disk] = {{"node", FormatNodeName(disk.node)}, {"index", disk.index},
-                   {"state", FormatEnum(state)},        {"cause", nullptr},
-                   {"cause_description", nullptr},      {"pending_bytes", 0},
+    disks[disk] = {{"node", FormatNodeName(disk.node)},
+                   {"index", disk.index},
+                   {"state", FormatEnum(IsSlotOff(view.cluster, disk) ? DiskState::kOff : state)},
+                   {"cause", nullptr},
+                   {"cause_description", nullptr},
+                   {"pending_bytes", 0},
                    {"awake_volumes", ApiJson::array()}};
     if (!IsSpinning(state) && state != DiskState::kSpinningUp) continue;
     const EnergyCause cause = GetEnergyCause(view.planner.plan(), disk, state);
@@ -102,7 +110,7 @@ Result<ApiJson> ViewExplanation(const Leader& leader, const ApiCall& call) {
   double always_on_watts = 0;
   for (const auto& [disk, share] : GetDiskShares(view.cluster, volume->record())) {
     const DiskState state = view.cluster.GetDiskState(disk);
-    watts += share * profile.GetWatts(state);
+    watts += share * profile.GetWatts(state, IsSlotOff(view.cluster, disk));
     always_on_watts += share * profile.GetWatts(IsSpinning(state) ? state : DiskState::kIdle);
   }
   const VolumeStatus status = GetVolumeStatus(view, *volume);
