@@ -14,6 +14,7 @@
 #include "controller/membership/node_service.h"
 #include "controller/membership/off_node_monitor.h"
 #include "controller/membership/rack_monitor.h"
+#include "controller/membership/standby_registry.h"
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
 #include "controller/power/cap_service.h"
@@ -62,7 +63,10 @@ class Leader {
   // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
   Task<Result<>> Start(WallTime process_start_time);
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
-  void HandleProbe(ProbeLeaderRequest probe) { feature_level_.RecordStandby(probe.feature_level); }
+  void HandleProbe(const ProbeLeaderRequest& probe) {
+    feature_level_.RecordStandby(probe.feature_level);
+    standbys_.RecordProbe(probe.api_url);
+  }
   void HandleHeartbeat(GatewayHeartbeatRequest request, Reply<EmptyResponse> reply);
   Result<ReportLinksResponse> HandleLinkReport(const ReportLinksRequest& request) {
     return links_.HandleReport(request);
@@ -133,6 +137,7 @@ class Leader {
   const GatewayRegistry& gateways() const { return gateways_; }
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
+  const StandbyRegistry& standbys() const { return standbys_; }
   const EnergyLedger& ledger() const { return ledger_; }
   const Timeline& timeline() const { return timeline_; }
   const ShutdownService& shutdown() const { return shutdown_; }
@@ -175,6 +180,7 @@ class Leader {
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   GatewayRegistry gateways_{environment_, store_};
   FeatureLevelTracker feature_level_{environment_, store_, events_, cluster_, history_, gateways_};
+  StandbyRegistry standbys_{environment_};
   EnergyLedger ledger_{environment_, store_, cluster_, planner_};
   PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_};
   Timeline timeline_{environment_, cluster_, limits_, meter_};

@@ -251,6 +251,7 @@ struct ProbeLeaderRequest {
   using Response = EmptyResponse;
 
   uint32_t feature_level = 1;
+  std::string api_url;
 };
 
 // From a gateway, for `status` and NBD URIs only. Fails with kNotLeader on a standby controller.

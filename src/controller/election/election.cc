@@ -64,7 +64,8 @@ Task<> Election::ProbeLeader() {
   for (;; co_await runtime_.clock.SleepFor(GetPollInterval())) {
     if (leader_.revision == 0) continue;
     const PeerId peer = runtime_.network.ResolvePeer(leader_.record.address);
-    if (co_await CallPeer(runtime_.network, peer, ProbeLeaderRequest{kSupportedFeatureLevel},
+    if (co_await CallPeer(runtime_.network, peer,
+                          ProbeLeaderRequest{kSupportedFeatureLevel, api_url_},
                           GetSilenceTimeout())) {
       leader_activity_time_ = runtime_.clock.GetTime();
     }

@@ -7,14 +7,6 @@
 namespace spindown {
 namespace {
 
-bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
-  const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
-  const bool has_started = hour >= policy.shed_reserve_start_hour;
-  const bool has_ended = hour >= policy.shed_reserve_end_hour;
-  return policy.shed_reserve_start_hour <= policy.shed_reserve_end_hour ? has_started && !has_ended
-                                                                        : has_started || !has_ended;
-}
-
 bool IsDrained(const ClusterModel& model, const NodeModel& node) {
   return node.can_power_off && !model.IsCore(node) && !node.has_streams && node.manager_count == 0;
 }
@@ -128,6 +120,14 @@ void FillReserve(const ClusterModel& model, const NodeTable<bool>& can_shed, She
 }
 
 }  // namespace
+
+bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
+  const double hour = ToSeconds(time.time_since_epoch() % 24h) / ToSeconds(1h);
+  const bool has_started = hour >= policy.shed_reserve_start_hour;
+  const bool has_ended = hour >= policy.shed_reserve_end_hour;
+  return policy.shed_reserve_start_hour <= policy.shed_reserve_end_hour ? has_started && !has_ended
+                                                                        : has_started || !has_ended;
+}
 
 ShedReserve PlanShedReserve(const ClusterModel& model) {
   ShedReserve result;

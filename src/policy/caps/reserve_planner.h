@@ -4,6 +4,9 @@
 
 namespace spindown {
 
+// True within the hours in which the reserve is kept.
+bool IsReserveScheduled(const PolicyConfig& policy, WallTime time);
+
 // Demands nodes until enough sheddable ones are powered, with few boots.
 ShedReserve PlanShedReserve(const ClusterModel& model);
 
