@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kRetryInterval = 2s;
 constexpr Duration kReadTimeout = 5s;
 
+const StreamRecord* FindStoredStream(const VolumeState& state, StreamId stream_id) {
+  const auto stream = std::ranges::find(state.streams, stream_id, &StreamRecord::id);
+  return stream == state.streams.end() ? nullptr : &*stream;
+}
+
 bool MayWakeForCheck(const Home& home) {
   return home.status->IsAvailable() && home.verified_boot_id < home.status->unplanned_boot_id;
 }
@@ -59,14 +64,18 @@ Task<> CopyVerifier::VerifyStreams() {
 Task<bool> CopyVerifier::VerifyMember(StreamId stream_id, size_t member) {
   Stream* stream = streams_.FindStream(stream_id);
   if (stream == nullptr || !stream->disks[member]->IsAvailable()) co_return true;
-  if (!stream->end_index) co_return false;
+  // The next recovery starts from the stored stream, and distrusts a restarted member of an open
+  // one.
+  const StreamRecord* stored = FindStoredStream(committer_.stored_state(), stream_id);
+  if (stored == nullptr || !stored->end_index) co_return false;
   const Result<MemberIndex> index =
       co_await FetchMemberIndex(volume_, *stream, member, /*records=*/nullptr);
   stream = streams_.FindStream(stream_id);
-  if (!index || stream == nullptr) co_return false;
+  stored = FindStoredStream(committer_.stored_state(), stream_id);
+  if (!index || stream == nullptr || stored == nullptr) co_return false;
   volume_.RecordProbe("manager.stream_member_verified");
   stream->verified_boot_ids[member] = index->boot_id;
-  if (index->record_indexes.FindFirstAbsent(stream->start_index) < stream->committed_end_index) {
+  if (index->record_indexes.FindFirstAbsent(stored->start_index) < stream->committed_end_index) {
     streams_.MarkDamaged(*stream);
   }
   co_return true;

@@ -57,6 +57,23 @@ TEST_F(UnverifiedCopyTest, RebuiltHomeCountsOnlyOnceItIsStored) {
   EXPECT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }));
 }
 
+TEST_F(UnverifiedCopyTest, RestartedLogCountsOnlyOnceTheSealIsStored) {
+  Write(kBlock, 'b');
+  const StreamCopies stream = GetReport().stream_copies.front();
+  const auto is_verified = [&] {
+    return std::ranges::any_of(GetReport().stream_copies, [&](const StreamCopies& copies) {
+      return copies.disks == stream.disks &&
+             copies.verified_boot_ids[0] > stream.verified_boot_ids[0];
+    });
+  };
+  world_.fabric().Partition(GetManagerAddress(directive_.epoch), MemoryMetadataServer::kAddress);
+  KillNode(stream.disks[0].node);
+  StartNode(stream.disks[0].node);
+  EXPECT_FALSE(WaitUntil(is_verified, 30s));
+  world_.fabric().HealPartitions();
+  EXPECT_TRUE(WaitUntil(is_verified));
+}
+
 TEST_F(UnverifiedCopyTest, ErasedHomeDoesNotPermitTheDropOfAnIntactOne) {
   KillNode(1);
   GetStorage(1).EraseAllFiles();
