@@ -129,7 +129,8 @@ class CountSimulation {
     homes.clear();
     for (const DiskId disk : volume.record.runs[run_index].disks) homes.push_back({.disk = disk});
     ++volume.change_count;
-    volumes_[id - 1].layout = BuildVolumeLayout(volume);
+    volumes_[id - 1].layout =
+        BuildVolumeLayout(volume, std::vector<double>(volume.record.runs.size()));
   }
 
   void AdvanceMoves() {

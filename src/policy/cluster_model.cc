@@ -247,7 +247,7 @@ void ClusterModel::UpdateMembership(const ClusterObservation& cluster) {
     volume.observation = &observed;
     const std::optional<uint64_t> change_count =
         std::exchange(volume.change_count, observed.change_count);
-    if (change_count != observed.change_count) volume.layout = BuildVolumeLayout(observed);
+    if (change_count != observed.change_count) volume.layout = BuildLayout(volume);
     if (!change_count) InitializeVolume(*this, volume);
   }
 }
@@ -286,6 +286,12 @@ double ClusterModel::SumReadRates(const NodeModel& node) const {
   double read_rate = 0;
   for (const auto& disk : decisions.sleep.disks.GetNodeValues(node.id)) read_rate += disk.read_rate;
   return read_rate;
+}
+
+VolumeLayout ClusterModel::BuildLayout(const VolumeModel& volume) const {
+  return BuildVolumeLayout(*volume.observation,
+                           volume.history.usage().EstimateReadShares(
+                               volume.observation->record.runs, leading_run_shares));
 }
 
 size_t ClusterModel::CountSpinningDisks(const VolumeModel& volume) const {

@@ -15,6 +15,7 @@
 #include "policy/learned_state.h"
 #include "policy/observed_state.h"
 #include "policy/parameters.h"
+#include "policy/placement/placement_prices.h"
 #include "policy/sleep/stall_budget.h"
 
 namespace spindown {
@@ -50,7 +51,12 @@ struct NodeModel : ObservedNode, LearnedNode {
   PowerCosts GetMaxPowerCosts() const;
 };
 
-struct VolumeModel : ObservedVolume, LearnedVolume {};
+struct VolumeModel : ObservedVolume, LearnedVolume {
+  // It is expected to stay awake around the clock.
+  bool is_resident() const {
+    return history.schedule().is_continuous() || volume_class() == VolumeClass::kLatency;
+  }
+};
 
 struct ClusterModel {
   using NodePredicate = absl::FunctionRef<bool(const NodeModel&)>;
@@ -67,6 +73,7 @@ struct ClusterModel {
   const DiskModel& GetDisk(DiskId id) const { return nodes.at(id.node).disks.at(id.index); }
   // Returns the first home of `group` that has not failed.
   std::optional<DiskId> FindServingDisk(const HomeGroup& group) const;
+  VolumeLayout BuildLayout(const VolumeModel& volume) const;
   size_t CountSpinningDisks(const VolumeModel& volume) const;
   LogPressure SumLogPressure(NodePredicate is_included) const;
   // The number of logs that the current writes fill within `duration`.
@@ -141,18 +148,20 @@ struct ClusterModel {
   std::optional<TimePoint> cap_start_time;
   bool is_busy = false;      // Many volumes are being read steadily.
   double log_fill_rate = 0;  // Logs per second.
-  std::optional<TimePoint> last_residency_time;
+  PlacementPrices placement_prices;
+  std::vector<double> leading_run_shares;  // See UsageHistory::EstimateReadShares.
   StallBudget stall_budget;
   std::map<NodeId, CycleBudgetRecord> stored_cycle_budgets;  // Until the node's first plan.
 
   Decisions decisions;
 };
 
-// Calls visit(disk, share) for the serving disk of each home group.
+// Calls visit(disk, read_share) for the serving disk of each home group.
 template <typename Visitor>
 void VisitServingDisks(const ClusterModel& model, const VolumeModel& volume, Visitor visit) {
   for (const HomeGroup& group : volume.layout.groups) {
-    if (const auto disk = model.FindServingDisk(group)) visit(model.GetDisk(*disk), group.share);
+    if (const auto disk = model.FindServingDisk(group))
+      visit(model.GetDisk(*disk), group.read_share);
   }
 }
 

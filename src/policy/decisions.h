@@ -79,7 +79,7 @@ struct HomeDemands {
     bool has_last_homes = false;           // It has serving homes of volumes other than archives.
     bool is_permanent = false;             // Only a cap powers it off.
     bool has_undrainable_streams = false;  // Of a volume whose recovery is blocked.
-    double resident_size = 0;              // The bytes that it serves of resident volumes.
+    double resident_size = 0;              // Of resident volumes, plus a weight for every volume.
   };
 
   NodeDemands demands;

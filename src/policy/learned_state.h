@@ -37,11 +37,6 @@ struct LearnedVolume {
   RateEstimator written_byte_rate{2min};
   RateEstimator recent_written_byte_rate{10s};
   std::optional<TimePoint> last_stall_time;
-
-  // See residency_planner.h.
-  double over_budget_share = 0;  // Of the recent off-peak time.
-  bool needs_core = false;   // Elsewhere, it would often keep its nodes out of the shed reserve.
-  bool is_resident = false;  // It is expected to stay awake around the clock.
 };
 
 }  // namespace spindown

@@ -248,6 +248,98 @@ struct PolicyParameters {
     // use.
     double stall_budget_share = 0.5;
   } exchanges;
+
+  struct Placement {
+    // The load of a new volume is unknown, so only this many share a disk while others are empty.
+    size_t max_volumes_per_disk = 6;
+    // A volume within both limits is striped, because one disk cannot absorb its bursts.
+    uint64_t max_small_volume_size = 64 * kGiB;
+    double small_volume_disk_share = 0.5;
+    size_t small_volume_stripe_width = 4;
+    // Once small volumes fill this share of a disk, larger ones rather start another server.
+    double reserved_disk_fill = 0.1;
+    // For the choice of the core, each volume counts as this share of a disk of resident data.
+    double core_volume_weight = 0.1;
+  } placement;
+
+  struct Usage {
+    Duration sample_interval = 1min;
+    // The cluster is at its peak while more than this share of the volumes is busy.
+    double peak_volume_share = 0.25;
+    Duration busy_time_constant = 72h;
+    // A shorter observation counts as if the rest of this time had been idle.
+    Duration min_observed_time = 4h;
+    // The weight of the typical volume in the forecast of off-peak activity.
+    Duration busy_prior_time = 24h;
+    Duration price_time_constant = 6h;
+    // Only the first reads of an episode can stall, so a sample counts as at most this many, or as
+    // `continued_weight` of that if the previous sample had reads too.
+    Duration run_sample_interval = 10min;
+    double max_first_read_count = 20;
+    double continued_weight = 0.2;
+    double prior_read_count = 10;
+    Duration prior_time = 6h;
+    double max_stalls_per_first_read = 4;
+    // Reads are uneven if their chi-square statistic exceeds this multiple of the run count.
+    double noise_factor = 2;
+    // File systems keep metadata at their start, so other volumes are the prior for these runs.
+    size_t leading_run_count = 4;
+  } usage;
+
+  struct Migration {
+    // A move must repay its energy within `horizon_factor` times the observed time.
+    Duration min_learning_time = 2h;
+    int horizon_factor = 6;
+    Duration max_horizon = 72h;
+    // Covers the servers of the other homes, the waits between copies, and wrong forecasts.
+    double copy_overhead_factor = 4;
+    Duration move_setup_time = 5s;
+    // For which the server of another home is powered, besides the copies.
+    Duration min_batch_time = 5min;
+    // It stays powered for this long after a move, if a queued move needs it again.
+    Duration batch_hold_time = 10min;
+    // However cheap, moves must save these watts, and this share of what their bytes cost to spin.
+    double min_gain_watts = 0.5;
+    double min_gain_share = 0.2;
+    // Servers that reclaim complete the shed reserve for part of the time.
+    double reserve_price_factor = 0.5;
+    // Volumes leave a server only if the reserve is short for this share of a period, or to empty a
+    // server with at most this fill.
+    double min_reserve_shortage = 0.05;
+    double max_emptied_node_fill = 0.4;
+    // The share of a disk's start/stop budget that reclaim leaves to reads.
+    double wake_cycle_share = 0.75;
+    // A spin-up and the time after a read miss cost as much as spinning for this long.
+    Duration wake_cost_time = 90s;
+    double max_target_load = 0.85;
+    double unknown_volume_load = 0.14;
+    // The peak load of a volume counts in full if it is busy for this share of a period.
+    double coinciding_busy_share = 0.5;
+    // Bounds of one search.
+    double heat_group_ratio = 1.5;
+    size_t max_prefix_count = 12;
+    size_t max_tried_set_count = 6;
+    size_t target_node_count = 6;
+    // Shares of what the departure of a set of runs saves for each byte.
+    double colder_target_margin = 0.05;
+    double max_eviction_cost_share = 0.5;
+    // Of two runs that cost the same on their new disk, the colder one is evicted.
+    double eviction_heat_weight = 0.3;
+    Duration search_interval = 1h;
+    size_t searches_per_call = 4;
+    // No search starts while this many servers have queued moves.
+    size_t min_moving_node_count = 6;
+    size_t nodes_per_moving_node = 4;
+    Duration max_queue_time = 36h;
+  } migration;
+
+  // They apply while queueing alone misses the target, whatever spins.
+  struct ColdSleep {
+    // A disk that expects fewer first reads of episodes sleeps, whatever the stall budget.
+    double max_first_reads_per_day = 4;
+    // Any read then spins all disks of its volume for this long, ahead of reads of its cold runs.
+    Duration read_hold_time = 2min;
+  } cold_sleep;
 };
 
 extern const PolicyParameters kParameters;

@@ -8,16 +8,17 @@
 #include "policy/logs/core_planner.h"
 #include "policy/logs/log_planner.h"
 #include "policy/logs/reclaim_planner.h"
+#include "policy/placement/consolidation_planner.h"
 #include "policy/placement/load_balancer.h"
 #include "policy/placement/manager_planner.h"
 #include "policy/placement/migration_batch.h"
 #include "policy/placement/placement.h"
 #include "policy/placement/rack_separation.h"
 #include "policy/placement/replacement_planner.h"
+#include "policy/placement/usage_learner.h"
 #include "policy/sleep/cycle_budget.h"
 #include "policy/sleep/disk_planner.h"
 #include "policy/sleep/node_planner.h"
-#include "policy/sleep/residency_planner.h"
 #include "policy/sleep/scrub_planner.h"
 #include "policy/sleep/volume_planner.h"
 
@@ -109,7 +110,7 @@ class PlanningPolicy final : public PowerPolicy {
     ClusterLoad load = BuildClusterLoad(model_, space);
     if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(model_, space, load, moves);
     if (model_.config.policy.consolidates_volumes) {
-      PlanConsolidatingMoves(model_, space, load, moves);
+      consolidation_planner_.PlanMoves(model_, space, load, moves);
     }
     return moves;
   }
@@ -136,7 +137,7 @@ class PlanningPolicy final : public PowerPolicy {
                              const std::optional<PowerCap>& cap) {
     model_.Observe(cluster, cap);
     UpdateCycleBudgets(model_);
-    ClassifyResidentVolumes(model_);
+    LearnUsage(model_);
     RunPasses();
 
     std::erase_if(plan_.volumes,
@@ -197,6 +198,7 @@ class PlanningPolicy final : public PowerPolicy {
   ClusterModel model_;
   LogPlanner log_planner_;
   ManagerPlanner manager_planner_;
+  ConsolidationPlanner consolidation_planner_;
   PowerPlan plan_;
 };
 

@@ -42,7 +42,7 @@ TEST_F(PowerPolicyTest, ClassDeterminesWhichServersStayPowered) {
 
 TEST_F(PowerPolicyTest, OverloadActivatesSecondHomeAtOnceAndReleasesItLazily) {
   StartCluster(10, 4);
-  const VolumeId volume = CreateVolume(kGiB);
+  const VolumeId volume = CreateVolume(256 * kMiB);
   read_rates_[volume] = 5;
   RunFor(20min);
   EXPECT_EQ(GetState(volume), kReduced);
@@ -191,7 +191,7 @@ TEST_F(PowerPolicyTest, PeriodicReaderStaysWithinStartStopBudget) {
   StartCluster(6, 2);
   read_rates_[CreateVolume(kHomeCapacity)] = 1000;
   CreateVolume(kHomeCapacity);
-  const VolumeId polled = CreateVolume(kGiB);
+  const VolumeId polled = CreateVolume(100 * kGiB);
   for (Duration elapsed{}; elapsed < 24h; elapsed += 12min) {
     RunFor(12min);
     RecordReads(polled, 1);
@@ -204,7 +204,8 @@ TEST_F(PowerPolicyTest, SmallStallBudgetKeepsOnlyTheDiskWithTheMostBurstsSpinnin
   StartCluster(6, 12);
   read_rates_[CreateVolume(kHomeCapacity)] = 12;
   const VolumeId large = CreateVolume(4 * kTiB);
-  const std::array volumes = {large, CreateVolume(kGiB), CreateVolume(kGiB), CreateVolume(kGiB)};
+  const std::array volumes = {large, CreateVolume(100 * kGiB), CreateVolume(100 * kGiB),
+                              CreateVolume(100 * kGiB)};
   for (size_t index = 0; index < 12; ++index) {
     RecordReads(volumes[index % volumes.size()], 40);
     RunFor(3h);

@@ -46,17 +46,29 @@ void ReadHistory::Observe(const Sample& sample) {
 }
 
 std::string ReadHistory::Save() const {
-  return kSavedFormatVersion + EncodeProtobuf(Saved{learned_, schedule_.levels()});
+  return kSavedFormatVersion + EncodeProtobuf(Saved{learned_, schedule_.levels(), usage_.Save()});
 }
 
 void ReadHistory::Restore(const std::string& saved) {
-  const Result<Saved> decoded = saved.starts_with(kSavedFormatVersion)
-                                    ? DecodeProtobuf<Saved>(saved.substr(1))
-                                    : DecodeFromString<Saved>(saved);
-  if (!decoded) return;
+  // The positional encoding accepts no missing field.
+  struct PositionalSaved {
+    Learned learned;
+    WeeklySchedule::Levels levels{};
+  };
+  Saved decoded;
+  if (saved.starts_with(kSavedFormatVersion)) {
+    const Result<Saved> current = DecodeProtobuf<Saved>(saved.substr(1));
+    if (!current) return;
+    decoded = *current;
+  } else {
+    const Result<PositionalSaved> positional = DecodeFromString<PositionalSaved>(saved);
+    if (!positional) return;
+    decoded = {positional->learned, positional->levels};
+  }
   is_restored_ = true;
-  learned_ = decoded->learned;
-  schedule_.RestoreLevels(decoded->levels);
+  learned_ = decoded.learned;
+  schedule_.RestoreLevels(decoded.levels);
+  usage_.Restore(decoded.usage);
 }
 
 bool ReadHistory::IsAlmostSteady() const {

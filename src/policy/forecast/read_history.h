@@ -5,6 +5,7 @@
 
 #include "policy/forecast/rate_estimator.h"
 #include "policy/forecast/weekly_schedule.h"
+#include "policy/placement/usage_history.h"
 
 namespace spindown {
 
@@ -54,6 +55,8 @@ class ReadHistory {
   // True if the current episode is steady, or will be if its reads continue for another minute.
   bool IsAlmostSteady() const;
   const WeeklySchedule& schedule() const { return schedule_; }
+  UsageHistory& usage() { return usage_; }
+  const UsageHistory& usage() const { return usage_; }
   const WakeStatistics& bursts() const { return learned_.bursts; }
   const BurstSizeMoments& burst_sizes() const { return burst_sizes_; }
   // The abrupt starts that the schedule did not forecast, at times when the cluster was as busy as
@@ -84,6 +87,7 @@ class ReadHistory {
   struct Saved {
     Learned learned;
     WeeklySchedule::Levels levels{};
+    UsageHistory::Saved usage;
   };
 
   struct Episode {
@@ -107,6 +111,7 @@ class ReadHistory {
   WakeStatistics busy_time_starts_;
   BurstSizeMoments burst_sizes_;
   WeeklySchedule schedule_;
+  UsageHistory usage_;
   bool is_restored_ = false;
   Duration idle_time_{};
   Duration episode_idle_time_{};  // Since the last read of an episode.

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <optional>
+#include <span>
 #include <vector>
 
 #include "policy/placement/space_map.h"
@@ -13,10 +11,12 @@ namespace spindown {
 struct RunLoad {
   const VolumeModel* volume = nullptr;
   uint32_t index = 0;
-  double load = 0;  // Its peak five-minute read rate, as a share of what a disk sustains.
+  double load = 0;        // Its peak five-minute read rate, as a share of what a disk sustains.
+  double read_share = 0;  // Of its volume.
 
   const VolumeRecord& record() const { return volume->observation->record; }
   const RunPlacement& placement() const { return record().runs[index]; }
+  std::span<const DiskId> other_homes() const { return std::span(placement().disks).subspan(1); }
   uint64_t size() const { return placement().range.length; }
   double GetDensity() const { return load / static_cast<double>(size()); }
 };
@@ -24,10 +24,16 @@ struct RunLoad {
 // The first homes on one disk.
 struct DiskLoad {
   DiskId id;
-  bool can_start_move = false;  // Its node is running, and it is not busy with a move or a log.
+  bool can_start_move = false;  // It can copy, and has no move.
+  bool has_move = false;
   double load = 0;
   uint64_t resident_size = 0;
   std::vector<RunLoad> runs;
+
+  void AddMove() {
+    can_start_move = false;
+    has_move = true;
+  }
 };
 
 // Indexed by node ID and disk index.
@@ -35,11 +41,10 @@ using ClusterLoad = std::vector<std::vector<DiskLoad>>;
 
 ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space);
 
-// Returns the next step of moving `run` from `source` to `target`: that move, or, if `target` is
-// full, the opposite move of one of its runs that `can_evict` accepts.
-std::optional<HomeMove> StartMove(const ClusterModel& model, const SpaceMap& space,
-                                  const RunLoad& run, DiskLoad& source, DiskLoad& target,
-                                  absl::FunctionRef<bool(const RunLoad&)> can_evict,
-                                  std::string_view reason);
+// True if `disk` accepts homes, is on a running node, and has no log in use.
+bool CanCopy(const ClusterModel& model, const SpaceMap& space, DiskId disk);
+// False if a move from `source` to `target` would join a node or a rack of `other_homes`.
+bool KeepsSeparation(const ClusterModel& model, std::span<const DiskId> other_homes, DiskId source,
+                     DiskId target);
 
 }  // namespace spindown

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "policy/placement/migration_batch.h"
-
 namespace spindown {
 namespace {
 
@@ -30,8 +28,8 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
       continue;
     }
     const std::tuple rank(std::max(load, kModerateLoadFraction),
-                          run.volume->is_resident && !model.IsCore(model.nodes[disk.id.node]),
-                          run.volume->is_resident && disk.resident_size == 0, is_remote,
+                          run.volume->is_resident() && !model.IsCore(model.nodes[disk.id.node]),
+                          run.volume->is_resident() && disk.resident_size == 0, is_remote,
                           std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
                           disk.runs.empty(), load);
     if (target != nullptr && rank >= best_rank) continue;
@@ -41,38 +39,24 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
   return target;
 }
 
-// Returns the nodes of the homes that stay in `run`, and in the run of `move` if that evicts one.
-std::vector<NodeId> ListOtherHomeNodes(const ClusterModel& model, const RunLoad& run,
-                                       const HomeMove& move) {
-  std::vector<NodeId> nodes;
-  for (const RunLoad& moved : {run, RunLoad{&model.volumes.at(move.volume), move.run_index}}) {
-    for (const DiskId disk : std::span(moved.placement().disks).subspan(1)) {
-      nodes.push_back(disk.node);
+// Returns the next step of moving `run` from `source` to `target`: that move, or, if `target` is
+// full, the opposite move of its least loaded run.
+std::optional<HomeMove> FindNextMove(const ClusterModel& model, const SpaceMap& space,
+                                     const RunLoad& run, DiskId source, const DiskLoad& target) {
+  if (space.GetFreeSize(target.id) >= run.size()) {
+    return HomeMove{run.record().id, run.index, source, target.id, "its disk is overloaded"};
+  }
+  const RunLoad* evicted = nullptr;
+  for (const RunLoad& other : target.runs) {
+    if (other.volume != run.volume && other.size() <= space.GetFreeSize(source) &&
+        KeepsSeparation(model, other.other_homes(), target.id, source) &&
+        (evicted == nullptr || other.GetDensity() < evicted->GetDensity())) {
+      evicted = &other;
     }
   }
-  return nodes;
-}
-
-std::optional<HomeMove> ConsolidateRun(ClusterModel& model, const SpaceMap& space,
-                                       const RunLoad& run, DiskLoad& source,
-                                       std::span<DiskLoad* const> targets) {
-  const auto can_evict = [&](const RunLoad& other) {
-    return !other.volume->needs_core &&
-           (run.volume->is_resident || other.record().size > 2 * run.record().size);
-  };
-  for (DiskLoad* target : targets) {
-    if (target == &source) break;
-    if (!target->can_start_move || target->load + run.load > kModerateLoadFraction) continue;
-    if (auto move = StartMove(model, space, run, source, *target, can_evict,
-                              run.volume->is_resident ? "its volume is awake around the clock"
-                                                      : "its volume is often awake off-peak")) {
-      if (AddToMigrationBatch(model, ListOtherHomeNodes(model, run, *move))) return move;
-      // The run waits for a later batch, because from a worse target it would move again.
-      target->can_start_move = true;
-      break;
-    }
-  }
-  return std::nullopt;
+  if (evicted == nullptr) return std::nullopt;
+  return HomeMove{evicted->record().id, evicted->index, target.id, source,
+                  "it frees space for another run"};
 }
 
 }  // namespace
@@ -83,41 +67,12 @@ void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, Cluste
     if (!source.can_start_move || source.load <= kOverloadFraction) continue;
     const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
     DiskLoad* const target = FindSpreadingTarget(model, source, busiest, cluster);
-    if (target == nullptr) continue;
-    if (auto move = StartMove(
-            model, space, busiest, source, *target, [](const RunLoad& /*run*/) { return true; },
-            "its disk is overloaded")) {
+    if (target == nullptr || !KeepsSeparation(model, busiest.other_homes(), source.id, target->id))
+      continue;
+    if (auto move = FindNextMove(model, space, busiest, source.id, *target)) {
       moves.push_back(*std::move(move));
-    }
-  }
-}
-
-// Runs move only toward the front of one order of the disks, so the moves end.
-void PlanConsolidatingMoves(ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
-                            std::vector<HomeMove>& moves) {
-  if (model.kind != PolicyKind::kAdaptive || !model.config.policy.can_sleep_volumes || model.cap ||
-      !model.IsMostlyIdle()) {
-    return;
-  }
-  std::vector<DiskLoad*> disks;
-  for (DiskLoad& disk : cluster | std::views::join) disks.push_back(&disk);
-  const auto is_core = [&](const DiskLoad* disk) {
-    return model.IsCore(model.nodes[disk->id.node]);
-  };
-  std::ranges::stable_sort(disks, std::greater(), [&](const DiskLoad* disk) {
-    return std::pair(is_core(disk), disk->resident_size);
-  });
-  const auto targets = std::span(disks).first(std::ranges::count_if(disks, is_core));
-
-  for (DiskLoad* source : disks | std::views::reverse) {
-    if (!source->can_start_move) continue;
-    const auto run = std::ranges::find_if(source->runs, [&](const RunLoad& candidate) {
-      return (is_core(source) ? candidate.volume->is_resident : candidate.volume->needs_core) &&
-             candidate.volume->history.schedule().is_day_known();
-    });
-    if (run == source->runs.end()) continue;
-    if (auto move = ConsolidateRun(model, space, *run, *source, targets)) {
-      moves.push_back(*std::move(move));
+      source.AddMove();
+      target->AddMove();
     }
   }
 }

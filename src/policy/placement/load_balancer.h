@@ -11,10 +11,4 @@ namespace spindown {
 void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
                         std::vector<HomeMove>& moves);
 
-// Appends moves that pack the first homes of volumes that are awake around the clock onto few disks
-// of the core nodes, and that bring other volumes that are often awake to the core. The other disks
-// can then sleep, and the other nodes join the shed reserve.
-void PlanConsolidatingMoves(ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
-                            std::vector<HomeMove>& moves);
-
 }  // namespace spindown

@@ -1,45 +1,32 @@
 #include "policy/placement/migration_batch.h"
 
 #include <algorithm>
-#include <set>
 
 namespace spindown {
-namespace {
 
-// Covers the opposite move of an exchange, which involves another server.
-constexpr Duration kBatchHoldTime = 10min;
-// An exchange of two runs needs the second home of each.
-constexpr int64_t kMinBatchSize = 2;
-
-bool HasRoomFor(const ClusterModel& model, int64_t added_count) {
-  int64_t batch_size = 0;
-  int64_t replaceable_count = 0;
-  for (const NodeModel& node : model.nodes) {
-    if (model.decisions.migration.last_move_times[node.id]) {
-      ++batch_size;
-      // The server that it replaces stays powered during its boot.
-      if (!node.is_running()) --replaceable_count;
-    } else if (model.GetDemand(node) == NodeDemand::kReserve && !model.IsPermanent(node)) {
-      ++replaceable_count;
-    }
-  }
-  return batch_size == 0 || added_count <= std::max(replaceable_count, kMinBatchSize - batch_size);
+bool CanJoinMigrationBatch(const ClusterModel& model, DiskId home) {
+  const NodeModel& node = model.nodes[home.node];
+  return model.GetDisk(home).is_usable && !node.is_evacuating &&
+         (node.is_starting_or_running() || node.GetBootCredit() >= 1);
 }
 
-}  // namespace
-
-bool AddToMigrationBatch(ClusterModel& model, std::span<const NodeId> nodes) {
-  std::set<NodeId> added_nodes;
-  for (const NodeId id : nodes) {
-    const NodeModel& node = model.nodes[id];
-    if (model.IsPermanent(node) || model.decisions.migration.last_move_times[node.id]) continue;
-    if (!node.is_usable || (!node.is_running() && node.GetBootCredit() < 1)) return false;
-    added_nodes.insert(id);
+double EstimateBatchJoules(const ClusterModel& model, NodeId node) {
+  if (model.nodes[node].is_starting_or_running()) return 0;
+  double joules = 0;
+  for (const DiskModel& disk : model.nodes[node].disks) {
+    joules += (disk.power.spin_up_watts * ToSeconds(disk.power.spin_up_time)) +
+              (disk.power.idle_watts * ToSeconds(model.config.node.boot_time)) +
+              (disk.power.standby_watts * ToSeconds(kParameters.migration.min_batch_time));
   }
-  if (!added_nodes.empty() && !HasRoomFor(model, std::ssize(added_nodes))) return false;
-  for (const NodeId id : nodes) {
-    if (!model.IsPermanent(model.nodes[id]))
-      model.decisions.migration.last_move_times[id] = model.time;
+  return joules;
+}
+
+bool AddToMigrationBatch(ClusterModel& model, std::span<const DiskId> homes) {
+  const auto can_join = [&](DiskId home) { return CanJoinMigrationBatch(model, home); };
+  if (!std::ranges::all_of(homes, can_join)) return false;
+  for (const DiskId home : homes) {
+    if (model.IsPermanent(model.nodes[home.node])) continue;
+    model.decisions.migration.last_move_times[home.node] = model.time;
   }
   return true;
 }
@@ -57,7 +44,8 @@ MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
     }
   }
   for (const NodeModel& node : model.nodes) {
-    if (!model.cap && node.is_usable && model.IsWithin(times[node.id], kBatchHoldTime)) {
+    if (!model.cap && node.is_usable &&
+        model.IsWithin(times[node.id], kParameters.migration.batch_hold_time)) {
       result.demands.Raise(node.id, NodeDemand::kRepair);
     } else {
       times[node.id].reset();

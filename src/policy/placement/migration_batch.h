@@ -9,9 +9,12 @@
 
 namespace spindown {
 
-// Adds `nodes` to the batch, or returns false and adds none. A batch of two or more servers grows
-// only by servers that replace one that is powered solely for the shed reserve.
-bool AddToMigrationBatch(ClusterModel& model, std::span<const NodeId> nodes);
+// False if the server of `home` cannot boot, or its disks cannot afford that.
+bool CanJoinMigrationBatch(const ClusterModel& model, DiskId home);
+// The disk energy of powering `node` for one short batch.
+double EstimateBatchJoules(const ClusterModel& model, NodeId node);
+// Adds the servers of all `homes`, or returns false and adds none.
+bool AddToMigrationBatch(ClusterModel& model, std::span<const DiskId> homes);
 
 // Keeps the servers of the batch powered, and removes those whose moves have ended.
 MigrationBatch PlanMigrationBatch(const ClusterModel& model);

@@ -36,7 +36,9 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
                        .is_archive = volume.volume_class == VolumeClass::kArchive,
                        .is_first_gear = gear == 0,
                        .is_striped = gear > 0 && ShouldStripeLaterHomes(model, volume),
+                       .volume_size = volume.size,
                        .min_size = std::min(range.length, AlignUp(range.length / 8, extent_size)),
+                       .remaining_size = volume.size - range.offset,
                        .other_homes = std::span(run.disks).first(gear)};
   };
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {

@@ -151,51 +151,52 @@ TEST_F(PlacementTest, IsolatedReadBurstStartsNoMove) {
   EXPECT_EQ(ApplyMoves(), 0);
 }
 
-class ConsolidationTest : public PlacementTest {
- protected:
-  void SetUp() override {
-    StartCluster(20, 2);
-    read_rates_[CreateVolume(50 * kGiB)] = 13;
-    std::vector<VolumeId> idle_volumes;
-    for (int index = 0; index < 8; ++index) {
-      for (const uint64_t size : {20 * kGiB, 20 * kGiB, 1450 * kGiB}) {
-        idle_volumes.push_back(CreateVolume(size));
-      }
-    }
-    for (size_t index = 0; index < 144; ++index) {
-      RecordReads(idle_volumes[index % idle_volumes.size()], 30);
-      RunFor(15min);
-    }
-  }
-};
-
-TEST_F(ConsolidationTest, VolumesOverTheStallBudgetNeedNoReserveServerAndMovesStop) {
-  EXPECT_EQ(CountPoweredNodes(), 8);
-  int round_count = 0;
-  while (ApplyMoves() > 0) ASSERT_LT(++round_count, 1000);
-  RunFor(15min);
-  EXPECT_EQ(CountPoweredNodes(), 8);
+TEST_F(PlacementTest, SmallVolumesShareAStripeOfTheirOwn) {
+  StartCluster(4, 12);
+  const VolumeId first = CreateVolume(40 * kGiB);
+  const VolumeId large = CreateVolume(2 * kTiB);
+  const std::set<DiskId> stripe = ListDisks(CreateVolume(20 * kGiB), 0);
+  EXPECT_EQ(stripe.size(), 4);
+  EXPECT_EQ(ListDisks(first, 0), stripe);
+  for (const DiskId disk : ListDisks(large, 0)) EXPECT_FALSE(stripe.contains(disk));
 }
 
-TEST_F(ConsolidationTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
-  const size_t initial_count = CountPoweredNodes();
-  std::set<NodeId> second_nodes;
-  for (const HomeMove& move : policy_->PlanMoves(cluster_, {})) {
-    second_nodes.insert(cluster_.volumes.at(move.volume).record.runs[move.run_index].disks[1].node);
-  }
-  ASSERT_FALSE(second_nodes.empty());
-  RunFor(9min);
-  EXPECT_EQ(CountPoweredNodes(), initial_count + 2);
-  for (const NodeId id : second_nodes) EXPECT_EQ(plan_.nodes.at(id).reason, "repair or migration");
-  RunFor(2min);
-  for (const NodeId id : second_nodes) EXPECT_NE(plan_.nodes.at(id).reason, "repair or migration");
+TEST_F(PlacementTest, NearlyEmptyStripeStartsNoFurtherServer) {
+  StartCluster(4, 6);
+  CreateVolume(40 * kGiB);
+  for (const DiskId disk : ListDisks(CreateVolume(4 * kTiB), 0)) EXPECT_EQ(disk.node, 1);
 }
 
-TEST_F(ConsolidationTest, CapEndsTheMigrationBatch) {
-  ASSERT_GT(ApplyMoves(), 0);
-  cluster_.cap = {.max_machine_count = 20};
-  RunFor(kStep);
-  for (const auto& [id, node] : plan_.nodes) EXPECT_NE(node.reason, "repair or migration");
+TEST_F(PlacementTest, ManyTinyVolumesAreSpreadEvenly) {
+  StartCluster(4, 4);
+  std::map<DiskId, int> volume_counts;
+  for (int index = 0; index < 640; ++index) {
+    const VolumeId volume = CreateVolume(kMiB);
+    for (const size_t gear : {0, 1}) ++volume_counts[GetHome(volume, gear)];
+  }
+  for (const auto& [disk, count] : volume_counts) EXPECT_NEAR(count, 80, 2);
+}
+
+TEST_F(PlacementTest, VolumeGrowsOnItsOwnDiskAlthoughAnEarlierServerHasSpace) {
+  StartCluster(6, 2);
+  const VolumeId deleted = CreateVolume(500 * kGiB);
+  CreateVolume(1200 * kGiB);
+  const VolumeId grown = CreateVolume(200 * kGiB);
+  cluster_.volumes.erase(deleted);
+  VolumeRecord record = cluster_.volumes.at(grown).record;
+  record.size *= 2;
+  const auto runs = policy_->MakeRunPlacer(cluster_)(record);
+  ASSERT_NE(GetHome(grown, 0).node, 1);
+  for (const RunPlacement& run : runs.value()) EXPECT_EQ(run.disks[0], GetHome(grown, 0));
+}
+
+TEST_F(PlacementTest, NewVolumeSkipsAGapThatWouldSplitIt) {
+  StartCluster(6, 2);
+  const VolumeId deleted = CreateVolume(100 * kGiB);
+  CreateVolume(1600 * kGiB);
+  cluster_.volumes.erase(deleted);
+  const auto runs = policy_->MakeRunPlacer(cluster_)({.id = 3, .size = 400 * kGiB});
+  for (const RunPlacement& run : runs.value()) EXPECT_EQ(run.disks[0].node, 3);
 }
 
 }  // namespace

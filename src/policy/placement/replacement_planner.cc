@@ -144,6 +144,7 @@ class ReplacementPlanner {
     const HomeRequest request = {.volume = volume.id,
                                  .is_archive = volume.volume_class == VolumeClass::kArchive,
                                  .is_first_gear = gear == 0,
+                                 .volume_size = volume.size,
                                  .min_size = volume.runs[run.index].range.length,
                                  .other_homes = other_homes};
     const bool is_repair =

@@ -9,8 +9,6 @@ namespace spindown {
 namespace {
 
 constexpr uint64_t kRunsPerDisk = 32;
-// The load of a new volume is unknown, so only this many share a disk while others are empty.
-constexpr size_t kMaxVolumesPerDisk = 6;
 
 }  // namespace
 
@@ -43,7 +41,11 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
   for (const auto& [id, volume] : model.volumes) {
     const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
     for (const auto& [disk, footprint] : volume.layout.footprints) {
-      AddUsage({id, is_archive, true}, disk, footprint.first_gear_bytes);
+      AddUsage({.volume = id,
+                .is_archive = is_archive,
+                .is_first_gear = true,
+                .volume_size = volume.observation->record.size},
+               disk, footprint.first_gear_bytes);
       AddUsage({id, is_archive, false}, disk,
                footprint.other_gear_bytes + footprint.departing_bytes);
     }
@@ -71,8 +73,8 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
                                          absl::FunctionRef<bool(NodeId)> is_eligible) const {
   const NodeId partner = FindPartner(request);
   const std::optional<size_t> required_rack = FindRequiredRack(request);
-  std::optional<
-      std::tuple<bool, bool, bool, Fit, bool, int, uint64_t, std::pair<double, uint64_t>, NodeId>>
+  std::optional<std::tuple<bool, bool, bool, Fit, bool, int, uint64_t, LocalityRank,
+                           std::pair<double, uint64_t>, NodeId>>
       best;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const NodeSpace& node = nodes_[id];
@@ -81,15 +83,17 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
     }
     const bool shares_rack = !IsSeparate(id, request.other_homes);
     // `always-on` gains nothing from packing, so it spreads the load over the nodes.
-    auto rank = std::tuple(
-        shares_rack, model_.nodes[id].is_rack_down, node.rack_index != required_rack, Fit::kGood,
-        id != partner, GetRoleMismatch(node, request, partner != 0),
-        model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0, GetRackRank(node, request), id);
+    auto rank =
+        std::tuple(shares_rack, model_.nodes[id].is_rack_down, node.rack_index != required_rack,
+                   Fit::kGood, id != partner, GetRoleMismatch(node, request, partner != 0),
+                   model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0, LocalityRank(),
+                   GetRackRank(node, request), id);
     if (best && rank > *best) continue;
     Fit& fit = std::get<Fit>(rank) = Fit::kFull;
     for (const DiskSpace& disk : node.disks) fit = std::min(fit, GetFit(disk, request));
     // Disks fill in another order than those that they mirror, which must not end the partnership.
     if (request.is_striped && id == partner && fit != Fit::kFull) fit = Fit::kGood;
+    std::get<LocalityRank>(rank) = GetLocalityRank(node, request, fit);
     if (fit != Fit::kFull && (!best || rank < *best)) best = rank;
   }
   if (!best) return std::nullopt;
@@ -116,10 +120,23 @@ void SpaceMap::AddUsage(const HomeRequest& request, DiskId disk, uint64_t size) 
   }
   space.free_size -= std::min(space.free_size, size);
   space.volume_sizes[request.volume] += size;
-  if (request.is_first_gear && size > 0) space.has_first_gear = true;
+  if (request.is_first_gear) space.first_gear_size += size;
+  if (IsSmall(request)) space.small_volume_size += size;
   node.used_size += size;
   if (request.is_first_gear) node.first_gear_size += size;
   if (request.is_archive) node.archive_size += size;
+}
+
+bool SpaceMap::IsSmall(const HomeRequest& request) const {
+  return model_.kind == PolicyKind::kAdaptive && request.is_first_gear && !request.is_archive &&
+         request.volume_size <= kParameters.placement.max_small_volume_size &&
+         static_cast<double>(request.volume_size) <
+             kParameters.placement.small_volume_disk_share * model_.disk_costs.mean_capacity;
+}
+
+size_t SpaceMap::GetStripeWidth(const HomeRequest& request) const {
+  return std::max<size_t>(model_.config.policy.stripe_width,
+                          IsSmall(request) ? kParameters.placement.small_volume_stripe_width : 1);
 }
 
 SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request) const {
@@ -128,13 +145,17 @@ SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request
   // A stripe of second homes must not attract the volume's first homes.
   const auto continues_volume = [&] {
     return disk.volume_sizes.contains(request.volume) &&
-           (disk.has_first_gear || !request.is_first_gear);
+           (disk.first_gear_size > 0 || !request.is_first_gear);
   };
-  const bool is_crowded =
-      !request.is_striped &&
-      disk.volume_sizes.size() >= kMaxVolumesPerDisk * model_.config.policy.stripe_width &&
-      !continues_volume();
-  return is_crowded ? Fit::kCrowded : Fit::kGood;
+  const bool is_crowded = !request.is_striped &&
+                          disk.volume_sizes.size() >= kParameters.placement.max_volumes_per_disk *
+                                                          GetStripeWidth(request) &&
+                          !continues_volume();
+  const bool is_reserved =
+      disk.is_for_small_volumes() && !IsSmall(request) &&
+      static_cast<double>(disk.small_volume_size) >
+          kParameters.placement.reserved_disk_fill * model_.disk_costs.mean_capacity;
+  return is_crowded || is_reserved ? Fit::kCrowded : Fit::kGood;
 }
 
 int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
@@ -146,6 +167,29 @@ int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
   if ((2 * node.first_gear_size > node.used_size) != request.is_first_gear) return 4;
   const bool is_archive_node = 2 * node.archive_size > node.used_size;
   return model_.config.policy.separates_archives && is_archive_node != request.is_archive ? 3 : 1;
+}
+
+// Prefers a node with disks for volumes of this size, and then one that has the volume. Next come
+// the fewest volumes on a crowded disk, and then the smallest free space that takes all the new
+// runs, or else the largest.
+SpaceMap::LocalityRank SpaceMap::GetLocalityRank(const NodeSpace& node, const HomeRequest& request,
+                                                 Fit fit) const {
+  bool has_volume = false;
+  bool has_size_class = false;
+  size_t volume_count = SIZE_MAX;
+  uint64_t free_size = 0;
+  for (const DiskSpace& disk : node.disks) {
+    has_volume = has_volume || disk.volume_sizes.contains(request.volume);
+    if (GetFit(disk, request) > fit) continue;
+    has_size_class = has_size_class || disk.is_for_small_volumes() == IsSmall(request);
+    volume_count = std::min(volume_count, disk.volume_sizes.size());
+    free_size += disk.free_size - std::min(disk.free_size, max_run_size_);
+  }
+  if (node.used_size == 0) return {true, true, 0, false, 0};
+  const bool is_too_small = free_size < request.remaining_size;
+  return {fit == Fit::kGood && !has_size_class, !has_volume,
+          fit == Fit::kCrowded ? volume_count : 0, is_too_small,
+          is_too_small ? UINT64_MAX - free_size : free_size};
 }
 
 // A rack with half of all free space must get a home of every run. Otherwise the other racks fill
@@ -196,18 +240,28 @@ NodeId SpaceMap::FindPartner(const HomeRequest& request) const {
   return partner;
 }
 
-// Of the first policy.stripe_width disks that fit, returns the one with the least of the volume.
+// Of the best policy.stripe_width disks that fit, returns the one with the least of the volume.
 uint32_t SpaceMap::SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const {
   if (request.is_striped) return SelectStripeDisk(node, request);
-  std::pair<uint64_t, uint32_t> best = {UINT64_MAX, 0};
-  uint32_t remaining_count = model_.config.policy.stripe_width;
-  for (uint32_t index = 0; index < node.disks.size() && remaining_count > 0; ++index) {
-    const DiskSpace& disk = node.disks[index];
-    if (GetFit(disk, request) != fit) continue;
-    --remaining_count;
-    best = std::min(best, {disk.GetVolumeSize(request.volume), index});
+  std::vector<const DiskSpace*> disks;
+  for (const DiskSpace& disk : node.disks) {
+    if (GetFit(disk, request) == fit) disks.push_back(&disk);
   }
-  return best.second;
+  const auto has_other_class = [&](const DiskSpace* disk) {
+    return disk->first_gear_size > 0 && disk->is_for_small_volumes() != IsSmall(request) &&
+           !disk->volume_sizes.contains(request.volume);
+  };
+  if (fit == Fit::kGood && !std::ranges::all_of(disks, has_other_class)) {
+    std::erase_if(disks, has_other_class);
+  }
+  std::ranges::stable_sort(disks, {}, [&](const DiskSpace* disk) {
+    return std::tuple(!disk->volume_sizes.contains(request.volume),
+                      fit == Fit::kCrowded ? disk->volume_sizes.size() : 0,
+                      disk->volume_sizes.empty(), UINT64_MAX - disk->free_size);
+  });
+  disks.resize(std::min(disks.size(), GetStripeWidth(request)));
+  const auto get_size = [&](const DiskSpace* disk) { return disk->GetVolumeSize(request.volume); };
+  return std::ranges::min(disks, {}, get_size) - node.disks.data();
 }
 
 // Prefers emptier disks, so that the last volumes of a node still find space on all of them.

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "policy/cluster_model.h"
@@ -17,7 +18,9 @@ struct HomeRequest {
   bool is_archive = false;
   bool is_first_gear = false;
   bool is_striped = false;  // The volume's homes of this gear use every disk of their node.
+  uint64_t volume_size = 0;
   uint64_t min_size = 0;
+  uint64_t remaining_size = 0;          // Of this run and the volume's further new runs.
   std::span<const DiskId> other_homes;  // Of the same run.
 };
 
@@ -49,9 +52,11 @@ class SpaceMap {
     bool accepts_homes = false;
     uint64_t free_size = 0;
     std::map<VolumeId, uint64_t> volume_sizes;
-    bool has_first_gear = false;
+    uint64_t first_gear_size = 0;
+    uint64_t small_volume_size = 0;
 
     uint64_t GetVolumeSize(VolumeId volume) const;
+    bool is_for_small_volumes() const { return 2 * small_volume_size > first_gear_size; }
   };
   struct RackSpace {
     uint64_t capacity = 0;
@@ -71,12 +76,16 @@ class SpaceMap {
   };
   // How well a disk fits a request, from best to worst.
   enum class Fit : uint8_t { kGood, kCrowded, kUsesHeadroom, kFull };
+  using LocalityRank = std::tuple<bool, bool, size_t, bool, uint64_t>;
 
   void AddUsage(const HomeRequest& request, DiskId disk, uint64_t size);
   Fit GetFit(const DiskSpace& disk, const HomeRequest& request) const;
   int GetRoleMismatch(const NodeSpace& node, const HomeRequest& request, bool has_partner) const;
   std::optional<size_t> FindRequiredRack(const HomeRequest& request) const;
   std::pair<double, uint64_t> GetRackRank(const NodeSpace& node, const HomeRequest& request) const;
+  LocalityRank GetLocalityRank(const NodeSpace& node, const HomeRequest& request, Fit fit) const;
+  bool IsSmall(const HomeRequest& request) const;
+  size_t GetStripeWidth(const HomeRequest& request) const;
   NodeId FindPartner(const HomeRequest& request) const;
   uint32_t SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const;
   uint32_t SelectStripeDisk(const NodeSpace& node, const HomeRequest& request) const;

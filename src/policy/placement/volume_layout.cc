@@ -59,9 +59,10 @@ void AddFootprints(const RunPlacement& run, std::span<const HomeRecord> homes,
 
 }  // namespace
 
-VolumeLayout BuildVolumeLayout(const VolumeObservation& volume) {
+VolumeLayout BuildVolumeLayout(const VolumeObservation& volume,
+                               std::vector<double> run_read_shares) {
   const std::vector<RunPlacement>& runs = volume.record.runs;
-  VolumeLayout layout;
+  VolumeLayout layout = {.run_read_shares = std::move(run_read_shares)};
   for (size_t index = 0; index < runs.size(); ++index) {
     std::span<const HomeRecord> homes;
     if (index < volume.state.runs.size()) homes = volume.state.runs[index].homes;
@@ -73,6 +74,7 @@ VolumeLayout BuildVolumeLayout(const VolumeObservation& volume) {
              other.copy_targets == group.copy_targets;
     });
     if (merged == layout.groups.end()) merged = layout.groups.insert(merged, std::move(group));
+    merged->read_share += layout.run_read_shares[index];
     merged->share += static_cast<double>(runs[index].range.length) /
                      static_cast<double>(runs.back().range.end());
   }

@@ -14,6 +14,7 @@ struct HomeGroup {
   absl::InlinedVector<DiskId, 3> readable_disks;  // In gear order.
   std::vector<DiskId> copy_targets;               // Desired homes that a copy or a repair needs.
   double share = 0;                               // Of the volume's bytes.
+  double read_share = 0;                          // Of the volume's home reads.
 };
 
 // The space that one volume occupies or has reserved on one disk.
@@ -23,13 +24,15 @@ struct DiskFootprint {
   uint64_t departing_bytes = 0;  // Of homes that the manager drops when their move completes.
 };
 
-// A summary of a volume's placement whose size does not grow with its run count. Every plan
-// scans it several times, so it is contiguous in memory.
+// A summary of a volume's placement. Every plan scans its groups several times, so they are
+// contiguous in memory.
 struct VolumeLayout {
   std::vector<HomeGroup> groups;
   boost::container::flat_map<DiskId, DiskFootprint> footprints;
+  std::vector<double> run_read_shares;
 };
 
-VolumeLayout BuildVolumeLayout(const VolumeObservation& volume);
+VolumeLayout BuildVolumeLayout(const VolumeObservation& volume,
+                               std::vector<double> run_read_shares);
 
 }  // namespace spindown

@@ -40,7 +40,7 @@ void DemandHomes(const ClusterModel& model, const VolumeModel& volume, const Hom
   if (!serving_disk) return;
   const NodeModel& server = model.nodes[serving_disk->node];
   if (model.IsAwake(volume)) result.demands.Raise(server.id, NodeDemand::kServing);
-  if (volume.is_resident) {
+  if (volume.is_resident()) {
     result.nodes[server.id].resident_size +=
         group.share * static_cast<double>(volume.observation->record.size);
   }
@@ -49,6 +49,9 @@ void DemandHomes(const ClusterModel& model, const VolumeModel& volume, const Hom
     result.demands.Raise(server.id, NodeDemand::kLastHome);
     result.nodes[server.id].is_permanent = true;
     result.nodes[server.id].has_last_homes = true;
+    result.nodes[server.id].resident_size += group.read_share *
+                                             kParameters.placement.core_volume_weight *
+                                             model.disk_costs.mean_capacity;
   }
 
   for (const DiskId disk : group.readable_disks) {

@@ -53,6 +53,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
   const StallRiskEstimator estimator(model);
   std::vector<StallRisk> risks;
   std::vector<SleepCandidate> candidates;
+  DiskTable<double> first_read_rates;
   absl::flat_hash_map<const DiskModel*, size_t> disk_candidates;
   std::vector<std::pair<const VolumeModel*, size_t>> archive_candidates;
   for (const VolumeModel* volume : idle_volumes) {
@@ -65,6 +66,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
         const auto [entry, is_new] = disk_candidates.try_emplace(&disk, candidates.size());
         if (is_new) candidates.push_back(MakeDiskCandidate(model, disk));
         AddExposure({risk_index, share}, candidates[entry->second]);
+        first_read_rates[disk.id] += share * volume->history.usage().GetFirstReadRate();
       });
       continue;
     }
@@ -95,9 +97,12 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
       const auto entry = disk_candidates.find(&disk);
-      states.disks[disk.id].stall_decision = entry == disk_candidates.end()
-                                                 ? StallDecision::kNone
-                                                 : ToStallDecision(is_selected[entry->second]);
+      const bool is_cold = model.stall_budget.IsTargetUnreachable() &&
+                           first_read_rates[disk.id] * ToSeconds(24h) <
+                               kParameters.cold_sleep.max_first_reads_per_day;
+      states.disks[disk.id].stall_decision =
+          entry == disk_candidates.end() ? StallDecision::kNone
+                                         : ToStallDecision(is_selected[entry->second] || is_cold);
     }
   }
   for (const VolumeModel* volume : idle_volumes) {

@@ -95,6 +95,8 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
   return is_selected;
 }
 
+bool StallBudget::IsTargetUnreachable() const { return queueing_violation_excess_ > 0; }
+
 double StallBudget::GetMaxViolationProbability() const {
   const PolicyParameters::Stalls& parameters = kParameters.stalls;
   const double factor =
@@ -147,6 +149,9 @@ void StallBudget::FinishWindow() {
   if (allowance < 0) queueing_violation_hold_ = parameters.queueing_violation_hold_time;
   // Reads that wait for a cap say nothing about the risk of sleep.
   if (window.has_cap) return;
+  queueing_violation_excess_ =
+      std::lerp(queueing_violation_excess_, (allowance < 0 ? 1 : 0) - parameters.credit_per_window,
+                1.0 / static_cast<double>(parameters.past_window_count));
   // Waking idle volumes does not relieve queueing, so stalls keep half of the allowance.
   const double stall_allowance = std::max(allowance, (allowance + other_slow_count) / 2);
   past_allowances_.push_back(stall_allowance * ToSeconds(window_duration_) /

@@ -57,6 +57,9 @@ class StallBudget {
   // True if queueing alone has violated one of the recent windows.
   bool has_recent_queueing_violation() const { return queueing_violation_hold_ > 0s; }
 
+  // True if queueing alone violates more windows than the target allows.
+  bool IsTargetUnreachable() const;
+
  private:
   std::vector<AllowanceScenario> ForecastAllowance() const;
   double GetMaxViolationProbability() const;
@@ -72,6 +75,8 @@ class StallBudget {
   // Windows that may be violated, minus those that were. The first one is granted in advance.
   double violation_credit_ = 1;
   double advanced_credit_ = 1;
+  // The recent share of windows that queueing alone violates, less the allowed share.
+  double queueing_violation_excess_ = 0;
   Duration queueing_violation_hold_{};  // Counts down.
 };
 

@@ -1,0 +1,128 @@
+#include "policy/policy_test_fixture.h"
+
+namespace spindown {
+namespace {
+
+class ConsolidationTest : public PolicyFixture {
+ protected:
+  size_t ApplyMovesFor(Duration duration) {
+    size_t move_count = 0;
+    for (; duration > 0s; duration -= 1min) {
+      move_count += ApplyMoves();
+      RunFor(1min);
+    }
+    return move_count;
+  }
+};
+
+TEST_F(ConsolidationTest, BusyVolumesLeaveTheServersThatTheShedReserveNeeds) {
+  StartCluster(20, 12);
+  for (int index = 0; index < 8; ++index) {
+    read_rates_[CreateVolume(200 * kGiB)] = 5;
+    for (int count = 0; count < 4; ++count) CreateVolume(2262 * kGiB);
+  }
+  RunFor(90min);
+  EXPECT_EQ(ApplyMoves(), 0);
+  const size_t initial_count = CountPoweredNodes();
+  EXPECT_GT(ApplyMovesFor(16h), 0);
+  EXPECT_LE(CountPoweredNodes(), initial_count - 3);
+  EXPECT_EQ(ApplyMovesFor(2h), 0);
+}
+
+// Each of twelve volumes fills one disk of the only server with first homes.
+class HotRunTest : public ConsolidationTest {
+ protected:
+  static constexpr VolumeId kVolumeCount = 12;
+  static constexpr size_t kHotRunIndex = 9;
+
+  void SetUp() override {
+    StartCluster(4, kVolumeCount);
+    for (VolumeId id = 1; id <= kVolumeCount; ++id) CreateVolume(770 * kGiB);
+  }
+
+  // Each volume gets a burst every six hours, in one run or spread over all.
+  void RunBursts(bool is_skewed) {
+    for (VolumeId index = 0; index < 5 * kVolumeCount; ++index) {
+      VolumeObservation& volume = cluster_.volumes.at(1 + (index % kVolumeCount));
+      const size_t run_count = volume.record.runs.size();
+      volume.report.run_read_counts.resize(run_count);
+      for (size_t read = 0; read < run_count; ++read) {
+        ++volume.report.run_read_counts[is_skewed ? kHotRunIndex : read];
+      }
+      RecordReads(volume.record.id, run_count);
+      RunFor(30min);
+    }
+  }
+};
+
+TEST_F(HotRunTest, HotRunsAreGatheredWithFewMovesAndTheOtherDisksSleep) {
+  RunBursts(/*is_skewed=*/true);
+  const size_t spinning_count = CountSpinningDisks();
+  EXPECT_LE(ApplyMovesFor(3h), 3 * kVolumeCount);
+  std::set<DiskId> hot_disks;
+  std::map<DiskId, uint64_t> used_sizes;
+  for (const auto& [id, volume] : cluster_.volumes) {
+    hot_disks.insert(volume.record.runs[kHotRunIndex].disks[0]);
+    for (const RunPlacement& run : volume.record.runs) used_sizes[run.disks[0]] += run.range.length;
+  }
+  EXPECT_LE(hot_disks.size(), 2);
+  for (const auto& [disk, size] : used_sizes) EXPECT_LE(size, kHomeCapacity);
+  EXPECT_LE(CountSpinningDisks(), spinning_count - 8);
+  EXPECT_EQ(ApplyMovesFor(3h), 0);
+}
+
+TEST_F(HotRunTest, EvenlyReadVolumesStay) {
+  RunBursts(/*is_skewed=*/false);
+  EXPECT_EQ(ApplyMovesFor(2h), 0);
+}
+
+TEST_F(HotRunTest, QueuedMovesEndWithTheirVolumesAndWithTheirSecondHomes) {
+  RunBursts(/*is_skewed=*/true);
+  const std::vector<HomeMove> moves = policy_->PlanMoves(cluster_, {});
+  ASSERT_EQ(moves.size(), 1);
+  cluster_.volumes.erase(moves.front().volume);
+  cluster_.nodes.at(2).power_state = NodePowerState::kFailed;
+  EXPECT_EQ(ApplyMovesFor(2h), 0);
+}
+
+TEST_F(HotRunTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
+  RunBursts(/*is_skewed=*/true);
+  std::set<NodeId> second_nodes;
+  for (const HomeMove& move : policy_->PlanMoves(cluster_, {})) {
+    second_nodes.insert(cluster_.volumes.at(move.volume).record.runs[move.run_index].disks[1].node);
+  }
+  ASSERT_FALSE(second_nodes.empty());
+  RunFor(9min);
+  for (const NodeId id : second_nodes) EXPECT_EQ(plan_.nodes.at(id).reason, "repair or migration");
+  RunFor(2min);
+  for (const NodeId id : second_nodes) EXPECT_NE(plan_.nodes.at(id).reason, "repair or migration");
+}
+
+TEST_F(HotRunTest, CapEndsTheMigrationBatch) {
+  RunBursts(/*is_skewed=*/true);
+  ASSERT_GT(ApplyMoves(), 0);
+  cluster_.cap = {.max_machine_count = 20};
+  RunFor(kStep);
+  for (const auto& [id, node] : plan_.nodes) EXPECT_NE(node.reason, "repair or migration");
+}
+
+TEST_F(HotRunTest, ColdDisksSleepBeyondTheBudgetOnlyWhileQueueingMissesTheTarget) {
+  cluster_.volumes.clear();
+  StartCluster(4, kVolumeCount);
+  VolumeReport& report = cluster_.volumes.at(CreateVolume(8 * kTiB)).report;
+  report.run_read_counts = {0};
+  for (int index = 0; index < 5; ++index) {
+    report.run_read_counts[0] += 50'000;
+    RecordReads(1, 50'000);
+    RunFor(6h);
+  }
+  const size_t spinning_count = CountSpinningDisks();
+  report.counters.read_count += 1000;
+  report.counters.slow_read_count += 100;
+  RunFor(30min);
+  EXPECT_LE(CountSpinningDisks() + 8, spinning_count);
+  EXPECT_TRUE(IsSpinning(GetDisk(GetHome(1, 0)).state));
+}
+
+}  // namespace
+}  // namespace spindown

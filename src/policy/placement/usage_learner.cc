@@ -1,0 +1,145 @@
+#include "policy/placement/usage_learner.h"
+
+#include <algorithm>
+
+#include "policy/forecast/stall_risk.h"
+
+namespace spindown {
+namespace {
+
+bool IsBusy(const ClusterModel& model, const VolumeModel& volume) {
+  const VolumeStates::Volume& state = model.GetState(volume);
+  return state.is_awake() && state.stall_decision == StallDecision::kNone && !state.is_commanded;
+}
+
+size_t GetPeriod(const ClusterModel& model) {
+  double volume_count = 0;
+  double busy_count = 0;
+  for (const auto& [id, volume] : model.volumes) {
+    if (volume.is_resident() && volume.history.schedule().is_day_known()) continue;
+    volume_count += 1;
+    if (volume.history.is_in_use() || volume.history.schedule().GetForecast()) busy_count += 1;
+  }
+  return busy_count > kParameters.usage.peak_volume_share * volume_count ? kPeak : kOffPeak;
+}
+
+// If the stall budget keeps N disks spinning, returns 1 over the Nth highest stall rate.
+double MeasureStallPrice(const ClusterModel& model) {
+  const StallRiskEstimator risks(model);
+  DiskTable<double> disk_rates;
+  for (const auto& [id, volume] : model.volumes) {
+    const double rate = EstimateStallRate(volume, risks.EstimateRisk(volume));
+    VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
+      disk_rates[disk.id] += rate * share;
+    });
+  }
+  std::vector<double> rates;
+  ptrdiff_t spinning_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
+      const StallDecision decision = model.decisions.sleep.disks[disk.id].stall_decision;
+      if (decision == StallDecision::kNone || disk_rates[disk.id] <= 0) continue;
+      rates.push_back(disk_rates[disk.id]);
+      if (decision == StallDecision::kOverBudget) ++spinning_count;
+    }
+  }
+  // While nearly every disk spins, the cut-off says nothing about the layout that ends that.
+  spinning_count = std::min(spinning_count, (std::ssize(rates) + 1) / 2);
+  if (spinning_count == 0) return 0;
+  std::ranges::nth_element(rates, rates.begin() + spinning_count - 1, std::greater());
+  return 1 / rates[spinning_count - 1];
+}
+
+// Returns the mean share of reads that the first runs of a volume get beyond that of their bytes.
+std::vector<double> MeasureLeadingShares(const ClusterModel& model) {
+  std::vector<double> excesses(kParameters.usage.leading_run_count);
+  double volume_count = 1;  // Keeps their sum below 1.
+  for (const auto& [id, volume] : model.volumes) {
+    if (!volume.history.usage().has_weights()) continue;
+    volume_count += 1;
+    const std::vector<RunPlacement>& runs = volume.observation->record.runs;
+    const std::vector<double> shares = volume.history.usage().EstimateReadShares(runs, {});
+    const std::vector<double> byte_shares = UsageHistory().EstimateReadShares(runs, {});
+    for (size_t index = 0; index < std::min(excesses.size(), runs.size()); ++index) {
+      excesses[index] += shares[index] - byte_shares[index];
+    }
+  }
+  for (double& excess : excesses) excess = std::max(0.0, excess / volume_count);
+  return excesses;
+}
+
+double MeasureMedianOffPeakShare(const ClusterModel& model) {
+  std::vector<double> shares = {0};
+  for (const auto& [id, volume] : model.volumes) {
+    shares.push_back(volume.history.usage().GetBusyShare(kOffPeak));
+  }
+  const auto median = shares.begin() + (std::ssize(shares) / 2);
+  std::ranges::nth_element(shares, median);
+  return *median;
+}
+
+bool IsReserveShort(const ClusterModel& model) {
+  const size_t permanent_count = std::ranges::count_if(
+      model.nodes, [&](const NodeModel& node) { return model.HasLastHomes(node); });
+  const size_t idle_count = std::ranges::count_if(model.decisions.reserve.nodes, [&](NodeId id) {
+    return model.HasLastHomes(model.nodes[id]);
+  });
+  return idle_count -
+             DivideRoundingUp(idle_count, kParameters.reserve.candidates_per_uncounted_node) <
+         model.GetShedCount(permanent_count);
+}
+
+void LearnPrices(const ClusterModel& model, Duration elapsed, size_t period,
+                 PlacementPrices& prices) {
+  for (double& seconds : prices.elapsed_seconds) {
+    seconds *= GetDecayFactor(elapsed, kParameters.history.history_time_constant);
+  }
+  prices.elapsed_seconds[period] += ToSeconds(elapsed);
+  const double decay = GetDecayFactor(elapsed, kParameters.usage.price_time_constant);
+  const auto add_sample = [&](PeriodValues& totals, double value) {
+    totals[period] = (totals[period] * decay) + (value * ToSeconds(elapsed));
+  };
+  add_sample(prices.sampled_seconds, 1);
+  add_sample(prices.stall_price_total, MeasureStallPrice(model));
+  add_sample(prices.reserve_shortage_seconds, IsReserveShort(model) ? 1 : 0);
+}
+
+}  // namespace
+
+void LearnUsage(ClusterModel& model) {
+  PlacementPrices& prices = model.placement_prices;
+  prices.unsampled_time += model.elapsed;
+  if (prices.unsampled_time < kParameters.usage.sample_interval) return;
+  const Duration elapsed = std::exchange(prices.unsampled_time, {});
+  const size_t period = GetPeriod(model);
+  prices.age += elapsed;
+  if (!model.cap && prices.age > kParameters.volumes.unread_hold_time)
+    LearnPrices(model, elapsed, period, prices);
+  for (auto& [id, volume] : model.volumes) {
+    if (volume.age <= kParameters.volumes.unread_hold_time + elapsed) continue;
+    volume.history.usage().ObserveState(elapsed, period, IsBusy(model, volume));
+  }
+
+  prices.unsampled_run_time += elapsed;
+  if (prices.unsampled_run_time < kParameters.usage.run_sample_interval) return;
+  const Duration run_time = std::exchange(prices.unsampled_run_time, {});
+  for (auto& [id, volume] : model.volumes) {
+    const VolumeObservation& observed = *volume.observation;
+    volume.history.usage().ObserveRuns(run_time, observed.record.runs,
+                                       observed.report.run_read_counts);
+  }
+  prices.typical_off_peak_share = MeasureMedianOffPeakShare(model);
+  model.leading_run_shares = MeasureLeadingShares(model);
+  for (auto& [id, volume] : model.volumes) volume.layout = model.BuildLayout(volume);
+}
+
+double EstimateStallRate(const VolumeModel& volume, const StallRisk& risk) {
+  const auto [bursts, starts] = risk;
+  // The prior of `risk` hides the difference between a rarely read volume and a typical one.
+  return std::min(
+      (bursts.wakes_per_second * bursts.stalls_per_wake) +
+          (starts.wakes_per_second * starts.stalls_per_wake),
+      kParameters.usage.max_stalls_per_first_read * volume.history.usage().GetFirstReadRate());
+}
+
+}  // namespace spindown
