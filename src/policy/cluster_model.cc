@@ -143,6 +143,13 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
   volume.age += model.elapsed;
   volume.history.Observe({model.wall_time, model.elapsed, read_count, home_read_count,
                           stalled_count, model.disk_costs.max_spin_up_time, model.is_busy});
+  const double expected_count =
+      volume.read_rate.per_second() *
+      ToSeconds(std::max(model.elapsed, kParameters.history.report_interval));
+  if (volume.age > kParameters.surges.measured_time &&
+      static_cast<double>(read_count) > 1 + (kParameters.surges.jump_factor * expected_count)) {
+    volume.last_jump_time = model.time;
+  }
   volume.read_rate.AddSample(read_count, model.elapsed);
   volume.home_read_rate.AddSample(home_read_count, model.elapsed);
   const uint64_t write_count = get_increment(&VolumeCounters::write_count);
@@ -159,6 +166,14 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
   total.read_count += read_count;
   total.slow_read_count += slow_count;
   total.stalled_read_count += stalled_count;
+}
+
+double GetStartingVolumeShare(const ClusterModel& model) {
+  const size_t count = std::ranges::count_if(model.volumes, [&](const auto& entry) {
+    return model.IsWithin(entry.second.last_jump_time, kParameters.surges.early_time);
+  });
+  if (count < kParameters.surges.min_volume_count) return 0;
+  return static_cast<double>(count) / static_cast<double>(model.volumes.size());
 }
 
 void ObserveDiskUse(ClusterModel& model, VolumeModel& volume) {
@@ -266,6 +281,7 @@ void ClusterModel::Observe(const ClusterObservation& cluster,
   const auto steady_count = std::ranges::count_if(
       volumes, [](const auto& entry) { return entry.second.history.IsAlmostSteady(); });
   is_busy = steady_count > std::max(1.0, kParameters.history.busy_cluster_share * volumes.size());
+  TrackStartTime(is_busy, busy_start_time);
   StallBudget::Sample total{.elapsed = elapsed, .wall_time = wall_time, .has_cap = cap.has_value()};
   double written_byte_rate = 0;
   for (auto& [id, volume] : volumes) {
@@ -275,6 +291,7 @@ void ClusterModel::Observe(const ClusterObservation& cluster,
   }
   log_fill_rate = kMinLoggerCount * written_byte_rate / disk_costs.mean_log_capacity;
   stall_budget.Observe(total);
+  surges.Observe({elapsed, is_busy, GetStartingVolumeShare(*this), total.read_count});
 }
 
 bool ClusterModel::HasBusyVolume(const NodeModel& node) const {

@@ -12,6 +12,7 @@
 
 #include "metadata/failure_domain.h"
 #include "policy/decisions.h"
+#include "policy/forecast/surge_history.h"
 #include "policy/learned_state.h"
 #include "policy/observed_state.h"
 #include "policy/parameters.h"
@@ -146,10 +147,12 @@ struct ClusterModel {
   bool has_observed = false;
   Duration elapsed{};  // Since the previous plan.
   std::optional<TimePoint> cap_start_time;
-  bool is_busy = false;      // Many volumes are being read steadily.
+  bool is_busy = false;  // Many volumes are being read steadily.
+  std::optional<TimePoint> busy_start_time;
   double log_fill_rate = 0;  // Logs per second.
   PlacementPrices placement_prices;
   std::vector<double> leading_run_shares;  // See UsageHistory::EstimateReadShares.
+  SurgeHistory surges;
   StallBudget stall_budget;
   std::map<NodeId, CycleBudgetRecord> stored_cycle_budgets;  // Until the node's first plan.
 

@@ -59,7 +59,6 @@ struct VolumeStates {
     bool should_reclaim_eagerly = false;
     StallDecision stall_decision = StallDecision::kNone;
     std::optional<TimePoint> last_overload_time;
-    Duration overload_hold_time{};
 
     bool is_awake() const { return power_state != VolumePowerState::kSleeping; }
   };

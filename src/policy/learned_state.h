@@ -37,6 +37,7 @@ struct LearnedVolume {
   RateEstimator written_byte_rate{2min};
   RateEstimator recent_written_byte_rate{10s};
   std::optional<TimePoint> last_stall_time;
+  std::optional<TimePoint> last_jump_time;  // Of its read rate; see SurgeHistory.
 };
 
 }  // namespace spindown

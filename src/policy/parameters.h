@@ -42,11 +42,21 @@ struct PolicyParameters {
     double net_start_stall_share = 0.6;
   } history;
 
+  struct Surges {
+    // A surge starts when the reads of this share of the volumes, and of at least this many, jump
+    // to a multiple of their recent rate within `early_time`.
+    double min_volume_share = 0.15;
+    size_t min_volume_count = 4;
+    double jump_factor = 5;
+    Duration early_time = 15s;
+    // The reads of this time raise the allowance of its window.
+    Duration measured_time = 10min;
+  } surges;
+
   struct Schedule {
     Duration lead_time = 2min;
     Duration suspension_delay = 20min;
     int64_t continuous_percent = 80;
-    bool needs_recurrence = true;
   } schedule;
 
   struct QueueModel {
@@ -69,7 +79,6 @@ struct PolicyParameters {
     // An awake volume takes its servers out of the shed reserve.
     Duration reserve_burst_hold_time = 6s;
     Duration overload_hold_time = 20min;
-    Duration recurring_overload_hold_time = 1h;
     // A window that queueing violates shows that load rises faster than servers boot.
     Duration hold_time_after_violation = 2h;
     // Converts a forecast 15-minute mean to the rate of its busier minutes.
@@ -82,7 +91,6 @@ struct PolicyParameters {
     double significant_share = 0.2;
     // In a large cluster no volume reaches that share of the allowed slow reads.
     double significant_slow_reads_per_second = 1;
-    bool idle_reserve = true;
   } volumes;
 
   struct Stalls {
@@ -151,6 +159,8 @@ struct PolicyParameters {
     // Among thousands of logs, reclaim has always just emptied one.
     double overflow_start_mean_fill = 0.65;
     double overflow_end_fill = 0.2;
+    // Managers leave the core once the cluster has been busy for this long.
+    Duration colocation_delay = 10min;
   } core;
 
   struct Reclaim {

@@ -167,6 +167,21 @@ TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSlee
   EXPECT_EQ(servers.size(), 7);
 }
 
+TEST_F(PowerPolicyTest, ManagersUseEveryServingNodeOnlyWhileTheClusterIsBusy) {
+  StartCluster(20, 1);
+  for (int count = 0; count < 10; ++count) read_rates_[CreateVolume(kHomeCapacity / 16 * 15)] = 5;
+  const auto count_hosts = [&] {
+    std::set<NodeId> hosts;
+    for (const auto& [id, volume] : plan_.volumes) hosts.insert(volume.manager);
+    return hosts.size();
+  };
+  RunFor(20min);
+  EXPECT_EQ(count_hosts(), 10);
+  read_rates_.clear();
+  RunFor(15min);
+  EXPECT_EQ(count_hosts(), 3);
+}
+
 TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
   StartCluster(6, 2);
   const VolumeId volume = CreateVolume(kGiB);

@@ -38,6 +38,7 @@ StallRiskEstimator::StallRiskEstimator(const ClusterModel& model) : model_(model
     totals.peak_rate_of_starts +=
         history.unscheduled_starts().wake_count * history.peak_read_rate();
     totals.peak_rate += EstimatePeakReadRate(volume);
+    total_peak_rate_ += history.peak_read_rate();
     totals.volume_count += 1;
     totals.has_volume_in_use = totals.has_volume_in_use || history.is_in_use();
   }
@@ -51,7 +52,8 @@ StallRiskEstimator::StallRiskEstimator(const ClusterModel& model) : model_(model
 StallRisk StallRiskEstimator::EstimateRisk(const VolumeModel& volume) const {
   if (model_.disk_costs.max_spin_up_time < model_.config.policy.target_latency) return {};
   const ClassTotals& totals = class_totals_.at(volume.volume_class());
-  return {EstimateBurstRisk(volume.history, totals), EstimateStartRisk(volume, totals)};
+  return {EstimateBurstRisk(volume.history, totals), EstimateStartRisk(volume, totals),
+          total_peak_rate_ > 0 ? EstimatePeakReadRate(volume) / total_peak_rate_ : 0};
 }
 
 WakeRisk StallRiskEstimator::EstimateBurstRisk(const ReadHistory& history,

@@ -29,6 +29,7 @@ class StallRiskEstimator {
 
   const ClusterModel& model_;
   std::map<VolumeClass, ClassTotals> class_totals_;
+  double total_peak_rate_ = 0;
   // Both are of all classes, since one has too few samples.
   double mean_burst_size_ = 0;
   // Above 1 if burst sizes vary more than exponential ones, as when frequent polls hide rare scans.

@@ -16,6 +16,28 @@ TEST_F(StallRiskTest, LoneVolumeSpinsDownAfterOnePeriodOfUse) {
   EXPECT_EQ(GetDisk(GetHome(volume, 0)).state, DiskState::kStandby);
 }
 
+TEST_F(StallRiskTest, SimultaneousStartsKeepMoreDisksSpinningThanIndependentOnes) {
+  constexpr VolumeId kCount = 20;
+  std::vector<size_t> spinning_counts;
+  for (const Duration offset : {0min, 6min}) {
+    config_.policy.max_disk_cycles_per_day = 1000;
+    cluster_ = {};
+    read_rates_.clear();
+    StartCluster(6, 12);
+    for (VolumeId id = 1; id <= kCount; ++id) CreateVolume(kHomeCapacity / 16 * 15);
+    read_rates_[CreateVolume(kGiB)] = 60;
+    for (Duration elapsed{}; elapsed < 12h; elapsed += 1min) {
+      for (VolumeId id = 1; id <= kCount; ++id) {
+        const Duration time = (elapsed % 4h) - 1h - (id * offset);
+        read_rates_[id] = time >= 0s && time < 2min ? 5 : 0;
+      }
+      RunFor(1min);
+    }
+    spinning_counts.push_back(CountSpinningDisks());
+  }
+  EXPECT_GT(spinning_counts[0], spinning_counts[1] + 5);
+}
+
 TEST_F(StallRiskTest, HeavyWriterSpinsUntilADayWithoutReadsHasBeenObserved) {
   StartCluster(6, 12);
   read_rates_[CreateVolume(2 * kHomeCapacity)] = 20;

@@ -83,8 +83,7 @@ uint8_t WeeklySchedule::GetRecurringLevel(int64_t slot) {
     maximum = std::max(maximum, level);
     if (level != kUnobserved) ++(level >= kBusy ? busy_count : idle_count);
   }
-  const bool recurs = !kParameters.schedule.needs_recurrence || busy_count > idle_count ||
-                      (was_busy(1) && was_busy(2)) || was_busy(7);
+  const bool recurs = busy_count > idle_count || (was_busy(1) && was_busy(2)) || was_busy(7);
   return recurs ? maximum : std::min(maximum, kIdle);
 }
 

@@ -37,9 +37,18 @@ NodeLoads::iterator FindLightestHost(NodeLoads& hosts) {
   return std::ranges::min_element(hosts, {}, &NodeLoads::value_type::second);
 }
 
+// At peak load, the caches of all serving nodes relieve the disks more than those of the core do.
+bool ShouldColocate(const ClusterModel& model, const VolumeModel& volume) {
+  return model.config.policy.colocates_managers ||
+         (model.kind == PolicyKind::kAdaptive && model.is_busy &&
+          !model.IsWithin(model.busy_start_time, kParameters.core.colocation_delay) &&
+          volume.history.is_in_use());
+}
+
 // Returns the node that serves the largest share of `volume`, unless a manager would take that node
 // out of the shed reserve.
 std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeModel& volume) {
+  if (!ShouldColocate(model, volume)) return std::nullopt;
   std::map<NodeId, double> shares;
   VisitServingDisks(model, volume,
                     [&](const DiskModel& disk, double share) { shares[disk.id.node] += share; });
@@ -93,8 +102,7 @@ void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
   std::vector<VolumeId> unassigned;
   for (const auto& [id, volume] : model.volumes) {
     NodeId& manager = plan.volumes[id].manager;
-    if (const auto server = model.config.policy.colocates_managers ? SelectColocatedHost(model, id)
-                                                                   : std::nullopt) {
+    if (const std::optional<NodeId> server = SelectColocatedHost(model, id)) {
       manager = *server;
       if (hosts.contains(manager)) hosts[manager] += GetLoad(volume);
       continue;

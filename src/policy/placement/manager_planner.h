@@ -8,7 +8,8 @@ namespace spindown {
 
 // Places managers on core nodes and balances their request rates, since the managers of one node
 // share its cache and CPU. A handover empties a volume's cache, so handovers are infrequent.
-// policy.colocate_managers takes precedence over the balance.
+// While the cluster is busy, or with policy.colocate_managers, a volume in use is managed on the
+// node that serves it.
 class ManagerPlanner {
  public:
   // Sets the manager of every volume in `plan`, which holds the previous choices.

@@ -134,7 +134,7 @@ void LearnUsage(ClusterModel& model) {
 }
 
 double EstimateStallRate(const VolumeModel& volume, const StallRisk& risk) {
-  const auto [bursts, starts] = risk;
+  const auto [bursts, starts, surge_share] = risk;
   // The prior of `risk` hides the difference between a rarely read volume and a typical one.
   return std::min(
       (bursts.wakes_per_second * bursts.stalls_per_wake) +

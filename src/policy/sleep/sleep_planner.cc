@@ -93,7 +93,10 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
     }
   }
 
-  const std::vector<bool> is_selected = model.stall_budget.SelectSleepers(risks, candidates);
+  const std::vector<bool> is_selected =
+      model.stall_budget.SelectSleepers(risks, candidates,
+                                        model.surges.EstimateRisk(model.disk_costs.max_spin_up_time,
+                                                                  model.stall_budget.slow_share()));
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
       const auto entry = disk_candidates.find(&disk);

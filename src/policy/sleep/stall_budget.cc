@@ -49,7 +49,8 @@ void StallBudget::Observe(const Sample& sample) {
 }
 
 std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
-                                              std::span<const SleepCandidate> candidates) const {
+                                              std::span<const SleepCandidate> candidates,
+                                              const WakeRisk& surges) const {
   std::vector<double> exposed_shares(risks.size());
   // A cheap successor makes the step before it cheaper.
   const auto get_cost = [&](const SleepCandidate& candidate) {
@@ -66,7 +67,7 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
   }
 
   const double max_probability = GetMaxViolationProbability();
-  ViolationModel accepted(ForecastAllowance(), window_duration_);
+  ViolationModel accepted(ForecastAllowance(), surges, window_duration_);
   double accepted_probability = 0;
   std::vector<bool> is_selected(candidates.size());
   while (!ranking.empty()) {
@@ -101,8 +102,9 @@ double StallBudget::GetMaxViolationProbability() const {
   const PolicyParameters::Stalls& parameters = kParameters.stalls;
   const double factor =
       violation_credit_ >= 1 ? parameters.violation_rate_growth : parameters.violation_rate_backoff;
-  return parameters.violation_rate_with_one_credit *
-         std::pow(factor, std::floor(violation_credit_) - 1);
+  // Credit that is granted early absorbs a violation, but justifies no further risk.
+  const double credit = earned_credit_ < 2 ? std::min(violation_credit_, 1.0) : violation_credit_;
+  return parameters.violation_rate_with_one_credit * std::pow(factor, std::floor(credit) - 1);
 }
 
 // Steady readers give a narrow distribution. Reads that come and go give a wide one, whose low end
@@ -158,9 +160,10 @@ void StallBudget::FinishWindow() {
                              ToSeconds(std::max(window.elapsed, window_duration_)));
   if (past_allowances_.size() > parameters.past_window_count) past_allowances_.pop_front();
 
-  const double repayment = std::min(advanced_credit_, parameters.credit_per_window);
-  advanced_credit_ -= repayment;
-  violation_credit_ += parameters.credit_per_window - repayment;
+  earned_credit_ += parameters.credit_per_window;
+  const bool is_repaying =
+      earned_credit_ > 1 + (parameters.credit_per_window / 2) && earned_credit_ < 2;
+  if (!is_repaying) violation_credit_ += parameters.credit_per_window;
   // Queueing uses up credit but causes no debt, because no number of spinning disks would repay it.
   if (stall_count > allowance && (allowance >= 0 || violation_credit_ >= 1)) violation_credit_ -= 1;
   violation_credit_ = std::clamp(violation_credit_, parameters.min_violation_credit,

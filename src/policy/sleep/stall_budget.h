@@ -50,7 +50,9 @@ class StallBudget {
   // Returns, for each candidate, whether it sleeps. Those with the fewest expected stalls for each
   // joule saved do.
   std::vector<bool> SelectSleepers(std::span<const StallRisk> risks,
-                                   std::span<const SleepCandidate> candidates) const;
+                                   std::span<const SleepCandidate> candidates,
+                                   const WakeRisk& surges = {}) const;
+  double slow_share() const { return slow_share_; }
   // The slow reads per second that the target allows at the current read rate.
   double GetAllowedSlowRate() const { return slow_share_ * read_rate_.per_second(); }
 
@@ -72,9 +74,10 @@ class StallBudget {
   std::optional<Duration> window_offset_;  // Since the last multiple of the window duration.
   Sample window_;
   std::deque<double> past_allowances_;
-  // Windows that may be violated, minus those that were. The first one is granted in advance.
+  // Windows that may be violated, minus those that were. The first two are granted one period
+  // early.
   double violation_credit_ = 1;
-  double advanced_credit_ = 1;
+  double earned_credit_ = 0;
   // The recent share of windows that queueing alone violates, less the allowed share.
   double queueing_violation_excess_ = 0;
   Duration queueing_violation_hold_{};  // Counts down.

@@ -5,13 +5,14 @@
 
 namespace spindown {
 
-ViolationModel::ViolationModel(std::span<const AllowanceScenario> scenarios,
+ViolationModel::ViolationModel(std::span<const AllowanceScenario> scenarios, const WakeRisk& surges,
                                Duration window_duration)
-    : window_seconds_(ToSeconds(window_duration)) {
+    : surges_(surges), window_seconds_(ToSeconds(window_duration)) {
   for (const AllowanceScenario& scenario : scenarios) stalls_.push_back({scenario});
 }
 
 void ViolationModel::AddExposure(const StallRisk& risk, double old_share, double new_share) {
+  exposed_surge_share_ += risk.surge_share * (new_share - old_share);
   for (const auto [rate, size] : {risk.bursts, risk.unscheduled_starts}) {
     for (Stalls& stalls : stalls_) {
       stalls.AddWakes(-rate * window_seconds_, size * old_share);
@@ -21,7 +22,9 @@ void ViolationModel::AddExposure(const StallRisk& risk, double old_share, double
 }
 
 double ViolationModel::GetProbability() const {
-  double probability = 0;
+  const double surge_size = surges_.stalls_per_wake * exposed_surge_share_;
+  double probability =
+      surge_size > 0 ? surges_.wakes_per_second * window_seconds_ * std::exp(-1 / surge_size) : 0;
   for (const Stalls& stalls : stalls_) {
     probability += stalls.scenario.probability * stalls.GetProbability();
   }

@@ -18,6 +18,7 @@ struct WakeRisk {
 struct StallRisk {
   WakeRisk bursts;
   WakeRisk unscheduled_starts;
+  double surge_share = 0;  // Its share of the reads of a surge.
 };
 
 // One possible number of stalls that the target allows in the next window.
@@ -30,7 +31,9 @@ struct AllowanceScenario {
 // allowance.
 class ViolationModel {
  public:
-  ViolationModel(std::span<const AllowanceScenario> scenarios, Duration window_duration);
+  // See SurgeHistory::EstimateRisk for `surges`.
+  ViolationModel(std::span<const AllowanceScenario> scenarios, const WakeRisk& surges,
+                 Duration window_duration);
 
   // Raises the share of a volume's reads that would stall from `old_share` to `new_share`.
   void AddExposure(const StallRisk& risk, double old_share, double new_share);
@@ -50,6 +53,8 @@ class ViolationModel {
     double GetProbability() const;
   };
 
+  WakeRisk surges_;
+  double exposed_surge_share_ = 0;
   double window_seconds_;
   absl::InlinedVector<Stalls, 12> stalls_;
 };

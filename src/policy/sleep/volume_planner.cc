@@ -134,7 +134,7 @@ bool IsInBurst(const ClusterModel& model, const VolumeModel& volume) {
 Decision DecideIdle(const ClusterModel& model, const VolumeStates& states,
                     const VolumeModel& volume) {
   // Only an awake archive has a powered home.
-  if ((volume.volume_class() == VolumeClass::kArchive || !kParameters.volumes.idle_reserve) &&
+  if (volume.volume_class() == VolumeClass::kArchive &&
       states.volumes[volume.id].stall_decision == StallDecision::kOverBudget) {
     return {kReduced, "idle, but its expected stalls exceed the stall budget", kStallBudget};
   }
@@ -176,17 +176,6 @@ bool IsOverloaded(const ClusterModel& model, const VolumeStates& states, const V
   return is_overloaded;
 }
 
-// An overload that recurs soon after the second homes were released holds them longer.
-void RecordOverload(const ClusterModel& model, VolumeStates::Volume& state) {
-  if (!model.IsWithin(state.last_overload_time, state.overload_hold_time)) {
-    const bool has_recurred =
-        model.IsWithin(state.last_overload_time, kParameters.volumes.recurring_overload_hold_time);
-    state.overload_hold_time = has_recurred ? kParameters.volumes.recurring_overload_hold_time
-                                            : kParameters.volumes.overload_hold_time;
-  }
-  state.last_overload_time = model.time;
-}
-
 void ActivateSecondHomes(const ClusterModel& model, VolumeStates& states) {
   double total_slow_rate = 0;
   for (const auto& [id, volume] : model.volumes) {
@@ -200,10 +189,10 @@ void ActivateSecondHomes(const ClusterModel& model, VolumeStates& states) {
 
   for (const auto& [id, volume] : model.volumes) {
     VolumeStates::Volume& state = states.volumes[id];
-    if (IsOverloaded(model, states, volume, total_slow_rate)) RecordOverload(model, state);
+    if (IsOverloaded(model, states, volume, total_slow_rate)) state.last_overload_time = model.time;
     const Duration hold_time = model.stall_budget.has_recent_queueing_violation()
                                    ? kParameters.volumes.hold_time_after_violation
-                                   : state.overload_hold_time;
+                                   : kParameters.volumes.overload_hold_time;
     if (state.is_awake() && model.IsWithin(state.last_overload_time, hold_time)) {
       state.power_state = kActive;
       state.reason = "its read load needs every home";
