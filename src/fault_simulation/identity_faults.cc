@@ -6,7 +6,7 @@ namespace spindown::fault_simulation {
 namespace {
 
 // Starts a process that claims to be `claimed`, on an earlier copy of the directory of `source`.
-// It may register only if it is a copy of `claimed`, whose own process has ended.
+// It may register only if it is a copy of `claimed`, whose own boot has ended.
 Task<> StartClone(FaultState& state, SimulatedServer& source, SimulatedServer& claimed) {
   SimulationContext& context = state.context;
   const VirtualStorage::Snapshot files = source.storage().TakeSnapshot();
@@ -24,14 +24,17 @@ Task<> StartClone(FaultState& state, SimulatedServer& source, SimulatedServer& c
                source.address());
   const ClonedNode clone(state.cluster, claimed.id(), files,
                          {.address = address, .id = claimed.id()});
-  bool has_drained = false;
+  VirtualFabric& fabric = context.world.fabric();
+  bool has_stopped = false;
   for (NodeRecord record = initial_record; record.address != address;
        record = context.GetMetadata<NodeRecord>(claimed.id())) {
     if (clone.outcome() || state.is_stopped) co_return;
-    has_drained |= record.power_state != NodePowerState::kOn;
+    // A process also ends its boot, and stops listening, when a failed disk returns.
+    has_stopped |= record.power_state != NodePowerState::kOn ||
+                   fabric.GetHost(fabric.ResolveHost(claimed.address())).handler == nullptr;
     co_await context.clock.SleepFor(5ms);
   }
-  if (was_serving && !has_drained && claimed.is_running() && claimed.start_count() == start_count) {
+  if (was_serving && !has_stopped && claimed.is_running() && claimed.start_count() == start_count) {
     context.ReportViolation("identity: {} has displaced the running node {}", address,
                             FormatNodeName(claimed.id()));
   }
