@@ -28,7 +28,7 @@ def build_parser(description: str) -> argparse.ArgumentParser:
         "--credentials",
         required=True,
         type=Path,
-        help="from `credentials create`, with each address as a --host and as a --client",
+        help="from `credentials create`, with each address as --controller and as --client",
     )
     parser.add_argument("--base-port", type=int, default=10809, help="first of the used ports")
     parser.add_argument("--nodes-per-host", type=int, default=1)

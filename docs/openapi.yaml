@@ -756,8 +756,9 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [is_leader, leader_url, refusal]
+      required: [is_leader, leader_url, refusal, etcd_error]
       properties:
+        etcd_error: {type: string, description: Empty while most etcd members are healthy.}
         refusal: {type: string, description: "Empty, unless etcd was rolled back."}
         is_leader: {type: boolean}
         leader_url: {type: string}
@@ -770,6 +771,10 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
         volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        certificate:
+          type: [object, "null"]
+          description: The host whose certificate expires first.
+          properties: {host: {type: string}, expiry: {type: string, format: date-time}}
         etcd_members: {type: array, items: {$ref: "#/components/schemas/EtcdMember"}}
         power: {$ref: "#/components/schemas/Power"}
         repair: {$ref: "#/components/schemas/Repair"}
@@ -833,8 +838,9 @@ components:
     EtcdMember:
       type: object
       additionalProperties: false
-      required: [url, is_healthy]
+      required: [url, is_healthy, error]
       properties:
+        error: {type: string, description: Why it is not healthy.}
         url: {type: string}
         is_healthy: {type: boolean, description: At the last probe it had a quorum and no alarm.}
     Repair:

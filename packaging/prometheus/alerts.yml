@@ -45,6 +45,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "etcd member {{ $labels.member }} is unhealthy."
+      - alert: SpindownCertificateExpires
+        expr: spindown_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of host {{ $labels.host }} expires within 30 days."
       - alert: SpindownNoStandbyController
         expr: count without (instance) (spindown_controller_is_leader) < 2
         for: 5m

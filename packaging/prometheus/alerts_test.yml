@@ -264,3 +264,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, source: n01}
             exp_annotations: {summary: "n01 cannot reach running peers."}
+  - interval: 1m
+    input_series:
+      - {series: 'spindown_certificate_expiry_timestamp_seconds{host="s1"}', values: 2592300x9}
+    alert_rule_test:
+      - {alertname: SpindownCertificateExpires, eval_time: 4m}
+      - alertname: SpindownCertificateExpires
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: s1}
+            exp_annotations: {summary: "A certificate of host s1 expires within 30 days."}

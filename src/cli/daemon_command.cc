@@ -100,7 +100,8 @@ void AddEtcdDaemon(Command group) {
   command.AddFlag("--bootstrap", options.should_bootstrap, "First start of a new etcd cluster.");
   command
       .AddOption("--destroyed-member", options.destroyed_member_address,
-                 "A member whose data is lost. Start without its answer.")
+                 "A member whose data is lost. Start without its answer, and replace it if "
+                 "--members omits it.")
       .SetValueName("HOST:PORT");
   command.AddFlag("--allow-unlocked-memory", options.allows_unlocked_memory,
                   "Start under a low RLIMIT_MEMLOCK. Damage to this member can then spread.");

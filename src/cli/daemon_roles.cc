@@ -14,6 +14,8 @@
 #include "controller/api/api_server.h"
 #include "controller/controller.h"
 #include "controller/membership/gateway_heartbeat.h"
+#include "deployment/bmc_access.h"
+#include "deployment/certificate_monitor.h"
 #include "deployment/etcd_member.h"
 #include "deployment/etcd_monitor.h"
 #include "deployment/server_definition.h"
@@ -75,6 +77,12 @@ struct MemberProcess {
     spdlog::info("process {} starts on {}", getpid(), options.listen_address);
     return {};
   }
+
+  void MaintainCertificates(DaemonTasks& tasks, bool should_exit_on_expiry) const {
+    if (!credentials.tls()) return;
+    tasks.SpawnMain(MaintainHostCertificates(credentials.directory(), *metadata,
+                                             environment->runtime(), should_exit_on_expiry));
+  }
 };
 
 // Completes only if this release is too old for the cluster. Controllers and gateways retry
@@ -84,6 +92,37 @@ Task<Result<>> MonitorFeatureLevel(MetadataStore& metadata, Clock& clock) {
     const Result<> checked = co_await CheckFeatureLevel(metadata);
     if (HasError(checked, ErrorCode::kUnsupportedVersion)) co_return checked;
     if (!checked) spdlog::warn("waiting for the metadata store: {}", checked.error().message);
+  }
+}
+
+Result<ApiTokens> ReadTokens(const DaemonCredentials& credentials) {
+  ApiTokens tokens;
+  auto administrator = credentials.GetSecrets(kAdministratorTokenFile);
+  if (HasError(administrator, ErrorCode::kNotFound)) {
+    administrator.error().message += "; use a directory from `credentials create --controller`";
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(tokens.administrator, std::move(administrator));
+  SPINDOWN_ASSIGN_OR_RETURN(tokens.power, credentials.GetSecrets(kPowerTokenFile));
+  SPINDOWN_ASSIGN_OR_RETURN(tokens.read_only, credentials.GetSecrets(kReadOnlyTokenFile));
+  return tokens;
+}
+
+Task<> RefreshTokens(MemberProcess& process, ApiHandler& api) {
+  for (;; co_await process.loop.clock().SleepFor(1s)) {
+    if (Result<ApiTokens> tokens = ReadTokens(process.credentials)) {
+      api.SetTokens(*std::move(tokens));
+    } else {
+      spdlog::warn("keeping the previous tokens: {}", tokens.error().message);
+    }
+  }
+}
+
+Task<> RefreshCertificateExpiries(const MemberProcess& process, ApiHandler& api) {
+  const Runtime& runtime = process.environment->runtime();
+  for (;; co_await runtime.model_clock.SleepFor(1min)) {
+    auto expiries =
+        co_await ListCertificateExpiries(*process.metadata, runtime.clock.GetWallTime());
+    if (expiries) api.SetCertificates(*std::move(expiries));
   }
 }
 
@@ -122,6 +161,7 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
                          .process_id = static_cast<uint32_t>(getpid()),
                          .should_take_over = options.should_take_over});
   DaemonTasks tasks(process.loop);
+  process.MaintainCertificates(tasks, /*should_exit_on_expiry=*/false);
   tasks.SpawnMain(node->Run());
   SPINDOWN_RETURN_IF_ERROR(tasks.Run());
   spdlog::info("shutting down");
@@ -135,14 +175,9 @@ Result<> RunControllerDaemon(const ControllerDaemonOptions& options) {
   const DaemonCredentials& credentials = process.credentials;
   SPINDOWN_ASSIGN_OR_RETURN(const std::string api_address,
                             GetAdvertisedAddress(options, credentials, options.api_listen_address));
-  ApiTokens tokens;
-  SPINDOWN_ASSIGN_OR_RETURN(tokens.administrator, credentials.GetSecret(kAdministratorTokenFile));
-  SPINDOWN_ASSIGN_OR_RETURN(tokens.power, credentials.GetSecret(kPowerTokenFile));
-  SPINDOWN_ASSIGN_OR_RETURN(tokens.read_only, credentials.GetSecret(kReadOnlyTokenFile));
-  SPINDOWN_ASSIGN_OR_RETURN(const auto bmc_password, credentials.GetSecret(kBmcPasswordFile));
-
-  const auto http = HttpClient::Create(process.loop, credentials.tls());
-  const auto bmc = MakeRedfishClient(*http, {options.bmc_user_name, bmc_password});
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiTokens tokens, ReadTokens(credentials));
+  const auto bmc =
+      MakeRedfishClient(MakeBmcAccessProvider(process.loop, credentials, options.bmc_user_name));
   Controller controller({.runtime = process.environment->runtime(),
                          .metadata = *process.metadata,
                          .bmc = *bmc,
@@ -157,8 +192,16 @@ Result<> RunControllerDaemon(const ControllerDaemonOptions& options) {
           process.loop, {.listen_address = options.api_listen_address, .tls = credentials.tls()},
           [&api](HttpRequest request) { return api.HandleRequest(std::move(request)); }));
   DaemonTasks tasks(process.loop);
+  // Its open connections would let it keep leading, although no client can connect.
+  process.MaintainCertificates(tasks, /*should_exit_on_expiry=*/true);
   tasks.SpawnMain(MonitorFeatureLevel(*process.metadata, process.environment->runtime().clock));
-  if (!options.allows_unverified_etcd) tasks.SpawnMain(etcd_monitor.RejectUnverifiedMembers());
+  if (!options.allows_unverified_etcd) {
+    tasks.SpawnMain(etcd_monitor.RejectUnverifiedMembers());
+    // Other users of an external etcd may need its history.
+    tasks.Spawn(etcd_monitor.ClearSpaceAlarms());
+  }
+  tasks.Spawn(RefreshTokens(process, api));
+  if (credentials.tls()) tasks.Spawn(RefreshCertificateExpiries(process, api));
   tasks.Spawn(etcd_monitor.ProbeMembers());
   return tasks.Run();
 }
@@ -182,6 +225,7 @@ Result<> RunGatewayDaemon(const GatewayDaemonOptions& options) {
   }
   SPINDOWN_ASSIGN_OR_RETURN(const auto listener, ListenTcp(process.loop, options.listen_address));
   DaemonTasks tasks(process.loop);
+  process.MaintainCertificates(tasks, /*should_exit_on_expiry=*/false);
   tasks.SpawnMain(MonitorFeatureLevel(*process.metadata, process.environment->runtime().clock));
   tasks.Spawn(ServeNbd({runtime, *process.metadata, process.config, *listener, tls, name}));
   tasks.Spawn(SendGatewayHeartbeats(runtime, *process.metadata,
@@ -202,8 +246,11 @@ Result<> RunBmcDaemon(const BmcDaemonOptions& options) {
                                    .state_directory = options.directory,
                                    .other_log_files = options.other_log_files};
   SPINDOWN_ASSIGN_OR_RETURN(simulator.config, options.config.Apply());
-  SPINDOWN_ASSIGN_OR_RETURN(simulator.credentials.password,
-                            credentials.GetSecret(kBmcPasswordFile));
+  SPINDOWN_ASSIGN_OR_RETURN(auto passwords, credentials.GetSecrets(kBmcPasswordFile));
+  simulator.get_credentials = [&] {
+    passwords = credentials.GetSecrets(kBmcPasswordFile).value_or(passwords);
+    return BmcCredentials{.password = passwords.front()};
+  };
   if (!options.server_arguments.empty()) {
     SPINDOWN_RETURN_IF_ERROR(SaveServerDefinition(
         options.directory,

@@ -91,13 +91,21 @@ std::string FormatCapacity(const ApiJson& capacity) {
 }
 
 std::string FormatEtcdHealth(const ApiJson& members) {
-  std::vector<std::string> unhealthy_urls;
+  std::vector<std::string> errors;
   for (const ApiJson& member : members) {
-    if (member.at("is_healthy") == false) unhealthy_urls.push_back(member.at("url"));
+    if (member.at("is_healthy") == true) continue;
+    errors.push_back(
+        fmt::format("{} ({})", FormatValue(member.at("url")), FormatValue(member.at("error"))));
   }
-  if (unhealthy_urls.empty()) return fmt::format("{} healthy", members.size());
-  return fmt::format("{} of {} unhealthy: {}", unhealthy_urls.size(), members.size(),
-                     fmt::join(unhealthy_urls, ", "));
+  if (errors.empty()) return fmt::format("{} healthy", members.size());
+  return fmt::format("{} of {} unhealthy: {}", errors.size(), members.size(),
+                     fmt::join(errors, ", "));
+}
+
+std::string FormatFirstExpiry(const ApiJson& certificate) {
+  if (certificate.is_null()) return "none";
+  return fmt::format("valid until {} ({})", FormatValue(certificate.at("expiry")),
+                     FormatValue(certificate.at("host")));
 }
 
 std::string FormatBrokenLinks(const ApiJson& links) {
@@ -152,6 +160,7 @@ void PrintStatusSection(const ApiJson& status, const StatusSection& section) {
 void PrintStatus(const ApiJson& status) {
   fmt::print("{}", FormatFields(status, {{"Leader", "leader_url"},
                                          {"etcd members", "etcd_members", FormatEtcdHealth},
+                                         {"Certificates", "certificate", FormatFirstExpiry},
                                          {"Broken links", "broken_links", FormatBrokenLinks},
                                          {"Feature level", "feature_level"},
                                          {"Not upgraded", "outdated_members", FormatShortList},

@@ -31,6 +31,7 @@ Result<std::string> ApiClient::FindLeader() {
   std::vector<std::string> endpoints = options_.endpoints;
   bool is_any_running = false;
   Error last_error;
+  std::string etcd_error;
   for (size_t index = 0; index < std::min(endpoints.size(), kMaxEndpointCount); ++index) {
     const auto response = Send(endpoints[index], {.target = "/v1/health"}, kHealthTimeout);
     is_any_running |= response || HasError(response, ErrorCode::kTimeout);
@@ -44,13 +45,16 @@ Result<std::string> ApiClient::FindLeader() {
         refusal.is_string() && !refusal.get<std::string>().empty()) {
       return MakeError(ErrorCode::kPermissionDenied, "{}", refusal.get<std::string>());
     }
+    if (health["etcd_error"].is_string()) etcd_error = health["etcd_error"];
     if (!health["leader_url"].is_string()) continue;
     const std::string leader = health["leader_url"];
     if (!leader.empty() && std::ranges::count(endpoints, leader) == 0) endpoints.push_back(leader);
   }
   if (is_any_running) {
-    return MakeError(ErrorCode::kNotLeader,
-                     "no controller answers as the leader; check that etcd has a quorum");
+    const std::string cause =
+        etcd_error.empty() ? last_error.message : "etcd is unavailable: " + etcd_error;
+    return MakeError(ErrorCode::kNotLeader, "no controller answers as the leader; {}",
+                     cause.empty() ? "check that etcd has a quorum" : cause);
   }
   return MakeError(last_error.code, "cannot reach a controller: {}", last_error.message);
 }

@@ -37,7 +37,8 @@ Result<ApiClientOptions> LoadApiClientOptions(const ClusterDirectory& directory)
   SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
                             DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
   ApiClientOptions options = {.tls = credentials.tls()};
-  SPINDOWN_ASSIGN_OR_RETURN(options.token, credentials.GetSecret(kAdministratorTokenFile));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      options.token, ReadSecret(directory.GetCredentialsDirectory() / kAdministratorTokenFile));
   for (uint32_t index = 0; index < kControllerCount; ++index) {
     options.endpoints.push_back(directory.MakeUrl(directory.GetApiAddress(index)));
   }

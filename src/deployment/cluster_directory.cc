@@ -11,7 +11,7 @@
 #include "base/config/settings.h"
 #include "base/files.h"
 #include "base/result_macros.h"
-#include "deployment/credentials.h"
+#include "deployment/credential_issuer.h"
 
 namespace spindown {
 
@@ -97,7 +97,8 @@ Result<> ClusterDirectory::CreateFiles() const {
   SPINDOWN_RETURN_IF_ERROR(CreateClusterCredentials(GetCredentialsDirectory()));
   if (topology_.uses_tls) {
     SPINDOWN_RETURN_IF_ERROR(CreateHostCredentials(GetCredentialsDirectory(),
-                                                   {"localhost", "127.0.0.1", GetInternalHost()}));
+                                                   {"localhost", "127.0.0.1", GetInternalHost()},
+                                                   /*is_controller=*/true));
   }
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(GetBootstrapMarkerPath().parent_path()));
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(GetBootstrapMarkerPath(), ""));

@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/files.h"
+#include "deployment/certificates.h"
+#include "deployment/credential_issuer.h"
 #include "runtime/posix/testing/fixtures.h"
 
 namespace spindown {
@@ -15,7 +19,8 @@ TEST(CredentialsTest, AddressBeyondLoopbackRequiresHostCredentials) {
   EXPECT_TRUE(plaintext.CheckAddress("127.0.0.2:7000"));
   EXPECT_TRUE(HasError(plaintext.CheckAddress("0.0.0.0:7000"), ErrorCode::kInvalidArgument));
 
-  const auto host_directory = CreateHostCredentials(directory.path(), {"storage.invalid"}).value();
+  const auto host_directory =
+      CreateHostCredentials(directory.path(), {"storage.invalid"}, /*is_controller=*/false).value();
   EXPECT_TRUE(DaemonCredentials::Load(host_directory)->CheckAddress("0.0.0.0:7000"));
 }
 
@@ -35,6 +40,21 @@ TEST(CredentialsTest, EmptyOrMultilineSecretIsRejected) {
   for (const char* contents : {"\n", "first\nsecond\n"}) {
     ASSERT_TRUE(WritePrivateFile(directory.path() / "token", contents));
     EXPECT_TRUE(HasError(ReadSecret(directory.path() / "token"), ErrorCode::kCorrupt));
+  }
+}
+
+TEST(CredentialsTest, OnlyALaterCertificateOfTheSameKeyAndAuthorityIsARenewal) {
+  const KeyPair authority = CreateCertificateAuthority("ca").value();
+  const KeyPair other_authority = CreateCertificateAuthority("ca").value();
+  const std::string old = IssueCertificate(authority, "host", {"host"})->certificate;
+  std::this_thread::sleep_for(1100ms);  // Expiry times have whole seconds.
+  const std::string renewed = RenewCertificate(authority, old).value();
+  EXPECT_TRUE(IsRenewal(renewed, old, authority.certificate));
+  EXPECT_FALSE(IsRenewal(old, renewed, authority.certificate));
+  for (const std::string& other :
+       {RenewCertificate(other_authority, old).value(),
+        IssueCertificate(authority, "host", {"host"})->certificate, std::string("text")}) {
+    EXPECT_FALSE(IsRenewal(other, old, authority.certificate));
   }
 }
 

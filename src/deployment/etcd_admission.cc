@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <tuple>
 
 #include "base/codec.h"
@@ -44,10 +45,10 @@ class EtcdAdmission {
   EtcdAdmission(EventLoop& loop, const EtcdMemberOptions& options, EtcdLogSummary log)
       : clock_(loop.clock()), options_(options), log_(log), client_(loop, options) {}
 
-  Task<> WaitUntilAdmitted() {
+  Task<Result<>> WaitUntilAdmitted() {
     for (TimePoint warning_time = clock_.GetTime();; co_await clock_.SleepFor(kRetryInterval)) {
       const Result<> admitted = co_await TryAdmit();
-      if (admitted) co_return;
+      if (admitted || HasError(admitted, ErrorCode::kInvalidArgument)) co_return admitted;
       if (clock_.GetTime() < warning_time + kWarningInterval) continue;
       warning_time = clock_.GetTime();
       spdlog::warn("etcd cannot start yet: {}", admitted.error().message);
@@ -130,13 +131,42 @@ class EtcdAdmission {
     co_return MakeError(ErrorCode::kUnavailable, "the other members have not begun a new term");
   }
 
+  // Returns the IDs of the `members` that this one replaces. etcd would exit unless the others are
+  // exactly those of --members, and its vote would then be missing from every quorum.
+  Task<Result<std::vector<json>>> FindReplacedMembers(json members) {
+    std::set<std::string> expected_urls;
+    for (const std::string& address : options_.member_addresses) {
+      if (address != options_.address) expected_urls.insert(options_.GetPeerUrl(address));
+    }
+    const std::string& destroyed = options_.destroyed_member_address;
+    std::set<std::string> other_urls;
+    std::vector<json> replaced_ids;
+    for (json& member : members) {
+      const std::string url = member["peerURLs"].at(0);
+      const bool is_destroyed = !destroyed.empty() && url == options_.GetPeerUrl(destroyed) &&
+                                !expected_urls.contains(url) &&
+                                !(co_await client_.ProbeProcess(destroyed)).is_running;
+      if (is_destroyed || url == options_.GetPeerUrl(options_.address)) {
+        replaced_ids.push_back(member["ID"]);
+      } else {
+        other_urls.insert(url);
+      }
+    }
+    if (other_urls == expected_urls) co_return replaced_ids;
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the other etcd members have the peer URLs {}, but --members gives {}; to "
+                        "replace a member at a new address, stop it and pass --destroyed-member",
+                        fmt::join(other_urls, ","), fmt::join(expected_urls, ","));
+  }
+
   // etcd refuses membership changes until its members have been connected for five seconds.
   Task<Result<>> ReplaceMember(std::string address, json members) {
     const json peer_urls = json::array({options_.GetPeerUrl(options_.address)});
-    for (json& member : members) {
-      if (member["peerURLs"] != peer_urls) continue;
+    const Result<std::vector<json>> replaced_ids = co_await FindReplacedMembers(std::move(members));
+    if (!replaced_ids) co_return ForwardError(replaced_ids);
+    for (const json& id : *replaced_ids) {
       const Result<json> removed =
-          co_await client_.CallMethod(address, "cluster/member/remove", {{"ID", member["ID"]}});
+          co_await client_.CallMethod(address, "cluster/member/remove", {{"ID", id}});
       if (!removed) co_return ForwardError(removed);
     }
     const Result<json> added =
@@ -178,8 +208,7 @@ Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options, bool is_damaged)
   }
   spdlog::info("the log of etcd member {:x} ends at term={} index={}", log.member_id, log.end.term,
                log.end.index);
-  loop.Run(EtcdAdmission(loop, options, log).WaitUntilAdmitted());
-  return {};
+  return loop.Run(EtcdAdmission(loop, options, log).WaitUntilAdmitted());
 }
 
 }  // namespace spindown

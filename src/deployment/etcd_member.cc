@@ -21,10 +21,12 @@ namespace spindown {
 namespace {
 
 Result<> ValidateOptions(const EtcdMemberOptions& options) {
-  for (const std::string& address : {options.address, options.destroyed_member_address}) {
-    if (address.empty() || std::ranges::count(options.member_addresses, address) == 1) continue;
+  if (std::ranges::count(options.member_addresses, options.address) != 1) {
     return MakeError(ErrorCode::kInvalidArgument, "the etcd members {} must include {} once",
-                     fmt::join(options.member_addresses, ","), address);
+                     fmt::join(options.member_addresses, ","), options.address);
+  }
+  if (!options.destroyed_member_address.empty()) {
+    SPINDOWN_RETURN_IF_ERROR(options.credentials.CheckAddress(options.destroyed_member_address));
   }
   for (const std::string& address : options.member_addresses) {
     SPINDOWN_RETURN_IF_ERROR(options.credentials.CheckAddress(address));
@@ -91,9 +93,10 @@ std::unexpected<Error> ExecuteEtcd(std::vector<std::string> arguments) {
 
 Result<> AdmitAndVerifyMember(const EtcdMemberOptions& options) {
   const auto execute_etcd = [&](const std::string& client_address) {
-    const auto failure =
-        ExecuteEtcd(BuildArguments(options, client_address, /*is_new_cluster=*/false));
-    spdlog::error("{}", failure.error().message);
+    auto arguments = BuildArguments(options, client_address, /*is_new_cluster=*/false);
+    // The verification must also write to a full database.
+    arguments.emplace_back("--quota-backend-bytes=-1");
+    spdlog::error("{}", ExecuteEtcd(std::move(arguments)).error().message);
   };
   for (bool is_damaged = false;; is_damaged = true) {
     SPINDOWN_RETURN_IF_ERROR(WaitForEtcdAdmission(options, is_damaged));

@@ -25,16 +25,14 @@ Task<Result<HttpResponse>> EtcdPeerClient::SendRequest(std::string address, Http
                                  timeout);
 }
 
-Task<Result<json>> EtcdPeerClient::CallMethod(std::string address, std::string method, json body,
-                                              Duration timeout) {
-  HttpRequest request{.method = "POST", .target = "/v3/" + method, .body = body.dump()};
-  request.headers[kUnverifiedHeader] = "true";
-  const Result<HttpResponse> response = co_await SendRequest(address, std::move(request), timeout);
-  if (!response) co_return ForwardError(response);
-  json parsed = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  if (response->status == 200 && parsed.is_object()) co_return parsed;
-  co_return MakeError(ErrorCode::kUnavailable, "{} at {} failed: {}", method, address,
-                      response->body);
+Task<Result<json>> EtcdPeerClient::CallMethod(const std::string& address, std::string method,
+                                              json body, Duration timeout) {
+  return CallEtcdMethod(*http_, options_.credentials.MakeUrl(address), std::move(method),
+                        std::move(body), timeout);
+}
+
+Task<Result<>> EtcdPeerClient::DisarmSpaceAlarms(const std::string& address) {
+  return DisarmEtcdSpaceAlarms(*http_, options_.credentials.MakeUrl(address));
 }
 
 }  // namespace spindown

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "deployment/etcd_log.h"
+#include "deployment/etcd_maintenance.h"
 #include "deployment/etcd_member.h"
 #include "http/http_client.h"
 
@@ -16,11 +17,8 @@ namespace spindown {
 class EtcdPeerClient {
  public:
   static constexpr Duration kProbeTimeout = 2s;
-  static constexpr Duration kRequestTimeout = 5s;
   // On the peer port, a waiting member returns its EtcdLogPosition, and etcd returns status 404.
   static constexpr const char* kLogEndTarget = "/spindown/log-end";
-  // A member whose database is not verified yet serves only requests with this header.
-  static constexpr const char* kUnverifiedHeader = "spindown-accept-unverified";
 
   // Neither field is set if the member does not answer.
   struct ProcessState {
@@ -36,8 +34,10 @@ class EtcdPeerClient {
   Task<Result<HttpResponse>> SendRequest(std::string address, HttpRequest request,
                                          Duration timeout);
   // Calls /v3/`method`, also at an unverified member.
-  Task<Result<nlohmann::json>> CallMethod(std::string address, std::string method,
-                                          nlohmann::json body, Duration timeout = kRequestTimeout);
+  Task<Result<nlohmann::json>> CallMethod(const std::string& address, std::string method,
+                                          nlohmann::json body,
+                                          Duration timeout = kEtcdRequestTimeout);
+  Task<Result<>> DisarmSpaceAlarms(const std::string& address);
 
  private:
   const EtcdMemberOptions& options_;

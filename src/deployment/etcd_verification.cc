@@ -72,10 +72,10 @@ class EtcdVerification {
       const bool is_independent = GetOwnState() == EtcdDatabaseState::kIndependent;
       co_return HttpResponse{.body = is_independent ? kIndependentBody : "copied"};
     }
-    if (request.headers.contains(EtcdPeerClient::kUnverifiedHeader)) {
+    if (request.headers.contains(kEtcdUnverifiedHeader)) {
       Result<HttpResponse> response = co_await client_.SendRequest(
           child_address_, {.method = "POST", .target = request.target, .body = request.body},
-          EtcdPeerClient::kRequestTimeout);
+          kEtcdRequestTimeout);
       if (response) {
         co_return HttpResponse{.status = response->status, .body = std::move(response->body)};
       }
@@ -169,7 +169,11 @@ class EtcdVerification {
                          {"value", Base64Escape(fmt::format("{:x}-{:x}", random(), random()))}};
     Result<json> response = co_await client_.CallMethod(
         child_address_, "kv/put", marker,
-        std::min(attempt_count_ * kMinMarkerTimeout, EtcdPeerClient::kRequestTimeout));
+        std::min(attempt_count_ * kMinMarkerTimeout, kEtcdRequestTimeout));
+    // Only a verified database may be shrunk, because that replaces its file like a snapshot.
+    if (HasError(response, ErrorCode::kNoSpace)) {
+      std::ignore = co_await client_.DisarmSpaceAlarms(child_address_);
+    }
     if (!response) co_return ForwardError(response);
     co_return (*response)["header"]["revision"];
   }

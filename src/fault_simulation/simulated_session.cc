@@ -17,7 +17,7 @@ Task<> ServeRequest(Controller& controller, ApiRequest request, Promise<Result<A
     response.SetValue(MakeError(ErrorCode::kUnavailable, "the controller was killed"));
   };
   const EtcdHealth etcd_health;
-  ApiHandler handler(controller, etcd_health, {.administrator = kToken});
+  ApiHandler handler(controller, etcd_health, {.administrator = {kToken}});
   const HttpRequest message{.method = request.method,
                             .target = request.target,
                             .headers = {{"authorization", fmt::format("Bearer {}", kToken)}},

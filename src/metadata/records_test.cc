@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "metadata/certificate_records.h"
 #include "metadata/energy_records.h"
 #include "metadata/event_records.h"
 #include "metadata/gateway_list_record.h"
@@ -155,6 +156,13 @@ TEST(RecordsTest, VolumeRecordsDecodeFromGoldenBytes) {
        .lost_ranges = {{2048, 512}}},
       "02080210031804221e080510061a080a040807100810091a080a04080a100b100c200d280f300e2a120a10081012"
       "04081110121a00200028133001320608800410800838144a0608801010800452005a00");
+}
+
+TEST(RecordsTest, CertificateRecordsDecodeFromGoldenBytes) {
+  ExpectGoldenBytes<CertificateRenewalRecord>("certificate-renewals/", {"a", "b", "c"},
+                                              "020a01611201621a0163");
+  ExpectGoldenBytes<CertificateExpiryRecord>(
+      "certificate-expiries/", {"a", WallTime(2ns), WallTime(3ns)}, "020a016110021803");
 }
 
 }  // namespace

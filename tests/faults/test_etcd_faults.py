@@ -297,3 +297,21 @@ def test_replaced_member_ignores_a_repeated_bootstrap_option(members):
 
     member.start("--bootstrap")
     assert member.read_value() == b"old"
+
+
+def test_member_moves_to_a_new_address_only_with_destroyed_member(members, tmp_path):
+    old_address = members[2].address
+    members[2].kill()
+    with reserve_ports() as port:
+        addresses = [members[0].address, members[1].address, f"127.0.0.1:{port}"]
+        members[2] = Member(tmp_path / "replacement", addresses[2], addresses)
+        members[2].start()
+        assert members[2].process.wait() == 2
+        assert "--destroyed-member" in members[2].log_path.read_text()
+        members[0].write_value(b"two of three members are a quorum")
+
+        members[2].start(f"--destroyed-member={old_address}")
+        members[2].write_value(b"moved")
+        members[0].kill()
+        members[1].write_value(b"new")
+        assert members[2].read_value() == b"new"

@@ -25,7 +25,7 @@ class Deployment(ExitStack):
         self.etcd_addresses = [self.get_address(host, "etcd") for host in HOSTS]
         self.etcd_option = "--etcd=" + ",".join(self.get_url(host, "etcd") for host in HOSTS)
         # etcd checks a peer's source address, which is 127.0.0.1 for every loopback connection.
-        hosts = [f"--host={host},127.0.0.1" for host in HOSTS]
+        hosts = [f"--controller={host},127.0.0.1" for host in HOSTS]
         run_spindown("credentials", "create", "--dir", self.credentials, *hosts, "--client=vm1")
 
     def get_address(self, host: str, role: str) -> str:

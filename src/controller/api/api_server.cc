@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <openssl/crypto.h>
 
+#include <algorithm>
 #include <optional>
 #include <ranges>
 
@@ -85,12 +86,12 @@ ApiRole Authenticate(const ApiTokens& tokens, const HttpHeaders& headers) {
   }
   const std::string_view presented = std::string_view(header->second).substr(kScheme.size());
   const auto matches = [&](const std::string& token) {
-    return !token.empty() && token.size() == presented.size() &&
+    return token.size() == presented.size() &&
            CRYPTO_memcmp(token.data(), presented.data(), presented.size()) == 0;
   };
-  if (matches(tokens.administrator)) return ApiRole::kAdministrator;
-  if (matches(tokens.power)) return ApiRole::kPower;
-  return matches(tokens.read_only) ? ApiRole::kReadOnly : ApiRole::kAnonymous;
+  if (std::ranges::any_of(tokens.administrator, matches)) return ApiRole::kAdministrator;
+  if (std::ranges::any_of(tokens.power, matches)) return ApiRole::kPower;
+  return std::ranges::any_of(tokens.read_only, matches) ? ApiRole::kReadOnly : ApiRole::kAnonymous;
 }
 
 HttpResponse RejectUnroutedRequest(const std::string& method, const std::string& path) {
@@ -132,6 +133,7 @@ Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
 
   const ApiCall call{.controller = controller_,
                      .etcd_health = etcd_health_,
+                     .certificates = certificates_,
                      .target = *target,
                      .parameters = *MatchPath(route->path, target->path),
                      .body = std::move(request.body)};

@@ -2,18 +2,20 @@
 
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "controller/controller.h"
 #include "deployment/etcd_monitor.h"
 #include "http/http_message.h"
+#include "metadata/certificate_records.h"
 
 namespace spindown {
 
-// The bearer token of each role. An empty token disables its role.
+// The bearer tokens of each role.
 struct ApiTokens {
-  std::string administrator;
-  std::string power;
-  std::string read_only;
+  std::vector<std::string> administrator;
+  std::vector<std::string> power;
+  std::vector<std::string> read_only;
 };
 
 // Serves the API, the metrics and the dashboard of one controller; see docs/api.md.
@@ -24,11 +26,17 @@ class ApiHandler {
 
   // The task must not outlive this object or the Controller.
   Task<HttpResponse> HandleRequest(HttpRequest request);
+  void SetTokens(ApiTokens tokens) { tokens_ = std::move(tokens); }
+  // The earliest expiry comes first.
+  void SetCertificates(std::vector<CertificateExpiryRecord> certificates) {
+    certificates_ = std::move(certificates);
+  }
 
  private:
   Controller& controller_;
   const EtcdHealth& etcd_health_;
   ApiTokens tokens_;
+  std::vector<CertificateExpiryRecord> certificates_;
 };
 
 }  // namespace spindown

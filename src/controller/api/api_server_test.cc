@@ -16,7 +16,7 @@ class ApiTest : public ControllerFixture {
   HttpResponse SendTo(Controller& controller, HttpRequest request, const std::string& token) {
     const EtcdHealth etcd_health;
     ApiHandler handler(controller, etcd_health,
-                       {.administrator = "admin", .power = "solar", .read_only = "view"});
+                       {.administrator = {"admin"}, .power = {"solar"}, .read_only = {"view"}});
     request.headers["authorization"] = "Bearer " + token;
     return Await(handler.HandleRequest(std::move(request)));
   }

@@ -14,23 +14,40 @@ namespace {
 
 constexpr uint64_t kDefaultEventLimit = 100;
 
+// Returns an empty string while most members are healthy.
+std::string SummarizeEtcdErrors(const EtcdHealth& health) {
+  std::vector<std::string> errors;
+  for (const auto& [url, error] : health) {
+    if (!error.empty()) errors.push_back(fmt::format("{}: {}", url, error));
+  }
+  return 2 * errors.size() < health.size() ? "" : fmt::to_string(fmt::join(errors, "; "));
+}
+
 Task<Result<HttpResponse>> GetHealth(const ApiCall& call) {
   co_return MakeApiResponse({{"is_leader", call.controller.leader() != nullptr},
                              {"leader_url", call.controller.leader_api_url()},
-                             {"refusal", call.controller.refusal()}});
+                             {"refusal", call.controller.refusal()},
+                             {"etcd_error", SummarizeEtcdErrors(call.etcd_health)}});
 }
 
 Task<Result<HttpResponse>> GetMetrics(const ApiCall& call) {
-  co_return MakeApiResponse("text/plain; version=0.0.4; charset=utf-8",
-                            FormatMetrics(call.controller.leader(), call.etcd_health));
+  co_return MakeApiResponse(
+      "text/plain; version=0.0.4; charset=utf-8",
+      FormatMetrics(call.controller.leader(), call.etcd_health, call.certificates));
 }
 
 ApiJson DescribeEtcdMembers(const EtcdHealth& health) {
   ApiJson members = ApiJson::array();
-  for (const auto& [url, is_healthy] : health) {
-    members.push_back({{"url", url}, {"is_healthy", is_healthy}});
+  for (const auto& [url, error] : health) {
+    members.push_back({{"url", url}, {"is_healthy", error.empty()}, {"error", error}});
   }
   return members;
+}
+
+ApiJson DescribeFirstExpiry(std::span<const CertificateExpiryRecord> certificates) {
+  if (certificates.empty()) return nullptr;
+  return {{"host", certificates.front().host},
+          {"expiry", FormatApiTime(certificates.front().expiry_time)}};
 }
 
 ApiJson DescribeGateways(const GatewayRegistry& registry) {
@@ -98,6 +115,7 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"gateways", DescribeGateways(leader.gateways())},
                     {"volumes", nullptr},
                     {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
+                    {"certificate", DescribeFirstExpiry(call.certificates)},
                     {"broken_links", DescribeBrokenLinks(leader.links())},
                     {"power", DescribePower(leader)},
                     {"repair", nullptr},

@@ -198,15 +198,22 @@ void AddLatencyMetrics(MetricSet& metrics, const Leader& leader) {
 
 }  // namespace
 
-std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health) {
+std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
+                          std::span<const CertificateExpiryRecord> certificates) {
   MetricSet metrics;
   metrics.AddSample("controller_is_leader", "1 on the elected controller.", leader != nullptr);
   if (leader == nullptr) return std::move(metrics).Serialize();
   metrics.AddSample("metadata_store_up", "1 if the leader reaches the metadata store.",
                     leader->store().IsTermConfirmed());
-  for (const auto& [url, is_healthy] : etcd_health) {
-    metrics.AddSample("etcd_member_up", "1 if the member has a quorum and no alarm.", is_healthy,
+  for (const auto& [url, error] : etcd_health) {
+    metrics.AddSample("etcd_member_up", "1 if the member has a quorum and no alarm.", error.empty(),
                       {{"member", url}});
+  }
+  for (const CertificateExpiryRecord& certificate : certificates) {
+    metrics.AddSample("certificate_expiry_timestamp_seconds",
+                      "Earliest expiry of the host's certificate and its authorities.",
+                      ToSeconds(certificate.expiry_time.time_since_epoch()),
+                      {{"host", certificate.host}});
   }
   AddPowerMetrics(metrics, *leader);
   AddNodeMetrics(metrics, *leader);

@@ -1,14 +1,17 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "controller/leader.h"
 #include "deployment/etcd_monitor.h"
+#include "metadata/certificate_records.h"
 
 namespace spindown {
 
 // Returns the metrics of docs/monitoring.md in the Prometheus text format, from memory. `leader` is
 // null on a standby.
-std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health);
+std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
+                          std::span<const CertificateExpiryRecord> certificates);
 
 }  // namespace spindown

@@ -10,6 +10,7 @@
 #include "controller/controller.h"
 #include "deployment/etcd_monitor.h"
 #include "http/http_message.h"
+#include "metadata/certificate_records.h"
 
 namespace spindown {
 
@@ -20,6 +21,8 @@ enum class ApiRole : uint8_t { kAnonymous, kReadOnly, kPower, kAdministrator };
 struct ApiCall {
   Controller& controller;
   const EtcdHealth& etcd_health;
+  // The earliest expiry comes first. Valid until the first suspension.
+  std::span<const CertificateExpiryRecord> certificates;
   HttpTarget target;
   std::vector<std::string> parameters;  // The path segments that match placeholders, in order.
   std::string body;

@@ -25,6 +25,16 @@ Result<> ValidateVolumeSize(uint64_t size) {
                    size, kSectorSize, FormatSize(kMaxVolumeSize));
 }
 
+Result<> AppendRuns(const RunPlacer& place_runs, VolumeRecord& record) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<RunPlacement> runs, place_runs(record));
+  record.runs.insert(record.runs.end(), runs.begin(), runs.end());
+  if (record.runs.size() <= kMaxVolumeRunCount) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "volume {} needs {} runs; the limit of {} runs holds {} on these disks",
+                   record.name, record.runs.size(), kMaxVolumeRunCount,
+                   FormatSize(record.runs[kMaxVolumeRunCount].range.offset));
+}
+
 Task<Result<>> VolumeCreator::Load() {
   std::optional<VolumeCounterRecord> counter;
   if (Result<> loaded = co_await store_.LoadSingleton(counter); !loaded) co_return loaded;
@@ -85,7 +95,7 @@ Result<VolumeCreator::Batch> VolumeCreator::BuildBatch() const {
   const auto build_placed_record =
       [&](const VolumeSpecification& specification) -> Result<VolumeRecord> {
     SPINDOWN_ASSIGN_OR_RETURN(VolumeRecord record, BuildRecord(specification, batch.records));
-    SPINDOWN_ASSIGN_OR_RETURN(record.runs, place_runs(record));
+    SPINDOWN_RETURN_IF_ERROR(AppendRuns(place_runs, record));
     return record;
   };
   size_t run_count = 0;

@@ -15,10 +15,14 @@
 namespace spindown {
 
 inline constexpr uint64_t kMaxVolumeSize = 1024 * kTiB;
+// Keeps a VolumeState within etcd's request limit, even while every home is being replaced.
+inline constexpr size_t kMaxVolumeRunCount = 8192;
 inline constexpr size_t kMaxVolumeCount = 16384;
 
 // Fails with kInvalidArgument.
 Result<> ValidateVolumeSize(uint64_t size);
+// Appends the runs that `record.size` needs. Fails with kLimitExceeded beyond kMaxVolumeRunCount.
+Result<> AppendRuns(const RunPlacer& place_runs, VolumeRecord& record);
 
 // Assigns IDs and homes to new volumes, and stores their records. Concurrent creations share one
 // scan of the cluster's free space and one transaction, and are placed in the order of their calls.

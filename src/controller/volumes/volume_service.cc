@@ -191,8 +191,7 @@ Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
   record.size = *update.size;
   if (record.runs.back().range.end() >= record.size) return record;
   const RunPlacer place_runs = planner_.policy().MakeRunPlacer(cluster_.observation());
-  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<RunPlacement> runs, place_runs(record));
-  record.runs.insert(record.runs.end(), runs.begin(), runs.end());
+  SPINDOWN_RETURN_IF_ERROR(AppendRuns(place_runs, record));
   return record;
 }
 

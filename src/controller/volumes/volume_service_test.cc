@@ -1,6 +1,7 @@
 #include <array>
 #include <set>
 
+#include "base/protobuf.h"
 #include "base/text.h"
 #include "controller/testing/controller_fixture.h"
 
@@ -26,6 +27,33 @@ TEST_F(VolumeServiceTest, InvalidSpecificationsAreRejected) {
   }
   EXPECT_TRUE(HasError(Await(GetLeader().CreateVolume({"a", 2 * kTiB})), ErrorCode::kNoSpace));
   EXPECT_TRUE(metadata.List("volume").empty());
+}
+
+TEST(VolumeLimitTest, RunsBeyondTheLimitAreRefused) {
+  const RunPlacer place_runs = [](const VolumeRecord& record) {
+    std::vector<RunPlacement> runs;
+    for (uint64_t offset = record.runs.size() * kGiB; offset < record.size; offset += kGiB) {
+      runs.push_back({.range = {offset, kGiB}});
+    }
+    return runs;
+  };
+  VolumeRecord record{.size = kMaxVolumeRunCount * kGiB};
+  EXPECT_TRUE(AppendRuns(place_runs, record));
+  record.size += kSectorSize;
+  EXPECT_TRUE(HasError(AppendRuns(place_runs, record), ErrorCode::kLimitExceeded));
+}
+
+TEST(VolumeLimitTest, StateFitsAnEtcdRequestWhileThreeHomesOfEachRunMove) {
+  const Version version{uint64_t{1} << 55U};
+  const HomeRecord home{
+      .id = 1'000'000, .disk = {1000, 63}, .watermark = version, .verified_boot_id = 10'000};
+  HomeRecord target = home;
+  target.is_readable = false;
+  target.replacement = {.base_watermark = version};
+  const RunState run{{home, home, home, target, target, target}};
+  const VolumeState state{.runs = std::vector(kMaxVolumeRunCount, run)};
+  // The rest of the 3 MiB holds the allocated and lost ranges.
+  EXPECT_LT(EncodeProtobuf(state).size(), 2 * kMiB);
 }
 
 TEST_F(VolumeServiceTest, OneOfTwoConcurrentCreationsOfOneNameSucceeds) {

@@ -2,6 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+#include <map>
+
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "power/system_uuid.h"
@@ -57,8 +60,7 @@ std::string GetOrigin(const std::string& url) {
 
 class RedfishClient final : public BmcClient {
  public:
-  RedfishClient(HttpClient& http, const BmcCredentials& credentials)
-      : http_(http), authorization_(credentials.FormatAuthorization()) {}
+  explicit RedfishClient(BmcAccessProvider get_access) : get_access_(std::move(get_access)) {}
 
   Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
     const Result<Json> system = co_await SendRequest(bmc_url, {});
@@ -128,9 +130,8 @@ class RedfishClient final : public BmcClient {
   Task<Result<Json>> SendRequest(std::string url, HttpRequest request) {
     const std::string origin = GetOrigin(url);
     request.target = url.substr(origin.size());
-    request.headers["authorization"] = authorization_;
     request.headers["odata-version"] = "4.0";
-    const auto response = co_await http_.Send(origin, std::move(request), kRequestTimeout);
+    const auto response = co_await SendAuthorized(origin, std::move(request));
     if (!response) co_return ForwardError(response);
     if (response->status / 100 != 2) {
       co_return MakeError(GetErrorCode(response->status), "{} answered with HTTP status {}", url,
@@ -139,14 +140,34 @@ class RedfishClient final : public BmcClient {
     co_return Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   }
 
-  HttpClient& http_;
-  std::string authorization_;
+  // Starts with the password that the BMC last accepted, because it locks an account after
+  // failures.
+  Task<Result<HttpResponse>> SendAuthorized(std::string origin, HttpRequest request) {
+    Result<BmcAccess> access = get_access_(origin);
+    if (!access) co_return ForwardError(access);
+    std::string& accepted_password = accepted_passwords_[origin];
+    std::ranges::stable_partition(
+        access->passwords, [&](const auto& password) { return password == accepted_password; });
+    Result<HttpResponse> response;
+    for (const std::string& password : access->passwords) {
+      request.headers["authorization"] =
+          BmcCredentials{access->user_name, password}.FormatAuthorization();
+      response = co_await access->http.Send(origin, request, kRequestTimeout);
+      if (response && response->status == 401) continue;
+      if (response) accepted_password = password;
+      break;
+    }
+    co_return response;
+  }
+
+  BmcAccessProvider get_access_;
+  std::map<std::string, std::string> accepted_passwords_;  // By origin.
 };
 
 }  // namespace
 
-std::unique_ptr<BmcClient> MakeRedfishClient(HttpClient& http, const BmcCredentials& credentials) {
-  return std::make_unique<RedfishClient>(http, credentials);
+std::unique_ptr<BmcClient> MakeRedfishClient(BmcAccessProvider get_access) {
+  return std::make_unique<RedfishClient>(std::move(get_access));
 }
 
 }  // namespace spindown

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "http/http_client.h"
@@ -7,8 +8,17 @@
 
 namespace spindown {
 
+struct BmcAccess {
+  HttpClient& http;
+  std::string user_name;
+  std::vector<std::string> passwords;  // At least one. The BMC may have any of them.
+};
+
+// Is called for each request, with the origin of its URL.
+using BmcAccessProvider = std::function<Result<BmcAccess>(const std::string& origin)>;
+
 // A `bmc_url` is the URL of a ComputerSystem resource. Rejected credentials yield
-// kPermissionDenied. `http` must outlive the client.
-std::unique_ptr<BmcClient> MakeRedfishClient(HttpClient& http, const BmcCredentials& credentials);
+// kPermissionDenied.
+std::unique_ptr<BmcClient> MakeRedfishClient(BmcAccessProvider get_access);
 
 }  // namespace spindown

@@ -1,8 +1,11 @@
 #include "runtime/posix/tls_context.h"
 
 #include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/files.h"
+#include "base/result_macros.h"
 #include "runtime/posix/tls_session.h"
 
 namespace spindown {
@@ -13,11 +16,17 @@ std::unexpected<Error> MakeLoadError(std::string_view role, const std::filesyste
                    path.string(), TakeOpenSslError());
 }
 
-}  // namespace
+std::string ReadAllFiles(const TlsFiles& files) {
+  std::string contents;
+  for (const auto& path : {files.ca_certificate, files.certificate, files.private_key}) {
+    contents += ReadFile(path).value_or("");
+  }
+  return contents;
+}
 
-TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  SSL_CTX* const context = native_handle();
-  SPINDOWN_CHECK(context != nullptr);
+void SetOptions(SSL_CTX* context) {
+  // Allows a file to trust one server's certificate instead of its authority.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
   // Every protocol above TLS delimits its messages, and so detects truncation by itself.
@@ -31,9 +40,11 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX_set_num_tickets(context, 0);
 }
 
-Result<TlsContext> TlsContext::Load(const TlsFiles& files) {
-  TlsContext loaded;
-  SSL_CTX* const context = loaded.native_handle();
+Result<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFiles& files) {
+  std::shared_ptr<SSL_CTX> loaded(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* const context = loaded.get();
+  SPINDOWN_CHECK(context != nullptr);
+  SetOptions(context);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate.c_str()) != 1) {
     return MakeLoadError("CA certificate", files.ca_certificate);
   }
@@ -46,6 +57,30 @@ Result<TlsContext> TlsContext::Load(const TlsFiles& files) {
     return MakeLoadError("private key", files.private_key);
   }
   return loaded;
+}
+
+}  // namespace
+
+struct TlsContext::State {
+  TlsFiles files;
+  std::string contents;  // Of the files at the last attempt to load them.
+  std::shared_ptr<SSL_CTX> context;
+};
+
+Result<TlsContext> TlsContext::Load(const TlsFiles& files) {
+  auto state = std::make_shared<State>(files, ReadAllFiles(files));
+  SPINDOWN_ASSIGN_OR_RETURN(state->context, LoadContext(files));
+  return TlsContext(std::move(state));
+}
+
+SSL_CTX* TlsContext::GetCurrentHandle() const {
+  if (std::string contents = ReadAllFiles(state_->files); contents != state_->contents) {
+    state_->contents = std::move(contents);
+    const Result<std::shared_ptr<SSL_CTX>> loaded = LoadContext(state_->files);
+    if (!loaded) spdlog::warn("keeping the previous credentials: {}", loaded.error().message);
+    state_->context = loaded.value_or(state_->context);
+  }
+  return state_->context.get();
 }
 
 }  // namespace spindown

@@ -34,12 +34,15 @@ class TlsContext {
   // Fails with kInvalidArgument if a file is unreadable or the key does not match the certificate.
   static Result<TlsContext> Load(const TlsFiles& files);
 
-  SSL_CTX* native_handle() const { return context_.get(); }
+  // Returns the context for a new connection. Changed files are loaded once they are all valid.
+  SSL_CTX* GetCurrentHandle() const;
 
  private:
-  TlsContext();
+  struct State;
 
-  std::shared_ptr<SSL_CTX> context_;
+  explicit TlsContext(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace spindown

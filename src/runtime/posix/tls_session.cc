@@ -30,7 +30,7 @@ std::string TakeOpenSslError() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, int socket)
-    : ssl_(SSL_new(context.native_handle()), SSL_free) {
+    : ssl_(SSL_new(context.GetCurrentHandle()), SSL_free) {
   SPINDOWN_CHECK(ssl_ != nullptr && SSL_set_fd(ssl_.get(), socket) == 1);
 }
 
@@ -78,6 +78,8 @@ Result<TlsSession::HandshakeState> TlsSession::ContinueHandshake() {
 
 Result<> TlsSession::VerifyServerName() const {
   if (SSL_is_server(ssl_.get()) == 1) return {};
+  // A certificate that is itself trusted, like the self-signed one of a BMC, can have any name.
+  if (sk_X509_num(SSL_get0_verified_chain(ssl_.get())) == 1) return {};
   X509* const certificate = SSL_get0_peer_certificate(ssl_.get());
   if (certificate != nullptr && (HasDnsName(certificate, kMemberDnsName, kMemberFlags) ||
                                  HasDnsName(certificate, server_host_, kHostFlags) ||

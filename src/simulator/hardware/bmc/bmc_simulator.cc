@@ -101,7 +101,7 @@ class BmcSimulator {
 
  private:
   Task<HttpResponse> HandleRequest(HttpRequest request) const {
-    co_return HandleRedfishRequest(request, options_.credentials, systems_);
+    co_return HandleRedfishRequest(request, options_.get_credentials(), systems_);
   }
 
   bool HasProcess() const {

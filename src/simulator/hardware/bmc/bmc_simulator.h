@@ -3,6 +3,7 @@
 // The BMC simulator of one host; see docs/bmc.md.
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,7 +18,7 @@ namespace spindown {
 struct BmcSimulatorOptions {
   std::string listen_address;  // "host:port"
   std::optional<TlsContext> tls;
-  BmcCredentials credentials;
+  std::function<BmcCredentials()> get_credentials;  // Is called for each request.
   // Holds the server definitions (server_definition.h) and the counters of the meters.
   std::filesystem::path state_directory;
   Config config;

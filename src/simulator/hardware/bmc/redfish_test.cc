@@ -18,6 +18,7 @@ class RedfishTest : public testing::Test, public HttpClient {
   Task<Result<HttpResponse>> Send(std::string /*origin*/, HttpRequest request,
                                   Duration /*timeout*/) override {
     HttpResponse response = HandleRedfishRequest(request, credentials_, systems_);
+    if (response.status == 401) ++rejected_count_;
     if (!removed_property_.empty()) {
       auto body = nlohmann::json::parse(response.body);
       body.erase(removed_property_);
@@ -46,7 +47,10 @@ class RedfishTest : public testing::Test, public HttpClient {
   BmcCredentials credentials_{.password = "secret"};
   std::string removed_property_;
   nlohmann::json patch_ = nlohmann::json::object();  // Applied together with the removal.
-  std::unique_ptr<BmcClient> client_ = MakeRedfishClient(*this, credentials_);
+  std::vector<std::string> passwords_ = {"secret"};
+  int rejected_count_ = 0;
+  std::unique_ptr<BmcClient> client_ = MakeRedfishClient(
+      [this](const std::string& /*origin*/) { return BmcAccess{*this, "admin", passwords_}; });
 };
 
 TEST_F(RedfishTest, ClientPowersOnAndReadsTheMeters) {
@@ -102,8 +106,17 @@ TEST_F(RedfishTest, ClientRejectsASystemWithoutAPowerState) {
   EXPECT_TRUE(HasError(GetReading(), ErrorCode::kCorrupt));
 }
 
+TEST_F(RedfishTest, PasswordRotationCostsOneRejectedRequestForEachChange) {
+  passwords_ = {"new", "secret"};
+  for (const char* password : {"secret", "secret", "new", "new"}) {
+    credentials_.password = password;
+    EXPECT_TRUE(GetReading());
+  }
+  EXPECT_EQ(rejected_count_, 2);
+}
+
 TEST_F(RedfishTest, OnlyTheServiceRootIsPublic) {
-  client_ = MakeRedfishClient(*this, {.password = "secreT"});
+  passwords_ = {"secreT"};
   EXPECT_TRUE(HasError(GetReading(), ErrorCode::kPermissionDenied));
   EXPECT_FALSE(world_.RunToCompletion(client_->ResetSystem(kSystemUrl, ResetType::kOn)));
   EXPECT_EQ(model_.power_state(), BmcPowerState::kOff);

@@ -1,0 +1,36 @@
+#pragma once
+
+// The names of the files in a credentials directory; see docs/security.md.
+
+#include <fmt/core.h>
+
+#include <array>
+#include <filesystem>
+#include <string_view>
+
+namespace spindown {
+
+inline constexpr const char* kAdministratorTokenFile = "administrator.token";
+inline constexpr const char* kPowerTokenFile = "power.token";
+inline constexpr const char* kReadOnlyTokenFile = "read-only.token";
+inline constexpr const char* kBmcPasswordFile = "bmc.password";
+inline constexpr std::array kSecretFiles = {kAdministratorTokenFile, kPowerTokenFile,
+                                            kReadOnlyTokenFile, kBmcPasswordFile};
+
+inline constexpr std::string_view kAuthorityRole = "ca";
+// etcd admits every certificate of the cluster's authority, so NBD clients need another one.
+inline constexpr std::string_view kClientAuthorityRole = "client-ca";
+inline constexpr std::string_view kMemberRole = "member";
+inline constexpr std::string_view kClientRole = "client";
+
+inline std::filesystem::path GetCertificatePath(const std::filesystem::path& directory,
+                                                std::string_view role) {
+  return directory / fmt::format("{}-cert.pem", role);
+}
+
+inline std::filesystem::path GetKeyPath(const std::filesystem::path& directory,
+                                        std::string_view role) {
+  return directory / fmt::format("{}-key.pem", role);
+}
+
+}  // namespace spindown
