@@ -63,7 +63,7 @@ class Device {
         MakeError(ErrorCode::kInvalidArgument, "{} has no slot power control", GetInfo().identity));
   }
 
-  // Completes if the host learns without a command that the device is gone. Call it once.
+  // Completes if the host learns without a command that the device is gone.
   virtual Future<Error> WaitForRemoval() { return Promise<Error>().GetFuture(); }
 };
 

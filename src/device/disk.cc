@@ -116,24 +116,10 @@ class DiskArray::DeviceStack final : public Disk {
     if (!command) co_return;
     if (clock.GetTime() - start_time >= kProbeDelayResetTime) probe_delay_ = kMinProbeDelay;
     while (!has_recovered_) {
-      co_await clock.SleepFor(GetInfo().power.spin_down_time + probe_delay_);
+      co_await clock.SleepFor(probe_delay_);
       probe_delay_ = std::min(2 * probe_delay_, kMaxProbeDelay);
       if (scheduler_.HasOperations()) continue;
-      {
-        const IoPriority priority = IoPriority::kBackground;
-        SpinUpLimiter::Ticket ticket(array.spin_up_limiter_, priority);
-        co_await ticket.WaitUntilGranted();
-        const Future<Result<>> spin_up = device_->SpinUp();
-        // A stuck spin-up must release its ticket, and no other request may follow it.
-        if (!spin_up.is_ready() &&
-            !co_await clock.WaitFor(spin_up.completed(), GetInfo().power.spin_up_time +
-                                                             array.options_.failure_timeout)) {
-          co_return;
-        }
-        if (!co_await spin_up) continue;
-      }
-      has_recovered_ = co_await ProbeDevice(*device_, *command);
-      if (!has_recovered_) std::ignore = co_await device_->SpinDown();
+      has_recovered_ = co_await spin_.RunProbe(ProbeDevice(*device_, *command));
     }
     spdlog::warn("disk {} works again", index);
     array.runtime_.probes.RecordHit("disk.recovered");

@@ -434,6 +434,19 @@ TEST_F(DiskTest, FullFileSystemFailsTheDisk) {
   EXPECT_EQ(GetDisk().GetState(), DiskState::kFailed);
 }
 
+TEST_F(DiskTest, ProbeAwaitsTheSpinUpDuringWhichTheDiskFailed) {
+  ASSERT_TRUE(Write({0, 512}, 'a'));
+  StopDisks();
+  GetDisk().Wake();
+  world_.RunFor(1s);
+  storage_.SetFull(true);
+  EXPECT_FALSE(world_.RunToCompletion(GetDisk().GetHomeRegion().Discard({kMiB, 4 * kKiB}, {})));
+  storage_.SetFull(false);
+  world_.RunToCompletion(disks_->WaitForRecoveredDisk());
+  world_.RunToCompletion(disks_->RestartDisks());
+  EXPECT_EQ(Read().value(), std::string(512, 'a'));
+}
+
 TEST_F(DiskTest, StuckSpinUpFailsTheDiskAndReleasesItsTicket) {
   StopDisks();
   disks_->ApplyDirective({.max_concurrent_spin_ups = 1});

@@ -91,8 +91,9 @@ Task<> SpinController::RunPowerCycles() {
   if (initial_state != DevicePowerState::kSpinning) co_await SpinUpOnDemand();
   while (true) {
     co_await SpinUntilIdle();
+    transition_ = device.SpinDown();
     std::ignore =
-        co_await AwaitDevice(device.SpinDown(), "spin-down", device.GetInfo().power.spin_down_time);
+        co_await AwaitDevice(*transition_, "spin-down", device.GetInfo().power.spin_down_time);
     SetState(DiskState::kStandby);
     co_await SpinUpOnDemand();
   }
@@ -120,9 +121,8 @@ Task<> SpinController::SpinUpOnDemand() {
   const Duration duration =
       std::exchange(is_slot_off_, false) ? power.GetMaxWakeTime() : power.spin_up_time;
   SetState(DiskState::kSpinningUp);
-  spin_up_ = device.SpinUp();
-  std::ignore = co_await AwaitDevice(*spin_up_, "spin-up", duration);
-  spin_up_.reset();
+  transition_ = device.SpinUp();
+  std::ignore = co_await AwaitDevice(*transition_, "spin-up", duration);
 }
 
 Task<> SpinController::SpinUntilIdle() {
@@ -151,12 +151,37 @@ Task<> SpinController::SpinUntilIdle() {
   is_ready_ = false;
 }
 
+Task<> SpinController::AwaitTransition() {
+  while (transition_ && !transition_->is_ready()) co_await transition_->completed().Wait();
+}
+
 Task<> SpinController::StopAfterFailure() {
   co_await options_.health.WaitForFailure();
   power_cycles_.CancelAll();
-  const bool was_ready = std::exchange(is_ready_, false);
+  const bool needs_spin_down = std::exchange(is_ready_, false) || state_ == DiskState::kSpinningUp;
   SetState(DiskState::kFailed);
-  if (was_ready || (spin_up_ && co_await *spin_up_)) options_.device.SpinDown();
+  co_await AwaitTransition();
+  if (needs_spin_down) transition_ = options_.device.SpinDown();
+}
+
+Task<bool> SpinController::RunProbe(Task<bool> probe) {
+  co_await monitors_.Join();
+  co_await AwaitTransition();
+  Device& device = options_.device;
+  {
+    const IoPriority priority = IoPriority::kBackground;
+    SpinUpLimiter::Ticket ticket(options_.limiter, priority);
+    co_await ticket.WaitUntilGranted();
+    transition_ = device.SpinUp();
+    // A stuck spin-up releases its ticket.
+    const Duration timeout = device.GetInfo().power.GetMaxWakeTime() + options_.failure_timeout;
+    if (!transition_->is_ready()) {
+      co_await options_.model_clock.WaitFor(transition_->completed(), timeout);
+    }
+  }
+  if (co_await *transition_ && co_await probe) co_return true;
+  transition_ = device.SpinDown();
+  co_return false;
 }
 
 }  // namespace spindown

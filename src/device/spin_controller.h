@@ -51,6 +51,10 @@ class SpinController {
   void BeginOperation(const IoContext& context);
   void EndOperation(const IoContext& context, TimePoint now);
 
+  // Spins a failed disk up, and returns the result of `probe`. Unless that is true, it stops the
+  // disk again. It never completes if the device does not.
+  Task<bool> RunProbe(Task<bool> probe);
+
  private:
   void SetState(DiskState state);
   void RequestSpinUp(IoPriority priority);
@@ -62,6 +66,7 @@ class SpinController {
   Task<> WaitForDemand();
   Task<> SpinUpOnDemand();
   Task<> SpinUntilIdle();
+  Task<> AwaitTransition();
   Task<> StopAfterFailure();
 
   DiskState state_ = DiskState::kStandby;
@@ -76,7 +81,7 @@ class SpinController {
   TimePoint last_use_time_;
   std::optional<Duration> idle_timeout_;
   uint64_t spin_up_count_ = 0;
-  std::optional<Future<Result<>>> spin_up_;  // In progress.
+  std::optional<Future<Result<>>> transition_;  // The last spin-up or spin-down.
   WaitQueue demand_changed_;
   SpinControllerOptions options_;
   TaskScope power_cycles_;
