@@ -10,7 +10,9 @@
 namespace spindown {
 namespace {
 
-// Bounds the memory of the units that one batch reads.
+// A batch holds at most this much of the units that it reads.
+constexpr uint64_t kMaxWriteBufferSize = 2 * kMiB;
+// Bounds the units that one batch makes partly valid.
 constexpr uint64_t kMaxPartialUpdateCount = 128;
 constexpr uint64_t kMaxZeroedUnitCount = 32768;
 
@@ -95,6 +97,10 @@ Task<Result<>> ChecksummedDevice::Write(std::vector<WritePiece> pieces, DataAcce
     remaining = remaining.subspan(count);
   }
   co_return {};
+}
+
+uint64_t ChecksummedDevice::GetWriteBufferSize(uint64_t piece_count) {
+  return std::min(2 * piece_count * GetUnitSize(), kMaxWriteBufferSize);
 }
 
 Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
@@ -219,14 +225,21 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
     units[index].index = unit.offset / unit.length;
     units[index].needed_sectors = MakeSectorMask({0, unit.length}) & ~updates[index].sectors;
   }
-  Result<> read = co_await ReadUnits(units, access);
-  // The write makes damage final, so one bad transfer must not cause it.
-  if (read && std::ranges::any_of(units, &UnitRead::HasNewDamage)) {
-    read = co_await ReadUnits(units, access);
+  WritePlan plan;
+  plan.transitions.reserve(updates.size());
+  plan.pieces.reserve(updates.size());
+  const size_t max_part_size = kMaxWriteBufferSize / GetUnitSize();
+  for (size_t index = 0; index < units.size(); index += max_part_size) {
+    const auto part =
+        std::span(units).subspan(index, std::min(max_part_size, units.size() - index));
+    Result<> status = co_await ReadUnits(part, access);
+    // The write makes damage final, so one bad transfer must not cause it.
+    if (status && std::ranges::any_of(part, &UnitRead::HasNewDamage)) {
+      status = co_await ReadUnits(part, access);
+    }
+    if (status) status = PlanUpdates(updates.subspan(index, part.size()), part, access, plan);
+    if (!status) co_return status;
   }
-  if (!read) co_return read;
-  Result<WritePlan> plan = PlanWrite(updates, units, access);
-  if (!plan) co_return ForwardError(plan);
 
   const uint64_t new_count = std::ranges::count_if(units, [](const UnitRead& unit) {
     return unit.needed_sectors != 0 && unit.state.is_written && !unit.table_state.is_partly_valid();
@@ -240,17 +253,17 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
 
   bool needs_commit = false;
   for (size_t index = 0; index < units.size(); ++index) {
-    const std::optional<UnitState>& state = plan->transitions[index].state_during_write;
+    const std::optional<UnitState>& state = plan.transitions[index].state_during_write;
     if (state) table_.units().SetState(units[index].index, *state);
     needs_commit |= state.has_value();
   }
   const Result<> written =
-      co_await (needs_commit ? table_.CommitAndWriteData(std::move(plan->saved_sectors),
-                                                         std::move(plan->pieces), access.context)
-                             : table_.WriteData(std::move(plan->pieces), access.context));
+      co_await (needs_commit ? table_.CommitAndWriteData(std::move(plan.saved_sectors),
+                                                         std::move(plan.pieces), access.context)
+                             : table_.WriteData(std::move(plan.pieces), access.context));
   if (!written) co_return written;
   for (size_t index = 0; index < units.size(); ++index) {
-    const UnitState& state = plan->transitions[index].final_state;
+    const UnitState& state = plan.transitions[index].final_state;
     table_.units().SetState(units[index].index, state);
     if (!state.is_partly_valid()) {
       unrepaired_units_.erase(units[index].index);
@@ -261,12 +274,10 @@ Task<Result<>> ChecksummedDevice::WriteBatch(std::span<const UnitUpdate> updates
   co_return {};
 }
 
-Result<WritePlan> ChecksummedDevice::PlanWrite(std::span<const UnitUpdate> updates,
-                                               std::span<UnitRead> units, DataAccess access) {
+Result<> ChecksummedDevice::PlanUpdates(std::span<const UnitUpdate> updates,
+                                        std::span<UnitRead> units, DataAccess access,
+                                        WritePlan& plan) {
   const uint64_t max_count = table_.geometry().GetMaxPartlyValidUnitCount();
-  WritePlan plan;
-  plan.transitions.reserve(updates.size());
-  plan.pieces.reserve(updates.size());
   for (size_t index = 0; index < updates.size(); ++index) {
     UnitRead& unit = units[index];
     if (unit.HasNewDamage()) probes_.RecordHit("extent_store.damage_found_by_write");
@@ -280,8 +291,9 @@ Result<WritePlan> ChecksummedDevice::PlanWrite(std::span<const UnitUpdate> updat
     if (unit.is_read && !unit.state.is_written) unit.state.is_written = unit.data.IsAllZeros();
     plan.AddUpdate(updates[index], unit.state, unit.data, access.is_preallocated,
                    access.is_replacement);
+    unit.data = {};
   }
-  return plan;
+  return {};
 }
 
 bool ChecksummedDevice::IsBeingModified(ByteRange unit) const {

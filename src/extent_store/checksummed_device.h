@@ -35,6 +35,8 @@ class ChecksummedDevice {
   // While too many units are partly valid, a write to part of a unit fails: with kCorrupt if that
   // is damaged, and otherwise with kLimitExceeded.
   Task<Result<>> Write(std::vector<WritePiece> pieces, DataAccess access);
+  // Returns the memory for the units that a Write of `piece_count` pieces reads.
+  uint64_t GetWriteBufferSize(uint64_t piece_count);
   // Makes `range` read as zeros. Its whole units become unwritten.
   Task<Result<>> Zero(ByteRange range, DataAccess access);
   // Returns the units that overlap `range`, in which a write has found damage since the last call,
@@ -67,8 +69,9 @@ class ChecksummedDevice {
   // Reads each failed unit again, until no concurrent write explains the failure.
   Task<Result<>> ConfirmFailures(std::span<UnitRead> units, DataAccess access);
   Task<Result<>> WriteBatch(std::span<const UnitUpdate> updates, DataAccess access);
-  Result<WritePlan> PlanWrite(std::span<const UnitUpdate> updates, std::span<UnitRead> units,
-                              DataAccess access);
+  // Adds `updates` to `plan`, and frees the data of their `units`.
+  Result<> PlanUpdates(std::span<const UnitUpdate> updates, std::span<UnitRead> units,
+                       DataAccess access, WritePlan& plan);
   bool IsBeingModified(ByteRange unit) const;
 
   BlockDevice& device_;

@@ -1,5 +1,6 @@
 #include "extent_store/extent_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -42,7 +43,7 @@ Result<> ValidateReadSize(uint64_t size, uint64_t max_size) {
 }
 
 // Awaits a device `write` within the volume range `range`, which delays reads of higher epochs.
-Task<Result<>> TrackWrite(Home& home, Epoch epoch, ByteRange range, Task<Result<>> write) {
+Task<Result<>> TrackWrite(LocalHome& home, Epoch epoch, ByteRange range, Task<Result<>> write) {
   home.active_write_epoch = epoch;
   home.active_write_range = range;
   const Result<> result = co_await write;
@@ -100,7 +101,7 @@ class DiskExtentStore final : public ExtentStore {
                           "the disk has no home {} of volume {} with offset={}", key.id, key.volume,
                           offset);
     }
-    const HomePtr home = found->second;
+    const LocalHomePtr home = found->second;
     const IoContext context{key.volume, IoPriority::kBackground};
     const ByteRange window{
         offset, std::min(ListHomeDataRequest::kMaxLength, home->entry.run.end() - offset)};
@@ -170,7 +171,7 @@ class DiskExtentStore final : public ExtentStore {
       status = co_await MountAndAdmit(disk, request.header);
       if (!status) co_return ForwardError(status);
     }
-    const Result<HomePtr> opened = disk.OpenHome(request.header, request.home);
+    const Result<LocalHomePtr> opened = disk.OpenHome(request.header, request.home);
     // A home without space has never been written.
     if (HasError(opened, ErrorCode::kNoSpace)) co_return MakeZeroResponse(request);
     if (!opened) co_return ForwardError(opened);
@@ -184,7 +185,7 @@ class DiskExtentStore final : public ExtentStore {
     return response;
   }
 
-  Task<Result<DataResponse>> ReadRanges(HomeDisk& disk, Home& home,
+  Task<Result<DataResponse>> ReadRanges(HomeDisk& disk, LocalHome& home,
                                         const ReadHomeRequest& request) {
     ByteRanges device_ranges;
     uint64_t size = 0;
@@ -200,7 +201,7 @@ class DiskExtentStore final : public ExtentStore {
     const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
     if (!valid) co_return ForwardError(valid);
     const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
-    const bool is_reserved = home.stage == Home::Stage::kReserved;
+    const bool is_reserved = home.stage == LocalHome::Stage::kReserved;
     Result<Payload> data;
     if (!is_reserved) {
       data = co_await disk.data().Read(std::move(device_ranges), access);
@@ -215,7 +216,7 @@ class DiskExtentStore final : public ExtentStore {
 
   // Opens the home of a request for one `range` of at most `max_length`.
   template <typename Request>
-  Task<Result<HomePtr>> OpenRange(const Request& request, uint64_t max_length) {
+  Task<Result<LocalHomePtr>> OpenRange(const Request& request, uint64_t max_length) {
     Result<> status = ValidateReference(request.home);
     if (status) status = ValidateRanges(std::span(&request.range, 1), request.home.run);
     if (status) status = ValidateReadSize(request.range.length, max_length);
@@ -225,7 +226,7 @@ class DiskExtentStore final : public ExtentStore {
   }
 
   Task<Result<FindHomeDamageResponse>> FindDamage(FindHomeDamageRequest request) {
-    const Result<HomePtr> home = co_await OpenRange(request, kMaxMessageSize);
+    const Result<LocalHomePtr> home = co_await OpenRange(request, kMaxMessageSize);
     if (!home) co_return ForwardError(home);
     Result<std::vector<ByteRange>> ranges = co_await disks_[request.home.disk_index]->FindDamage(
         **home, request.range, {request.header.volume, request.priority});
@@ -235,7 +236,7 @@ class DiskExtentStore final : public ExtentStore {
   }
 
   Task<Result<ListHomeDataResponse>> ListData(ListHomeDataRequest request) {
-    const Result<HomePtr> home = co_await OpenRange(request, ListHomeDataRequest::kMaxLength);
+    const Result<LocalHomePtr> home = co_await OpenRange(request, ListHomeDataRequest::kMaxLength);
     if (HasError(home, ErrorCode::kNoSpace) && !request.home.is_replacement) {
       co_return ListHomeDataResponse();
     }
@@ -248,7 +249,7 @@ class DiskExtentStore final : public ExtentStore {
                                    disks_[request.home.disk_index]->data().GetUnitSize()};
   }
 
-  static std::unexpected<Error> MakeDroppedError(const Home& home) {
+  static std::unexpected<Error> MakeDroppedError(const LocalHome& home) {
     return MakeError(ErrorCode::kNotFound, "home {} of volume {} was dropped during the request",
                      home.entry.id, home.entry.volume);
   }
@@ -259,11 +260,21 @@ class DiskExtentStore final : public ExtentStore {
     if (status) status = ValidateRanges(request.zero_ranges, request.home.run);
     if (!status) co_return ForwardError(status);
     HomeDisk& disk = *disks_[request.home.disk_index];
+    const uint64_t memory_size =
+        request.GetDataSize() +
+        (disk.is_mounted() ? disk.data().GetWriteBufferSize(request.pieces.size()) : 0);
+    if (!disk.write_charge().CanAddSize(memory_size)) {
+      probes_.RecordHit("extent_store.write_queue_full");
+      co_return MakeError(ErrorCode::kLimitExceeded, "the write queue of disk {} is full",
+                          request.home.disk_index);
+    }
+    disk.write_charge().AddSize(memory_size);
+    const absl::Cleanup release_memory = [&] { disk.write_charge().SubtractSize(memory_size); };
     if (disk.has_dropped_homes()) status = co_await disk.FreeDroppedHomes();
     if (status) status = co_await MountAndAdmit(disk, request.header);
     if (!status) co_return ForwardError(status);
 
-    const Result<HomePtr> home = disk.OpenHome(request.header, request.home);
+    const Result<LocalHomePtr> home = disk.OpenHome(request.header, request.home);
     if (!home) co_return ForwardError(home);
     const std::pair position(request.header.epoch, request.sequence);
     if (position <= (*home)->last_accepted_write) {
@@ -278,7 +289,7 @@ class DiskExtentStore final : public ExtentStore {
     co_return EmptyResponse();
   }
 
-  Task<Result<>> ApplyWrite(HomeDisk& disk, Home& home, WriteHomeRequest& request) {
+  Task<Result<>> ApplyWrite(HomeDisk& disk, LocalHome& home, WriteHomeRequest& request) {
     const Semaphore::Permit permit = co_await home.write_lock.Acquire();
     // The manager has given this request up, and its retries must not queue behind it.
     if (const auto [epoch, sequence] = home.last_accepted_write;
@@ -287,7 +298,7 @@ class DiskExtentStore final : public ExtentStore {
                           request.sequence, sequence);
     }
     Result<> status;
-    if (home.stage == Home::Stage::kReserved) {
+    if (home.stage == LocalHome::Stage::kReserved) {
       status = co_await disk.ZeroHome(home, request.priority);
     }
     const DataAccess access{{request.header.volume, request.priority},
@@ -296,14 +307,14 @@ class DiskExtentStore final : public ExtentStore {
     if (status) status = co_await WritePieces(disk.data(), home, request, access);
     if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
-    if (status && (request.new_watermark || home.stage != Home::Stage::kStored)) {
+    if (status && (request.new_watermark || home.stage != LocalHome::Stage::kStored)) {
       status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()),
                                        request.completes_home);
     }
     co_return status;
   }
 
-  Task<Result<>> WritePieces(ChecksummedDevice& device, Home& home, WriteHomeRequest& request,
+  Task<Result<>> WritePieces(ChecksummedDevice& device, LocalHome& home, WriteHomeRequest& request,
                              DataAccess access) {
     if (!std::ranges::is_sorted(request.pieces, {}, &WritePiece::offset)) {
       std::ranges::sort(request.pieces, {}, &WritePiece::offset);
@@ -322,7 +333,8 @@ class DiskExtentStore final : public ExtentStore {
     co_return {};
   }
 
-  static std::vector<WritePiece> MapPieces(const Home& home, std::span<const WritePiece> pieces) {
+  static std::vector<WritePiece> MapPieces(const LocalHome& home,
+                                           std::span<const WritePiece> pieces) {
     std::vector<WritePiece> device_pieces;
     device_pieces.reserve(pieces.size());
     for (const WritePiece& piece : pieces) {
@@ -335,8 +347,8 @@ class DiskExtentStore final : public ExtentStore {
     return device_pieces;
   }
 
-  Task<Result<>> ZeroRanges(ChecksummedDevice& device, Home& home, const WriteHomeRequest& request,
-                            DataAccess access) {
+  Task<Result<>> ZeroRanges(ChecksummedDevice& device, LocalHome& home,
+                            const WriteHomeRequest& request, DataAccess access) {
     for (const ByteRange range : request.zero_ranges) {
       ByteRanges parts;
       home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });

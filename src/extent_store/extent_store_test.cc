@@ -212,6 +212,17 @@ TEST_F(ExtentStoreTest, QueuedWriteIsDroppedOnceItsRetryArrives) {
   EXPECT_EQ(Read(MakeHome(1)).value(), MakeSector('d'));
 }
 
+TEST_F(ExtentStoreTest, WriteIsRefusedWhileOthersUseTheMemory) {
+  ASSERT_TRUE(Write(MakeHome(1), MakeSector('a')));
+  MemoryBudget& memory = server_->process.runtime().memory;
+  memory.SetTotalSize(8 * kKiB, /*checksum_size=*/0);
+  const auto first = Call(MakeWrite(MakeHome(1), MakeSector('b')));
+  EXPECT_TRUE(HasError(Write(MakeHome(2), MakeSector('c')), ErrorCode::kLimitExceeded));
+  EXPECT_TRUE(world_.RunToCompletion(first));
+  EXPECT_TRUE(Write(MakeHome(2), MakeSector('c')));
+  EXPECT_EQ(memory.GetSize(MemoryUse::kHomeWrites), 0);
+}
+
 TEST_F(ExtentStoreTest, ReadOfANewEpochWaitsForAnOverlappingAcceptedWrite) {
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('a')));
   Call(MakeWrite(MakeHome(1), MakeSector('b')));

@@ -20,7 +20,8 @@ HomeDisk::HomeDisk(VersionedDevice& device, uint64_t extent_size, Runtime& runti
       probes_(runtime.probes),
       request_garbage_collection_(std::move(request_garbage_collection)),
       data_({device, runtime, extent_size, [this](ByteRange range) { RecordDeviceDamage(range); }}),
-      allocator_(table().geometry().GetDataRange(extent_size)) {}
+      allocator_(table().geometry().GetDataRange(extent_size)),
+      write_charge_(runtime.memory, MemoryUse::kHomeWrites) {}
 
 Task<Result<>> HomeDisk::Mount() {
   const Semaphore::Permit permit = co_await table_lock_.Acquire();
@@ -37,7 +38,7 @@ Task<Result<>> HomeDisk::Mount() {
     }
   }
   allocator_ = std::move(allocator);
-  for (const auto& [key, entry] : table().homes()) AddHome(entry, Home::Stage::kStored);
+  for (const auto& [key, entry] : table().homes()) AddHome(entry, LocalHome::Stage::kStored);
   is_mounted_ = true;
   tasks_.Spawn(LoadChecksums());
   damage_recorded_.NotifyAll();
@@ -45,11 +46,12 @@ Task<Result<>> HomeDisk::Mount() {
   co_return {};
 }
 
-Result<HomePtr> HomeDisk::OpenHome(const ManagerHeader& header, const HomeReference& reference) {
+Result<LocalHomePtr> HomeDisk::OpenHome(const ManagerHeader& header,
+                                        const HomeReference& reference) {
   const VolumeId volume = header.volume;
   const HomeKey key{volume, header.volume_nonce, reference.id};
   const auto entry = homes_.find(key);
-  HomePtr home = entry == homes_.end() ? nullptr : entry->second;
+  LocalHomePtr home = entry == homes_.end() ? nullptr : entry->second;
   if (!home && dropped_keys_.contains(key)) {
     return MakeError(ErrorCode::kNotFound, "home {} of volume {} was dropped", reference.id,
                      volume);
@@ -73,17 +75,18 @@ Result<HomePtr> HomeDisk::OpenHome(const ManagerHeader& header, const HomeRefere
   return home;
 }
 
-Task<Result<>> HomeDisk::ZeroHome(Home& home, IoPriority priority) {
+Task<Result<>> HomeDisk::ZeroHome(LocalHome& home, IoPriority priority) {
   for (const ByteRange fragment : home.entry.fragments) {
     const Result<> zeroed = co_await data_.Zero(fragment, {{home.entry.volume, priority}});
     if (!zeroed) co_return zeroed;
   }
-  home.stage = Home::Stage::kZeroed;
+  home.stage = LocalHome::Stage::kZeroed;
   home.entry.scrub.verified_time = model_clock_.GetWallTime();
   co_return {};
 }
 
-Task<Result<std::vector<ByteRange>>> HomeDisk::FindWrittenRanges(const Home& home, ByteRange range,
+Task<Result<std::vector<ByteRange>>> HomeDisk::FindWrittenRanges(const LocalHome& home,
+                                                                 ByteRange range,
                                                                  IoContext context) {
   if (home.entry.is_preallocated && !home.entry.is_incomplete) co_return std::vector{range};
   ByteRanges written_ranges;
@@ -95,7 +98,7 @@ Task<Result<std::vector<ByteRange>>> HomeDisk::FindWrittenRanges(const Home& hom
   co_return home.MapToVolume(written_ranges);
 }
 
-Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const Home& home, ByteRange range,
+Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const LocalHome& home, ByteRange range,
                                                           IoContext context) {
   ByteRanges damaged_ranges;
   for (const ByteRange part : home.MapStoredRange(range)) {
@@ -107,27 +110,28 @@ Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const Home& home, Byte
   co_return home.MapToVolume(damaged_ranges);
 }
 
-Task<Result<>> HomeDisk::StoreHome(Home& home, Version watermark, bool completes_home) {
+Task<Result<>> HomeDisk::StoreHome(LocalHome& home, Version watermark, bool completes_home) {
   if (home.is_dropped) co_return {};
   for (const ByteRange fragment : home.entry.fragments) {
     for (const ByteRange unit : data_.TakeUnrepairedUnits(fragment)) RecordDeviceDamage(unit);
   }
-  if (home.stage != Home::Stage::kStored || watermark > home.entry.watermark || completes_home) {
+  if (home.stage != LocalHome::Stage::kStored || watermark > home.entry.watermark ||
+      completes_home) {
     if (completes_home) home.entry.is_incomplete = false;
     home.entry.watermark = std::max(home.entry.watermark, watermark);
     table().PutHome(home.entry);
   }
   if (const Result<> committed = co_await table().Commit({}); !committed) co_return committed;
-  home.stage = Home::Stage::kStored;
+  home.stage = LocalHome::Stage::kStored;
   home.durable_watermark = std::max(home.durable_watermark, watermark);
   co_return {};
 }
 
-void HomeDisk::UpdateEntry(const Home& home) {
+void HomeDisk::UpdateEntry(const LocalHome& home) {
   if (table().homes().contains(home.entry.GetKey())) table().PutHome(home.entry);
 }
 
-void HomeDisk::RecordDamage(Home& home, ByteRange range) {
+void HomeDisk::RecordDamage(LocalHome& home, ByteRange range) {
   ByteRange& recorded = home.entry.scrub.damaged_range;
   if (recorded.length == 0) recorded = range;
   recorded =
@@ -138,7 +142,7 @@ void HomeDisk::RecordDamage(Home& home, ByteRange range) {
 
 void HomeDisk::RecordDeviceDamage(ByteRange device_range) {
   for (const auto& [key, home] : homes_) {
-    if (home->stage == Home::Stage::kReserved) continue;
+    if (home->stage == LocalHome::Stage::kReserved) continue;
     for (const ByteRange range : home->MapToVolume({&device_range, 1})) RecordDamage(*home, range);
   }
 }
@@ -156,7 +160,7 @@ std::vector<HomeSummary> HomeDisk::ListHomes() const {
 void HomeDisk::DropHome(HomeKey key) {
   const auto entry = homes_.extract(key);
   if (!entry) return;
-  const HomePtr& home = entry.mapped();
+  const LocalHomePtr& home = entry.mapped();
   probes_.RecordHit("extent_store.home_dropped");
   home->is_dropped = true;
   table().RemoveHome(key);
@@ -174,26 +178,26 @@ Task<Result<>> HomeDisk::RelabelHome(HomeKey key, HomeKey new_key, Version new_w
       co_return MakeError(ErrorCode::kNotFound, "the disk has no home {} of volume {}", key.id,
                           key.volume);
     }
-    Home& home = *(homes_[new_key] = entry.mapped());
+    LocalHome& home = *(homes_[new_key] = entry.mapped());
     home.entry.volume = new_key.volume;
     home.entry.volume_nonce = new_key.volume_nonce;
     home.entry.id = new_key.id;
     home.entry.watermark = home.durable_watermark = new_watermark;
     dropped_keys_.insert(key);
     table().RemoveHome(key);
-    if (home.stage != Home::Stage::kReserved) table().PutHome(home.entry);
+    if (home.stage != LocalHome::Stage::kReserved) table().PutHome(home.entry);
   }
   co_return co_await table().Commit({});
 }
 
 Task<Result<>> HomeDisk::FreeDroppedHomes() {
   const Semaphore::Permit permit = co_await table_lock_.Acquire();
-  std::vector<HomePtr> unused_homes;
+  std::vector<LocalHomePtr> unused_homes;
   std::ranges::copy_if(dropped_homes_, std::back_inserter(unused_homes),
-                       [](const HomePtr& home) { return home->use_count() == 1; });
+                       [](const LocalHomePtr& home) { return home->use_count() == 1; });
   if (unused_homes.empty()) co_return {};
   if (const Result<> stored = co_await table().Commit({}); !stored) co_return stored;
-  for (const HomePtr& home : unused_homes) {
+  for (const LocalHomePtr& home : unused_homes) {
     const Result<> zeroed = co_await ZeroHome(*home, IoPriority::kBackground);
     if (!zeroed) co_return zeroed;
     for (const ByteRange fragment : home->entry.fragments) allocator_.Free(fragment);
@@ -215,7 +219,7 @@ Task<> HomeDisk::LoadChecksums() {
   }
 }
 
-Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& reference) {
+Result<LocalHomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& reference) {
   const ByteRange run = reference.run;
   HomeEntry entry{.volume = key.volume,
                   .id = key.id,
@@ -226,7 +230,7 @@ Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& referenc
                   .is_incomplete = reference.is_replacement};
   if (!entry.fragments.empty() &&
       table_size_ + entry.GetMaxEncodedSize() <= table().geometry().GetHomeListCapacity()) {
-    return AddHome(std::move(entry), Home::Stage::kReserved);
+    return AddHome(std::move(entry), LocalHome::Stage::kReserved);
   }
   for (const ByteRange fragment : entry.fragments) allocator_.Free(fragment);
   probes_.RecordHit("extent_store.no_space");
@@ -235,8 +239,8 @@ Result<HomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& referenc
                    run.length, entry.id, entry.volume);
 }
 
-HomePtr HomeDisk::AddHome(HomeEntry entry, Home::Stage stage) {
-  HomePtr home(new Home);
+LocalHomePtr HomeDisk::AddHome(HomeEntry entry, LocalHome::Stage stage) {
+  LocalHomePtr home(new LocalHome);
   table_size_ += entry.GetMaxEncodedSize();
   homes_[entry.GetKey()] = home;
   home->durable_watermark = entry.watermark;

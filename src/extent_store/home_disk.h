@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "extent_store/checksummed_device.h"
-#include "extent_store/home.h"
+#include "extent_store/local_home.h"
 #include "extent_store/space_allocator.h"
 #include "rpc/home_messages.h"
 #include "runtime/runtime.h"
@@ -26,7 +26,9 @@ class HomeDisk {
   // For the data of homes that are not reserved.
   ChecksummedDevice& data() { return data_; }
   HomeTable& table() { return data_.table(); }
-  const absl::btree_map<HomeKey, HomePtr>& homes() const { return homes_; }
+  const absl::btree_map<HomeKey, LocalHomePtr>& homes() const { return homes_; }
+  // Of the WriteHomeRequests in progress.
+  MemoryCharge& write_charge() { return write_charge_; }
   bool is_mounted() const { return is_mounted_; }
   // Loads the table, unless that is done. Until then the disk has no homes. The checksums are
   // loaded in the background, and on demand.
@@ -34,22 +36,22 @@ class HomeDisk {
 
   // Requires a mounted disk. Reserves space for a new home, without I/O. Fails with kStaleHome,
   // kNoSpace, kInvalidArgument, or kNotFound for a dropped home.
-  Result<HomePtr> OpenHome(const ManagerHeader& header, const HomeReference& reference);
+  Result<LocalHomePtr> OpenHome(const ManagerHeader& header, const HomeReference& reference);
   // Erases the previous contents of a reserved home's fragments.
-  Task<Result<>> ZeroHome(Home& home, IoPriority priority);
+  Task<Result<>> ZeroHome(LocalHome& home, IoPriority priority);
   // Both take and return volume ranges; see ListHomeDataRequest and FindHomeDamageRequest.
-  Task<Result<std::vector<ByteRange>>> FindWrittenRanges(const Home& home, ByteRange range,
+  Task<Result<std::vector<ByteRange>>> FindWrittenRanges(const LocalHome& home, ByteRange range,
                                                          IoContext context);
-  Task<Result<std::vector<ByteRange>>> FindDamage(const Home& home, ByteRange range,
+  Task<Result<std::vector<ByteRange>>> FindDamage(const LocalHome& home, ByteRange range,
                                                   IoContext context);
   // Durably records a zeroed `home`, with at least `watermark`, and the checksums of all completed
   // writes.
-  Task<Result<>> StoreHome(Home& home, Version watermark, bool completes_home = false);
+  Task<Result<>> StoreHome(LocalHome& home, Version watermark, bool completes_home = false);
   // The next commit of the table stores the changed entry of `home`, if that is a stored one.
-  void UpdateEntry(const Home& home);
+  void UpdateEntry(const LocalHome& home);
 
   // Adds the volume range `range` to ScrubProgress::damaged_range.
-  void RecordDamage(Home& home, ByteRange range);
+  void RecordDamage(LocalHome& home, ByteRange range);
   WaitQueue& damage_recorded() { return damage_recorded_; }
 
   // See ExtentStore.
@@ -64,8 +66,8 @@ class HomeDisk {
  private:
   Task<> LoadChecksums();
   void RecordDeviceDamage(ByteRange device_range);
-  Result<HomePtr> ReserveHome(HomeKey key, const HomeReference& reference);
-  HomePtr AddHome(HomeEntry entry, Home::Stage stage);
+  Result<LocalHomePtr> ReserveHome(HomeKey key, const HomeReference& reference);
+  LocalHomePtr AddHome(HomeEntry entry, LocalHome::Stage stage);
 
   VersionedDevice& device_;
   Clock& model_clock_;
@@ -73,11 +75,12 @@ class HomeDisk {
   std::function<void()> request_garbage_collection_;
   ChecksummedDevice data_;
   SpaceAllocator allocator_;
+  MemoryCharge write_charge_;
   bool is_mounted_ = false;
   Semaphore table_lock_{1};
   uint64_t table_size_ = 0;  // The sum of HomeEntry::GetMaxEncodedSize.
-  absl::btree_map<HomeKey, HomePtr> homes_;
-  std::vector<HomePtr> dropped_homes_;  // Their space is still allocated.
+  absl::btree_map<HomeKey, LocalHomePtr> homes_;
+  std::vector<LocalHomePtr> dropped_homes_;  // Their space is still allocated.
   // Since the boot. A delayed request must not create a dropped home again and read zeros.
   absl::btree_set<HomeKey> dropped_keys_;
   WaitQueue damage_recorded_;

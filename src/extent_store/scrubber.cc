@@ -16,7 +16,7 @@ constexpr uint64_t kBusyReadSize = kMiB;
 constexpr int kBusyPauseFactor = 15;
 constexpr uint64_t kSearchSize = 32 * kMiB;
 
-bool IsStored(const Home& home) { return home.stage == Home::Stage::kStored; }
+bool IsStored(const LocalHome& home) { return home.stage == LocalHome::Stage::kStored; }
 
 }  // namespace
 
@@ -30,22 +30,22 @@ std::optional<WallTime> Scrubber::GetOldestVerificationTime() const {
   return std::min(GetWallTime(), options_.disk.table().GetOldestVerificationTime());
 }
 
-bool Scrubber::IsUrgent(const Home& home) const {
+bool Scrubber::IsUrgent(const LocalHome& home) const {
   return options_.schedule.IsUrgent(home.entry.scrub.verified_time, GetWallTime());
 }
 
-bool Scrubber::CanScrub(const Home& home) const {
+bool Scrubber::CanScrub(const LocalHome& home) const {
   const VersionedDevice& device = options_.disk.device();
   return !home.is_dropped && IsSpinning(device.GetState()) &&
          (!device.TakesAppends() || IsUrgent(home));
 }
 
-HomePtr Scrubber::SelectHome() const {
-  HomePtr oldest;
+LocalHomePtr Scrubber::SelectHome() const {
+  LocalHomePtr oldest;
   WallTime newest_time;
   double total_size = 0;
   const WallTime now = GetWallTime();
-  const auto get_rank = [&](const Home& home) {
+  const auto get_rank = [&](const LocalHome& home) {
     const WallTime time = home.entry.scrub.verified_time;
     return std::pair(!options_.schedule.IsDue(time, now), time);
   };
@@ -70,13 +70,13 @@ Task<> Scrubber::RunLoop() {
     co_await options_.runtime.model_clock.SleepFor(kPollInterval);
     if (!IsSpinning(options_.disk.device().GetState()) || !co_await options_.disk.Mount()) continue;
     for (size_t count = options_.disk.homes().size(); count > 0; --count) {
-      const HomePtr home = SelectHome();
+      const LocalHomePtr home = SelectHome();
       if (!home || !co_await ScrubHome(*home)) break;
     }
   }
 }
 
-Task<bool> Scrubber::ScrubHome(Home& home) {
+Task<bool> Scrubber::ScrubHome(LocalHome& home) {
   Clock& clock = options_.runtime.model_clock;
   ScrubProgress& progress = home.entry.scrub;
   for (TimePoint store_time = clock.GetTime(); CanScrub(home);) {
@@ -103,7 +103,7 @@ Task<bool> Scrubber::ScrubHome(Home& home) {
   co_return false;
 }
 
-Task<Result<>> Scrubber::ScrubNextRange(Home& home) {
+Task<Result<>> Scrubber::ScrubNextRange(LocalHome& home) {
   HomeDisk& disk = options_.disk;
   const ByteRange run = home.entry.run;
   ByteRange range =
@@ -160,7 +160,7 @@ Task<> Scrubber::ReportDamage() {
     for (const auto& [key, range] : reports) {
       if (!co_await options_.report_damage(key, range) || !disk.homes().contains(key)) continue;
       options_.runtime.probes.RecordHit("extent_store.damage_reported");
-      Home& home = *disk.homes().at(key);
+      LocalHome& home = *disk.homes().at(key);
       if (home.entry.scrub.damaged_range == range) home.entry.scrub.damaged_range = {};
       disk.UpdateEntry(home);
     }

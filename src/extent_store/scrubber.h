@@ -30,15 +30,15 @@ class Scrubber {
 
  private:
   WallTime GetWallTime() const { return options_.runtime.model_clock.GetWallTime(); }
-  bool IsUrgent(const Home& home) const;
-  bool CanScrub(const Home& home) const;
+  bool IsUrgent(const LocalHome& home) const;
+  bool CanScrub(const LocalHome& home) const;
   // Returns null if no home is due.
-  HomePtr SelectHome() const;
+  LocalHomePtr SelectHome() const;
 
   Task<> RunLoop();
   // Returns false if it has to stop before the end of the home.
-  Task<bool> ScrubHome(Home& home);
-  Task<Result<>> ScrubNextRange(Home& home);
+  Task<bool> ScrubHome(LocalHome& home);
+  Task<Result<>> ScrubNextRange(LocalHome& home);
   Task<Result<>> StoreProgress();
   Task<> ReportDamage();
 

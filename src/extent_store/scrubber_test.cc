@@ -34,7 +34,7 @@ class ScrubberTest : public testing::Test {
 
   // Writes one sector at 1 GiB of a new home, and returns its device offset.
   uint64_t AddHome(HomeId id, bool is_preallocated) {
-    const HomePtr home =
+    const LocalHomePtr home =
         disk_->OpenHome({.volume = 1}, {.id = id, .run = kRun, .is_preallocated = is_preallocated})
             .value();
     const uint64_t offset = home->entry.fragments.front().offset + kGiB;

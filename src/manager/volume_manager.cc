@@ -1,5 +1,7 @@
 #include "manager/volume_manager.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -44,6 +46,7 @@ Task<> VolumeManager::RecoverAndServe() {
   tasks_.Spawn(FollowVolumeRecord());
   Recovery recovery(volume_, runs_, streams_, pressure_, committer_, append_queue_, [this] {
     tasks_.Spawn(reclaimer_.RunLoop());
+    tasks_.Spawn(pressure_.WatchMapMemory());
     tasks_.Spawn(home_reconciler_.RunLoop());
   });
   co_await recovery.RecoverVolume();
@@ -68,7 +71,10 @@ Task<> VolumeManager::FollowVolumeRecord() {
   }
 }
 
-Task<Result<>> VolumeManager::AwaitRecovery() {
+Task<Result<>> VolumeManager::AwaitRecovery(uint64_t memory_size) {
+  const bool has_memory = request_charge_.CanAddSize(memory_size);
+  request_charge_.AddSize(memory_size);
+  const absl::Cleanup release_memory = [&] { request_charge_.SubtractSize(memory_size); };
   const ScopedCount count = IncrementScoped(request_count_);
   const TimePoint deadline = volume_.model_clock().GetTime() + volume_.config().request_timeout;
   while (volume_.phase() != ManagerPhase::kServing) {
@@ -76,7 +82,8 @@ Task<Result<>> VolumeManager::AwaitRecovery() {
       co_return MakeError(ErrorCode::kIoError,
                           "every copy of some log records of volume {} is destroyed", volume_.id());
     }
-    if (request_count_ > kMaxQueuedRequestCount || volume_.model_clock().GetTime() >= deadline) {
+    if (!has_memory || request_count_ > kMaxQueuedRequestCount ||
+        volume_.model_clock().GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable, "volume {} is recovering", volume_.id());
     }
     co_await volume_.model_clock().WaitUntil(volume_.recovery_ended(), deadline);

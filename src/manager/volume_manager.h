@@ -42,12 +42,14 @@ class VolumeManager {
  private:
   Task<> RecoverAndServe();
   Task<> FollowVolumeRecord();
-  Task<Result<>> AwaitRecovery();
+  Task<Result<>> AwaitRecovery(uint64_t memory_size);
 
   template <typename Request>
   Task<> ServeAfterRecovery(Request request, Reply<typename Request::Response> reply) {
     const TimePoint arrival_time = volume_.model_clock().GetTime();
-    const Result<> recovered = co_await AwaitRecovery();
+    uint64_t memory_size = kRequestMemorySize;
+    if constexpr (requires { request.data; }) memory_size += request.data.size();
+    const Result<> recovered = co_await AwaitRecovery(memory_size);
     // A client must be able to connect to a volume with lost records, or it would look deleted.
     if (recovered ||
         (std::is_same_v<Request, OpenVolumeRequest> && HasError(recovered, ErrorCode::kIoError))) {
@@ -121,6 +123,8 @@ class VolumeManager {
   CopyVerifier verifier_{volume_, runs_, streams_, committer_};
 
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
+  // Of the requests that await the recovery.
+  MemoryCharge request_charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};
   TaskScope tasks_;
 };
 

@@ -99,8 +99,9 @@ class MemoryCharge {
   // queues of its MemoryUse. An empty one takes a short entry always, and any other below the
   // limit.
   bool CanAddSize(uint64_t size) const {
-    const uint64_t free_size = std::min(budget_.GetFreeSize(use_), budget_.cache_capacity());
-    return size_ == 0 ? free_size > 0 || size <= 128 * kKiB : (size_ / 4) + size <= free_size;
+    const uint64_t free_size = budget_.GetFreeSize(use_);
+    if (size_ == 0) return free_size > 0 || size <= 128 * kKiB;
+    return (size_ / 4) + size <= std::min(free_size, budget_.cache_capacity());
   }
   // Returns the ratio of size() to the most that it could become. It reaches 1 for every charge as
   // their sum reaches the limit, and earlier for larger charges.

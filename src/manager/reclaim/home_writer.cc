@@ -13,6 +13,9 @@ constexpr Duration kTimeoutPerPiece = 150ms;  // Model time, for a read and a wr
 constexpr Duration kTargetPollInterval = 1s;
 constexpr Duration kLossConfirmationDelay = 20ms;
 constexpr int kMaxAttemptCount = 3;
+// A node refuses writes while its queues are full.
+constexpr int kMaxRefusalCount = 60;
+constexpr Duration kRefusalDelay = 500ms;  // Model time.
 constexpr uint64_t kLossSearchSize = 4 * kMiB;
 
 std::vector<HomeId> ListReadableHomes(const Run& run) {
@@ -220,6 +223,7 @@ Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
 }
 
 Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new_watermark) {
+  charge_.SetSize(sent_batch_.data_size() + batch.data_size());
   Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
   if (!pieces) co_return ForwardError(pieces);
   if (call_) {
@@ -236,8 +240,13 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
   while (true) {
     RangeReader reader(copies_, priority_);
     PlanBatch(batch, reader);
+    const std::vector<WritePiece> zero_fill = ListZeroFill(batch);
     const Result<> read = co_await reader.Read();
-    if (read) co_return reader.TakePieces();
+    if (read) {
+      std::vector<WritePiece> pieces = reader.TakePieces();
+      pieces.insert(pieces.end(), zero_fill.begin(), zero_fill.end());
+      co_return pieces;
+    }
     const std::optional<ByteRange> lost_range = reader.newly_lost_range();
     if (!lost_range) co_return ForwardError(read);
     // A loss is final, and one checksum failure can also be due to a concurrent repair.
@@ -289,6 +298,21 @@ void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {
   }
 }
 
+// A disk has only so many units with invalid sectors, and lost sectors would stay invalid.
+std::vector<WritePiece> HomeWriter::ListZeroFill(const HomeBatch& batch) const {
+  std::vector<WritePiece> pieces;
+  if (batch.fillable_ranges_.ranges().empty()) return pieces;
+  for (const ByteRange range : batch.data_ranges_) {
+    for (const ByteRange fillable : batch.fillable_ranges_.FindPresent(range)) {
+      for (const ByteRange lost : runs_.lost_ranges().FindPresent(fillable)) {
+        volume_.RecordProbe("manager.lost_range_zeroed");
+        pieces.push_back({lost.offset, Payload::FromZeros(lost.length)});
+      }
+    }
+  }
+  return pieces;
+}
+
 void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
   const Duration timeout = GetTimeout(pieces.size());
   call_ = volume_.CallNode(disk_, boot_id_,
@@ -303,7 +327,7 @@ void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
 }
 
 Task<Result<>> HomeWriter::AwaitResponse() {
-  for (int attempt = 1;; ++attempt) {
+  for (int attempt_count = 0, refusal_count = 0;;) {
     while (!call_->is_ready()) {
       if (IsTargetLost()) co_return MakeError(ErrorCode::kUnavailable, "the home is unavailable");
       co_await volume_.clock().WaitFor(call_->completed(), kTargetPollInterval);
@@ -318,9 +342,12 @@ Task<Result<>> HomeWriter::AwaitResponse() {
     runs_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
     if (HasError(response, ErrorCode::kCorrupt)) runs_.InvalidateIncompleteHome(run_, GetHome());
     // kOutOfOrder answers the second delivery of a duplicated request.
-    if (attempt == kMaxAttemptCount ||
-        (!HasError(response, ErrorCode::kTimeout) && !HasError(response, ErrorCode::kUnavailable) &&
-         !HasError(response, ErrorCode::kOutOfOrder))) {
+    if (HasError(response, ErrorCode::kLimitExceeded) && ++refusal_count < kMaxRefusalCount) {
+      co_await volume_.model_clock().SleepFor(kRefusalDelay);
+    } else if (++attempt_count == kMaxAttemptCount ||
+               (!HasError(response, ErrorCode::kTimeout) &&
+                !HasError(response, ErrorCode::kUnavailable) &&
+                !HasError(response, ErrorCode::kOutOfOrder))) {
       co_return ForwardError(response);
     }
     volume_.RecordProbe("manager.home_write_retried");

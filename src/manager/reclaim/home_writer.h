@@ -17,6 +17,9 @@ class HomeBatch {
   void AddRange(ByteRange range);
   // The caller must not suspend before it passes the batch to a HomeWriter.
   void AddEntry(const Redirect& entry);
+  // If parts of the added ranges are lost, those within `ranges` are written as zeros. Requires
+  // that the loss of `ranges` is stored, so that no manager reads the zeros.
+  void AllowZeroFill(RangeSet ranges) { fillable_ranges_ = std::move(ranges); }
   uint64_t data_size() const { return data_size_; }
   bool IsEmpty() const { return data_ranges_.empty() && zero_ranges_.empty(); }
   bool IsFull() const {
@@ -33,6 +36,7 @@ class HomeBatch {
   BatchLimits limits_;
   std::vector<ByteRange> data_ranges_;
   std::vector<ByteRange> zero_ranges_;
+  RangeSet fillable_ranges_;
   std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
   uint64_t data_size_ = 0;
 };
@@ -101,6 +105,7 @@ class HomeWriter {
   // Returns nothing if the loss of `range` is no longer certain.
   Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range);
   void PlanBatch(HomeBatch& batch, RangeReader& reader);
+  std::vector<WritePiece> ListZeroFill(const HomeBatch& batch) const;
   void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();
   Duration GetTimeout(size_t piece_count) const;
@@ -119,6 +124,7 @@ class HomeWriter {
   IoPriority priority_;
   ReplacementSource replacement_;
   bool completes_home_ = false;
+  MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kBackgroundReads};
   // The request in flight.
   HomeBatch sent_batch_;
   std::optional<Version> sent_watermark_;

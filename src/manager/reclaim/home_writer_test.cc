@@ -47,5 +47,34 @@ TEST_F(HomeWriterTest, CopyMarksAdjacentDamagedUnitsAsLostAtOnceExceptLoggedSect
   EXPECT_EQ(Read({2 * kUnitSize, 512}) + Read({3 * kUnitSize, 512}), "ba");
 }
 
+// The disks are so small that they hold fewer partly valid units than the volume has units.
+TEST_F(ManagerFixture, ShortWritesToManyLostUnitsAreReclaimed) {
+  constexpr uint64_t kUnitSize = 4 * kKiB;
+  config_.disk.extent_size = kUnitSize;
+  StartCluster();
+  for (uint64_t offset = 0; offset < kRunSize; offset += kMiB) {
+    Write({offset, kMiB}, 'a');
+    ReclaimEverything();
+  }
+  for (const NodeId node : {1, 2}) {
+    SparseContents& contents = GetStorage(node).GetContents("disk00.homes");
+    for (const ByteRange range : contents.ListStoredRanges()) {
+      if (!contents.Read(range).ToString().starts_with("aaaa")) continue;
+      contents.Write(range.offset, Payload::FromZeros(range.length));
+    }
+  }
+  for (uint64_t offset = 0; offset < kRunSize; offset += kUnitSize) Write({offset, 512}, 'b');
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 1h));
+  EXPECT_GT(CountProbeHits("manager.lost_range_zeroed"), 0);
+
+  FailOver();
+  for (uint64_t offset = 0; offset < kRunSize; offset += 61 * kUnitSize) {
+    EXPECT_EQ(Read({offset, 512}), "b");
+    EXPECT_TRUE(
+        HasError(Call(ReadVolumeRequest{.range = {offset + 512, 512}}), ErrorCode::kIoError));
+  }
+}
+
 }  // namespace
 }  // namespace spindown::manager

@@ -157,15 +157,18 @@ Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
                     IsUrgent(run, home) ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
   Result<> result;
   if (IsRepairDue(home)) {
-    result = co_await RepairReportedRange(volume_, writer);
+    result = co_await RepairReportedRange(volume_, committer_.stored_state(), writer);
   } else if (IsPassDue(run, home)) {
     result = co_await RunPass(run, writer);
   }
-  if (result && IsScanDue(run, writer.GetHome())) {
+  if (result && !IsRepairDue(writer.GetHome()) && IsScanDue(run, writer.GetHome())) {
     result = co_await ScanNextRange(volume_, run, writer);
   }
   if (result) {
     CommitProgress(*writer.GetHome().status);
+  } else if (HasError(result, ErrorCode::kCorrupt) &&
+             runs_.lost_ranges().ranges() != committer_.stored_state().lost_ranges) {
+    co_await committer_.Commit();  // The next repair can then overwrite the lost sectors.
   } else {
     volume_.RecordProbe("manager.reclaim_failed");
     writer.GetHome().retry_time = volume_.clock().GetTime() + kRetryDelay;
@@ -203,8 +206,10 @@ Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Version 
 
   ByteRange remaining = run.range();
   const auto collect_batch = [&] {
-    HomeBatch batch(SelectReclaimBatch(volume_.host().GetTuning(*writer.GetHome().status),
-                                       append_queue_.queued_size(), CountWorkers()));
+    BatchLimits limits = SelectReclaimBatch(volume_.host().GetTuning(*writer.GetHome().status),
+                                            append_queue_.queued_size(), CountWorkers());
+    limits.data_size = volume_.host().FitBatchInMemory(limits.data_size);
+    HomeBatch batch(limits);
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (entry.version <= watermark || entry.version > new_watermark) return true;
       batch.AddEntry(entry);

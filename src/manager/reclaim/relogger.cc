@@ -230,8 +230,9 @@ Relogger::Batch Relogger::TakeBatch(std::span<const Redirect>& entries) {
   };
   Batch batch{.is_paced =
                   !pressure_.is_short_of_log_space() && std::ranges::all_of(releases, is_planned)};
-  const uint64_t max_size = std::min(batch.is_paced ? kMaxUncommittedSize : kMaxBatchSize,
-                                     kMaxBatchSizeInRecords * append_queue_.GetMaxRecordSize());
+  const uint64_t max_size = volume_.host().FitBatchInMemory(
+      std::min(batch.is_paced ? kMaxUncommittedSize : kMaxBatchSize,
+               kMaxBatchSizeInRecords * append_queue_.GetMaxRecordSize()));
   const StreamId stream = entries.front().stream;
   for (; !entries.empty() && entries.front().stream == stream &&
          batch.entries.size() < kMaxBatchEntryCount && batch.data_size < max_size;

@@ -33,11 +33,13 @@ bool IsRepairDue(const Home& home) {
          (home.status->IsSpinning() || home.status->AllowsBackgroundIo());
 }
 
-Task<Result<>> RepairReportedRange(VolumeContext& volume, HomeWriter& writer) {
+Task<Result<>> RepairReportedRange(VolumeContext& volume, const VolumeState& stored_state,
+                                   HomeWriter& writer) {
   const ByteRange range = writer.GetHome().damaged_ranges.back();
   HomeBatch batch(volume.host().GetTuning(*writer.GetHome().status).background_batch);
   const Result<> searched = co_await writer.AddDamagedSectors(range, batch);
   if (!searched) co_return searched;
+  batch.AllowZeroFill(RangeSet(stored_state.lost_ranges));
   std::erase_if(writer.GetHome().damaged_ranges,
                 [&](ByteRange other) { return range.Contains(other); });
   if (!batch.IsEmpty()) MarkDamaged(volume, writer.GetHome());

@@ -30,6 +30,12 @@ struct HostContext : ManagerHostOptions {
                      : tuning;
   }
 
+  // Returns at most `data_size`. A task with two such batches leaves half of the free memory.
+  uint64_t FitBatchInMemory(uint64_t data_size) const {
+    const uint64_t free_size = runtime.memory.GetFreeSize(MemoryUse::kBackgroundReads);
+    return std::min(data_size, std::max(free_size / 4, kSectorSize));
+  }
+
   ClusterView cluster;
   IoTuning tuning;  // For the cache, which holds the blocks of all disks.
   BlockCache cache;

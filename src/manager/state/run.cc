@@ -10,7 +10,9 @@ template <typename Update>
 void Run::UpdateRedirects(Update update) {
   backlog_.entry_count -= redirects_.entry_count();
   backlog_.data_size -= redirects_.data_size();
+  const uint64_t other_memory_size = backlog_.memory.size() - redirects_.GetMemorySize();
   update();
+  backlog_.memory.SetSize(other_memory_size + redirects_.GetMemorySize());
   backlog_.entry_count += redirects_.entry_count();
   backlog_.data_size += redirects_.data_size();
 }

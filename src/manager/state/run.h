@@ -11,6 +11,7 @@
 #include "manager/state/redirect_map.h"
 #include "metadata/schema.h"
 #include "rpc/home_messages.h"
+#include "runtime/memory_budget.h"
 
 namespace spindown::manager {
 
@@ -53,6 +54,7 @@ struct Home : HomeRecord {
 
 // The sum of the redirect maps of a volume.
 struct Backlog {
+  MemoryCharge memory;
   uint64_t entry_count = 0;
   uint64_t data_size = 0;
 };

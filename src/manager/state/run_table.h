@@ -86,7 +86,7 @@ class RunTable {
   uint64_t first_run_size_ = 0;
   std::deque<Run> runs_;
   Version committed_version_;
-  Backlog backlog_;
+  Backlog backlog_{.memory{volume_.host().runtime.memory, MemoryUse::kRedirectMaps}};
   AllocationMap allocation_;
   RangeSet lost_ranges_;
   Version loss_version_;

@@ -53,6 +53,7 @@ void VolumeContext::HandleDiskError(DiskStatus& disk, const Error& error) {
       Stop(error.message);
       break;
     case ErrorCode::kCorrupt:
+    case ErrorCode::kLimitExceeded:
     case ErrorCode::kNoSpace:
     case ErrorCode::kNotFound:
     case ErrorCode::kOutOfOrder:

@@ -31,11 +31,20 @@ void WritePressure::NotifyRaisedLevels(Levels previous) {
   if (levels.relog > previous.relog) volume_.relog_requested().Notify();
 }
 
+Task<> WritePressure::WatchMapMemory() {
+  for (;; co_await volume_.model_clock().SleepFor(5s)) {
+    if (runs_.backlog().memory.GetFillFraction() >= kLazyBacklogThreshold) {
+      volume_.reclaim_requested().Notify();
+    }
+  }
+}
+
 double WritePressure::GetBacklogFraction() const {
   const ManagerConfig& config = volume_.config();
   const uint64_t count = std::max(runs_.backlog().entry_count, streams_.record_count());
-  return std::max(static_cast<double>(count) / config.max_map_entry_count,
-                  static_cast<double>(runs_.backlog().data_size) / config.max_offloaded_size);
+  return std::max({runs_.backlog().memory.GetFillFraction(),
+                   static_cast<double>(count) / config.max_map_entry_count,
+                   static_cast<double>(runs_.backlog().data_size) / config.max_offloaded_size});
 }
 
 bool WritePressure::HasManyRecords() const {

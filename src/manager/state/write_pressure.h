@@ -22,8 +22,11 @@ class WritePressure {
   Levels GetLevels() const;
   // Wakes reclaim and re-logging if commits have raised their levels above `previous`.
   void NotifyRaisedLevels(Levels previous);
+  // Wakes reclaim while the maps of all volumes of the node are short of memory. Never completes.
+  Task<> WatchMapMemory();
 
-  // The highest ratio to its bound of the map entries, their data and the untruncated records.
+  // The highest ratio to its bound of the map entries, their memory, their data and the untruncated
+  // records.
   double GetBacklogFraction() const;
   // True if superseded records should be truncated, long before their bound needs a reclaim.
   bool HasManyRecords() const;

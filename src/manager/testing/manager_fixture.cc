@@ -32,7 +32,9 @@ ManagerFixture::ManagerProcess::ManagerProcess(ManagerFixture& fixture, Epoch ep
       host(MakeManagerHost(
           {process.runtime(), metadata, server, fixture.config_, kManagerNode, epoch, [] {},
            ResolveDiskProfile(fixture.config_.disk).DescribeDevice().access.GetBreakEvenSize(),
-           fixture.replicate_volume_record_, fixture.replicate_volume_state_})) {}
+           fixture.replicate_volume_record_, fixture.replicate_volume_state_})) {
+  process.runtime().memory.SetTotalSize(fixture.config_.node.memory_size, /*checksum_size=*/0);
+}
 
 ManagerFixture::ManagerFixture() {
   spdlog::set_level(spdlog::level::off);

@@ -58,6 +58,7 @@ class ManagerFixture : public testing::Test {
   // Kills the manager, starts another one and waits until it serves.
   void FailOver();
   VolumeReport GetReport() { return managers_.back()->host->BuildReports().at(0); }
+  MemoryBudget& GetManagerMemory() { return managers_.back()->process.runtime().memory; }
   VolumeState GetStoredState();
   void StoreRecord();
 

@@ -12,7 +12,7 @@
 namespace spindown {
 
 // A home in memory. Its space is not reused while a reference to it exists.
-struct Home : boost::intrusive_ref_counter<Home, boost::thread_unsafe_counter> {
+struct LocalHome : boost::intrusive_ref_counter<LocalHome, boost::thread_unsafe_counter> {
   enum class Stage : uint8_t {
     kReserved,  // In memory only. It reads as zeros, but its fragments may hold old data.
     kZeroed,
@@ -52,6 +52,6 @@ struct Home : boost::intrusive_ref_counter<Home, boost::thread_unsafe_counter> {
   WaitQueue active_write_completed;
 };
 
-using HomePtr = boost::intrusive_ptr<Home>;
+using LocalHomePtr = boost::intrusive_ptr<LocalHome>;
 
 }  // namespace spindown

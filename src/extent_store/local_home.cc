@@ -1,16 +1,16 @@
-#include "extent_store/home.h"
+#include "extent_store/local_home.h"
 
 #include "base/byte_ranges.h"
 
 namespace spindown {
 
-ByteRanges Home::MapStoredRange(ByteRange range) const {
+ByteRanges LocalHome::MapStoredRange(ByteRange range) const {
   ByteRanges parts;
   if (stage != Stage::kReserved) MapRange(range, [&](ByteRange part) { parts.push_back(part); });
   return parts;
 }
 
-std::vector<ByteRange> Home::MapToVolume(std::span<const ByteRange> device_ranges) const {
+std::vector<ByteRange> LocalHome::MapToVolume(std::span<const ByteRange> device_ranges) const {
   std::vector<ByteRange> parts;
   uint64_t volume_offset = entry.run.offset;
   for (const ByteRange fragment : entry.fragments) {
