@@ -69,6 +69,17 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/EventList"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/alerts:
+    get:
+      operationId: listAlerts
+      summary: The conditions of the alert rules that hold now, the critical ones first.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AlertList"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/timeline:
     get:
       operationId: getTimeline
@@ -762,11 +773,28 @@ components:
         refusal: {type: string, description: "Empty, unless etcd was rolled back."}
         is_leader: {type: boolean}
         leader_url: {type: string}
+    AlertList:
+      type: object
+      additionalProperties: false
+      required: [alerts]
+      properties:
+        alerts:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, severity, summary, details]
+            properties:
+              name: {type: string, description: "Of the Prometheus rule, after Spindown."}
+              severity: {type: string, enum: [critical, warning]}
+              summary: {type: string}
+              details: {type: array, items: {type: string}}
     Status:
       type: object
       additionalProperties: false
       required: [nodes, gateways, volumes, etcd_members, power, repair, scrub, single_rack,
-                 capacity, policy, feature_level, outdated_members, leader_url, broken_links]
+                 capacity, policy, feature_level, outdated_members, standby_urls, leader_url,
+                 broken_links]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
@@ -795,6 +823,10 @@ components:
                 type: array
                 items: {type: string}
                 description: 'The running nodes that it cannot reach, and "etcd".'
+        standby_urls:
+          type: array
+          items: {type: string}
+          description: The API of each running standby controller. Empty for an earlier release.
         outdated_members:
           type: array
           items: {type: string}
@@ -960,6 +992,7 @@ components:
         is_migrating: {type: boolean}
         has_lost_records: {type: boolean, description: The recovery waits for accept-loss.}
         repair_bytes: {type: integer, description: Left to copy.}
+        repair_status: {type: string, description: What a repair or migration does or waits for.}
         single_rack_home_bytes:
           {type: integer, description: Runs whose intact homes are all in one rack.}
         single_rack_record_count:

@@ -32,6 +32,7 @@ void PrintVolume(const ApiJson& volume) {
                                          {"Replicas", "replicas"},
                                          {"Intact copies", "redundancy"},
                                          {"Left to copy", "repair_bytes", FormatSizeValue},
+                                         {"Repair", "repair_status"},
                                          {"Waits for", "blocked_reason"},
                                          {"TLS clients", "allowed_clients"}}));
 }

@@ -178,7 +178,7 @@ TEST_F(TraceWorkloadTest, ErrorsNameFileLineAndCause) {
            {"0,R,-1,512,1\n", "1: offset is \"-1\""},
            {"0,R,0,99999999999,1\n", "1: length is"},
            {"0,R,0,512,1\n0,R,0\n", "2: the row has 3 fields"},
-           {"0,R,0,512,60000000\n0,R,0,512,0\n", "2: timestamp 0 is 60 s earlier"},
+           {"0,R,0,512,60000000\n0,R,0,512,0\n", "2: the timestamp is 60 s earlier"},
            {"0,R,0,512,0\n0,R,0,512,1577836800000000\n", "2: the timestamp is 18262 days after"},
            {"device,op,offset,length_kb,time\n0,R,0,4,1\n", "1: the header has the columns"},
            {"device,op,lba,length,time\n0,R,0,512,1\n", "1: the header has the columns"},

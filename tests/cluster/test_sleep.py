@@ -177,3 +177,29 @@ def test_periodic_reader_cannot_exhaust_the_start_stop_budget(start_cluster):
         time.sleep(read_interval_seconds)
     disks = cluster.run_json("disk", "list")["disks"]
     assert max(disk["spin_up_count"] for disk in disks) < daily_cycle_budget
+
+
+def test_slot_stays_off_through_a_boot_and_a_read_powers_it_on(start_cluster):
+    cluster = start_cluster(settings={"disk.slot_power_control": "true", "node.cache_size": 0})
+    cluster.create_volume("share", "256M", "--preallocate")
+    handle = cluster.connect("share")
+    handle.pwrite(b"x" * MIB, 0)
+    cluster.run("volume", "sleep", "share")
+
+    def are_slots_off():
+        return set(get_home_states(cluster, "share")) == {"off"}
+
+    wait_until(are_slots_off, "the slots of the homes are off")
+    assert {disk["watts"] for disk in get_home_disks(cluster, "share")} == {0.1}
+    counts = get_spin_up_counts(cluster, "share")
+    home = cluster.run_json("volume", "explain", "share")["disks"][0]
+    assert home["state"] == "off"
+
+    with ThreadPoolExecutor() as executor:
+        restart = executor.submit(cluster.run, "node", "restart", home["node"])
+        wait_until(lambda: cluster.get_nodes()[home["node"]]["watts"] >= 120, "the server boots")
+        assert get_spin_up_counts(cluster, "share")[0] == counts[0]
+        restart.result()
+    assert get_spin_up_counts(cluster, "share")[0] > counts[0]
+    wait_until(are_slots_off, "the slots of the homes are off again")
+    assert handle.pread(2 * MIB, 0) == b"x" * MIB + bytes(MIB)

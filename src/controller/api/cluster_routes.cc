@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "base/result_macros.h"
+#include "controller/api/alerts.h"
 #include "controller/api/capacity.h"
 #include "controller/api/metrics.h"
 #include "controller/api/representations.h"
@@ -129,12 +130,24 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"policy", leader.planner().policy_name()},
                     {"feature_level", leader.feature_level().level()},
                     {"outdated_members", leader.feature_level().ListOutdatedMembers()},
+                    {"standby_urls", leader.standbys().ListApiUrls()},
                     {"leader_url", call.controller.api_url()}};
   status["nodes"] = DescribeNodes(leader);
   status["volumes"] = DescribeVolumes(leader);
   status["repair"] = SummarizeRepairs(status["volumes"]);
   status["single_rack"] = SummarizeSingleRackData(status["volumes"]);
   return status;
+}
+
+Result<ApiJson> ViewAlerts(const Leader& leader, const ApiCall& call) {
+  ApiJson alerts = ApiJson::array();
+  for (const Alert& alert : ListAlerts(leader, call.etcd_health, call.certificates)) {
+    alerts.push_back({{"name", alert.name},
+                      {"severity", alert.is_critical ? "critical" : "warning"},
+                      {"summary", alert.summary},
+                      {"details", alert.details}});
+  }
+  return ApiJson{{"alerts", std::move(alerts)}};
 }
 
 // Without `after`, returns the newest events.
@@ -194,6 +207,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/health", kAnonymous, GetHealth, /*is_served_by_standby=*/true},
     {"GET", "/metrics", kReadOnly, GetMetrics, /*is_served_by_standby=*/true},
     {"GET", "/v1/status", kReadOnly, ServeCommand<RefreshReports, ViewStatus>},
+    {"GET", "/v1/alerts", kReadOnly, ServeView<ViewAlerts>},
     {"GET", "/v1/events", kReadOnly, ServeView<ViewEvents>},
     {"GET", "/v1/timeline", kReadOnly, ServeView<ViewTimeline>},
     {"GET", "/v1/policy", kReadOnly, ServeView<ViewPolicy>},

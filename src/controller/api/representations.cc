@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "controller/api/repair_status.h"
 
 namespace spindown {
 namespace {
@@ -124,6 +125,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
           {"is_migrating", status.is_migrating},
           {"has_lost_records", status.has_lost_records},
           {"repair_bytes", status.repair_bytes},
+          {"repair_status", DescribeRepair(leader.view(), volume, status)},
           {"single_rack_home_bytes", status.single_rack_home_bytes},
           {"single_rack_record_count", status.single_rack_record_count},
           {"unplaced_bytes", status.unplaced_bytes},

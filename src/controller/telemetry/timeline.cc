@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kSampleInterval = 10s;  // Model time.
 constexpr size_t kMaxSampleCount = 360;
 
+// A reordered report can lower a counter.
+uint64_t GetIncrease(uint64_t current, uint64_t previous) {
+  return current - std::min(current, previous);
+}
+
 }  // namespace
 
 std::optional<Duration> EstimatePercentile(const ReadLatencyCounts& counts, double percentile) {
@@ -26,16 +31,48 @@ std::optional<Duration> EstimatePercentile(const ReadLatencyCounts& counts, doub
   return lower_bound;
 }
 
+ReadCounts Timeline::CountRecentReads(Duration period) const {
+  if (samples_.empty()) return {};
+  const size_t age = std::min<size_t>(period / kSampleInterval, samples_.size() - 1);
+  const ReadCounts first = samples_[samples_.size() - 1 - age].total_reads;
+  const ReadCounts last = samples_.back().total_reads;
+  return {GetIncrease(last.read_count, first.read_count),
+          GetIncrease(last.slow_read_count, first.slow_read_count)};
+}
+
+uint64_t Timeline::CountDailySpinUps(const NodeEntry& node, uint32_t disk_index) const {
+  const auto counts = hourly_spin_up_counts_.find({node.id(), disk_index});
+  if (counts == hourly_spin_up_counts_.end() || !node.reading ||
+      disk_index >= node.reading->disks.size()) {
+    return 0;
+  }
+  return GetIncrease(node.reading->disks[disk_index].spin_up_count, counts->second.front());
+}
+
+void Timeline::SampleSpinUps() {
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (!node.reading) continue;
+    for (uint32_t index = 0; const DiskMeterReading& disk : node.reading->disks) {
+      std::vector<uint64_t>& counts = hourly_spin_up_counts_[{id, index++}];
+      if (counts.size() == 24) counts.erase(counts.begin());
+      counts.push_back(disk.spin_up_count);
+    }
+  }
+}
+
 void Timeline::Update() {
   const ClusterObservation& cluster = cluster_.observation();
   if (cluster.time < next_sample_time_) return;
   next_sample_time_ = cluster.time + kSampleInterval;
+  if (cluster.time >= next_spin_up_sample_time_) {
+    next_spin_up_sample_time_ = cluster.time + 1h;
+    SampleSpinUps();
+  }
 
-  const ReadLatencyCounts totals = cluster_.SumVolumeCounters().read_latency_counts;
+  const VolumeReport sum = cluster_.SumVolumeCounters();
+  const ReadLatencyCounts& totals = sum.read_latency_counts;
   ReadLatencyCounts counts{};
-  std::ranges::transform(totals, sampled_counts_, counts.begin(), [](uint64_t now, uint64_t last) {
-    return now - std::min(now, last);  // A reordered report can lower a counter.
-  });
+  std::ranges::transform(totals, sampled_counts_, counts.begin(), GetIncrease);
   sampled_counts_ = totals;
 
   TimelineSample sample{
@@ -43,7 +80,8 @@ void Timeline::Update() {
       .watts = meter_.GetClusterWatts(),
       .powered_count = cluster_.CountPoweredNodes(),
       .cap = limits_.cap().value_or(PowerCap{}),
-      .read_latency = EstimatePercentile(counts, environment_.config().policy.target_percentile)};
+      .read_latency = EstimatePercentile(counts, environment_.config().policy.target_percentile),
+      .total_reads = {sum.counters.read_count, sum.counters.slow_read_count}};
   for (const auto& [id, node] : cluster.nodes) {
     for (const DiskReport& disk : node.disks) {
       sample.max_log_fill_fraction = std::max(sample.max_log_fill_fraction, disk.log_fill_fraction);

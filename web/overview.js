@@ -1,0 +1,225 @@
+// The cards, their charts and the map of the servers.
+
+import {
+  createElement,
+  createSvgElement,
+  formatBytes,
+  formatLatency,
+  formatNumber,
+  formatPercent,
+  formatState,
+  formatTime,
+  formatWatts,
+  getElement,
+} from "./display.js";
+
+const MAX_LABELLED_SERVER_COUNT = 100;
+const MAX_PLACED_FRACTION = 0.85;
+
+let clusterStatus = null;
+let selectedServerName = null;
+
+// Returns [value, count] pairs, sorted by value.
+function countValues(values) {
+  const counts = new Map();
+  for (const value of values) counts.set(value, (counts.get(value) ?? 0) + 1);
+  return [...counts].sort();
+}
+
+function renderCard(id, value, detail, isViolated = false) {
+  const card = getElement(id);
+  card.querySelector("strong").textContent = value;
+  card.querySelector("p").textContent = detail;
+  card.classList.toggle("violated", isViolated);
+}
+
+// Draws one value and its limit for each sample. A null leaves a gap.
+function renderChart(id, samples, { getValue, getLimit, format, isLogarithmic = false }) {
+  const svg = getElement(id).querySelector("svg");
+  const [left, top, right, bottom] = [52, 6, svg.clientWidth - 2, svg.clientHeight - 16];
+  const maximum = Math.max(...samples.flatMap((sample) => [getValue(sample), getLimit(sample)]));
+  const [start, end] = [samples[0], samples.at(-1)].map((sample) => Date.parse(sample.time));
+  const transform = isLogarithmic ? Math.log1p : (value) => value;
+  const scale = (value) => bottom - ((bottom - top) * transform(value)) / transform(maximum || 1);
+
+  function createLine(className, getY) {
+    const commands = samples.map((sample, index) => {
+      if (getY(sample) === null) return "";
+      const x = left + ((right - left) * (Date.parse(sample.time) - start)) / (end - start || 1);
+      const y = scale(getY(sample));
+      const isFirst = index === 0 || getY(samples[index - 1]) === null;
+      return isFirst ? `M${x},${y}h0` : `L${x},${y}`;
+    });
+    return createSvgElement("path", { class: className, d: commands.join("") });
+  }
+  const createLabel = (x, y, anchor, text) =>
+    createSvgElement("text", { x, y, "text-anchor": anchor }, text);
+
+  svg.replaceChildren(
+    createSvgElement("path", { class: "axis", d: `M${left},${top}V${bottom}H${right}` }),
+    createLabel(left - 5, top + 4, "end", format(maximum)),
+    createLabel(left - 5, bottom, "end", "0"),
+    createLabel(left, bottom + 13, "start", formatTime(start)),
+    createLabel(right, bottom + 13, "end", formatTime(end)),
+    createLine("value", getValue),
+    createLine("limit", getLimit),
+  );
+  const limit = getLimit(samples.at(-1));
+  if (isLogarithmic && scale(limit) > top + 12) {
+    svg.append(createLabel(left - 5, scale(limit) + 3, "end", format(limit)));
+  }
+}
+
+function renderPower(power, samples) {
+  const { watts, powered_machines, unmetered_machines, machine_count, cap, shed_reserve } = power;
+  const estimateNote = unmetered_machines > 0 ? `; estimated for ${unmetered_machines} servers` : "";
+  const maxWatts = cap?.max_watts ?? Infinity;
+  const maxMachines = cap?.max_machines ?? Infinity;
+  const describeCap = (kind, limit, format) =>
+    limit === Infinity ? `no ${kind} cap` : `${cap.soft ? "soft" : "hard"} cap ${format(limit)}`;
+
+  renderCard(
+    "watts",
+    formatWatts(watts),
+    describeCap("watt", maxWatts, formatWatts) + estimateNote,
+    watts > maxWatts || (maxWatts < Infinity && unmetered_machines > 0),
+  );
+  renderChart("watts", samples, {
+    getValue: (sample) => sample.watts,
+    getLimit: (sample) => sample.max_watts,
+    format: formatWatts,
+  });
+  renderCard(
+    "machines",
+    `${powered_machines} of ${machine_count}`,
+    describeCap("machine", maxMachines, String),
+    powered_machines > maxMachines,
+  );
+  renderChart("machines", samples, {
+    getValue: (sample) => sample.powered_machines,
+    getLimit: (sample) => sample.max_machines,
+    format: String,
+  });
+  renderCard(
+    "reserve",
+    `${shed_reserve.machines} servers, ${formatWatts(shed_reserve.watts)}`,
+    `${formatPercent(shed_reserve.machines / (powered_machines || 1))} of the powered servers, ` +
+      `in about ${formatNumber(shed_reserve.seconds)} s`,
+  );
+}
+
+function renderLatency({ volumes, gateways }, { samples, target_percentile, target_latency_ms }) {
+  const latency = samples.at(-1).read_latency_ms;
+  const waitingCount = volumes.filter(
+    (volume) => volume.blocked_reason || volume.state === "recovering",
+  ).length;
+  const waitNote = waitingCount > 0 ? `; ${waitingCount} of ${volumes.length} volumes wait` : "";
+  // Only completed reads have a latency.
+  let stoppage = waitingCount > 0 ? "waiting" : null;
+  if (gateways.every((gateway) => gateway.pid === null)) stoppage = "no gateway";
+  renderCard(
+    "latency",
+    latency === null ? (stoppage ?? "no reads") : formatLatency(latency),
+    `p${target_percentile}, target ${formatLatency(target_latency_ms)}${waitNote}`,
+    latency > target_latency_ms || stoppage !== null,
+  );
+  renderChart("latency", samples, {
+    getValue: (sample) => sample.read_latency_ms,
+    getLimit: () => target_latency_ms,
+    format: formatLatency,
+    isLogarithmic: true,
+  });
+}
+
+function renderStorage({ nodes, volumes, repair, capacity }, samples) {
+  const fill = Math.max(0, ...nodes.map((node) => node.log_fill_fraction));
+  const offloadedBytes = volumes.reduce((sum, volume) => sum + volume.offloaded_bytes, 0);
+  renderCard("logs", formatPercent(fill), `${formatBytes(offloadedBytes)} off-loaded`, fill > 0.9);
+  renderChart("logs", samples, {
+    getValue: (sample) => sample.log_fill_fraction,
+    getLimit: () => 1,
+    format: formatPercent,
+  });
+  const states = countValues(volumes.map((volume) => volume.state));
+  renderCard(
+    "volume-states",
+    volumes.length,
+    states.map(([state, count]) => `${count} ${state}`).join(", "),
+  );
+  renderCard(
+    "capacity",
+    `${formatPercent(capacity.placed_bytes / (capacity.total_bytes || 1))} reserved`,
+    `${formatBytes(capacity.placed_bytes)} of ${formatBytes(capacity.total_bytes)}, with replicas`,
+    capacity.placed_bytes > MAX_PLACED_FRACTION * capacity.total_bytes,
+  );
+  renderCard(
+    "repair",
+    `${repair.degraded_volume_count} degraded`,
+    `${repair.migrating_volume_count} migrating, ${formatBytes(repair.remaining_bytes)} to copy`,
+    repair.degraded_volume_count > 0,
+  );
+}
+
+function describeServer(node) {
+  const disks = countValues(node.disks.map((disk) => disk.state))
+    .map(([state, count]) => `${count} ${formatState(state)}`)
+    .join(", ");
+  const reason = node.reason ? ` (${node.reason})` : "";
+  return `${node.name}: ${node.power_state}${reason}; ${formatWatts(node.watts)}; disks: ${disks}`;
+}
+
+// Reuses the buttons, so that keyboard focus survives a refresh.
+function renderServers() {
+  const { nodes } = clusterStatus;
+  const map = getElement("servers");
+  map.classList.toggle("dense", nodes.length > MAX_LABELLED_SERVER_COUNT);
+  if (map.children.length !== nodes.length) {
+    map.replaceChildren(...nodes.map(() => createElement("button")));
+  }
+  nodes.forEach((node, index) => {
+    const button = map.children[index];
+    button.value = node.name;
+    button.title = describeServer(node);
+    button.className = `server ${node.power_state}`;
+    button.classList.toggle("selected", node.name === selectedServerName);
+    button.replaceChildren(
+      createElement("span", { className: "name" }, [node.name]),
+      ...node.disks.map((disk) => createElement("span", { className: `disk ${disk.state}` })),
+    );
+  });
+  const selected = nodes.find((node) => node.name === selectedServerName);
+  getElement("server-detail").textContent = selected
+    ? describeServer(selected)
+    : "Select a server for its details.";
+}
+
+function renderLegend({ nodes }) {
+  const createItems = (title, className, states) => [
+    createElement("li", {}, [createElement("b", {}, [title])]),
+    ...countValues(states).map(([state, count]) =>
+      createElement("li", {}, [
+        createElement("span", { className: `${className} ${state}` }),
+        `${count} ${formatState(state)}`,
+      ]),
+    ),
+  ];
+  const disks = nodes.flatMap((node) => node.disks);
+  getElement("legend").replaceChildren(
+    ...createItems("Servers", "server", nodes.map((node) => node.power_state)),
+    ...createItems("Disks", "disk", disks.map((disk) => disk.state)),
+  );
+}
+
+export function renderOverview(status, timeline) {
+  clusterStatus = status;
+  renderPower(status.power, timeline.samples);
+  renderLatency(status, timeline);
+  renderStorage(status, timeline.samples);
+  renderLegend(status);
+  renderServers();
+}
+
+getElement("servers").addEventListener("click", (event) => {
+  selectedServerName = event.target.closest("button")?.value;
+  renderServers();
+});

@@ -1,0 +1,118 @@
+// The table of volumes, and the dialog with the details of one.
+
+import { fetchJson } from "./api.js";
+import {
+  createName,
+  formatBytes,
+  formatState,
+  formatWatts,
+  getElement,
+  renderEvents,
+  renderTable,
+} from "./display.js";
+
+const dialog = getElement("volume-dialog");
+let volumes = [];
+let maxRowCount = 100;
+let selectedName = null;
+
+const describeProgress = ({ blocked_reason, repair_status }) =>
+  [blocked_reason, repair_status && `repair ${repair_status}`].filter(Boolean).join("; ");
+
+export function renderVolumes(currentVolumes = volumes) {
+  volumes = currentVolumes;
+  const getUrgency = (volume) =>
+    (volume.blocked_reason ? 4 : 0) + volume.replicas - volume.redundancy;
+  const filter = getElement("volume-filter").value.trim().toLowerCase();
+  const matches = volumes
+    .filter((volume) => volume.name.toLowerCase().includes(filter))
+    .sort((a, b) => getUrgency(b) - getUrgency(a) || a.name.localeCompare(b.name));
+  const rows = matches
+    .slice(0, maxRowCount)
+    .map((volume) => [
+      createName(volume.name, "button"),
+      volume.state,
+      formatBytes(volume.size_bytes),
+      formatBytes(volume.offloaded_bytes),
+      `${volume.redundancy} of ${volume.replicas}`,
+      describeProgress(volume),
+    ]);
+  const focusedName = getElement("volumes").querySelector(":focus")?.title;
+  renderTable("volumes", rows);
+  for (const [button] of rows) {
+    button.classList.add("link");
+    if (button.title === focusedName) button.focus({ preventScroll: true });
+  }
+  getElement("volume-count").textContent = `${rows.length} of ${volumes.length} volumes`;
+  getElement("show-all-volumes").hidden = rows.length === matches.length;
+}
+
+function describeConnections(connections) {
+  if (connections === null) return [["unknown, because etcd does not answer"]];
+  if (connections.length === 0) return [["none"]];
+  return connections.map((connection) => [
+    `${connection.client_name} ${connection.client_address}`,
+    new Date(connection.open_time).toLocaleString("en-GB"),
+    connection.is_writer ? "writer" : "reader",
+    connection.gateway + (connection.is_gateway_up ? "" : " (down)"),
+  ]);
+}
+
+function describeDisk({ node, index, state, pending_bytes, cause_description, awake_volumes }) {
+  const sharers = awake_volumes.length > 0 ? `; also awake on it: ${awake_volumes.join(", ")}` : "";
+  return [
+    `${index} of ${node}`,
+    formatState(state),
+    formatBytes(pending_bytes),
+    cause_description ? cause_description + sharers : "",
+  ];
+}
+
+function renderDetails(volume, explanation) {
+  const { watts, always_on_watts, read_count, slow_read_count, stalled_read_count } = explanation;
+  const facts = [
+    ["State", `${explanation.state}: ${explanation.reason}`],
+    ["Status", describeProgress(volume)],
+    ["Last woken by", explanation.last_wake_reason],
+    ["Volume", `${formatBytes(volume.size_bytes)}, ${volume.class}, managed by ${volume.manager}`],
+    ["Power", `${formatWatts(watts)}; ${formatWatts(always_on_watts)} if always on`],
+    [
+      "Slow reads",
+      `${slow_read_count} of ${read_count}; ${stalled_read_count} waited for a spin-up or a boot`,
+    ],
+  ];
+  renderTable("volume-facts", facts.filter(([, text]) => text));
+  renderTable("volume-disks", explanation.disks.map(describeDisk));
+  renderTable("volume-connections", describeConnections(volume.connections));
+  renderEvents("volume-events", explanation.events);
+}
+
+export async function refreshVolumeDetails() {
+  if (!dialog.open) return;
+  const name = selectedName;
+  const paths = ["", "/explanation"].map(
+    (suffix) => `v1/volumes/${encodeURIComponent(name)}${suffix}?cached=true`,
+  );
+  const [{ value, reason }] = await Promise.allSettled([Promise.all(paths.map(fetchJson))]);
+  if (name !== selectedName) return;
+  getElement("volume-error").textContent = reason ? `Not up to date: ${reason.message}` : "";
+  getElement("volume-details").classList.toggle("stale", Boolean(reason));
+  if (reason) return;
+  renderDetails(...value);
+  getElement("volume-details").hidden = false;
+}
+
+getElement("volumes").addEventListener("click", (event) => {
+  const button = event.target.closest("tr")?.querySelector("button");
+  if (!button) return;
+  selectedName = button.title;
+  getElement("volume-name").textContent = selectedName;
+  getElement("volume-details").hidden = true;
+  dialog.showModal();
+  refreshVolumeDetails();
+});
+getElement("volume-filter").addEventListener("input", () => renderVolumes());
+getElement("show-all-volumes").addEventListener("click", () => {
+  maxRowCount = Infinity;
+  renderVolumes();
+});
