@@ -125,7 +125,7 @@ struct ScrubPlan {
   DiskTable<bool> is_scrubbing;
 };
 
-struct ShedReserve {
+struct ReservePlan {
   NodeDemands demands;
   std::vector<NodeId> nodes;                     // See PowerPlan::shed_reserve.
   NodeTable<std::optional<EnergyCause>> causes;  // Of the nodes that it demands.
@@ -199,7 +199,7 @@ struct Decisions {
   CoreSelection core;
   ReclaimSchedule reclaim;
   ScrubPlan scrub;
-  ShedReserve reserve;
+  ReservePlan reserve;
   ExchangePlan exchange;
   CapResult cap;  // Each plan starts without capped nodes.
   DiskTable<DiskUse> disks;

@@ -62,7 +62,7 @@ bool NeedsSwappableNode(const ClusterModel& model) {
          model.CountFilledLogs(kParameters.reserve.min_cap_endurance) > disk_count;
 }
 
-void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, ShedReserve& result) {
+void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, ReservePlan& result) {
   result.burst_starts = model.decisions.reserve.burst_starts;
   const TimePoint overdue_start = model.time - GetMaxBurstTime(model);
   for (const NodeModel& node : model.nodes) {
@@ -80,7 +80,7 @@ void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, She
   }
 }
 
-void FillReserve(const ClusterModel& model, const NodeTable<bool>& can_shed, ShedReserve& result) {
+void FillReserve(const ClusterModel& model, const NodeTable<bool>& can_shed, ReservePlan& result) {
   size_t powered_count = 0;
   size_t sheddable_count = 0;
   size_t permanent_count = 0;
@@ -129,8 +129,8 @@ bool IsReserveScheduled(const PolicyConfig& policy, WallTime time) {
                                                                         : has_started || !has_ended;
 }
 
-ShedReserve PlanShedReserve(const ClusterModel& model) {
-  ShedReserve result;
+ReservePlan PlanShedReserve(const ClusterModel& model) {
+  ReservePlan result;
   const NodeTable<bool> can_shed = FindSheddableNodes(model);
   TrackBursts(model, can_shed, result);
   const PolicyConfig& policy = model.config.policy;

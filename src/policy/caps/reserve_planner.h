@@ -8,6 +8,6 @@ namespace spindown {
 bool IsReserveScheduled(const PolicyConfig& policy, WallTime time);
 
 // Demands nodes until enough sheddable ones are powered, with few boots.
-ShedReserve PlanShedReserve(const ClusterModel& model);
+ReservePlan PlanShedReserve(const ClusterModel& model);
 
 }  // namespace spindown
