@@ -54,12 +54,8 @@ Config MakeSingleHostDefaults(uint32_t node_count) {
 }
 
 // A restarted cluster stays up without a damaged node or volume, because repairs need the API.
-Result<> TolerateDamage(Result<> outcome, bool is_new_cluster) {
-  const bool is_damage =
-      HasError(outcome, ErrorCode::kTimeout) || HasError(outcome, ErrorCode::kCorrupt);
-  if (is_new_cluster || !is_damage) return outcome;
-  fmt::print(stderr, "Warning: {}\n", outcome.error().message);
-  return {};
+bool IsDamage(const Result<>& outcome) {
+  return HasError(outcome, ErrorCode::kTimeout) || HasError(outcome, ErrorCode::kCorrupt);
 }
 
 Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
@@ -81,13 +77,18 @@ Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
   SPINDOWN_RETURN_IF_ERROR(launcher.StartEtcd(is_new_cluster));
   remove(directory.GetBootstrapMarkerPath());
   SPINDOWN_RETURN_IF_ERROR(launcher.StartServices());
-  SPINDOWN_RETURN_IF_ERROR(TolerateDamage(launcher.WaitForNodes(nodes), is_new_cluster));
+  Result<> started = launcher.WaitForNodes(nodes);
+  if (!started && (is_new_cluster || !IsDamage(started))) return started;
   if (!IsAnyRunning(ListNodeProcesses(directory))) {
     return MakeError(ErrorCode::kUnavailable, "no node is running");
   }
-  SPINDOWN_RETURN_IF_ERROR(TolerateDamage(launcher.WaitForVolumes(), is_new_cluster));
+  Result<> serving = launcher.WaitForVolumes();
+  if (!serving && (is_new_cluster || !IsDamage(serving))) return serving;
   launcher.KeepRunning();
-  return {};
+  if (started && serving) return {};
+  return MakeError(ErrorCode::kUnavailable, "{}{}the rest of the cluster is running",
+                   started ? "" : started.error().message + "; ",
+                   serving ? "" : serving.error().message + "; ");
 }
 
 Result<ClusterDirectory> CreateCluster(const UpOptions& options) {

@@ -203,8 +203,8 @@ def test_loss_of_both_logs_fails_reads_until_it_is_accepted(start_cluster, tmp_p
         cluster.connect("share").pread(512, 0)
     assert failure.value.errno == "EIO"
     assert cluster.get_volume("share")["redundancy"] == 0
-    warning = cluster.run("cluster", "up").stderr
-    assert '"share"' in warning and "volume accept-loss" in warning
+    error = cluster.run("cluster", "up", exit_code=1).stderr
+    assert '"share"' in error and "volume accept-loss" in error
 
     cluster.run("volume", "accept-loss", "share", exit_code=2)
     cluster.run("volume", "accept-loss", "share", "--allow-stale-reads")

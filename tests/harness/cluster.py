@@ -55,7 +55,7 @@ class Cluster:
 
     def start(self) -> None:
         """Start every process that is not running."""
-        assert "Warning" not in self.run("cluster", "up").stderr
+        self.run("cluster", "up")
 
     def stop(self) -> None:
         self.run("cluster", "down")
