@@ -492,6 +492,29 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Node"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/maintenance:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: startMaintenance
+      summary: Declare the server in maintenance or unpowered. It keeps its data.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endMaintenance
+      summary: Return the server to service.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}/power-cut:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -835,12 +858,18 @@ components:
     Capacity:
       type: object
       additionalProperties: false
-      required: [total_bytes, placed_bytes, unlisted_bytes, unlisted_volume_count]
+      required: [total_bytes, placed_bytes, unlisted_bytes, unlisted_volume_count, max_volume_bytes,
+                 unrepairable_nodes]
       properties:
         total_bytes: {type: integer, description: Space for homes on the disks in service.}
         placed_bytes: {type: integer, description: Space that all replicas reserve.}
         unlisted_bytes: {type: integer, description: The part of placed_bytes that no volume lists.}
         unlisted_volume_count: {type: integer}
+        max_volume_bytes: {type: integer, description: A new volume of two replicas fits up to it.}
+        unrepairable_nodes:
+          type: array
+          items: {type: string}
+          description: Nodes whose homes would not fit on the others after its failure.
     UnlistedList:
       type: object
       additionalProperties: false
@@ -1056,7 +1085,7 @@ components:
       additionalProperties: false
       required: [name, id, pid, power_state, reason, address, bmc_url, boot_id, rack, data_directory,
                  watts, joules, live_log_bytes, log_fill_fraction, home_count, is_evacuating,
-                 is_removal_pending, is_restart_pending, disks]
+                 is_removal_pending, is_restart_pending, is_in_maintenance, disks]
       properties:
         name: {type: string}
         id: {type: integer}
@@ -1081,6 +1110,7 @@ components:
         is_evacuating: {type: boolean}
         is_removal_pending: {type: boolean}
         is_restart_pending: {type: boolean}
+        is_in_maintenance: {type: boolean}
         disks: {type: array, items: {$ref: "#/components/schemas/DiskMeter"}}
     Evacuation:
       type: object

@@ -73,7 +73,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.source }} cannot reach running peers."
+          summary: "A node or a gateway cannot reach a running peer."
       - alert: SpindownNodeFailed
         expr: spindown_node_failed == 1
         for: 5m

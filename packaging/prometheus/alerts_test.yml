@@ -256,14 +256,14 @@ tests:
             exp_annotations: {summary: "A copy was not verified within the scrub period."}
   - interval: 1m
     input_series:
-      - {series: 'spindown_broken_links{source="n01"}', values: _x9 2x9}
+      - {series: 'spindown_broken_links', values: _x9 2x9}
     alert_rule_test:
       - {alertname: SpindownLinkBroken, eval_time: 8m}
       - alertname: SpindownLinkBroken
         eval_time: 12m
         exp_alerts:
-          - exp_labels: {severity: warning, source: n01}
-            exp_annotations: {summary: "n01 cannot reach running peers."}
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A node or a gateway cannot reach a running peer."}
   - interval: 1m
     input_series:
       - {series: 'spindown_certificate_expiry_timestamp_seconds{host="s1"}', values: 2592300x9}

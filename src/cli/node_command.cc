@@ -29,6 +29,11 @@ struct RollingRestartOptions : ClientOptions {
   std::string restart_command;
 };
 
+struct MaintenanceOptions : ClientOptions {
+  std::string name;
+  std::string rack;
+};
+
 void PrintNode(const ApiJson& node) { PrintNodeTable({{"nodes", ApiJson::array({node})}}); }
 
 Result<> ListNodes(const ClientOptions& options) {
@@ -91,6 +96,39 @@ Result<> CutNodePower(const NodeCommandOptions& options) {
   return options.CallAndPrint(MakePowerCutRequest(options.name), PrintNode);
 }
 
+template <bool kShouldStart>
+Result<> SetMaintenance(const MaintenanceOptions& options) {
+  if (options.name.empty() == options.rack.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "give either a node NAME or --rack");
+  }
+  std::vector<std::string> names = {options.name};
+  if (!options.rack.empty()) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson list, options.Call({.target = "/v1/nodes"}));
+    names.clear();
+    for (const ApiJson& node : list.at("nodes")) {
+      if (node.at("rack") == options.rack) names.push_back(node.at("name"));
+    }
+  }
+  if (names.empty())
+    return MakeError(ErrorCode::kNotFound, "no node is in rack {:?}", options.rack);
+  ApiJson nodes = ApiJson::array();
+  for (const std::string& name : names) {
+    SPINDOWN_ASSIGN_OR_RETURN(ApiJson node, options.Call({kShouldStart ? "PUT" : "DELETE",
+                                                          GetNodeTarget(name) + "/maintenance"}));
+    nodes.push_back(std::move(node));
+  }
+  options.Print({{"nodes", std::move(nodes)}}, PrintNodeTable);
+  return {};
+}
+
+void AddMaintenanceCommand(Command group, const std::string& name,
+                           Result<> (*action)(const MaintenanceOptions&), const std::string& help) {
+  auto [command, options] = AddClientCommand(group, name, action, help);
+  command.AddOption("NAME", options.name, NodeCommandOptions::kNameHelp).RequirePathSegment();
+  command.AddOption("--rack", options.rack, "Every node with this rack label.")
+      .SetValueName("LABEL");
+}
+
 Result<> RunRestartCommand(const std::string& command, const ApiJson& node) {
   SPINDOWN_ASSIGN_OR_RETURN(const HostPort address,
                             ParseHostPort(node.at("address").get<std::string>()));
@@ -137,6 +175,11 @@ void AddNodeCommand(Command root) {
                  "Shell command that restarts the daemon on the host $SPINDOWN_HOST. Default: a "
                  "reset through the BMC.")
       .SetValueName("COMMAND");
+  AddMaintenanceCommand(
+      group, "start-maintenance", SetMaintenance<true>,
+      "Declare a server or a rack in maintenance or unpowered. It keeps its data.");
+  AddMaintenanceCommand(group, "end-maintenance", SetMaintenance<false>,
+                        "Return a server or a rack to service.");
   AddNamedCommand(group, "power-cut", CutNodePower,
                   "Inject a power cut, which loses or tears the node's unsynced writes.");
 }

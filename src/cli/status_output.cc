@@ -90,6 +90,13 @@ std::string FormatCapacity(const ApiJson& capacity) {
                      FormatSizeValue(capacity.at("total_bytes")), unlisted);
 }
 
+std::string FormatHeadroom(const ApiJson& capacity) {
+  const ApiJson& nodes = capacity.at("unrepairable_nodes");
+  return fmt::format("a new volume of {}; {}", FormatSizeValue(capacity.at("max_volume_bytes")),
+                     nodes.empty() ? "the repair of any one server"
+                                   : "not the repair of " + FormatShortList(nodes));
+}
+
 std::string FormatEtcdHealth(const ApiJson& members) {
   std::vector<std::string> errors;
   for (const ApiJson& member : members) {
@@ -166,6 +173,7 @@ void PrintStatus(const ApiJson& status) {
                                          {"Not upgraded", "outdated_members", FormatShortList},
                                          {"Power policy", "policy"},
                                          {"Capacity", "capacity", FormatCapacity},
+                                         {"Space for", "capacity", FormatHeadroom},
                                          {"Repair", "repair", FormatRepair},
                                          {"Scrub", "scrub", FormatScrub},
                                          {"In one rack", "single_rack", FormatSingleRackData}}));

@@ -40,6 +40,8 @@ enum class NodeAction : uint8_t {
   kPrepareRestart,
   kCancelRestart,      // Cancels kPrepareRestart.
   kRestartGracefully,  // kPrepareRestart, and then kRestart unless the node is off.
+  kStartMaintenance,
+  kEndMaintenance,
 };
 
 // Moves every home and log record off `unit`.

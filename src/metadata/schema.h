@@ -62,6 +62,8 @@ struct NodeRecord {
   std::vector<std::optional<WallTime>> verified_times;
   std::vector<DeviceInfo> devices;  // For each disk. Empty if release 0.1.0 ran the last boot.
   uint32_t feature_level = 1;  // Of the release that last booted; see metadata/feature_level.h.
+  // `node start-maintenance`: the node has no duties, and is neither booted nor rebuilt.
+  bool is_in_maintenance = false;
 };
 
 // Keyed by node ID and written only by that node, at each boot and before each power-off.

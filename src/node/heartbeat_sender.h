@@ -39,6 +39,7 @@ class HeartbeatSender {
   }
   // Sends later heartbeats to `address`, unless the leader of a higher term is known.
   void UpdateLeader(uint64_t term, const std::string& address);
+  std::optional<PeerId> leader() const { return leader_; }
 
  private:
   HeartbeatRequest BuildRequest();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "connectivity/link_monitor.h"
 #include "extent_store/extent_store.h"
 #include "manager/manager_host.h"
 #include "node/damage_report.h"
@@ -72,9 +73,15 @@ class NodeServices {
              .request_garbage_collection = [this] { garbage_collector_.RequestAllVolumes(); },
              .report_damage = std::bind_front(SendDamageReport, std::ref(options.metadata),
                                               std::ref(options.runtime.network))})),
+        links_({.runtime = options.runtime,
+                .metadata = options.metadata,
+                .describe_sender = [this] { return ReportLinksRequest{.node = node_}; },
+                .find_leader = [this] { return heartbeats_.leader(); },
+                .set_unreachable_nodes =
+                    [this](auto nodes) { managers_->SetUnreachableNodes(nodes); }}),
         managers_(
-            MakeManagerHost({.runtime = options.runtime,
-                             .metadata = options.metadata,
+            MakeManagerHost({.runtime = links_.runtime(),
+                             .metadata = links_.metadata(),
                              .server = server_,
                              .config = options.config,
                              .node = node_,
@@ -125,6 +132,11 @@ class NodeServices {
         tasks_, [this](RelabelHomeRequest request) { return RelabelHome(request); });
     server_.RegisterTask<VerifyHomeRequest>(
         tasks_, [this](VerifyHomeRequest request) { return VerifyHome(request); });
+    server_.RegisterCallback<ProbeLinksRequest>(
+        [this](const ProbeLinksRequest& request, Reply<EmptyResponse> reply) {
+          for (const std::string& address : request.addresses) links_.StartProbing(address);
+          reply.Send(EmptyResponse{});
+        });
     server_.RegisterCallback<RequestHeartbeatRequest>(
         [this](const RequestHeartbeatRequest& request, Reply<EmptyResponse> reply) {
           heartbeats_.UpdateLeader(request.term, request.leader_address);
@@ -271,6 +283,7 @@ class NodeServices {
   GarbageCollector garbage_collector_;
   LogService log_service_;
   std::unique_ptr<ExtentStore> extent_store_;
+  LinkMonitor links_;
   std::unique_ptr<ManagerHost> managers_;
   TaskScope power_offs_;
   TaskScope tasks_;

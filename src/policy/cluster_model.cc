@@ -37,7 +37,8 @@ void UpdateNode(const PolicyConfig& policy, const DeviceInfo& configured_device,
                    (node.can_power_off || observed.power_state != NodePowerState::kOff);
   node.is_member = !record.is_removed || record.is_removal_pending;
   node.is_evacuating = record.is_evacuating;
-  node.is_restart_pending = IsRestartPending(record);
+  node.is_avoided = IsRestartPending(record) || observed.is_partitioned || record.is_in_maintenance;
+  if (record.is_in_maintenance && !node.is_running_or_draining()) node.is_usable = false;
   node.boot_id = record.boot_id;
   node.unplanned_boot_id = record.unplanned_boot_id;
   node.is_check_due = observed.is_check_due;
@@ -273,6 +274,7 @@ void ClusterModel::Observe(const ClusterObservation& cluster,
   elapsed = std::exchange(has_observed, true) ? cluster.time - time : Duration::zero();
   time = cluster.time;
   wall_time = cluster.wall_time;
+  has_broken_links = cluster.has_broken_links;
   should_reclaim_all = cluster.should_reclaim_all;
   cap = current_cap;
   TrackStartTime(cap.has_value(), cap_start_time);
@@ -337,18 +339,18 @@ bool ClusterModel::IsMostlyIdle() const {
 
 bool ClusterModel::CanHostLog(const DiskModel& disk) const {
   const NodeModel& node = nodes[disk.id.node];
-  return !disk.is_retired && !node.is_evacuating && !node.is_restart_pending &&
+  return !disk.is_retired && !node.is_evacuating && !node.is_avoided &&
          (IsLogHost(node) || (kind == PolicyKind::kIdleTimeout && !IsSwappable(node)));
 }
 
 std::optional<DiskId> ClusterModel::FindServingDisk(const HomeGroup& group) const {
-  std::optional<DiskId> restarting_disk;
+  std::optional<DiskId> avoided_disk;
   for (const DiskId disk : group.readable_disks) {
     if (!GetDisk(disk).is_usable) continue;
-    if (!nodes[disk.node].is_restart_pending) return disk;
-    restarting_disk = disk;
+    if (!nodes[disk.node].is_avoided) return disk;
+    avoided_disk = disk;
   }
-  return restarting_disk;
+  return avoided_disk;
 }
 
 }  // namespace spindown

@@ -36,9 +36,9 @@ struct NodeModel : ObservedNode, LearnedNode {
 
   bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
   bool has_log_disk() const {
-    return !is_evacuating && !is_restart_pending &&
-           std::ranges::any_of(
-               disks, [](const DiskModel& disk) { return disk.is_usable && !disk.is_retired; });
+    return !is_evacuating && !is_avoided && std::ranges::any_of(disks, [](const DiskModel& disk) {
+      return disk.is_usable && !disk.is_retired;
+    });
   }
   // True if its homes lack only recent data, as at the end of a catch-up.
   bool has_caught_up() const { return GetBacklogAge() < kParameters.reclaim.caught_up_age; }
@@ -140,6 +140,7 @@ struct ClusterModel {
   WallTime wall_time;
   std::optional<PowerCap> cap;
   bool should_reclaim_all = false;
+  bool has_broken_links = false;
   FailureDomainMap domains;
   ClusterDiskCosts disk_costs;
 

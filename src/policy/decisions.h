@@ -139,6 +139,10 @@ struct CapExchange {
   bool is_for_reclaim = false;
   double max_displaced_read_rate = std::numeric_limits<double>::infinity();
   std::optional<TimePoint> rejoin_time;
+  // If it is for a repair: the source and the targets of a copy, including `node`.
+  std::vector<NodeId> copy_nodes;
+
+  bool NeedsNode(NodeId id) const { return id == node || std::ranges::count(copy_nodes, id) > 0; }
 };
 
 struct ExchangePlan {
@@ -151,7 +155,9 @@ struct ExchangePlan {
   NodeDemands demands;
   NodeTable<Wait> waits;
   std::optional<CapExchange> current;
-  std::optional<TimePoint> excess_start;  // Since then the powered nodes exceed a hard cap.
+  std::optional<TimePoint> excess_start;     // Since then the powered nodes exceed a hard cap.
+  bool was_read_exchange_refused = false;    // In the last plan.
+  std::optional<TimePoint> copy_wait_start;  // Since then the cap blocks a repair or a drain.
   std::optional<TimePoint> credit_start;  // The start of the cap, or the end of the last exchange.
 };
 

@@ -54,6 +54,7 @@ struct ClusterObservation {
   std::optional<PowerCap> cap;
   // Reclaim every logged record to every home, as at the end of a measurement.
   bool should_reclaim_all = false;
+  bool has_broken_links = false;  // Managers may then run on other nodes than the planned ones.
 };
 
 }  // namespace spindown

@@ -59,8 +59,8 @@ struct ObservedNode {
   bool is_member = false;  // It is not removed, or has yet to shut down.
   bool can_power_off = false;
   bool is_evacuating = false;
-  bool is_restart_pending = false;  // It stays powered, but its duties move elsewhere.
-  bool is_check_due = false;        // See NodeObservation.
+  bool is_avoided = false;    // It stays powered, but its duties move elsewhere.
+  bool is_check_due = false;  // See NodeObservation.
   bool allows_same_rack_logs = false;
   // A node of its rack has failed and none runs, so that its own boot is likely to fail.
   bool is_rack_down = false;

@@ -249,6 +249,11 @@ struct PolicyParameters {
     Duration service_time = 15s;
     // Leaves the busy node time to return before its own reads time out.
     Duration max_catch_up_time = 3min;
+    // A blocked repair takes a slot after the first time if that stalls few reads, and after the
+    // second in any case.
+    Duration min_copy_wait_time = 3min;
+    Duration max_copy_wait_time = 20min;
+    Duration max_copy_time = 6min;  // Exceeds the copy of one run.
     // A new manager reports no waiting request until the gateway has resent it.
     Duration max_report_gap = 15s;
     // The reads that an exchange may stall in any case, and for each waiting request.

@@ -171,7 +171,12 @@ class PlanningPolicy final : public PowerPolicy {
     decisions.cap = ApplyPowerCap(model_);
     // An exchange that found no slot is selected anew in the next plan.
     std::optional<CapExchange>& exchange = decisions.exchange.current;
-    if (exchange && decisions.cap.is_capped[exchange->node]) exchange.reset();
+    const auto lacks_slot = [&](const NodeModel& node) {
+      return exchange->NeedsNode(node.id) && model_.IsCapped(node);
+    };
+    const bool is_refused = exchange && std::ranges::any_of(model_.nodes, lacks_slot);
+    decisions.exchange.was_read_exchange_refused = is_refused && exchange->copy_nodes.empty();
+    if (is_refused) exchange.reset();
     decisions.disks = PlanDiskUses(model_);
     decisions.logs = log_planner_.PlanLogPairs(model_);
   }

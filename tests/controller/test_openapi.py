@@ -22,6 +22,8 @@ SETUP_CALLS = [
     ("acceptVolumeLoss", VOLUME, {"allow_stale_reads": True}),
     ("prepareRestart", NODE, None),
     ("cancelRestart", NODE, None),
+    ("startMaintenance", NODE, None),
+    ("endMaintenance", NODE, None),
     ("retireDisk", NODE, None),
     ("drainNode", NODE, None),
     ("setCap", {}, {"shed_percent": 30, "expires_in_seconds": 600}),

@@ -1,5 +1,10 @@
 #include "controller/api/capacity.h"
 
+#include <algorithm>
+#include <map>
+
+#include "controller/volumes/volume_creator.h"
+
 namespace spindown {
 namespace {
 
@@ -9,7 +14,85 @@ bool IsInService(const NodeEntry& node, uint32_t disk_index) {
          node.observation.disks[disk_index].state != DiskState::kFailed;
 }
 
+// The free space of each node that runs of `run_size` can use.
+struct FreeSpace {
+  FreeSpace(const ClusterState& cluster, uint64_t run_size) {
+    for (const auto& [id, node] : cluster.nodes()) {
+      uint64_t& size = node_sizes[id];
+      const uint64_t capacity = node.record().home_capacity;
+      for (uint32_t index = 0; index < node.record().disk_count; ++index) {
+        const bool is_absent = node.record().off_state.is_lost ||
+                               (node.record().is_in_maintenance && !node.is_running());
+        if (is_absent || !IsInService(node, index)) continue;
+        const uint64_t used_size =
+            node.occupancy[index].placed_bytes + node.observation.GetUnlistedBytes(index);
+        size += (capacity - std::min(capacity, used_size)) / run_size * run_size;
+      }
+      total_size += size;
+    }
+  }
+
+  std::map<NodeId, uint64_t> node_sizes;
+  uint64_t total_size = 0;
+};
+
+struct RepairDemand {
+  uint64_t size = 0;
+  uint64_t max_run_size = 0;
+  std::map<NodeId, uint64_t> partner_sizes;  // The part of `size` that cannot go to each node.
+};
+
+std::map<NodeId, RepairDemand> ListRepairDemands(const ClusterState& cluster) {
+  std::map<NodeId, RepairDemand> demands;
+  for (const auto& [id, volume] : cluster.volumes()) {
+    for (const RunPlacement& run : volume.record().runs) {
+      for (const DiskId disk : run.disks) {
+        RepairDemand& demand = demands[disk.node];
+        demand.size += run.range.length;
+        demand.max_run_size = std::max(demand.max_run_size, run.range.length);
+        for (const DiskId other : run.disks) {
+          if (other != disk) demand.partner_sizes[other.node] += run.range.length;
+        }
+      }
+    }
+  }
+  return demands;
+}
+
+uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size) {
+  constexpr uint64_t kRunsPerDisk = 32;
+  uint64_t run_size = extent_size;
+  for (const auto& [id, node] : cluster.nodes()) {
+    run_size = std::max(run_size, AlignUp(node.record().home_capacity / kRunsPerDisk, extent_size));
+  }
+  const FreeSpace space(cluster, run_size);
+  std::map<FailureDomain, uint64_t> domain_sizes;
+  uint64_t max_size = space.total_size / 2;
+  for (const auto [id, size] : space.node_sizes) {
+    const uint64_t domain_size = domain_sizes[cluster.domains().GetDomain(id)] += size;
+    max_size = std::min(max_size, space.total_size - domain_size);
+  }
+  return std::min(AlignDown(max_size, extent_size), kMaxVolumeSize);
+}
+
 }  // namespace
+
+SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, uint64_t extent_size) {
+  SpaceHeadroom headroom{.max_volume_bytes = ComputeMaxVolumeSize(cluster, extent_size)};
+  std::map<uint64_t, FreeSpace> spaces;  // By run size.
+  for (const auto& [id, demand] : ListRepairDemands(cluster)) {
+    const FreeSpace& space =
+        spaces.try_emplace(demand.max_run_size, cluster, demand.max_run_size).first->second;
+    const uint64_t free_size = space.total_size - space.node_sizes.at(id);
+    const auto lacks_space = [&](const auto& partner) {
+      return partner.second > free_size - space.node_sizes.at(partner.first);
+    };
+    if (demand.size > free_size || std::ranges::any_of(demand.partner_sizes, lacks_space)) {
+      headroom.unrepairable_nodes.push_back(id);
+    }
+  }
+  return headroom;
+}
 
 ClusterCapacity SumCapacity(const ClusterState& cluster) {
   ClusterCapacity capacity;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "controller/state/cluster_state.h"
 
@@ -15,5 +16,14 @@ struct ClusterCapacity {
 };
 
 ClusterCapacity SumCapacity(const ClusterState& cluster);
+
+// What the free space allows. Both fields err on the safe side by up to one run for each disk.
+struct SpaceHeadroom {
+  uint64_t max_volume_bytes = 0;  // Of a new volume with two replicas.
+  // The nodes whose homes could not all be rebuilt after the failure of that one node.
+  std::vector<NodeId> unrepairable_nodes;
+};
+
+SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, uint64_t extent_size);
 
 }  // namespace spindown

@@ -111,6 +111,12 @@ ApiJson DescribeScrub(const ScrubStatus& scrub) {
 
 Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
   const ClusterCapacity capacity = SumCapacity(leader.cluster());
+  const SpaceHeadroom headroom =
+      ComputeSpaceHeadroom(leader.cluster(), leader.environment().config().disk.extent_size);
+  ApiJson unrepairable_nodes = ApiJson::array();
+  for (const NodeId id : headroom.unrepairable_nodes) {
+    unrepairable_nodes.push_back(FormatNodeName(id));
+  }
   // An ordered object copies its members when it grows, so the large ones are assigned last.
   ApiJson status = {{"nodes", nullptr},
                     {"gateways", DescribeGateways(leader.gateways())},
@@ -125,6 +131,8 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"capacity",
                      {{"total_bytes", capacity.total_bytes},
                       {"placed_bytes", capacity.placed_bytes},
+                      {"max_volume_bytes", headroom.max_volume_bytes},
+                      {"unrepairable_nodes", std::move(unrepairable_nodes)},
                       {"unlisted_bytes", capacity.unlisted_bytes},
                       {"unlisted_volume_count", leader.unlisted().ListVolumes().size()}}},
                     {"policy", leader.planner().policy_name()},

@@ -223,10 +223,11 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
                     leader->unlisted().ListVolumes().size());
   AddScrubMetrics(metrics, leader->view());
   AddGatewayMetrics(metrics, leader->gateways());
+  size_t link_count = 0;
   for (const auto& [name, report] : leader->links().reports()) {
-    metrics.AddSample("broken_links", "Running peers that the source cannot reach.",
-                      report.ListTargets().size(), {{"source", name}});
+    link_count += report.ListTargets().size();
   }
+  metrics.AddSample("broken_links", "Links that nodes and gateways report as broken.", link_count);
   AddLatencyMetrics(metrics, *leader);
   for (const auto& [type, count] : leader->event_log().event_counts()) {
     metrics.AddSample("events_total", "Events of this term.", count, {{"type", type}});

@@ -72,6 +72,7 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"home_count", node.SumOccupancy().home_count},
           {"is_evacuating", record.is_evacuating},
           {"is_removal_pending", record.is_removal_pending},
+          {"is_in_maintenance", record.is_in_maintenance},
           {"is_restart_pending", IsRestartPending(record)},
           {"disks", std::move(disks)}};
 }

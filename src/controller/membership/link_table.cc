@@ -94,6 +94,7 @@ void LinkTable::Update() {
     return environment_.GetTime() - report.time > kReportLifetime ||
            (report.node != 0 && !is_running(report.node));
   });
+  cluster_.observation().has_broken_links = !reports_.empty();
   if (reports_.empty() && disconnected_nodes_.empty() && nodes_without_metadata_.empty()) return;
   disconnected_nodes_.clear();
   nodes_without_metadata_.clear();

@@ -30,6 +30,9 @@ Task<Result<>> NodeService::ApplyAction(NodeId id, NodeAction action) {
       co_return co_await RestartNode(*node, action == NodeAction::kRestartGracefully);
     case NodeAction::kPowerCut:
       co_return co_await CutPower(*node);
+    case NodeAction::kStartMaintenance:
+    case NodeAction::kEndMaintenance:
+      co_return co_await SetMaintenance(*node, action == NodeAction::kStartMaintenance);
     case NodeAction::kPrepareRestart:
       co_return co_await PrepareExternalRestart(*node);
     case NodeAction::kCancelRestart:
@@ -59,6 +62,16 @@ Task<Result<>> NodeService::PrepareExternalRestart(const NodeEntry& node) {
   if (status) co_return co_await restarts_.ConfirmRestart(node);
   std::ignore = co_await restarts_.CancelRestart(node);
   co_return status;
+}
+
+Task<Result<>> NodeService::SetMaintenance(const NodeEntry& node, bool is_in_maintenance) {
+  if (node.record().is_in_maintenance == is_in_maintenance) co_return {};
+  Result<> stored = co_await cluster_.UpdateNodeRecord(
+      node, [=](NodeRecord& record) { record.is_in_maintenance = is_in_maintenance; });
+  if (!stored) co_return stored;
+  events_.RecordEvent(is_in_maintenance ? "maintenance_started" : "maintenance_ended",
+                      FormatNodeName(node.id()), "by request");
+  co_return {};
 }
 
 Task<Result<>> NodeService::CutPower(NodeEntry& node) {

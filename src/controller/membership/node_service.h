@@ -31,6 +31,7 @@ class NodeService {
  private:
   Task<Result<>> RestartNode(NodeEntry& node, bool is_graceful);
   Task<Result<>> PrepareExternalRestart(const NodeEntry& node);
+  Task<Result<>> SetMaintenance(const NodeEntry& node, bool is_in_maintenance);
   Task<Result<>> CutPower(NodeEntry& node);
 
   const LeaderEnvironment& environment_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/membership/restart_preparer.h"
 #include "controller/power/power_off_sequencer.h"
 
 namespace spindown {
@@ -11,12 +12,21 @@ namespace {
 constexpr Duration kMaxReadingAge = 1s;
 
 std::string GetReason(const LeaderView& view, const NodeEntry& node) {
+  if (node.record().is_in_maintenance) {
+    if (!node.is_running()) return "maintenance";
+    const Result<> idle = CheckNoDuties(view, node);
+    return "maintenance; " + (idle ? "it can be stopped" : idle.error().message);
+  }
   if (node.power_state() == NodePowerState::kDraining) {
     const std::string obstacle = FindPowerOffObstacle(view, node);
     if (!obstacle.empty())
       return fmt::format("{}; waiting: {}", node.lifecycle.state_reason(), obstacle);
   }
   const NodePlan* const plan = view.planner.FindNodePlan(node.id());
+  if (plan != nullptr && node.power_state() == NodePowerState::kOff && !node.record().is_removed &&
+      !view.limits.is_shutting_down()) {
+    return plan->should_be_powered ? "about to boot: " + plan->reason : plan->reason;
+  }
   return plan != nullptr && node.power_state() == NodePowerState::kOn
              ? plan->reason
              : node.lifecycle.state_reason();

@@ -89,7 +89,7 @@ void OffNodeMonitor::UpdateSuspicions() {
     OffPeriod& period = periods_[id];
     if (period.boot_id != node.record().boot_id) period = {node.record().boot_id, now};
     const bool is_unreachable = IsBmcUnusable(node) && (!is_network_down || IsOverdue(node));
-    if (limits_.is_shutting_down() ||
+    if (limits_.is_shutting_down() || node.record().is_in_maintenance ||
         (!is_unreachable && node.power_state() != NodePowerState::kFailed)) {
       period.suspicion_time.reset();
     } else if (!period.suspicion_time) {
@@ -114,7 +114,7 @@ void OffNodeMonitor::ScheduleChecks() {
     const bool is_due = node.record().off_state.is_lost ||
                         (IsOverdue(node) && check_count <= nodes.size() / kNodesPerConcurrentCheck);
     if (node.observation.is_check_due || node.power_state() != NodePowerState::kOff ||
-        IsBmcUnusable(node) || !is_due) {
+        IsBmcUnusable(node) || !is_due || node.record().is_in_maintenance) {
       continue;
     }
     environment_.probes().RecordHit("controller.off_node_check_due");

@@ -15,7 +15,8 @@ constexpr Duration kRelaxationDelay = 10s;
 bool CanHoldLogs(const NodeEntry& node) {
   const NodeRecord& record = node.record();
   if (record.off_state.is_lost || node.power_state() == NodePowerState::kFailed ||
-      (node.power_state() == NodePowerState::kOff && !node.observation.has_power_control())) {
+      (node.power_state() == NodePowerState::kOff &&
+       (!node.observation.has_power_control() || record.is_in_maintenance))) {
     return false;
   }
   for (uint32_t index = 0; index < record.disk_count; ++index) {

@@ -74,6 +74,13 @@ bool HoldsLastRunningHome(const ClusterState& cluster, const RunState& run, Node
 }
 
 Result<> CheckUnneeded(const LeaderView& view, const NodeEntry& node) {
+  Result<> status = CheckNoDuties(view, node);
+  return status ? CheckRedundancy(view) : status;
+}
+
+}  // namespace
+
+Result<> CheckNoDuties(const LeaderView& view, const NodeEntry& node) {
   const uint32_t stream_count = node.SumOccupancy().stream_count;
   if (stream_count > 0 || node.manager_count > 0) {
     return MakeError(ErrorCode::kTimeout, "it still has {} log streams and {} managers",
@@ -88,10 +95,8 @@ Result<> CheckUnneeded(const LeaderView& view, const NodeEntry& node) {
                        volume.record().name);
     }
   }
-  return CheckRedundancy(view);
+  return {};
 }
-
-}  // namespace
 
 Task<> RestartPreparer::SuperviseMark() {
   while (true) {

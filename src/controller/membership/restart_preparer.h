@@ -7,6 +7,9 @@
 
 namespace spindown {
 
+// Fails with the cause while `node` has a stream, a manager or the last powered home of a volume.
+Result<> CheckNoDuties(const LeaderView& view, const NodeEntry& node);
+
 // Holds `node rolling-restart` to promise P3. A restart mark in the NodeRecord keeps new streams
 // off the node, and makes the policy empty its logs, move its managers and power other homes. The
 // mark lapses with the node's next boot. At most one node has it.

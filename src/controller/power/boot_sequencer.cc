@@ -16,6 +16,7 @@ constexpr int kPowerOnAttemptCount = 3;
 constexpr Duration kCommandRetryDelay = 1s;
 // A stream that is still on a failed node after this time cannot be re-logged without that node.
 constexpr Duration kRelogTimeout = 90s;
+constexpr Duration kPlanSettleTimeout = 3s;
 constexpr Duration kMaxEvidenceAge = 2s;
 // From this number of failed boots on, each one releases the server's slot for kSlotReleaseTime.
 constexpr uint32_t kSlotReleaseBootCount = 2;
@@ -167,6 +168,11 @@ void BootSequencer::SuperviseBoot(NodeEntry& node) {
   } else if (limits_.is_powering_off()) {
     if (boot.is_commanded) commands_.Spawn(ForceOff(node, "power emergency"));
   } else if (IsCapExcluding(node)) {
+    // The first plans after a power cut count some servers twice: as planned, and in GetPolicyCap.
+    if (!boot.is_commanded && environment_.GetTime() - boot.start_time < kPlanSettleTimeout &&
+        GetPolicyCap() != cluster_.observation().cap) {
+      return cluster_.changed().Set();
+    }
     commands_.Spawn(ForceOff(node, "boot aborted for the power cap"));
   }
 }
@@ -251,12 +257,16 @@ bool BootSequencer::IsFailedNodeNeeded(const NodeEntry& node) const {
 }
 
 bool BootSequencer::HasPriority(const NodeEntry& node) const {
-  return restarting_nodes_.contains(node.id()) || IsFirstResetUnderCap(node) ||
-         IsFailedNodeNeeded(node);
+  if (restarting_nodes_.contains(node.id())) return true;
+  return !node.record().is_in_maintenance &&
+         (IsFirstResetUnderCap(node) || IsFailedNodeNeeded(node));
 }
 
 bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
   if (node.is_running()) return false;
+  if (node.record().is_in_maintenance) {
+    return cluster_.IsPowered(node) || HasPriority(node);
+  }
   if (node.power_state() == NodePowerState::kBooting) {
     return !planner_.ShouldBePowered(node.id()) && !IsCapExcluding(node);
   }
@@ -267,6 +277,7 @@ bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
 
 // Only an emergency leaves streams on a node that is off.
 bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
+  if (node.record().is_in_maintenance) return false;
   return node.power_state() == NodePowerState::kOff && !cluster_.IsPowered(node) &&
          (planner_.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0);
 }
@@ -289,6 +300,7 @@ bool BootSequencer::IsBootAdmitted(const NodeEntry& node) const {
 
 // A failed server is powered off only if the cap is exceeded or delays a planned boot.
 bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
+  if (node.record().is_in_maintenance) return false;  // A firmware update may be running.
   if (!limits_.cap() || planner_.ShouldBePowered(node.id()) || HasPriority(node)) {
     return false;
   }
@@ -308,6 +320,7 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
         restarting_nodes_.contains(id)) {
       continue;
     }
+    if (node.record().is_in_maintenance) continue;
     if (ShouldBoot(node) || ShouldReset(node)) candidates.push_back(&node);
   }
   if (candidates.empty()) return nullptr;

@@ -282,7 +282,9 @@ std::string CapService::FindObstacle() const {
   if (!obstacle.empty()) return obstacle;
   for (const auto& [id, node] : cluster_.nodes()) {
     if (node.power_state() == NodePowerState::kFailed && cluster_.IsPowered(node)) {
-      return FormatNodeName(id) + " has failed, but may still run or hold needed data";
+      return FormatNodeName(id) +
+             " has failed, but may still run or hold needed data; if it has no power, run `node "
+             "start-maintenance`";
     }
   }
   return "the servers that the policy keeps powered exceed the cap";

@@ -120,6 +120,11 @@ bool ClusterState::IsPowered(const NodeEntry& node) const {
   if (node.record().is_removed) return node.record().is_removal_pending;
   if (node.power_state() == NodePowerState::kOn || node.lifecycle.pending_boot()) return true;
   const std::optional<BmcPowerState> state = node.GetBmcPowerState();
+  // The operator's declaration replaces a reading that the BMC cannot give.
+  if (node.record().is_in_maintenance && !node.is_running() &&
+      (node.is_bmc_silent || !node.observation.has_power_control())) {
+    return false;
+  }
   const bool is_outdated = state == BmcPowerState::kPoweringOff && node.is_bmc_silent;
   if (state && !is_outdated) return *state != BmcPowerState::kOff;
   if (node.record().commanded_boot_id > node.record().boot_id) return true;

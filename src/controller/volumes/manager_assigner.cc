@@ -85,6 +85,24 @@ bool ManagerAssigner::IsHandoverPremature(const VolumeEntry& volume,
              environment_.GetTime() - environment_.ToClockDuration(kRejoinHandoverDelay);
 }
 
+// The current manager keeps its spinning logs until the planned ones spin. A new one cannot.
+bool ManagerAssigner::WouldHandoverStallWrites(const VolumeEntry& volume) const {
+  const auto is_spinning = [&](DiskId disk) { return IsSpinning(cluster_.GetDiskState(disk)); };
+  const auto is_pair_ready = [&](const LogPair& pair) {
+    return std::ranges::all_of(pair, is_spinning);
+  };
+  const auto is_pair_starting = [&](const LogPair& pair) {
+    return planner_.ShouldSpin(pair[0]) && planner_.ShouldSpin(pair[1]);
+  };
+  const auto is_stream_ready = [&](const StreamRecord& stream) {
+    return !stream.end_index && is_pair_ready({stream.members[0].disk, stream.members[1].disk});
+  };
+  const std::vector<LogPair>& pairs = planner_.plan().volumes.at(volume.id()).log_pairs;
+  return cluster_.IsServing(volume) && std::ranges::none_of(pairs, is_pair_ready) &&
+         std::ranges::any_of(pairs, is_pair_starting) &&
+         std::ranges::any_of(volume.observation.state.streams, is_stream_ready);
+}
+
 size_t ManagerAssigner::CountRecoveries() const {
   return std::ranges::count_if(recent_assignments_, [&](const auto& entry) {
     if (environment_.GetTime() - entry.second.time >= kRecoverySlotTimeout) return false;
@@ -109,6 +127,7 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
     const bool is_cut_off = router.CountUnreachableDependencies(volume, volume.epoch.manager) >
                             router.CountUnreachableDependencies(volume, target_id);
     if (is_manager_healthy && !is_cut_off && IsHandoverPremature(volume, *target)) continue;
+    if (is_manager_healthy && !is_cut_off && WouldHandoverStallWrites(volume)) continue;
     has_deferred_assignments_ = true;
     const std::string_view failover_cause = is_manager_healthy && is_cut_off
                                                 ? "a link of the previous node is broken"

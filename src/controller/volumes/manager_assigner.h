@@ -49,6 +49,7 @@ class ManagerAssigner {
   std::string_view FindFailoverCause(const VolumeEntry& volume) const;
   std::string_view AdmitHandover(const VolumeEntry& volume, NodeId target);
   bool IsHandoverPremature(const VolumeEntry& volume, const NodeEntry& target) const;
+  bool WouldHandoverStallWrites(const VolumeEntry& volume) const;
   size_t CountRecoveries() const;
   std::vector<Assignment> SelectAssignments();
   Task<> CommitAssignments(std::vector<Assignment> assignments);

@@ -26,12 +26,16 @@ void RepairDelay::UpdateNodes(ClusterState& cluster) {
   const ControllerConfig& config = environment_.config().controller;
   for (auto& [id, node] : cluster.nodes()) {
     const auto outage = outages_.find(domains.GetDomain(id));
+    if (node.record().is_in_maintenance) maintenance_times_[id] = environment_.GetTime();
+    const bool is_exempt =
+        maintenance_times_.contains(id) && IsWithin(maintenance_times_[id], config.repair_delay);
     // A server that is off is marked as lost only after the delay.
     node.has_repair_delay_passed =
-        IsAbsent(node) && !((outage != outages_.end() &&
-                             IsWithin(outage->second.start_time, config.rack_repair_delay)) ||
-                            (!node.record().off_state.is_lost &&
-                             IsWithin(node.lifecycle.state_change_time(), config.repair_delay)));
+        IsAbsent(node) && !is_exempt &&
+        !((outage != outages_.end() &&
+           IsWithin(outage->second.start_time, config.rack_repair_delay)) ||
+          (!node.record().off_state.is_lost &&
+           IsWithin(node.lifecycle.state_change_time(), config.repair_delay)));
   }
 }
 

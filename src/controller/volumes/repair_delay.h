@@ -27,6 +27,7 @@ class RepairDelay {
 
   const LeaderEnvironment& environment_;
   std::map<FailureDomain, RackOutage> outages_;
+  std::map<NodeId, TimePoint> maintenance_times_;  // The delay starts again after a maintenance.
 };
 
 }  // namespace spindown

@@ -70,9 +70,11 @@ bool StreamReconciler::IsConverged() const {
 void StreamReconciler::SealObsoleteStreams() {
   bool has_healthy = false;
   bool has_healthy_directed = false;
+  bool has_spinning = false;
   size_t undirected_count = 0;
   for (const auto& appender : append_queue_.appenders()) {
     has_healthy |= IsHealthy(*appender);
+    has_spinning |= IsHealthy(*appender) && !IsAwaitingSpinUp(appender->stream());
     has_healthy_directed |= IsHealthy(*appender) && IsDirected(appender->stream()) &&
                             !IsAwaitingSpinUp(appender->stream());
     undirected_count += IsDirected(appender->stream()) ? 0 : 1;
@@ -80,11 +82,15 @@ void StreamReconciler::SealObsoleteStreams() {
   std::vector<Stream*> obsolete_streams;
   for (const auto& appender : append_queue_.appenders()) {
     Stream& stream = appender->stream();
+    // A stream that only has to drain takes writes until its successor spins.
+    const bool is_replaced =
+        has_spinning ||
+        (has_healthy && appender->GetHealth(volume_.clock().GetTime()) != StreamHealth::kReady);
     bool is_obsolete = ShouldSealAll() || appender->IsBroken() || stream.is_damaged ||
-                       stream.ViolatesRackConstraint() || (has_healthy && stream.NeedsEvacuation());
+                       stream.ViolatesRackConstraint() || (is_replaced && stream.NeedsEvacuation());
     if (!IsDirected(stream)) {
       is_obsolete |= undirected_count-- > kMaxUndirectedStreamCount || has_healthy_directed ||
-                     (has_healthy && !IsHealthy(*appender));
+                     (is_replaced && !IsHealthy(*appender));
     }
     if (is_obsolete) obsolete_streams.push_back(&stream);
   }

@@ -38,8 +38,84 @@ void TrackWait(const ClusterModel& model, const NodeModel& node, ExchangePlan& r
   model.TrackStartTime(is_awaited, result.waits[node.id].start_time);
 }
 
+// Lists the source and the targets of each copy that a repair or a drain needs.
+std::vector<std::vector<NodeId>> ListNeededCopies(const ClusterModel& model) {
+  std::vector<std::vector<NodeId>> copies;
+  const auto is_lasting = [&](DiskId id) {
+    const DiskModel& disk = model.GetDisk(id);
+    return disk.is_usable && !disk.is_retired && !model.nodes[id.node].is_evacuating;
+  };
+  for (const auto& [id, volume] : model.volumes) {
+    const uint32_t replica_count = volume.observation->record.replica_count;
+    for (const HomeGroup& group : volume.layout.groups) {
+      if (group.copy_targets.empty()) continue;
+      const std::optional<DiskId> source = model.FindServingDisk(group);
+      const bool is_optional =
+          std::ranges::count_if(group.readable_disks, is_lasting) >= replica_count &&
+          volume.observation->report.intact_home_count >= replica_count;
+      if (!source || is_optional) continue;
+      std::vector<NodeId>& nodes = copies.emplace_back(1, source->node);
+      for (const DiskId target : group.copy_targets) {
+        if (model.GetDisk(target).is_usable) nodes.push_back(target.node);
+      }
+    }
+  }
+  return copies;
+}
+
+bool AreRunning(const ClusterModel& model, const std::vector<NodeId>& nodes) {
+  return std::ranges::all_of(nodes, [&](NodeId id) { return model.nodes[id].is_running(); });
+}
+
+// Returns the copy that lacks the fewest servers, unless a slot already serves some copy.
+std::vector<NodeId> FindBlockedCopy(const ClusterModel& model) {
+  const auto count_boots = [&](const std::vector<NodeId>& nodes) {
+    return std::ranges::count_if(nodes, [&](NodeId id) { return !model.nodes[id].is_running(); });
+  };
+  const auto runs_for_copy = [&](NodeId id) {
+    return model.GetDemand(model.nodes[id]) == NodeDemand::kRepair;
+  };
+  std::vector<NodeId> blocked;
+  for (std::vector<NodeId>& nodes : ListNeededCopies(model)) {
+    if (AreRunning(model, nodes)) {
+      if (std::ranges::any_of(nodes, runs_for_copy)) return {};
+    } else if (blocked.empty() || count_boots(nodes) < count_boots(blocked)) {
+      blocked = std::move(nodes);
+    }
+  }
+  return blocked;
+}
+
+std::optional<CapExchange> SelectCopyExchange(const ClusterModel& model, std::vector<NodeId> nodes,
+                                              const ExchangePlan& result) {
+  if (nodes.empty() ||
+      model.IsWithin(result.copy_wait_start, kParameters.exchanges.min_copy_wait_time)) {
+    return std::nullopt;
+  }
+  const NodeId node =
+      *std::ranges::find_if(nodes, [&](NodeId id) { return !model.nodes[id].is_running(); });
+  CapExchange exchange{.node = node, .copy_nodes = std::move(nodes)};
+  if (model.IsWithin(result.copy_wait_start, kParameters.exchanges.max_copy_wait_time)) {
+    exchange.max_displaced_read_rate =
+        GetMaxDisplacedReadRate(model, model.nodes[node], result) / 2;
+  }
+  return exchange;
+}
+
+bool IsCopyExchangeFinished(const ClusterModel& model, const CapExchange& exchange) {
+  const auto is_served = [&](const std::vector<NodeId>& nodes) {
+    return exchange.rejoin_time
+               ? AreRunning(model, nodes) && std::ranges::count(nodes, exchange.node) > 0
+               : nodes == exchange.copy_nodes;
+  };
+  return std::ranges::none_of(ListNeededCopies(model), is_served) ||
+         (exchange.rejoin_time &&
+          !model.IsWithin(exchange.rejoin_time, kParameters.exchanges.max_copy_time));
+}
+
 bool IsFinished(const ClusterModel& model, const CapExchange& exchange,
                 const NodeDemands& wait_demands) {
+  if (!exchange.copy_nodes.empty()) return IsCopyExchangeFinished(model, exchange);
   const NodeModel& node = model.nodes[exchange.node];
   const NodeDemand demand = std::max(model.GetDemand(node), wait_demands[node.id]);
   if (!exchange.rejoin_time) return !node.is_usable || demand < NodeDemand::kUrgentReclaim;
@@ -116,16 +192,28 @@ ExchangePlan PlanCapExchange(const ClusterModel& model) {
   model.TrackStartTime(model.cap && !(exchange && exchange->rejoin_time), result.credit_start);
   if (!model.cap || model.cap->is_soft) {
     exchange.reset();
+    result.copy_wait_start.reset();
     return result;
   }
+  std::vector<NodeId> blocked_copy = FindBlockedCopy(model);
+  const bool is_copying = exchange && exchange->rejoin_time && !exchange->copy_nodes.empty();
+  model.TrackStartTime(!blocked_copy.empty() && !is_copying, result.copy_wait_start);
   if (exchange) {
-    if (!exchange->rejoin_time && model.nodes[exchange->node].is_running()) {
+    if (!exchange->rejoin_time && model.nodes[exchange->node].is_running() &&
+        AreRunning(model, exchange->copy_nodes)) {
       exchange->rejoin_time = model.time;
     }
     if (!IsFinished(model, *exchange, result.demands)) return result;
   }
   // A further drain would delay a shed.
   exchange = result.excess_start ? std::nullopt : SelectExchange(model, result);
+  // A read whose exchange would stall too many others must not block a repair forever.
+  const bool is_copy_overdue =
+      !model.IsWithin(result.copy_wait_start, kParameters.exchanges.max_copy_wait_time) &&
+      result.was_read_exchange_refused;
+  if (result.copy_wait_start && !result.excess_start && (!exchange || is_copy_overdue)) {
+    exchange = SelectCopyExchange(model, std::move(blocked_copy), result);
+  }
   return result;
 }
 

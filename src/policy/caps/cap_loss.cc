@@ -40,7 +40,7 @@ CapLossEstimator::CapLossEstimator(const ClusterModel& model, CapResult& result)
 CapLoss CapLossEstimator::GetLoss(const NodeModel& node) const {
   const CapLoss home_loss = GetHomeLoss(node);
   const bool is_starved =
-      model_.decisions.exchange.current && model_.decisions.exchange.current->node == node.id;
+      model_.decisions.exchange.current && model_.decisions.exchange.current->NeedsNode(node.id);
   return std::max(
       {home_loss, GetLogLoss(node, home_loss), is_starved ? kStarvedRequest : kNothing});
 }
@@ -84,7 +84,7 @@ CapLoss CapLossEstimator::GetHomeLoss(const NodeModel& node) const {
     read_rate += group->share * volume->home_read_rate.per_second();
   }
   const std::optional<CapExchange>& exchange = model_.decisions.exchange.current;
-  return loss == kBusyVolume && exchange && exchange->node != node.id &&
+  return loss == kBusyVolume && exchange && !exchange->NeedsNode(node.id) &&
                  read_rate > exchange->max_displaced_read_rate
              ? kHotVolume
              : loss;

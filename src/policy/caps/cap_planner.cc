@@ -20,7 +20,7 @@ struct PowerUse {
 };
 
 double EstimatePoweredWatts(const ClusterModel& model, const NodeModel& node) {
-  if (!node.is_running_or_draining() || node.is_restart_pending) {
+  if (!node.is_running_or_draining() || node.is_avoided) {
     return GetBootPeakWatts(model.config.node, node.GetMaxPowerCosts(), node.disks.size());
   }
   return GetPeakWatts(model.config.node, node.GetMaxPowerCosts(), node.disks.size());

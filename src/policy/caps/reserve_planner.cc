@@ -62,6 +62,15 @@ bool NeedsSwappableNode(const ClusterModel& model) {
          model.CountFilledLogs(kParameters.reserve.min_cap_endurance) > disk_count;
 }
 
+// A large cluster nearly always has a repair, or a read of a server that is off, during a shed.
+size_t CountSpareSlots(const ClusterModel& model) {
+  constexpr size_t kMinNodeCount = 100;
+  constexpr size_t kNodesPerFurtherSlot = 300;
+  const size_t node_count = std::ranges::count_if(model.nodes, &NodeModel::is_member);
+  if (model.config.policy.shed_reserve_percent == 0 || node_count < kMinNodeCount) return 0;
+  return 2 + (node_count / kNodesPerFurtherSlot);
+}
+
 void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, ReservePlan& result) {
   result.burst_starts = model.decisions.reserve.burst_starts;
   const TimePoint overdue_start = model.time - GetMaxBurstTime(model);
@@ -104,7 +113,8 @@ void FillReserve(const ClusterModel& model, const NodeTable<bool>& can_shed, Res
   sheddable_count -= std::max<size_t>(
       burst_count,
       DivideRoundingUp(permanent_count, kParameters.reserve.candidates_per_uncounted_node));
-  const size_t swappable_count = NeedsSwappableNode(model) ? 1 : 0;
+  const size_t swappable_count =
+      std::max<size_t>(NeedsSwappableNode(model) ? 1 : 0, CountSpareSlots(model));
   for (const NodeModel* node : ListUnneededNodes(model, can_shed)) {
     // A running node is released only once its replacement has booted.
     const size_t margin = swappable_count + (node->is_running() ? booting_count : 0);

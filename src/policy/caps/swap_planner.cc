@@ -79,8 +79,9 @@ SwapPlan PlanSwappableNodes(const ClusterModel& model) {
   SwapPlan result;
   result.are_logs_filling = !model.cap->is_soft && NeedsCatchUps(model);
   result.needs_swappable_node =
-      !model.cap->is_soft && (model.decisions.swaps.needs_swappable_node ||
-                              result.are_logs_filling || ExpectsReadsOfOffNodes(model));
+      !model.cap->is_soft &&
+      (model.decisions.swaps.needs_swappable_node || result.are_logs_filling ||
+       ExpectsReadsOfOffNodes(model) || model.decisions.exchange.copy_wait_start);
   result.keeps_log_hosts =
       model.SumLogPressure(&NodeModel::is_running).total_fill >
       kParameters.caps.max_fill_without_swaps * model.SumLogPressure(is_serving).log_count;

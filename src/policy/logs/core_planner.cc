@@ -128,7 +128,7 @@ void SelectCoreNodes(const ClusterModel& model, CoreSelection& result) {
   const bool has_core = std::ranges::any_of(model.decisions.core.is_core, std::identity());
   NodeTable<bool> was_core;
   for (const NodeModel& node : model.nodes) {
-    const bool is_eligible = node.is_usable && !node.is_evacuating && !node.is_restart_pending;
+    const bool is_eligible = node.is_usable && !node.is_evacuating && !node.is_avoided;
     // A new controller infers the core from the managers.
     was_core[node.id] = is_eligible && (has_core ? model.IsCore(node) : node.manager_count > 0);
     if (!is_eligible) continue;

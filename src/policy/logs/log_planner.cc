@@ -198,8 +198,11 @@ void UpdateMembers(const ClusterModel& model, std::vector<DiskId>& members, Sele
                                            ? FindBestDisk(model, others, selection)
                                            : std::nullopt;
     const bool is_surplus = ContainsPair(model, others) && !model.CanHostLog(model.GetDisk(worst));
-    if (is_surplus ||
-        (best && get_cost(*best) + kParameters.logs.replacement_margin < get_cost(worst))) {
+    // The only pair stays until further members have spun up.
+    const bool awaits_spare = !ContainsPair(model, others) && ContainsPair(model, members) &&
+                              FindBestDisk(model, members, selection);
+    if (is_surplus || (best && !awaits_spare &&
+                       get_cost(*best) + kParameters.logs.replacement_margin < get_cost(worst))) {
       members = std::move(others);
     }
   }
@@ -230,7 +233,16 @@ std::vector<LogPair> BuildPairs(const ClusterModel& model, const std::vector<Dis
     add_pair(1, 2);
     add_pair(0, 2);
   }
-  if (disks.size() == kGroupSize) add_pair(2, 3);
+  if (disks.size() != kGroupSize) return pairs;
+  add_pair(2, 3);
+  // A rack with a member in both pairs needs a third pair without it.
+  for (const size_t first : {0, 1}) {
+    for (const size_t second : {2, 3}) {
+      if (!model.CanFormLogPair(disks[first].node, disks[second].node)) {
+        add_pair(first ^ 1U, second ^ 1U);
+      }
+    }
+  }
   return pairs;
 }
 

@@ -57,8 +57,10 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
                       is_overloaded ? EnergyCause::kReadLoad : state.cause, use);
     }
     if (volume.volume_class() == VolumeClass::kLatency) use.has_latency_home = true;
-    has_home = true;
-    has_spinning_home = has_spinning_home || is_spinning;
+    if (!model.nodes[id.node].is_avoided) {
+      has_home = true;
+      has_spinning_home = has_spinning_home || is_spinning;
+    }
     if (model.GetState(volume).should_reclaim_eagerly) use.should_reclaim_eagerly = true;
     if (model.GetState(volume).is_commanded && !model.IsAwake(volume)) use.has_sleep_command = true;
   }

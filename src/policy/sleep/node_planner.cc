@@ -121,7 +121,8 @@ HomeDemands PlanNodeDemands(const ClusterModel& model) {
   for (const NodeModel& node : model.nodes) {
     result.nodes[node.id].is_permanent = !powers_off || !node.can_power_off;
     const bool is_new = node.is_running() && node.age < kParameters.nodes.initial_power_time;
-    if (result.nodes[node.id].is_permanent || is_new || node.is_restart_pending) {
+    if (result.nodes[node.id].is_permanent || is_new || node.is_avoided ||
+        (model.has_broken_links && node.manager_count > 0)) {
       result.demands.Raise(node.id, NodeDemand::kReserve);
     }
   }
