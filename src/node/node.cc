@@ -33,6 +33,8 @@ uint64_t GetMaxBreakEvenSize(const DiskArray& disks) {
   return size;
 }
 
+constexpr Duration kRecordCheckInterval = 5min;
+
 enum class BootEnd : uint8_t { kPoweredOff, kDiskRecovered };
 
 // The components of a registered node. They serve from construction to destruction.
@@ -98,6 +100,7 @@ class NodeServices {
     if (replicator_) tasks_.Spawn(ReplicateNodeRecord());
     tasks_.Spawn(WatchDisks());
     tasks_.Spawn(EndBootForRecoveredDisk());
+    tasks_.Spawn(MonitorOwnRecord());
     tasks_.Spawn(heartbeats_.SendHeartbeats());
   }
 
@@ -233,6 +236,24 @@ class NodeServices {
     co_return co_await replicator_->ReplicateVolumeState(volume, peer);
   }
 
+  // `node` is the NodeRecord or the NodeView of this node.
+  bool EndIfSuperseded(const auto& node) {
+    if (!node.is_removed && node.boot_id <= boot_id_) return false;
+    outcome_.SetValue(MakeError(ErrorCode::kPermissionDenied, "node {} was {}",
+                                FormatNodeName(node_),
+                                node.is_removed ? "removed" : "started again by another process"));
+    return true;
+  }
+
+  // The leader never learns of a process that registers, and ends before its first heartbeat.
+  Task<> MonitorOwnRecord() {
+    while (true) {
+      co_await options_.runtime.model_clock.SleepFor(kRecordCheckInterval);
+      const auto stored = co_await GetRecord<NodeRecord>(options_.metadata, node_);
+      if (stored && EndIfSuperseded(stored->record)) co_return;
+    }
+  }
+
   void ApplyResponse(const HeartbeatResponse& response) {
     if (!response.refusal.empty()) {
       return outcome_.SetValue(MakeError(ErrorCode::kPermissionDenied, "{}", response.refusal));
@@ -244,10 +265,7 @@ class NodeServices {
           options_.config.node.garbage_collection_interval));
     }
     for (const NodeView& view : response.changed_nodes) {
-      if (view.id != node_ || (!view.is_removed && view.boot_id <= boot_id_)) continue;
-      return outcome_.SetValue(
-          MakeError(ErrorCode::kPermissionDenied, "node {} was {}", FormatNodeName(node_),
-                    view.is_removed ? "removed" : "started again by another process"));
+      if (view.id == node_ && EndIfSuperseded(view)) return;
     }
     if (!response.changed_nodes.empty()) managers_->UpdateNodeViews(response.changed_nodes);
     if (!response.directive) return;

@@ -341,6 +341,15 @@ TEST_F(NodeTest, StopsWhenAnotherProcessHasTakenItsId) {
   EXPECT_THAT(GetRefusal(), HasSubstr("another process"));
 }
 
+TEST_F(NodeTest, StopsWhenAProcessUnknownToTheLeaderHasTakenItsId) {
+  StartNode();
+  NodeRecord record = GetNodeRecord();
+  ++record.boot_id;
+  PutRecord(record.id, record);
+  world_.RunFor(6min);
+  EXPECT_THAT(GetRefusal(), HasSubstr("another process"));
+}
+
 TEST_F(NodeTest, GarbageCollectionKeepsStreamsNewerThanTheStateAndWakesNoDisk) {
   PutRecord(kVolume, VolumeRecord{.id = kVolume});
   controller_->response.directive = {.disks = {{1s}, {1s}}};
