@@ -26,6 +26,7 @@ Config DrawConfig(Random& random) {
   config.node.shutdown_time = DrawChoice<Duration>(random, {100ms, 7s});
   config.node.garbage_collection_interval = DrawChoice<Duration>(random, {10s, 10min});
   config.controller.repair_delay = DrawChoice<Duration>(random, {5s, 1min, 5min});
+  config.controller.rack_repair_delay = 2 * config.controller.repair_delay;
   config.controller.off_check_interval = DrawChoice<Duration>(random, {30s, 10min});
   config.manager = {
       .request_timeout = DrawChoice<Duration>(random, {20s, 10min, 10min}),

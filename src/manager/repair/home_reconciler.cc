@@ -24,10 +24,15 @@ size_t CountReadableCopies(const Run& run) {
 }
 
 // A leaving home is no copy: its drop may already be stored by a commit with an unknown outcome.
-size_t CountTrustedCopies(const Run& run) {
-  return CountCopies(run.homes(), [](const Home& home) {
-    return home.is_readable && !home.is_leaving && !home.is_damaged && !home.status->HasFailed() &&
-           (home.watermark == Version{} || home.verified_boot_id >= home.status->unplanned_boot_id);
+bool IsTrusted(const Home& home) {
+  return home.is_readable && !home.is_leaving && !home.is_damaged && !home.status->HasFailed() &&
+         (home.watermark == Version{} || home.verified_boot_id >= home.status->unplanned_boot_id);
+}
+
+bool HasTrustedHomes(const Run& run, std::span<const DiskId> disks) {
+  return std::ranges::all_of(disks, [&](DiskId disk) {
+    const Home* const home = run.FindReadableHome(disk);
+    return home != nullptr && IsTrusted(*home);
   });
 }
 
@@ -94,7 +99,11 @@ void HomeReconciler::NormalizeHomes(size_t run_index) {
   RemoveHomes(run, [&](const Home& home) {
     if (home.bypassed_watermark && run.FindReplacement(home) == nullptr) return true;
     if (home.replacement && runs_.IsDesired(run_index, home)) return false;
-    return !home.is_readable && CountTrustedCopies(run) >= disks.size() &&
+    // Together these are a copy, and possibly the only one in a second rack.
+    if (home.bypassed_watermark || run.HoldsTruncatedWrites(home)) {
+      return HasTrustedHomes(run, disks);
+    }
+    return !home.is_readable && CountCopies(run.homes(), IsTrusted) >= disks.size() &&
            !IsNeededForTwoRacks(run_index, home);
   });
   run.SortHomes(disks);

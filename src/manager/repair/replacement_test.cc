@@ -130,6 +130,17 @@ TEST_F(ReplacementTest, FailedReplacementStaysUntilItsSuccessorIsComplete) {
   ExpectChanges();
 }
 
+TEST_F(ReplacementTest, MigrationOfTheReadableHomeKeepsTheBypassedOne) {
+  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+  KillNode(7);
+  record_.runs[0].disks[0] = {6, 0};
+  StoreRecord();
+  GetView(6).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return IsReadable(6); }));
+  world_.RunFor(10s);
+  EXPECT_TRUE(FindHome(2));
+}
+
 TEST_F(ReplacementTest, SmallBacklogLeavesTheLostHomeReadable) {
   SetSecondHome(7);
   WriteChanges();
