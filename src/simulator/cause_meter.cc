@@ -19,8 +19,9 @@ bool IsNodeRunning(const Leader* leader, const SimulatedServer& server) {
 
 CauseMeter::CauseMeter(SimulatedCluster& cluster)
     : cluster_(cluster), update_time_(cluster.world().clock().GetTime()) {
-  for (SimulatedServer& server : cluster.servers())
+  for (SimulatedServer& server : cluster.servers()) {
     readings_.push_back(server.power().GetReading());
+  }
   tasks_.Spawn(UpdatePeriodically());
 }
 

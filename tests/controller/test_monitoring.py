@@ -38,6 +38,7 @@ def test_metrics_pass_promtool_and_cover_the_alert_rules(cluster, tmp_path):
     (tmp_path / "metrics").write_text(metrics)
     run_program("sh", "-c", 'promtool check metrics < "$0"', tmp_path / "metrics")
     used_names = set(re.findall(r"spindown_\w+", (RULES_DIRECTORY / "alerts.yml").read_text()))
+    used_names.remove("spindown_certificate_expiry_timestamp_seconds")  # It needs TLS.
     assert used_names <= set(re.findall(r"^spindown_\w+", metrics, re.MULTILINE))
 
 

@@ -67,8 +67,9 @@ std::string DescribeRepair(const LeaderView& view, const VolumeEntry& volume,
     return fmt::format("waits for {}{}", FormatNodeName(node->id()),
                        is_capped ? ", which the power cap keeps off" : " to boot");
   }
-  if (status.repair_bytes > 0)
+  if (status.repair_bytes > 0) {
     return fmt::format("has {} to copy", FormatSize(status.repair_bytes));
+  }
   const std::string wait = DescribeUnreplacedDisk(view, volume.record());
   return wait.empty() ? "waits for the manager to verify copies or to log records again" : wait;
 }

@@ -38,6 +38,18 @@ StallDecision ToStallDecision(bool is_within_budget) {
   return is_within_budget ? StallDecision::kWithinBudget : StallDecision::kOverBudget;
 }
 
+using CandidateIndexes = absl::flat_hash_map<const DiskModel*, size_t>;
+
+void AddSlotCandidates(const ClusterModel& model, const CandidateIndexes& indexes,
+                       std::span<const StallRisk> risks, std::vector<SleepCandidate>& candidates) {
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
+      if (!disk.power.slot || !indexes.contains(&disk)) continue;
+      AddSlotCandidate(disk, indexes.at(&disk), risks, candidates);
+    }
+  }
+}
+
 }  // namespace
 
 bool HasServingDisk(const ClusterModel& model, const VolumeStates& states,
@@ -54,7 +66,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
   std::vector<StallRisk> risks;
   std::vector<SleepCandidate> candidates;
   DiskTable<double> first_read_rates;
-  absl::flat_hash_map<const DiskModel*, size_t> disk_candidates;
+  CandidateIndexes disk_candidates;
   std::vector<std::pair<const VolumeModel*, size_t>> archive_candidates;
   for (const VolumeModel* volume : idle_volumes) {
     const size_t risk_index = risks.size();
@@ -83,16 +95,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
          .exposures = {{risk_index}}});
   }
 
-  std::vector<std::pair<DiskId, size_t>> slot_candidates;
-  for (const NodeModel& node : model.nodes) {
-    for (const DiskModel& disk : node.disks) {
-      states.disks[disk.id].needs_slot_power = false;
-      if (!disk.power.slot || !disk_candidates.contains(&disk)) continue;
-      const auto index = AddSlotCandidate(disk, disk_candidates.at(&disk), risks, candidates);
-      if (index) slot_candidates.emplace_back(disk.id, *index);
-    }
-  }
-
+  AddSlotCandidates(model, disk_candidates, risks, candidates);
   const std::vector<bool> is_selected =
       model.stall_budget.SelectSleepers(risks, candidates,
                                         model.surges.EstimateRisk(model.disk_costs.max_spin_up_time,
@@ -100,20 +103,21 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
       const auto entry = disk_candidates.find(&disk);
+      VolumeStates::Disk& state = states.disks[disk.id];
+      state.stall_decision = StallDecision::kNone;
+      state.needs_slot_power = false;
+      if (entry == disk_candidates.end()) continue;
       const bool is_cold = model.stall_budget.IsTargetUnreachable() &&
                            first_read_rates[disk.id] * ToSeconds(24h) <
                                kParameters.cold_sleep.max_first_reads_per_day;
-      states.disks[disk.id].stall_decision =
-          entry == disk_candidates.end() ? StallDecision::kNone
-                                         : ToStallDecision(is_selected[entry->second] || is_cold);
+      state.stall_decision = ToStallDecision(is_selected[entry->second] || is_cold);
+      const std::optional<size_t> power_off = candidates[entry->second].successor;
+      state.needs_slot_power = power_off && !is_selected[*power_off] && !is_cold;
     }
   }
   for (const VolumeModel* volume : idle_volumes) {
     states.volumes[volume->id].stall_decision =
         ToStallDecision(!IsKeptAwake(model, states, *volume));
-  }
-  for (const auto [disk, index] : slot_candidates) {
-    states.disks[disk].needs_slot_power = !is_selected[index];
   }
   for (const auto [archive, index] : archive_candidates) {
     states.volumes[archive->id].stall_decision = ToStallDecision(is_selected[index]);

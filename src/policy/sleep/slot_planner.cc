@@ -22,15 +22,14 @@ double GetStandbyStallShare(const PowerCosts& power, const StallRisk& risk) {
 
 }  // namespace
 
-std::optional<size_t> AddSlotCandidate(const DiskModel& disk, size_t index,
-                                       std::span<const StallRisk> risks,
-                                       std::vector<SleepCandidate>& candidates) {
+void AddSlotCandidate(const DiskModel& disk, size_t index, std::span<const StallRisk> risks,
+                      std::vector<SleepCandidate>& candidates) {
   SleepCandidate power_off = {.saved_watts = GetSlotSavingWatts(disk.power), .is_successor = true};
-  if (power_off.saved_watts <= 0) return std::nullopt;
+  if (power_off.saved_watts <= 0) return;
   SleepCandidate& standby = candidates[index];
   if (disk.report.is_slot_off) {
     standby.saved_watts += power_off.saved_watts;
-    return std::nullopt;
+    return;
   }
   for (auto& [risk_index, share] : standby.exposures) {
     const double standby_share = share * GetStandbyStallShare(disk.power, risks[risk_index]);
@@ -39,7 +38,6 @@ std::optional<size_t> AddSlotCandidate(const DiskModel& disk, size_t index,
   }
   standby.successor = candidates.size();
   candidates.push_back(std::move(power_off));
-  return candidates.size() - 1;
 }
 
 bool ShouldPowerOffSlot(const ClusterModel& model, const DiskModel& disk) {

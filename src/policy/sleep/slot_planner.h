@@ -2,7 +2,6 @@
 
 // Chooses between standby and a power-off for disks whose enclosure can switch their slots.
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -11,11 +10,10 @@
 namespace spindown {
 
 // `candidates[index]` is the standby of `disk`, with the stalls of the slowest wake-up. Moves the
-// stalls that only a power-off causes to a new candidate, and returns its index. Returns nullopt if
-// there is no choice: the slot cannot be switched, or is off and reaches standby only by a spin-up.
-std::optional<size_t> AddSlotCandidate(const DiskModel& disk, size_t index,
-                                       std::span<const StallRisk> risks,
-                                       std::vector<SleepCandidate>& candidates);
+// stalls that only a power-off causes to a new successor. Does nothing if there is no choice: the
+// slot cannot be switched, or is off and reaches standby only by a spin-up.
+void AddSlotCandidate(const DiskModel& disk, size_t index, std::span<const StallRisk> risks,
+                      std::vector<SleepCandidate>& candidates);
 
 // True if the slot of `disk` should be off whenever the disk does not spin.
 bool ShouldPowerOffSlot(const ClusterModel& model, const DiskModel& disk);

@@ -16,7 +16,7 @@ std::vector<bool> SelectSteps(const StallRisk& risk, uint64_t reads_per_second) 
   DiskModel disk;
   disk.power = {.standby_watts = 2, .spin_up_time = 10s, .slot = SlotCosts{0.1, 20s}};
   std::vector<SleepCandidate> candidates = {{.saved_watts = 2.6, .exposures = {{0, 1}}}};
-  EXPECT_EQ(AddSlotCandidate(disk, 0, {&risk, 1}, candidates), 1);
+  AddSlotCandidate(disk, 0, {&risk, 1}, candidates);
   return budget.SelectSleepers({&risk, 1}, candidates);
 }
 

@@ -158,8 +158,9 @@ WindowSummary LatencyRecorder::SummarizeWindows(Disturbance disturbance) const {
     const bool is_too_small = std::min(read_count, remaining_read_count) < kMinWindowReadCount;
     if (is_too_small && remaining_read_count > 0) continue;
     ++summary.window_count;
-    if (MissesTarget(slow_read_count, read_count))
+    if (MissesTarget(slow_read_count, read_count)) {
       summary.violated_windows.emplace_back(start, end);
+    }
     read_count = slow_read_count = 0;
   }
   return summary;
