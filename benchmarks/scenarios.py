@@ -37,7 +37,7 @@ class Scenario:
 
 
 def format_size(size: int) -> str:
-    return f"{size // MIB} MiB" if size >= MIB else f"{size // KIB} KiB"
+    return f"{size // MIB} MiB" if size >= MIB else f"{size / KIB:g} KiB"
 
 
 RANDOM_LOADS = [Load(write_share, depth) for write_share in (0, 1) for depth in (1, 32)]

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/block_pool.h"
+
 namespace spindown {
 
 BufferPtr Buffer::Allocate(size_t size) {
@@ -19,8 +21,19 @@ BufferPtr Buffer::Allocate(size_t size) {
   return buffer;
 }
 
+BufferPtr Buffer::AllocatePooled(size_t size) {
+  auto* const buffer = ::new (::operator new(sizeof(Buffer))) Buffer(size);
+  buffer->is_pooled_ = true;
+  buffer->bytes_ = AllocatePooledBlock(size);
+  return buffer;
+}
+
 void Buffer::Free(Buffer* buffer) {
-  if (buffer->size_ >= kMinAlignedSize) ::operator delete(buffer->bytes_ - buffer->padding_size_);
+  if (buffer->is_pooled_) {
+    FreePooledBlock(buffer->bytes_, buffer->size_);
+  } else if (buffer->size_ >= kMinAlignedSize) {
+    ::operator delete(buffer->bytes_ - buffer->padding_size_);
+  }
   ::operator delete(buffer);
 }
 

@@ -27,6 +27,8 @@ class alignas(16) Buffer {
 
   // The contents are uninitialized. Do not modify a range after a Payload refers to it.
   static boost::intrusive_ptr<Buffer> Allocate(size_t size);
+  // Likewise, from base/block_pool.h.
+  static boost::intrusive_ptr<Buffer> AllocatePooled(size_t size);
   // The memory that Allocate takes, with an allocator that rounds to three significant bits.
   static constexpr uint64_t GetMemorySize(uint64_t size) {
     const uint64_t mask = (std::bit_floor(size | 64U) / 4) - 1;
@@ -51,7 +53,8 @@ class alignas(16) Buffer {
   // NOLINTEND(readability-identifier-naming)
 
   uint32_t reference_count_ = 0;
-  uint32_t padding_size_ = 0;  // Before `bytes_`, in their allocation.
+  bool is_pooled_ = false;
+  uint16_t padding_size_ = 0;  // Before `bytes_`, in their allocation.
   char* bytes_;
   size_t size_;
   std::optional<uint32_t> cached_crc32c_;

@@ -50,7 +50,7 @@ void BlockCache::Insert(OwnerId owner, uint64_t offset, const Payload& data) {
     const Key key(owner, offset + position);
     const auto [entry, is_new] = blocks_.try_emplace(key);
     if (!entry->second.data.empty()) continue;
-    entry->second.data = CompactPayload(data.Slice(position, block_size_));
+    entry->second.data = CompactBlock(data.Slice(position, block_size_));
     if (!is_new) continue;
     (GetGhost(key) == GetFingerprint(key) ? main_queue_ : probation_queue_).push_back(key);
   }
@@ -69,7 +69,7 @@ void BlockCache::Update(OwnerId owner, uint64_t offset, const Payload& data) {
     old_data.AppendTo(updated, part.offset - start);
     PayloadCursor(data).Skip(part.offset - offset).AppendTo(updated, part.length);
     old_data.Skip(part.length).AppendTo(updated, block_size_ - updated.size());
-    cached = CompactPayload(std::move(updated));
+    cached = CompactBlock(std::move(updated));
   }
 }
 

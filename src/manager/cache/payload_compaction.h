@@ -21,4 +21,17 @@ inline Payload CompactPayload(Payload data) {
   return Payload::FromBuffer(std::move(buffer), 0, data.size());
 }
 
+// Likewise for a block of the cache. It is copied whenever it has bytes, into the block pool.
+inline Payload CompactBlock(Payload data) {
+  bool has_bytes = false;
+  for (const Segment& segment : data.segments()) {
+    if (segment.tag != 0) return data;
+    has_bytes |= segment.buffer != nullptr;
+  }
+  if (!has_bytes) return data;
+  BufferPtr buffer = Buffer::AllocatePooled(data.size());
+  data.CopyTo(buffer->bytes());
+  return Payload::FromBuffer(std::move(buffer), 0, data.size());
+}
+
 }  // namespace spindown::manager
