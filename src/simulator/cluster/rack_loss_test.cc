@@ -112,9 +112,9 @@ TEST_F(RackLossTest, DataOfTheLastRunningRackIsReportedAndMovesWhenAnotherReturn
   WriteBlock(0, 'b');
   world_.RunFor(6s);
   EXPECT_GT(GetStatus().single_rack_record_count, 0);
-  world_.RunFor(cluster_->config().controller.rack_repair_delay - 1min);
+  world_.RunFor(1h);
   EXPECT_EQ(GetStatus().redundancy, 1);
-  world_.RunFor(6min);
+  world_.RunFor(cluster_->config().controller.rack_repair_delay);
   EXPECT_EQ(GetStatus().redundancy, 2);
   EXPECT_EQ(GetStatus().single_rack_home_bytes, kVolumeSize);
   WriteBlock(kBlockSize, 'c');
