@@ -19,6 +19,7 @@
 #include "deployment/etcd_member.h"
 #include "deployment/etcd_monitor.h"
 #include "deployment/server_definition.h"
+#include "deployment/settings_follower.h"
 #include "gateway/nbd/nbd_server.h"
 #include "http/http_server.h"
 #include "metadata/feature_level.h"
@@ -162,6 +163,9 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
                          .should_take_over = options.should_take_over});
   DaemonTasks tasks(process.loop);
   process.MaintainCertificates(tasks, /*should_exit_on_expiry=*/false);
+  tasks.Spawn(FollowClusterSettings(*process.metadata, runtime.clock, process.config, [&] {
+    disks.array->SetTargetReadLatency(process.config.policy.target_latency);
+  }));
   tasks.SpawnMain(node->Run());
   SPINDOWN_RETURN_IF_ERROR(tasks.Run());
   spdlog::info("shutting down");
@@ -227,6 +231,7 @@ Result<> RunGatewayDaemon(const GatewayDaemonOptions& options) {
   DaemonTasks tasks(process.loop);
   process.MaintainCertificates(tasks, /*should_exit_on_expiry=*/false);
   tasks.SpawnMain(MonitorFeatureLevel(*process.metadata, process.environment->runtime().clock));
+  tasks.Spawn(FollowClusterSettings(*process.metadata, runtime.clock, process.config));
   tasks.Spawn(ServeNbd({runtime, *process.metadata, process.config, *listener, tls, name}));
   tasks.Spawn(SendGatewayHeartbeats(runtime, *process.metadata,
                                     {.nbd_address = process.advertised_address,

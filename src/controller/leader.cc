@@ -167,6 +167,10 @@ Future<Result<ShutdownOutcome>> Leader::Quiesce() {
   return StartStoreOperation(shutdown_.Quiesce());
 }
 
+Future<Result<>> Leader::ChangeSettings(SettingChanges changes) {
+  return StartStoreOperation(settings_.ApplyChanges(std::move(changes)));
+}
+
 Future<Result<>> Leader::SetPolicy(std::string name) {
   return StartStoreOperation(planner_.SetPolicy(std::move(name)));
 }
@@ -184,9 +188,19 @@ Future<Result<EnergyReport>> Leader::BuildEnergyReport(EnergyLedger::Day first,
 }
 
 Task<Result<>> Leader::Load() {
-  std::array steps = {feature_level_.Load(), events_.Load(),   cluster_.Load(), planner_.Load(),
-                      gateways_.Load(),      ledger_.Load(),   caps_.Load(),    volumes_.Load(),
-                      sleeps_.Load(),        shutdown_.Load(), history_.Load(), unlisted_.Load()};
+  std::array steps = {feature_level_.Load(),
+                      settings_.Load(),
+                      events_.Load(),
+                      cluster_.Load(),
+                      planner_.Load(environment_),
+                      gateways_.Load(),
+                      ledger_.Load(),
+                      caps_.Load(),
+                      volumes_.Load(),
+                      sleeps_.Load(),
+                      shutdown_.Load(),
+                      history_.Load(),
+                      unlisted_.Load()};
   for (Task<Result<>>& step : steps) {
     if (Result<> loaded = co_await step; !loaded) co_return loaded;
   }

@@ -22,6 +22,7 @@
 #include "controller/power/power_off_sequencer.h"
 #include "controller/power/shutdown_service.h"
 #include "controller/state/leader_view.h"
+#include "controller/state/settings_service.h"
 #include "controller/telemetry/energy_ledger.h"
 #include "controller/telemetry/timeline.h"
 #include "controller/volumes/connection_service.h"
@@ -112,6 +113,7 @@ class Leader {
   // Stops writes and seals every stream. Writes resume after a minute or in the next term.
   Future<Result<ShutdownOutcome>> Quiesce();
   Future<Result<>> SetPolicy(std::string name);
+  Future<Result<>> ChangeSettings(SettingChanges changes);
   // Sets ClusterObservation::should_reclaim_all for the rest of this term.
   void SetReclaimAll(bool should_reclaim_all);
 
@@ -129,6 +131,7 @@ class Leader {
   const LeaderStore& store() const { return store_; }
   const ClusterState& cluster() const { return cluster_; }
   const Planner& planner() const { return planner_; }
+  const SettingsService& settings() const { return settings_; }
   const PowerLimits& limits() const { return limits_; }
   const PowerMeter& meter() const { return meter_; }
   const CapService& caps() const { return caps_; }
@@ -166,6 +169,7 @@ class Leader {
   EventLog events_;
   ClusterState cluster_{environment_, store_, events_};
   Planner planner_;
+  SettingsService settings_{environment_, store_, events_, planner_};
   PowerLimits limits_;
   LeaderView view_{environment_, cluster_, planner_, limits_};
   NodeProber prober_{environment_.network(), store_.term()};

@@ -69,6 +69,7 @@ class DiskArray {
     owner_.node = node;
   }
   void SetFormat2Size(bool has_format2_size) { owner_.has_format2_size = has_format2_size; }
+  void SetTargetReadLatency(Duration latency) { options_.target_read_latency = latency; }
 
   const DiskOwner& owner() const { return owner_; }
   uint32_t GetDiskCount() const { return disks_.size(); }

@@ -18,7 +18,7 @@ struct IoSchedulerOptions {
   SpinController& spin;
   DiskHealth& health;
   ByteRange log_range;  // Where appends go.
-  Duration target_read_latency{};
+  const Duration& target_read_latency;
   // A command that is outstanding for this time fails the disk.
   Duration failure_timeout{};
 };

@@ -96,7 +96,9 @@ class IoSchedulerTest : public testing::Test {
   DiskHealth health_{world_.probes(), owner_, 0};
   SpinUpLimiter limiter_{1};
   SpinController spin_{{process_.runtime().model_clock, device_, health_, limiter_, 1h, [] {}}};
-  IoScheduler scheduler_{{process_.runtime(), device_, spin_, health_, kLogRange, 20ms, 1h}};
+  Duration target_read_latency_ = 20ms;
+  IoScheduler scheduler_{
+      {process_.runtime(), device_, spin_, health_, kLogRange, target_read_latency_, 1h}};
   std::vector<Future<Result<Payload>>> reads_;
 };
 

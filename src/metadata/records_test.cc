@@ -9,6 +9,7 @@
 #include "metadata/gateway_list_record.h"
 #include "metadata/power_records.h"
 #include "metadata/schema.h"
+#include "metadata/settings_record.h"
 
 namespace spindown {
 namespace {
@@ -163,6 +164,10 @@ TEST(RecordsTest, CertificateRecordsDecodeFromGoldenBytes) {
                                               "020a01611201621a0163");
   ExpectGoldenBytes<CertificateExpiryRecord>(
       "certificate-expiries/", {"a", WallTime(2ns), WallTime(3ns)}, "020a016110021803");
+}
+
+TEST(RecordsTest, SettingsRecordDecodesFromGoldenBytes) {
+  ExpectGoldenBytes<SettingsRecord>("settings", {{{"a", "b", true}}}, "020a080a01611201621801");
 }
 
 }  // namespace

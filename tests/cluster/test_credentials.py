@@ -39,6 +39,10 @@ def test_renewal_and_rotation_need_no_restart(deployment, tmp_path):
     deployment.start_etcd()
     deployment.start_services()
     wait_until(lambda: get_remaining_time() < timedelta(days=1), "status shows the expiry")
+    token = (deployment.credentials / "read-only.token").read_text().strip()
+    curl = ["curl", "--cacert", deployment.credentials / "ca-cert.pem", "--oauth2-bearer", token]
+    metrics = run_program(*curl, deployment.run_client("status")["leader_url"] + "/metrics").stdout
+    assert f'spindown_certificate_expiry_timestamp_seconds{{host="{HOSTS[1]}"}}' in metrics
 
     # The daemons do not read this copy.
     directory = shutil.copytree(deployment.credentials, tmp_path / "administrator")

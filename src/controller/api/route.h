@@ -46,6 +46,7 @@ struct Route {
 std::span<const Route> GetClusterRoutes();
 std::span<const Route> GetNodeRoutes();
 std::span<const Route> GetPowerRoutes();
+std::span<const Route> GetSettingsRoutes();
 std::span<const Route> GetStaticFileRoutes();
 std::span<const Route> GetUnlistedRoutes();
 std::span<const Route> GetVolumeRoutes();

@@ -26,7 +26,8 @@ Planner::Planner(Runtime& runtime, Config config, PolicyFactory make_policy, Lea
       events_(events),
       cluster_(cluster) {}
 
-Task<Result<>> Planner::Load() {
+Task<Result<>> Planner::Load(const LeaderEnvironment& environment) {
+  config_ = environment.config();
   std::optional<PolicyRecord> stored;
   if (Result<> loaded = co_await store_.LoadSingleton(stored); !loaded) co_return loaded;
   const bool is_overridden = stored && stored->configured_name == configured_policy_name_;
@@ -63,6 +64,17 @@ Task<Result<>> Planner::SetPolicy(std::string name) {
   if (!saved) co_return ForwardError(saved);
   if (Result<> installed = co_await InstallPolicy(name); !installed) co_return installed;
   events_.RecordEvent("policy_changed", kClusterSubject, fmt::format("the policy is {}", name));
+  UpdatePlan();
+  cluster_.changed().Set();
+  co_return {};
+}
+
+Task<Result<>> Planner::SetConfig(Config config) {
+  const Semaphore::Permit permit = co_await policy_mutex_.Acquire();
+  co_await SaveHistory();
+  config.policy.name = policy_name();
+  config_ = std::move(config);
+  if (Result<> installed = co_await InstallPolicy(policy_name()); !installed) co_return installed;
   UpdatePlan();
   cluster_.changed().Set();
   co_return {};

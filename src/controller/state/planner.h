@@ -6,6 +6,7 @@
 #include <string>
 
 #include "controller/state/cluster_state.h"
+#include "controller/state/leader_environment.h"
 #include "policy/power_policy.h"
 
 namespace spindown {
@@ -19,12 +20,14 @@ class Planner {
           EventLog& events, ClusterState& cluster);
 
   // Requires a loaded ClusterState, and precedes every other call.
-  Task<Result<>> Load();
+  Task<Result<>> Load(const LeaderEnvironment& environment);
   // Replaces the plan, and resumes the callers of WaitUntil afterwards.
   void UpdatePlan();
   // Requests a plan, and evaluates `condition` after it and each later one. False on timeout.
   Task<bool> WaitUntil(std::function<bool()> condition, Duration timeout);
   Task<Result<>> SetPolicy(std::string name);
+  // Restarts the policy with `config`, except for its policy name.
+  Task<Result<>> SetConfig(Config config);
   Task<> SaveHistory();
 
   bool has_waiters() const { return !planned_.empty(); }
@@ -32,6 +35,7 @@ class Planner {
   // Returns a new instance without history, for planning a hypothetical cluster.
   std::unique_ptr<PowerPolicy> MakeScratchPolicy() const { return make_policy_(config_); }
   const std::string& policy_name() const { return config_.policy.name; }
+  bool is_policy_overridden() const { return policy_name() != configured_policy_name_; }
   const PowerPlan& plan() const { return *plan_; }
   // Both return null for a node or a volume that is newer than the plan.
   const NodePlan* FindNodePlan(NodeId node) const;
