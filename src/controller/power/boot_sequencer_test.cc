@@ -103,7 +103,7 @@ TEST_F(BootTest, BootIsCancelledIfAnotherServerFillsTheCapDuringItsCommit) {
   script.off_nodes = {5, 6};
   world.RunFor(20s);
   ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 9}})));
-  metadata.SetFaults({.unknown_outcome_probability = 1});
+  metadata.SetFaults({.should_drop_commit_responses = true});
   script.off_nodes = {6};
   GetServer(7).has_failed_disk = true;  // Triggers a plan while the term is still confirmed.
   ASSERT_TRUE(world.RunUntil(

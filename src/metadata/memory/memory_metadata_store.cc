@@ -69,6 +69,7 @@ void MemoryMetadataServer::ReplaceContents(Contents contents) {
 MemoryMetadataServer::Treatment MemoryMetadataServer::DrawTreatment(bool is_commit) {
   Treatment treatment{.latency = (is_commit ? kCommitLatency : kReadLatency) +
                                  Duration(random_.DrawBelow(faults_.max_extra_latency.count()))};
+  treatment.should_respond = !is_commit || !faults_.should_drop_commit_responses;
   if (!is_commit || !random_.DrawBernoulli(faults_.unknown_outcome_probability)) return treatment;
 
   world_.probes().RecordHit("metadata.unknown_outcome");

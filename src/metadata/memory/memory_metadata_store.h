@@ -17,6 +17,8 @@ struct MetadataFaults {
   double unknown_outcome_probability = 0;
   // Each operation is delayed by a random time up to this.
   Duration max_extra_latency{};
+  // Every commit is applied at once, and fails with kTimeout.
+  bool should_drop_commit_responses = false;
 };
 
 // The simulator's counterpart of an etcd cluster. Its contents are durable. It is a host of the
