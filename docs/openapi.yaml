@@ -169,6 +169,31 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Policy"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/settings:
+    get:
+      operationId: getSettings
+      summary: The leader's settings, except those that may differ between hosts.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Settings"}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeSettings
+      summary: Override online settings. null removes an override.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, additionalProperties: {type: [string, "null"]}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Settings"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster/quiesce:
     post:
       operationId: quiesceCluster
@@ -812,6 +837,22 @@ components:
               severity: {type: string, enum: [critical, warning]}
               summary: {type: string}
               details: {type: array, items: {type: string}}
+    Settings:
+      type: object
+      additionalProperties: false
+      required: [settings]
+      properties:
+        settings:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [key, value, is_override, is_online]
+            properties:
+              key: {type: string}
+              value: {type: string}
+              is_override: {type: boolean}
+              is_online: {type: boolean}
     Status:
       type: object
       additionalProperties: false

@@ -16,6 +16,7 @@ SETUP_CALLS = [
     ("createVolume", {}, {"name": "share", "size_bytes": 2**26, "preallocate": True}),
     ("updateVolume", VOLUME, {"size_bytes": 2**27, "class": "archive"}),
     ("grantAccess", VOLUME, None),
+    ("changeSettings", {}, {"policy.target_percentile": "98"}),
     ("setPolicy", {}, {"name": "offload"}),
     ("sleepVolume", VOLUME, None),
     ("wakeVolume", VOLUME, None),
