@@ -38,7 +38,7 @@ Controller::Controller(ControllerOptions options)
   server_.RegisterCallback<ProbeLeaderRequest>([this](auto request, auto reply) {
     if (leader_ == nullptr) return reply.Send(MakeStandbyError());
     leader_->HandleProbe(request);
-    reply.Send(EmptyResponse{});
+    reply.Send(ProbeLeaderResponse{leader_->shutdown().EncodeUnsavedEmergency()});
   });
   server_.RegisterCallback<ReportLinksRequest>([this](const auto& request, auto reply) {
     reply.Send(leader() != nullptr ? leader()->HandleLinkReport(request) : MakeStandbyError());
@@ -62,7 +62,7 @@ Task<> Controller::StartLeader() {
   constexpr Duration kRetryDelay = 5s;
   for (;; co_await options_.runtime.clock.SleepFor(kRetryDelay)) {
     leader_ = std::make_unique<Leader>(options_, election_);
-    const Result<> started = co_await leader_->Start(start_time_);
+    const Result<> started = co_await leader_->Start(start_time_, election_.inherited_emergency());
     if (started) break;
     spdlog::error("cannot load the cluster's metadata: {}", started.error().message);
     leader_.reset();

@@ -58,15 +58,18 @@ Future<Result<T>> Leader::StartVolumeOperation(Task<Result<T>> operation) {
   return StartStoreOperation(RunInConfirmedHistory(history_, std::move(operation)));
 }
 
-Task<Result<>> Leader::Start(WallTime process_start_time) {
+Task<Result<>> Leader::Start(WallTime process_start_time, std::string inherited_emergency) {
   if (Result<> loaded = co_await Load(); !loaded) co_return loaded;
+  shutdown_.InheritEmergency(inherited_emergency);
   is_loaded_ = true;
   events_.RecordEvent(
       "leader_elected", kClusterSubject,
       fmt::format("{} leads term {}", environment_.network().GetLocalAddress(), store_.term()));
   tasks_.Spawn(off_nodes_.RunLoop());
   TaskScope collections;
-  collections.Spawn(failure_detector_.Start());
+  // After a power cut, a cap would give the slot of a slower server away, and exchange it later.
+  collections.Spawn(
+      failure_detector_.Start([this] { return limits_.cap() && !history_.is_confirmed(); }));
   collections.Spawn(meter_.CollectReadings(environment_.GetTime() + kRefreshTimeout));
   co_await collections.Join();
   meter_.StartPolling();
@@ -222,6 +225,7 @@ Task<> Leader::RunControlLoop() {
       planner_.UpdatePlan();
     }
     shutdown_.ApplyPlan();
+    host_shutdowns_.ApplyPlan();
     if (is_isolated) {
       boots_.ApplyPlan();
     } else {

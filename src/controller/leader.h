@@ -18,6 +18,7 @@
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
 #include "controller/power/cap_service.h"
+#include "controller/power/host_shutdown.h"
 #include "controller/power/power_meter.h"
 #include "controller/power/power_off_sequencer.h"
 #include "controller/power/shutdown_service.h"
@@ -62,7 +63,7 @@ class Leader {
 
   // Loads the metadata, waits for the nodes' first reports, and starts the control loop. Fails if
   // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
-  Task<Result<>> Start(WallTime process_start_time);
+  Task<Result<>> Start(WallTime process_start_time, std::string inherited_emergency);
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   void HandleProbe(const ProbeLeaderRequest& probe) {
     feature_level_.RecordStandby(probe.feature_level);
@@ -191,6 +192,7 @@ class Leader {
   ManagerAssigner assigner_{environment_, store_, events_, cluster_, planner_, limits_, links_};
   PowerOffSequencer power_offs_{environment_, cluster_, view_, prober_};
   BootSequencer boots_{environment_, store_, events_, cluster_, planner_, limits_, prober_, meter_};
+  HostShutdown host_shutdowns_{environment_, store_, events_, cluster_, prober_, meter_};
   RepairScheduler repairs_{environment_, store_, events_, cluster_, planner_, limits_};
   CapService caps_{environment_, store_, events_, cluster_, planner_, limits_, view_, meter_};
   ShutdownService shutdown_{environment_, store_,  events_, cluster_,

@@ -5,6 +5,7 @@
 
 #include "base/identifiers.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "runtime/task.h"
 
 namespace spindown {
@@ -34,15 +35,22 @@ struct BmcReading {
   bool has_watts = true;    // False if the power sensor is absent or has failed.
   bool has_joules = true;   // Only the BMC simulator has an energy counter.
   std::string system_uuid;  // As ParseSystemUuid returns it. Empty if the BMC reports none.
+
+  // False for a standard BMC, which knows nothing about the node process or its exit, and whose
+  // power state can lag a command by kMaxBmcStateDelay.
+  bool has_process_state() const { return !disks.empty(); }
 };
 
-// Reaches the BMCs of servers. Each call completes within a few seconds, and fails with
+inline constexpr Duration kMaxBmcStateDelay = 150s;
+
+// Reaches the BMCs of servers. Each call completes within a few minutes, and fails with
 // kUnavailable or kTimeout if the BMC does not answer.
 class BmcClient {
  public:
   virtual ~BmcClient() = default;
 
   virtual Task<Result<BmcReading>> GetReading(std::string bmc_url) = 0;
+  // Fails with kConflict while the BMC is busy, and with kInvalidArgument if it lacks `type`.
   virtual Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) = 0;
 };
 

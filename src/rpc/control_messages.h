@@ -245,10 +245,15 @@ struct RequestHeartbeatRequest {
   std::string leader_address;
 };
 
+struct ProbeLeaderResponse {
+  // An encoded EmergencyRecord that the store has not accepted yet. A successor continues it.
+  std::string unsaved_emergency;
+};
+
 // From a standby controller. Fails with kNotLeader on another standby.
 struct ProbeLeaderRequest {
   static constexpr Method kMethod = Method::kProbeLeader;
-  using Response = EmptyResponse;
+  using Response = ProbeLeaderResponse;
 
   uint32_t feature_level = 1;
   std::string api_url;

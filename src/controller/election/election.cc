@@ -30,6 +30,7 @@ Task<> Election::Campaign() {
   std::optional<Revision> observed_revision;
   std::optional<TimePoint> expiry_time;
   TimePoint previous_read_time = clock.GetTime();
+  inherited_emergency_.clear();
   TaskScope probes;
   probes.Spawn(ProbeLeader());
   for (;; co_await clock.SleepFor(GetPollInterval())) {
@@ -56,6 +57,7 @@ Task<> Election::Campaign() {
 // After a longer gap this process was probably cut off itself, so the renewal counts as new.
 void Election::RecordRenewal(TimePoint previous_read_time) {
   const TimePoint now = runtime_.clock.GetTime();
+  inherited_emergency_.clear();  // The leader can store it, or a restore that ends it.
   const TimePoint renewal_time = now - previous_read_time < timeout_ ? previous_read_time : now;
   leader_activity_time_ = std::max(leader_activity_time_, renewal_time);
 }
@@ -64,10 +66,14 @@ Task<> Election::ProbeLeader() {
   for (;; co_await runtime_.clock.SleepFor(GetPollInterval())) {
     if (leader_.revision == 0) continue;
     const PeerId peer = runtime_.network.ResolvePeer(leader_.record.address);
-    if (co_await CallPeer(runtime_.network, peer,
-                          ProbeLeaderRequest{kSupportedFeatureLevel, api_url_},
-                          GetSilenceTimeout())) {
-      leader_activity_time_ = runtime_.clock.GetTime();
+    const Revision probed_revision = leader_.revision;
+    auto response = co_await CallPeer(runtime_.network, peer,
+                                      ProbeLeaderRequest{kSupportedFeatureLevel, api_url_},
+                                      GetSilenceTimeout());
+    if (!response) continue;
+    leader_activity_time_ = runtime_.clock.GetTime();
+    if (probed_revision == leader_.revision) {
+      inherited_emergency_ = std::move(response->unsaved_emergency);
     }
   }
 }

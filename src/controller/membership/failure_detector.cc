@@ -12,11 +12,12 @@ constexpr Duration kElectionGracePeriod = 1s;
 constexpr Duration kFirstReportPollInterval = 20ms;
 // Bounds the wait for the first reports while nodes keep joining.
 constexpr Duration kMaxFirstReportWait = 30s;
+constexpr Duration kBootGapTimeout = 6s;
 
 }  // namespace
 
-Task<> FailureDetector::Start() {
-  co_await WaitForFirstReports();
+Task<> FailureDetector::Start(std::function<bool()> should_wait_for_boots) {
+  co_await WaitForFirstReports(std::move(should_wait_for_boots));
   for (auto& [id, node] : cluster_.nodes()) {
     if (node.is_running() && node.lifecycle.heartbeat_boot_id() == 0) {
       tasks_.Spawn(ConfirmFailure(node, "no heartbeat since the election"));
@@ -28,7 +29,7 @@ Task<> FailureDetector::Start() {
 // Each node that reports extends the wait, so that a starting cluster is planned as a whole. If
 // most nodes answer at once, the cluster is not starting, and the wait for the others is short:
 // one of them may have failed together with the previous leader.
-Task<> FailureDetector::WaitForFirstReports() {
+Task<> FailureDetector::WaitForFirstReports(std::function<bool()> should_wait_for_boots) {
   const auto& nodes = cluster_.nodes();
   const Duration timeout = environment_.config().controller.failure_timeout;
   TermAnnouncement announcement;
@@ -52,6 +53,9 @@ Task<> FailureDetector::WaitForFirstReports() {
     const TimePoint now = environment_.GetTime();
     const auto previous_count = std::exchange(count, std::ranges::count_if(nodes, is_missing));
     if (count != previous_count) deadline = std::min(final_deadline, now + timeout);
+    if (should_wait_for_boots() && now < std::min(final_deadline, deadline + kBootGapTimeout)) {
+      continue;
+    }
     const bool have_answers_ended = 2 * announcement.silent_nodes.size() < running_count &&
                                     now >= announcement.last_answer_time + (timeout / 4);
     if (now >= deadline || (have_answers_ended && std::ranges::none_of(nodes, is_expected))) break;

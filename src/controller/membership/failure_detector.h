@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "controller/membership/node_prober.h"
@@ -18,7 +19,8 @@ class FailureDetector {
 
   // Completes when each node whose record says that it runs has reported or has been marked failed,
   // and continues detecting afterwards.
-  Task<> Start();
+  // It waits longer for each further node while `should_wait_for_boots` returns true.
+  Task<> Start(std::function<bool()> should_wait_for_boots);
 
  private:
   struct TermAnnouncement {
@@ -26,7 +28,7 @@ class FailureDetector {
     TimePoint last_answer_time;
   };
 
-  Task<> WaitForFirstReports();
+  Task<> WaitForFirstReports(std::function<bool()> should_wait_for_boots);
   Task<> AnnounceTerm(const NodeEntry& node, TermAnnouncement& announcement);
   Task<> MonitorHeartbeats();
   Task<> ProbeNode(NodeEntry& node);

@@ -14,6 +14,7 @@ namespace {
 constexpr uint32_t kMaxBackoffExponent = 3;
 constexpr int kPowerOnAttemptCount = 3;
 constexpr Duration kCommandRetryDelay = 1s;
+constexpr Duration kBusyRetryDelay = 5s;
 // A stream that is still on a failed node after this time cannot be re-logged without that node.
 constexpr Duration kRelogTimeout = 90s;
 constexpr Duration kPlanSettleTimeout = 3s;
@@ -129,7 +130,7 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
         node.GetBmcPowerState().value_or(BmcPowerState::kOff) != BmcPowerState::kOff;
     return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };
-  const Duration timeout = environment_.GetBootTimeout();
+  const Duration timeout = environment_.GetBootTimeout() + node.GetBmcStateDelay();
   if (!co_await planner_.WaitUntil(can_start, timeout)) {
     co_return MakeCapError(node);
   }
@@ -161,10 +162,14 @@ Task<Result<>> BootSequencer::WaitForRestartWatts(const NodeEntry& node) {
 
 void BootSequencer::SuperviseBoot(NodeEntry& node) {
   const PendingBoot& boot = *node.lifecycle.pending_boot();
-  if (node.reading_time > boot.start_time && node.GetBmcPowerState() == BmcPowerState::kOff) {
+  const TimePoint effect_time =
+      boot.start_time + (boot.is_commanded ? node.GetBmcStateDelay() : 0s);
+  if (node.reading_time > effect_time && node.GetBmcPowerState() == BmcPowerState::kOff) {
     FailBoot(node, "the server did not stay powered on");
-  } else if (environment_.GetTime() - boot.start_time >= environment_.GetBootTimeout()) {
+  } else if (environment_.GetTime() - effect_time >= environment_.GetBootTimeout()) {
     FailBoot(node, "the server did not boot in time");
+  } else if (node.has_standard_bmc() && node.reading->power_state == BmcPowerState::kOff) {
+    return;  // The power-on would take effect after a forced power-off.
   } else if (limits_.is_powering_off()) {
     if (boot.is_commanded) commands_.Spawn(ForceOff(node, "power emergency"));
   } else if (IsCapExcluding(node)) {
@@ -188,6 +193,7 @@ void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
     node.lifecycle.BeginBoot();
     return;
   }
+  if (node.has_standard_bmc() && node.lifecycle.is_shutdown_pending()) return;
   // Many BMCs report kOn during a boot.
   const bool is_on_after_shutdown =
       state == BmcPowerState::kOn && node.power_state() == NodePowerState::kOff &&
@@ -375,9 +381,12 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
 
 // A timeout is no evidence: a paused or partitioned node can still hold a needed copy.
 Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
+  // A standard BMC can take a minute to answer, and the probe is then the only recent evidence.
+  const bool has_standard_bmc = node.has_standard_bmc();
+  if (has_standard_bmc) co_await meter_.ReadNode(node);
   const TimePoint start_time = environment_.GetTime();
   const Result<EmptyResponse> response = co_await prober_.RequestHeartbeat(node);
-  co_await meter_.ReadNode(node);
+  if (!has_standard_bmc) co_await meter_.ReadNode(node);
   if (response || !store_.IsTermConfirmed() || node.is_running()) co_return false;
   // The evidence would be outdated by the time the BMC is verified.
   if (!node.reading) co_return false;
@@ -385,8 +394,7 @@ Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
   const TimePoint oldest_time = environment_.GetTime() - kMaxEvidenceAge;
   if (node.reading_time >= std::max(start_time, oldest_time)) {
     if (node.reading->power_state != BmcPowerState::kOn) co_return true;
-    // Only the BMC simulator reports disks and the process.
-    if (!node.reading->disks.empty()) co_return node.reading->process_id == 0;
+    if (node.reading->has_process_state()) co_return node.reading->process_id == 0;
   }
   co_return HasError(response, ErrorCode::kUnavailable) && start_time >= oldest_time;
 }
@@ -429,11 +437,16 @@ Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
   const BootId boot_id = node.record().boot_id;
   node.lifecycle.BeginBoot();
   Result<> sent = co_await AttemptBootCommand(node, type, boot_id + 1);
-  // Only kOn is idempotent.
-  for (int attempt = 1; !sent && type == ResetType::kOn && attempt < kPowerOnAttemptCount;
-       ++attempt) {
-    co_await environment_.clock().SleepFor(kCommandRetryDelay);
-    if (!node.lifecycle.pending_boot() || !IsBootAdmitted(node)) break;  // A cap was set meanwhile.
+  const TimePoint busy_deadline = environment_.GetTime() + node.GetBmcStateDelay();
+  for (int attempt = 1; !sent; ++attempt) {
+    // A BMC refuses commands during a change of power. Otherwise, only kOn can be repeated.
+    const bool is_busy =
+        HasError(sent, ErrorCode::kConflict) && environment_.GetTime() < busy_deadline;
+    if (!is_busy && (type != ResetType::kOn || attempt >= kPowerOnAttemptCount)) break;
+    co_await environment_.clock().SleepFor(is_busy ? kBusyRetryDelay : kCommandRetryDelay);
+    // A cap was set meanwhile.
+    if (!node.lifecycle.pending_boot() || !IsBootAdmitted(node)) break;
+    if (node.lifecycle.heartbeat_boot_id() > boot_id) break;
     sent = co_await AttemptBootCommand(node, type, boot_id + 1);
   }
   if (!node.lifecycle.pending_boot() || node.lifecycle.heartbeat_boot_id() > boot_id) {
@@ -463,6 +476,7 @@ Task<> BootSequencer::ForceOff(NodeEntry& node, std::string reason) {
   }
   environment_.probes().RecordHit("controller.stopped_node_forced_off");
   events_.RecordEvent("node_forced_off", FormatNodeName(node.id()), reason);
+  if (node.has_standard_bmc() && node.power_state() == NodePowerState::kFailed) PostponeReset(node);
   node.lifecycle.CompleteForcedOff(std::move(reason));
   co_await meter_.ReadNode(node);
   std::ignore = co_await StoreCommandedBoot(node, 0);

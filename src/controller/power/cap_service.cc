@@ -236,8 +236,10 @@ void CapService::PreviewCap(const PowerCap& cap, CapOutcome& outcome) const {
 
 Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
   const ClusterState& cluster = cluster_;
+  Duration bmc_delay{};
   const PowerPlan plan_before = planner_.plan();
   for (const auto& [id, node] : cluster.nodes()) {
+    bmc_delay = std::max(bmc_delay, node.GetBmcStateDelay());
     if (cluster.IsPowered(node)) outcome.powered_off_nodes.push_back(id);
   }
   const auto is_met = [&] {
@@ -253,7 +255,7 @@ Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
         if (outcome.cap.max_watts && HasConcurrentSpinUps(cluster)) return false;
         return FindExcessNode() == nullptr && (is_met() || !planner_.plan().cap_obstacle.empty());
       },
-      environment_.ToClockDuration(kCapTimeout) + kCapTimeoutSlack);
+      environment_.ToClockDuration(kCapTimeout) + kCapTimeoutSlack + (2 * bmc_delay));
 
   std::erase_if(outcome.powered_off_nodes,
                 [&](NodeId id) { return cluster.IsPowered(cluster.nodes().at(id)); });

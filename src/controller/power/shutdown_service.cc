@@ -30,7 +30,20 @@ Task<Result<>> ShutdownService::Load() {
   Result<> loaded = co_await store_.LoadSingleton(emergency_);
   if (!loaded) co_return loaded;
   if (emergency_ && emergency_->sources.empty()) emergency_->sources = {""};
+  is_emergency_stored_ = emergency_.has_value();
   co_return co_await order_.Load();
+}
+
+std::string ShutdownService::EncodeUnsavedEmergency() const {
+  return emergency_ && !is_emergency_stored_ ? EncodeRecord(*emergency_) : std::string();
+}
+
+void ShutdownService::InheritEmergency(const std::string& encoded_record) {
+  if (emergency_ || encoded_record.empty()) return;
+  auto inherited = DecodeRecord<EmergencyRecord>({.value = encoded_record, .revision = 1});
+  if (!inherited) return;
+  emergency_ = std::move(inherited->record);
+  tasks_.Spawn(SaveState());
 }
 
 std::vector<std::string> ShutdownService::GetEmergencySources() const {
@@ -182,8 +195,10 @@ Task<> ShutdownService::HandlePowerReturn(const char* evidence) {
 
 Task<Result<>> ShutdownService::SaveEmergency() {
   const Semaphore::Permit permit = co_await save_mutex_.Acquire();
+  const bool has_emergency = emergency_.has_value();
   const Result<Revision> saved = co_await order_.SaveWithLimit(emergency_);
   if (!saved) co_return ForwardError(saved);
+  is_emergency_stored_ = has_emergency;
   co_return {};
 }
 

@@ -39,6 +39,9 @@ class ShutdownService {
         ledger_(ledger) {}
 
   Task<Result<>> Load();
+  // See ProbeLeaderResponse. The string is empty if there is none. Call the second after Load.
+  std::string EncodeUnsavedEmergency() const;
+  void InheritEmergency(const std::string& encoded_record);
   // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
   void ResumeEmergency(WallTime process_start_time);
   void ApplyPlan();
@@ -75,6 +78,7 @@ class ShutdownService {
   std::optional<EmergencyRecord> emergency_;
   RequestOrder order_{store_, "emergency"};
   std::set<NodeId> unpowered_nodes_;  // Seen off during this emergency.
+  bool is_emergency_stored_ = false;
   Semaphore save_mutex_{1};
   TaskScope tasks_;
   TaskScope procedure_;  // RunEmergency or ResumeAfterQuiesce.

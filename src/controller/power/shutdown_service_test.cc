@@ -35,6 +35,19 @@ TEST_F(ShutdownTest, EmergencySealsAndStaysOffUntilRestored) {
   ExpectServing();
 }
 
+TEST_F(ShutdownTest, SuccessorContinuesAnEmergencyThatWasNeverStored) {
+  const std::string address = GetLeaderProcess().process.network().GetLocalAddress();
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(5s);
+  RunEmergency();
+  world.fabric().Partition(address, MemoryMetadataServer::kAddress);
+  metadata.SetFaults({});
+  world.RunFor(3min);
+  EXPECT_EQ(GetLeader().store().term(), 2);
+  EXPECT_TRUE(GetLeader().is_emergency());
+  EXPECT_EQ(CountPoweredServers(), 0);
+}
+
 TEST_F(ShutdownTest, ShedDuringEmergencyCountsThePlannedServers) {
   RunEmergency();
   const CapOutcome shed = Await(GetLeader().SetCap({.shed_percent = 50})).value();

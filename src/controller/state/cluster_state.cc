@@ -125,6 +125,7 @@ bool ClusterState::IsPowered(const NodeEntry& node) const {
       (node.is_bmc_silent || !node.observation.has_power_control())) {
     return false;
   }
+  if (node.has_standard_bmc() && node.lifecycle.is_shutdown_pending()) return true;
   const bool is_outdated = state == BmcPowerState::kPoweringOff && node.is_bmc_silent;
   if (state && !is_outdated) return *state != BmcPowerState::kOff;
   if (node.record().commanded_boot_id > node.record().boot_id) return true;

@@ -59,6 +59,9 @@ struct NodeEntry {
   bool is_running() const { return lifecycle.is_running(); }
   bool is_metered() const { return reading && reading->has_watts && !is_bmc_silent; }
   std::optional<BmcPowerState> GetBmcPowerState() const { return lifecycle.GetBmcPowerState(); }
+  bool has_standard_bmc() const { return reading && !reading->has_process_state(); }
+  // The time for which the BMC can report the power state from before a command.
+  Duration GetBmcStateDelay() const { return has_standard_bmc() ? kMaxBmcStateDelay : Duration(); }
   void SetReading(BmcReading new_reading, TimePoint request_time);
   void ClearReading();
   DiskOccupancy SumOccupancy() const;

@@ -49,6 +49,7 @@ void NodeLifecycle::RecordBmcPowerState(std::optional<BmcPowerState> state,
   if (state && !is_running() && GetBmcPowerState() != state) changed_.Set();
   bmc_power_state_ = state;
   reading_time_ = reading_time;
+  if (GetBmcPowerState() == BmcPowerState::kOff) is_shutdown_pending_ = false;
 }
 
 bool NodeLifecycle::RecordHeartbeat(BootId boot_id) {
@@ -113,6 +114,7 @@ void NodeLifecycle::SetState(NodePowerState state, std::string reason) {
                          (state == NodePowerState::kOff || state == NodePowerState::kFailed) &&
                          GetBmcPowerState() == BmcPowerState::kOff;
   if (!stays_off) min_reading_time_ = state_change_time_;
+  is_shutdown_pending_ = state == NodePowerState::kOff && !stays_off;
   state_reason_ = reason;
   power_off_revision_ = 0;
   if (!is_running()) report_time_.reset();

@@ -54,6 +54,8 @@ class NodeLifecycle {
   Revision power_off_revision() const { return power_off_revision_; }
   // Unset if the BMC has not answered since the last transition.
   std::optional<BmcPowerState> GetBmcPowerState() const;
+  // True from a transition to kOff until the BMC has reported that the server is off.
+  bool is_shutdown_pending() const { return is_shutdown_pending_; }
   bool HasBootEnded(BootId boot_id) const;
 
   // Call it after NodeObservation::record has replaced `previous`.
@@ -69,6 +71,8 @@ class NodeLifecycle {
   void SetDrainReason(std::string reason) { state_reason_ = std::move(reason); }
   void PermitPowerOff(Revision draining_revision) { power_off_revision_ = draining_revision; }
   void RevokePowerOff() { power_off_revision_ = 0; }
+
+  void AbandonShutdown() { is_shutdown_pending_ = false; }
 
   // From here on caps count a boot. The state changes only with MarkBooting.
   void BeginBoot();
@@ -95,6 +99,7 @@ class NodeLifecycle {
   BootId heartbeat_boot_id_ = 0;
   TimePoint heartbeat_time_ = clock_.GetTime();
   TimePoint running_since_ = clock_.GetTime();
+  bool is_shutdown_pending_ = false;
   bool has_timed_out_ = false;
   std::optional<TimePoint> report_time_;
   std::optional<TimePoint> rejoin_time_;

@@ -80,6 +80,7 @@ void FakeServer::StopProcess() {
 
 Task<> FakeServer::ShutDownSoon() {
   co_await Yield();
+  if (has_standard_bmc) co_return Crash();
   RequestShutdown();
 }
 

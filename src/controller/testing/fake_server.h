@@ -49,6 +49,7 @@ class FakeServer final : public ServerProcess {
   std::string system_uuid;  // As the node publishes it.
   bool can_start = true;
   bool is_bmc_silent = false;
+  bool has_standard_bmc = false;  // The host then stays on when its node exits.
   bool should_obey_power_off = true;
   bool has_failed_disk = false;
   bool is_unknown_to_peers = false;

@@ -4,8 +4,23 @@
 #include <tuple>
 
 #include "controller/volumes/volume_status.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
+namespace {
+
+bool HasWritableLog(const NodeEntry& node) {
+  for (uint32_t index = 0; index < node.record().disk_count; ++index) {
+    const DiskReport& disk = node.observation.disks[index];
+    if (AcceptsStreams(node.record(), index) && disk.state != DiskState::kFailed &&
+        disk.log_fill_fraction < kThrottleThreshold) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 ManagerRouter::ManagerRouter(const ClusterState& cluster, const Planner& planner,
                              const LinkTable& links)
@@ -21,7 +36,7 @@ ManagerRouter::ManagerRouter(const ClusterState& cluster, const Planner& planner
   }
   std::vector<NodeId> loggers;
   for (const auto& [id, node] : cluster.nodes()) {
-    if (node.power_state() == NodePowerState::kOn && !node.record().is_evacuating) {
+    if (node.is_running() && HasWritableLog(node)) {
       loggers.push_back(id);
     }
   }

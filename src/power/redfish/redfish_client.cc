@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/result_macros.h"
 #include "base/text.h"
@@ -14,7 +15,37 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kRequestTimeout = 3s;
+// The short timeout detects a silent BMC simulator promptly.
+constexpr Duration kShortRequestTimeout = 3s;
+constexpr Duration kLongRequestTimeout = 70s;
+constexpr const char* kResetActionPath = "/Actions/#ComputerSystem.Reset";
+
+// What the last reading of a ComputerSystem says about its reset.
+struct ResetAction {
+  BmcPowerState power_state = BmcPowerState::kOff;
+  std::string url;
+  std::vector<std::string> allowed_types;  // Empty if they are not listed.
+  std::string info_path;                   // Of an ActionInfo resource that lists them.
+};
+
+// Lists the reset types that have the effect of `type` in `state`, the best first.
+std::vector<std::string> ListEquivalentResets(ResetType type, BmcPowerState state) {
+  switch (type) {
+    case ResetType::kOn:
+      return {"On", "ForceOn"};
+    case ResetType::kForceRestart:
+      if (state == BmcPowerState::kOff) return {"On", "ForceOn"};
+      return {"ForceRestart", "PowerCycle", "GracefulRestart"};
+    default:
+      return {std::string(FormatEnum(type))};
+  }
+}
+
+bool IsResetRedundant(ResetType type, BmcPowerState state) {
+  using enum BmcPowerState;
+  if (type == ResetType::kForceRestart) return false;
+  return (state == kOn || state == kPoweringOn) == (type == ResetType::kOn);
+}
 
 // Fails with kCorrupt if `document` has no T at the JSON pointer `path`.
 template <typename T>
@@ -50,6 +81,7 @@ Result<> ParseSimulatorMeters(const Json& meters, BmcReading& reading) {
 
 ErrorCode GetErrorCode(unsigned http_status) {
   if (http_status == 401 || http_status == 403) return ErrorCode::kPermissionDenied;
+  if (http_status == 409) return ErrorCode::kConflict;
   return http_status == 404 ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
 }
 
@@ -58,17 +90,29 @@ std::string GetOrigin(const std::string& url) {
   return url.substr(0, url.find('/', std::string_view("https://").size()));
 }
 
+ResetAction ParseResetAction(std::string url, const Json& system, BmcPowerState power_state) {
+  const Json action =
+      GetProperty<Json::object_t>(system, kResetActionPath).value_or(Json::object_t());
+  const std::string target = GetProperty<std::string>(action, "/target").value_or("");
+  if (url.ends_with('/')) url.pop_back();
+  return {
+      .power_state = power_state,
+      .url = target.starts_with('/') ? GetOrigin(url) + target : url.append(kRedfishResetSuffix),
+      .allowed_types =
+          GetProperty<std::vector<std::string>>(action, "/ResetType@Redfish.AllowableValues")
+              .value_or(std::vector<std::string>()),
+      .info_path = GetProperty<std::string>(action, "/@Redfish.ActionInfo").value_or("")};
+}
+
 class RedfishClient final : public BmcClient {
  public:
   explicit RedfishClient(BmcAccessProvider get_access) : get_access_(std::move(get_access)) {}
 
   Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
-    const Result<Json> system = co_await SendRequest(bmc_url, {});
+    const Result<Json> system = co_await ReadSystem(bmc_url);
     if (!system) co_return ForwardError(system);
-    const auto power_state = GetEnumProperty<BmcPowerState>(*system, "/PowerState");
-    if (!power_state) co_return ForwardError(power_state);
 
-    BmcReading reading{.power_state = *power_state};
+    BmcReading reading{.power_state = reset_actions_.at(bmc_url).power_state};
     reading.system_uuid =
         ParseSystemUuid(GetProperty<std::string>(*system, "/UUID").value_or("")).value_or("");
     if (const auto meters = GetProperty<Json::object_t>(*system, "/Oem/Spindown")) {
@@ -82,24 +126,68 @@ class RedfishClient final : public BmcClient {
       reading.has_joules = false;
     }
     // A powered server cannot draw 0 W, so such a value comes from a failed sensor.
-    if (reading.watts < 0 || (reading.watts == 0 && *power_state != BmcPowerState::kOff)) {
+    if (reading.watts < 0 || (reading.watts == 0 && reading.power_state != BmcPowerState::kOff)) {
       reading.has_watts = false;
     }
     co_return reading;
   }
 
   Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
-    if (bmc_url.ends_with('/')) bmc_url.pop_back();
+    // Many BMCs refuse to restart a server that is off.
+    const auto known = reset_actions_.find(bmc_url);
+    if (known == reset_actions_.end() ||
+        (type == ResetType::kForceRestart && known->second.power_state == BmcPowerState::kOff)) {
+      if (const auto system = co_await ReadSystem(bmc_url); !system) co_return ForwardError(system);
+    }
+    const ResetAction action = reset_actions_.at(bmc_url);
+    const Result<std::string> type_name = co_await SelectResetType(action, type);
+    if (!type_name) co_return ForwardError(type_name);
     const Result<Json> response =
-        co_await SendRequest(bmc_url.append(kRedfishResetSuffix),
-                             {.method = "POST",
-                              .headers = {{"content-type", "application/json"}},
-                              .body = Json{{"ResetType", FormatEnum(type)}}.dump()});
-    if (!response) co_return ForwardError(response);
-    co_return {};
+        co_await SendRequest(action.url, {.method = "POST",
+                                          .headers = {{"content-type", "application/json"}},
+                                          .body = Json{{"ResetType", *type_name}}.dump()});
+    if (response) co_return {};
+    if (HasError(response, ErrorCode::kConflict) && (co_await ReadSystem(bmc_url)).has_value() &&
+        IsResetRedundant(type, reset_actions_.at(bmc_url).power_state)) {
+      co_return {};
+    }
+    co_return ForwardError(response);
   }
 
  private:
+  // Updates `reset_actions_`.
+  Task<Result<Json>> ReadSystem(std::string url) {
+    Result<Json> system = co_await SendRequest(url, {});
+    if (!system) co_return ForwardError(system);
+    const auto power_state = GetEnumProperty<BmcPowerState>(*system, "/PowerState");
+    if (!power_state) co_return ForwardError(power_state);
+    reset_actions_[url] = ParseResetAction(url, *system, *power_state);
+    if (system->contains(Json::json_pointer("/Oem/Spindown"))) {
+      slow_origins_.erase(GetOrigin(url));
+    } else {
+      slow_origins_.insert(GetOrigin(url));
+    }
+    co_return system;
+  }
+
+  Task<Result<std::string>> SelectResetType(ResetAction action, ResetType type) {
+    std::vector<std::string>& allowed = action.allowed_types;
+    if (allowed.empty() && action.info_path.starts_with('/')) {
+      const Result<Json> info = co_await SendRequest(GetOrigin(action.url) + action.info_path, {});
+      const auto parameters = GetProperty<Json::array_t>(info ? *info : Json(), "/Parameters");
+      for (const Json& parameter : parameters.value_or(Json::array_t())) {
+        if (GetProperty<std::string>(parameter, "/Name").value_or("") != "ResetType") continue;
+        allowed =
+            GetProperty<std::vector<std::string>>(parameter, "/AllowableValues").value_or(allowed);
+      }
+    }
+    for (const std::string& name : ListEquivalentResets(type, action.power_state)) {
+      if (allowed.empty() || std::ranges::count(allowed, name) > 0) co_return name;
+    }
+    co_return MakeError(ErrorCode::kInvalidArgument, "{} does not allow {}, only {}", action.url,
+                        FormatEnum(type), fmt::join(allowed, ", "));
+  }
+
   Task<Result<double>> GetChassisWatts(std::string origin, const Json& system) {
     const Result<Json> chassis = co_await FollowLink(origin, system, "/Links/Chassis/0");
     if (!chassis) co_return ForwardError(chassis);
@@ -108,13 +196,15 @@ class RedfishClient final : public BmcClient {
       co_return MakeError(ErrorCode::kNotFound, "{} systems share the power sensor of the chassis",
                           systems->size());
     }
-    // Redfish 2020.4 deprecates Power, and some newer BMCs omit it.
-    const bool has_power = chassis->contains("Power");
-    const Result<Json> sensors =
-        co_await FollowLink(origin, *chassis, has_power ? "/Power" : "/EnvironmentMetrics");
-    if (!sensors) co_return ForwardError(sensors);
-    co_return GetProperty<double>(
-        *sensors, has_power ? "/PowerControl/0/PowerConsumedWatts" : "/PowerWatts/Reading");
+    // Redfish 2020.4 deprecates Power, and some newer BMCs omit it or leave it empty.
+    Result<double> watts;
+    for (const auto& [link, property] : {std::pair("/Power", "/PowerControl/0/PowerConsumedWatts"),
+                                         std::pair("/EnvironmentMetrics", "/PowerWatts/Reading")}) {
+      const Result<Json> sensors = co_await FollowLink(origin, *chassis, link);
+      watts = sensors ? GetProperty<double>(*sensors, property) : ForwardError(sensors);
+      if (watts) break;
+    }
+    co_return watts;
   }
 
   Task<Result<Json>> FollowLink(std::string origin, const Json& resource, std::string link) {
@@ -152,7 +242,10 @@ class RedfishClient final : public BmcClient {
     for (const std::string& password : access->passwords) {
       request.headers["authorization"] =
           BmcCredentials{access->user_name, password}.FormatAuthorization();
-      response = co_await access->http.Send(origin, request, kRequestTimeout);
+      response = co_await access->http.Send(
+          origin, request,
+          slow_origins_.contains(origin) ? kLongRequestTimeout : kShortRequestTimeout);
+      if (HasError(response, ErrorCode::kTimeout)) slow_origins_.insert(origin);
       if (response && response->status == 401) continue;
       if (response) accepted_password = password;
       break;
@@ -161,6 +254,8 @@ class RedfishClient final : public BmcClient {
   }
 
   BmcAccessProvider get_access_;
+  std::map<std::string, ResetAction> reset_actions_;  // By URL of the system.
+  std::set<std::string> slow_origins_;
   std::map<std::string, std::string> accepted_passwords_;  // By origin.
 };
 

@@ -1,0 +1,59 @@
+#include "controller/power/host_shutdown.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kRetryDelay = 3s;
+
+}  // namespace
+
+void HostShutdown::ApplyPlan() {
+  for (auto& [id, node] : cluster_.nodes()) {
+    if (node.lifecycle.is_shutdown_pending() && node.has_standard_bmc() &&
+        !node.record().is_removed && active_nodes_.insert(id).second) {
+      tasks_.Spawn(ShutDownHost(node));
+    }
+  }
+}
+
+Task<> HostShutdown::ShutDownHost(NodeEntry& node) {
+  const TimePoint start_time = node.lifecycle.state_change_time();
+  const auto is_pending = [&] {
+    return node.lifecycle.is_shutdown_pending() && node.lifecycle.state_change_time() == start_time;
+  };
+  const Duration timeout = environment_.GetShutdownTimeout() + kMaxBmcStateDelay;
+  Result<> sent;
+  for (const ResetType type : {ResetType::kGracefulShutdown, ResetType::kForceOff}) {
+    TimePoint deadline = environment_.GetTime() + timeout;
+    bool is_accepted = false;
+    // Only a reading from after the deadline shows that the command had no effect.
+    while (is_pending() && node.reading && node.reading_time < deadline) {
+      co_await environment_.clock().SleepFor(kPollInterval);
+      if (is_accepted || !is_pending()) continue;
+      sent = co_await SendCommand(node, type);
+      if (HasError(sent, ErrorCode::kInvalidArgument)) break;
+      is_accepted = sent.has_value();
+      if (is_accepted) deadline = environment_.GetTime() + timeout;
+      co_await environment_.clock().SleepFor(kRetryDelay);
+    }
+  }
+  if (is_pending()) {
+    node.lifecycle.AbandonShutdown();
+    events_.RecordEvent("shutdown_failed", FormatNodeName(node.id()),
+                        sent ? "the server stays powered" : sent.error().message);
+  }
+  active_nodes_.erase(node.id());
+}
+
+Task<Result<>> HostShutdown::SendCommand(NodeEntry& node, ResetType type) {
+  // The server may have been powered on again between two readings.
+  const Result<EmptyResponse> response = co_await prober_.RequestHeartbeat(node);
+  if (!HasError(response, ErrorCode::kUnavailable) || !node.lifecycle.is_shutdown_pending() ||
+      !store_.IsTermConfirmed()) {
+    co_return MakeError(ErrorCode::kConflict, "a node process may run on the server");
+  }
+  co_return co_await meter_.ResetServer(node, type);
+}
+
+}  // namespace spindown
