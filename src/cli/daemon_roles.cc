@@ -27,6 +27,7 @@
 #include "power/system_uuid.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/posix_environment.h"
+#include "runtime/posix/resident_memory.h"
 #include "runtime/posix/tcp.h"
 #include "simulator/hardware/bmc/bmc_simulator.h"
 
@@ -167,6 +168,7 @@ Result<> RunNodeDaemon(const NodeDaemonOptions& options) {
     disks.array->SetTargetReadLatency(process.config.policy.target_latency);
   }));
   tasks.SpawnMain(node->Run());
+  tasks.SpawnMain(ChargeResidentMemory(runtime));
   SPINDOWN_RETURN_IF_ERROR(tasks.Run());
   spdlog::info("shutting down");
   if (disks.bmc_agent) disks.bmc_agent->ReportShutdown();
