@@ -26,5 +26,6 @@ Virtual time, `office-week` at a load factor of 0.03, seed 1:
 
 A real node with 968 homes and a period of 120 s had 43 MiB after five minutes.
 
-A week is too short for any home to become urgent, so neither run measures the boots for a scrub, or its effect on a
-disk that takes appends.
+A week is too short for any home to become urgent, so sleeping disks are not yet scrubbed, and homes without any write never are.
+That is the shortfall. In 63 days on 9 servers, with every home written and ten of 12 volumes idle, the oldest verification
+was 25.7 days old, and 33.4 TB were scrubbed where 32.5 TB are required.
