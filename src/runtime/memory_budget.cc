@@ -16,11 +16,11 @@ constexpr uint64_t kProcessPercent = 10;
 constexpr uint64_t kMaxChecksumPercent = 50;
 // Of what those two leave.
 constexpr auto kShares = std::to_array<Share>({{MemoryUse::kLogIndexes, 35},
-                                               {MemoryUse::kRedirectMaps, 30},
-                                               {MemoryUse::kRecoveries, 12},
+                                               {MemoryUse::kRedirectMaps, 24},
+                                               {MemoryUse::kRecoveries, 8},
                                                {MemoryUse::kClientRequests, 8},
                                                {MemoryUse::kLogAppends, 6},
-                                               {MemoryUse::kHomeWrites, 5},
+                                               {MemoryUse::kHomeWrites, 15},
                                                {MemoryUse::kBackgroundReads, 4}});
 static_assert(std::transform_reduce(kShares.begin(), kShares.end(), uint64_t{0}, std::plus(),
                                     [](Share share) { return share.percent; }) == 100);

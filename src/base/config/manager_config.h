@@ -11,7 +11,7 @@ struct ManagerConfig {
   uint64_t max_offloaded_size = 256 * kGiB;
   Duration lazy_reclaim_age = 15min;
   Duration commit_interval = 20s;
-  double write_buffer_fraction = 0.25;
+  double write_buffer_fraction = 0.5;
   uint64_t cache_block_size = 64 * kKiB;
   uint64_t read_ahead_size = 64 * kKiB;
   // A limit keeps bursts of reclaim from delaying client requests. Off because it also bounds a
