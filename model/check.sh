@@ -1,5 +1,5 @@
 #!/bin/bash
-# Verifies both models exhaustively, and checks that each BUG_ variant violates an assertion.
+# Verifies the models exhaustively, and checks that each BUG_ variant violates an assertion.
 # Requires spin and a C compiler.
 set -euo pipefail
 
@@ -57,10 +57,12 @@ for bug in $(list_bugs); do
   echo "caught $bug"
 done
 
-model="$model_directory/striping.pml"
-verify_model striping
-for bug in $(list_bugs); do
-  run_verifier -O0 "-D$bug"
-  grep -q "assertion violated" output || fail_check "$bug violates no assertion"
-  echo "caught $bug"
+for name in striping replacement; do
+  model="$model_directory/$name.pml"
+  verify_model "$name"
+  for bug in $(list_bugs); do
+    run_verifier -O0 "-D$bug"
+    grep -q "assertion violated" output || fail_check "$bug violates no assertion"
+    echo "caught $bug"
+  done
 done

@@ -18,6 +18,7 @@ struct IoContext {
   TimePoint deadline = TimePoint::max();
   // False for work that must not postpone a spin-down. It still spins up a disk in standby.
   bool extends_idle_timeout = true;
+  bool has_priority = false;  // Over the client reads of other volumes.
 };
 
 // Returns the context of a manager's read request that arrives at `now`.
@@ -25,7 +26,8 @@ template <typename Request>
 IoContext MakeReadContext(const Request& request, TimePoint now) {
   // A peer can send any timeout.
   return {request.header.volume, request.priority,
-          now + std::clamp<Duration>(request.timeout, 0s, 24h)};
+          now + std::clamp<Duration>(request.timeout, 0s, 24h), /*extends_idle_timeout=*/true,
+          request.header.has_priority};
 }
 
 }  // namespace spindown

@@ -17,9 +17,10 @@ constexpr uint64_t kMaxDiscardSize = 1024 * kTiB;
 constexpr uint32_t kMaxDiscardCount = 8;
 
 // A volume has at most kSharedDepth client commands in the device while another volume has used the
-// disk within kSharingTime.
-constexpr uint32_t kSharedDepth = 4;
-constexpr Duration kSharingTime = 1s;
+// disk within kSharingTime, and kDepthBesidePriority if that volume has priority.
+constexpr uint32_t kSharedDepth = 3;
+constexpr uint32_t kDepthBesidePriority = 2;
+constexpr Duration kSharingTime = 30s;
 
 // A client read can wait for one background command of this size, or for two contiguous ones.
 constexpr uint64_t kBackgroundCommandSize = 128 * kKiB;
@@ -127,6 +128,7 @@ void IoScheduler::RecordClientUse(const IoOperation& operation, TimePoint now) {
   if (!context.extends_idle_timeout) return;
   if (context.volume != client_uses_[0].volume) client_uses_[1] = client_uses_[0];
   client_uses_[0] = {context.volume, now};
+  if (context.has_priority) last_priority_read_time_ = now;
   if (operation.kind() == Kind::kWrite) last_append_time_ = now;
 }
 
@@ -164,7 +166,7 @@ bool IoScheduler::TrySubmitAny(TimePoint now) {
 bool IoScheduler::TrySubmitForeground(IoPriority priority, TimePoint now) {
   FairQueue& queue = queues_[std::to_underlying(priority)];
   for (size_t index = 0; index < queue.GetVolumeCount(); ++index) {
-    if (!IsWithinShare(queue.GetFirst(index).context().volume, now)) continue;
+    if (!IsWithinShare(queue.GetFirst(index).context(), now)) continue;
     SubmitCommand(queue, index, kMaxCommandSize, now);
     return true;
   }
@@ -173,23 +175,29 @@ bool IoScheduler::TrySubmitForeground(IoPriority priority, TimePoint now) {
 
 // A drive serves the nearest command first, so a volume with many commands, or with sequential
 // ones, would delay those of the other volumes.
-bool IoScheduler::IsWithinShare(VolumeId volume, TimePoint now) const {
+bool IoScheduler::IsWithinShare(const IoContext& own, TimePoint now) const {
   if (foreground_count_ == 0 || !has_seeks_) return true;
   uint32_t own_count = 0;
+  uint32_t other_count = 0;
   uint32_t depth = queue_depth_;
-  if (now < client_uses_[client_uses_[0].volume == volume ? 1 : 0].time + kSharingTime) {
-    depth = kSharedDepth;
+  if (now < client_uses_[client_uses_[0].volume == own.volume ? 1 : 0].time + kSharingTime) {
+    depth = !own.has_priority && now < last_priority_read_time_ + kSharingTime
+                ? kDepthBesidePriority
+                : kSharedDepth;
   }
   for (const Command& command : commands_) {
     const IoContext& context = command.operation->context();
     if (!IsForeground(context.priority) || command.operation->kind() == Kind::kDiscard) continue;
-    if (context.volume == volume) {
+    if (context.volume == own.volume) {
       ++own_count;
-    } else if (now - command.submit_time > max_overtaken_time_) {
+    } else if (now - command.submit_time > max_overtaken_time_ ||
+               (context.has_priority && !own.has_priority)) {
       depth = 1;
+    } else {
+      ++other_count;
     }
   }
-  return own_count < depth;
+  return own_count < depth && (other_count == 0 || own.has_priority || own_count < other_count);
 }
 
 bool IoScheduler::IsStarved(IoPriority priority, TimePoint now) const {

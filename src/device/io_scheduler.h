@@ -70,7 +70,7 @@ class IoScheduler final : private CommandObserver, private Timer {
   bool TrySubmitForeground(IoPriority priority, TimePoint now);
   bool TrySubmitBackground(IoPriority priority, TimePoint now);
   bool TrySubmitBurst(IoPriority priority, TimePoint now);
-  bool IsWithinShare(VolumeId volume, TimePoint now) const;
+  bool IsWithinShare(const IoContext& own, TimePoint now) const;
   bool IsStarved(IoPriority priority, TimePoint now) const;
   // Drops the operation instead if its result is no longer needed.
   void SubmitCommand(FairQueue& queue, size_t volume_index, uint64_t max_size, TimePoint now);
@@ -95,6 +95,7 @@ class IoScheduler final : private CommandObserver, private Timer {
 
   uint64_t background_end_offset_ = 0;  // Of the last background command.
   TimePoint last_append_time_ = TimePoint::min();
+  TimePoint last_priority_read_time_ = TimePoint::min();
   std::array<ClientUse, 2> client_uses_;      // Of different volumes, the latest first.
   boost::intrusive::list<Command> commands_;  // In the order of submission.
   boost::intrusive::list<

@@ -161,9 +161,17 @@ TEST_F(IoSchedulerTest, DiskWithAppendsGetsThreeHomeCommandsIn100Milliseconds) {
 TEST_F(IoSchedulerTest, BusyVolumeLeavesRoomForItsNeighbour) {
   RunClientRead(2);
   StartScatteredRead(100, kClientRead);
-  EXPECT_EQ(CountCommands(1), 4);
+  EXPECT_EQ(CountCommands(1), 3);
   StartScatteredRead(1, {2, IoPriority::kClientRead});
   EXPECT_EQ(CountCommands(2), 1);
+}
+
+TEST_F(IoSchedulerTest, BusyVolumeLeavesMoreRoomForAVolumeWithPriority) {
+  StartScatteredRead(1, {.volume = 2, .priority = IoPriority::kClientRead, .has_priority = true});
+  device_.CompleteAllCommands();
+  world_.RunFor(20s);
+  StartScatteredRead(100, kClientRead);
+  EXPECT_EQ(CountCommands(1), 2);
 }
 
 TEST_F(IoSchedulerTest, VolumeStopsOvertakingAWaitingCommandOfAnother) {

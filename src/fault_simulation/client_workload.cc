@@ -32,6 +32,8 @@ constexpr double kAllocationQueryProbability = 0.05;
 constexpr double kDurabilityCheckProbability = 0.01;
 constexpr uint64_t kMaxQueueDepth = 4;
 constexpr uint64_t kMaxBurstLength = 8;
+constexpr double kNoisyTenantProbability = 0.1;  // For each seed.
+constexpr uint64_t kNoisyQueueDepth = 24;
 
 Task<> FailWhenClosed(Session& session, Promise<Result<SessionRequest::Response>> response) {
   while (!session.is_closed) co_await session.changed.Wait();
@@ -59,6 +61,9 @@ void ClientWorkload::StartClients() {
     }
   }
   StartOverwriter(++id);
+  if (context_.scenario.volumes.size() > 1 && random_.DrawBernoulli(kNoisyTenantProbability)) {
+    clients_.Spawn(RunNoisyTenant({++id, /*volume=*/1, /*is_writer=*/true, 2min}));
+  }
   if (random_.DrawBernoulli(kFenceProbability)) clients_.Spawn(FenceVolumes());
 }
 
@@ -125,6 +130,20 @@ Task<> ClientWorkload::RunOverwriter(Client client, ByteRange range) {
       if (count >= kUndelayedOverwriteCount) co_await context_.clock.SleepFor(kOverwriteInterval);
     }
     co_await context_.clock.SleepFor(DrawDuration(random_, 1s, 1min));
+  }
+}
+
+Task<> ClientWorkload::RunNoisyTenant(Client client) {
+  const absl::Cleanup closer = [&client] { client.session->Close(); };
+  context_.world.probes().RecordHit("client.noisy_tenant");
+  while (true) {
+    co_await Connect(client);
+    TaskScope burst;
+    for (uint64_t count = 0; count < kNoisyQueueDepth; ++count) {
+      burst.Spawn(SendRequests(client, kMaxBurstLength));
+    }
+    co_await burst.Join();
+    co_await context_.clock.SleepFor(DrawDuration(random_, 5s, 1min));
   }
 }
 

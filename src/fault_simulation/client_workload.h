@@ -48,6 +48,8 @@ class ClientWorkload {
   void StartOverwriter(uint32_t client_id);
   Task<> RunClient(Client client);
   Task<> RunOverwriter(Client client, ByteRange range);
+  // Keeps deep queues of requests on its volume, for the logs and disks that the others share.
+  Task<> RunNoisyTenant(Client client);
   Task<> FenceVolumes();
   Task<> Connect(Client& client);
   Task<> OpenSession(Client& client);

@@ -6,6 +6,7 @@
 
 #include "gateway/manager_channel.h"
 #include "rpc/volume_messages.h"
+#include "runtime/semaphore.h"
 
 namespace spindown {
 
@@ -34,6 +35,8 @@ class Attachment {
   bool has_sent_attach_ = false;
   std::optional<Result<AttachVolumeRequest::Response>> attach_result_;
   WaitQueue attach_completed_;
+  // Further writes wait here, because a manager that paces the volume would only get their retries.
+  Semaphore write_slots_{4096};
   uint64_t resolved_below_ = 0;
   std::deque<bool> is_resolved_;  // For each write ID from `resolved_below_` on.
 };

@@ -8,6 +8,7 @@
 
 #include "base/payload_cursor.h"
 #include "base/prefetch.h"
+#include "logger/append_selection.h"
 #include "rpc/log_index_packing.h"
 
 namespace spindown {
@@ -15,6 +16,10 @@ namespace {
 
 // How far below logger.release_fill_fraction one round of release requests aims.
 constexpr double kReleaseHysteresis = 0.1;
+// An append waits for the group in progress and for its own, so groups are smaller for some seconds
+// after two volumes have shared the log. The default then still exceeds the largest append.
+constexpr double kSharedGroupFraction = 0.55;
+constexpr uint32_t kSharedGroupCount = 256;
 
 Result<> ValidateRecord(const LogRecord& record, uint64_t max_data_size) {
   if (IsValidRecordRange(record.range) && record.data.size() <= max_data_size &&
@@ -220,6 +225,9 @@ void Logger::EnqueueAppend(AppendLogRequest&& request, Reply<AppendLogResponse>&
     reply.Send(ForwardError(accepted));
     return;
   }
+  if (std::exchange(last_volume_, request.header.volume) != request.header.volume) {
+    shared_group_count_ = kSharedGroupCount;
+  }
   // A duplicate is queued too, which delays its reply until the original is durable.
   EpochFence::WriteGuard guard = options_.fence.BeginWrite(request.header);
   const uint64_t size = std::max(GetMaxStoredSize(request), kMaxGroupPaddingSize);
@@ -296,8 +304,28 @@ Task<> Logger::RunWriter() {
   FailLog(result.error());
 }
 
-Task<Result<>> Logger::WriteQueuedAppends() {
+void Logger::TakeQueuedAppends() {
+  uint64_t max_size = options_.max_group_size;
+  if (shared_group_count_ > 0) {
+    --shared_group_count_;
+    max_size = static_cast<uint64_t>(kSharedGroupFraction * max_size);
+  }
   std::swap(queued_appends_, writing_appends_);
+  if (append_charge_.size() <= max_size) return;
+  std::vector<QueuedAppend> appends;
+  appends.reserve(writing_appends_.size());
+  for (const PendingAppend& append : writing_appends_) {
+    appends.push_back(
+        {append.request.header.volume, append.charged_size, append.request.header.has_priority});
+  }
+  const std::vector<bool> is_selected = SelectFairAppends(appends, max_size);
+  for (size_t index = 0; PendingAppend& append : std::exchange(writing_appends_, {})) {
+    (is_selected[index++] ? writing_appends_ : queued_appends_).push_back(std::move(append));
+  }
+}
+
+Task<Result<>> Logger::WriteQueuedAppends() {
+  TakeQueuedAppends();
   size_t record_index = 0;
   for (size_t append_index = 0; append_index < writing_appends_.size();) {
     const size_t end_append_index = FillGroup(append_index, record_index);

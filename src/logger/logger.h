@@ -84,6 +84,8 @@ class Logger {
 
   void StartWriter();
   Task<> RunWriter();
+  // Moves the appends of the next group to `writing_appends_`.
+  void TakeQueuedAppends();
   Task<Result<>> WriteQueuedAppends();
   size_t FillGroup(size_t append_index, size_t& record_index);
   Task<Result<>> ReleaseFreedSegments();
@@ -101,6 +103,8 @@ class Logger {
   MemoryCharge index_charge_;
   MemoryCharge append_charge_;  // The sum of GetMaxStoredSize of the appends without a reply.
   uint64_t released_segment_count_ = 0;
+  VolumeId last_volume_ = 0;
+  uint32_t shared_group_count_ = 0;  // Of the groups that remain small for another volume.
   WaitQueue loaded_;
   WaitQueue work_available_;
   TaskScope tasks_;

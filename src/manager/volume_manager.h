@@ -109,14 +109,16 @@ class VolumeManager {
   WritePressure pressure_{volume_, runs_, streams_};
   VolumeCache cache_{volume_};
   VolumeMetrics metrics_{volume_.host().config.policy};
+  VolumeLimiter limiter_{volume_, metrics_};
   VolumeCopies copies_{volume_, runs_, streams_, cache_.write_buffer()};
 
   StateCommitter committer_{volume_, runs_, streams_, metrics_};
   AppendQueue append_queue_{volume_, streams_, pressure_, committer_};
   StreamReconciler stream_reconciler_{volume_, streams_, committer_, append_queue_};
-  WritePath write_path_{volume_, runs_, pressure_, cache_, metrics_, committer_, append_queue_};
+  WritePath write_path_{volume_,  runs_,    pressure_,  cache_,
+                        metrics_, limiter_, committer_, append_queue_};
   ReadBarrier barrier_{volume_, committer_, append_queue_};
-  ReadPath read_path_{copies_, cache_, metrics_, barrier_};
+  ReadPath read_path_{copies_, cache_, metrics_, limiter_, barrier_};
   Reclaimer reclaimer_{copies_, cache_.write_buffer(), pressure_, committer_, append_queue_};
   Relogger relogger_{copies_, pressure_, committer_, append_queue_};
   HomeReconciler home_reconciler_{copies_, pressure_, committer_, reclaimer_};

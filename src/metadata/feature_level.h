@@ -12,6 +12,7 @@ namespace spindown {
 inline constexpr uint32_t kSupportedFeatureLevel = 3;
 // Needed for HomeRecord::replacement and HomeRecord::bypassed_watermark.
 inline constexpr uint32_t kReplacementFeatureLevel = 3;
+inline constexpr uint32_t kVolumeLimitsFeatureLevel = 3;
 
 // Under the key MakeKey<FeatureLevelRecord>(""). The leader raises it, and it never decreases.
 struct FeatureLevelRecord {

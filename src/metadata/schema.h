@@ -91,6 +91,13 @@ struct AdoptedHome {
   bool is_tentative = false;  // Another home of the run replaces it if it is damaged.
 };
 
+// `volume set-limit`: bounds the sum of reads and writes. 0 is no limit.
+struct VolumeLimits {
+  uint64_t requests_per_second = 0;
+  uint64_t bytes_per_second = 0;
+  bool operator==(const VolumeLimits&) const = default;
+};
+
 // Keyed by volume ID and written only by the controller: the desired state of a volume.
 struct VolumeRecord {
   static constexpr std::string_view kKeyPrefix = "volumes/";
@@ -118,6 +125,7 @@ struct VolumeRecord {
   // The argument of `unlisted adopt`, and the size that it gave the volume.
   std::string adopted_unlisted_id;
   uint64_t adopted_size = 0;
+  VolumeLimits limits;
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.

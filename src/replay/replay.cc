@@ -33,7 +33,9 @@ class Replay {
                  .max_request_size = options.max_request_size,
                  .on_completion = std::bind_front(&Replay::RecordRequest, this)},
         latencies_(workloads.front()->description().volumes.size(), LatencyTarget{}),
-        connected_(std::ssize(workloads)) {}
+        connected_(std::ssize(workloads)) {
+    latencies_.DescribeVolumes(workloads.front()->description().volumes);
+  }
 
   Result<ApiJson> RunLoad(std::span<const std::string> nbd_uris) {
     SPINDOWN_ASSIGN_OR_RETURN(const auto api, options_.connect_api());

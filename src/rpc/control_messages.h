@@ -44,6 +44,9 @@ struct VolumeCounters {
   uint64_t stalled_read_count = 0;  // Reads that waited for a spin-up or a boot.
   uint64_t write_count = 0;
   uint64_t written_bytes = 0;
+  // Slow reads that were not stalled, while the volume had kept a queue of its own for seconds.
+  uint64_t self_queued_read_count = 0;
+  uint64_t limited_request_count = 0;  // Delayed by the VolumeLimits.
 };
 
 // A volume's use of one disk that holds some of its homes.

@@ -19,6 +19,7 @@ struct ManagerHeader {
   BootId boot_id = 0;            // Of the receiving node.
   VolumeNonce volume_nonce = 0;  // Homes and streams with another nonce are invisible.
   NodeId node = 0;               // The receiver. Another node may have taken its address.
+  bool has_priority = false;     // The volume has the class `latency`.
 };
 
 struct DataResponse {

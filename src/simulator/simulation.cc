@@ -63,6 +63,7 @@ class Simulation {
         memory_(cluster_),
         pruner_(cluster_),
         driver_(cluster_, checker_, recorder_) {
+    recorder_.DescribeVolumes(workload_.volumes);
     cluster_.AddProcessEndObserver(std::bind_front(&Simulation::CheckProcessEnd, this));
   }
 

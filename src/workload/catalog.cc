@@ -22,6 +22,7 @@ constexpr auto kCatalog = std::to_array<CatalogEntry>({
     {"shifting-schedule", MakeShiftingScheduleModel},
     {"moving-hot-set", MakeMovingHotSetModel},
     {"night-pollers", MakeNightPollersModel},
+    {"noisy-tenant", MakeNoisyTenantModel},
 });
 
 }  // namespace

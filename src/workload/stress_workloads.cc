@@ -96,4 +96,23 @@ SyntheticModel MakeNightPollersModel(const SyntheticOptions& options) {
       });
 }
 
+SyntheticModel MakeNoisyTenantModel(const SyntheticOptions& options) {
+  constexpr double kReadRate = 1500;
+  constexpr double kWriteRate = 12000;
+  const std::vector<OfficeVolume> volumes = DrawOfficeVolumes(options);
+  const size_t noisy_index =
+      (std::ranges::find_if_not(volumes, &OfficeVolume::is_archive) - volumes.begin()) %
+      volumes.size();
+  SyntheticModel model = MakeOfficeModel(
+      options, [noisy_index](const OfficeVolume& volume, uint32_t index, Duration time) {
+        VolumeActivity activity = GetOfficeActivity(volume, time);
+        if (index == noisy_index && time / 1min % 5 == 1) activity.cold_read_rate = kReadRate;
+        if (index == noisy_index && time / 1min % 5 == 4)
+          activity.sequential_write_rate = kWriteRate;
+        return activity;
+      });
+  model.volumes[noisy_index].is_noisy = true;
+  return model;
+}
+
 }  // namespace spindown

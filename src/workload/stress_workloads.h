@@ -16,4 +16,8 @@ SyntheticModel MakeMovingHotSetModel(const SyntheticOptions& options);
 // Adds periodic cold reads, and off-hours bursts that hit half of the volumes at once.
 SyntheticModel MakeNightPollersModel(const SyntheticOptions& options);
 
+// One volume saturates its disks with random reads in one minute of five, and its logs with an
+// import in another.
+SyntheticModel MakeNoisyTenantModel(const SyntheticOptions& options);
+
 }  // namespace spindown

@@ -17,6 +17,7 @@ struct WorkloadVolume {
   std::string name;
   uint64_t size = 0;  // A multiple of 1 MiB.
   VolumeClass volume_class = VolumeClass::kStandard;
+  bool is_noisy = false;  // It saturates itself on purpose, so the others are also measured alone.
 };
 
 struct WorkloadRequest {

@@ -46,6 +46,11 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   PrefetchObject(runs_.FindRun(range.offset));
   const ScopedCount count = IncrementScoped(read_count_);
   charge_.AddSize(kRequestMemorySize);
+  if (!limiter_.TryAdmit(range.length) && !co_await AwaitLimiter(range.length)) {
+    charge_.SubtractSize(kRequestMemorySize);
+    co_return reply.Send(
+        MakeError(ErrorCode::kTimeout, "volume {} exceeds its rate limit", volume_.id()));
+  }
   const TimePoint arrival_time = volume_.model_clock().GetTime();
   const ReadBarrier::Ticket ticket = barrier_.TakeTicket();
   const Sequence sequence = TrackSequence(range);
@@ -58,11 +63,15 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   std::optional<Payload> cached = should_skip_cache ? std::nullopt : cache_.Read(range, is_scan);
   ExtendPrefetch(recent_sequences_.front());
   ReadResult result;
+  bool is_saturated = false;
   if (cached) {
     result.data = *std::move(cached);
   } else {
+    const ScopedCount miss = miss_slots_.BeginMiss();
     result = co_await ServeMiss(range, sequence.read_size,
                                 arrival_time + volume_.config().request_timeout);
+    if (result.has_stalled) miss_slots_.ResetSaturation();
+    is_saturated = miss_slots_.IsSaturated();
   }
   const uint64_t held_size = barrier_.HasPassed(ticket) ? 0 : range.length;
   charge_.AddSize(held_size);
@@ -73,7 +82,8 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   if (result.has_read_home || result.has_stalled) {
     metrics_.CountRunRead(runs_.FindRunIndex(range.offset));
   }
-  metrics_.CountRead(volume_.model_clock().GetTime() - arrival_time, result.has_stalled);
+  metrics_.CountRead(volume_.model_clock().GetTime() - arrival_time, result.has_stalled,
+                     is_saturated);
   if (result.data) {
     reply.Send(ReadVolumeResponse{*std::move(result.data)});
   } else {
@@ -81,9 +91,17 @@ Task<> ReadPath::ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply) {
   }
 }
 
+Task<bool> ReadPath::AwaitLimiter(uint64_t size) {
+  const TimePoint deadline = volume_.clock().GetTime() + kMaxMissQueueTime;
+  const Semaphore::Permit permit = co_await limited_reads_.Acquire();
+  if (volume_.clock().GetTime() > deadline) co_return false;
+  co_await limiter_.Admit(size);
+  co_return true;
+}
+
 Task<ReadPath::ReadResult> ReadPath::ServeMiss(ByteRange range, uint64_t sequential_length,
                                                TimePoint deadline) {
-  Semaphore& slots = runs_.FindRun(range.offset).homes().front().status->miss_slots;
+  Semaphore& slots = miss_slots_.SelectSlots(*runs_.FindRun(range.offset).homes().front().status);
   const bool must_wait = slots.available() == 0;
   const TimePoint queue_deadline =
       must_wait ? volume_.clock().GetTime() + kMaxMissQueueTime : TimePoint::max();

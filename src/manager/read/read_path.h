@@ -7,8 +7,10 @@
 #include <optional>
 
 #include "manager/cache/volume_cache.h"
+#include "manager/read/miss_slots.h"
 #include "manager/read/range_reader.h"
 #include "manager/read/read_barrier.h"
+#include "manager/state/volume_limiter.h"
 #include "rpc/volume_messages.h"
 
 namespace spindown::manager {
@@ -20,12 +22,13 @@ namespace spindown::manager {
 class ReadPath {
  public:
   ReadPath(const VolumeCopies& copies, VolumeCache& cache, VolumeMetrics& metrics,
-           ReadBarrier& barrier)
+           VolumeLimiter& limiter, ReadBarrier& barrier)
       : copies_(copies),
         volume_(copies.volume),
         runs_(copies.runs),
         cache_(cache),
         metrics_(metrics),
+        limiter_(limiter),
         barrier_(barrier) {}
 
   void Read(ByteRange range, Reply<ReadVolumeResponse> reply);
@@ -54,6 +57,8 @@ class ReadPath {
   };
 
   Task<> ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply);
+  // Returns false if the read has waited for too long.
+  Task<bool> AwaitLimiter(uint64_t size);
   Task<ReadResult> ServeMiss(ByteRange range, uint64_t sequential_length, TimePoint deadline);
   Task<ReadResult> ReadWithoutCache(ByteRange range, TimePoint deadline);
   // Reads `range` with `reader` and caches it. Misses within `range` wait for the result.
@@ -77,7 +82,10 @@ class ReadPath {
   RunTable& runs_;
   VolumeCache& cache_;
   VolumeMetrics& metrics_;
+  VolumeLimiter& limiter_;
   ReadBarrier& barrier_;
+  MissSlots miss_slots_{volume_};
+  Semaphore limited_reads_{1};  // One read at a time competes with the writes for the limiter.
   uint32_t read_count_ = 0;
   // Of the reads in progress, and of the data of those that wait for the barrier.
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};

@@ -21,6 +21,12 @@ constexpr Duration kEagerBatchAge = 1s;
 constexpr Duration kMaxEagerBatchAge = 10s;
 constexpr int kMinEagerPassCount = 8;
 constexpr Duration kLargeBacklogBatchAge = 30s;
+// While space is needed, a pass covers this share of a home's pending data, or the smaller of the
+// two minimums.
+constexpr double kPartialPassShare = 1.0 / 32;
+constexpr uint64_t kMinPassEntryCount = 2048;
+constexpr uint64_t kMinPassSize = 64 * kMiB;
+constexpr uint64_t kMinPassesPerLog = 16;
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
 // golden ratio spread consecutive volume IDs evenly.
@@ -31,9 +37,8 @@ Duration GetFirstLazyAge(const VolumeContext& volume) {
 
 }  // namespace
 
-Reclaimer::Reclaimer(const VolumeCopies& copies, WriteBuffer& write_buffer,
-                     const WritePressure& pressure, StateCommitter& committer,
-                     const AppendQueue& append_queue)
+Reclaimer::Reclaimer(const VolumeCopies& copies, WriteBuffer& write_buffer, WritePressure& pressure,
+                     StateCommitter& committer, const AppendQueue& append_queue)
     : copies_(copies),
       volume_(copies.volume),
       runs_(copies.runs),
@@ -47,8 +52,10 @@ Task<> Reclaimer::RunLoop() {
   ChangeSignal::Subscription requests(volume_.reclaim_requested(), volume_.model_clock());
   while (true) {
     DropReclaimedBuffers();
+    const bool has_large_backlog = pressure_.GetShareFraction() >= kLazyBacklogThreshold;
+    pressure_.UpdatePacing(has_large_backlog && CanReduceBacklog());
     AdvanceLazyVersion();
-    const bool needs_polling = StartDueWorkers();
+    const bool needs_polling = StartDueWorkers() || has_large_backlog;
     const bool has_backlog = runs_.backlog().entry_count > 0;
     co_await volume_.clock().SleepFor(kMinCheckInterval);
     co_await (needs_polling ? requests.WaitFor(kEagerBatchAge)
@@ -64,7 +71,7 @@ void Reclaimer::AdvanceLazyVersion() {
     next_lazy_time_ = TimePoint::max();
     lazy_age_ = volume_.config().lazy_reclaim_age;
   }
-  const Duration interval = pressure_.GetBacklogFraction() >= kLazyBacklogThreshold
+  const Duration interval = pressure_.GetShareFraction() >= kLazyBacklogThreshold
                                 ? std::min(kLargeBacklogBatchAge, lazy_age_)
                                 : lazy_age_;
   if (runs_.backlog().entry_count > 0) next_lazy_time_ = std::min(next_lazy_time_, now + interval);
@@ -116,12 +123,13 @@ Duration Reclaimer::GetEagerBatchAge(const DiskStatus& disk) const {
 }
 
 bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
-  return home.watermark < run.urgent_version || pressure_.IsReclaimForced(run, home);
+  return home.watermark < run.urgent_version || pressure_.IsReclaimForced(run, home) ||
+         pressure_.GetPacingLevel() > 0;
 }
 
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (!run.HasPendingData(home)) return false;
-  if (pressure_.IsReclaimForced(run, home)) return true;
+  if (pressure_.IsReclaimForced(run, home) || pressure_.GetPacingLevel() > 0) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
   return home.watermark < run.urgent_version ||
@@ -138,7 +146,9 @@ bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
 }
 
 Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount worker_count) {
-  for (size_t index = 0; index < runs_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    if (IsSpaceNeeded()) index = FindOldestDueRun(disk);
+    if (index == runs_.size()) break;
     Run& run = runs_[index];
     const auto is_due = [&](const Home& home) {
       return home.status == disk && HasDueWork(run, home);
@@ -150,6 +160,43 @@ Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount
     if (home != run.homes().end()) co_await UpdateHome(run, *home);
   }
   volume_.reclaim_requested().Notify();
+}
+
+// Once writes are paced, reclaim continues in every mode.
+bool Reclaimer::CanReduceBacklog() const {
+  const bool is_paced = pressure_.GetPacingLevel() > 0;
+  return std::ranges::all_of(runs_, [&](const Run& run) {
+    return std::ranges::all_of(run.homes(), [&](const Home& home) {
+      return !run.HasPendingData(home) || runs_.CanReclaim(home) ||
+             (is_paced && home.TakesReclaim() && home.status->IsAvailable());
+    });
+  });
+}
+
+bool Reclaimer::IsSpaceNeeded() const {
+  return pressure_.AreWritesDelayed() || pressure_.GetPacingLevel() > 0;
+}
+
+size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
+  std::pair oldest(Version{UINT64_MAX}, runs_.size());
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    for (const Home& home : runs_[index].homes()) {
+      if (home.status == disk && HasDueWork(runs_[index], home)) {
+        oldest = std::min(oldest, std::pair(home.pending_after, index));
+      }
+    }
+  }
+  return oldest.second;
+}
+
+Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
+  if (!IsSpaceNeeded()) return runs_.committed_version();
+  const uint64_t min_size =
+      std::min(kMinPassSize, volume_.host().cluster.min_log_capacity() / kMinPassesPerLog);
+  const Version version = run.FindOldestPart(home, kPartialPassShare, kMinPassEntryCount, min_size);
+  if (version == run.last_version()) return runs_.committed_version();
+  volume_.RecordProbe("manager.partial_pass");
+  return version;
 }
 
 Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
@@ -187,7 +234,7 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
 }
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
-  const Version new_watermark = runs_.committed_version();
+  const Version new_watermark = SelectPassVersion(run, writer.GetHome());
   run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock().GetTime());
   if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
   const Result<> written = co_await (writer.GetHome().replacement

@@ -16,9 +16,12 @@ namespace spindown::manager {
 // DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
 // is old, or when its memory, its log space or its share of the backlog bound is needed. kNone:
 // only if WritePressure::IsReclaimForced.
+//
+// Only the oldest records of a log can be freed. While writes need space, passes therefore cover
+// only the oldest part of the pending data, and the homes with the oldest data come first.
 class Reclaimer {
  public:
-  Reclaimer(const VolumeCopies& copies, WriteBuffer& write_buffer, const WritePressure& pressure,
+  Reclaimer(const VolumeCopies& copies, WriteBuffer& write_buffer, WritePressure& pressure,
             StateCommitter& committer, const AppendQueue& append_queue);
 
   // Never completes. Recovery decides when it may start.
@@ -39,6 +42,12 @@ class Reclaimer {
   bool HasDueWork(const Run& run, const Home& home) const;
 
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
+  bool CanReduceBacklog() const;
+  // True while writes wait for the log space that reclaim frees.
+  bool IsSpaceNeeded() const;
+  // Returns the run whose due home on `disk` lacks the oldest data, or the run count.
+  size_t FindOldestDueRun(const DiskStatus* disk) const;
+  Version SelectPassVersion(const Run& run, const Home& home) const;
   Task<> UpdateHome(Run& run, Home& home);
   void CommitProgress(const DiskStatus& disk);
   Task<Result<>> WritePass(const Run& run, HomeWriter& writer, Version new_watermark);
@@ -47,7 +56,7 @@ class Reclaimer {
   VolumeContext& volume_;
   RunTable& runs_;
   WriteBuffer& write_buffer_;
-  const WritePressure& pressure_;
+  WritePressure& pressure_;
   StateCommitter& committer_;
   const AppendQueue& append_queue_;
   Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.

@@ -4,6 +4,13 @@
 #include <tuple>
 
 namespace spindown::manager {
+namespace {
+
+uint64_t SumLogCapacity(const NodeView& node) {
+  return node.is_removed ? 0 : node.log_capacity * node.disks.size();
+}
+
+}  // namespace
 
 std::vector<DiskId> ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
   std::vector<DiskId> changed_disks;
@@ -14,6 +21,7 @@ std::vector<DiskId> ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
     have_racks_changed |= nodes_[node.id].allows_same_rack_logs != node.allows_same_rack_logs;
     const bool had_racks = domains_.has_racks();
     have_racks_changed |= domains_.SetNode(node) && (had_racks || domains_.has_racks());
+    total_log_capacity_ += SumLogCapacity(node) - SumLogCapacity(nodes_[node.id]);
     nodes_[node.id] = node;
     for (auto entry = disks_.lower_bound({node.id, 0});
          entry != disks_.end() && entry->first.node == node.id; ++entry) {

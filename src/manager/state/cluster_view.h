@@ -82,6 +82,8 @@ class ClusterView {
   bool CanFormLogPair(NodeId first, NodeId second) const;
   // The capacity of the smallest log. Records are sized for it, so that they fit in every log.
   uint64_t min_log_capacity() const { return min_log_capacity_; }
+  // Of all nodes that are not removed.
+  uint64_t total_log_capacity() const { return total_log_capacity_; }
 
  private:
   // Returns true if `disk` has changed.
@@ -93,6 +95,7 @@ class ClusterView {
   FailureDomainMap domains_;
   std::map<DiskId, DiskStatus> disks_;
   uint64_t min_log_capacity_ = UINT64_MAX;
+  uint64_t total_log_capacity_ = 0;
 };
 
 }  // namespace spindown::manager

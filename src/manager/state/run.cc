@@ -180,8 +180,30 @@ bool Run::MayHaveChanged(ByteRange range, Version version) const {
 
 void Run::BeginPass(Home& home, Version version, TimePoint model_time) const {
   home.pass_version = version;
-  home.pass_size = home.pending_size;
-  home.pass_start_time = model_time;
+  const bool is_partial = version < last_version_;
+  home.pass_size = is_partial ? SumDataSize(home.watermark, version) : home.pending_size;
+  home.pass_start_time = is_partial ? home.pending_since : model_time;
+}
+
+Version Run::FindOldestPart(const Home& home, double share, uint64_t min_count,
+                            uint64_t min_size) const {
+  constexpr uint64_t kSampleCount = 4096;
+  const uint64_t stride = 1 + (redirects_.entry_count() / kSampleCount);
+  std::vector<Version> samples;
+  uint64_t count = 0;
+  redirects_.VisitRange(range_, [&](const Redirect& entry) {
+    if (entry.version > home.watermark && count++ % stride == 0) samples.push_back(entry.version);
+    return true;
+  });
+  const auto get_share = [](uint64_t part, uint64_t total) {
+    return static_cast<double>(part) / static_cast<double>(total + 1);
+  };
+  share = std::max(share,
+                   std::min(get_share(min_count, count), get_share(min_size, home.pending_size)));
+  if (share >= 1 || samples.empty()) return last_version_;
+  const auto quantile = samples.begin() + static_cast<ptrdiff_t>(share * samples.size());
+  std::ranges::nth_element(samples, quantile);
+  return *quantile;
 }
 
 void Run::CompletePass(Home& home) {

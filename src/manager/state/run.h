@@ -116,6 +116,10 @@ class Run {
   // A pass writes all pending data up to `version` to a home, and then raises its watermark.
   void BeginPass(Home& home, Version version, TimePoint model_time) const;
   void CompletePass(Home& home);
+  // Returns a version up to which `home` lacks about `share` of its pending entries, but at least
+  // `min_count` entries or `min_size` bytes. It is last_version() if those are all of them.
+  Version FindOldestPart(const Home& home, double share, uint64_t min_count,
+                         uint64_t min_size) const;
 
   // The records up to this version pin log space that is needed, and should be reclaimed now.
   Version urgent_version;

@@ -37,6 +37,7 @@ class VolumeContext {
 
   const VolumeRecord& record() const { return record_; }
   Revision record_revision() const { return record_revision_; }
+  bool has_priority() const { return record_.volume_class == VolumeClass::kLatency; }
   uint64_t size() const { return size_; }
   void SetRecord(VolumeRecord record) { record_ = std::move(record); }
   // Makes size() follow the record. Requires that the homes of its new runs are stored.
@@ -57,7 +58,8 @@ class VolumeContext {
                       .epoch = epoch(),
                       .boot_id = boot_id,
                       .volume_nonce = record_.nonce,
-                      .node = disk.id.node};
+                      .node = disk.id.node,
+                      .has_priority = has_priority()};
     return CallPeer(host_.runtime.network, disk.peer, std::move(request), timeout);
   }
   // Records what the failure of a request to `disk` reveals. kFenced stops the manager.

@@ -17,18 +17,20 @@ class VolumeMetrics {
   uint64_t written_bytes() const { return counters_.written_bytes; }
 
   void CountWrittenBytes(uint64_t size) { counters_.written_bytes += size; }
+  void CountLimitedRequest() { ++counters_.limited_request_count; }
   void CountWrite() { ++counters_.write_count; }
   void CountHomeRead() { ++counters_.home_read_count; }
   void CountRunRead(size_t run_index) {
     if (run_index >= run_read_counts_.size()) run_read_counts_.resize(run_index + 1);
     ++run_read_counts_[run_index];
   }
-  // `has_stalled`: the read has waited for a spin-up or a boot.
-  void CountRead(Duration latency, bool has_stalled) {
+  // `has_stalled`: the read has waited for a spin-up or a boot. `is_saturated`: see MissSlots.
+  void CountRead(Duration latency, bool has_stalled, bool is_saturated) {
     ++counters_.read_count;
     if (latency > policy_.target_latency) {
       ++counters_.slow_read_count;
       if (has_stalled) ++counters_.stalled_read_count;
+      if (!has_stalled && is_saturated) ++counters_.self_queued_read_count;
     }
     const auto* const bound = std::ranges::lower_bound(kReadLatencyBounds, latency);
     ++read_latency_counts_[bound - kReadLatencyBounds.begin()];

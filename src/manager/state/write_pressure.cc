@@ -6,6 +6,10 @@ namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kCompactionDivisor = 4;
+// Of the data that the cluster's logs hold in pairs.
+constexpr double kLogShare = 0.4;
+// Pacing starts at this share fraction, and reaches level 1 at kThrottleThreshold.
+constexpr double kPacingThreshold = 0.65;
 
 }  // namespace
 
@@ -18,10 +22,10 @@ void WritePressure::SetShortOfLogSpace(bool is_short) {
 }
 
 WritePressure::Levels WritePressure::GetLevels() const {
-  const double fraction = GetBacklogFraction();
+  const double fraction = GetShareFraction();
   return {.reclaim = (runs_.backlog().entry_count > 0 ? 1 : 0) +
                      (fraction >= kLazyBacklogThreshold ? 1 : 0) +
-                     (fraction >= kThrottleThreshold ? 1 : 0),
+                     (GetBacklogFraction() >= kThrottleThreshold ? 1 : 0),
           .relog = HasManyRecords() ? 1 : 0};
 }
 
@@ -45,6 +49,28 @@ double WritePressure::GetBacklogFraction() const {
   return std::max({runs_.backlog().memory.GetFillFraction(),
                    static_cast<double>(count) / config.max_map_entry_count,
                    static_cast<double>(runs_.backlog().data_size) / config.max_offloaded_size});
+}
+
+double WritePressure::GetShareFraction() const {
+  const double share_size =
+      kLogShare * static_cast<double>(volume_.host().cluster.total_log_capacity()) / 2;
+  return std::max(GetBacklogFraction(),
+                  static_cast<double>(runs_.backlog().data_size) / std::max(share_size, 1.0));
+}
+
+double WritePressure::GetPacingLevel() const {
+  if (!min_share_fraction_) return 0;
+  const double growth = GetShareFraction() - std::max(*min_share_fraction_, kPacingThreshold);
+  return std::max(0.0, growth / (kThrottleThreshold - kPacingThreshold));
+}
+
+void WritePressure::UpdatePacing(bool can_reclaim) {
+  const double fraction = GetShareFraction();
+  if (can_reclaim) {
+    min_share_fraction_ = std::min(min_share_fraction_.value_or(fraction), fraction);
+  } else {
+    min_share_fraction_.reset();
+  }
 }
 
 bool WritePressure::HasManyRecords() const {

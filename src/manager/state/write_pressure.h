@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "manager/state/stream_table.h"
 
 namespace spindown::manager {
@@ -28,6 +30,13 @@ class WritePressure {
   // The highest ratio to its bound of the map entries, their memory, their data and the untruncated
   // records.
   double GetBacklogFraction() const;
+  // Likewise, but also for the volume's share of the cluster's logs, which it may exceed.
+  double GetShareFraction() const;
+  // From 0 to 1 or more: how far a large backlog has grown although reclaim was possible. Writes
+  // are paced by this level, so that only a volume that outruns its reclaim slows down.
+  double GetPacingLevel() const;
+  // Call this regularly. `can_reclaim` is false while a home that lacks data takes no reclaim.
+  void UpdatePacing(bool can_reclaim);
   // True if superseded records should be truncated, long before their bound needs a reclaim.
   bool HasManyRecords() const;
   // If true, reclaim overrides the power policy.
@@ -44,6 +53,8 @@ class WritePressure {
   const RunTable& runs_;
   const StreamTable& streams_;
   bool is_short_of_log_space_ = false;
+  // The lowest share fraction since reclaim became possible.
+  std::optional<double> min_share_fraction_;
 };
 
 }  // namespace spindown::manager

@@ -267,20 +267,36 @@ StreamAppender& AppendQueue::SelectStripeMember(StreamAppender& best, TimePoint 
   stripe_width_ = 1;
   const size_t max_width =
       std::min(kMaxStripeWidth, 1 + static_cast<size_t>(mean_queued_size_ / GetSaturationSize()));
-  if (max_width == 1 || best.GetHealth(now) != StreamHealth::kReady ||
-      best.fill_fraction() >= kThrottleThreshold) {
-    return best;
-  }
-  const StreamRank best_rank = RankStream(best, now);
-  StreamAppender* selected = &best;
+  if (max_width == 1 || best.fill_fraction() >= kThrottleThreshold) return best;
+  Appenders stripe = ListStripeMembers(best, max_width, /*may_share_disks=*/false, now);
+  if (stripe.size() < 2) stripe = ListStripeMembers(best, max_width, /*may_share_disks=*/true, now);
+  if (stripe.size() < 2) return best;
+  stripe_width_ = stripe.size();
+  volume_.RecordProbe("manager.append_striped");
+  return *std::ranges::min(stripe, {}, &StreamAppender::uncommitted_count);
+}
+
+// An overloaded stream stays in the stripe while it commits, or the others would be overloaded too.
+AppendQueue::Appenders AppendQueue::ListStripeMembers(const StreamAppender& best, size_t max_width,
+                                                      bool may_share_disks, TimePoint now) const {
+  const double max_fill =
+      best.fill_fraction() < kRelocationLimit ? kRelocationLimit : kThrottleThreshold;
+  Appenders stripe;
   for (const auto& appender : appenders_) {
     appender->WatchFillFraction();
-    if (appender.get() == &best || RankStream(*appender, now) != best_rank) continue;
-    if (appender->uncommitted_count() < selected->uncommitted_count()) selected = appender.get();
-    if (++stripe_width_ == max_width) break;
+    const auto& disks = appender->stream().disks;
+    const auto shares_disk = [&](const StreamAppender* member) {
+      return std::ranges::find_first_of(disks, member->stream().disks) != disks.end();
+    };
+    if (appender->NeedsHedge(now) || appender->fill_fraction() >= max_fill ||
+        !std::ranges::all_of(disks, &DiskStatus::IsSpinning) ||
+        (!may_share_disks && std::ranges::any_of(stripe, shares_disk))) {
+      continue;
+    }
+    stripe.push_back(appender.get());
+    if (stripe.size() == max_width) break;
   }
-  if (selected != &best) volume_.RecordProbe("manager.append_striped");
-  return *selected;
+  return stripe;
 }
 
 bool AppendQueue::MustSend(const QueuedRecord& queued) const {

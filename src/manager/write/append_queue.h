@@ -89,8 +89,10 @@ class AppendQueue final : private StreamAppender::Observer {
   Task<> RunHedgeLoop();
   void SendQueuedRecords();
   void DeactivateStreams(const StreamAppender& best, TimePoint now);
-  // Returns the least loaded stream of the stripe that starts with `best`.
+  // Returns the least loaded stream of the stripe, or `best` if the volume needs no stripe.
   StreamAppender& SelectStripeMember(StreamAppender& best, TimePoint now);
+  Appenders ListStripeMembers(const StreamAppender& best, size_t max_width, bool may_share_disks,
+                              TimePoint now) const;
   // True if `queued` is neither durable nor in flight on an active stream.
   bool MustSend(const QueuedRecord& queued) const;
   // Returns the position after the batch.

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <utility>
+
 #include "base/prefetch.h"
+#include "manager/write/write_throttle.h"
 
 namespace spindown::manager {
 namespace {
@@ -13,16 +15,8 @@ constexpr Duration kAdmissionRetryInterval = 50ms;
 constexpr Duration kRefusalBatchInterval = 1s;
 // A shorter lack of space is resolved by a switch to other logs, and refuses no write.
 constexpr Duration kMinPressureTime = 1min;
-// Just below kFullThreshold, a write takes this long, and again for each kThrottleSizeUnit bytes.
-constexpr Duration kMaxThrottleDelay = 10ms;
-constexpr double kThrottleSizeUnit = 128 * kKiB;
-
-Duration ComputeThrottleDelay(double fill_fraction, uint64_t data_size) {
-  const double pressure =
-      (fill_fraction - kThrottleThreshold) / (kFullThreshold - kThrottleThreshold);
-  return FromSeconds(ToSeconds(kMaxThrottleDelay) * pressure * pressure *
-                     (1 + (data_size / kThrottleSizeUnit)));
-}
+// A throttled volume may catch up by this much, so that timer slack does not lower its rate.
+constexpr Duration kThrottleCredit = 10ms;
 
 Error MakeNoSpaceError() {
   return {ErrorCode::kNoSpace, "no log space within manager.request_timeout_seconds"};
@@ -40,13 +34,14 @@ std::unexpected<Error> MakeDetachedError(const VolumeContext& volume) {
 }  // namespace
 
 WritePath::WritePath(VolumeContext& volume, RunTable& runs, const WritePressure& pressure,
-                     VolumeCache& cache, VolumeMetrics& metrics, StateCommitter& committer,
-                     AppendQueue& append_queue)
+                     VolumeCache& cache, VolumeMetrics& metrics, VolumeLimiter& limiter,
+                     StateCommitter& committer, AppendQueue& append_queue)
     : volume_(volume),
       runs_(runs),
       pressure_(pressure),
       cache_(cache),
       metrics_(metrics),
+      limiter_(limiter),
       committer_(committer),
       append_queue_(append_queue) {
   tasks_.Spawn(RunBackpressureLoop());
@@ -259,17 +254,26 @@ bool WritePath::AdmitWrite(const AcceptedWrite& write) {
     if (!admission_wait_) volume_.conditions_changed().Notify();
     return wait_for(WaitReason::kLogPair);
   }
-  if (appender->fill_fraction() >= kFullThreshold) return wait_for(WaitReason::kLogSpace);
+  if (appender->fill_fraction() >= kThrottleThreshold &&
+      appender->fill_fraction() >=
+          GetFullLogThreshold(pressure_.GetShareFraction(), volume_.has_priority())) {
+    return wait_for(WaitReason::kLogSpace);
+  }
   const double fill_fraction = std::max(appender->fill_fraction(), pressure_.GetBacklogFraction());
   if (fill_fraction >= kFullThreshold) return wait_for(WaitReason::kReclaim);
 
   admission_wait_.reset();
-  if (fill_fraction < kThrottleThreshold) {
-    pressure_start_time_.reset();
-    return true;
-  }
+  if (fill_fraction < kThrottleThreshold) pressure_start_time_.reset();
   if (now < next_admission_time_) return false;
-  next_admission_time_ = now + ComputeThrottleDelay(fill_fraction, write.data.size());
+  if (limit_state_ == LimitState::kUnchecked && !limiter_.TryAdmit(write.data.size())) {
+    limit_state_ = LimitState::kWaiting;
+  }
+  if (limit_state_ == LimitState::kWaiting) return false;
+  limit_state_ = LimitState::kUnchecked;
+  const ThrottleState state{fill_fraction, pressure_.GetPacingLevel()};
+  if (state.pacing_level > 0) volume_.RecordProbe("manager.write_paced");
+  next_admission_time_ = std::max(next_admission_time_, now - kThrottleCredit) +
+                         ComputeThrottleDelay(state, write.data.size());
   return true;
 }
 
@@ -298,6 +302,12 @@ Task<> WritePath::RunBackpressureLoop() {
     while (sent_write_count_ == writes_.size()) {
       admission_wait_.reset();
       co_await backpressure_started_.Wait();
+    }
+    if (limit_state_ == LimitState::kWaiting) {
+      co_await limiter_.Admit(writes_[sent_write_count_].data.size());
+      limit_state_ = LimitState::kAdmitted;
+      SendWaitingWrites();
+      continue;
     }
     TrackObstruction();
     const TimePoint now = volume_.clock().GetTime();

@@ -8,6 +8,7 @@
 
 #include "manager/cache/volume_cache.h"
 #include "manager/state/state_committer.h"
+#include "manager/state/volume_limiter.h"
 #include "manager/write/append_queue.h"
 #include "rpc/volume_messages.h"
 
@@ -19,8 +20,8 @@ namespace spindown::manager {
 class WritePath final : private CommitListener {
  public:
   WritePath(VolumeContext& volume, RunTable& runs, const WritePressure& pressure,
-            VolumeCache& cache, VolumeMetrics& metrics, StateCommitter& committer,
-            AppendQueue& append_queue);
+            VolumeCache& cache, VolumeMetrics& metrics, VolumeLimiter& limiter,
+            StateCommitter& committer, AppendQueue& append_queue);
 
   // Exceeds every earlier number, also those of earlier epochs.
   uint64_t IssueConnectionNumber() {
@@ -33,6 +34,8 @@ class WritePath final : private CommitListener {
 
  private:
   enum class WriteStatus : uint8_t { kUnknown, kInProgress, kCommitted, kRefused };
+
+  enum class LimitState : uint8_t { kUnchecked, kWaiting, kAdmitted };
 
   struct AcceptedWrite {
     uint64_t connection_number = 0;
@@ -72,6 +75,7 @@ class WritePath final : private CommitListener {
   const WritePressure& pressure_;
   VolumeCache& cache_;
   VolumeMetrics& metrics_;
+  VolumeLimiter& limiter_;
   StateCommitter& committer_;
   AppendQueue& append_queue_;
 
@@ -95,6 +99,7 @@ class WritePath final : private CommitListener {
   std::optional<TimePoint> stall_start_time_;  // Since then writes have waited and none committed.
   std::optional<TimePoint> pressure_start_time_;  // Since then writes have lacked space.
   TimePoint next_admission_time_;
+  LimitState limit_state_ = LimitState::kUnchecked;  // Of the next write to send.
   ScopedCount admission_wait_;
   WaitQueue backpressure_started_;
   TaskScope tasks_;

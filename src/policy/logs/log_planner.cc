@@ -221,6 +221,32 @@ void SeparateRacks(const ClusterModel& model, std::vector<DiskId>& disks) {
   }
 }
 
+// Returns a partner for the third of three `members`, on the node of one of the others.
+std::optional<DiskId> FindStripeDisk(const ClusterModel& model, std::span<const DiskId> members,
+                                     std::optional<DiskId> previous, const Selection& selection) {
+  std::optional<DiskId> best;
+  if (members.size() != kGroupSize - 1 || model.cap ||
+      std::isinf(model.disk_costs.min_transfer_bytes_per_second)) {
+    return best;
+  }
+  double best_cost = kParameters.logs.full_log_cost / 2;
+  for (const DiskId member : members) {
+    if (!model.CanFormLogPair(member.node, members.back().node)) continue;
+    for (const DiskModel& disk : std::views::reverse(model.nodes[member.node].disks)) {
+      if (!disk.is_usable || selection.is_member[disk.id] ||
+          model.decisions.disks[disk.id].has_sleep_command) {
+        continue;
+      }
+      const double cost =
+          GetCost(model, disk) - (disk.id == previous ? kParameters.logs.replacement_margin : 0);
+      if (cost >= best_cost) continue;
+      best = disk.id;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
 // Any one failure leaves one of the pairs intact, given four disks or three racks.
 std::vector<LogPair> BuildPairs(const ClusterModel& model, const std::vector<DiskId>& disks) {
   std::vector<LogPair> pairs;
@@ -294,6 +320,7 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
   for (size_t index = 0; index < groups_.size(); ++index) {
     if (!is_group_used[index]) continue;
     for (const DiskId id : groups_[index].disks) result.disks[id].is_in_use = true;
+    if (const auto id = groups_[index].stripe_disk) result.disks[*id].is_in_use = true;
   }
   return result;
 }
@@ -321,6 +348,14 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
     }
     SeparateRacks(model, group.disks);
     group_pairs.push_back(BuildPairs(model, group.disks));
+  }
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    LogGroup& group = groups_[index];
+    group.stripe_disk = FindStripeDisk(model, group.disks, group.stripe_disk, selection);
+    if (!group.stripe_disk) continue;
+    selection.is_member[*group.stripe_disk] = true;
+    const auto [first, second] = std::minmax(*group.stripe_disk, group.disks.back());
+    group_pairs[index].insert(group_pairs[index].begin() + 1, {first, second});
   }
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {

@@ -17,6 +17,8 @@ class LogPlanner {
  private:
   struct LogGroup {
     std::vector<DiskId> disks;
+    // In a group on three nodes: a further disk, so that a burst can use two disjoint pairs.
+    std::optional<DiskId> stripe_disk;
     double load = 0;  // As a share of what one group should take.
     std::optional<TimePoint> change_time;
   };

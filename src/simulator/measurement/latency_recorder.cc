@@ -89,7 +89,21 @@ Json ConvertToJson(const LatencyReport& report) {
   };
   add_if_used("cap_windows", report.cap_windows);
   add_if_used("fault_windows", report.fault_windows);
+  for (const auto& [key, requests] : {std::pair("quiet_volumes", &report.quiet_volumes),
+                                      std::pair("latency_volumes", &report.latency_volumes)}) {
+    if (requests->read_latencies.count() + requests->write_latencies.count() > 0) {
+      json[key] = ConvertToJson(*requests);
+    }
+  }
   return json;
+}
+
+void LatencyRecorder::DescribeVolumes(std::span<const WorkloadVolume> volumes) {
+  const bool has_noisy_volume = std::ranges::any_of(volumes, &WorkloadVolume::is_noisy);
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    volumes_[index].is_quiet = has_noisy_volume && !volumes[index].is_noisy;
+    volumes_[index].is_latency_class = volumes[index].volume_class == VolumeClass::kLatency;
+  }
 }
 
 void LatencyRecorder::MarkDisturbance(Duration start, Duration end, Disturbance disturbance) {
@@ -102,10 +116,15 @@ void LatencyRecorder::MarkDisturbance(Duration start, Duration end, Disturbance 
 void LatencyRecorder::RecordRequest(const WorkloadRequest& request, Duration completion_time,
                                     bool has_succeeded) {
   Window& window = GetWindow(request.time);
-  const bool is_slow = window.requests.RecordRequest(
-      request.is_write, completion_time - request.time, has_succeeded, target_.latency);
-  if (request.is_write || window.disturbance != Disturbance::kNone) return;
+  const auto record_in = [&](RequestStatistics& requests) {
+    return requests.RecordRequest(request.is_write, completion_time - request.time, has_succeeded,
+                                  target_.latency);
+  };
+  const bool is_slow = record_in(window.requests);
   VolumeReads& volume = volumes_[request.volume_index];
+  if (volume.is_quiet) record_in(quiet_volumes_);
+  if (volume.is_latency_class) record_in(latency_volumes_);
+  if (request.is_write || window.disturbance != Disturbance::kNone) return;
   ++volume.read_count;
   if (is_slow) ++volume.slow_read_count;
 }
@@ -118,6 +137,8 @@ LatencyReport LatencyRecorder::BuildReport() const {
           .undisturbed_windows = SummarizeWindows(Disturbance::kNone),
           .cap_windows = SummarizeWindows(Disturbance::kCap),
           .fault_windows = SummarizeWindows(Disturbance::kFault),
+          .quiet_volumes = quiet_volumes_,
+          .latency_volumes = latency_volumes_,
           .volume_miss_fraction = miss_count / std::max<double>(volumes_.size(), 1)};
 }
 

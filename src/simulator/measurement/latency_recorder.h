@@ -47,6 +47,9 @@ struct LatencyReport {
   WindowSummary undisturbed_windows;
   WindowSummary cap_windows;
   WindowSummary fault_windows;
+  // In all windows: the other volumes of a workload with a noisy one, and the class `latency`.
+  RequestStatistics quiet_volumes;
+  RequestStatistics latency_volumes;
   // The share of all volumes whose own reads in undisturbed windows miss the target.
   double volume_miss_fraction = 0;
 };
@@ -64,6 +67,8 @@ class LatencyRecorder {
   LatencyRecorder(size_t volume_count, LatencyTarget target)
       : target_(target), volumes_(volume_count) {}
 
+  // Enables LatencyReport::quiet_volumes and latency_volumes. Call it before the first request.
+  void DescribeVolumes(std::span<const WorkloadVolume> volumes);
   // Marks the windows that overlap [start, end). Call it before the first request.
   void MarkDisturbance(Duration start, Duration end, Disturbance disturbance);
   Disturbance GetDisturbance(Duration time) { return GetWindow(time).disturbance; }
@@ -80,6 +85,8 @@ class LatencyRecorder {
     RequestStatistics requests;
   };
   struct VolumeReads {
+    bool is_quiet = false;
+    bool is_latency_class = false;
     uint64_t read_count = 0;
     uint64_t slow_read_count = 0;
   };
@@ -91,6 +98,8 @@ class LatencyRecorder {
   LatencyTarget target_;
   std::vector<Window> windows_;
   std::vector<VolumeReads> volumes_;
+  RequestStatistics quiet_volumes_;
+  RequestStatistics latency_volumes_;
 };
 
 }  // namespace spindown
