@@ -13,7 +13,7 @@ from harness.commands import BINARY, REPOSITORY_ROOT, run_program
 
 # The default kernel of Debian 12 cannot inject errors into a single SCSI device.
 KERNEL_METAPACKAGE = "linux-image-6.12-amd64"
-PACKAGE_DIRECTORY = REPOSITORY_ROOT / "build/guest"
+PACKAGE_DIRECTORY = (REPOSITORY_ROOT / "build/guest").resolve()
 BUSYBOX = PACKAGE_DIRECTORY / "bin/busybox"
 GUEST_MARKER = "spindown_test_guest=1"
 BOOT_MODULES = ("virtio_pci", "9pnet_virtio", "9p", "overlay")

@@ -80,8 +80,9 @@ class TagPage {
     SPINDOWN_CHECK(page->reference_count_ != 0);
   }
   friend void intrusive_ptr_release(TagPage* page) {
-    if (--page->reference_count_ == 0)
+    if (--page->reference_count_ == 0) {
       ::operator delete(page, GetAllocationSize(page->interval_count_));
+    }
   }
   // NOLINTEND(readability-identifier-naming)
 

@@ -1,5 +1,6 @@
 #include "power/redfish/redfish_client.h"
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
