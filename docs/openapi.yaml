@@ -249,7 +249,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: updateVolume
-      summary: Grow a volume or change its class.
+      summary: Grow a volume, or change its class or its limits.
       x-role: administrator
       requestBody:
         required: true
@@ -1032,6 +1032,9 @@ components:
       additionalProperties: false
       properties:
         size_bytes: {type: integer, description: At least the current size.}
+        iops_limit: {type: integer, minimum: 0, description: Requests per second. 0 is no limit.}
+        bandwidth_limit_bytes:
+          {type: integer, minimum: 0, description: "Per second: 0 for no limit, or at least 131072."}
         class: {$ref: "#/components/schemas/VolumeClass"}
     VolumeList:
       type: object
@@ -1045,7 +1048,7 @@ components:
       required: [name, id, size_bytes, class, replicas, nbd_uri, state, manager, homes, loggers,
                  offloaded_bytes, redundancy, is_migrating, has_lost_records, repair_bytes,
                  single_rack_home_bytes, single_rack_record_count, unplaced_bytes,
-                 blocked_reason, allowed_clients]
+                 blocked_reason, iops_limit, bandwidth_limit_bytes, allowed_clients]
       properties:
         name: {type: string}
         id: {type: integer}
@@ -1069,6 +1072,8 @@ components:
           {type: integer, description: Log records whose intact copies are all in one rack.}
         unplaced_bytes: {type: integer, description: Destroyed homes for which no disk has space.}
         blocked_reason: {type: string, description: Empty unless requests or the recovery wait.}
+        iops_limit: {type: integer, description: Requests per second. 0 is no limit.}
+        bandwidth_limit_bytes: {type: integer, description: Per second. 0 is no limit.}
         allowed_clients: {type: array, items: {type: string}}
         connections:
           type: [array, "null"]

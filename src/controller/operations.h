@@ -28,6 +28,8 @@ struct VolumeUpdate {
   std::optional<VolumeClass> volume_class;
   std::optional<std::string> granted_client;
   std::optional<std::string> revoked_client;
+  std::optional<uint64_t> iops_limit;
+  std::optional<uint64_t> bandwidth_limit;
 };
 
 enum class NodeAction : uint8_t {

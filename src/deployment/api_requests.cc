@@ -52,6 +52,14 @@ ApiRequest MakeClassChangeRequest(const std::string& volume_name, const std::str
   return {"PATCH", GetVolumeTarget(volume_name), {{"class", volume_class}}};
 }
 
+ApiRequest MakeLimitRequest(const std::string& volume_name, std::optional<uint64_t> iops,
+                            std::optional<uint64_t> bandwidth) {
+  ApiJson body = ApiJson::object();
+  if (iops) body["iops_limit"] = *iops;
+  if (bandwidth) body["bandwidth_limit_bytes"] = *bandwidth;
+  return {"PATCH", GetVolumeTarget(volume_name), body};
+}
+
 ApiRequest MakeFenceRequest(const std::string& volume_name) {
   return {"POST", GetVolumeTarget(volume_name) + "/fence"};
 }

@@ -25,6 +25,9 @@ ApiRequest MakeVolumeCreationRequest(const std::string& volume_name, uint64_t si
 ApiRequest MakeVolumeDeletionRequest(const std::string& volume_name, bool is_forced);
 ApiRequest MakeResizeRequest(const std::string& volume_name, uint64_t size);
 ApiRequest MakeClassChangeRequest(const std::string& volume_name, const std::string& volume_class);
+// An unset limit stays as it is.
+ApiRequest MakeLimitRequest(const std::string& volume_name, std::optional<uint64_t> iops,
+                            std::optional<uint64_t> bandwidth);
 ApiRequest MakeFenceRequest(const std::string& volume_name);
 ApiRequest MakeSleepRequest(const std::string& volume_name);
 ApiRequest MakeWakeRequest(const std::string& volume_name);

@@ -152,6 +152,10 @@ void AddVolumeMetrics(MetricSet& metrics, const LeaderView& view) {
         report.counters.slow_read_count);
     add("volume_stalled_reads_total", "Reads that waited for a spin-up or a boot.",
         report.counters.stalled_read_count);
+    add("volume_self_queued_reads_total", "Slow reads while the volume saturated itself.",
+        report.counters.self_queued_read_count);
+    add("volume_limited_requests_total", "Requests that the limits of the volume delayed.",
+        report.counters.limited_request_count);
     add("volume_writes_total", "Client writes.", report.counters.write_count);
     add("volume_written_bytes_total", "Data written by clients.", report.counters.written_bytes);
   }

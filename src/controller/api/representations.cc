@@ -131,6 +131,8 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
           {"single_rack_record_count", status.single_rack_record_count},
           {"unplaced_bytes", status.unplaced_bytes},
           {"blocked_reason", status.blocked_reason},
+          {"iops_limit", record.limits.requests_per_second},
+          {"bandwidth_limit_bytes", record.limits.bytes_per_second},
           {"allowed_clients", record.allowed_clients}};
 }
 

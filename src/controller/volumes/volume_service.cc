@@ -181,6 +181,15 @@ Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, FindVolumeById(cluster_, id));
   VolumeRecord record = volume->record();
   record.volume_class = update.volume_class.value_or(record.volume_class);
+  record.limits = {update.iops_limit.value_or(record.limits.requests_per_second),
+                   update.bandwidth_limit.value_or(record.limits.bytes_per_second)};
+  // The largest request must pass before the gateway resends it.
+  if (constexpr uint64_t kMinBandwidth = 128 * kKiB;
+      record.limits.bytes_per_second > 0 && record.limits.bytes_per_second < kMinBandwidth) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the bandwidth limit must be 0 or at least {}, not {}",
+                     FormatSize(kMinBandwidth), FormatSize(record.limits.bytes_per_second));
+  }
   SPINDOWN_RETURN_IF_ERROR(UpdateClients(record, update));
   if (!update.size) return record;
   SPINDOWN_RETURN_IF_ERROR(ValidateVolumeSize(*update.size));
