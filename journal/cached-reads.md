@@ -23,3 +23,9 @@ reads in total, nearly all on seed 1, so that may be chance. The first guess was
 D was chosen on these same seeds. No variant saves energy here, since this workload has no cached scans. A alone saved
 nothing on 36 hours of the trace fleet either: 26.11 against 26.10 kWh, with 35 violated windows in both.
 With the new read-ahead, A and D both give 25.83 kWh and 22 windows there, and a read p99 of 16.9 ms at the peak of `office-week`.
+
+## A real guest
+
+A Debian 12 guest under QEMU had its root file system on the only volume of six real nodes, at `921e57d` in real time. It ran
+systemd, cron and rsyslog, and `pvs` and `blkid -p` every five minutes. The volume slept 27 minutes after the boot, and in every
+sample until the run ended at 64 minutes. No read stalled.
