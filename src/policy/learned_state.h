@@ -38,6 +38,10 @@ struct LearnedVolume {
   RateEstimator recent_written_byte_rate{10s};
   std::optional<TimePoint> last_stall_time;
   std::optional<TimePoint> last_jump_time;  // Of its read rate; see SurgeHistory.
+
+  // See usage_learner.h.
+  VolumeCounters sampled_counters;
+  std::optional<uint32_t> congested_run;  // The last run whose reads queued beyond the target.
 };
 
 }  // namespace spindown

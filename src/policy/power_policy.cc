@@ -12,6 +12,7 @@
 #include "policy/placement/load_balancer.h"
 #include "policy/placement/manager_planner.h"
 #include "policy/placement/migration_batch.h"
+#include "policy/placement/mirror_planner.h"
 #include "policy/placement/placement.h"
 #include "policy/placement/rack_separation.h"
 #include "policy/placement/replacement_planner.h"
@@ -108,7 +109,10 @@ class PlanningPolicy final : public PowerPolicy {
     moves = PlanRackSeparation(model_, space);
     if (!moves.empty() || cluster.should_reclaim_all) return moves;
     ClusterLoad load = BuildClusterLoad(model_, space);
-    if (model_.config.policy.spreads_volumes) PlanSpreadingMoves(model_, space, load, moves);
+    if (model_.config.policy.spreads_volumes) {
+      PlanSpreadingMoves(model_, space, load, moves);
+      PlanMirrorMoves(model_, space, load, moves);
+    }
     if (model_.config.policy.consolidates_volumes) {
       consolidation_planner_.PlanMoves(model_, space, load, moves);
     }

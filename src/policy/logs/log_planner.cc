@@ -10,6 +10,9 @@
 namespace spindown {
 namespace {
 
+// Of a log on a disk that spins for reads, whose bursts its appends delay.
+constexpr double kHotDiskCost = 3;
+
 constexpr size_t kGroupSize = 4;
 constexpr size_t kPairsPerGroup = kGroupSize / 2;
 
@@ -63,8 +66,12 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   }
   // Only the adaptive policy can predict that a disk keeps spinning for its homes.
   if (model.kind == PolicyKind::kAdaptive && use.has_steady_volume) cost = 0;
-  cost += model.decisions.sleep.disks[disk.id].read_rate /
-          (kParameters.logs.unit_cost_read_share * disk.max_read_rate);
+  const VolumeStates::Disk& state = model.decisions.sleep.disks[disk.id];
+  cost += state.read_rate / (kParameters.logs.unit_cost_read_share * disk.max_read_rate);
+  if ((state.stall_decision == StallDecision::kOverBudget || state.has_busy_volume) &&
+      model.kind == PolicyKind::kAdaptive && model.stall_budget.IsTargetUnreachable()) {
+    cost += kHotDiskCost;
+  }
   if (use.has_sleep_command ||
       (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby)) {
     cost += kParameters.logs.shared_disk_cost;

@@ -124,5 +124,28 @@ TEST_F(HotRunTest, ColdDisksSleepBeyondTheBudgetOnlyWhileQueueingMissesTheTarget
   EXPECT_TRUE(IsSpinning(GetDisk(GetHome(1, 0)).state));
 }
 
+TEST_F(ConsolidationTest, CongestedRunGetsItsSecondHomeOnASpinningDiskOfAnotherRack) {
+  StartCluster(12, 12);
+  for (auto& [id, node] : cluster_.nodes) node.record.rack = std::to_string(id % 3);
+  const VolumeId id = CreateVolume(9300 * kGiB);
+  const VolumeId resident = CreateVolume(100 * kGiB);
+  read_rates_[resident] = 5;
+  RunFor(1h);
+  VolumeObservation& volume = cluster_.volumes.at(id);
+  volume.report.run_read_counts = {0, 100};
+  volume.report.counters.read_count += 100;
+  RunFor(30min);
+  EXPECT_EQ(ApplyMoves(), 0);
+
+  volume.report.run_read_counts = {0, 200};
+  volume.report.counters.read_count += 100;
+  volume.report.counters.slow_read_count += 40;
+  RunFor(20min);
+  EXPECT_EQ(ApplyMovesFor(5min), 1);
+  const std::vector<DiskId>& disks = volume.record.runs[1].disks;
+  EXPECT_EQ(disks[1], GetHome(resident, 0));
+  EXPECT_NE(disks[0].node % 3, disks[1].node % 3);
+}
+
 }  // namespace
 }  // namespace spindown

@@ -15,10 +15,20 @@ constexpr double kBaseLoad = 1;
 // A node hands over a volume if its load exceeds that of another by this factor and this rate.
 constexpr double kImbalanceFactor = 1.5;
 constexpr double kMinImbalance = 50;
+constexpr double kMinBusyShare = 0.25;
+constexpr double kMaxIgnoredReadRate = 300;
 
 using NodeLoads = std::map<NodeId, double>;
 
-double GetLoad(const VolumeModel& volume) { return kBaseLoad + volume.read_rate.per_second(); }
+// A handover empties the volume's cache, so a burst of a mostly idle volume is no reason for one.
+double GetLoad(const VolumeModel& volume) {
+  const UsageHistory& usage = volume.history.usage();
+  const bool is_often_busy =
+      std::max(usage.GetBusyShare(kPeak), usage.GetBusyShare(kOffPeak)) >= kMinBusyShare;
+  return kBaseLoad + (is_often_busy || volume.read_rate.per_second() > kMaxIgnoredReadRate
+                          ? volume.read_rate.per_second()
+                          : 0);
+}
 
 // Falls back to other running nodes while no core node runs.
 NodeLoads ListHosts(const ClusterModel& model) {

@@ -26,12 +26,12 @@ void UsageHistory::ObserveState(Duration elapsed, size_t period, bool is_busy) {
   }
 }
 
-void UsageHistory::ObserveRuns(Duration elapsed, std::span<const RunPlacement> runs,
-                               std::span<const uint32_t> read_counts) {
+uint32_t UsageHistory::ObserveRuns(Duration elapsed, std::span<const RunPlacement> runs,
+                                   std::span<const uint32_t> read_counts) {
   std::vector<uint32_t> previous_counts =
       std::exchange(read_counts_, {read_counts.begin(), read_counts.end()});
   read_counts_.resize(runs.size());
-  if (previous_counts.empty() && !run_weights_.empty()) return;
+  if (previous_counts.empty() && !run_weights_.empty()) return 0;
   previous_counts.resize(runs.size());
   run_weights_.resize(runs.size());
   const double decay = GetDecayFactor(elapsed, kParameters.history.history_time_constant);
@@ -47,6 +47,7 @@ void UsageHistory::ObserveRuns(Duration elapsed, std::span<const RunPlacement> r
   }
   weighted_seconds_ = (weighted_seconds_ * decay) + ToSeconds(elapsed);
   total_weight_ = std::accumulate(run_weights_.begin(), run_weights_.end(), 0.0);
+  return std::ranges::max_element(counts) - counts.begin();
 }
 
 double UsageHistory::GetFirstReadRate() const {

@@ -31,8 +31,9 @@ class UsageHistory {
 
   void ObserveState(Duration elapsed, size_t period, bool is_busy);
   // `read_counts` is VolumeReport::run_read_counts. The first after a restore is only a baseline.
-  void ObserveRuns(Duration elapsed, std::span<const RunPlacement> runs,
-                   std::span<const uint32_t> read_counts);
+  // Returns the index of the run with the most new reads.
+  uint32_t ObserveRuns(Duration elapsed, std::span<const RunPlacement> runs,
+                       std::span<const uint32_t> read_counts);
 
   double GetBusyShare(size_t period) const;
   // Omits the longest episode, which may not recur.

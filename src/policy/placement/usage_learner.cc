@@ -7,6 +7,11 @@
 namespace spindown {
 namespace {
 
+// A run is congested if it has this share of its volume's home reads, and the most in a sample in
+// which at least this many reads queued beyond the target.
+constexpr double kCongestedReadShare = 0.1;
+constexpr double kMinQueuedReadCount = 10;
+
 bool IsBusy(const ClusterModel& model, const VolumeModel& volume) {
   const VolumeStates::Volume& state = model.GetState(volume);
   return state.is_awake() && state.stall_decision == StallDecision::kNone && !state.is_commanded;
@@ -104,6 +109,25 @@ void LearnPrices(const ClusterModel& model, Duration elapsed, size_t period,
   add_sample(prices.reserve_shortage_seconds, IsReserveShort(model) ? 1 : 0);
 }
 
+void SampleRuns(const PolicyConfig& policy, Duration elapsed, VolumeModel& volume) {
+  const std::vector<RunPlacement>& runs = volume.observation->record.runs;
+  UsageHistory& usage = volume.history.usage();
+  const uint32_t busiest_run =
+      usage.ObserveRuns(elapsed, runs, volume.observation->report.run_read_counts);
+  const VolumeCounters previous = std::exchange(volume.sampled_counters, volume.counters);
+  const auto get_increment = [&](uint64_t VolumeCounters::* counter) {
+    return static_cast<double>(GetCounterIncrement(previous.*counter, volume.counters.*counter));
+  };
+  const double queued_count = get_increment(&VolumeCounters::slow_read_count) -
+                              get_increment(&VolumeCounters::stalled_read_count);
+  const double allowed_count =
+      get_increment(&VolumeCounters::read_count) * (1 - (policy.target_percentile / 100));
+  if (queued_count >= std::max(allowed_count, kMinQueuedReadCount) &&
+      usage.EstimateReadShares(runs, {})[busiest_run] >= kCongestedReadShare) {
+    volume.congested_run = busiest_run;
+  }
+}
+
 }  // namespace
 
 void LearnUsage(ClusterModel& model) {
@@ -123,11 +147,7 @@ void LearnUsage(ClusterModel& model) {
   prices.unsampled_run_time += elapsed;
   if (prices.unsampled_run_time < kParameters.usage.run_sample_interval) return;
   const Duration run_time = std::exchange(prices.unsampled_run_time, {});
-  for (auto& [id, volume] : model.volumes) {
-    const VolumeObservation& observed = *volume.observation;
-    volume.history.usage().ObserveRuns(run_time, observed.record.runs,
-                                       observed.report.run_read_counts);
-  }
+  for (auto& [id, volume] : model.volumes) SampleRuns(model.config.policy, run_time, volume);
   prices.typical_off_peak_share = MeasureMedianOffPeakShare(model);
   model.leading_run_shares = MeasureLeadingShares(model);
   for (auto& [id, volume] : model.volumes) volume.layout = model.BuildLayout(volume);
