@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -14,7 +13,7 @@
 namespace spindown::manager {
 namespace {
 
-constexpr size_t kMaxCopiesPerVolume = 4;
+constexpr size_t kMaxCopiesPerVolume = 8;
 constexpr Duration kMinRetryDelay = 2s;
 constexpr Duration kMaxRetryDelay = 1min;
 
@@ -43,6 +42,15 @@ void RemoveHomes(Run& run, Predicate is_obsolete) {
     const Home& home = run.homes()[index];
     if (!home.has_writer && !home.is_leaving && is_obsolete(home)) run.RemoveHome(home.id);
   }
+}
+
+// Returns null unless exactly one home of `run` can be read now.
+DiskStatus* FindOnlySource(const Run& run) {
+  const auto is_source = [](const Home& home) {
+    return home.is_readable && home.status->IsAvailable();
+  };
+  if (std::ranges::count_if(run.homes(), is_source) != 1) return nullptr;
+  return std::ranges::find_if(run.homes(), is_source)->status;
 }
 
 }  // namespace
@@ -151,8 +159,9 @@ bool HomeReconciler::StartCopies() {
     Run& run = runs_[index];
     const Home* const bypassed = copier_.FindHomeToCatchUp(run);
     if (bypassed != nullptr && IsRunIdle(index) && HasCopySlot(*bypassed->status)) {
-      tasks_.Spawn(RunStep(index, bypassed->disk,
-                           CopyInSlot(bypassed->disk, copier_.CatchUpHome(run, bypassed->id))));
+      tasks_.Spawn(
+          RunStep(index, bypassed->disk,
+                  CopyInSlot(bypassed->disk, nullptr, copier_.CatchUpHome(run, bypassed->id))));
     }
     for (const DiskId disk : volume_.record().runs[index].disks) {
       if (run.FindReadableHome(disk) != nullptr) continue;
@@ -188,7 +197,8 @@ void HomeReconciler::StartCopy(size_t run_index, DiskStatus& target) {
   } else if (CanStartCopy(run, target) && (replacement_id == 0 || !AwaitsReturn(run_index))) {
     Task<Result<>> copy = replacement_id != 0 ? FillReplacement(run_index, replacement_id)
                                               : AddAndFillHome(run_index, target);
-    tasks_.Spawn(RunStep(run_index, target.id, CopyInSlot(target.id, std::move(copy))));
+    tasks_.Spawn(
+        RunStep(run_index, target.id, CopyInSlot(target.id, FindOnlySource(run), std::move(copy))));
   }
 }
 
@@ -200,6 +210,10 @@ bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) cons
   if (!target.IsAvailable() || !HasCopySlot(target) || copier_.FindHomeToCatchUp(run) != nullptr) {
     return false;
   }
+  // Consecutive runs share their source, so copies in that order would read one disk at a time.
+  // Two copies from one disk would also seek between their commands.
+  const DiskStatus* const source = FindOnlySource(run);
+  if (source != nullptr && source->copy_count > 0) return false;
   const bool is_forced = std::ranges::any_of(run.homes(), [&](const Home& home) {
     return (!home.is_readable || !home.status->IsAvailable()) &&
            pressure_.IsReclaimForced(run, home);
@@ -227,8 +241,9 @@ Task<> HomeReconciler::RunStep(size_t run_index, DiskId target, Task<Result<>> s
   volume_.conditions_changed().Notify();
 }
 
-Task<Result<>> HomeReconciler::CopyInSlot(DiskId target, Task<Result<>> copy) {
+Task<Result<>> HomeReconciler::CopyInSlot(DiskId target, DiskStatus* source, Task<Result<>> copy) {
   active_targets_.insert(target);
+  const ScopedCount count = source != nullptr ? IncrementScoped(source->copy_count) : ScopedCount();
   const Semaphore::Permit permit = co_await volume_.host().copy_slots.Acquire();
   const Result<> copied = co_await copy;
   if (copied) volume_.RecordProbe("manager.home_copied");

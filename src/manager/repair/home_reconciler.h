@@ -55,7 +55,7 @@ class HomeReconciler {
   bool CanStartCopy(const Run& run, const DiskStatus& target) const;
   // A run has one step at a time, and waits after one that has failed.
   Task<> RunStep(size_t run_index, DiskId target, Task<Result<>> step);
-  Task<Result<>> CopyInSlot(DiskId target, Task<Result<>> copy);
+  Task<Result<>> CopyInSlot(DiskId target, DiskStatus* source, Task<Result<>> copy);
   // Returns a home without a writer. Fails without adding one if `target` has a leaving mark.
   Task<Result<HomeId>> AddHome(size_t run_index, DiskStatus& target, bool is_replacement);
   Task<Result<>> AddAndFillHome(size_t run_index, DiskStatus& target);

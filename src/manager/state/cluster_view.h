@@ -37,6 +37,7 @@ struct DiskStatus {
   // Cache misses of the runs whose first home is here. A longer disk queue would exceed the request
   // timeouts, and the retries would lengthen it further.
   Semaphore miss_slots{256};
+  uint32_t copy_count = 0;  // Of this node's managers, that have no other source.
   uint32_t outstanding_read_count = 0;
   TimePoint last_client_read_time;
   TimePoint slow_until;         // A read was overdue.

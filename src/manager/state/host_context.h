@@ -46,7 +46,7 @@ struct HostContext : ManagerHostOptions {
 
   // These bound the node's concurrent background operations, and thereby their memory.
   Semaphore reclaim_slots{48};
-  Semaphore copy_slots{8};
+  Semaphore copy_slots{16};
   Semaphore index_fetch_slots{128};
 
  private:

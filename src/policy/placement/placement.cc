@@ -11,13 +11,6 @@ namespace {
 constexpr uint64_t kPreferredRunCount = 16;
 constexpr uint64_t kMinRunSize = 256 * kMiB;
 
-// Under `adaptive`, later homes spin only for an overload or for a reclaim turn of their whole
-// node. Striping them thus costs little energy, and gives an overloaded volume every disk of that
-// node.
-bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume) {
-  return model.kind == PolicyKind::kAdaptive && volume.volume_class != VolumeClass::kArchive;
-}
-
 // A node that is off then boots only in an exchange, which some caps never allow.
 bool IsHardCapReached(const ClusterModel& model) {
   const size_t powered_count = std::ranges::count_if(
@@ -60,6 +53,10 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
 }
 
 }  // namespace
+
+bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume) {
+  return model.kind == PolicyKind::kAdaptive && volume.volume_class != VolumeClass::kArchive;
+}
 
 Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
                                                const VolumeRecord& volume, SpaceMap& space) {

@@ -6,6 +6,11 @@
 
 namespace spindown {
 
+// Under `adaptive`, later homes spin only for an overload or for a reclaim turn of their whole
+// node. Striping them thus costs little energy, and gives an overloaded volume every disk of that
+// node.
+bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume);
+
 // See RunPlacer.
 Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
                                                const VolumeRecord& volume, SpaceMap& space);

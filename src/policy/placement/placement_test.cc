@@ -114,6 +114,18 @@ TEST_F(PlacementTest, LostDiskIsReplacedWithinItsServer) {
   EXPECT_THAT(ListDisks(volume, 0), testing::ElementsAre(DiskId{1, 1}));
 }
 
+TEST_F(PlacementTest, HomesOfALostServerAreRebuiltOnSeveralDisks) {
+  StartCluster(4, 12);
+  const VolumeId volume = CreateVolume(700 * kGiB);
+  for (const auto& [gear, expected_disk_count] : {std::pair(0, 4), std::pair(1, 12)}) {
+    const std::set<DiskId> lost_disks = ListDisks(volume, gear);
+    cluster_.nodes.at(lost_disks.begin()->node).power_state = NodePowerState::kFailed;
+    ApplyMoves({lost_disks.begin(), lost_disks.end()});
+    EXPECT_EQ(ListDisks(volume, gear).size(), expected_disk_count);
+    EXPECT_NE(GetHome(volume, gear).node, lost_disks.begin()->node);
+  }
+}
+
 TEST_F(PlacementTest, EvacuationNeverJoinsReplicasOnOneNode) {
   StartCluster(2, 2);
   CreateVolume(kGiB);

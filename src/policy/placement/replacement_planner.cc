@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "policy/placement/placement.h"
+
 namespace spindown {
 namespace {
 
@@ -141,14 +143,16 @@ class ReplacementPlanner {
     std::optional<DiskId> source;
     if (gear < run.disks.size()) source = run.disks[gear];
     std::erase(other_homes, source);
+    const bool is_repair =
+        !source || !model_.GetDisk(*source).is_usable || model_.GetDisk(*source).is_destroyed;
     const HomeRequest request = {.volume = volume.id,
                                  .is_archive = volume.volume_class == VolumeClass::kArchive,
                                  .is_first_gear = gear == 0,
+                                 .is_striped = gear > 0 && ShouldStripeLaterHomes(model_, volume),
+                                 .is_repair = is_repair,
                                  .volume_size = volume.size,
                                  .min_size = volume.runs[run.index].range.length,
                                  .other_homes = other_homes};
-    const bool is_repair =
-        !source || !model_.GetDisk(*source).is_usable || model_.GetDisk(*source).is_destroyed;
     const auto is_eligible = [&](NodeId node) {
       return is_repair || !MayMergeRacks(source->node, node, other_homes);
     };

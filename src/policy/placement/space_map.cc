@@ -9,6 +9,8 @@ namespace spindown {
 namespace {
 
 constexpr uint64_t kRunsPerDisk = 32;
+// A manager copies one run at a time to each disk.
+constexpr size_t kRepairStripeWidth = 4;
 
 }  // namespace
 
@@ -93,8 +95,9 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
     for (const DiskSpace& disk : node.disks) fit = std::min(fit, GetFit(disk, request));
     // Disks fill in another order than those that they mirror, which must not end the partnership.
     if (request.is_striped && id == partner && fit != Fit::kFull) fit = Fit::kGood;
+    if (fit == Fit::kFull || (best && rank > *best)) continue;
     std::get<LocalityRank>(rank) = GetLocalityRank(node, request, fit);
-    if (fit != Fit::kFull && (!best || rank < *best)) best = rank;
+    if (!best || rank < *best) best = rank;
   }
   if (!best) return std::nullopt;
   const NodeId node = std::get<NodeId>(*best);
@@ -135,8 +138,9 @@ bool SpaceMap::IsSmall(const HomeRequest& request) const {
 }
 
 size_t SpaceMap::GetStripeWidth(const HomeRequest& request) const {
-  return std::max<size_t>(model_.config.policy.stripe_width,
-                          IsSmall(request) ? kParameters.placement.small_volume_stripe_width : 1);
+  return std::max<size_t>({model_.config.policy.stripe_width,
+                           IsSmall(request) ? kParameters.placement.small_volume_stripe_width : 1,
+                           request.is_repair ? kRepairStripeWidth : 1});
 }
 
 SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request) const {
@@ -174,6 +178,7 @@ int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
 // runs, or else the largest.
 SpaceMap::LocalityRank SpaceMap::GetLocalityRank(const NodeSpace& node, const HomeRequest& request,
                                                  Fit fit) const {
+  if (node.used_size == 0) return {true, true, 0, false, 0};
   bool has_volume = false;
   bool has_size_class = false;
   size_t volume_count = SIZE_MAX;
@@ -185,7 +190,6 @@ SpaceMap::LocalityRank SpaceMap::GetLocalityRank(const NodeSpace& node, const Ho
     volume_count = std::min(volume_count, disk.volume_sizes.size());
     free_size += disk.free_size - std::min(disk.free_size, max_run_size_);
   }
-  if (node.used_size == 0) return {true, true, 0, false, 0};
   const bool is_too_small = free_size < request.remaining_size;
   return {fit == Fit::kGood && !has_size_class, !has_volume,
           fit == Fit::kCrowded ? volume_count : 0, is_too_small,

@@ -18,6 +18,7 @@ struct HomeRequest {
   bool is_archive = false;
   bool is_first_gear = false;
   bool is_striped = false;  // The volume's homes of this gear use every disk of their node.
+  bool is_repair = false;
   uint64_t volume_size = 0;
   uint64_t min_size = 0;
   uint64_t remaining_size = 0;          // Of this run and the volume's further new runs.
