@@ -17,6 +17,7 @@ REGRESSION_SEEDS = (REPOSITORY_ROOT / "tests/faults/regression_seeds.txt").read_
 RARE_PROBES = {
     "controller.heartbeat_predates_restore",
     "extent_store.no_space",
+    "manager.lost_range_zeroed",
     "manager.queued_read_refused",
     "manager.range_lost",
     "manager.read_bisected",
