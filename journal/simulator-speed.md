@@ -175,4 +175,24 @@ none was tried:
   have to be saved in the journal, since a power cut can tear them.
 - Commit the records of several homes of a disk together, and make passes longer.
 
-Varint encoding takes about 2% in `Encoder::WriteVarint` and protozero. It was not changed.
+Varint encoding takes about 2% in `Encoder::WriteVarint` and protozero.
+
+## The fifth attempt
+
+The aim is missed by more. Release builds on an idle host, 12 servers, seed 301, medians of three alternating runs:
+
+| Load | 0.1.0, s | `5c16e4b`, s | Background commands, millions |
+| --- | --- | --- | --- |
+| Peak | 19.5 | 33.4 | 1.1 and 4.1 |
+| Night | 9.6 | 15.0 | |
+
+The policy, replacement homes and the memory budget arrived together, and their shares were not separated.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Passes twice as long, through larger write buffers | 5% fewer background commands in three hours of peak, and the same CPU time: 113.1 and 113.0 s | Yes, for [energy](memory-budget.md) |
+| Code in huge pages, without BOLT | Within the noise. Development build: 126 and 119 s against 120 and 120 s; on 0.1.0, 79 and 75 s against 83 and 79 s | No |
+| Varints written to a reserved buffer; units read in parts of 2 MiB before a write | Not timed alone | Yes |
+
+Journal commits are at most 2% of the background commands, so sharing them cannot help. Merged writes and skipped reads
+remain untried.
