@@ -243,8 +243,8 @@ TEST_F(CapTest, SoftCapIsExceededWithEvent) {
 }
 
 TEST_F(CapTest, WattCapReservesThePeakPowerOfEachServer) {
-  // A server reserves 130 W, and a boot 146 W. The tenth would fit beside nine idle ones of 99 W.
-  ASSERT_EQ(SetCap({.cap = {.max_watts = (8 * 130) + 146 + 10}}).powered_after, 7);
+  // A server reserves 124 W, and a boot 146 W. The tenth would fit beside nine idle ones of 99 W.
+  ASSERT_EQ(SetCap({.cap = {.max_watts = (8 * 124) + 146 + 10}}).powered_after, 7);
   script.off_nodes_under_cap = {};
   EXPECT_FALSE(ExceedsMachineCount(9, 4min));
   EXPECT_EQ(CountPoweredServers(), 9);

@@ -54,13 +54,25 @@ std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState&
   return holders.size() >= 2 ? holders : members;
 }
 
+size_t CountWorkingNodes(const ClusterState& cluster) {
+  const auto is_working = [](const DiskReport& disk) { return disk.state != DiskState::kFailed; };
+  return std::ranges::count_if(cluster.nodes(), [&](const auto& entry) {
+    return entry.second.is_running() &&
+           std::ranges::any_of(entry.second.observation.disks, is_working);
+  });
+}
+
 // The manager cannot tell a lost server from one that the cap keeps off.
 std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) {
   const ClusterState& cluster = view.cluster;
   if (!cluster.HasRunningManager(volume)) return "waiting for a running node to manage the volume";
   const VolumeReport& report = volume.observation.report;
-  if (!view.limits.cap() || view.limits.cap()->is_soft ||
-      view.planner.plan().cap_obstacle.empty() || report.phase != ManagerPhase::kRecovering) {
+  if (!view.limits.cap() || view.limits.cap()->is_soft) return report.blocked_reason;
+  if (report.phase == ManagerPhase::kServing && !report.blocked_reason.empty() &&
+      CountWorkingNodes(cluster) < 2) {
+    return report.blocked_reason + "; the power cap can keep a second logger off, so raise it";
+  }
+  if (view.planner.plan().cap_obstacle.empty() || report.phase != ManagerPhase::kRecovering) {
     return report.blocked_reason;
   }
   for (const NodeId id : report.needed_nodes) {

@@ -78,5 +78,21 @@ TEST_F(VolumeStatusTest, ReportedLossOfAHomeCountsBeforeItIsStored) {
   EXPECT_EQ(GetRedundancy(volume), 1);
 }
 
+TEST_F(VolumeStatusTest, CapWithOneWorkingLoggerIsNamed) {
+  const VolumeId volume = CreateVolume();
+  script.off_nodes = {3, 4, 5, 6, 7, 8, 9, 10};
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 2}})));
+  const auto get_reason = [&] {
+    world.RunFor(2s);
+    const LeaderView& view = GetLeader().view();
+    return GetVolumeStatus(view, view.cluster.volumes().at(volume)).blocked_reason;
+  };
+  GetServer(1).reports[volume].blocked_reason = "no log pair";
+  EXPECT_EQ(get_reason(), "no log pair");
+  GetServer(2).power().SetMainsPower(false);
+  world.RunFor(5s);
+  EXPECT_THAT(get_reason(), testing::HasSubstr("power cap"));
+}
+
 }  // namespace
 }  // namespace spindown
