@@ -7,21 +7,57 @@ ID, so a recovery trusted its rolled-back log. Batches of 4,000 seeds show none 
 Aligning the metadata journal to 4 KiB caused a regression of one seed in 1,500. The first guess, that a short
 frame left the rest of a torn one behind, was incomplete: a tear can also spare a frame and destroy its padding.
 The first fix seemed confirmed only because a rebase had changed the execution of the failing seeds. Confirm a fix
-at the commit that failed.
+at the commit that failed, and compare the two traces: they must first differ at the faulty step.
 
-502,200 seeds from 40,000,000, at `9c71e9f`:
+## Faults of the product
 
-| Seeds | Cause | State |
+All are fixed. A star marks a seed that was replayed with its fix. The others rest on unit tests and later batches.
+
+| Commit | Seeds | Cause |
 | --- | --- | --- |
-| 40500417 | Stale read. A restore accepted a journal for its boot intent, but kept the older boot ID. | Fixed |
-| 40058403 | `status` counted an unverified home as a second rack. | Fixed |
-| 40327845 | A node that was removed during its reset booted above a hard cap. | Fixed |
-| 40410973 | A torn discard after a journal's compaction counted as damage. | Fixed |
-| 40315907 | A node that is restored without its journal loses its rack label. | Fixed for drains only. Other nodes must journal the label. |
-| 40289549, 40300142, 40323402 | `unlisted adopt` takes a damaged home although an intact one exists, and `discard` then erases that one. | Open, and loses data. Keep the other homes as sources, and refuse `discard` until the copy ends. |
-| 40405236, 40411362 | A node became a manager before another journal had its ID, so a restore did not miss its journal. | Open. Assign managers only after that. |
-| 40488093 | Under a cap of two machines, one of them loses its only disk, and writes wait for the end of the cap. | Open |
-| 40284585, 40142748 | A hard cap is exceeded; a restore refuses a journal. | Not analysed |
+| `9c71e9f` | 40500417 | Stale read. A restore accepted a journal for its boot intent, but kept the older boot ID. |
+| | 40058403 | `status` counted an unverified home as a second rack. |
+| | 40327845 | A node that was removed during its reset booted above a hard cap. |
+| | 40410973, 40142748* | A torn discard after a journal's compaction counted as damage. |
+| | 40315907 | A node that was restored without its journal lost its rack label. |
+| | 40289549*, 40300142*, 40323402* | `unlisted adopt` took a damaged home, and `discard` erased the intact one. See [adoption](verified-adoption.md). |
+| | 40405236, 40411362* | A node became a manager before [another journal](state-in-logger-journals.md) had its ID. |
+| `7a902dc` | 50035980* | While the other rack was only cut off, a fence was journaled in one rack, which was then lost with etcd. |
+| | 50145347* | A power-off waited for a partner's heartbeat, and accepted one from its next boot, on rolled-back files. |
+| | 50069169 | A watt cap reserved only used disks. A log and a repair spun up the others. |
+| | 50143313 | `rolling-restart --command` did not wait for the watts of a boot. |
+| `c370277` | 60408363*; 40284585 at `9c71e9f` | A clone registered for a server that was off, so `node restart` assumed that it held a slot of the cap. |
+| `1e32f72` | 61016314 | A restore revived a deleted volume whose two nodes had since been removed. |
+| `cd04369` | 23284217 | `status` counted a restarted logger before the seal of its stream was stored. |
+| `7bede5c` | 63011316; 64624081* at `3b76686` | A clone registered during a node's start and ended. The node served on in the older boot, and no home could be dropped. |
+| | 63021172 | A bypassed home was dropped while both readable homes were in one rack. |
+| | 63014459 | With little memory, an empty append queue refused a large batch forever. |
+| | 63200971 | A failed disk was probed during its spin-down. |
 
-Of 320,000 seeds from 50,000,000, four fail at `7a902dc`. None is analysed: 50143313 and 50069169 exceed a hard cap,
-50145347 powers off the last home of an awake volume, and in 50035980 a client writes after its fence.
+For the watt cap, admitting each spin-up of an unused disk was rejected, because I/O must not wait for the controller.
+Reserving every disk costs 6.7 W of headroom for each unused `sas-10k` disk, and nothing once all have homes.
+
+A deleted volume can still return without homes, if etcd is lost before any node has seen the deletion or the
+removals. Its reads then fail, and it can be deleted again.
+
+## Faults of the simulation
+
+| Commit | Seed | Correction |
+| --- | --- | --- |
+| `c370277` | 60019228* | A watt cap counted as met during an injected boot that the leader had not noticed. |
+| | 60414570* | A removed node was blamed for the streams of a revived volume. They are now checked at the removal. |
+| `3fc5503` | 62002110 | Commands were retried forever, unlike those of the CLI. |
+| `7bede5c` | 63402084 | A clone may register between two boots of one process, as after a crash. |
+| `9c71e9f` | 40488093 | Under a cap of two machines, one lost its only disk. Its streams cannot drain without a third, so writes wait, as P4 allows. `status` now names the cap, and the operator ends it. |
+
+Powering that server off with its streams was rejected: its disk can return, and P3 would need an exception.
+
+The mutation `spare-newer-connections` first survived 3,000 seeds. The client resent in the nanosecond in which it
+had abandoned a write, so the history checker saw no order between them.
+
+## Leaving homes as verified copies
+
+`Run::HasVerifiedHome` counts a leaving home, and so permits the rebuild of an outdated one. That is necessary: the
+drop waits for that rebuild, and keeps its mark meanwhile. The rebuilt home is unreadable, which cancels the drop.
+Only a drop whose commit is already in flight completes, and it has confirmed the other homes in their current boots.
+So harm needs damage to every remaining home during that commit, which no verification could prevent.
