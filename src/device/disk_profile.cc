@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "device/disk_layout.h"
+#include "device/disk_watts.h"
 
 namespace spindown {
 namespace {
@@ -49,22 +50,8 @@ double SelectValue(double configured, double profile_value) {
 }  // namespace
 
 double DiskProfile::GetWatts(DiskState state, bool is_slot_off) const {
-  if (is_slot_off && slot) return slot->off_watts;
-  switch (state) {
-    case DiskState::kActive:
-      return active_watts;
-    case DiskState::kIdle:
-    case DiskState::kSpinningDown:
-      return idle_watts;
-    case DiskState::kSpinningUp:
-      return spin_up_watts;
-    case DiskState::kStandby:
-    case DiskState::kFailed:
-      return standby_watts;
-    case DiskState::kOff:
-      return 0;
-  }
-  std::unreachable();
+  return GetDiskWatts({active_watts, idle_watts, standby_watts, spin_up_watts, {}, {}, slot}, state,
+                      is_slot_off);
 }
 
 DeviceInfo DiskProfile::DescribeDevice() const {

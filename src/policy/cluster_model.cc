@@ -7,6 +7,7 @@
 #include <set>
 
 #include "device/disk_profile.h"
+#include "device/disk_watts.h"
 #include "metadata/copy_rule.h"
 #include "policy/forecast/queue_model.h"
 
@@ -231,12 +232,7 @@ double NodeModel::SumStandbyWatts() const {
 
 PowerCosts NodeModel::GetMaxPowerCosts() const {
   PowerCosts costs;
-  for (const DiskModel& disk : disks) {
-    for (const auto watts : {&PowerCosts::active_watts, &PowerCosts::idle_watts,
-                             &PowerCosts::standby_watts, &PowerCosts::spin_up_watts}) {
-      costs.*watts = std::max(costs.*watts, disk.power.*watts);
-    }
-  }
+  for (const DiskModel& disk : disks) RaiseMaxWatts(disk.power, costs);
   return costs;
 }
 

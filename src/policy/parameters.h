@@ -35,9 +35,9 @@ struct PolicyParameters {
     Duration unknown_start_interval = 48h;
     double unknown_start_peak_share = 0.6;
     // Until a volume has been in use, its peak read rate is estimated as this multiple of its mean
-    // write rate, and as at least this share of the mean estimate of its class.
+    // write rate, and without writes as this multiple of the mean of its class.
     double peak_reads_per_write = 11;
-    double unused_peak_share = 0.3;
+    double unused_peak_share = 1.5;
     // The later reads of a start raise the allowance of its window, which offsets the other stalls.
     double net_start_stall_share = 0.6;
   } history;
@@ -119,7 +119,7 @@ struct PolicyParameters {
     // A sleeping candidate is ranked as if it saved this multiple of its watts.
     double rank_hysteresis = 2;
     // A wake costs its stalls to this power.
-    double wake_size_exponent = 3;
+    double wake_size_exponent = 1;
   } stalls;
 
   struct Cycles {

@@ -5,6 +5,7 @@
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
+#include "controller/state/disk_power.h"
 #include "controller/volumes/volume_wait.h"
 
 namespace spindown {
@@ -105,13 +106,15 @@ ApiJson DescribeRecentEvents(const Leader& leader, const std::string& subject) {
 Result<ApiJson> ViewExplanation(const Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
   const LeaderView& view = leader.view();
-  const DiskProfile& profile = view.environment.disk_profile();
   double watts = 0;
   double always_on_watts = 0;
   for (const auto& [disk, share] : GetDiskShares(view.cluster, volume->record())) {
     const DiskState state = view.cluster.GetDiskState(disk);
-    watts += share * profile.GetWatts(state, IsSlotOff(view.cluster, disk));
-    always_on_watts += share * profile.GetWatts(IsSpinning(state) ? state : DiskState::kIdle);
+    const auto node = view.cluster.nodes().find(disk.node);
+    if (node == view.cluster.nodes().end()) continue;
+    const PowerCosts power = GetDiskPower(view.environment, node->second.record(), disk.index);
+    watts += share * GetDiskWatts(power, state, IsSlotOff(view.cluster, disk));
+    always_on_watts += share * GetDiskWatts(power, IsSpinning(state) ? state : DiskState::kIdle);
   }
   const VolumeStatus status = GetVolumeStatus(view, *volume);
   const VolumeReport& report = volume->observation.report;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "controller/state/disk_power.h"
 #include "metadata/copy_rule.h"
 
 #include "policy/caps/peak_power.h"
@@ -153,17 +154,17 @@ uint32_t DirectivePublisher::ComputeSpinUpLimit() const {
   const std::optional<PowerCap>& cap = limits_.cap();
   if (!cap || !cap->max_watts || cap->is_soft) return 0;
   const NodeConfig& server = environment_.config().node;
-  const DiskProfile& profile = environment_.disk_profile();
   double headroom_watts = *cap->max_watts;
   double round_watts = 0;  // Of one more spin-up on every running node.
   for (const auto& [id, node] : cluster_.nodes()) {
     if (node.record().is_removed && !node.record().is_removal_pending) continue;
     const uint32_t disk_count = node.record().disk_count;
-    if (node.is_running()) round_watts += profile.spin_up_watts - profile.standby_watts;
+    const PowerCosts power = GetMaxDiskPower(environment_, node.record());
+    if (node.is_running()) round_watts += power.spin_up_watts - power.standby_watts;
     if (node.is_running() && !IsRestartPending(node.record())) {
-      headroom_watts -= server.idle_watts + (disk_count * profile.active_watts);
+      headroom_watts -= server.idle_watts + (disk_count * power.active_watts);
     } else if (cluster_.IsPowered(node) || planner_.ShouldBePowered(id)) {
-      headroom_watts -= GetBootPeakWatts(server, profile, disk_count);
+      headroom_watts -= GetBootPeakWatts(server, power, disk_count);
     } else {
       headroom_watts -= server.off_watts;
     }

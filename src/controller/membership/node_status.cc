@@ -4,6 +4,7 @@
 
 #include "controller/membership/restart_preparer.h"
 #include "controller/power/power_off_sequencer.h"
+#include "controller/state/disk_power.h"
 
 namespace spindown {
 namespace {
@@ -68,7 +69,8 @@ NodeStatus GetNodeStatus(const LeaderView& view, const NodeEntry& node) {
     status.disks[index].state = is_slot_off ? DiskState::kOff : report.state;
     status.disks[index].spin_up_count =
         std::max<uint64_t>(status.disks[index].spin_up_count, report.spin_up_count);
-    status.disks[index].watts = view.environment.disk_profile().GetWatts(report.state, is_slot_off);
+    status.disks[index].watts = GetDiskWatts(GetDiskPower(view.environment, node.record(), index),
+                                             report.state, is_slot_off);
   }
   return status;
 }

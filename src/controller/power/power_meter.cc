@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/power/bmc_identity.h"
+#include "controller/state/disk_power.h"
 #include "metadata/copy_rule.h"
 #include "policy/caps/peak_power.h"
 
@@ -107,8 +108,8 @@ double PowerMeter::GetNodeWatts(const NodeEntry& node) const {
   if (node.GetBmcPowerState() && node.is_metered()) return node.reading->watts;
   if (!cluster_.IsPowered(node)) return environment_.config().node.off_watts;
   double watts = environment_.config().node.idle_watts;
-  for (const DiskReport& disk : node.observation.disks) {
-    watts += environment_.disk_profile().GetWatts(disk.state);
+  for (size_t index = 0; const DiskReport& disk : node.observation.disks) {
+    watts += GetDiskWatts(GetDiskPower(environment_, node.record(), index++), disk.state);
   }
   return node.is_running() && node.is_metered() ? watts : std::max(watts, node.last_powered_watts);
 }
@@ -121,12 +122,13 @@ double PowerMeter::GetClusterWatts() const {
 
 double PowerMeter::GetBootWatts(const NodeEntry& node) const {
   return environment_.config().node.boot_watts +
-         node.record().disk_count * environment_.disk_profile().spin_up_watts;
+         node.record().disk_count * GetMaxDiskPower(environment_, node.record()).spin_up_watts;
 }
 
 double PowerMeter::GetReservedBootWatts(const NodeEntry& node) const {
   const NodeConfig& server = environment_.config().node;
-  return GetBootPeakWatts(server, environment_.disk_profile(), node.record().disk_count) -
+  return GetBootPeakWatts(server, GetMaxDiskPower(environment_, node.record()),
+                          node.record().disk_count) -
          server.off_watts;
 }
 
@@ -135,7 +137,8 @@ double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
     return GetReservedBootWatts(node);
   }
   const NodeConfig& server = environment_.config().node;
-  return GetPeakWatts(server, environment_.disk_profile(), node.record().disk_count) -
+  return GetPeakWatts(server, GetMaxDiskPower(environment_, node.record()),
+                      node.record().disk_count) -
          server.off_watts;
 }
 

@@ -1,3 +1,4 @@
+#include "controller/state/disk_power.h"
 #include "controller/testing/controller_fixture.h"
 
 namespace spindown {
@@ -18,6 +19,16 @@ TEST_F(PowerMeterTest, WattCapIsNotMetWhileAPoweredServerIsUnmetered) {
   script.off_nodes = {3};
   world.RunFor(30s);
   EXPECT_EQ(Await(GetLeader().SetCap(request)).value().obstacle, "");
+}
+
+TEST_F(PowerMeterTest, PeakWattsAreThoseOfTheMostDemandingStoredDevice) {
+  const DeviceInfo device = ResolveDiskProfile(config.disk).DescribeDevice();
+  NodeRecord record = {.disk_count = 2};
+  const LeaderEnvironment& environment = GetLeader().environment();
+  EXPECT_EQ(GetMaxDiskPower(environment, record).spin_up_watts, device.power.spin_up_watts);
+  record.devices = {device, device};
+  record.devices[1].power.spin_up_watts = 29;
+  EXPECT_EQ(GetMaxDiskPower(environment, record).spin_up_watts, 29);
 }
 
 TEST_F(PowerMeterTest, EstimateIsAtLeastTheLastReading) {

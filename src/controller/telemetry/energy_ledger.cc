@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "controller/state/disk_power.h"
 
 namespace spindown {
 namespace {
@@ -97,20 +98,22 @@ double EnergyLedger::AddCounters(const NodeEntry& node, const BmcReading& readin
 double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& reading,
                                     double seconds) {
   counters_.erase(node.id());  // A counter that returns would count this period again.
-  const DiskProfile& profile = environment_.disk_profile();
   const double watts = std::midpoint(node.reading->watts, reading.watts);
   double baseline_watts = watts;
   if (node.is_running()) {
     EstimateCauses(node, seconds);
-    for (const DiskReport& disk : node.observation.disks) {
+    for (size_t index = 0; const DiskReport& disk : node.observation.disks) {
+      const PowerCosts power = GetDiskPower(environment_, node.record(), index++);
       if (disk.state == DiskState::kStandby || disk.state == DiskState::kSpinningUp) {
-        baseline_watts += profile.idle_watts - profile.GetWatts(disk.state, disk.is_slot_off);
+        baseline_watts += power.idle_watts - GetDiskWatts(power, disk.state, disk.is_slot_off);
       }
     }
   } else if (node.reading->power_state == BmcPowerState::kOff &&
              reading.power_state == BmcPowerState::kOff) {
-    baseline_watts =
-        environment_.config().node.idle_watts + (node.record().disk_count * profile.idle_watts);
+    baseline_watts = environment_.config().node.idle_watts;
+    for (size_t index = 0; index < node.record().disk_count; ++index) {
+      baseline_watts += GetDiskPower(environment_, node.record(), index).idle_watts;
+    }
   }
   day_report_.servers[node.id()].Add({watts * seconds, baseline_watts * seconds});
   return watts * seconds;
@@ -119,8 +122,9 @@ double EnergyLedger::IntegrateWatts(const NodeEntry& node, const BmcReading& rea
 void EnergyLedger::EstimateCauses(const NodeEntry& node, double seconds) {
   JoulesByCause causes;
   for (uint32_t index = 0; const DiskReport& disk : node.observation.disks) {
-    const double joules =
-        environment_.disk_profile().GetWatts(disk.state, disk.is_slot_off) * seconds;
+    const double joules = GetDiskWatts(GetDiskPower(environment_, node.record(), index), disk.state,
+                                       disk.is_slot_off) *
+                          seconds;
     causes[GetEnergyCause(planner_.plan(), {node.id(), index++}, disk.state)] += joules;
     day_report_.estimated_disk_joules += joules;
   }
@@ -182,7 +186,8 @@ double EnergyLedger::EstimateBaseline(const NodeEntry& node, const BmcReading& r
     const double joules = GetJoulesIncrease(previous.joules, current.joules);
     const bool has_spun = IsSpinning(previous.state) && IsSpinning(current.state) &&
                           previous.spin_up_count == current.spin_up_count;
-    const double baseline = has_spun ? joules : environment_.disk_profile().idle_watts * seconds;
+    const double baseline =
+        has_spun ? joules : GetDiskPower(environment_, node.record(), index).idle_watts * seconds;
     unattributed[index].Add({joules, baseline});
     total += baseline;
   }

@@ -77,6 +77,21 @@ TEST_F(BootBudgetTest, BootsSpendABudgetThatSurvivesAChangeOfLeader) {
   EXPECT_EQ(GetDisk(disk).state, DiskState::kStandby);
 }
 
+TEST_F(BootBudgetTest, DiskOfAReserveServerSpinsOnlyWhileItsBudgetIsOverdrawn) {
+  read_rates_[FindReserveVolume()] = 1;
+  RunFor(2min);
+  const DiskId disk{FindNode("shed reserve"), 0};
+  const auto get_state_after_boots = [&](BootId boot_count) {
+    cluster_.nodes.at(disk.node).record.boot_id += boot_count;
+    GetDisk(disk).state = DiskState::kIdle;
+    RunFor(kStep);
+    return GetDisk(disk).state;
+  };
+  // It has accrued 5.1 cycles.
+  EXPECT_EQ(get_state_after_boots(5 - GetDisk(disk).spin_up_count), DiskState::kStandby);
+  EXPECT_EQ(get_state_after_boots(1), DiskState::kIdle);
+}
+
 TEST_F(BootBudgetTest, ReserveSkipsAServerWithoutBudget) {
   const size_t powered_count = CountPoweredNodes();
   const NodeId first_choice = FindNode("no volume needs it");

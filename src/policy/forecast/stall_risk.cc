@@ -77,7 +77,8 @@ WakeRisk StallRiskEstimator::EstimateStartRisk(const VolumeModel& volume,
   const PolicyParameters::History& parameters = kParameters.history;
   const WeeklySchedule& schedule = volume.history.schedule();
   double peak_rate = EstimatePeakReadRate(volume);
-  if (!schedule.has_been_busy() && !schedule.is_day_known() && volume.write_count == 0) {
+  if (!schedule.has_been_busy() && !schedule.is_day_known() && volume.write_count == 0 &&
+      volume.history.unscheduled_starts().wake_count <= 0) {
     peak_rate =
         std::max(peak_rate, parameters.unused_peak_share * totals.peak_rate / totals.volume_count);
   }

@@ -33,7 +33,10 @@ TEST_F(StallRiskTest, SimultaneousStartsKeepMoreDisksSpinningThanIndependentOnes
       }
       RunFor(1min);
     }
-    spinning_counts.push_back(CountSpinningDisks());
+    size_t& count = spinning_counts.emplace_back();
+    for (const auto& [id, node] : plan_.nodes) {
+      count += std::ranges::count(node.disks, EnergyCause::kStallBudget, &DiskPlan::cause);
+    }
   }
   EXPECT_GT(spinning_counts[0], spinning_counts[1] + 5);
 }

@@ -126,7 +126,11 @@ std::optional<EnergyCause> FindSpinCause(const ClusterModel& model, const DiskMo
   if (model.decisions.scrub.is_scrubbing[disk.id]) use.AddCause(kScrub);
   if (use.has_sleep_command) return use.cause;
   if (model.kind == PolicyKind::kAlwaysOn) use.AddCause(kSettings);
-  if (model.kind == PolicyKind::kAdaptive && disk.must_keep_spinning()) use.AddCause(kCycleBudget);
+  // Until its budget is overdrawn, a server that is not permanent may power off and stop it anyway.
+  const bool stays_powered = model.IsPermanent(model.nodes[disk.id.node]) || disk.cycle_credit < 0;
+  if (model.kind == PolicyKind::kAdaptive && disk.must_keep_spinning() && stays_powered) {
+    use.AddCause(kCycleBudget);
+  }
   return use.cause;
 }
 

@@ -93,9 +93,7 @@ std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeMo
   if (model.config.policy.uses_forecast && history.schedule().GetForecast()) {
     return Decision{kReduced, "its schedule forecasts reads", kForecast};
   }
-  const Duration hold_time = history.has_been_read() ? kParameters.history.episode_gap
-                                                     : kParameters.volumes.unread_hold_time;
-  if (volume.age < hold_time && GetPreviousState(model, volume).is_awake()) {
+  if (volume.age < kParameters.history.episode_gap && GetPreviousState(model, volume).is_awake()) {
     return Decision{kReduced, "not observed for long enough", kNewVolumes};
   }
   if (!model.config.policy.can_sleep_volumes) {
