@@ -35,4 +35,15 @@ std::vector<bool> SelectFairAppends(std::span<const QueuedAppend> appends, uint6
   return is_selected;
 }
 
+std::vector<bool> SelectQuietVolumes(std::span<const QueuedAppend> appends,
+                                     uint64_t max_volume_size) {
+  absl::flat_hash_map<VolumeId, uint64_t> volume_sizes;
+  for (const QueuedAppend& append : appends) volume_sizes[append.volume] += append.size;
+  std::vector<bool> is_selected(appends.size());
+  for (size_t index = 0; index < appends.size(); ++index) {
+    is_selected[index] = volume_sizes[appends[index].volume] <= max_volume_size;
+  }
+  return is_selected;
+}
+
 }  // namespace spindown

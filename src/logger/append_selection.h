@@ -20,4 +20,8 @@ struct QueuedAppend {
 // that a large one cannot starve.
 std::vector<bool> SelectFairAppends(std::span<const QueuedAppend> appends, uint64_t max_size);
 
+// Selects all appends of each volume that has at most `max_volume_size` queued.
+std::vector<bool> SelectQuietVolumes(std::span<const QueuedAppend> appends,
+                                     uint64_t max_volume_size);
+
 }  // namespace spindown

@@ -13,6 +13,11 @@ TEST(AppendSelectionTest, QuietVolumeOvertakesTheQueueOfABusyOne) {
   EXPECT_THAT(SelectFairAppends(appends, 100), ElementsAre(true, true, false, false, true));
 }
 
+TEST(AppendSelectionTest, SmallAppendOfABusyVolumeIsNotQuiet) {
+  const std::vector<QueuedAppend> appends = {{1, 40}, {1, 1}, {2, 4}, {2, 4}};
+  EXPECT_THAT(SelectQuietVolumes(appends, 10), ElementsAre(false, false, true, true));
+}
+
 TEST(AppendSelectionTest, OldestAppendIsSelectedAtAnySize) {
   const std::vector<QueuedAppend> appends = {{1, 200}, {2, 4, true}};
   EXPECT_THAT(SelectFairAppends(appends, 100), ElementsAre(true, false));

@@ -20,6 +20,7 @@ constexpr double kReleaseHysteresis = 0.1;
 // after two volumes have shared the log. The default then still exceeds the largest append.
 constexpr double kSharedGroupFraction = 0.55;
 constexpr uint32_t kSharedGroupCount = 256;
+constexpr uint64_t kQuietDivisor = 8;
 
 Result<> ValidateRecord(const LogRecord& record, uint64_t max_data_size) {
   if (IsValidRecordRange(record.range) && record.data.size() <= max_data_size &&
@@ -311,15 +312,24 @@ void Logger::TakeQueuedAppends() {
     max_size = static_cast<uint64_t>(kSharedGroupFraction * max_size);
   }
   std::swap(queued_appends_, writing_appends_);
-  if (append_charge_.size() <= max_size) return;
+  // After waiting for a large group, small appends need not wait for the transfer of another.
+  const bool prefers_quiet_volumes = shared_group_count_ > 0 && last_group_size_ > max_size / 2;
+  last_group_size_ = append_charge_.size();
+  if (last_group_size_ <= (prefers_quiet_volumes ? max_size / 2 : max_size)) return;
   std::vector<QueuedAppend> appends;
   appends.reserve(writing_appends_.size());
   for (const PendingAppend& append : writing_appends_) {
     appends.push_back(
         {append.request.header.volume, append.charged_size, append.request.header.has_priority});
   }
-  const std::vector<bool> is_selected = SelectFairAppends(appends, max_size);
+  std::vector<bool> is_selected;
+  if (prefers_quiet_volumes) is_selected = SelectQuietVolumes(appends, max_size / kQuietDivisor);
+  if (std::ranges::count(is_selected, true) == 0) {
+    is_selected = SelectFairAppends(appends, max_size);
+  }
+  last_group_size_ = 0;
   for (size_t index = 0; PendingAppend& append : std::exchange(writing_appends_, {})) {
+    if (is_selected[index]) last_group_size_ += append.charged_size;
     (is_selected[index++] ? writing_appends_ : queued_appends_).push_back(std::move(append));
   }
 }

@@ -104,6 +104,7 @@ class Logger {
   MemoryCharge append_charge_;  // The sum of GetMaxStoredSize of the appends without a reply.
   uint64_t released_segment_count_ = 0;
   VolumeId last_volume_ = 0;
+  uint64_t last_group_size_ = 0;
   uint32_t shared_group_count_ = 0;  // Of the groups that remain small for another volume.
   WaitQueue loaded_;
   WaitQueue work_available_;

@@ -12,8 +12,9 @@ class ReplacementTest : public ManagerFixture {
 
   void SetUp() override {
     StartCluster();
-    for (uint64_t offset = 0; offset < kRunSize; offset += kMiB)
+    for (uint64_t offset = 0; offset < kRunSize; offset += kMiB) {
       Write({offset, 2 * kUnitSize}, 'a');
+    }
     ReclaimEverything();
     KillNode(2);
     GetView(2).may_return = true;
@@ -42,6 +43,7 @@ class ReplacementTest : public ManagerFixture {
     Write({512, 512}, 'b');
     Write({kMiB, kUnitSize}, 0);
     Write({2 * kMiB, kMiB}, 0);
+    Write({(3 * kMiB) - 512, 512}, 'c');  // The extent is then allocated, and read from a home.
   }
   void ExpectChanges() {
     EXPECT_EQ(Read(kBlock), "abaaaaaa");
