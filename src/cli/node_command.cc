@@ -109,8 +109,9 @@ Result<> SetMaintenance(const MaintenanceOptions& options) {
       if (node.at("rack") == options.rack) names.push_back(node.at("name"));
     }
   }
-  if (names.empty())
+  if (names.empty()) {
     return MakeError(ErrorCode::kNotFound, "no node is in rack {:?}", options.rack);
+  }
   ApiJson nodes = ApiJson::array();
   for (const std::string& name : names) {
     SPINDOWN_ASSIGN_OR_RETURN(ApiJson node, options.Call({kShouldStart ? "PUT" : "DELETE",

@@ -37,8 +37,9 @@ Task<> LinkMonitor::RunLoop() {
     co_await runtime_.clock.SleepFor(kProbeInterval);
     std::vector<SilentPeer> peers;
     peers.reserve(silences_.size());
-    for (auto& [address, silence] : silences_)
+    for (auto& [address, silence] : silences_) {
       peers.push_back({address, silence += kProbeInterval});
+    }
     for (const SilentPeer& peer : peers) tasks_.Spawn(ProbePeer(peer.address));
     for (const std::string& address : network_.TakeSuspectedAddresses()) StartProbing(address);
 

@@ -165,7 +165,7 @@ Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {
   const bool is_stopping =
       node.power_state() == NodePowerState::kOff || node.lifecycle.power_off_revision() != 0;
   if (is_stopping && cluster_.IsPowered(node)) {
-    return kShutdownPollInterval;
+    return node.has_standard_bmc() ? kWattCapPollInterval : kShutdownPollInterval;
   }
   const std::optional<PowerCap>& cap = limits_.cap();
   return cap && cap->max_watts ? kWattCapPollInterval : kSteadyPollInterval;

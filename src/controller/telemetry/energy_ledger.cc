@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kSaveInterval = 2min;
 constexpr Duration kMaxReadingGap = 1min;
+constexpr Duration kMaxSlowReadingGap = 4min;  // A reading takes three requests.
 
 uint32_t GetDayKey(EnergyLedger::Day day) {
   return static_cast<uint32_t>((day.time_since_epoch() % EnergyLedger::kRetention).count());
@@ -48,7 +49,9 @@ Task<Result<>> EnergyLedger::Load() {
 double EnergyLedger::AddReading(const NodeEntry& node, const BmcReading& reading,
                                 TimePoint reading_time) {
   std::optional<double> seconds;
-  if (node.reading && reading_time - node.reading_time <= kMaxReadingGap &&
+  const bool may_be_slow = node.has_standard_bmc() && !node.is_bmc_silent;
+  if (node.reading &&
+      reading_time - node.reading_time <= (may_be_slow ? kMaxSlowReadingGap : kMaxReadingGap) &&
       node.reading->has_watts && reading.has_watts) {
     seconds = ToSeconds(reading_time - node.reading_time) * environment_.config().time_scale;
   }

@@ -80,6 +80,7 @@ std::string_view ManagerAssigner::AdmitHandover(const VolumeEntry& volume, NodeI
 
 bool ManagerAssigner::IsHandoverPremature(const VolumeEntry& volume,
                                           const NodeEntry& target) const {
+  if (WouldHandoverStallWrites(volume)) return true;
   return planner_.ShouldBePowered(volume.epoch.manager) &&
          target.lifecycle.rejoin_time() >
              environment_.GetTime() - environment_.ToClockDuration(kRejoinHandoverDelay);
@@ -127,7 +128,6 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
     const bool is_cut_off = router.CountUnreachableDependencies(volume, volume.epoch.manager) >
                             router.CountUnreachableDependencies(volume, target_id);
     if (is_manager_healthy && !is_cut_off && IsHandoverPremature(volume, *target)) continue;
-    if (is_manager_healthy && !is_cut_off && WouldHandoverStallWrites(volume)) continue;
     has_deferred_assignments_ = true;
     const std::string_view failover_cause = is_manager_healthy && is_cut_off
                                                 ? "a link of the previous node is broken"

@@ -182,6 +182,10 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
                    .is_drain_urgent = model.decisions.swaps.are_logs_filling &&
                                       model.IsSwappable(node) && node.has_streams};
   plan.directive.should_power_off_slot = ShouldPowerOffSlot(model, disk);
+  // A manager that reaches no planned pair must be able to choose another.
+  if (model.has_broken_links && model.IsPlannedOn(node) && !model.IsSwappable(node)) {
+    plan.should_drain_log = false;
+  }
   if (DelaysShed(model, disk)) {
     plan.directive.idle_timeout.reset();
     plan.cause = EnergyCause::kReclaim;

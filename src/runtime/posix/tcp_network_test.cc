@@ -1,6 +1,8 @@
 #include "runtime/posix/tcp_network.h"
 
 #include <gtest/gtest.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include "rpc/rpc.h"
 #include "runtime/posix/testing/fixtures.h"
@@ -104,6 +106,18 @@ TEST_P(TcpNetworkTest, ResponseAfterTimeoutIsIgnored) {
 
 using RemoteCallTest = TcpNetworkTest;
 INSTANTIATE_TEST_SUITE_P(All, RemoteCallTest, testing::Values(Transport::kTcp, Transport::kTls));
+
+// Linux drops the connection attempts that exceed the backlog, as a partition does.
+TEST_P(RemoteCallTest, UnansweredConnectionAttemptIsATimeoutAndNotARefusal) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
+  acceptor.listen(0);
+  tcp::socket queued_socket(context);
+  queued_socket.connect(acceptor.local_endpoint());
+  address = fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port());
+  EXPECT_TRUE(HasError(CallServer(), ErrorCode::kTimeout));
+}
 
 TEST_P(RemoteCallTest, CallsFailUntilServerRestarts) {
   const PendingCall<Payload> deferred = SendRequest({Action::kDefer});

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "runtime/posix/asio_completion.h"
+#include "runtime/posix/socket_error.h"
 
 namespace spindown {
 namespace {
@@ -19,9 +20,7 @@ constexpr size_t kHeaderBufferSize = 2 * kKiB;
 Result<size_t> CheckTransfer(ssize_t size) {
   if (size >= 0) return size;
   if (errno == EAGAIN || errno == EINTR) return 0;
-  const bool is_timeout = errno == ETIMEDOUT || errno == EHOSTUNREACH || errno == ENETUNREACH;
-  return MakeError(is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{}",
-                   std::generic_category().message(errno));
+  return MakeError(ClassifySocketError(errno), "{}", std::generic_category().message(errno));
 }
 
 }  // namespace

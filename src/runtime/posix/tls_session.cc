@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "runtime/posix/socket_error.h"
 
 namespace spindown {
 namespace {
@@ -129,7 +130,9 @@ Result<size_t> TlsSession::TryWrite(std::span<const char> bytes) {
 Result<> TlsSession::CheckLastTransfer() const {
   const int error = SSL_get_error(ssl_.get(), 0);
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return {};
-  return MakeError(ErrorCode::kUnavailable, "{}", TakeOpenSslError());
+  const ErrorCode code =
+      error == SSL_ERROR_SYSCALL ? ClassifySocketError(errno) : ErrorCode::kUnavailable;
+  return MakeError(code, "{}", TakeOpenSslError());
 }
 
 bool TlsSession::HasBufferedInput() const {

@@ -43,8 +43,9 @@ class PartitionTest : public SiteTest {
 
 TEST_P(PartitionTest, ManagersLeaveARackThatGatewaysCannotReach) {
   const std::string rack = FindLoggingRack();
-  for (SimulatedGateway& gateway : gateways_)
+  for (SimulatedGateway& gateway : gateways_) {
     PartitionRack(rack, gateway.process.network().GetLocalAddress());
+  }
   world_.RunFor(150s);
   EXPECT_LT(GetMaxReadSeconds(), kFailoverSeconds);
   EXPECT_LT(GetMaxWriteSeconds(), kFailoverSeconds);

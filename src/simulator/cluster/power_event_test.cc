@@ -33,8 +33,9 @@ class PowerEventTest : public SiteTest {
   }
   void SetMaintenance(const std::string& rack, NodeAction action) {
     for (const SimulatedServer& server : cluster_->servers()) {
-      if (server.rack() == rack)
+      if (server.rack() == rack) {
         ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(server.id(), action)));
+      }
     }
   }
   void SetRackPower(const std::string& rack, bool has_power) {

@@ -53,8 +53,9 @@ class SiteTest : public testing::TestWithParam<SiteSize> {
                     .node_count = size.node_count,
                     .controller_count = kControllerCount,
                     .racks = MakeEqualRackLabels(size.node_count, size.rack_count).value()});
-    for (const char* address : {"gateway1:1", "gateway2:1"})
+    for (const char* address : {"gateway1:1", "gateway2:1"}) {
       gateways_.emplace_back(*cluster_, address);
+    }
     std::vector<VolumeSpecification> volumes(size.volume_count);
     for (size_t index = 0; index < volumes.size(); ++index) {
       volumes[index] = {.name = fmt::format("volume{}", index + 1),
@@ -95,8 +96,9 @@ class SiteTest : public testing::TestWithParam<SiteSize> {
   }
   double GetMaxSeconds(bool is_write) {
     Duration latency{};
-    for (const Client& client : clients_)
+    for (const Client& client : clients_) {
       latency = std::max(latency, GetMaxLatency(client, is_write));
+    }
     return RecordValue(is_write ? "max_write_seconds" : "max_read_seconds", ToSeconds(latency));
   }
   double GetMaxReadSeconds() { return GetMaxSeconds(false); }
