@@ -165,8 +165,11 @@ void ObserveCounters(const ClusterModel& model, VolumeModel& volume, StallBudget
                                          model.elapsed);
   if (stalled_count > 0) volume.last_stall_time = model.time;
 
-  total.read_count += read_count;
-  total.slow_read_count += slow_count;
+  // No sleeping volume has caused these, so they do not use up the budget for stalls.
+  const uint64_t self_queued_count =
+      std::min({read_count, slow_count, get_increment(&VolumeCounters::self_queued_read_count)});
+  total.read_count += read_count - self_queued_count;
+  total.slow_read_count += slow_count - self_queued_count;
   total.stalled_read_count += stalled_count;
 }
 

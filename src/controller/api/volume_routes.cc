@@ -161,7 +161,17 @@ Result<Future<Result<>>> PatchVolume(Leader& leader, const ApiCall& call) {
   BodyReader reader(call.body);
   reader.ReadOptional("size_bytes", update.size);
   reader.ReadOptional("class", update.volume_class);
+  reader.ReadOptional("iops_limit", update.iops_limit);
+  reader.ReadOptional("bandwidth_limit_bytes", update.bandwidth_limit);
   SPINDOWN_RETURN_IF_ERROR(reader.Finish());
+  if (update.iops_limit || update.bandwidth_limit) {
+    const std::vector<std::string> outdated = leader.feature_level().ListOutdatedMembers();
+    if (leader.feature_level().level() < kVolumeLimitsFeatureLevel && !outdated.empty()) {
+      return MakeError(ErrorCode::kConflict,
+                       "{} runs a release without volume limits; upgrade it first",
+                       outdated.front());
+    }
+  }
   return UpdateVolume(leader, call, update);
 }
 

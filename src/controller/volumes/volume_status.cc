@@ -239,9 +239,11 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
 }
 
 std::string FormatVolumeAttributes(const VolumeRecord& record) {
-  return fmt::format("size {}, class {}, {} replicas, {} allowed clients", FormatSize(record.size),
-                     FormatEnum(record.volume_class), record.replica_count,
-                     record.allowed_clients.size());
+  return fmt::format(
+      "size {}, class {}, {} replicas, {} allowed clients, IOPS limit {}, bandwidth limit {}",
+      FormatSize(record.size), FormatEnum(record.volume_class), record.replica_count,
+      record.allowed_clients.size(), record.limits.requests_per_second,
+      FormatSize(record.limits.bytes_per_second));
 }
 
 }  // namespace spindown
