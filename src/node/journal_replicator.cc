@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <algorithm>
-
 #include "metadata/cluster_record.h"
 
 namespace spindown {
