@@ -43,9 +43,9 @@ class ReplacementTest : public ManagerFixture {
     Write({512, 512}, 'b');
     Write({kMiB, kUnitSize}, 0);
     Write({2 * kMiB, kMiB}, 0);
-    Write({(3 * kMiB) - 512, 512}, 'c');  // The extent is then allocated, and read from a home.
   }
   void ExpectChanges() {
+    Write({(3 * kMiB) - 512, 512}, 'c');  // The extent is then allocated, and read from a home.
     EXPECT_EQ(Read(kBlock), "abaaaaaa");
     EXPECT_EQ(Read({kMiB + kUnitSize - 512, 1024}), "0a");
     EXPECT_EQ(Read({2 * kMiB, 512}) + Read({3 * kMiB, 512}), "0a");
