@@ -152,13 +152,14 @@ def test_sleep_cycle_and_disk_faults(devices, deployment):
     assert cluster.list_disks(first_node, "identity") == [*map(get_wwn, node_devices[first_node])]
 
     # A hung disk fails alone, and the spare takes its index.
+    # A process cannot exit until the kernel has given up its commands, after six of these timeouts.
+    Path(f"/sys/block/{first_device.name}/device/timeout").write_text("5")
     error_file.write_text(NO_RESPONSE_TO_ANY_COMMAND)
     expected = os.urandom(MIB)
     connection.pwrite(expected, 0)
     wait_until(lambda: "failed" in cluster.list_disks(first_node, "state"), "the disk fails")
     assert cluster.list_disks(first_node, "state").count("failed") == 1
     assert connection.pread(MIB, 0) == expected
-    error_file.write_text("- 0 0xff")
     node_devices[first_node][homes[0]["index"]] = devices[-1]
     restart_nodes()
     assert cluster.list_disks(first_node, "identity") == [*map(get_wwn, node_devices[first_node])]
