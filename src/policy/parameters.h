@@ -118,8 +118,6 @@ struct PolicyParameters {
     double hysteresis = 1.5;
     // A sleeping candidate is ranked as if it saved this multiple of its watts.
     double rank_hysteresis = 2;
-    // A wake costs its stalls to this power.
-    double wake_size_exponent = 1;
   } stalls;
 
   struct Cycles {

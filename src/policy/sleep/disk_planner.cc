@@ -48,8 +48,9 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
     if (!disk.is_usable || !model.IsPlannedOn(model.nodes[id.node])) continue;
     DiskUse& use = uses[id];
     const bool is_spinning = IsSpinning(disk.report.state);
-    // A spinning home serves until a preferred one spins.
-    if (!has_home || (is_spinning && !has_spinning_home)) {
+    // A spinning home serves until a preferred one spins. For a sleeping volume that would never
+    // end, and the disk would attract the reads of its other volumes.
+    if (!has_home || (is_spinning && !has_spinning_home && state.is_awake())) {
       MarkServingDisk(model, volume, group, id, state.cause, use);
     } else if (state.power_state == VolumePowerState::kActive) {
       const bool is_overloaded = state.last_overload_time && !state.is_commanded;

@@ -25,6 +25,16 @@ TEST_F(DiskPlannerTest, LogThatACatchUpHasWokenSpinsUntilTheCatchUpEnds) {
   EXPECT_EQ(GetDisk(woken_log).state, DiskState::kStandby);
 }
 
+TEST_F(DiskPlannerTest, SpinningSecondHomeOfASleepingVolumeIsNotPreferredForReads) {
+  config_.policy.can_power_off_servers = false;
+  StartCluster(10, 4);
+  const DiskId second_home = GetHome(CreateVolume(kGiB), 1);
+  RunFor(1h);
+  GetDisk(second_home).state = DiskState::kIdle;
+  RunFor(kStep);
+  EXPECT_FALSE(plan_.nodes.at(second_home.node).disks.at(second_home.index).is_read_preferred);
+}
+
 TEST_F(DiskPlannerTest, CauseFollowsTheUseOfAVolume) {
   using enum EnergyCause;
   StartCluster(10, 4);

@@ -10,16 +10,12 @@
 namespace spindown {
 namespace {
 
-// Large wakes cause the violations, so the cost of a volume's exposed share is convex: the first of
-// its disks to sleep costs less than the last.
-double GetCostPerWatt(std::span<const StallRisk> risks, std::span<const double> exposed_shares,
-                      const SleepCandidate& candidate) {
-  const double exponent = kParameters.stalls.wake_size_exponent;
+// The cost is in stalls per second.
+double GetCostPerWatt(std::span<const StallRisk> risks, const SleepCandidate& candidate) {
   double cost = 0;
   for (const auto [index, share] : candidate.exposures) {
     for (const auto [rate, size] : {risks[index].bursts, risks[index].unscheduled_starts}) {
-      cost += rate * (std::pow(size * (exposed_shares[index] + share), exponent) -
-                      std::pow(size * exposed_shares[index], exponent));
+      cost += rate * size * share;
     }
   }
   if (cost <= 0) return 0;
@@ -54,11 +50,11 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
   std::vector<double> exposed_shares(risks.size());
   // A cheap successor makes the step before it cheaper.
   const auto get_cost = [&](const SleepCandidate& candidate) {
-    const double cost = GetCostPerWatt(risks, exposed_shares, candidate);
+    const double cost = GetCostPerWatt(risks, candidate);
     if (!candidate.successor) return cost;
     const SleepCandidate& next = candidates[*candidate.successor];
     const double weight = next.saved_watts / (candidate.saved_watts + next.saved_watts);
-    return std::min(cost, std::lerp(cost, GetCostPerWatt(risks, exposed_shares, next), weight));
+    return std::min(cost, std::lerp(cost, GetCostPerWatt(risks, next), weight));
   };
   using Rank = std::pair<double, size_t>;
   std::priority_queue<Rank, std::vector<Rank>, std::greater<>> ranking;
@@ -71,13 +67,9 @@ std::vector<bool> StallBudget::SelectSleepers(std::span<const StallRisk> risks,
   double accepted_probability = 0;
   std::vector<bool> is_selected(candidates.size());
   while (!ranking.empty()) {
-    const auto [ranked_cost, index] = ranking.top();
+    const size_t index = ranking.top().second;
     ranking.pop();
     const SleepCandidate& candidate = candidates[index];
-    if (const double cost = get_cost(candidate); cost > ranked_cost) {
-      ranking.emplace(cost, index);
-      continue;
-    }
     ViolationModel extended = accepted;
     for (const auto [risk_index, share] : candidate.exposures) {
       const double old_share = exposed_shares[risk_index];
