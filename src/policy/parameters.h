@@ -296,7 +296,7 @@ struct PolicyParameters {
     // Reads are uneven if their chi-square statistic exceeds this multiple of the run count.
     double noise_factor = 2;
     // File systems keep metadata at their start, so other volumes are the prior for these runs.
-    size_t leading_run_count = 4;
+    size_t leading_run_count = 8;
   } usage;
 
   struct Migration {
@@ -304,6 +304,8 @@ struct PolicyParameters {
     Duration min_learning_time = 2h;
     int horizon_factor = 6;
     Duration max_horizon = 72h;
+    // Volumes change servers only once their daily peak is likely to have been observed.
+    Duration min_volume_learning_time = 18h;
     // Covers the servers of the other homes, the waits between copies, and wrong forecasts.
     double copy_overhead_factor = 4;
     Duration move_setup_time = 5s;
@@ -313,7 +315,7 @@ struct PolicyParameters {
     Duration batch_hold_time = 10min;
     // However cheap, moves must save these watts, and this share of what their bytes cost to spin.
     double min_gain_watts = 0.5;
-    double min_gain_share = 0.2;
+    double min_gain_share = 0.4;
     // Servers that reclaim complete the shed reserve for part of the time.
     double reserve_price_factor = 0.5;
     // Volumes leave a server only if the reserve is short for this share of a period, or to empty a
@@ -349,7 +351,7 @@ struct PolicyParameters {
   // They apply while queueing alone misses the target, whatever spins.
   struct ColdSleep {
     // A disk that expects fewer first reads of episodes sleeps, whatever the stall budget.
-    double max_first_reads_per_day = 4;
+    double max_first_reads_per_day = 4.5;
     // Any read then spins all disks of its volume for this long, ahead of reads of its cold runs.
     Duration read_hold_time = 2min;
   } cold_sleep;

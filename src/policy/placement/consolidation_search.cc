@@ -347,7 +347,10 @@ std::vector<HomeMove> SearchConsolidation(const ClusterModel& model, const Space
   ConsolidationSearch local(model, space, load, horizon);
   local.ConsolidateRuns(node);
   ConsolidationSearch remote(model, space, load, horizon);
-  if (!model.IsCore(model.nodes[node])) remote.ConsolidateVolumes(node, target_nodes);
+  if (!model.IsCore(model.nodes[node]) &&
+      model.placement_prices.age >= kParameters.migration.min_volume_learning_time) {
+    remote.ConsolidateVolumes(node, target_nodes);
+  }
   if (std::max(local.GetProfit(), remote.GetProfit()) <= 0) return {};
   return remote.GetProfit() > local.GetProfit()
              ? remote.ListMoves("it separates busy volumes from the idle volumes of a server")

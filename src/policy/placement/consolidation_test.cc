@@ -21,10 +21,12 @@ TEST_F(ConsolidationTest, BusyVolumesLeaveTheServersThatTheShedReserveNeeds) {
     read_rates_[CreateVolume(200 * kGiB)] = 5;
     for (int count = 0; count < 4; ++count) CreateVolume(2262 * kGiB);
   }
-  RunFor(90min);
-  EXPECT_EQ(ApplyMoves(), 0);
+  RunFor(17h);
+  for (const HomeMove& move : policy_->PlanMoves(cluster_, {})) {
+    EXPECT_EQ(move.source->node, move.target->node);
+  }
   const size_t initial_count = CountPoweredNodes();
-  EXPECT_GT(ApplyMovesFor(16h), 0);
+  EXPECT_GT(ApplyMovesFor(6h), 0);
   EXPECT_LE(CountPoweredNodes(), initial_count - 3);
   EXPECT_EQ(ApplyMovesFor(2h), 0);
 }
