@@ -164,8 +164,9 @@ struct ClusterModel {
 template <typename Visitor>
 void VisitServingDisks(const ClusterModel& model, const VolumeModel& volume, Visitor visit) {
   for (const HomeGroup& group : volume.layout.groups) {
-    if (const auto disk = model.FindServingDisk(group))
+    if (const auto disk = model.FindServingDisk(group)) {
       visit(model.GetDisk(*disk), group.read_share);
+    }
   }
 }
 

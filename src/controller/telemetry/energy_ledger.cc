@@ -147,8 +147,9 @@ Task<> EnergyLedger::Save() {
   EnergyDayRecord record{.day = day_.time_since_epoch().count(),
                          .disks = day_report_.disks,
                          .estimated_disk_joules = day_report_.estimated_disk_joules};
-  for (const auto& [name, joules] : day_report_.cause_joules)
+  for (const auto& [name, joules] : day_report_.cause_joules) {
     record.causes.push_back({name, joules});
+  }
   for (const auto& [node, energy] : day_report_.servers) record.servers.push_back({node, energy});
   for (const auto& [name, energy] : day_report_.volumes) record.volumes.push_back({name, energy});
   MeterRecord meters;

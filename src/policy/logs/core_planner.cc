@@ -87,8 +87,9 @@ void DemandSecondRack(const ClusterModel& model, CoreSelection& result) {
   if (!model.domains.has_racks()) return;
   std::vector<NodeId> loggers;
   for (const NodeModel& node : model.nodes) {
-    if (result.is_core[node.id] && node.is_running() && node.has_log_disk())
+    if (result.is_core[node.id] && node.is_running() && node.has_log_disk()) {
       loggers.push_back(node.id);
+    }
   }
   const auto adds_rack = [&](const NodeModel& node) {
     return (loggers.empty() || model.domains.AreSeparate(node.id, loggers.front())) &&

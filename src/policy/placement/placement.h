@@ -6,7 +6,7 @@
 
 namespace spindown {
 
-// Under `adaptive`, later homes spin only for an overload or for a reclaim turn of their whole
+// Under `adaptive`, later homes spin only for an overload or for a catch-up of their whole
 // node. Striping them thus costs little energy, and gives an overloaded volume every disk of that
 // node.
 bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume);

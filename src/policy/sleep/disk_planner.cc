@@ -199,8 +199,9 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
     plan.directive.idle_timeout.reset();
     plan.reclaim_mode = ReclaimMode::kLazy;
   }
-  if (IsCatchingUp(model, disk.id) || use.should_reclaim_eagerly)
+  if (IsCatchingUp(model, disk.id) || use.should_reclaim_eagerly) {
     plan.reclaim_mode = ReclaimMode::kEager;
+  }
   return plan;
 }
 

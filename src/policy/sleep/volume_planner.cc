@@ -52,8 +52,9 @@ std::optional<Decision> DecideByCommand(const ClusterModel& model, const VolumeM
 // Under `idle-timeout` each disk decides for itself, so the state only describes the disks.
 Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
   const size_t spinning_count = model.CountSpinningDisks(volume);
-  if (spinning_count == volume.layout.footprints.size())
+  if (spinning_count == volume.layout.footprints.size()) {
     return {kActive, "recent I/O", kReads, true};
+  }
   if (spinning_count > 0 ||
       model.IsWithin(volume.last_stall_time, kParameters.volumes.burst_hold_time) ||
       volume.age < kParameters.volumes.offload_idle_time ||
@@ -65,8 +66,9 @@ Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
 
 Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
   if (volume.volume_class() == VolumeClass::kLatency) return {kActive, "class latency", kSettings};
-  if (model.IsWithin(volume.last_stall_time, kParameters.volumes.offload_idle_time))
+  if (model.IsWithin(volume.last_stall_time, kParameters.volumes.offload_idle_time)) {
     return {kActive, "read miss"};
+  }
   const Decision sleep = {kSleeping, "no read for 60 s"};
   if (!GetPreviousState(model, volume).is_awake()) return sleep;
   const Duration overdue_time = volume.history.idle_time() - kParameters.volumes.offload_idle_time;
@@ -85,8 +87,9 @@ std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeMo
   if (volume.age < kParameters.volumes.initial_active_time && !history.is_restored()) {
     return Decision{kActive, "new volume", kNewVolumes};
   }
-  if (volume.volume_class() == VolumeClass::kLatency)
+  if (volume.volume_class() == VolumeClass::kLatency) {
     return Decision{kReduced, "class latency", kSettings};
+  }
   if (history.is_in_use() || (model.stall_budget.IsTargetUnreachable() &&
                               history.idle_time() < kParameters.cold_sleep.read_hold_time))
     return Decision{kReduced, "recent reads"};
