@@ -33,12 +33,13 @@ All are fixed. A star marks a seed that was replayed with its fix. The others re
 | | 63021172 | A bypassed home was dropped while both readable homes were in one rack. |
 | | 63014459 | With little memory, an empty append queue refused a large batch forever. |
 | | 63200971 | A failed disk was probed during its spin-down. |
+| `fbfddc2` | 65617763 | Only the nodes of a deleted volume journaled its deletion, and both were then drained and erased. The fix of 61016314 had covered only removals. |
 
 For the watt cap, admitting each spin-up of an unused disk was rejected, because I/O must not wait for the controller.
 Reserving every disk costs 6.7 W of headroom for each unused `sas-10k` disk, and nothing once all have homes.
 
-A deleted volume can still return without homes, if etcd is lost before any node has seen the deletion or the
-removals. Its reads then fail, and it can be deleted again.
+A deleted volume can still return without homes, if etcd is lost within seconds of the erasure of its nodes, and
+its manager has not seen the deletion. Its reads then fail, and it can be deleted again.
 
 ## Faults of the simulation
 

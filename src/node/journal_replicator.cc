@@ -7,6 +7,7 @@
 namespace spindown {
 namespace {
 
+constexpr Duration kDeletionRefreshInterval = 2s;
 constexpr Duration kReplicationTimeout = 2s;
 constexpr Duration kRetryDelay = 250ms;
 constexpr size_t kMaxConfirmingPeerCount = 3;
@@ -161,14 +162,37 @@ void JournalReplicator::JournalKnownNodes(const std::vector<NodeView>& views) {
   store_.AddToJournal(changes);
 }
 
+// Only the nodes with its data must learn of a volume's deletion, and they can all be drained and
+// erased afterwards. A restore would then revive the volume without its data. So its manager reads
+// the deletions too, and so does every node when another one may have lost its journal.
+void JournalReplicator::RequestDeletionRefresh(const HeartbeatResponse& response) {
+  for (const NodeView& view : response.changed_nodes) {
+    const BootId known_boot_id =
+        std::exchange(unplanned_boot_ids_[view.id], view.unplanned_boot_id);
+    needs_deletion_refresh_ |= view.is_removed || view.power_state == NodePowerState::kFailed ||
+                               view.unplanned_boot_id != known_boot_id;
+  }
+  if (response.directive) {
+    std::set<VolumeId> volumes;
+    for (const VolumeDirective& volume : response.directive->volumes) volumes.insert(volume.volume);
+    needs_deletion_refresh_ |= !std::ranges::includes(volumes, managed_volumes_);
+    managed_volumes_ = std::move(volumes);
+  }
+  if (needs_deletion_refresh_ && deletion_refresh_.empty()) {
+    deletion_refresh_.Spawn(RefreshDeletions());
+  }
+}
+
+Task<> JournalReplicator::RefreshDeletions() {
+  while (std::exchange(needs_deletion_refresh_, false)) {
+    co_await store_.RefreshDeletedVolumes();
+    co_await runtime_.clock.SleepFor(kDeletionRefreshInterval);
+  }
+}
+
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
   JournalKnownNodes(response.changed_nodes);
-  // A restore must not revive a deleted volume whose homes were on a node that was removed since.
-  if (std::ranges::any_of(response.changed_nodes, [&](const NodeView& view) {
-        return view.is_removed && !checkpoint_.removed_nodes.Contains(view.id);
-      })) {
-    tasks_.Spawn(store_.RefreshDeletedVolumes());
-  }
+  RequestDeletionRefresh(response);
   for (const NodeView& view : response.changed_nodes) {
     domains_.SetNode(view);
     if (view.id == node_) allows_same_rack_ = view.allows_same_rack_logs;

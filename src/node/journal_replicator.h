@@ -56,6 +56,8 @@ class JournalReplicator {
   std::vector<PeerId> SelectConfirmingPeers() const;
   void ReplicateCommit(const MetadataSnapshot& changes);
   void JournalKnownNodes(const std::vector<NodeView>& views);
+  void RequestDeletionRefresh(const HeartbeatResponse& response);
+  Task<> RefreshDeletions();
   void ReplicateFence(const MetadataSnapshot& changes);
   void ReplicateVolume(VolumeId volume, const MetadataSnapshot& changes);
   std::set<NodeId> SelectTargets(const VolumeState& previous, const VolumeState& state) const;
@@ -76,6 +78,10 @@ class JournalReplicator {
   std::map<VolumeId, MetadataSnapshot> unconfirmed_records_;  // With a completed home.
   TaskScope confirmation_;
   size_t waiting_request_count_ = 0;
+  std::map<NodeId, BootId> unplanned_boot_ids_;
+  std::set<VolumeId> managed_volumes_;
+  bool needs_deletion_refresh_ = false;
+  TaskScope deletion_refresh_;
   TaskScope tasks_;
 };
 

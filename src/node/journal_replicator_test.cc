@@ -74,17 +74,24 @@ TEST_F(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManag
   EXPECT_EQ(peer.store.snapshot().FindRecord<VolumeRecord>(1).value().fence_token, 7);
 }
 
-TEST_F(JournalReplicatorTest, RemovalOfANodeJournalsTheEarlierDeletions) {
-  world.RunFor(1s);
+TEST_F(JournalReplicatorTest, DeletionsAreJournaledWhenAJournalMayBeLostOrAManagerEnds) {
+  manager.replicator.ApplyResponse({.directive = NodeDirective{.volumes = {{.volume = 1}}}});
+  const std::vector<HeartbeatResponse> responses = {
+      {.directive = NodeDirective()},
+      {.changed_nodes = {{.id = 2, .power_state = NodePowerState::kFailed}}},
+      {.changed_nodes = {{.id = 2, .unplanned_boot_id = 2}}},
+      {.changed_nodes = {{.id = 3, .is_removed = true}}}};
   DeletedVolumesRecord deleted;
-  deleted.ids.Insert({3, 3});
-  ASSERT_TRUE(
-      server.Commit({.puts = {{MakeKey<DeletedVolumesRecord>(""), EncodeRecord(deleted)}}}));
-  HeartbeatResponse response;
-  response.changed_nodes = {{.id = 2, .is_removed = true}};
-  manager.replicator.ApplyResponse(response);
-  world.RunFor(1s);
-  EXPECT_TRUE(manager.store.snapshot().FindRecord<DeletedVolumesRecord>(""));
+  for (VolumeId id = 1; const HeartbeatResponse& response : responses) {
+    world.RunFor(1s);
+    deleted.ids.Insert({id, id});
+    ASSERT_TRUE(
+        server.Commit({.puts = {{MakeKey<DeletedVolumesRecord>(""), EncodeRecord(deleted)}}}));
+    manager.replicator.ApplyResponse(response);
+    world.RunFor(2s);
+    EXPECT_TRUE(
+        manager.store.snapshot().FindRecord<DeletedVolumesRecord>("").value().ids.Contains(id++));
+  }
 }
 
 TEST(KnownNodesTest, NewNodeIsJournaledWithoutANewPosition) {
