@@ -51,7 +51,7 @@ others, recurrence among them, were not.
 
 | Workload, seed | Thursday | Friday | Saturday | Sunday | Violated windows |
 | --- | --- | --- | --- | --- | --- |
-| `office-week` 301, first 89 hours | 540 | 491 | 356 | 320 | 3 |
+| `office-week` 301 | 540 | 491 | 356 | 321 | 2 |
 | `office-week` 302 | 538 | 497 | 307 | 303 | 0 |
 | `office-week` 303 | 541 | 492 | 316 | 301 | 0 |
 | `late-workers` 302 | 713 | 687 | 560 | 519 | 2 |
