@@ -289,6 +289,119 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Volume"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots:
+    get:
+      operationId: listSnapshots
+      summary: The snapshots of all volumes.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SnapshotList"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createSnapshots
+      summary: Take snapshots of several volumes at one instant.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [snapshots]
+              properties:
+                snapshots:
+                  type: array
+                  minItems: 1
+                  maxItems: 32
+                  items: {type: string, description: VOLUME@NAME.}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SnapshotList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/runs:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: listRuns
+      summary: The disks of each part of a volume. Reads prefer the first.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/RunList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/snapshots:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: listVolumeSnapshots
+      summary: The snapshots of one volume, oldest first.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SnapshotList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/snapshots/{snapshot}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: snapshot, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: deleteSnapshot
+      summary: Refused while a revert or a clone needs the snapshot.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/snapshots/{snapshot}/revert:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: snapshot, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: revertVolume
+      summary: Refused while a client is connected. Later clients wait while is_reverting is true.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/snapshots/{snapshot}/clone:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: snapshot, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: cloneSnapshot
+      summary: Create a writable volume, which serves while it copies the snapshot.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: {type: string}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/volumes/{name}/sleep:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -1048,6 +1161,8 @@ components:
       required: [name, id, size_bytes, class, replicas, nbd_uri, state, manager, homes, loggers,
                  offloaded_bytes, redundancy, is_migrating, has_lost_records, repair_bytes,
                  single_rack_home_bytes, single_rack_record_count, unplaced_bytes,
+                 used_bytes, snapshot_count, snapshot_bytes, snapshot_reserved_bytes, is_reverting,
+                 uncopied_clone_bytes,
                  blocked_reason, iops_limit, bandwidth_limit_bytes, allowed_clients]
       properties:
         name: {type: string}
@@ -1074,11 +1189,50 @@ components:
         blocked_reason: {type: string, description: Empty unless requests or the recovery wait.}
         iops_limit: {type: integer, description: Requests per second. 0 is no limit.}
         bandwidth_limit_bytes: {type: integer, description: Per second. 0 is no limit.}
+        used_bytes: {type: integer, description: Of the extents that have been written.}
+        snapshot_count: {type: integer}
+        snapshot_bytes: {type: integer, description: Of the units that changed after a snapshot.}
+        snapshot_reserved_bytes: {type: integer, description: The space placed for snapshot_bytes.}
+        is_reverting: {type: boolean}
+        uncopied_clone_bytes: {type: integer, description: 0 once a clone is independent.}
         allowed_clients: {type: array, items: {type: string}}
         connections:
           type: [array, "null"]
           description: Only from getVolume. Oldest first. Null if etcd does not answer.
           items: {$ref: "#/components/schemas/Connection"}
+    SnapshotList:
+      type: object
+      required: [snapshots]
+      properties:
+        snapshots:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [volume, name, size_bytes, creation_time, is_lost, nbd_uri]
+            properties:
+              volume: {type: string}
+              name: {type: string}
+              size_bytes: {type: integer}
+              creation_time: {type: string, format: date-time}
+              is_lost: {type: boolean, description: Its reads fail after a loss of data.}
+              nbd_uri: {type: [string, "null"]}
+    RunList:
+      type: object
+      required: [runs]
+      properties:
+        runs:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [offset_bytes, size_bytes, disks]
+            properties:
+              offset_bytes: {type: integer}
+              size_bytes: {type: integer}
+              disks:
+                type: array
+                items: {type: object, properties: {node: {type: string}, index: {type: integer}}}
     Connection:
       type: object
       additionalProperties: false

@@ -42,6 +42,8 @@ struct Version {
   auto operator<=>(const Version&) const = default;
 };
 
+inline constexpr Version kLatestVersion{UINT64_MAX};  // Follows every write.
+
 // Both are unique within a volume, ascending, start at 1 and are never reused.
 using StreamId = uint32_t;
 using HomeId = uint32_t;

@@ -22,12 +22,14 @@ enum class MemoryUse : uint8_t {
   // These get what the others leave.
   kWriteBuffers,
   kReadCache,
+  kSnapshots,  // Their tables and batches, which take memory from the last two.
 };
 
 constexpr auto GetEnumNames(MemoryUse /*tag*/) {
-  return std::to_array<std::string_view>(
-      {"process", "checksums", "log_indexes", "redirect_maps", "recoveries", "client_requests",
-       "log_appends", "home_writes", "background_reads", "write_buffers", "read_cache"});
+  return std::to_array<std::string_view>({"process", "checksums", "log_indexes", "redirect_maps",
+                                          "recoveries", "client_requests", "log_appends",
+                                          "home_writes", "background_reads", "write_buffers",
+                                          "read_cache", "snapshots"});
 }
 
 inline constexpr size_t kMemoryUseCount = GetEnumNames(MemoryUse{}).size();

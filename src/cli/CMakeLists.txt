@@ -3,6 +3,7 @@ spindown_add_module(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   spindown_allocator
+  spindown_backup
   spindown_bmc_simulator
   spindown_config
   spindown_controller_api

@@ -9,6 +9,8 @@ namespace spindown {
 void AddStatusCommand(Command root);
 void AddEventsCommand(Command root);
 void AddVolumeCommand(Command root);
+void AddSnapshotCommand(Command root);
+void AddBackupCommand(Command root);
 void AddNodeCommand(Command root);
 void AddDiskCommand(Command root);
 void AddPowerCommand(Command root);

@@ -21,6 +21,8 @@ void AddCommands(Command root) {
   AddClusterCommand(root);
   AddStatusCommand(root);
   AddVolumeCommand(root);
+  AddSnapshotCommand(root);
+  AddBackupCommand(root);
   AddPowerCommand(root);
   AddNodeCommand(root);
   AddDiskCommand(root);

@@ -27,6 +27,7 @@ struct SimulateOptions {
   ConfigOptions config;
   uint32_t node_count = 24;
   std::optional<uint32_t> rack_count;
+  std::string backup_mode = "none";
   std::string events_path;
   std::vector<std::string> compared_policies;
   bool should_print_json = false;
@@ -135,6 +136,7 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
   scenario.workload = workload.ApplyClassOption(std::move(scenario.workload));
   scenario.aging_seed = workload.GetAgingSeed();
   scenario.should_keep_logs = options.should_keep_logs;
+  scenario.has_nightly_backups = options.backup_mode == "incremental";
   if (options.rack_count) {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.racks,
                               MakeEqualRackLabels(options.node_count, *options.rack_count));
@@ -224,6 +226,11 @@ void AddSimulateCommand(Command root) {
                  "Equal racks, in node order. Default: no labels; for rack-loss, at least 3 of up "
                  "to 30 servers.")
       .RequireRange(1, 2000);
+  command
+      .AddOption("--backup", options.backup_mode,
+                 "Snapshot every volume at 22:00 and read its changed blocks.")
+      .SetValueName("MODE")
+      .RequireChoice({"none", "incremental"});
   options.config.AddShorthand(command, "--disks-per-node", "node.disk_count");
   options.config.AddShorthand(command, "--disk-profile", "disk.profile");
   options.config.AddShorthand(command, "--policy", "policy.name");

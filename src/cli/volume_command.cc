@@ -17,12 +17,17 @@ struct VolumeOptions : ClientOptions, VolumeCreationArguments {
   bool allows_stale_reads = false;
   bool is_forced = false;
   std::string client_name;
+  std::string snapshot_name;
 };
 
 void PrintVolume(const ApiJson& volume) {
   fmt::print("{}", FormatFields(volume, {{"Name", "name"},
                                          {"NBD URI", "nbd_uri"},
                                          {"Size", "size_bytes", FormatSizeValue},
+                                         {"Used", "used_bytes", FormatSizeValue},
+                                         {"Snapshots", "snapshot_count"},
+                                         {"Snapshot data", "snapshot_bytes", FormatSizeValue},
+                                         {"Left to clone", "uncopied_clone_bytes", FormatSizeValue},
                                          {"Class", "class"},
                                          {"State", "state"},
                                          {"Manager", "manager"},
@@ -79,6 +84,11 @@ void PrintExplanation(const ApiJson& explanation) {
 Result<> CreateVolume(const VolumeOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
   return options.CallAndPrint(MakeVolumeCreationRequest(options.name, size, options), PrintUri);
+}
+
+Result<> CloneVolume(const VolumeOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const SnapshotName origin, SnapshotName::Parse(options.snapshot_name));
+  return options.CallAndPrint(MakeCloneRequest(origin, options.name), PrintUri);
 }
 
 Result<> ListVolumes(const ClientOptions& options) {
@@ -172,6 +182,11 @@ void AddVolumeCommand(Command root) {
                          "Allocate every extent, so that every read reaches a disk.");
   create.command.AddFlag("--no-wait", create.options.should_return_immediately,
                          "Return before the volume's disks have spun up.");
+  auto clone = AddClientCommand(group, "clone", CloneVolume,
+                                "Create a writable volume from a snapshot, and print its NBD URI.");
+  clone.command.AddOption("SNAPSHOT", clone.options.snapshot_name, "VOLUME@NAME.").Require();
+  clone.command.AddOption("NEW_NAME", clone.options.name, "Name of the new volume.").Require();
+
   AddClientCommand(group, "list", ListVolumes, "List the volumes.");
   AddNamedCommand(group, "show", ShowVolume, "Show a volume.");
   AddNamedCommand(group, "explain", ExplainVolume,
@@ -180,10 +195,11 @@ void AddVolumeCommand(Command root) {
   AddClassOption(AddNamedCommand(group, "set-class", SetVolumeClass, "Change a volume's class."),
                  "CLASS")
       .Require();
-  auto deletion = AddNamedCommand(group, "delete", DeleteVolume,
-                                  "Delete a volume and its data, unless a client is connected.");
+  auto deletion =
+      AddNamedCommand(group, "delete", DeleteVolume,
+                      "Delete a volume and its data, unless it has a client or a snapshot.");
   deletion.command.AddFlag("--force", deletion.options.is_forced,
-                           "Delete it even if clients are connected.");
+                           "Delete it with its snapshots, even if clients are connected.");
   AddNamedCommand(group, "fence", FenceVolume,
                   "Lock out every earlier client of a volume, and print its new NBD URI.");
   AddNamedCommand(group, "sleep", SleepVolume, "Put a volume to sleep.");

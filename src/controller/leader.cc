@@ -126,6 +126,22 @@ Future<Result<>> Leader::SetVolumeSleeping(VolumeId volume, bool should_sleep) {
                                           : sleeps_.WakeVolume(volume));
 }
 
+Future<Result<>> Leader::CreateSnapshots(std::vector<SnapshotName> names) {
+  return StartVolumeOperation(snapshots_.CreateSnapshots(std::move(names)));
+}
+
+Future<Result<>> Leader::DeleteSnapshot(SnapshotName name) {
+  return StartVolumeOperation(snapshots_.DeleteSnapshot(std::move(name)));
+}
+
+Future<Result<>> Leader::StartRevert(SnapshotName name) {
+  return StartVolumeOperation(snapshots_.StartRevert(std::move(name)));
+}
+
+Future<Result<VolumeId>> Leader::CloneSnapshot(SnapshotName name, std::string clone_name) {
+  return StartVolumeOperation(snapshots_.CloneSnapshot(std::move(name), std::move(clone_name)));
+}
+
 Future<Result<>> Leader::AdoptUnlistedVolume(AdoptionRequest request) {
   return StartVolumeOperation(unlisted_.AdoptVolume(std::move(request)));
 }
@@ -248,6 +264,7 @@ void Leader::ApplyPlan() {
     repairs_.ApplyPlan();
     evacuations_.ApplyPlan();
     unlisted_.ApplyPlan();
+    snapshots_.ApplyPlan();
   }
   sleeps_.ApplyPlan();
 }

@@ -30,6 +30,7 @@
 #include "controller/volumes/manager_assigner.h"
 #include "controller/volumes/repair_scheduler.h"
 #include "controller/volumes/sleep_service.h"
+#include "controller/volumes/snapshot_service.h"
 #include "controller/volumes/unlisted_service.h"
 #include "controller/volumes/volume_service.h"
 #include "runtime/future.h"
@@ -88,6 +89,15 @@ class Leader {
   Future<Result<>> AcceptVolumeLoss(VolumeId volume);
   // Completes when the volume's disks have followed the resulting plan.
   Future<Result<>> SetVolumeSleeping(VolumeId volume, bool should_sleep);
+  // The snapshots form one cut. Each has every write that was acknowledged before the call.
+  Future<Result<>> CreateSnapshots(std::vector<SnapshotName> names);
+  Future<Result<>> DeleteSnapshot(SnapshotName name);
+  // Fails with kConflict while a client is connected. Later clients wait until the revert has
+  // ended.
+  Future<Result<>> StartRevert(SnapshotName name);
+  // Completes when the clone serves requests.
+  Future<Result<VolumeId>> CloneSnapshot(SnapshotName name, std::string clone_name);
+
   // See UnlistedService.
   Future<Result<>> AdoptUnlistedVolume(AdoptionRequest request);
   Future<Result<>> DiscardUnlistedVolume(std::string unlisted_id, bool is_forced = false);
@@ -201,6 +211,8 @@ class Leader {
   VolumeService volumes_{environment_, store_, events_,   cluster_,
                          planner_,     view_,  assigner_, creator_};
   ConnectionService connections_{environment_, store_, events_, cluster_, volumes_};
+  SnapshotService snapshots_{environment_, store_,         events_,  cluster_,
+                             planner_,     feature_level_, volumes_, connections_};
   UnlistedService unlisted_{environment_, store_, events_, cluster_, planner_, view_, creator_};
   SleepService sleeps_{environment_, store_, cluster_, planner_, view_, heartbeats_};
   EvacuationService evacuations_{environment_, store_,  events_, cluster_,

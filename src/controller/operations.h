@@ -8,6 +8,7 @@
 
 #include "metadata/copy_rule.h"
 #include "metadata/power_order_record.h"
+#include "metadata/snapshot_records.h"
 #include "policy/observation.h"
 
 namespace spindown {
@@ -20,6 +21,7 @@ struct VolumeSpecification {
   bool is_preallocated = false;
   // Also wait for the spin-up of its homes and logs, except during a bulk creation.
   bool should_wait_until_awake = false;
+  std::optional<CloneOrigin> clone_origin;
 };
 
 // Unset fields keep their values.

@@ -7,6 +7,10 @@ std::string GetClientTarget(const std::string& volume_name, const std::string& c
   return GetVolumeTarget(volume_name) + "/clients/" + EncodeUrlComponent(client_name);
 }
 
+std::string GetSnapshotTarget(const SnapshotName& name) {
+  return GetVolumeTarget(name.volume_name) + "/snapshots/" + EncodeUrlComponent(name.snapshot_name);
+}
+
 std::string GetUnlistedTarget(const std::string& unlisted_id) {
   return "/v1/unlisted/" + EncodeUrlComponent(unlisted_id);
 }
@@ -84,6 +88,28 @@ ApiRequest MakeGrantRequest(const std::string& volume_name, const std::string& c
 
 ApiRequest MakeRevocationRequest(const std::string& volume_name, const std::string& client_name) {
   return {"DELETE", GetClientTarget(volume_name, client_name)};
+}
+
+ApiRequest MakeSnapshotCreationRequest(const std::vector<std::string>& names) {
+  return {.method = "POST",
+          .target = "/v1/snapshots",
+          .body = {{"snapshots", names}},
+          .is_idempotent = false};
+}
+
+ApiRequest MakeSnapshotDeletionRequest(const SnapshotName& name) {
+  return {.method = "DELETE", .target = GetSnapshotTarget(name), .is_idempotent = false};
+}
+
+ApiRequest MakeRevertRequest(const SnapshotName& name) {
+  return {.method = "POST", .target = GetSnapshotTarget(name) + "/revert", .is_idempotent = false};
+}
+
+ApiRequest MakeCloneRequest(const SnapshotName& name, const std::string& clone_name) {
+  return {.method = "POST",
+          .target = GetSnapshotTarget(name) + "/clone",
+          .body = {{"name", clone_name}},
+          .is_idempotent = false};
 }
 
 ApiRequest MakeDrainRequest(const std::string& node_name) {

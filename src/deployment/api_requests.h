@@ -4,8 +4,10 @@
 // fault simulation share them.
 
 #include <string>
+#include <vector>
 
 #include "deployment/api_client.h"
+#include "metadata/export_name.h"
 
 namespace spindown {
 
@@ -34,6 +36,12 @@ ApiRequest MakeWakeRequest(const std::string& volume_name);
 ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads);
 ApiRequest MakeGrantRequest(const std::string& volume_name, const std::string& client_name);
 ApiRequest MakeRevocationRequest(const std::string& volume_name, const std::string& client_name);
+
+// Each of `names` is "VOLUME@NAME".
+ApiRequest MakeSnapshotCreationRequest(const std::vector<std::string>& names);
+ApiRequest MakeSnapshotDeletionRequest(const SnapshotName& name);
+ApiRequest MakeRevertRequest(const SnapshotName& name);
+ApiRequest MakeCloneRequest(const SnapshotName& name, const std::string& clone_name);
 
 ApiRequest MakeDrainRequest(const std::string& node_name);
 ApiRequest MakeUndrainRequest(const std::string& node_name);

@@ -35,11 +35,6 @@ constexpr uint64_t kMaxBurstLength = 8;
 constexpr double kNoisyTenantProbability = 0.1;  // For each seed.
 constexpr uint64_t kNoisyQueueDepth = 24;
 
-Task<> FailWhenClosed(Session& session, Promise<Result<SessionRequest::Response>> response) {
-  while (!session.is_closed) co_await session.changed.Wait();
-  response.SetValue(std::unexpected(Error{.code = ErrorCode::kUnavailable}));
-}
-
 }  // namespace
 
 ClientWorkload::ClientWorkload(SimulationContext& context, DurabilityChecker& durability)
@@ -293,14 +288,8 @@ Task<> ClientWorkload::SendRequest(const Client& client, SessionRequest request)
     fences_.RecordWriteStart(history_[index], session.fence_token);
   }
 
-  const auto future = request.response.GetFuture();
-  session.requests.push_back(request);
-  session.changed.NotifyAll();
-  TaskScope close_monitor;
-  close_monitor.Spawn(FailWhenClosed(session, request.response));
-  if (!co_await context_.clock.WaitFor(future.completed(), client.timeout)) session.Close();
-  const Result<SessionRequest::Response> response = co_await future;
-
+  const Result<SessionRequest::Response> response =
+      co_await session.Call(request, context_.clock, client.timeout);
   history_[index].end_time = context_.GetElapsedTime();
   spdlog::debug("client {} {} volume={} range={}+{} value={:#x} start={:.6f}: {}", client.id,
                 is_write ? "write" : "read", client.volume, request.range.offset,

@@ -13,6 +13,8 @@
 #include "fault_simulation/operator_commands.h"
 #include "fault_simulation/power_off_checker.h"
 #include "fault_simulation/rack_checker.h"
+#include "fault_simulation/revert_workload.h"
+#include "fault_simulation/snapshot_workload.h"
 
 namespace spindown::fault_simulation {
 namespace {
@@ -50,16 +52,18 @@ class FaultSimulation {
     operator_tasks.Spawn(DeclareAwaitedMembersLost(context_));
     RunPhase("the operator's commands", EndIncident());
     RunPhase("a write and a read of each volume", workload_.VerifyVolumes(/*should_write=*/true));
+    RunPhase("a read of each snapshot", VerifySnapshots());
     RunPhase("the detection of a destroyed machine", WaitUntilDestructionIsDetected(context_));
     RunPhase("reclaim and repair", WaitForConvergence());
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
     if (has_metadata_faults_) {
       RunPhase("a restore of the metadata", metadata_faults_.InjectFaultAndRestore());
     }
+    RunPhase("the last read of each snapshot", VerifySnapshots());
 
     SeedResult result{seed_, context_.violation, workload_.history().size(),
                       context_.GetElapsedTime()};
-    for (const std::string& violation : CheckHistory(workload_.history(), 1)) {
+    for (const std::string& violation : CheckHistory(snapshots_.BuildHistory(), 1)) {
       result.violation = "P2: " + violation;
     }
     for (const auto& [name, count] : context_.world.probes().hit_counts()) {
@@ -106,6 +110,10 @@ class FaultSimulation {
     faults_.Start();
     TaskScope command_sender;
     command_sender.Spawn(SendOperatorCommands(context_, commands_));
+    if (context_.scenario.has_snapshots) {
+      command_sender.Spawn(snapshots_.RunLoop());
+      command_sender.Spawn(reverts_.RunLoop());
+    }
     if (has_metadata_faults_) command_sender.Spawn(metadata_faults_.RunTenantsAndBackups());
     for (int count = 0; count < kDurabilityCheckCount; ++count) {
       co_await context_.clock.SleepFor(context_.scenario.fault_phase_duration /
@@ -130,6 +138,11 @@ class FaultSimulation {
     // A command of the fault phase can take effect after the first restore.
     co_await commands_.Join();
     co_await RestoreCluster(context_);
+  }
+
+  Task<> VerifySnapshots() {
+    co_await snapshots_.VerifySnapshots();
+    co_await reverts_.VerifyVolumes();
   }
 
   Task<> WaitForConvergence() {
@@ -162,6 +175,8 @@ class FaultSimulation {
   FaultInjector faults_{context_, workload_};
   bool has_metadata_faults_ = context_.random.DrawBernoulli(kMetadataFaultProbability);
   MetadataFaultInjector metadata_faults_{context_, workload_};
+  SnapshotWorkload snapshots_{context_, workload_};
+  RevertWorkload reverts_{context_, workload_};
   TaskScope commands_;
 };
 

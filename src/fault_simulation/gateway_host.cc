@@ -14,8 +14,11 @@ Task<> ExecuteRequest(VolumeConnection& connection, SessionRequest request) {
     Result<Payload> data = co_await connection.Read(request.range);
     if (!data) co_return request.response.SetValue(ForwardError(data));
     response->data = *std::move(data);
-  } else if (request.type == SessionRequest::Type::kGetAllocation) {
-    Result<std::vector<ByteRange>> allocated = co_await connection.GetAllocation(request.range);
+  } else if (request.type != SessionRequest::Type::kWrite) {
+    Result<std::vector<ByteRange>> allocated =
+        co_await (request.type == SessionRequest::Type::kGetAllocation
+                      ? connection.GetAllocation(request.range)
+                      : connection.GetChanges(request.range, request.base_snapshot_name));
     if (!allocated) co_return request.response.SetValue(ForwardError(allocated));
     response->allocated = *std::move(allocated);
   } else {
@@ -29,7 +32,23 @@ Task<> ExecuteRequest(VolumeConnection& connection, SessionRequest request) {
   request.response.SetValue(std::move(response));
 }
 
+Task<> FailWhenClosed(Session& session, Promise<Result<SessionRequest::Response>> response) {
+  while (!session.is_closed) co_await session.changed.Wait();
+  response.SetValue(std::unexpected(Error{.code = ErrorCode::kUnavailable}));
+}
+
 }  // namespace
+
+Task<Result<SessionRequest::Response>> Session::Call(SessionRequest request, Clock& clock,
+                                                     Duration timeout) {
+  const auto future = request.response.GetFuture();
+  requests.push_back(request);
+  changed.NotifyAll();
+  TaskScope close_monitor;
+  close_monitor.Spawn(FailWhenClosed(*this, request.response));
+  if (!co_await clock.WaitFor(future.completed(), timeout)) Close();
+  co_return co_await future;
+}
 
 GatewayHost::GatewayHost(SimulatedCluster& cluster, std::string address)
     : cluster_(cluster), address_(std::move(address)) {

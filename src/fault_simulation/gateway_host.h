@@ -12,15 +12,16 @@
 namespace spindown::fault_simulation {
 
 struct SessionRequest {
-  enum class Type : uint8_t { kRead, kWrite, kGetAllocation };
+  enum class Type : uint8_t { kRead, kWrite, kGetAllocation, kGetChanges };
   struct Response {
     Payload data;
-    std::vector<ByteRange> allocated;
+    std::vector<ByteRange> allocated;  // Or changed.
   };
 
   Type type = Type::kRead;
   ByteRange range;
   WriteValue value = kZeroValue;
+  std::string base_snapshot_name;
   Promise<Result<Response>> response;
 };
 
@@ -31,6 +32,10 @@ struct Session {
     is_closed = true;
     changed.NotifyAll();
   }
+
+  // Closes the session if no response arrives within `timeout`. Requires an open session.
+  Task<Result<SessionRequest::Response>> Call(SessionRequest request, Clock& clock,
+                                              Duration timeout);
 
   uint64_t fence_token = 0;
   TimePoint connect_time;

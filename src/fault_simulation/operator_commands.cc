@@ -8,6 +8,7 @@
 #include "deployment/api_requests.h"
 #include "deployment/power_commands.h"
 #include "fault_simulation/node_commands.h"
+#include "fault_simulation/revert_workload.h"
 #include "fault_simulation/simulated_session.h"
 #include "metadata/retention_records.h"
 
@@ -58,7 +59,8 @@ Task<> CreateOrDeleteVolume(SimulationContext& context) {
   const VolumeRecord last = context.ListMetadata<VolumeRecord>().back();
   const bool has_flag = context.random.DrawBernoulli(0.5);
   return SendRequest(context,
-                     last.id > context.scenario.volumes.size()
+                     last.id > context.scenario.volumes.size() &&
+                             !last.name.starts_with(RevertWorkload::kNamePrefix)
                          ? MakeVolumeDeletionRequest(last.name, /*is_forced=*/has_flag)
                          : MakeVolumeCreationRequest("temporary", kResizeStep,
                                                      {.should_return_immediately = has_flag}));

@@ -8,6 +8,7 @@ namespace spindown::fault_simulation {
 namespace {
 
 constexpr uint64_t kHomeRegionSize = 8 * kMiB;
+constexpr double kSnapshotProbability = 0.25;
 
 Config DrawConfig(Random& random) {
   Config config;
@@ -95,6 +96,9 @@ Scenario DrawScenario(Random& random) {
   Random memory_random(Random(random)() + 1);
   scenario.cluster.config.node.memory_size =
       DrawChoice(memory_random, {256 * kKiB, 8 * kMiB, 4 * kGiB, 4 * kGiB});
+  scenario.has_snapshots = Random(Random(random)() + 25).DrawBernoulli(kSnapshotProbability);
+  // Without room for their stores, writes would rightly be refused for good.
+  if (scenario.has_snapshots) scenario.cluster.config.disk.capacity += 3 * kHomeRegionSize;
   return scenario;
 }
 
@@ -113,6 +117,7 @@ std::string DescribeScenario(const Scenario& scenario) {
   }
   if (config.disk.has_slot_power_control) text += " slot_power_control";
   for (const std::string& rack : scenario.cluster.racks) text += " rack=" + rack;
+  if (scenario.has_snapshots) text += " snapshots";
   return text;
 }
 

@@ -20,6 +20,7 @@ struct Scenario {
   Duration max_client_idle_time{};
   Duration fault_phase_duration{};
   Duration max_fault_interval{};
+  bool has_snapshots = false;
 };
 
 Scenario DrawScenario(Random& random);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "connectivity/link_monitor.h"
+#include "gateway/snapshot_connection.h"
 #include "gateway/volume_session.h"
 #include "metadata/export_name.h"
 #include "metadata/records.h"
@@ -24,6 +25,12 @@ class SessionClient final : public VolumeClient {
         registry_(runtime, metadata, std::move(gateway_name)) {}
 
   Task<Result<VolumeDescription>> Describe(std::string export_name) override {
+    if (SnapshotName::Parse(export_name)) {
+      const auto snapshot = co_await Open(export_name);
+      if (!snapshot) co_return ForwardError(snapshot);
+      co_return VolumeDescription{(*snapshot)->volume_id(), (*snapshot)->size(),
+                                  /*is_read_only=*/true};
+    }
     const Result<OpenedVolume> opened = co_await OpenAtManager(ExportName::Parse(export_name));
     if (!opened) co_return ForwardError(opened);
     co_return VolumeDescription{opened->session->channel.volume(), opened->size};
@@ -31,6 +38,11 @@ class SessionClient final : public VolumeClient {
 
   Task<Result<std::unique_ptr<VolumeConnection>>> OpenForClient(std::string export_name,
                                                                 ClientDescription client) override {
+    if (const Result<SnapshotName> name = SnapshotName::Parse(export_name)) {
+      const auto session = co_await ResolveSession(name->volume_name);
+      if (!session) co_return ForwardError(session);
+      co_return co_await OpenSnapshot(metadata_, *session, name->snapshot_name);
+    }
     const Result<OpenedVolume> opened = co_await OpenAtManager(ExportName::Parse(export_name));
     if (!opened) co_return ForwardError(opened);
     auto registration = std::make_unique<ConnectionRegistry::Registration>(

@@ -51,6 +51,26 @@ class VolumeConnection {
   virtual Future<Result<>> WriteZeros(ByteRange range) = 0;
   // Returns the sorted, disjoint parts of `range` that may hold nonzero data. Wakes no disk.
   virtual Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) = 0;
+
+  // True for a snapshot, whose writes fail with kPermissionDenied.
+  virtual bool is_read_only() const { return false; }
+  // For a snapshot: the sorted, disjoint parts of `range` that were written since an older one.
+  virtual Task<Result<std::vector<ByteRange>>> GetChanges(ByteRange /*range*/,
+                                                          std::string base_snapshot_name) {
+    co_return MakeError(ErrorCode::kNotFound, "{:?} is not an older snapshot", base_snapshot_name);
+  }
+
+ protected:
+  bool IsValidRange(ByteRange range) const {
+    return range.length > 0 && (range.offset | range.length) % kSectorSize == 0 &&
+           ByteRange{0, size()}.Contains(range);
+  }
+
+  std::unexpected<Error> MakeRangeError(ByteRange range) const {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "offset {} and length {} are not whole sectors within the volume size {}",
+                     range.offset, range.length, size());
+  }
 };
 
 // Identifies a client in `volume show`.
@@ -62,6 +82,7 @@ struct ClientDescription {
 struct VolumeDescription {
   VolumeId id = 0;
   uint64_t size = 0;
+  bool is_read_only = false;
 };
 
 // The volume state of one gateway process.

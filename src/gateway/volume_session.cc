@@ -7,6 +7,7 @@
 
 #include "base/prefetch.h"
 #include "gateway/attachment.h"
+#include "gateway/request_parts.h"
 #include "rpc/volume_messages.h"
 
 namespace spindown {
@@ -22,26 +23,6 @@ struct ConnectionState {
   bool is_closed = false;
   Attachment attachment;
 };
-
-template <typename T>
-Task<> StoreResult(Task<T> task, T& result) {
-  result = co_await task;
-}
-
-// Runs `make_task(part)` concurrently for each part of `range` that fits one request, and returns
-// the results in offset order.
-template <typename T, typename MakeTask>
-Task<std::vector<Result<T>>> RunForEachPart(ByteRange range, MakeTask make_task) {
-  std::vector<Result<T>> results(DivideRoundingUp(range.length, kMaxVolumeRequestSize));
-  TaskScope scope;
-  for (uint64_t offset = range.offset; Result<T>& result : results) {
-    const ByteRange part{offset, std::min(kMaxVolumeRequestSize, range.end() - offset)};
-    scope.Spawn(StoreResult(make_task(part), result));
-    offset = part.end();
-  }
-  co_await scope.Join();
-  co_return results;
-}
 
 struct ReadOptions {
   uint64_t fence_token = 0;
@@ -202,17 +183,6 @@ class SessionConnection final : public VolumeConnection {
   }
 
  private:
-  bool IsValidRange(ByteRange range) const {
-    return range.length > 0 && (range.offset | range.length) % kSectorSize == 0 &&
-           ByteRange{0, size_}.Contains(range);
-  }
-
-  std::unexpected<Error> MakeRangeError(ByteRange range) const {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "offset {} and length {} are not whole sectors within the volume size {}",
-                     range.offset, range.length, size_);
-  }
-
   Future<Result<>> StartWrite(ByteRange range, Payload&& data) {
     working_set_.Prefetch();
     if (!IsValidRange(range)) return MakeReadyFuture<Result<>>(MakeRangeError(range));

@@ -21,6 +21,11 @@ class Host final : public ManagerHost {
     RegisterVolumeRequest<WriteVolumeRequest>();
     RegisterVolumeRequest<GetAllocationRequest>();
     RegisterVolumeRequest<ReportHomeDamageRequest>();
+    RegisterVolumeRequest<ApplyRecordRequest>();
+    RegisterVolumeRequest<BeginCutRequest>();
+    RegisterVolumeRequest<EndCutRequest>();
+    RegisterVolumeRequest<ReadSnapshotRequest>();
+    RegisterVolumeRequest<MapSnapshotRequest>();
     context_.server.RegisterCallback<ReleaseLogRequest>(
         [this](const ReleaseLogRequest& request, Reply<EmptyResponse> reply) {
           reply.Send(ReleaseLog(request));

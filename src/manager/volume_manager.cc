@@ -22,6 +22,7 @@ VolumeReport VolumeManager::BuildReport() const {
       BuildVolumeReport(volume_, runs_, streams_, pressure_, committer_.stored_state());
   metrics_.AddToReport(report);
   report.layout_revision = committer_.layout_revision();
+  if (snapshots_) report.snapshots = snapshots_->BuildReport();
   return report;
 }
 
@@ -42,6 +43,7 @@ void VolumeManager::HandleViewChange(std::span<const DiskId> changed_disks) {
 Task<> VolumeManager::RecoverAndServe() {
   const TimePoint start_time = volume_.clock().GetTime();
   co_await committer_.LoadVolume();
+  ApplySnapshots();
   tasks_.Spawn(stream_reconciler_.RunLoop());
   tasks_.Spawn(FollowVolumeRecord());
   Recovery recovery(volume_, runs_, streams_, pressure_, committer_, append_queue_, [this] {
@@ -56,6 +58,7 @@ Task<> VolumeManager::RecoverAndServe() {
                runs_.backlog().entry_count, volume_.epoch(),
                ToSeconds(volume_.clock().GetTime() - start_time));
   volume_.StartServing();
+  if (snapshots_) snapshots_->StartServing();
   tasks_.Spawn(relogger_.RunLoop());
   tasks_.Spawn(verifier_.VerifyStreams());
   tasks_.Spawn(verifier_.VerifyHomes());
@@ -64,11 +67,38 @@ Task<> VolumeManager::RecoverAndServe() {
 Task<> VolumeManager::FollowVolumeRecord() {
   ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
-    if (volume_.record_revision() < volume_.directive().record_revision) {
+    if (volume_.record_revision() <
+        std::max(volume_.directive().record_revision, requested_record_revision_)) {
       co_await committer_.ReloadRecord();
+      ApplySnapshots();
     }
     co_await changes.Wait();
   }
+}
+
+void VolumeManager::ApplySnapshots() {
+  if (volume_.record().snapshot_unit_size == 0) return;
+  if (!snapshots_) {
+    snapshots_ = std::make_unique<VolumeSnapshots>(copies_, pressure_, committer_, append_queue_,
+                                                   write_path_, barrier_);
+  }
+  snapshots_->ApplyRecord();
+}
+
+Task<Result<>> VolumeManager::AwaitSnapshotRecord(Revision revision) {
+  constexpr Duration kTimeout = 2s;
+  const TimePoint deadline = volume_.clock().GetTime() + kTimeout;
+  requested_record_revision_ = std::max(requested_record_revision_, revision);
+  if (volume_.record_revision() < revision) volume_.conditions_changed().Notify();
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
+  while (volume_.record_revision() < revision || !snapshots_) {
+    if (volume_.clock().GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "volume {} has not applied record_revision={}",
+                          volume_.id(), revision);
+    }
+    co_await changes.WaitUntil(deadline);
+  }
+  co_return {};
 }
 
 Task<Result<>> VolumeManager::AwaitRecovery(uint64_t memory_size) {
@@ -120,6 +150,7 @@ Task<Result<GetAllocationResponse>> VolumeManager::BuildResponse(GetAllocationRe
   const Result<> valid = volume_.ValidateRange(request.range, volume_.size());
   if (!valid) co_return ForwardError(valid);
   co_await barrier_.Pass();
+  if (snapshots_ && snapshots_->IsCloning()) co_return GetAllocationResponse{{request.range}};
   const auto allocated = runs_.allocation().FindAllocated(request.range);
   co_return GetAllocationResponse{{allocated.begin(), allocated.end()}};
 }

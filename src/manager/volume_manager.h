@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "manager/read/read_path.h"
@@ -8,6 +9,7 @@
 #include "manager/reclaim/relogger.h"
 #include "manager/repair/copy_verifier.h"
 #include "manager/repair/home_reconciler.h"
+#include "manager/snapshot/volume_snapshots.h"
 #include "manager/write/stream_reconciler.h"
 #include "manager/write/write_path.h"
 
@@ -64,7 +66,14 @@ class VolumeManager {
 
   template <typename Request>
   void ServeUnlessFenced(Request&& request, Reply<typename Request::Response> reply) {
-    if (request.fence_token == volume_.record().fence_token) {
+    if constexpr (!requires { request.fence_token; }) {  // A fence concerns only clients.
+      ServeRequest(std::forward<Request>(request), std::move(reply));
+    } else if (request.fence_token == volume_.record().fence_token) {
+      if constexpr (requires { request.range; }) {
+        if (snapshots_ && !snapshots_->IsRangeReady(GetAccessedRange(request))) {
+          return tasks_.Spawn(ServeWhenReady(std::forward<Request>(request), std::move(reply)));
+        }
+      }
       ServeRequest(std::forward<Request>(request), std::move(reply));
     } else {
       reply.Send(MakeError(ErrorCode::kDetached, "volume {} was fenced, and has a new export name",
@@ -72,9 +81,14 @@ class VolumeManager {
     }
   }
 
-  // A fence concerns only clients.
-  void ServeUnlessFenced(ReportHomeDamageRequest&& request, Reply<EmptyResponse> reply) {
-    ServeRequest(auto(request), std::move(reply));
+  static ByteRange GetAccessedRange(const auto& request) { return request.range; }
+  static ByteRange GetAccessedRange(const GetAllocationRequest& /*request*/) { return {}; }
+  // Dropping `reply` makes the gateway resend the request.
+  template <typename Request>
+  Task<> ServeWhenReady(Request request, Reply<typename Request::Response> reply) {
+    if (co_await snapshots_->PrepareRange(GetAccessedRange(request))) {
+      ServeUnlessFenced(std::move(request), std::move(reply));
+    }
   }
 
   void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {
@@ -102,6 +116,15 @@ class VolumeManager {
   Task<Result<EmptyResponse>> BuildResponse(FenceVolumeRequest request);
   Task<Result<GetAllocationResponse>> BuildResponse(GetAllocationRequest request);
   Task<Result<EmptyResponse>> BuildResponse(ReportHomeDamageRequest request);
+  // For rpc/snapshot_messages.h.
+  template <typename Request>
+  Task<Result<typename Request::Response>> BuildResponse(Request request) {
+    const Result<> applied = co_await AwaitSnapshotRecord(request.record_revision);
+    if (!applied) co_return ForwardError(applied);
+    co_return co_await snapshots_->Serve(request);
+  }
+  Task<Result<>> AwaitSnapshotRecord(Revision revision);
+  void ApplySnapshots();
 
   VolumeContext volume_;
   RunTable runs_{volume_};
@@ -124,6 +147,8 @@ class VolumeManager {
   HomeReconciler home_reconciler_{copies_, pressure_, committer_, reclaimer_};
   CopyVerifier verifier_{volume_, runs_, streams_, committer_};
 
+  std::unique_ptr<VolumeSnapshots> snapshots_;  // Null until the volume has an internal run.
+  Revision requested_record_revision_ = 0;
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
   // Of the requests that await the recovery.
   MemoryCharge request_charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};

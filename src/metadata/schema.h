@@ -14,6 +14,7 @@
 #include "base/identifiers.h"
 #include "base/units.h"
 #include "metadata/id_ranges.h"
+#include "metadata/snapshot_records.h"
 
 namespace spindown {
 
@@ -80,6 +81,7 @@ struct RunPlacement {
   ByteRange range;
   // On different nodes, in gear order. Fewer than the replica count while a repair does not fit.
   std::vector<DiskId> disks;
+  bool is_internal() const { return range.offset >= kSnapshotStoreOffset; }
   bool operator==(const RunPlacement&) const = default;
 };
 
@@ -108,7 +110,8 @@ struct VolumeRecord {
   VolumeClass volume_class = VolumeClass::kStandard;
   uint32_t replica_count = 2;
   bool is_preallocated = false;
-  std::vector<RunPlacement> runs;  // In offset order. A resize appends runs.
+  // Only appended to. Those for clients are in offset order, and so is each kind of internal ones.
+  std::vector<RunPlacement> runs;
   // Sorted TLS identities of the NBD clients that may open the volume.
   std::vector<std::string> allowed_clients;
   // `volume accept-loss`: a recovery continues without the missing records of these streams.
@@ -126,6 +129,22 @@ struct VolumeRecord {
   std::string adopted_unlisted_id;
   uint64_t adopted_size = 0;
   VolumeLimits limits;
+  std::vector<Snapshot> snapshots;  // Oldest first.
+  uint64_t snapshot_unit_size = 0;  // Set once, together with the first internal run.
+  std::optional<RevertIntent> revert_intent;
+  std::optional<CloneOrigin> clone_origin;
+
+  // Returns the size of the runs from `base_offset`: 0, kSnapshotStoreOffset or kCloneBitmapOffset.
+  uint64_t GetPlacedSize(uint64_t base_offset = 0) const {
+    const auto last = std::find_if(runs.rbegin(), runs.rend(), [&](const RunPlacement& run) {
+      return GetBaseOffset(run.range.offset) == base_offset;
+    });
+    return last == runs.rend() ? 0 : last->range.end() - base_offset;
+  }
+  const Snapshot* FindSnapshot(std::string_view snapshot_name) const {
+    const auto snapshot = std::ranges::find(snapshots, snapshot_name, &Snapshot::name);
+    return snapshot == snapshots.end() ? nullptr : &*snapshot;
+  }
 };
 
 // Under the key MakeKey<VolumeCounterRecord>(""). Written together with each new VolumeRecord.
@@ -258,6 +277,8 @@ struct VolumeState {
   // Each write up to this version that has taken effect is below a committed end index, in all its
   // homes, or superseded. A recovery ignores the other records up to it.
   Version decided_version;
+  uint64_t preserved_unit_count = 0;  // An estimate until the snapshot store's table is read.
+  Version snapshot_loss_version;      // The snapshots below this version are lost.
 };
 
 }  // namespace spindown

@@ -75,6 +75,15 @@ enum class ManagerPhase : uint8_t {
   kStopped,  // The manager cannot continue in this epoch and needs a new one.
 };
 
+struct SnapshotReport {
+  uint64_t used_size = 0;             // Of the preserved units and the reserved ones.
+  uint64_t requested_store_size = 0;  // 0 while the store has enough free slots.
+  int64_t cut_revision = 0;  // Nonzero: a cut waits for the successor of this VolumeRecord.
+  Version loss_version;      // See VolumeState::snapshot_loss_version.
+  uint64_t completed_revert_id = 0;
+  std::optional<uint64_t> uncopied_size;  // Of a clone.
+};
+
 struct VolumeReport {
   VolumeId volume = 0;
   Epoch epoch = 0;
@@ -109,6 +118,8 @@ struct VolumeReport {
   // By run index: the client reads that needed a home or stalled, cumulative within the epoch.
   // Trailing zeros are omitted.
   std::vector<uint32_t> run_read_counts;
+  uint64_t allocated_size = 0;  // Without snapshots.
+  SnapshotReport snapshots;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,

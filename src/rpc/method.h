@@ -17,6 +17,13 @@ enum class Method : uint8_t {
   kGetAllocation = 5,
   kFenceVolume = 6,
 
+  // To a manager: rpc/snapshot_messages.h.
+  kApplyRecord = 11,
+  kBeginCut = 12,
+  kEndCut = 13,
+  kReadSnapshot = 14,
+  kMapSnapshot = 15,
+
   // Manager to node: rpc/storage_messages.h.
   kConfirmEpoch = 16,
   kWakeDisks = 17,

@@ -27,6 +27,9 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
         "single_rack_write_count", "refused_write_count", "unsafe_power_off_count"}) {
     require(field, std::equal_to(), 0);
   }
+  for (const char* field : {"late_backup_count", "backup_error_count"}) {
+    if (report.contains(field)) require(field, std::equal_to(), 0);
+  }
   // Without a window, the latency gates below would hold vacuously.
   require("window_count", std::greater(), 0);
   require("read_max_ms", std::less_equal(),

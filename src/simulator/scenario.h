@@ -57,6 +57,7 @@ struct Scenario {
   bool should_keep_logs = false;
   std::vector<std::string> racks;      // The label of each server. Empty without labels.
   std::optional<uint64_t> aging_seed;  // See PlanVolumeSetup.
+  bool has_nightly_backups = false;
 };
 
 // The workloads of workload/catalog.h, and those that include caps or faults.

@@ -16,6 +16,7 @@
 #include "simulator/initial_volumes.h"
 #include "simulator/log_pruner.h"
 #include "simulator/memory_account.h"
+#include "simulator/nightly_backup.h"
 #include "simulator/power_checks.h"
 #include "simulator/scrub_account.h"
 
@@ -130,6 +131,9 @@ class Simulation {
     if (result && scenario_.preparation) {
       result = co_await scenario_.preparation->Prepare(cluster_, driver_, start_time);
     }
+    if (result && scenario_.has_nightly_backups) {
+      co_await backup_.emplace(cluster_, workload_.volumes, checker_).PrepareFirstBackup();
+    }
     co_await clock().SleepUntil(start_time);
     co_return result;
   }
@@ -142,6 +146,7 @@ class Simulation {
     TaskScope memory_limiter;
     memory_limiter.Spawn(LimitMemory());
     TaskScope background;
+    if (backup_) backup_task_.Spawn(backup_->RunBackups(workload_.duration));
     background.Spawn(ApplyEvents());
     background.Spawn(SampleCluster());
     const Result<> issued = co_await driver_.IssueRequests(*scenario_.workload);
@@ -218,6 +223,7 @@ class Simulation {
     events_->RestorePower();
     const Result<> replied = co_await driver_.WaitForReplies();
     if (!replied) co_return replied;
+    co_await backup_task_.Join();
     unreclaimed_bytes_ = co_await ReclaimEverything(cluster_);
     energy_.RecordReclaimEnd();
     co_return {};
@@ -302,6 +308,7 @@ class Simulation {
       report["failed_reads_by_volume"][workload_.volumes[index].name] = count;
     }
     report.update(events_->BuildReport(recorder_));
+    if (backup_) report.update(backup_->BuildReport());
     report["failed_gates"] = ListFailedGates(report, config);
     report["probes"] = std::move(hit_counts);
     return report;
@@ -320,6 +327,8 @@ class Simulation {
   LoadDriver driver_;
   std::optional<EventExecutor> events_;  // Set from the start of the run.
 
+  std::optional<NightlyBackup> backup_;
+  TaskScope backup_task_;
   TimePoint start_time_;
   EventLogWriter event_log_;
   LogUsage initial_logs_;

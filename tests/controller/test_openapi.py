@@ -9,7 +9,7 @@ from harness.api import ApiClient
 from harness.metadata import create_unlisted_volume
 
 ROLES = [None, "read-only", "power", "administrator"]
-VOLUME = {"name": "share", "client": "vm1"}
+VOLUME = {"name": "share", "client": "vm1", "snapshot": "monday"}
 NODE = {"name": "n06", "index": 1}
 # Operation ID, path parameters and request body of each operation that changes the cluster.
 SETUP_CALLS = [
@@ -17,6 +17,10 @@ SETUP_CALLS = [
     ("updateVolume", VOLUME, {"size_bytes": 2**27, "class": "archive"}),
     ("grantAccess", VOLUME, None),
     ("changeSettings", {}, {"policy.target_percentile": "98"}),
+    ("createSnapshots", {}, {"snapshots": ["share@monday"]}),
+    ("cloneSnapshot", VOLUME, {"name": "clone"}),
+    ("revertVolume", VOLUME, None),
+    ("deleteVolume", {"name": "clone"}, None),
     ("setPolicy", {}, {"name": "offload"}),
     ("sleepVolume", VOLUME, None),
     ("wakeVolume", VOLUME, None),
@@ -37,6 +41,7 @@ TEARDOWN_CALLS = [
     ("undrainNode", NODE, None),
     ("revokeAccess", VOLUME, None),
     ("fenceVolume", VOLUME, None),
+    ("deleteSnapshot", VOLUME, None),
     ("deleteVolume", VOLUME, None),
     ("cutNodePower", NODE, None),
     ("removeNode", NODE, None),

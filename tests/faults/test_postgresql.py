@@ -1,4 +1,4 @@
-"""ext4 and PostgreSQL on an exported volume, through kills, power cuts and sleep cycles."""
+"""ext4 and PostgreSQL on exported volumes, through kills, power cuts, sleep cycles and backups."""
 
 import os
 import shutil
@@ -76,22 +76,34 @@ class Database:
         paths = self.directory.glob("pgbench_log.*")
         return sum(len(path.read_text().splitlines()) for path in paths)
 
-    def verify_contents(self):
+    def verify_contents(self, committed_count):
         self.run_program("pg_amcheck", "--install-missing", "--heapallindexed", "--parent-check")
         (row_count,) = self.run_query("SELECT count(*) FROM pgbench_history")
-        assert int(row_count) >= self.count_committed_transactions() > 0
+        assert int(row_count) >= committed_count > 0
         assert len(self.run_query(BALANCE_QUERY)) == 1
-        print(f"row_count={row_count} committed_count={self.count_committed_transactions()}")
+        print(f"row_count={row_count} committed_count={committed_count}")
 
 
-@pytest.fixture
-def database():
+@contextmanager
+def make_mount_directory():
     # Unlike tmp_path, this directory is accessible to the user postgres.
     with tempfile.TemporaryDirectory() as directory:
         shutil.chown(directory, "postgres")
         for name in ("mount", "fuse"):
             Path(directory, name).mkdir()
-        yield Database(Path(directory))
+        yield Path(directory)
+
+
+@pytest.fixture
+def database():
+    with make_mount_directory() as directory:
+        yield Database(directory)
+
+
+@pytest.fixture
+def wal_directory():
+    with make_mount_directory() as directory:
+        yield directory
 
 
 @contextmanager
@@ -154,5 +166,60 @@ def test_committed_transactions_survive_faults(start_cluster, database):
         cluster.start()
         with attach_device(uri, directory) as device:
             with mount_device(device, directory), database.run_server():
-                database.verify_contents()
+                database.verify_contents(database.count_committed_transactions())
             run_program("e2fsck", "-f", "-n", device)
+
+
+@contextmanager
+def mount_volumes(uris, directories, should_format=False):
+    with ExitStack() as stack:
+        for uri, directory in zip(uris, directories, strict=True):
+            device = stack.enter_context(attach_device(uri, directory))
+            if should_format:
+                run_program("mkfs.ext4", "-E", "lazy_itable_init=0", device)
+            stack.enter_context(mount_device(device, directory))
+            shutil.chown(directory / "mount", "postgres")
+        yield
+
+
+def test_each_backup_has_the_earlier_transactions(start_cluster, database, wal_directory, tmp_path):
+    cluster = start_cluster(policy="offload", settings={"node.cache_size": "4M"})
+    names = ["data", "wal"]
+    directories = [database.directory, wal_directory]
+    uris = [cluster.create_volume(name, "512M") for name in names]
+    row_counts = [0]
+
+    def count_rows():
+        return int(database.run_query("SELECT count(*) FROM pgbench_history")[0])
+
+    def create_backup():
+        wait_until(lambda: count_rows() > row_counts[-1], "pgbench commits transactions")
+        row_counts.append(count_rows())
+        backups = cluster.run_json("backup", "create", *names, "--to", tmp_path)["backups"]
+        assert [backup["is_incremental"] for backup in backups] == [len(row_counts) > 2] * 2
+
+    with mount_volumes(uris, directories, should_format=True), ExitStack() as server:
+        wal_option = f"--waldir={wal_directory}/mount/wal"
+        database.run_program("initdb", "--data-checksums", "--no-sync", wal_option)
+        run_program("sync", "--file-system", *(path / "mount" for path in directories))
+        server.enter_context(database.run_server())
+        database.run_program("pgbench", "--initialize")
+        with database.run_transactions() as pgbench:
+            create_backup()
+            interrupt_processes(cluster, "kill", cluster.get_volume("data")["manager"])
+            create_backup()
+            cluster.run("volume", "sleep", "wal")
+            create_backup()
+            cluster.run("volume", "wake", "wal")
+            create_backup()
+            assert pgbench.poll() is None, "a backup aborted pgbench"
+            server.close()
+
+    for number, row_count in enumerate(row_counts[1:], start=1):
+        arguments = ["--from", tmp_path, "--number", number]
+        uris = [
+            cluster.run("backup", "restore", name, f"--name={name}{number}", *arguments).stdout
+            for name in names
+        ]
+        with mount_volumes(map(str.strip, uris), directories), database.run_server():
+            database.verify_contents(row_count)

@@ -102,3 +102,19 @@ def test_replay_grants_its_volumes_through_a_remote_endpoint(cluster, alice_cert
         "--json",
     )
     assert json.loads(output.stdout)["read_count"] == 1
+
+
+def test_snapshot_and_backup_use_the_grants_of_the_volume(cluster, alice_certificates, tmp_path):
+    cluster.run("snapshot", "create", "private@monday")
+    with pytest.raises(nbd.Error):
+        cluster.connect("private@monday", certificates=alice_certificates)
+
+    cluster.create_volume("saved", "1M")
+    cluster.run("volume", "grant", "saved", "alice")
+    cluster.connect("saved", certificates=alice_certificates).pwrite(b"x" * 512, 0)
+    tls = f"--tls-certificates={alice_certificates}"
+    cluster.run("backup", "create", "saved", "--to", tmp_path, tls)
+    cluster.run("volume", "delete", "saved", "--force")
+    cluster.run("backup", "restore", "saved", "--from", tmp_path, tls, "--grant=alice")
+    assert cluster.connect("saved", certificates=alice_certificates).pread(512, 0) == b"x" * 512
+    cluster.run("volume", "delete", "saved", "--force")

@@ -145,6 +145,11 @@ void AddVolumeMetrics(MetricSet& metrics, const LeaderView& view) {
     add("volume_unplaced_bytes", "Destroyed homes for which no disk has space.",
         status.unplaced_bytes);
     add("volume_offloaded_bytes", "Logged data that a home lacks.", report.offloaded_bytes);
+    add("volume_used_bytes", "Extents that have been written.", report.allocated_size);
+    add("volume_snapshot_bytes", "Units that have changed after a snapshot.",
+        report.snapshots.used_size);
+    add("volume_snapshot_reserved_bytes", "The space placed for those units.",
+        volume.record().GetPlacedSize(kSnapshotStoreOffset));
     add("volume_reads_total", "Client reads.", report.counters.read_count);
     add("volume_home_reads_total", "Client reads that reached a home disk.",
         report.counters.home_read_count);

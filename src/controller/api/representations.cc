@@ -107,6 +107,7 @@ ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStat
 ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
   const VolumeRecord& record = volume.record();
   const VolumeStatus status = GetVolumeStatus(leader.view(), volume);
+  const SnapshotReport& snapshots = volume.observation.report.snapshots;
   std::set<NodeId> home_nodes;
   for (const DiskId disk : status.home_disks) home_nodes.insert(disk.node);
   // The field is never null, so a volume before its first epoch names a node with a home.
@@ -133,6 +134,15 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
           {"blocked_reason", status.blocked_reason},
           {"iops_limit", record.limits.requests_per_second},
           {"bandwidth_limit_bytes", record.limits.bytes_per_second},
+          {"used_bytes", volume.observation.report.allocated_size},
+          {"snapshot_count", record.snapshots.size()},
+          {"snapshot_bytes", snapshots.used_size},
+          {"snapshot_reserved_bytes", record.GetPlacedSize(kSnapshotStoreOffset)},
+          {"is_reverting", record.revert_intent.has_value()},
+          {"uncopied_clone_bytes",
+           record.clone_origin
+               ? std::max(kSectorSize, snapshots.uncopied_size.value_or(record.clone_origin->size))
+               : 0},
           {"allowed_clients", record.allowed_clients}};
 }
 

@@ -52,6 +52,17 @@ class BodyReader {
     return Convert(field, value.emplace());
   }
 
+  template <typename T>
+  static Result<> Convert(const nlohmann::json& field, std::vector<T>& values) {
+    if (!field.is_array()) return MakeError(ErrorCode::kInvalidArgument, "expected an array");
+    for (const nlohmann::json& element : field) {
+      if (Result<> converted = Convert(element, values.emplace_back()); !converted) {
+        return converted;
+      }
+    }
+    return {};
+  }
+
   void SetError(std::string message);
 
   nlohmann::json fields_;

@@ -47,6 +47,7 @@ std::span<const Route> GetClusterRoutes();
 std::span<const Route> GetNodeRoutes();
 std::span<const Route> GetPowerRoutes();
 std::span<const Route> GetSettingsRoutes();
+std::span<const Route> GetSnapshotRoutes();
 std::span<const Route> GetStaticFileRoutes();
 std::span<const Route> GetUnlistedRoutes();
 std::span<const Route> GetVolumeRoutes();

@@ -52,14 +52,15 @@ bool GatewayRegistry::IsRunning(const std::string& name) const {
   return entry != gateways_.end() && IsRunning(entry->second);
 }
 
-std::optional<std::string> GatewayRegistry::MakeNbdUri(const VolumeRecord& volume) const {
+std::optional<std::string> GatewayRegistry::MakeNbdUri(const VolumeRecord& volume,
+                                                       const std::string& snapshot_name) const {
   if (gateways_.empty()) return std::nullopt;
   const auto running =
       std::ranges::find_if(gateways_, [&](const auto& entry) { return IsRunning(entry.second); });
   const auto& [name, gateway] = running == gateways_.end() ? *gateways_.begin() : *running;
   return fmt::format("{}://{}/{}", gateway.identity.requires_tls ? "nbds" : "nbd",
                      gateway.identity.nbd_address,
-                     ExportName{volume.name, volume.fence_token}.Format());
+                     ExportName{volume.name, volume.fence_token, snapshot_name}.Format());
 }
 
 Task<> GatewayRegistry::SaveChanges() {

@@ -37,7 +37,8 @@ class GatewayRegistry {
   bool IsRunning(const Gateway& gateway) const;
   bool IsRunning(const std::string& name) const;
   // Names the first running gateway, or else the first known one.
-  std::optional<std::string> MakeNbdUri(const VolumeRecord& volume) const;
+  std::optional<std::string> MakeNbdUri(const VolumeRecord& volume,
+                                        const std::string& snapshot_name = {}) const;
 
  private:
   Task<> SaveChanges();

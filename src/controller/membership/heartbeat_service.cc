@@ -10,6 +10,11 @@ namespace {
 
 bool IsUrgentChange(const VolumeReport& previous, const VolumeReport& report) {
   const auto is_awaited = [](const HomeDiskReport& disk) { return disk.waiting_request_count > 0; };
+  const auto get_snapshot_steps = [](const SnapshotReport& snapshots) {
+    return std::tuple(snapshots.requested_store_size > 0, snapshots.completed_revert_id,
+                      snapshots.uncopied_size == 0);
+  };
+  if (get_snapshot_steps(report.snapshots) != get_snapshot_steps(previous.snapshots)) return true;
   return report.phase != previous.phase || report.record_revision != previous.record_revision ||
          report.needed_nodes != previous.needed_nodes ||
          !std::ranges::equal(report.home_disks, previous.home_disks, {}, is_awaited, is_awaited);

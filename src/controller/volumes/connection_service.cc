@@ -87,6 +87,21 @@ Task<> ConnectionService::ReadConnectionList(VolumeId id,
 }
 
 Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
+  if (volume && !(*volume)->record().snapshots.empty()) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "volume {} has {} snapshot(s); delete them, or use --force",
+                        (*volume)->record().name, (*volume)->record().snapshots.size());
+  }
+  co_return co_await RunWithoutClients(id, "--force", [&](Transaction::Comparison is_unused) {
+    return volumes_.DeleteVolume(id, {std::move(is_unused)});
+  });
+}
+
+Task<Result<>> ConnectionService::RunWithoutClients(
+    VolumeId id, std::string_view alternative,
+    std::function<Task<Result<>>(Transaction::Comparison)> commit) {
+  std::optional<Revision> compared_revision;
   const TimePoint deadline = environment_.GetTime() + kDisconnectTimeout;
   for (;; co_await environment_.clock().SleepFor(kRetryDelay)) {
     const auto stored = co_await ReadUnfencedConnections(id);
@@ -95,8 +110,12 @@ Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
     if (connections.empty()) {
       const Transaction::Comparison is_unchanged{MakeKey<ConnectionListRecord>(id),
                                                  stored->revision};
-      const Result<> deleted = co_await volumes_.DeleteVolume(id, {is_unchanged});
-      if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
+      const Result<> committed = co_await commit(is_unchanged);
+      // A second conflict at one revision has another cause.
+      if (!HasError(committed, ErrorCode::kConflict) ||
+          std::exchange(compared_revision, stored->revision) == stored->revision) {
+        co_return committed;
+      }
     } else if (environment_.GetTime() >= deadline) {
       const std::string name = cluster_.FindVolume(id)->record().name;
       if (environment_.GetTime() < deadline + GatewayRestartRecord::kRemovalDelay &&
@@ -105,9 +124,9 @@ Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
       }
       co_return MakeError(ErrorCode::kConflict,
                           "volume {} is in use: it has {} connection(s), the newest from client {} "
-                          "through gateway {}; disconnect its clients, or use --force",
+                          "through gateway {}; disconnect its clients, or use {}",
                           name, connections.size(), connections.back().client_address,
-                          connections.back().gateway_name);
+                          connections.back().gateway_name, alternative);
     }
   }
 }

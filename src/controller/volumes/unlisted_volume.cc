@@ -22,7 +22,7 @@ Result<DiskId> PlaceSecondHome(VolumeId volume, const UnlistedVolume::Part& home
 std::vector<UnlistedVolume::Part> UnlistedVolume::SelectNewestHomes() const {
   std::map<uint64_t, Part> homes_by_offset;
   for (const Part& part : parts) {
-    if (!part.data.is_home()) continue;
+    if (!part.data.is_home() || part.data.run.offset >= kSnapshotStoreOffset) continue;
     Part& newest = homes_by_offset.emplace(part.data.run.offset, part).first->second;
     if (part.data.watermark > newest.data.watermark) newest = part;
   }

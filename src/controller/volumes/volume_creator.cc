@@ -5,6 +5,7 @@
 
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "controller/volumes/run_extension.h"
 #include "controller/volumes/volume_status.h"
 #include "controller/volumes/volume_wait.h"
 
@@ -96,6 +97,9 @@ Result<VolumeCreator::Batch> VolumeCreator::BuildBatch() const {
       [&](const VolumeSpecification& specification) -> Result<VolumeRecord> {
     SPINDOWN_ASSIGN_OR_RETURN(VolumeRecord record, BuildRecord(specification, batch.records));
     SPINDOWN_RETURN_IF_ERROR(AppendRuns(place_runs, record));
+    if (specification.clone_origin) {
+      SPINDOWN_RETURN_IF_ERROR(AddCloneOrigin(record, *specification.clone_origin, place_runs));
+    }
     return record;
   };
   size_t run_count = 0;
@@ -143,6 +147,20 @@ Result<VolumeRecord> VolumeCreator::BuildRecord(
       .is_preallocated = specification.is_preallocated,
       .nonce = static_cast<VolumeNonce>(1 + environment_.random().DrawBelow(UINT32_MAX))};
   return record;
+}
+
+Result<> VolumeCreator::AddCloneOrigin(VolumeRecord& record, CloneOrigin origin,
+                                       const RunPlacer& place_runs) const {
+  const VolumeEntry* const source = cluster_.FindVolume(origin.volume);
+  if (source == nullptr ||
+      std::ranges::count(source->record().snapshots, origin.version, &Snapshot::version) == 0) {
+    return MakeError(ErrorCode::kNotFound, "the snapshot for {} has been deleted", record.name);
+  }
+  record.clone_origin = origin;
+  record.snapshot_unit_size =
+      SelectSnapshotUnitSize(record, environment_.config().disk.extent_size);
+  return ExtendRuns(record, kCloneBitmapOffset,
+                    GetCloneBitmapSize(origin.size, record.snapshot_unit_size), place_runs);
 }
 
 void VolumeCreator::CompleteFirstCreation(Result<VolumeId> result) {

@@ -15,6 +15,7 @@
 namespace spindown {
 
 inline constexpr uint64_t kMaxVolumeSize = 1024 * kTiB;
+static_assert(kMaxVolumeSize <= kSnapshotStoreOffset);
 // Keeps a VolumeState within etcd's request limit, even while every home is being replaced.
 inline constexpr size_t kMaxVolumeRunCount = 8192;
 inline constexpr size_t kMaxVolumeCount = 16384;
@@ -59,6 +60,8 @@ class VolumeCreator {
   // The result has no runs.
   Result<VolumeRecord> BuildRecord(const VolumeSpecification& specification,
                                    std::span<const VolumeRecord> uncommitted_records) const;
+  Result<> AddCloneOrigin(VolumeRecord& record, CloneOrigin origin,
+                          const RunPlacer& place_runs) const;
   void CompleteFirstCreation(Result<VolumeId> result);
 
   const LeaderEnvironment& environment_;

@@ -9,7 +9,9 @@
 
 #include "base/result_macros.h"
 #include "base/text.h"
+#include "controller/volumes/run_extension.h"
 #include "controller/volumes/sleep_service.h"
+#include "controller/volumes/snapshot_checks.h"
 #include "controller/volumes/volume_status.h"
 #include "controller/volumes/volume_wait.h"
 #include "metadata/connection_list.h"
@@ -106,6 +108,7 @@ Task<Result<>> VolumeService::DeleteVolume(VolumeId id,
   const Semaphore::Permit epoch_permit = co_await assigner_.epoch_mutex().Acquire();
   const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
+  if (Result<> unused = CheckNoClone(cluster_, (*volume)->record()); !unused) co_return unused;
   const std::string name = (*volume)->record().name;
   DeletedVolumesRecord deleted_volumes = deleted_volumes_;
   deleted_volumes.ids.Insert({id, id});
@@ -198,9 +201,9 @@ Result<VolumeRecord> VolumeService::MakeUpdatedRecord(VolumeId id,
                      record.name, record.size, *update.size);
   }
   record.size = *update.size;
-  if (record.runs.back().range.end() >= record.size) return record;
+  if (record.GetPlacedSize() >= record.size) return record;
   const RunPlacer place_runs = planner_.policy().MakeRunPlacer(cluster_.observation());
-  SPINDOWN_RETURN_IF_ERROR(AppendRuns(place_runs, record));
+  SPINDOWN_RETURN_IF_ERROR(ExtendRuns(record, /*base_offset=*/0, record.size, place_runs));
   return record;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/nbd/protocol.h"
 #include "metadata/export_name.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
@@ -22,10 +23,32 @@ Task<Result<std::vector<std::string>>> ExportDirectory::ListExports(ClientIdenti
   for (const Stored<VolumeRecord>& volume : *volumes) {
     if (HasGrant(volume.record, client)) {
       names.push_back(ExportName{volume.record.name, volume.record.fence_token}.Format());
+      for (const Snapshot& snapshot : volume.record.snapshots) {
+        names.push_back(SnapshotName{volume.record.name, snapshot.name}.Format());
+      }
     }
   }
   std::ranges::sort(names);
   co_return names;
+}
+
+Task<Result<std::vector<std::string>>> ExportDirectory::ListContexts(std::string name,
+                                                                     ClientIdentity client) {
+  std::vector contexts{std::string(kAllocationContext)};
+  const Result<SnapshotName> parsed = SnapshotName::Parse(name);
+  if (!parsed) co_return contexts;
+  const auto id = co_await GetRecordOrDefault<VolumeNameRecord>(metadata_, parsed->volume_name);
+  if (!id) co_return ForwardError(id);
+  const auto volume = co_await GetRecordOrDefault<VolumeRecord>(metadata_, id->record.id);
+  if (!volume) co_return ForwardError(volume);
+  for (const Snapshot& snapshot : volume->record.snapshots) {
+    if (snapshot.name == parsed->snapshot_name && HasGrant(volume->record, client)) {
+      co_return contexts;
+    }
+    contexts.push_back(std::string(kDirtyBitmapPrefix) + snapshot.name);
+  }
+  co_return MakeError(ErrorCode::kNotFound, R"(snapshot "{}" does not exist or is not granted)",
+                      name);
 }
 
 Task<Result<VolumeDescription>> ExportDirectory::DescribeExport(std::string name,

@@ -20,6 +20,8 @@ class ExportDirectory {
       : metadata_(metadata), volumes_(volumes) {}
 
   Task<Result<std::vector<std::string>>> ListExports(ClientIdentity client);
+  // Returns the metadata contexts of an export. It looks up only the name of a snapshot.
+  Task<Result<std::vector<std::string>>> ListContexts(std::string name, ClientIdentity client);
   Task<Result<VolumeDescription>> DescribeExport(std::string name, ClientIdentity client);
   Task<Result<std::unique_ptr<VolumeConnection>>> OpenExport(std::string name,
                                                              ClientIdentity client,

@@ -16,6 +16,7 @@ constexpr size_t kExportNamePaddingSize = 124;
 // CAN_MULTI_CONN is absent: a write fences the older connections of its volume.
 constexpr uint16_t kTransmissionFlags =
     kHasFlags | kSendFlush | kSendFua | kRotational | kSendTrim | kSendWriteZeroes | kSendFastZero;
+constexpr uint16_t kSnapshotFlags = kHasFlags | kReadOnly | kRotational | kCanMultiConn;
 
 // Reads the fields of an option. After an error, reads yield zeros and empty strings.
 class OptionParser {
@@ -99,7 +100,7 @@ class Handshake {
     } else if (option_ == kOptionStructuredReply) {
       HandleStructuredReply();
     } else if (option_ == kOptionListMetaContext || option_ == kOptionSetMetaContext) {
-      HandleMetaContext();
+      co_await HandleMetaContext();
     } else {
       SendError(kReplyUnsupported, fmt::format("option {} is not supported", option_));
     }
@@ -133,7 +134,7 @@ class Handshake {
     }
     const Result<VolumeDescription> volume = co_await SelectExport(option_data_);
     if (!volume) co_return ForwardError(volume);
-    stream_.Send(ConcatenateBytes(Uint64(volume->size), GetTransmissionFlags()));
+    stream_.Send(ConcatenateBytes(Uint64(volume->size), GetTransmissionFlags(*volume)));
     if ((client_flags_ & kNoZeroesFlag) == 0) {
       stream_.Send(Payload::FromZeros(kExportNamePaddingSize));
     }
@@ -162,8 +163,8 @@ class Handshake {
         option_ == kOptionGo ? SelectExport(name) : exports_.DescribeExport(name, export_.client));
     if (!volume) co_return SendError(kReplyUnknownExport, volume.error().message);
 
-    SendReply(kReplyInfo,
-              ConcatenateBytes(Uint16(kInfoExport), Uint64(volume->size), GetTransmissionFlags()));
+    SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoExport), Uint64(volume->size),
+                                           GetTransmissionFlags(*volume)));
     SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoBlockSize), Uint32(kSectorSize),
                                            Uint32(kPreferredBlockSize), Uint32(kMaxPayloadSize)));
     if (is_name_requested) SendReply(kReplyInfo, ConcatenateBytes(Uint16(kInfoName)) + name);
@@ -176,25 +177,31 @@ class Handshake {
     SendReply(kReplyAck);
   }
 
-  void HandleMetaContext() {
+  Task<> HandleMetaContext() {
     const bool is_list = option_ == kOptionListMetaContext;
-    if (!is_list) allocation_export_name_.reset();
+    if (!is_list) export_.contexts.clear();
     OptionParser parser(option_data_);
     const std::string name = parser.ReadString();
-    uint32_t query_count = parser.ReadInteger<Uint32>();
-    bool has_match = is_list && query_count == 0;
-    for (; query_count > 0 && !parser.has_failed(); --query_count) {
-      const std::string query = parser.ReadString();
-      if (query == kAllocationContext || (is_list && query == "base:")) has_match = true;
+    std::vector<std::string> queries;
+    for (uint32_t count = parser.ReadInteger<Uint32>(); count > 0 && !parser.has_failed();
+         --count) {
+      queries.push_back(parser.ReadString());
     }
-    if (!parser.is_complete()) return SendMalformedError();
+    if (!parser.is_complete()) co_return SendMalformedError();
     if (!is_list && !export_.has_structured_replies) {
-      return SendError(kReplyInvalid, "metadata contexts require structured replies");
+      co_return SendError(kReplyInvalid, "metadata contexts require structured replies");
     }
-    if (has_match) {
-      if (!is_list) allocation_export_name_ = name;
-      const Uint32 context_id = is_list ? 0 : kAllocationContextId;
-      SendReply(kReplyMetaContext, ConcatenateBytes(context_id).append(kAllocationContext));
+    const auto contexts = co_await exports_.ListContexts(name, export_.client);
+    if (!contexts) co_return SendError(kReplyUnknownExport, contexts.error().message);
+    if (!is_list) context_export_name_ = name;
+    for (const std::string& context : *contexts) {
+      const auto is_match = [&](const std::string& query) {
+        return query == context || (is_list && query.ends_with(':') && context.starts_with(query));
+      };
+      if (queries.empty() ? !is_list : std::ranges::none_of(queries, is_match)) continue;
+      if (!is_list) export_.contexts.push_back(context);
+      const Uint32 context_id = is_list ? 0 : export_.contexts.size();
+      SendReply(kReplyMetaContext, ConcatenateBytes(context_id).append(context));
     }
     SendReply(kReplyAck);
   }
@@ -203,12 +210,14 @@ class Handshake {
     auto volume = co_await exports_.OpenExport(name, export_.client, stream_.GetPeerAddress());
     if (!volume) co_return ForwardError(volume);
     export_.volume = *std::move(volume);
-    export_.has_allocation_context = allocation_export_name_ == name;
-    co_return VolumeDescription{export_.volume->volume_id(), export_.volume->size()};
+    if (context_export_name_ != name) export_.contexts.clear();
+    co_return VolumeDescription{export_.volume->volume_id(), export_.volume->size(),
+                                export_.volume->is_read_only()};
   }
 
-  Uint16 GetTransmissionFlags() const {
-    return kTransmissionFlags | (export_.has_structured_replies ? kSendDontFragment : 0);
+  Uint16 GetTransmissionFlags(const VolumeDescription& volume) const {
+    return (volume.is_read_only ? kSnapshotFlags : kTransmissionFlags) |
+           (export_.has_structured_replies ? kSendDontFragment : 0);
   }
 
   void SendReply(OptionReplyType type, std::string_view data = {}) {
@@ -234,7 +243,7 @@ class Handshake {
   Uint32 client_flags_ = 0;
   uint32_t option_ = 0;
   std::string option_data_;
-  std::optional<std::string> allocation_export_name_;  // For which the context was selected.
+  std::string context_export_name_;  // For which the contexts were selected.
   NegotiatedExport export_;
 };
 

@@ -13,7 +13,7 @@ struct NegotiatedExport {
   std::unique_ptr<VolumeConnection> volume;
   ClientIdentity client;
   bool has_structured_replies = false;
-  bool has_allocation_context = false;
+  std::vector<std::string> contexts;  // The ID of each is its index plus 1.
 };
 
 // Runs the fixed newstyle handshake until the client selects an export. With `tls`, it answers no

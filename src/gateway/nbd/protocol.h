@@ -94,6 +94,8 @@ enum InfoType : uint16_t { kInfoExport = 0, kInfoName = 1, kInfoBlockSize = 3 };
 
 enum TransmissionFlag : uint16_t {
   kHasFlags = 1U << 0U,
+  kReadOnly = 1U << 1U,
+  kCanMultiConn = 1U << 8U,
   kSendFlush = 1U << 2U,
   kSendFua = 1U << 3U,
   kRotational = 1U << 4U,
@@ -105,7 +107,8 @@ enum TransmissionFlag : uint16_t {
 };
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
-inline constexpr uint32_t kAllocationContextId = 1;
+// Followed by the name of an older snapshot.
+inline constexpr std::string_view kDirtyBitmapPrefix = "qemu:dirty-bitmap:";
 
 // Transmission phase.
 
@@ -143,6 +146,7 @@ struct Request {
 
 enum ErrorValue : uint32_t {
   kSuccess = 0,
+  kErrorPermission = 1,
   kErrorIo = 5,
   kErrorInvalid = 22,
   kErrorNoSpace = 28,
@@ -174,5 +178,6 @@ struct ChunkHeader {
 };
 
 enum BlockState : uint32_t { kStateHole = 1U << 0U, kStateZero = 1U << 1U };
+inline constexpr uint32_t kStateDirty = 1U << 0U;
 
 }  // namespace spindown::nbd

@@ -36,8 +36,11 @@ void ReplyWriter::SendData(const Request& request, const Payload& data) {
   stream_.Send(data);
 }
 
-void ReplyWriter::SendBlockStatus(const Request& request, std::span<const ByteRange> allocated) {
-  std::string fields = ConcatenateBytes(Uint32(kAllocationContextId));
+void ReplyWriter::SendBlockStatus(const Request& request, Context context,
+                                  std::span<const ByteRange> ranges) {
+  const uint32_t range_state = context.is_dirty_bitmap ? kStateDirty : 0;
+  const uint32_t gap_state = context.is_dirty_bitmap ? 0 : kStateHole | kStateZero;
+  std::string fields = ConcatenateBytes(Uint32(context.id));
   size_t remaining_count = request.HasFlag(kRequestOneFlag) ? 1 : kMaxDescriptorCount;
   uint64_t offset = request.offset;
   const auto describe_until = [&](uint64_t end, uint32_t state) {
@@ -46,18 +49,20 @@ void ReplyWriter::SendBlockStatus(const Request& request, std::span<const ByteRa
     offset = end;
     --remaining_count;
   };
-  for (const ByteRange range : allocated) {
-    describe_until(range.offset, kStateHole | kStateZero);
-    describe_until(range.end(), 0);
+  for (const ByteRange range : ranges) {
+    describe_until(range.offset, gap_state);
+    describe_until(range.end(), range_state);
   }
-  describe_until(request.range().end(), kStateHole | kStateZero);
-  SendChunk(request, kChunkBlockStatus, fields);
+  describe_until(request.range().end(), gap_state);
+  SendChunk(request, kChunkBlockStatus, fields, 0, context.is_last ? kChunkDoneFlag : 0);
 }
 
 void ReplyWriter::SendChunk(const Request& request, ChunkType type, std::string_view fields,
-                            uint32_t data_size) {
-  stream_.Send(ViewBytes(
-      ChunkHeader{.type = type, .cookie = request.cookie, .length = fields.size() + data_size}));
+                            uint32_t data_size, uint16_t flags) {
+  stream_.Send(ViewBytes(ChunkHeader{.flags = flags,
+                                     .type = type,
+                                     .cookie = request.cookie,
+                                     .length = fields.size() + data_size}));
   stream_.Send(fields);
 }
 

@@ -11,6 +11,12 @@ namespace spindown::nbd {
 // Encodes the replies of the transmission phase.
 class ReplyWriter {
  public:
+  struct Context {
+    uint32_t id = 0;
+    bool is_dirty_bitmap = false;
+    bool is_last = true;  // Its chunk completes the reply.
+  };
+
   ReplyWriter(ByteStream& stream, bool has_structured_replies)
       : stream_(stream), has_structured_replies_(has_structured_replies) {}
 
@@ -18,13 +24,14 @@ class ReplyWriter {
   void SendSuccess(const Request& request);
   void SendError(const Request& request, ErrorValue error, std::string_view message);
   void SendData(const Request& request, const Payload& data);
-  // `allocated` is sorted, disjoint and within the range of `request`.
-  void SendBlockStatus(const Request& request, std::span<const ByteRange> allocated);
+
+  // `ranges` are the allocated or dirty ones: sorted, disjoint and within the range of `request`.
+  void SendBlockStatus(const Request& request, Context context, std::span<const ByteRange> ranges);
 
  private:
   // Sends the header and `fields`. The caller sends `data_size` further bytes.
   void SendChunk(const Request& request, ChunkType type, std::string_view fields,
-                 uint32_t data_size = 0);
+                 uint32_t data_size = 0, uint16_t flags = kChunkDoneFlag);
 
   ByteStream& stream_;
   bool has_structured_replies_;

@@ -40,7 +40,7 @@ std::optional<uint16_t> GetAllowedFlags(uint16_t command, const NegotiatedExport
     case kCommandWriteZeroes:
       return kFuaFlag | kNoHoleFlag | kFastZeroFlag;
     case kCommandBlockStatus:
-      if (negotiated.has_allocation_context) return kFuaFlag | kRequestOneFlag;
+      if (!negotiated.contexts.empty()) return kFuaFlag | kRequestOneFlag;
       return std::nullopt;
     default:
       return std::nullopt;
@@ -58,6 +58,11 @@ std::optional<Rejection> ValidateRequest(const Request& request,
   if (!allowed_flags) return Rejection{kErrorInvalid, "the command was not negotiated"};
   if ((request.flags & ~*allowed_flags) != 0) {
     return Rejection{kErrorInvalid, "a flag is invalid for the command"};
+  }
+  if (negotiated.volume->is_read_only() &&
+      (request.type == kCommandWrite || request.type == kCommandWriteZeroes ||
+       request.type == kCommandTrim)) {
+    return Rejection{kErrorPermission, "a snapshot is read-only"};
   }
   if (request.type == kCommandFlush && request.range() != ByteRange{}) {
     return Rejection{kErrorInvalid, "the offset and length of a flush must be 0"};
@@ -182,9 +187,7 @@ class Transmission {
       if (!read) co_return ForwardError(read);
       replies_.SendData(request, *read);
     } else if (request.type == kCommandBlockStatus) {
-      const auto allocated = co_await volume_.GetAllocation(request.range());
-      if (!allocated) co_return ForwardError(allocated);
-      replies_.SendBlockStatus(request, *allocated);
+      co_return co_await SendBlockStatus(request);
     } else if (request.type == kCommandFlush) {
       replies_.SendSuccess(request);  // Every acknowledged write is already durable.
     } else {
@@ -193,6 +196,24 @@ class Transmission {
                                                   : volume_.WriteZeros(request.range()));
       if (!written) co_return written;
       replies_.SendSuccess(request);
+    }
+    co_return Result<>();
+  }
+
+  // After a failure, the error chunk ends the reply.
+  Task<Result<>> SendBlockStatus(Request request) {
+    const std::vector<std::string>& contexts = options_.negotiated.contexts;
+    for (uint32_t id = 1; id <= contexts.size(); ++id) {
+      const std::string& context = contexts[id - 1];
+      const bool is_bitmap = context != kAllocationContext;
+      const auto ranges = co_await (
+          is_bitmap ? volume_.GetChanges(request.range(), context.substr(kDirtyBitmapPrefix.size()))
+                    : volume_.GetAllocation(request.range()));
+      if (!ranges) co_return ForwardError(ranges);
+      replies_.SendBlockStatus(request, {id, is_bitmap, id == contexts.size()}, *ranges);
+      if (stream_.GetQueuedSize() > kMaxQueuedReplySize) {
+        std::ignore = co_await WaitForClient(stream_.Flush(kMaxQueuedReplySize));
+      }
     }
     co_return Result<>();
   }

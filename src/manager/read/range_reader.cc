@@ -100,7 +100,7 @@ void RangeReader::PlanMissingPieces() {
   if (std::ranges::none_of(plan_, &Payload::empty, &ReadPiece::data)) return;
   for (ReadPiece& piece : std::exchange(plan_, {})) {
     if (piece.data.empty()) {
-      planner_.PlanRange(piece.range, plan_);
+      planner_.PlanRange(piece.range, plan_, piece.max_version);
     } else {
       plan_.push_back(std::move(piece));
     }
@@ -276,7 +276,7 @@ Task<Result<>> RangeReader::ReadDamagedPieces(TimePoint deadline) {
       RangeReader reader(copies_, priority_);
       reader.is_bisection_ = true;
       reader.AllowReplacement(planner_.replacement());
-      reader.AddRange(half);
+      reader.AddRange(half, piece.max_version);
       if (const Result<> read = co_await reader.Read(deadline); !read) {
         newly_lost_range_ = reader.newly_lost_range_;
         co_return read;

@@ -26,7 +26,10 @@ class RangeReader {
   // `source` is read only where no other copy is intact.
   void AvoidSource(const Source& source) { planner_.ExcludeSource(source); }
   void AllowReplacement(ReplacementSource source) { planner_.AllowReplacement(source); }
-  void AddRange(ByteRange range) { planner_.PlanRange(range, plan_); }
+  // See ReadPlanner::PlanRange for `max_version`.
+  void AddRange(ByteRange range, Version max_version = kLatestVersion) {
+    planner_.PlanRange(range, plan_, max_version);
+  }
   // Equivalent to AddRange for each of these current entries of `run` that has data, but faster.
   void AddEntries(Run& run, std::span<const Redirect> entries);
   // True if the read needs exactly one source, which a part of `range` needs too. With read-ahead

@@ -10,7 +10,8 @@ namespace {
 
 void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index) {
   if (source.home != 0 && !plan.empty() && plan.back().source == source &&
-      plan.back().data.empty() && plan.back().range.end() == range.offset) {
+      plan.back().data.empty() && plan.back().max_version == kLatestVersion &&
+      plan.back().range.end() == range.offset) {
     plan.back().range.length += range.length;
   } else {
     plan.push_back({.range = range, .source = source, .log_index = log_index});
@@ -43,7 +44,14 @@ SourceCost GetSourceCost(SourceRank rank, const DiskStatus& disk, uint32_t balan
 
 }  // namespace
 
-void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan) const {
+void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan, Version max_version) const {
+  if (max_version == kLatestVersion) return PlanPieces(range, plan, max_version);
+  ReadPlan pieces;
+  PlanPieces(range, pieces, max_version);
+  for (ReadPiece& piece : pieces) plan.emplace_back(std::move(piece)).max_version = max_version;
+}
+
+void ReadPlanner::PlanPieces(ByteRange range, ReadPlan& plan, Version max_version) const {
   if (!copies_.runs.lost_ranges().FindPresent(range).empty()) {
     plan.push_back({.range = range});
     return;
@@ -51,12 +59,17 @@ void ReadPlanner::PlanRange(ByteRange range, ReadPlan& plan) const {
   for (uint64_t offset = range.offset; offset < range.end();) {
     Run& run = copies_.runs.FindRun(offset);
     const ByteRange part = IntersectRanges(range, run.range());
-    run.redirects().VisitRange(part, [&](const Redirect& entry) {
+    const auto plan_entry = [&](const Redirect& entry) {
       PlanUnloggedRange(run, MakeRange(offset, entry.offset), plan);
       PlanLoggedRange(run, entry, plan);
       offset = entry.end();
       return true;
-    });
+    };
+    if (max_version >= run.last_version()) {
+      run.redirects().VisitRange(part, plan_entry);
+    } else {
+      run.retained().BuildView(run.redirects(), part, max_version).VisitRange(part, plan_entry);
+    }
     PlanUnloggedRange(run, MakeRange(offset, part.end()), plan);
     offset = part.end();
   }

@@ -8,12 +8,15 @@
 
 namespace spindown::manager {
 
+class Preserver;
+
 // The state that locates every copy of a volume's data. The objects must outlive their readers.
 struct VolumeCopies {
   VolumeContext& volume;
   RunTable& runs;
   StreamTable& streams;
   const WriteBuffer& write_buffer;
+  Preserver* preserver = nullptr;  // Set once the volume can have snapshots.
 };
 
 // A copy of some data: a home, or one member of a stream.
@@ -56,6 +59,7 @@ struct ReadPiece {
   Source source;
   uint64_t log_index = 0;
   Payload data;
+  Version max_version = kLatestVersion;  // See PlanRange.
 };
 
 using ReadPlan = absl::InlinedVector<ReadPiece, 1>;
@@ -68,7 +72,8 @@ class ReadPlanner {
 
   // Appends pieces that cover `range` in offset order. Unallocated, zeroed and buffered parts get
   // their data at once. A piece has no source if every copy is destroyed or excluded.
-  void PlanRange(ByteRange range, ReadPlan& plan) const;
+  // It ignores the records above `max_version`, but a home may have them.
+  void PlanRange(ByteRange range, ReadPlan& plan, Version max_version = kLatestVersion) const;
   // Likewise for a current entry of `run` that overlaps no lost range.
   void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;
   SourceRank RankSource(const Source& source) const;
@@ -80,6 +85,7 @@ class ReadPlanner {
   bool HasExcludedSource() const { return !excluded_sources_.empty(); }
 
  private:
+  void PlanPieces(ByteRange range, ReadPlan& plan, Version max_version) const;
   void PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) const;
   // Considers the readable homes whose watermark has reached `version`, and the members of
   // `stream` unless it is 0.

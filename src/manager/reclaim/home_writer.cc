@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "manager/snapshot/preserver.h"
 #include "manager/state/byte_ranges.h"
 
 namespace spindown::manager {
@@ -55,6 +56,14 @@ void HomeBatch::AddEntry(const Redirect& entry) {
   AppendMerged(entry.is_zero ? zero_ranges_ : data_ranges_, entry.range());
   data_size_ += entry.data_size();
   entries_.push_back(entry);
+}
+
+ByteRange HomeBatch::GetSpan() const {
+  if (IsEmpty()) return {};
+  const std::vector<ByteRange>& first = data_ranges_.empty() ? zero_ranges_ : data_ranges_;
+  const std::vector<ByteRange>& second = zero_ranges_.empty() ? data_ranges_ : zero_ranges_;
+  return MakeRange(std::min(first.front().offset, second.front().offset),
+                   std::max(first.back().end(), second.back().end()));
 }
 
 std::vector<ByteRange> HomeBatch::ListEndSectors() const {
@@ -224,7 +233,7 @@ Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
 
 Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new_watermark) {
   charge_.SetSize(sent_batch_.data_size() + batch.data_size());
-  Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
+  Result<std::vector<WritePiece>> pieces = co_await PrepareBatch(batch, new_watermark);
   if (!pieces) co_return ForwardError(pieces);
   if (call_) {
     if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
@@ -233,6 +242,18 @@ Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new
   sent_watermark_ = new_watermark;
   SendRequest(*std::move(pieces));
   co_return {};
+}
+
+// The read can return versions that commit while it runs, so the preservation follows it. A
+// watermark also passes the retained records, which no pass writes.
+Task<Result<std::vector<WritePiece>>> HomeWriter::PrepareBatch(
+    HomeBatch& batch, std::optional<Version> new_watermark) {
+  Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
+  if (!pieces || copies_.preserver == nullptr) co_return pieces;
+  const Result<> preserved = co_await copies_.preserver->PreserveRange(
+      run_, new_watermark > Version{} ? run_.range() : batch.GetSpan(), priority_);
+  if (!preserved) co_return ForwardError(preserved);
+  co_return pieces;
 }
 
 Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
@@ -351,7 +372,7 @@ Task<Result<>> HomeWriter::AwaitResponse() {
       co_return ForwardError(response);
     }
     volume_.RecordProbe("manager.home_write_retried");
-    Result<std::vector<WritePiece>> pieces = co_await ReadBatch(sent_batch_);
+    Result<std::vector<WritePiece>> pieces = co_await PrepareBatch(sent_batch_, sent_watermark_);
     if (!pieces) co_return ForwardError(pieces);
     SendRequest(*std::move(pieces));
   }

@@ -30,6 +30,8 @@ class HomeBatch {
  private:
   friend class HomeWriter;
 
+  // Returns the smallest range that contains the batch.
+  ByteRange GetSpan() const;
   // Returns a sector of each checksum unit that the batch may cover only in part.
   std::vector<ByteRange> ListEndSectors() const;
 
@@ -100,6 +102,9 @@ class HomeWriter {
   // Asks a readable home. If none answers, the result is all of `range`.
   Task<std::vector<ByteRange>> ListWrittenRanges(ByteRange range);
   Task<Result<>> SendBatch(HomeBatch batch, std::optional<Version> new_watermark);
+  // Reads `batch`, and preserves what it would take from a snapshot.
+  Task<Result<std::vector<WritePiece>>> PrepareBatch(HomeBatch& batch,
+                                                     std::optional<Version> new_watermark);
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
   // Extends `range`, which has no intact copy, over the following sectors that have none either.
   // Returns nothing if the loss of `range` is no longer certain.

@@ -199,7 +199,7 @@ bool Relogger::MustRelog(const Redirect& entry, const Releases& releases) {
 std::vector<Redirect> Relogger::ListEntries(std::span<Run* const> runs, const Releases& releases) {
   std::vector<Redirect> entries;
   for (const Run* const run : runs) {
-    run->redirects().VisitRange(run->range(), [&](const Redirect& entry) {
+    run->VisitLiveEntries(run->range(), [&](const Redirect& entry) {
       if (entries.size() == kMaxSweepEntryCount) return false;
       if (MustRelog(entry, releases)) entries.push_back(entry);
       return true;
@@ -238,7 +238,7 @@ Relogger::Batch Relogger::TakeBatch(std::span<const Redirect>& entries) {
          batch.entries.size() < kMaxBatchEntryCount && batch.data_size < max_size;
        entries = entries.subspan(1)) {
     const Redirect& listed = entries.front();
-    runs_.FindRun(listed.offset).redirects().VisitRange(listed.range(), [&](const Redirect& live) {
+    runs_.FindRun(listed.offset).VisitLiveEntries(listed.range(), [&](const Redirect& live) {
       if (live.version == listed.version && MustRelog(live, releases)) {
         batch.entries.push_back(live);
         batch.data_size += live.data_size();
@@ -254,7 +254,7 @@ Task<bool> Relogger::RelogBatch(const Batch& batch) {
                             batch.data_size);
   RangeReader reader(copies_, IoPriority::kUrgentReclaim);
   for (const Redirect& entry : batch.entries) {
-    if (!entry.is_zero) reader.AddRange(entry.range());
+    if (!entry.is_zero) reader.AddRange(entry.range(), entry.version);
   }
   const Result<> read = co_await reader.Read();
   if (read) {
@@ -286,10 +286,10 @@ Task<> Relogger::AppendCopies(const std::vector<Redirect>& entries, Payload data
       co_await append_queue_.AwaitCommits();
       uncommitted_size = 0;
     }
-    // Where the entry has been superseded, the reader may have returned the newer data.
+    // Where the entry has been superseded, the reader may have returned other data.
     const Payload entry_data = cursor.Take(entry.data_size());
     const Run& run = runs_.FindRun(entry.offset);
-    run.redirects().VisitRange(entry.range(), [&](const Redirect& live) {
+    run.VisitLiveEntries(entry.range(), [&](const Redirect& live) {
       if (live.version != entry.version) return true;
       LogRecord copy{.version = live.version, .range = live.range()};
       if (!live.is_zero) copy.data = entry_data.Slice(live.offset - entry.offset, live.length);

@@ -95,6 +95,9 @@ Task<> Recovery::RecoverStreams() {
 
   const auto exists = [&](StreamId stream_id) { return streams_.Contains(stream_id); };
   if (std::ranges::none_of(volume_.record().abandoned_streams, exists)) co_return;
+  // A missing record may belong to a snapshot, or have preserved one of its units.
+  runs_.MarkSnapshotsLostBelow(Version::Make(volume_.epoch(), 0));
+  runs_.SetSnapshotVersions({});
   for (Run& run : runs_) tasks.Spawn(KeepNewestHome(volume_, runs_, run));
   co_await tasks.Join();
 }
@@ -104,8 +107,7 @@ Task<> Recovery::RecoverStream(Stream& stream) {
   RecoveredStream recovered = co_await recovery.Recover();
   records_[stream.id] = std::move(recovered.committed_records);
   for (const LogRecord& record : recovered.tail) {
-    if (record.range.offset >= runs_.end_offset() ||
-        record.version <= committer_.decided_version()) {
+    if (!runs_.HasRunAt(record.range.offset) || record.version <= committer_.decided_version()) {
       continue;
     }
     tail_records_[{record.version, record.range}] = record;
@@ -115,7 +117,7 @@ Task<> Recovery::RecoverStream(Stream& stream) {
 // A restore of the metadata without the manager's journal can revert a resize. The record that
 // superseded a reclaimed one may have been truncated.
 bool Recovery::IsObsolete(const Redirect& record) const {
-  return record.offset >= runs_.end_offset() ||
+  return !runs_.HasRunAt(record.offset) ||
          record.version <= runs_.FindRun(record.offset).min_watermark();
 }
 

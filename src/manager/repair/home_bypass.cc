@@ -34,6 +34,8 @@ bool HomeBypass::IsDue(const Run& run, const Home& home) const {
 
 const Home* HomeBypass::FindRemainingHome(size_t run_index, HomeId home_id) const {
   Run& run = runs_[run_index];
+  // A catch-up can overwrite units while no home is readable to preserve them from.
+  if (!run.is_internal() && !runs_.snapshot_versions().empty()) return nullptr;
   const Home* const home = run.FindHome(home_id);
   if (home == nullptr || !home->is_readable || home->is_leaving || !home->status->IsLost() ||
       runs_.IsDesired(run_index, *home)) {

@@ -48,6 +48,9 @@ struct HostContext : ManagerHostOptions {
   Semaphore reclaim_slots{48};
   Semaphore copy_slots{16};
   Semaphore index_fetch_slots{128};
+  const uint64_t snapshot_buffer_size = runtime.memory.total_size() / 64;
+  Semaphore snapshot_read_bytes{snapshot_buffer_size};
+  Semaphore preservation_bytes{snapshot_buffer_size};
 
  private:
   std::array<IoTuning, 26> disk_tunings_;  // Indexed by DiskView::break_even_bit_width.

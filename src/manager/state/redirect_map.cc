@@ -17,6 +17,28 @@ uint64_t RedirectMap::GetMemorySize() const {
   return (capacity_ * sizeof(Redirect)) + ((leaves_.size() - 1) * kLeafOverhead);
 }
 
+RedirectMap::Parts RedirectMap::FindNewerParts(const Redirect& record) const {
+  Parts parts;
+  uint64_t offset = record.offset;
+  VisitRange(record.range(), [&](const Redirect& entry) {
+    if (entry.version < record.version) return true;
+    if (offset < entry.offset) parts.push_back(record.Clip(offset, entry.offset));
+    offset = entry.end();
+    return true;
+  });
+  if (offset < record.end()) parts.push_back(record.Clip(offset, record.end()));
+  return parts;
+}
+
+RedirectMap::Parts RedirectMap::FindLiveParts(const Redirect& copy) const {
+  Parts parts;
+  VisitRange(copy.range(), [&](const Redirect& entry) {
+    if (entry.version == copy.version) parts.push_back(copy.Clip(entry.offset, entry.end()));
+    return true;
+  });
+  return parts;
+}
+
 void RedirectMap::Prefetch(uint64_t offset) const {
   PrefetchEntries(leaves_.upper_bound(offset)->second);
 }

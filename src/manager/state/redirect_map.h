@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <absl/container/inlined_vector.h>
 #include <algorithm>
 #include <cstdint>
 #include <vector>
@@ -94,6 +95,12 @@ class RedirectMap {
       if (leaf->first < range.end()) PrefetchEntries(std::next(leaf)->second);
     }
   }
+
+  using Parts = absl::InlinedVector<Redirect, 2>;
+  // Returns the parts of `record` for which the map has no equal or higher version.
+  Parts FindNewerParts(const Redirect& record) const;
+  // Returns the parts of `copy` for which the map has exactly its version.
+  Parts FindLiveParts(const Redirect& copy) const;
 
   // Hides the memory latency of a later access at `offset`.
   void Prefetch(uint64_t offset) const;

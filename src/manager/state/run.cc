@@ -8,13 +8,16 @@ namespace spindown::manager {
 
 template <typename Update>
 void Run::UpdateRedirects(Update update) {
-  backlog_.entry_count -= redirects_.entry_count();
-  backlog_.data_size -= redirects_.data_size();
-  const uint64_t other_memory_size = backlog_.memory.size() - redirects_.GetMemorySize();
+  backlog_.entry_count -= redirects_.entry_count() + retained_.GetEntryCount();
+  backlog_.data_size -= redirects_.data_size() + retained_.GetDataSize();
+  const auto get_memory_size = [&] {
+    return redirects_.GetMemorySize() + retained_.GetMemorySize();
+  };
+  const uint64_t other_memory_size = backlog_.memory.size() - get_memory_size();
   update();
-  backlog_.memory.SetSize(other_memory_size + redirects_.GetMemorySize());
-  backlog_.entry_count += redirects_.entry_count();
-  backlog_.data_size += redirects_.data_size();
+  backlog_.memory.SetSize(other_memory_size + get_memory_size());
+  backlog_.entry_count += redirects_.entry_count() + retained_.GetEntryCount();
+  backlog_.data_size += redirects_.data_size() + retained_.GetDataSize();
 }
 
 Home* Run::FindHome(HomeId id) {
@@ -114,16 +117,16 @@ void Run::ApplyRecord(const Redirect& record, TimePoint model_time) {
 
 void Run::MergeRecord(const Redirect& record, TimePoint model_time) {
   SPINDOWN_CHECK(record.version > min_watermark_ && range_.Contains(record.range()));
-  absl::InlinedVector<Redirect, 2> newest_parts;
-  uint64_t offset = record.offset;
-  redirects_.VisitRange(record.range(), [&](const Redirect& entry) {
-    if (entry.version < record.version) return true;
-    if (offset < entry.offset) newest_parts.push_back(record.Clip(offset, entry.offset));
-    offset = entry.end();
-    return true;
-  });
-  if (offset < record.end()) newest_parts.push_back(record.Clip(offset, record.end()));
-  for (const Redirect& part : newest_parts) AssignRecord(part, model_time);
+  if (!snapshot_versions_.empty() && record.version <= snapshot_versions_.back()) {
+    UpdateRedirects([&] {
+      redirects_.VisitRange(record.range(), [&](const Redirect& entry) {
+        const Redirect part = record.Clip(entry.offset, entry.end());
+        if (retained_.RetainEntry(part, entry.version, snapshot_versions_)) AddPin(part);
+        return true;
+      });
+    });
+  }
+  for (const Redirect& part : redirects_.FindNewerParts(record)) AssignRecord(part, model_time);
 }
 
 void Run::AssignRecord(const Redirect& record, TimePoint model_time) {
@@ -137,6 +140,7 @@ void Run::AssignRecord(const Redirect& record, TimePoint model_time) {
   }
   UpdateRedirects([&] {
     redirects_.Assign(record, [&](const Redirect& superseded) {
+      retained_.RetainEntry(superseded, record.version, snapshot_versions_);
       for (Home& home : homes_) {
         if (superseded.version <= home.watermark) continue;
         home.pending_size -= superseded.data_size();
@@ -149,20 +153,25 @@ void Run::AssignRecord(const Redirect& record, TimePoint model_time) {
 }
 
 void Run::RelocateRecord(const Redirect& copy) {
-  absl::InlinedVector<Redirect, 1> live_parts;
-  redirects_.VisitRange(copy.range(), [&](const Redirect& entry) {
-    if (entry.version == copy.version) live_parts.push_back(copy.Clip(entry.offset, entry.end()));
-    return true;
+  UpdateRedirects([&] {
+    if (retained_.RelocateRecord(copy)) AddPin(copy);
   });
-  for (const Redirect& part : live_parts) {
+  for (const Redirect& part : redirects_.FindLiveParts(copy)) {
     UpdateRedirects([&] { redirects_.Assign(part, [](const Redirect&) {}); });
     AddPin(part);
   }
 }
 
+void Run::SetSnapshotVersions(std::span<const Version> versions) {
+  snapshot_versions_ = versions;
+  if (retained_.empty()) return;
+  UpdateRedirects([&] { retained_.RegroupEntries(versions); });
+  RecomputePins();
+}
+
 void Run::RecomputePins() {
   pins_.clear();
-  redirects_.VisitRange(range_, [&](const Redirect& entry) {
+  VisitLiveEntries(range_, [&](const Redirect& entry) {
     AddPin(entry);
     return true;
   });
@@ -242,6 +251,7 @@ void Run::EraseReclaimedEntries() {
   UpdateRedirects([&] {
     if (lowest >= last_version_) redirects_ = {};
     redirects_.EraseThrough(lowest);
+    retained_.EraseThrough(lowest);
   });
   RecomputePins();
 }

@@ -9,6 +9,7 @@
 
 #include "manager/state/cluster_view.h"
 #include "manager/state/redirect_map.h"
+#include "manager/state/retained_records.h"
 #include "metadata/schema.h"
 #include "rpc/home_messages.h"
 #include "runtime/memory_budget.h"
@@ -67,6 +68,16 @@ class Run {
 
   ByteRange range() const { return range_; }
   const RedirectMap& redirects() const { return redirects_; }
+  bool is_internal() const { return range_.offset >= kSnapshotStoreOffset; }
+  const RetainedRecords& retained() const { return retained_; }
+  // Visits the entries of redirects(), and then those of retained().
+  template <typename Visitor>
+  void VisitLiveEntries(ByteRange range, Visitor visit) const {
+    redirects_.VisitRange(range, visit);
+    retained_.VisitRange(range, visit);
+  }
+  // `versions` is sorted, and must stay valid until the next call.
+  void SetSnapshotVersions(std::span<const Version> versions);
   // For each stream that the map may refer to, a lower bound of the indexes that it refers to.
   std::span<const LogLocation> pins() const { return {pins_.data(), pins_.size()}; }
   Version last_version() const { return last_version_; }
@@ -143,6 +154,8 @@ class Run {
   absl::InlinedVector<Home, 2> homes_;
   Version last_version_;
   Version min_watermark_;
+  std::span<const Version> snapshot_versions_;
+  RetainedRecords retained_;
 };
 
 }  // namespace spindown::manager

@@ -8,16 +8,19 @@ namespace spindown::manager {
 namespace {
 
 constexpr size_t kMaxDamagedRangeCount = 4096;
-constexpr ByteRange kAllOffsets{0, uint64_t{1} << 62U};
+constexpr ByteRange kClientOffsets{0, kSnapshotStoreOffset};
+constexpr ByteRange kInternalOffsets{kSnapshotStoreOffset, uint64_t{1} << 62U};
 
 }  // namespace
 
 void RunTable::LoadState(const VolumeState& state) {
   next_home_id_ = state.next_home_id;
   allocation_ = AllocationMap(volume_.host().config.disk.extent_size, state.allocated);
-  if (volume_.record().is_preallocated) allocation_.MarkWritten(kAllOffsets);
+  if (volume_.record().is_preallocated) allocation_.MarkWritten(kClientOffsets);
   lost_ranges_ = RangeSet(state.lost_ranges);
   loss_version_ = state.loss_version;
+  snapshot_loss_version_ = state.snapshot_loss_version;
+  preserved_unit_count_ = state.preserved_unit_count;
   AppendRuns(state.runs);
 }
 
@@ -28,8 +31,19 @@ void RunTable::AddToSnapshot(VolumeState& snapshot) const {
   for (const Run& run : runs_) {
     snapshot.runs.push_back({.homes = {run.homes().begin(), run.homes().end()}});
   }
-  const auto allocated = allocation_.FindAllocated({0, volume_.record().size});
-  snapshot.allocated.assign(allocated.begin(), allocated.end());
+  for (const ByteRange range : {ByteRange{0, volume_.record().size}, kInternalOffsets}) {
+    std::ranges::copy(allocation_.FindAllocated(range), std::back_inserter(snapshot.allocated));
+  }
+  snapshot.preserved_unit_count = preserved_unit_count_;
+  snapshot.snapshot_loss_version = snapshot_loss_version_;
+}
+
+void RunTable::SetSnapshotVersions(const std::vector<Version>& versions) {
+  const std::set<Version> sorted(versions.begin(), versions.end());
+  snapshot_versions_.assign(sorted.lower_bound(snapshot_loss_version_), sorted.end());
+  for (Run& run : runs_) {
+    if (!run.is_internal()) run.SetSnapshotVersions(snapshot_versions_);
+  }
 }
 
 void RunTable::AppendRuns(std::span<const RunState> stored_runs) {
@@ -43,23 +57,32 @@ void RunTable::AppendRuns(std::span<const RunState> stored_runs) {
       for (const DiskId disk : placement.disks) homes.push_back({AllocateHomeId(), disk});
     }
     for (const HomeRecord& home : homes) home_disks_.insert(home.disk);
-    runs_.emplace_back(placement.range, backlog_, record.is_preallocated)
-        .LoadHomes(homes, volume_.host().cluster);
-    run_lookup_.push_back({placement.range.end(), &runs_.back()});
+    Run& run = runs_.emplace_back(placement.range, backlog_,
+                                  record.is_preallocated && !placement.is_internal());
+    run.LoadHomes(homes, volume_.host().cluster);
+    if (!run.is_internal()) run.SetSnapshotVersions(snapshot_versions_);
+    const uint64_t end_offset = placement.range.end();
+    run_lookup_.insert(
+        std::ranges::upper_bound(run_lookup_, end_offset, {}, &RunLookupEntry::end_offset),
+        {end_offset, &run, index});
     first_run_size_ = run_lookup_.front().end_offset;
   }
 }
 
-size_t RunTable::FindRunIndex(uint64_t offset) const {
+bool RunTable::HasRunAt(uint64_t offset) const {
+  return offset < run_lookup_.back().end_offset && LookUpRun(offset).run->range().offset <= offset;
+}
+
+const RunTable::RunLookupEntry& RunTable::LookUpRun(uint64_t offset) const {
   // Runs usually have equal sizes.
   const size_t index = offset / first_run_size_;
   if (index == 0 || (index < run_lookup_.size() && run_lookup_[index - 1].end_offset <= offset &&
                      offset < run_lookup_[index].end_offset)) {
-    return index;
+    return run_lookup_[index];
   }
   const auto entry = std::ranges::upper_bound(run_lookup_, offset, {}, &RunLookupEntry::end_offset);
   SPINDOWN_CHECK(entry != run_lookup_.end());
-  return entry - run_lookup_.begin();
+  return *entry;
 }
 
 void RunTable::MergeRecord(const Redirect& entry, TimePoint model_time) {
@@ -76,7 +99,10 @@ void RunTable::ApplyNextRecord(const Redirect& entry) {
   FindRun(entry.offset).ApplyRecord(entry, volume_.model_clock().GetTime());
   MarkWritten(entry);
   committed_version_ = entry.version;
-  if (entry.is_zero && !volume_.record().is_preallocated) allocation_.MarkZeroed(entry.range());
+  // Snapshots share the allocation map.
+  if (entry.is_zero && !volume_.record().is_preallocated && snapshot_versions_.empty()) {
+    allocation_.MarkZeroed(entry.range());
+  }
 }
 
 bool RunTable::MarkLost(ByteRange range) {

@@ -33,10 +33,10 @@ class RunTable {
   auto end(this auto& self) { return self.runs_.end(); }
   auto& operator[](this auto& self, size_t index) { return self.runs_[index]; }
   size_t size() const { return runs_.size(); }
-  uint64_t end_offset() const { return run_lookup_.back().end_offset; }
+  bool HasRunAt(uint64_t offset) const;
   // Both require an `offset` within a run.
-  size_t FindRunIndex(uint64_t offset) const;
-  Run& FindRun(uint64_t offset) { return *run_lookup_[FindRunIndex(offset)].run; }
+  size_t FindRunIndex(uint64_t offset) const { return LookUpRun(offset).index; }
+  Run& FindRun(uint64_t offset) { return *LookUpRun(offset).run; }
 
   // Every version up to this one is committed and applied, and no higher one is applied.
   Version committed_version() const { return committed_version_; }
@@ -54,6 +54,19 @@ class RunTable {
   // Gives up `range`, whose latest version has no intact copy, so that reclaim and repair of the
   // rest of its run can complete. Returns false if too many ranges are lost.
   bool MarkLost(ByteRange range);
+
+  // Sorted and distinct: the snapshots that are not lost, and the cuts that may become one.
+  const std::vector<Version>& snapshot_versions() const { return snapshot_versions_; }
+  bool HasSnapshot(Version version) const {
+    return std::ranges::binary_search(snapshot_versions_, version);
+  }
+  void SetSnapshotVersions(const std::vector<Version>& versions);
+  // The next commit stores this, and the next SetSnapshotVersions drops those snapshots.
+  void MarkSnapshotsLostBelow(Version version) {
+    snapshot_loss_version_ = std::max(snapshot_loss_version_, version);
+  }
+  uint64_t preserved_unit_count() const { return preserved_unit_count_; }
+  void set_preserved_unit_count(uint64_t count) { preserved_unit_count_ = count; }
 
   HomeId AllocateHomeId() { return next_home_id_++; }
   // True if `disk` has had a home in this epoch, or was passed to AddDesiredDisk.
@@ -77,12 +90,14 @@ class RunTable {
   struct RunLookupEntry {
     uint64_t end_offset = 0;
     Run* run = nullptr;
+    size_t index = 0;
   };
 
+  const RunLookupEntry& LookUpRun(uint64_t offset) const;
   void MarkWritten(const Redirect& entry);
 
   VolumeContext& volume_;
-  std::vector<RunLookupEntry> run_lookup_;
+  std::vector<RunLookupEntry> run_lookup_;  // In offset order.
   uint64_t first_run_size_ = 0;
   std::deque<Run> runs_;
   Version committed_version_;
@@ -92,6 +107,9 @@ class RunTable {
   Version loss_version_;
   std::set<DiskId> home_disks_;
   HomeId next_home_id_ = 1;
+  std::vector<Version> snapshot_versions_;
+  Version snapshot_loss_version_;
+  uint64_t preserved_unit_count_ = 0;
 };
 
 }  // namespace spindown::manager

@@ -80,6 +80,7 @@ Task<> StateCommitter::LoadVolume() {
   Stored<VolumeRecord> record = co_await ReadRecord<VolumeRecord>();
   if (record.revision == 0) co_await StopManager("the volume was deleted");
 
+  if (record.record.snapshot_unit_size != 0) co_await ReplicateRecord();
   stored_state_ = std::move(state.record);
   state_revision_ = layout_revision_ = state.revision;
   attachment_generation_ = stored_state_.attachment_generation;
@@ -89,6 +90,15 @@ Task<> StateCommitter::LoadVolume() {
   runs_.LoadState(stored_state_);
   streams_.LoadState(stored_state_, epoch.record);
   tasks_.Spawn(RunCommitLoop());
+}
+
+// A restore without the journal of this node must not lose writes to an added range, or revive a
+// snapshot that is no longer preserved.
+Task<> StateCommitter::ReplicateRecord() {
+  const auto& replicate_record = volume_.host().replicate_volume_record;
+  while (replicate_record && !co_await replicate_record(volume_.id())) {
+    co_await volume_.clock().SleepFor(kRetryDelay);
+  }
 }
 
 Task<> StateCommitter::ReloadRecord() {
@@ -101,10 +111,8 @@ Task<> StateCommitter::ReloadRecord() {
     runs_.AppendRuns({});
     co_await Commit();
   }
-  // A restore without the journal of this node must not lose writes to the added range.
-  const auto& replicate_record = volume_.host().replicate_volume_record;
-  if (replicate_record && volume_.size() < volume_.record().size) {
-    while (!co_await replicate_record(volume_.id())) co_await volume_.clock().SleepFor(kRetryDelay);
+  if (volume_.size() < volume_.record().size || volume_.record().snapshot_unit_size != 0) {
+    co_await ReplicateRecord();
   }
   volume_.ActivateRecord(record.revision);
   volume_.conditions_changed().Notify();
@@ -173,8 +181,9 @@ Task<> StateCommitter::RunCommitLoop() {
   ScopedCount wait;
   while (true) {
     while (completed_count_ == requested_count_) {
-      if (!co_await volume_.model_clock().WaitUntil(requested_, scheduled_time_))
+      if (!co_await volume_.model_clock().WaitUntil(requested_, scheduled_time_)) {
         ++requested_count_;
+      }
     }
     scheduled_time_ = TimePoint::max();
     written_bytes_at_commit_ = metrics_.written_bytes();

@@ -75,6 +75,7 @@ class StateCommitter {
   template <typename Record>
   Task<Stored<Record>> ReadRecord();
   Task<> StopManager(std::string reason);
+  Task<> ReplicateRecord();
   Task<> RunCommitLoop();
   Task<Result<>> StoreSnapshot();
   Task<> ResolveConflict();

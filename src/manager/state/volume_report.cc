@@ -142,6 +142,9 @@ VolumeReport BuildVolumeReport(const VolumeContext& volume, const RunTable& runs
   }
   AddStreams(streams, stored_state, report);
   AddLostData(runs, report);
+  for (const ByteRange range : runs.allocation().FindAllocated({0, volume.size()})) {
+    report.allocated_size += range.length;
+  }
   volume.waits().AddToReport(report);
   std::erase_if(report.needed_nodes, [&](NodeId node) {
     return volume.host().cluster.GetDisk({node, 0}).IsNodeRunning();

@@ -41,6 +41,17 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
       return "writes are suspended for a shutdown";
     case WaitReason::kMetadata:
       return "the metadata store is unavailable";
+    case WaitReason::kCut:
+      return "writes wait for the cut of a snapshot";
+    case WaitReason::kSnapshotSpace:
+      return "writes wait for disk space or node.memory_size for snapshots; if this lasts, delete "
+             "a snapshot";
+    case WaitReason::kPreservation:
+      return "writes wait until old data is preserved for a snapshot";
+    case WaitReason::kSnapshotLogSpace:
+      return "snapshot data waits for log space";
+    case WaitReason::kCloneOrigin:
+      return "the clone waits for its snapshot or its bitmap";
     case WaitReason::kMemory:
       return "recovery waits for other volumes to free a part of node.memory_size";
   }

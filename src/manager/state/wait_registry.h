@@ -32,6 +32,11 @@ enum class WaitReason : uint8_t {
   kQuiesce,
   kMetadata,
   kMemory,
+  kCut,
+  kSnapshotSpace,
+  kPreservation,
+  kSnapshotLogSpace,
+  kCloneOrigin,
 };
 
 // Counts what the requests and the recovery of one volume wait for, for its report.

@@ -19,7 +19,7 @@ constexpr Duration kMinPressureTime = 1min;
 constexpr Duration kThrottleCredit = 10ms;
 
 Error MakeNoSpaceError() {
-  return {ErrorCode::kNoSpace, "no log space within manager.request_timeout_seconds"};
+  return {ErrorCode::kNoSpace, "no log or snapshot space within manager.request_timeout_seconds"};
 }
 
 std::unexpected<Error> MakeQueueFullError(const VolumeContext& volume) {
@@ -233,10 +233,6 @@ void WritePath::SendWaitingWrites() {
       backpressure_started_.NotifyOne();
       return;
     }
-    if (last_sequence_ == Version::kMaxSequence) {
-      volume_.Stop("the epoch has no version left");
-      return;
-    }
     SendNextRecord(write);
     if (write.sent_length == write.range.length) ++sent_write_count_;
   }
@@ -262,6 +258,9 @@ bool WritePath::AdmitWrite(const AcceptedWrite& write) {
   const double fill_fraction = std::max(appender->fill_fraction(), pressure_.GetBacklogFraction());
   if (fill_fraction >= kFullThreshold) return wait_for(WaitReason::kReclaim);
 
+  if (admission_check_) {
+    if (const auto reason = admission_check_(write.range)) return wait_for(*reason);
+  }
   admission_wait_.reset();
   if (fill_fraction < kThrottleThreshold) pressure_start_time_.reset();
   if (now < next_admission_time_) return false;
@@ -277,6 +276,14 @@ bool WritePath::AdmitWrite(const AcceptedWrite& write) {
   return true;
 }
 
+Version WritePath::AllocateVersion() {
+  // The margin covers the records that are queued before the manager is destroyed.
+  if (++last_sequence_ > Version::kMaxSequence - kMaxUnresolvedWriteCount) {
+    volume_.Stop("the epoch has no version left");
+  }
+  return GetLastVersion();
+}
+
 void WritePath::SendNextRecord(AcceptedWrite& write) {
   const uint64_t offset = write.range.offset + write.sent_length;
   const Run& run = runs_.FindRun(offset);
@@ -284,7 +291,7 @@ void WritePath::SendNextRecord(AcceptedWrite& write) {
   const uint64_t length =
       std::min(end_offset - offset,
                write.data.empty() ? kMaxRecordLength : append_queue_.GetMaxRecordSize());
-  LogRecord record{Version::Make(volume_.epoch(), ++last_sequence_), {offset, length}};
+  LogRecord record{AllocateVersion(), {offset, length}};
   if (length == write.range.length) {
     record.data = std::move(write.data);
   } else if (!write.data.empty()) {
@@ -322,12 +329,16 @@ Task<> WritePath::RunBackpressureLoop() {
   }
 }
 
-void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
+void WritePath::ApplyRecord(const LogRecord& record, LogLocation location) {
   runs_.ApplyNextRecord(
       Redirect::Make(record.range, record.data.empty(), record.version, location));
   cache_.ApplyRecord(record);
-  stall_start_time_.reset();
   metrics_.CountWrittenBytes(record.data.size());
+}
+
+void WritePath::HandleCommit(const LogRecord& record, LogLocation location) {
+  ApplyRecord(record, location);
+  stall_start_time_.reset();
   if (record.range.end() != writes_.front().range.end()) return;
   metrics_.CountWrite();
   CompleteWrite(writes_.front(), EmptyResponse{});

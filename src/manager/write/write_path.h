@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <utility>
@@ -31,6 +32,21 @@ class WritePath final : private CommitListener {
   // Completes when each accepted write with an outdated fence token is committed or refused.
   Task<> ResolveFencedWrites();
   void Write(WriteVolumeRequest&& request, Reply<EmptyResponse> reply);
+
+  // `check` returns why a write must wait before its first record, and is asked again until it
+  // returns nothing.
+  void set_admission_check(std::function<std::optional<WaitReason>(ByteRange)> check) {
+    admission_check_ = std::move(check);
+  }
+  void SendWaitingWrites();
+  bool HasPartlySentWrite() const {
+    return sent_write_count_ < writes_.size() && writes_[sent_write_count_].sent_length > 0;
+  }
+
+  // The manager's own records share these. Each must be queued as soon as it has its version.
+  Version GetLastVersion() const { return Version::Make(volume_.epoch(), last_sequence_); }
+  Version AllocateVersion();
+  void ApplyRecord(const LogRecord& record, LogLocation location);
 
  private:
   enum class WriteStatus : uint8_t { kUnknown, kInProgress, kCommitted, kRefused };
@@ -64,7 +80,6 @@ class WritePath final : private CommitListener {
   bool IsObstructed() const;
   void TrackObstruction();
 
-  void SendWaitingWrites();
   bool AdmitWrite(const AcceptedWrite& write);
   void SendNextRecord(AcceptedWrite& write);
   Task<> RunBackpressureLoop();
@@ -100,6 +115,7 @@ class WritePath final : private CommitListener {
   std::optional<TimePoint> pressure_start_time_;  // Since then writes have lacked space.
   TimePoint next_admission_time_;
   LimitState limit_state_ = LimitState::kUnchecked;  // Of the next write to send.
+  std::function<std::optional<WaitReason>(ByteRange)> admission_check_;
   ScopedCount admission_wait_;
   WaitQueue backpressure_started_;
   TaskScope tasks_;

@@ -29,10 +29,11 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
                        .is_archive = volume.volume_class == VolumeClass::kArchive,
                        .is_first_gear = gear == 0,
                        .is_striped = gear > 0 && ShouldStripeLaterHomes(model, volume),
-                       .volume_size = volume.size,
+                       .volume_size = run.is_internal() ? volume.GetPlacedSize() : volume.size,
                        .min_size = std::min(range.length, AlignUp(range.length / 8, extent_size)),
                        .remaining_size = volume.size - range.offset,
-                       .other_homes = std::span(run.disks).first(gear)};
+                       .other_homes = std::span(run.disks).first(gear),
+                       .is_internal = run.is_internal()};
   };
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     const HomeRequest request = build_request(gear);

@@ -146,6 +146,7 @@ size_t SpaceMap::GetStripeWidth(const HomeRequest& request) const {
 SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request) const {
   if (disk.free_size < request.min_size) return Fit::kFull;
   if (disk.free_size < request.min_size + max_run_size_) return Fit::kUsesHeadroom;
+  if (request.is_internal) return Fit::kGood;
   // A stripe of second homes must not attract the volume's first homes.
   const auto continues_volume = [&] {
     return disk.volume_sizes.contains(request.volume) &&

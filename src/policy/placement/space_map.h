@@ -23,6 +23,7 @@ struct HomeRequest {
   uint64_t min_size = 0;
   uint64_t remaining_size = 0;          // Of this run and the volume's further new runs.
   std::span<const DiskId> other_homes;  // Of the same run.
+  bool is_internal = false;             // No client reads the run, so it crowds no disk.
 };
 
 // The space of all disks during one placement decision. It fills servers one after another, each

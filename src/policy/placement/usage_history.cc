@@ -71,9 +71,12 @@ std::vector<double> UsageHistory::EstimateReadShares(std::span<const RunPlacemen
   std::vector<double> shares(leading_shares.begin(), leading_shares.end());
   shares.resize(runs.size());
   const double uniform_share = 1 - std::accumulate(shares.begin(), shares.end(), 0.0);
+  uint64_t size = 0;
+  for (const RunPlacement& run : runs) size = run.is_internal() ? size : run.range.end();
   for (size_t index = 0; index < runs.size(); ++index) {
-    shares[index] += uniform_share * static_cast<double>(runs[index].range.length) /
-                     static_cast<double>(runs.back().range.end());
+    if (runs[index].is_internal()) continue;
+    shares[index] +=
+        uniform_share * static_cast<double>(runs[index].range.length) / static_cast<double>(size);
   }
   if (!has_weights()) return shares;
 
@@ -81,6 +84,7 @@ std::vector<double> UsageHistory::EstimateReadShares(std::span<const RunPlacemen
   weights.resize(runs.size());
   double chi_square = 0;
   for (size_t index = 0; index < runs.size(); ++index) {
+    if (runs[index].is_internal()) continue;
     const double expected = total_weight_ * shares[index];
     chi_square += (weights[index] - expected) * (weights[index] - expected) / expected;
   }

@@ -75,8 +75,9 @@ VolumeLayout BuildVolumeLayout(const VolumeObservation& volume,
     });
     if (merged == layout.groups.end()) merged = layout.groups.insert(merged, std::move(group));
     merged->read_share += layout.run_read_shares[index];
+    if (runs[index].is_internal()) continue;
     merged->share += static_cast<double>(runs[index].range.length) /
-                     static_cast<double>(runs.back().range.end());
+                     static_cast<double>(volume.record.GetPlacedSize());
   }
   return layout;
 }

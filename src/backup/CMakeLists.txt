@@ -1,0 +1,3 @@
+pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
+spindown_add_module(backup DEPENDS PkgConfig::libnbd spindown_deployment)
+target_compile_definitions(spindown_backup PRIVATE BOOST_PROCESS_USE_STD_FS)

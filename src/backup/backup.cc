@@ -1,0 +1,189 @@
+#include "backup/backup.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <set>
+
+#include "backup/volume_backup.h"
+#include "base/files.h"
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "deployment/api_requests.h"
+#include "metadata/snapshot_records.h"
+
+namespace spindown::backup {
+namespace {
+
+constexpr Duration kProgressInterval = 5s;
+
+class Backup {
+ public:
+  Backup(ApiClient& api, const BackupOptions& options, std::string snapshot_prefix)
+      : api_(api), options_(options), snapshot_prefix_(std::move(snapshot_prefix)) {
+    for (const std::string& name : options.volume_names) volumes_.emplace_back(directory_, name);
+  }
+
+  Result<ApiJson> Run() {
+    SPINDOWN_ASSIGN_OR_RETURN(const bool is_resumed, FindUnfinishedBackup());
+    if (!is_resumed) SPINDOWN_RETURN_IF_ERROR(CreateSnapshots());
+    fmt::print(stderr, "{} the copy of snapshot {}\n", is_resumed ? "resuming" : "starting",
+               snapshot_name_);
+    for (size_t index = 0; index < volumes_.size(); ++index) {
+      SPINDOWN_RETURN_IF_ERROR(PlanVolume(index));
+    }
+    SPINDOWN_RETURN_IF_ERROR(RunJobs());
+    ApiJson files = ApiJson::array();
+    for (VolumeBackup& volume : volumes_) {
+      SPINDOWN_ASSIGN_OR_RETURN(files.emplace_back(), volume.Finish());
+    }
+    SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(unfinished_path_, ""));
+    for (const VolumeBackup& volume : volumes_) {
+      SPINDOWN_RETURN_IF_ERROR(DeleteOldSnapshots(volume));
+    }
+    return ApiJson{{"backups", std::move(files)}};
+  }
+
+ private:
+  Result<ApiJson> GetList(const VolumeBackup& volume, const std::string& name) {
+    SPINDOWN_ASSIGN_OR_RETURN(
+        const ApiJson response,
+        api_.Call({.target = GetVolumeTarget(volume.volume_name()) + "/" + name}));
+    return response.at(name);
+  }
+
+  std::string FormatUnfinishedBackup() const {
+    return fmt::format("{} {}", snapshot_name_, fmt::join(options_.volume_names, " "));
+  }
+
+  Result<bool> FindUnfinishedBackup() {
+    const std::string text = ReadFile(unfinished_path_).value_or("");
+    snapshot_name_ = text.substr(0, text.find(' '));
+    if (text != FormatUnfinishedBackup()) return false;
+    const auto is_usable = [&](const ApiJson& snapshot) {
+      return snapshot.at("name") == snapshot_name_ && snapshot.at("is_lost") == false;
+    };
+    for (const VolumeBackup& volume : volumes_) {
+      SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume, "snapshots"));
+      if (std::ranges::none_of(snapshots, is_usable)) return false;
+    }
+    return true;
+  }
+
+  Result<> CreateSnapshots() {
+    const auto now = std::chrono::system_clock::now();
+    snapshot_name_ = fmt::format("{}{:%Y%m%d-%H%M%S}-{:03}", snapshot_prefix_,
+                                 fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
+                                 now.time_since_epoch() % 1s / 1ms);
+    std::vector<std::string> names;
+    for (const VolumeBackup& volume : volumes_) {
+      names.push_back(SnapshotName{volume.volume_name(), snapshot_name_}.Format());
+      if (names.size() < kMaxCutVolumeCount && &volume != &volumes_.back()) continue;
+      SPINDOWN_RETURN_IF_ERROR(api_.Call(MakeSnapshotCreationRequest(std::exchange(names, {}))));
+    }
+    return WritePrivateFile(unfinished_path_, FormatUnfinishedBackup());
+  }
+
+  Result<> PlanVolume(size_t index) {
+    VolumeBackup& volume = volumes_[index];
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume, "snapshots"));
+    SPINDOWN_RETURN_IF_ERROR(volume.Begin(snapshots, snapshot_name_, options_.is_full));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson runs, GetList(volume, "runs"));
+    for (const ApiJson& run : runs) {
+      const ByteRange range{run.at("offset_bytes"), run.at("size_bytes")};
+      if (range.offset >= volume.size()) break;
+      const ApiJson& disk = run.at("disks").at(0);
+      SPINDOWN_ASSIGN_OR_RETURN(const NodeId node,
+                                ParseNodeName(disk.at("node").get<std::string>()));
+      AddRunToPlan(plan_, index, IntersectRanges(range, {0, volume.size()}),
+                   {node, disk.at("index")});
+    }
+    return {};
+  }
+
+  Result<> RunJobs() {
+    uint64_t total_size = 0;
+    for (auto& [disk, chunks] : plan_) {
+      std::erase_if(
+          chunks, [&](Chunk chunk) { return volumes_[chunk.volume_index].HasChunk(chunk.range); });
+      for (const Chunk chunk : chunks) total_size += chunk.range.length;
+    }
+    std::vector<std::future<Result<>>> jobs(std::min<size_t>(options_.job_count, plan_.size()));
+    for (auto& job : jobs) job = std::async(std::launch::async, &Backup::CopyDisks, this);
+    Result<> status;
+    for (auto& job : jobs) {
+      while (job.wait_for(kProgressInterval) == std::future_status::timeout) {
+        PrintProgress(total_size);
+      }
+      if (Result<> result = job.get(); status) status = std::move(result);
+    }
+    PrintProgress(total_size);
+    return status;
+  }
+
+  Result<> CopyDisks() {
+    for (std::unique_lock lock(plan_mutex_); !plan_.empty(); lock.lock()) {
+      const auto disk = plan_.extract(plan_.begin());
+      lock.unlock();
+      std::map<size_t, std::vector<ByteRange>> chunks_by_volume;
+      for (const Chunk chunk : disk.mapped()) {
+        chunks_by_volume[chunk.volume_index].push_back(chunk.range);
+      }
+      for (const auto& [index, chunks] : chunks_by_volume) {
+        SPINDOWN_RETURN_IF_ERROR(
+            volumes_[index].CopyChunks(chunks, options_.certificate_directory, scanned_size_));
+      }
+    }
+    return {};
+  }
+
+  void PrintProgress(uint64_t total_size) const {
+    uint64_t copied_size = 0;
+    for (const VolumeBackup& volume : volumes_) copied_size += volume.copied_size();
+    fmt::print(stderr, "scanned {} of {}, copied {}\n", FormatSize(scanned_size_),
+               FormatSize(total_size), FormatSize(copied_size));
+  }
+
+  Result<> DeleteOldSnapshots(const VolumeBackup& volume) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume, "snapshots"));
+    for (const ApiJson& snapshot : snapshots) {
+      const std::string name = snapshot.at("name");
+      if (!name.starts_with(snapshot_prefix_) || name == snapshot_name_) continue;
+      const auto deleted = api_.Call(MakeSnapshotDeletionRequest({volume.volume_name(), name}));
+      // The backup is complete, and the next one repeats the deletion.
+      if (!deleted) {
+        fmt::print(stderr, "cannot delete an old snapshot: {}\n", deleted.error().message);
+      }
+    }
+    return {};
+  }
+
+  ApiClient& api_;
+  const BackupOptions& options_;
+  std::string snapshot_prefix_;
+  std::filesystem::path directory_ = std::filesystem::absolute(options_.directory);
+  std::filesystem::path unfinished_path_ = directory_ / ".unfinished";
+  std::string snapshot_name_;
+  std::deque<VolumeBackup> volumes_;
+  std::mutex plan_mutex_;
+  CopyPlan plan_;
+  std::atomic<uint64_t> scanned_size_ = 0;
+};
+
+}  // namespace
+
+Result<ApiJson> CreateBackup(ApiClient& api, const BackupOptions& options) {
+  std::set<std::string> names;
+  for (const std::string& name : options.volume_names) {
+    SPINDOWN_RETURN_IF_ERROR(CheckName("volume", name));
+    if (names.insert(name).second) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "volume {} is named twice", name);
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const LockedDirectory directory, LockDirectory(options.directory));
+  return Backup(api, options, directory.snapshot_prefix).Run();
+}
+
+}  // namespace spindown::backup

@@ -1,0 +1,129 @@
+#include "base/result_macros.h"
+#include "controller/api/representations.h"
+#include "controller/api/request_reader.h"
+#include "controller/api/route.h"
+#include "controller/volumes/snapshot_checks.h"
+#include "controller/volumes/volume_wait.h"
+
+namespace spindown {
+namespace {
+
+SnapshotName GetSnapshotName(const ApiCall& call) {
+  return {call.parameters[0], call.parameters[1]};
+}
+
+ApiJson DescribeSnapshot(const Leader& leader, const SnapshotEntry& entry) {
+  const auto& [volume, snapshot] = entry;
+  const std::optional<std::string> uri =
+      leader.gateways().MakeNbdUri(volume.record(), snapshot.name);
+  return {{"volume", volume.record().name},
+          {"name", snapshot.name},
+          {"size_bytes", snapshot.size},
+          {"creation_time", FormatApiTime(snapshot.creation_time)},
+          {"is_lost", IsSnapshotLost(volume, snapshot)},
+          {"nbd_uri", uri ? ApiJson(*uri) : ApiJson()}};
+}
+
+// Lists those of the volume in the path, or else all.
+Result<ApiJson> ViewSnapshots(const Leader& leader, const ApiCall& call) {
+  const VolumeEntry* selected = nullptr;
+  if (!call.parameters.empty()) {
+    SPINDOWN_ASSIGN_OR_RETURN(selected, FindVolumeByName(leader.cluster(), call.parameters[0]));
+  }
+  ApiJson snapshots = ApiJson::array();
+  for (const auto& [id, volume] : leader.cluster().volumes()) {
+    if (selected != nullptr && selected != &volume) continue;
+    for (const Snapshot& snapshot : volume.record().snapshots) {
+      snapshots.push_back(DescribeSnapshot(leader, {volume, snapshot}));
+    }
+  }
+  return ApiJson{{"snapshots", std::move(snapshots)}};
+}
+
+Result<std::vector<SnapshotName>> ReadSnapshotNames(const ApiCall& call) {
+  std::vector<std::string> texts;
+  BodyReader reader(call.body);
+  reader.ReadRequired("snapshots", texts);
+  SPINDOWN_RETURN_IF_ERROR(reader.Finish());
+  std::vector<SnapshotName> names;
+  for (const std::string& text : texts) {
+    SPINDOWN_ASSIGN_OR_RETURN(names.emplace_back(), SnapshotName::Parse(text));
+  }
+  return names;
+}
+
+Result<Future<Result<>>> CreateSnapshots(Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(std::vector<SnapshotName> names, ReadSnapshotNames(call));
+  return leader.CreateSnapshots(std::move(names));
+}
+
+Result<ApiJson> ViewCreatedSnapshots(const Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<SnapshotName> names, ReadSnapshotNames(call));
+  ApiJson snapshots = ApiJson::array();
+  for (const SnapshotName& name : names) {
+    SPINDOWN_ASSIGN_OR_RETURN(const SnapshotEntry entry, FindSnapshot(leader.cluster(), name));
+    snapshots.push_back(DescribeSnapshot(leader, entry));
+  }
+  return ApiJson{{"snapshots", std::move(snapshots)}};
+}
+
+Result<Future<Result<>>> DeleteSnapshot(Leader& leader, const ApiCall& call) {
+  return leader.DeleteSnapshot(GetSnapshotName(call));
+}
+
+Result<Future<Result<>>> StartRevert(Leader& leader, const ApiCall& call) {
+  return leader.StartRevert(GetSnapshotName(call));
+}
+
+Task<Result<HttpResponse>> CloneSnapshot(const ApiCall& call) {
+  std::string clone_name;
+  BodyReader reader(call.body);
+  reader.ReadRequired("name", clone_name);
+  if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
+  const Result<VolumeId> id =
+      co_await call.controller.leader()->CloneSnapshot(GetSnapshotName(call), clone_name);
+  if (!id) co_return ForwardError(id);
+  const Result<Leader*> leader = call.GetLeader();
+  if (!leader) co_return ForwardError(leader);
+  const Result<const VolumeEntry*> clone = FindVolumeByName((*leader)->cluster(), clone_name);
+  if (!clone) co_return ForwardError(clone);
+  co_return MakeApiResponse(DescribeVolume(**leader, **clone));
+}
+
+// A backup orders its reads by these disks.
+Result<ApiJson> ViewRuns(const Leader& leader, const ApiCall& call) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume,
+                            FindVolumeByName(leader.cluster(), call.parameters[0]));
+  ApiJson runs = ApiJson::array();
+  for (const RunPlacement& run : volume->record().runs) {
+    if (run.is_internal()) continue;
+    ApiJson disks = ApiJson::array();
+    for (const DiskId disk : run.disks) {
+      disks.push_back({{"node", FormatNodeName(disk.node)}, {"index", disk.index}});
+    }
+    runs.push_back({{"offset_bytes", run.range.offset},
+                    {"size_bytes", run.range.length},
+                    {"disks", std::move(disks)}});
+  }
+  return ApiJson{{"runs", std::move(runs)}};
+}
+
+using enum ApiRole;
+
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", "/v1/snapshots", kReadOnly, ServeView<ViewSnapshots>},
+    {"POST", "/v1/snapshots", kAdministrator, ServeCommand<CreateSnapshots, ViewCreatedSnapshots>},
+    {"GET", "/v1/volumes/{name}/runs", kReadOnly, ServeView<ViewRuns>},
+    {"GET", "/v1/volumes/{name}/snapshots", kReadOnly, ServeView<ViewSnapshots>},
+    {"DELETE", "/v1/volumes/{name}/snapshots/{snapshot}", kAdministrator,
+     ServeCommand<DeleteSnapshot>},
+    {"POST", "/v1/volumes/{name}/snapshots/{snapshot}/revert", kAdministrator,
+     ServeCommand<StartRevert>},
+    {"POST", "/v1/volumes/{name}/snapshots/{snapshot}/clone", kAdministrator, CloneSnapshot},
+});
+
+}  // namespace
+
+std::span<const Route> GetSnapshotRoutes() { return kRoutes; }
+
+}  // namespace spindown

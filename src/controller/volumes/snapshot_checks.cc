@@ -1,0 +1,73 @@
+#include "controller/volumes/snapshot_checks.h"
+
+#include <algorithm>
+
+#include "base/result_macros.h"
+#include "controller/volumes/volume_wait.h"
+
+namespace spindown {
+
+bool IsSnapshotLost(const VolumeEntry& volume, const Snapshot& snapshot) {
+  return snapshot.version < std::max(volume.observation.report.snapshots.loss_version,
+                                     volume.observation.state.snapshot_loss_version);
+}
+
+Result<SnapshotEntry> FindSnapshot(const ClusterState& cluster, const SnapshotName& name) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume,
+                            FindVolumeByName(cluster, name.volume_name));
+  const Snapshot* const snapshot = volume->record().FindSnapshot(name.snapshot_name);
+  if (snapshot != nullptr) return SnapshotEntry{*volume, *snapshot};
+  return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", name.Format());
+}
+
+Result<SnapshotEntry> FindIntactSnapshot(const ClusterState& cluster, const SnapshotName& name) {
+  Result<SnapshotEntry> entry = FindSnapshot(cluster, name);
+  if (!entry || !IsSnapshotLost(entry->volume, entry->snapshot)) return entry;
+  return MakeError(ErrorCode::kConflict, "snapshot {} is lost, and can only be deleted",
+                   name.Format());
+}
+
+Result<const VolumeEntry*> CheckNewSnapshot(const ClusterState& cluster, const SnapshotName& name) {
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume,
+                            FindVolumeByName(cluster, name.volume_name));
+  const VolumeRecord& record = volume->record();
+  if (record.FindSnapshot(name.snapshot_name) != nullptr) {
+    return MakeError(ErrorCode::kAlreadyExists, "snapshot {} already exists", name.Format());
+  }
+  if (record.snapshots.size() >= kMaxSnapshotCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "volume {} has the maximum of {} snapshots",
+                     record.name, kMaxSnapshotCount);
+  }
+  if (record.revert_intent || record.clone_origin) {
+    return MakeError(ErrorCode::kConflict, "volume {} can get a snapshot only after its {}",
+                     record.name, record.revert_intent ? "revert" : "copy from its origin");
+  }
+  if (cluster.IsServing(*volume)) return volume;
+  return MakeError(ErrorCode::kUnavailable, "volume {} has no serving manager", record.name);
+}
+
+Result<> CheckNoClone(const ClusterState& cluster, const VolumeRecord& origin,
+                      std::optional<Version> version) {
+  if (origin.snapshots.empty()) return {};
+  for (const auto& [id, volume] : cluster.volumes()) {
+    const std::optional<CloneOrigin>& source = volume.record().clone_origin;
+    if (source && source->volume == origin.id &&
+        version.value_or(source->version) == source->version) {
+      return MakeError(ErrorCode::kConflict,
+                       "the clone {} is still copying a snapshot of volume {}; wait, or delete it",
+                       volume.record().name, origin.name);
+    }
+  }
+  return {};
+}
+
+Result<> CheckSnapshotUnused(const ClusterState& cluster, const SnapshotEntry& entry) {
+  const VolumeRecord& record = entry.volume.record();
+  if (record.revert_intent && record.revert_intent->version == entry.snapshot.version) {
+    return MakeError(ErrorCode::kConflict, "volume {} is being reverted to snapshot {}",
+                     record.name, entry.snapshot.name);
+  }
+  return CheckNoClone(cluster, record, entry.snapshot.version);
+}
+
+}  // namespace spindown

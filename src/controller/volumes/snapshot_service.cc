@@ -1,0 +1,277 @@
+#include "controller/volumes/snapshot_service.h"
+
+#include <fmt/ranges.h>
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/result_macros.h"
+#include "base/text.h"
+#include "controller/volumes/run_extension.h"
+#include "controller/volumes/snapshot_checks.h"
+#include "controller/volumes/volume_cut.h"
+#include "controller/volumes/volume_wait.h"
+#include "rpc/snapshot_messages.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kApplyTimeout = 2s;
+// It doubles only after an attempt that failed because a hold expired.
+constexpr Duration kFirstHoldTimeout = 40ms;
+constexpr Duration kMaxHoldTimeout = 1280ms;
+constexpr Duration kGrowthRetryDelay = 10s;
+// The first store takes this share of the volume's size, and at least kMinStoreSize of a large one.
+constexpr uint64_t kStoreDivisor = 64;
+constexpr uint64_t kMinStoreSize = 256 * kMiB;
+constexpr uint64_t kMaxGrowthDivisor = 64;
+
+uint64_t DrawId(Random& random) { return 1 + random.DrawBelow(UINT64_MAX); }
+
+bool IsRevertComplete(const VolumeEntry& volume) {
+  const std::optional<RevertIntent>& intent = volume.record().revert_intent;
+  return intent && intent->id == volume.observation.report.snapshots.completed_revert_id;
+}
+
+bool IsCloneComplete(const VolumeEntry& volume) {
+  return volume.record().clone_origin && volume.observation.report.snapshots.uncopied_size == 0;
+}
+
+bool HasAbandonedCut(const VolumeEntry& volume) {
+  return volume.observation.report.snapshots.cut_revision == volume.record_revision;
+}
+
+bool NeedsLargerStore(const VolumeEntry& volume) {
+  const uint64_t size = volume.observation.report.snapshots.requested_store_size;
+  return size > 0 && size > volume.record().GetPlacedSize(kSnapshotStoreOffset) &&
+         volume.observation.report.record_revision == volume.record_revision;
+}
+
+Result<> ValidateNames(const std::vector<SnapshotName>& names) {
+  if (names.empty() || names.size() > kMaxCutVolumeCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "expected 1 to {} snapshots in one cut, not {}",
+                     kMaxCutVolumeCount, names.size());
+  }
+  std::set<std::string> volume_names;
+  for (const SnapshotName& name : names) {
+    SPINDOWN_RETURN_IF_ERROR(CheckName("snapshot", name.snapshot_name));
+    if (!volume_names.insert(name.volume_name).second) {
+      return MakeError(ErrorCode::kInvalidArgument, "volume {:?} appears twice in one cut",
+                       name.volume_name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<>> SnapshotService::CreateSnapshots(std::vector<SnapshotName> names) {
+  if (Result<> valid = ValidateNames(names); !valid) co_return valid;
+  const TimePoint deadline = environment_.GetTime() + GetWakeTimeout(environment_);
+  for (Duration hold_timeout = kFirstHoldTimeout;;) {
+    const Result<> created = co_await AttemptCut(names, hold_timeout);
+    if (created) break;
+    const bool has_expired = HasError(created, ErrorCode::kTimeout);
+    if (!has_expired && !HasError(created, ErrorCode::kUnavailable)) co_return created;
+    if (environment_.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout, "no snapshot was created: {}",
+                          created.error().message);
+    }
+    if (has_expired) hold_timeout = std::min(2 * hold_timeout, kMaxHoldTimeout);
+    co_await environment_.clock().SleepFor(kRetryDelay + hold_timeout);
+  }
+  for (const SnapshotName& name : names) {
+    if (Result<> applied = co_await AwaitManager(name.volume_name); !applied) co_return applied;
+  }
+  co_return {};
+}
+
+Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& names,
+                                           Duration hold_timeout) {
+  if (feature_level_.level() < kSnapshotFeatureLevel) {
+    const std::vector<std::string> members = feature_level_.ListOutdatedMembers();
+    co_return MakeError(members.empty() ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+                        "snapshots need feature level {}; members to upgrade: [{}]",
+                        kSnapshotFeatureLevel, fmt::join(members, ", "));
+  }
+  // The mutex keeps the records unchanged, and the volumes from being deleted.
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  std::vector<const VolumeEntry*> volumes;
+  for (const SnapshotName& name : names) {
+    const Result<const VolumeEntry*> volume = CheckNewSnapshot(cluster_, name);
+    if (!volume) co_return ForwardError(volume);
+    volumes.push_back(*volume);
+  }
+  for (const VolumeEntry* const volume : volumes) {
+    if (Result<> added = co_await AddStore(volume->record()); !added) co_return added;
+  }
+  const Result<Cut> cut = co_await CutVolumes(environment_, store_, volumes,
+                                              DrawId(environment_.random()), hold_timeout);
+  if (!cut) co_return ForwardError(cut);
+  const WallTime time = environment_.model_clock().GetWallTime();
+  std::vector<VolumeRecord> records;
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    VolumeRecord& record = records.emplace_back(volumes[index]->record());
+    record.snapshots.push_back(
+        {names[index].snapshot_name, cut->versions[index], record.size, time});
+  }
+  const Result<> written = co_await WriteRecords(std::move(records), cut->conditions);
+  if (!written) co_return MakeError(ErrorCode::kUnavailable, "{}", written.error().message);
+  for (const SnapshotName& name : names) {
+    events_.RecordEvent("snapshot_created", name.volume_name, name.Format());
+  }
+  co_return {};
+}
+
+Task<Result<>> SnapshotService::AddStore(VolumeRecord record) {
+  if (record.GetPlacedSize(kSnapshotStoreOffset) > 0) co_return {};
+  if (record.snapshot_unit_size == 0) {
+    record.snapshot_unit_size =
+        SelectSnapshotUnitSize(record, environment_.config().disk.extent_size);
+  }
+  const uint64_t size = std::max(record.size / kStoreDivisor, std::min(record.size, kMinStoreSize));
+  if (Result<> enlarged = EnlargeStore(record, size); !enlarged) co_return enlarged;
+  co_return co_await WriteRecords({std::move(record)});
+}
+
+Result<> SnapshotService::EnlargeStore(VolumeRecord& record, uint64_t store_size) const {
+  const uint64_t placed_size = record.GetPlacedSize(kSnapshotStoreOffset);
+  Result<> extended;
+  for (uint64_t divisor = 1; divisor <= kMaxGrowthDivisor; divisor *= 4) {
+    extended = ExtendRuns(record, kSnapshotStoreOffset,
+                          placed_size + DivideRoundingUp(store_size - placed_size, divisor),
+                          planner_.policy().MakeRunPlacer(cluster_.observation()));
+    if (extended) return {};
+  }
+  const DiskConfig& disk = environment_.config().disk;
+  const uint64_t length = AlignUp(
+      std::min(store_size - placed_size, disk.capacity / kMaxGrowthDivisor), disk.extent_size);
+  return placed_size > 0 && ExtendStoreInPlace(record, length, cluster_) ? Result<>() : extended;
+}
+
+Task<Result<>> SnapshotService::WriteRecords(std::vector<VolumeRecord> records,
+                                             std::vector<Transaction::Comparison> conditions) {
+  Transaction transaction{.comparisons = std::move(conditions)};
+  for (const VolumeRecord& record : records) transaction.puts.push_back(MakePut(record.id, record));
+  const Result<Revision> revision = co_await store_.Write(std::move(transaction));
+  if (!revision) co_return ForwardError(revision);
+  for (VolumeRecord& record : records) cluster_.ApplyVolumeRecord({std::move(record), *revision});
+  co_return {};
+}
+
+Task<Result<>> SnapshotService::AwaitManager(std::string volume_name) {
+  const TimePoint deadline = environment_.GetTime() + GetWakeTimeout(environment_);
+  while (environment_.GetTime() < deadline) {
+    const Result<const VolumeEntry*> volume = FindVolumeByName(cluster_, volume_name);
+    if (!volume) co_return ForwardError(volume);
+    if (cluster_.IsServing(**volume) &&
+        co_await CallManager(environment_, **volume, ApplyRecordRequest{}, kApplyTimeout)) {
+      co_return {};
+    }
+    co_await environment_.clock().SleepFor(kRetryDelay);
+  }
+  co_return MakeError(ErrorCode::kTimeout,
+                      "the change is stored, but no manager of volume {} has confirmed it",
+                      volume_name);
+}
+
+Task<Result<>> SnapshotService::DeleteSnapshot(SnapshotName name) {
+  Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const Result<SnapshotEntry> found = FindSnapshot(cluster_, name);
+  if (!found) co_return ForwardError(found);
+  if (Result<> unused = CheckSnapshotUnused(cluster_, *found); !unused) co_return unused;
+  VolumeRecord record = found->volume.record();
+  std::erase(record.snapshots, found->snapshot);
+  if (Result<> written = co_await WriteRecords({std::move(record)}); !written) co_return written;
+  events_.RecordEvent("snapshot_deleted", name.volume_name, name.Format());
+  permit = {};
+  co_return co_await AwaitManager(name.volume_name);
+}
+
+Task<Result<>> SnapshotService::StartRevert(SnapshotName name) {
+  const Result<SnapshotEntry> found = FindIntactSnapshot(cluster_, name);
+  if (!found) co_return ForwardError(found);
+  const Result<> stored = co_await connections_.RunWithoutClients(
+      found->volume.id(), "`volume fence`", [&](Transaction::Comparison is_unused) {
+        return StoreRevertIntent(name, std::move(is_unused));
+      });
+  if (!stored) co_return stored;
+  co_return co_await AwaitManager(name.volume_name);
+}
+
+Task<Result<>> SnapshotService::StoreRevertIntent(SnapshotName name,
+                                                  Transaction::Comparison is_unused) {
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const Result<SnapshotEntry> found = FindIntactSnapshot(cluster_, name);
+  if (!found) co_return ForwardError(found);
+  VolumeRecord record = found->volume.record();
+  record.revert_intent = {DrawId(environment_.random()), found->snapshot.version};
+  const Result<> written = co_await WriteRecords({std::move(record)}, {std::move(is_unused)});
+  if (written) events_.RecordEvent("revert_started", name.volume_name, name.Format());
+  co_return written;
+}
+
+Task<Result<VolumeId>> SnapshotService::CloneSnapshot(SnapshotName name, std::string clone_name) {
+  const Result<SnapshotEntry> found = FindIntactSnapshot(cluster_, name);
+  if (!found) co_return ForwardError(found);
+  const VolumeRecord& origin = found->volume.record();
+  const Snapshot& snapshot = found->snapshot;
+  const VolumeSpecification specification{
+      .name = std::move(clone_name),
+      .size = snapshot.size,
+      .volume_class = origin.volume_class,
+      .replica_count = origin.replica_count,
+      .clone_origin = CloneOrigin{origin.id, snapshot.version, snapshot.size}};
+  co_return co_await volumes_.CreateVolume(specification);
+}
+
+bool SnapshotService::IsUpdateDue(const VolumeEntry& volume) const {
+  if (HasAbandonedCut(volume) || IsRevertComplete(volume) || IsCloneComplete(volume)) return true;
+  if (!NeedsLargerStore(volume)) return false;
+  const auto retry = growth_retry_times_.find(volume.id());
+  return retry == growth_retry_times_.end() || environment_.GetTime() >= retry->second;
+}
+
+void SnapshotService::ApplyPlan() {
+  if (!updates_.empty()) return;
+  std::erase_if(growth_retry_times_, [&](const auto& entry) {
+    const VolumeEntry* const volume = cluster_.FindVolume(entry.first);
+    return volume == nullptr || !NeedsLargerStore(*volume);
+  });
+  for (const auto& [id, volume] : cluster_.volumes()) {
+    if (IsUpdateDue(volume)) updates_.Spawn(UpdateRecord(id));
+  }
+}
+
+Task<> SnapshotService::UpdateRecord(VolumeId id) {
+  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeEntry* const volume = cluster_.FindVolume(id);
+  if (volume == nullptr) co_return;
+  VolumeRecord record = volume->record();
+  // A new revision tells the manager that its cut can no longer be published.
+  bool has_changed = HasAbandonedCut(*volume);
+  if (IsRevertComplete(*volume)) {
+    has_changed = true;
+    record.revert_intent.reset();
+    events_.RecordEvent("revert_ended", record.name, "the volume serves clients again");
+  }
+  if (IsCloneComplete(*volume)) {
+    has_changed = true;
+    record.clone_origin.reset();
+    events_.RecordEvent("clone_copied", record.name, "it no longer needs its snapshot");
+  }
+  if (NeedsLargerStore(*volume)) {
+    const Result<> enlarged =
+        EnlargeStore(record, volume->observation.report.snapshots.requested_store_size);
+    has_changed |= enlarged.has_value();
+    if (!enlarged &&
+        growth_retry_times_.insert_or_assign(id, environment_.GetTime() + kGrowthRetryDelay)
+            .second) {
+      events_.RecordEvent("snapshot_space_low", record.name, enlarged.error().message);
+    }
+  }
+  if (has_changed) std::ignore = co_await WriteRecords({std::move(record)});
+}
+
+}  // namespace spindown

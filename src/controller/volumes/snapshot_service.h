@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/membership/feature_level_tracker.h"
+#include "controller/operations.h"
+#include "controller/volumes/connection_service.h"
+#include "controller/volumes/volume_service.h"
+#include "metadata/export_name.h"
+
+namespace spindown {
+
+// The operations on snapshots; see Leader. It also enlarges the snapshot stores, and ends the cuts,
+// reverts and copies of clones that the managers report.
+class SnapshotService {
+ public:
+  SnapshotService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                  ClusterState& cluster, Planner& planner, const FeatureLevelTracker& feature_level,
+                  VolumeService& volumes, ConnectionService& connections)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        planner_(planner),
+        feature_level_(feature_level),
+        volumes_(volumes),
+        connections_(connections) {}
+
+  Task<Result<>> CreateSnapshots(std::vector<SnapshotName> names);
+  Task<Result<>> DeleteSnapshot(SnapshotName name);
+  Task<Result<>> StartRevert(SnapshotName name);
+  Task<Result<VolumeId>> CloneSnapshot(SnapshotName name, std::string clone_name);
+  void ApplyPlan();
+
+ private:
+  // It can be repeated after the errors of CutVolumes.
+  Task<Result<>> AttemptCut(const std::vector<SnapshotName>& names, Duration hold_timeout);
+  // Gives a volume its first snapshot store, unless it has one.
+  Task<Result<>> AddStore(VolumeRecord record);
+  // Completes when the manager has applied the current record.
+  Task<Result<>> AwaitManager(std::string volume_name);
+  // Adds only a part of the missing size if the cluster has no room for more.
+  Result<> EnlargeStore(VolumeRecord& record, uint64_t store_size) const;
+  bool IsUpdateDue(const VolumeEntry& volume) const;
+  Task<> UpdateRecord(VolumeId id);
+  // Requires the placement mutex.
+  Task<Result<>> WriteRecords(std::vector<VolumeRecord> records,
+                              std::vector<Transaction::Comparison> conditions = {});
+  Task<Result<>> StoreRevertIntent(SnapshotName name, Transaction::Comparison is_unused);
+
+  const LeaderEnvironment& environment_;
+  LeaderStore& store_;
+  EventLog& events_;
+  ClusterState& cluster_;
+  Planner& planner_;
+  const FeatureLevelTracker& feature_level_;
+  VolumeService& volumes_;
+  ConnectionService& connections_;
+  std::map<VolumeId, TimePoint> growth_retry_times_;  // Of the stores that found no room.
+  TaskScope updates_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,109 @@
+#include "gateway/snapshot_connection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/byte_ranges.h"
+#include "gateway/request_parts.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+#include "rpc/snapshot_messages.h"
+
+namespace spindown {
+namespace {
+
+class SnapshotConnection final : public VolumeConnection {
+ public:
+  // `snapshots` are the older ones, and then the opened one.
+  SnapshotConnection(std::shared_ptr<VolumeSession> session, Revision record_revision,
+                     std::vector<Snapshot> snapshots)
+      : session_(std::move(session)),
+        record_revision_(record_revision),
+        snapshots_(std::move(snapshots)) {}
+
+  VolumeId volume_id() const override { return session_->channel.volume(); }
+  uint64_t size() const override { return snapshots_.back().size; }
+  bool is_read_only() const override { return true; }
+
+  Task<Result<Payload>> ReadWithin(ByteRange range, Duration timeout) override {
+    if (!IsValidRange(range)) co_return MakeRangeError(range);
+    const auto parts = co_await RunForEachPart<ReadVolumeResponse>(range, [&](ByteRange part) {
+      return CallManager(ReadSnapshotRequest{.range = part}, timeout);
+    });
+    Payload data;
+    for (const auto& part : parts) {
+      if (!part) co_return ForwardError(part);
+      data.Append(part->data);
+    }
+    co_return data;
+  }
+
+  Future<Result<>> Write(uint64_t offset, Payload data) override {
+    return WriteZeros({offset, data.size()});
+  }
+
+  Future<Result<>> WriteZeros(ByteRange /*range*/) override {
+    return MakeReadyFuture<Result<>>(
+        MakeError(ErrorCode::kPermissionDenied, "a snapshot is read-only"));
+  }
+
+  Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) override {
+    return MapRange(range, std::nullopt);
+  }
+
+  Task<Result<std::vector<ByteRange>>> GetChanges(ByteRange range,
+                                                  std::string base_snapshot_name) override {
+    const auto base = std::ranges::find(snapshots_, base_snapshot_name, &Snapshot::name);
+    if (base != snapshots_.end()) return MapRange(range, base->version);
+    return VolumeConnection::GetChanges(range, std::move(base_snapshot_name));
+  }
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Response>> CallManager(Request request, Duration timeout) {
+    request.record_revision = record_revision_;
+    request.version = snapshots_.back().version;
+    return session_->channel.Call(std::move(request), {.first_attempt_timeout = kFirstReadTimeout,
+                                                       .total_timeout = timeout,
+                                                       .is_io_error_final = true});
+  }
+
+  Task<Result<std::vector<ByteRange>>> MapRange(ByteRange range,
+                                                std::optional<Version> base_version) {
+    if (!IsValidRange(range)) co_return MakeRangeError(range);
+    std::vector<ByteRange> ranges;
+    for (uint64_t offset = range.offset; offset < range.end();) {
+      const MapSnapshotRequest request{
+          .base_version = base_version,
+          .range = {offset, std::min(range.end() - offset, MapSnapshotRequest::kMaxLength)}};
+      offset = request.range.end();
+      const auto response = co_await CallManager(request, Duration::max());
+      if (!response) co_return ForwardError(response);
+      for (const ByteRange part : response->ranges) AppendMerged(ranges, part);
+    }
+    co_return ranges;
+  }
+
+  std::shared_ptr<VolumeSession> session_;
+  Revision record_revision_;
+  std::vector<Snapshot> snapshots_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<VolumeConnection>>> OpenSnapshot(MetadataStore& metadata,
+                                                             std::shared_ptr<VolumeSession> session,
+                                                             std::string snapshot_name) {
+  const auto stored = co_await GetRecord<VolumeRecord>(metadata, session->channel.volume());
+  if (!stored) co_return ForwardError(stored);
+  const VolumeRecord& record = stored->record;
+  const Snapshot* const snapshot = record.FindSnapshot(snapshot_name);
+  if (snapshot == nullptr) {
+    co_return MakeError(ErrorCode::kNotFound, R"(snapshot "{}@{}" does not exist)", record.name,
+                        snapshot_name);
+  }
+  co_return std::make_unique<SnapshotConnection>(
+      std::move(session), stored->revision, std::vector(record.snapshots.data(), snapshot + 1));
+}
+
+}  // namespace spindown

@@ -1,0 +1,100 @@
+#include "manager/snapshot/background_io.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "manager/read/range_reader.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+// Client writes queue behind this much data at most, plus one record of that size.
+constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
+
+uint64_t GetQueuedSize(const Payload& data) { return std::max(data.size(), kSectorSize); }
+
+}  // namespace
+
+Task<Result<Payload>> BackgroundIo::Read(std::vector<VersionedRange> ranges, IoPriority priority) {
+  Result<Payload> data = co_await ReadOnce(ranges, priority);
+  if (data) co_return data;
+  // A checksum failure can be due to a concurrent repair, and only a client read waits for a boot.
+  co_await volume_.clock().SleepFor(kPollInterval);
+  data = co_await ReadOnce(ranges, IoPriority::kClientRead);
+  const auto has_outdated_home = [&](const VersionedRange& part) {
+    return std::ranges::any_of(copies_.runs.FindRun(part.range.offset).homes(), &Home::IsOutdated);
+  };
+  if (HasError(data, ErrorCode::kIoError) && std::ranges::any_of(ranges, has_outdated_home)) {
+    co_return MakeError(ErrorCode::kUnavailable, "a home of volume {} is outdated", volume_.id());
+  }
+  co_return data;
+}
+
+Task<Result<Payload>> BackgroundIo::ReadOnce(const std::vector<VersionedRange>& ranges,
+                                             IoPriority priority) {
+  RangeReader reader(copies_, priority);
+  for (const auto [range, version] : ranges) reader.AddRange(range, version);
+  const Result<> read =
+      co_await reader.Read(volume_.model_clock().GetTime() + volume_.config().request_timeout);
+  if (!read) co_return ForwardError(read);
+  co_return reader.TakeData();
+}
+
+double BackgroundIo::GetLogFillFraction() const {
+  const StreamAppender* const appender = append_queue_.SelectStream(volume_.clock().GetTime());
+  return appender == nullptr || volume_.directive().should_quiesce ? INFINITY
+                                                                   : appender->fill_fraction();
+}
+
+Task<> BackgroundIo::AwaitLowPressure(double max_fraction) {
+  while (true) {
+    co_await AwaitRecordSpace();
+    if (std::max(pressure_.GetBacklogFraction(), GetLogFillFraction()) < max_fraction) co_return;
+    co_await volume_.clock().SleepFor(kPollInterval);
+  }
+}
+
+Task<> BackgroundIo::AwaitRecordSpace() {
+  for (ScopedCount wait;;) {
+    if (GetLogFillFraction() >= (reserve_user_count_ > 0 ? INFINITY : kFullThreshold)) {
+      if (!wait) volume_.conditions_changed().Notify();
+      wait = volume_.waits().BeginWait(WaitReason::kSnapshotLogSpace);
+      co_await volume_.clock().SleepFor(kPollInterval);
+    } else if (uncommitted_size_ >=
+               std::min(kMaxUncommittedSize, append_queue_.GetMaxRecordSize())) {
+      wait.reset();
+      co_await append_queue_.committed().Wait();
+    } else {
+      co_return;
+    }
+  }
+}
+
+Task<> BackgroundIo::QueueWrite(ByteRange range, Payload data) {
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    co_await AwaitRecordSpace();
+    const uint64_t max_length =
+        data.empty() ? kMaxRecordLength
+                     : std::min(kMaxUncommittedSize, append_queue_.GetMaxRecordSize());
+    const uint64_t length = std::min(
+        {range.end() - offset, copies_.runs.FindRun(offset).range().end() - offset, max_length});
+    QueueRecord({offset, length},
+                data.empty() ? Payload() : data.Slice(offset - range.offset, length));
+    offset += length;
+  }
+}
+
+void BackgroundIo::QueueRecord(ByteRange range, Payload data) {
+  uncommitted_size_ += GetQueuedSize(data);
+  append_queue_.Append({write_path_.AllocateVersion(), range, std::move(data)},
+                       AppendClass::kClient, *this);
+}
+
+void BackgroundIo::HandleCommit(const LogRecord& record, LogLocation location) {
+  uncommitted_size_ -= GetQueuedSize(record.data);
+  write_path_.ApplyRecord(record, location);
+}
+
+}  // namespace spindown::manager

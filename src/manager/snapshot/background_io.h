@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "manager/read/read_planner.h"
+#include "manager/write/append_queue.h"
+#include "manager/write/write_path.h"
+
+namespace spindown::manager {
+
+// The contents that the homes and logs have for `range` at `version`.
+struct VersionedRange {
+  ByteRange range;
+  Version version = kLatestVersion;
+};
+
+// The reads and writes that a manager issues to its own volume. They bypass the cache and the
+// queue of client writes, and count as no client request. Writes require a recovered volume.
+class BackgroundIo final : private CommitListener {
+ public:
+  BackgroundIo(const VolumeCopies& copies, const WritePressure& pressure, AppendQueue& append_queue,
+               WritePath& write_path)
+      : copies_(copies),
+        volume_(copies.volume),
+        pressure_(pressure),
+        append_queue_(append_queue),
+        write_path_(write_path) {}
+
+  // Returns the concatenated contents. Has a server booted if no copy is powered, and fails with
+  // kTimeout after manager.request_timeout_seconds. kIoError means that a sector is destroyed.
+  Task<Result<Payload>> Read(std::vector<VersionedRange> ranges, IoPriority priority);
+
+  // Completes when the records are queued. Empty `data` zeroes `range`. It waits for log space, but
+  // may exceed the backlog bounds.
+  Task<> QueueWrite(ByteRange range, Payload data);
+  // Completes when one record may be queued. The caller must not suspend before QueueRecord.
+  Task<> AwaitRecordSpace();
+  void QueueRecord(ByteRange range, Payload data);
+  Task<> AwaitCommits() { return append_queue_.AwaitCommits(); }
+  // Completes when the backlog and the best log are below `max_fraction` of their bounds.
+  Task<> AwaitLowPressure(double max_fraction);
+
+  // Writes do not wait for full logs, but use their relocation reserves, while the result exists.
+  ScopedCount AllowReserves() { return IncrementScoped(reserve_user_count_); }
+  // Of the best log, or infinity if none accepts writes.
+  double GetLogFillFraction() const;
+
+ private:
+  Task<Result<Payload>> ReadOnce(const std::vector<VersionedRange>& ranges, IoPriority priority);
+  void HandleCommit(const LogRecord& record, LogLocation location) override;
+
+  const VolumeCopies& copies_;
+  VolumeContext& volume_;
+  const WritePressure& pressure_;
+  AppendQueue& append_queue_;
+  WritePath& write_path_;
+  uint64_t uncommitted_size_ = 0;
+  uint32_t reserve_user_count_ = 0;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,184 @@
+#include "manager/snapshot/clone_copier.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/byte_ranges.h"
+#include "metadata/records.h"
+#include "rpc/snapshot_messages.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kRetryDelay = 250ms;
+constexpr uint64_t kMaxBackgroundCopyCount = 4;
+constexpr uint64_t kUnitsPerByte = 8;
+
+Task<> RunWithPermit(Task<> task, [[maybe_unused]] Semaphore::Permit permit) { co_await task; }
+
+}  // namespace
+
+CloneCopier::CloneCopier(VolumeContext& volume, RunTable& runs, StateCommitter& committer,
+                         BackgroundIo& io, CloneOrigin origin)
+    : volume_(volume),
+      runs_(runs),
+      committer_(committer),
+      io_(io),
+      origin_(origin),
+      unit_size_(volume.record().snapshot_unit_size),
+      charge_(volume.host().runtime.memory, MemoryUse::kSnapshots,
+              GetCloneBitmapSize(origin.size, unit_size_)) {
+  task_.Spawn(CopyVolume());
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request) {
+  Network& network = volume_.host().runtime.network;
+  request.volume = origin_.volume;
+  request.version = origin_.version;
+  Duration timeout = kFirstReadTimeout;
+  for (ScopedCount wait;; co_await volume_.clock().SleepFor(kRetryDelay)) {
+    if (!origin_epoch_) {
+      auto stored = co_await GetRecord<EpochRecord>(volume_.host().metadata, origin_.volume);
+      if (stored) origin_epoch_ = std::move(stored->record);
+    }
+    if (origin_epoch_) {
+      request.epoch = origin_epoch_->epoch;
+      const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
+      auto response = co_await CallPeer(network, manager, request, timeout);
+      if (response || HasError(response, ErrorCode::kIoError)) co_return response;
+      if (HasError(response, ErrorCode::kTimeout)) timeout = 2 * kFirstReadTimeout;
+      origin_epoch_.reset();
+    }
+    wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
+  }
+}
+
+bool CloneCopier::IsMarked(uint64_t offset) const {
+  const uint64_t index = offset / unit_size_;
+  return (static_cast<uint8_t>(bitmap_[index / kUnitsPerByte]) & (1U << (index % kUnitsPerByte))) !=
+         0;
+}
+
+bool CloneCopier::IsInProgress(uint64_t offset) const {
+  return std::ranges::any_of(active_ranges_,
+                             [&](ByteRange range) { return range.Contains({offset, 1}); });
+}
+
+bool CloneCopier::IsCopied(ByteRange range) const {
+  const uint64_t end_offset = std::min(range.end(), origin_.size);
+  for (uint64_t offset = std::max(AlignDown(range.offset, unit_size_), copied_prefix_size_);
+       offset < end_offset; offset += unit_size_) {
+    if (bitmap_.empty() || !IsMarked(offset) || IsInProgress(offset)) return false;
+  }
+  return true;
+}
+
+Task<> CloneCopier::CopyVolume() {
+  co_await LoadBitmap();
+  while (copied_prefix_size_ < origin_.size) {
+    const ByteRange window = GetAlignedPrefix(MakeRange(copied_prefix_size_, origin_.size),
+                                              MapSnapshotRequest::kMaxLength);
+    co_await CopyWindow(window);
+    copied_prefix_size_ = window.end();
+  }
+  volume_.RecordProbe("snapshot.clone_copied");
+  volume_.host().request_report();
+}
+
+Task<> CloneCopier::LoadBitmap() {
+  const uint64_t size = GetCloneBitmapSize(origin_.size, unit_size_);
+  std::string bitmap;
+  while (bitmap.size() < size) {
+    const ByteRange range{kCloneBitmapOffset + bitmap.size(),
+                          std::min(kMaxVolumeRequestSize, size - bitmap.size())};
+    if (const Result<Payload> data = co_await io_.Read({{range}}, IoPriority::kUrgentReclaim)) {
+      bitmap += data->ToString();
+    } else {
+      const ScopedCount wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
+      co_await volume_.clock().SleepFor(kFirstReadTimeout);
+    }
+  }
+  bitmap_ = std::move(bitmap);
+  progressed_.NotifyAll();
+}
+
+Task<> CloneCopier::CopyWindow(ByteRange window) {
+  if (IsCopied(window)) co_return;
+  const auto map = co_await CallOrigin(MapSnapshotRequest{.range = window});
+  RangeSet allocated;
+  for (const ByteRange range : map ? map->ranges : std::vector{window}) {
+    allocated.Insert(AlignOutward(range, unit_size_));
+  }
+  for (const ByteRange range : allocated.FindAbsent(window)) {
+    co_await FillRange(range, /*is_zero=*/true);
+  }
+  Semaphore slots(kMaxBackgroundCopyCount);
+  TaskScope copies;
+  for (const ByteRange range : allocated.FindPresent(window)) {
+    for (uint64_t offset = range.offset; offset < range.end();) {
+      const ByteRange part =
+          GetAlignedPrefix(MakeRange(offset, range.end()), kMaxVolumeRequestSize);
+      offset = part.end();
+      Semaphore::Permit permit = co_await slots.Acquire();
+      co_await io_.AwaitLowPressure(kThrottleThreshold);
+      copies.Spawn(RunWithPermit(CopyRange(part), std::move(permit)));
+    }
+  }
+  co_await copies.Join();
+}
+
+Task<> CloneCopier::FillRange(ByteRange range, bool is_zero) {
+  const uint64_t end_offset = std::min(AlignUp(range.end(), unit_size_), origin_.size);
+  for (uint64_t offset = AlignDown(range.offset, unit_size_); offset < end_offset;) {
+    while (bitmap_.empty() || IsInProgress(offset)) co_await progressed_.Wait();
+    const uint64_t max_end =
+        is_zero ? end_offset : std::min(end_offset, offset + kMaxVolumeRequestSize);
+    ByteRange units{offset, 0};
+    while (units.end() < max_end && !IsMarked(units.end()) && !IsInProgress(units.end())) {
+      units.length = std::min(units.length + unit_size_, max_end - offset);
+    }
+    offset += std::max(units.length, unit_size_);
+    if (units.length == 0) continue;
+    const auto active = active_ranges_.insert(active_ranges_.end(), units);
+    co_await io_.AwaitLowPressure(kFullThreshold);
+    if (!is_zero) co_await CopyUnits(units);
+    co_await MarkUnits(units);
+    active_ranges_.erase(active);
+    progressed_.NotifyAll();
+  }
+}
+
+Task<> CloneCopier::CopyUnits(ByteRange range) {
+  const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
+  const auto response = co_await CallOrigin(ReadSnapshotRequest{.range = range});
+  if (response) {
+    if (!response->data.IsAllZeros()) co_await io_.QueueWrite(range, response->data);
+    co_await io_.AwaitCommits();
+  } else if (range.length > unit_size_) {
+    const uint64_t middle = range.offset + AlignUp(range.length / 2, unit_size_);
+    co_await CopyUnits(MakeRange(range.offset, middle));
+    co_await CopyUnits(MakeRange(middle, range.end()));
+  } else {
+    while (!runs_.MarkLost(range)) co_await volume_.clock().SleepFor(kRetryDelay);
+    co_await committer_.Commit();
+  }
+}
+
+Task<> CloneCopier::MarkUnits(ByteRange range) {
+  const uint64_t first_index = range.offset / unit_size_;
+  const uint64_t end_index = DivideRoundingUp(range.end(), unit_size_);
+  for (uint64_t index = first_index; index < end_index; ++index) {
+    char& byte = bitmap_[index / kUnitsPerByte];
+    byte = static_cast<char>(static_cast<uint8_t>(byte) | (1U << (index % kUnitsPerByte)));
+  }
+  for (uint64_t offset = AlignDown(first_index / kUnitsPerByte, kSectorSize);
+       offset * kUnitsPerByte < end_index; offset += kSectorSize) {
+    co_await io_.AwaitRecordSpace();
+    io_.QueueRecord({kCloneBitmapOffset + offset, kSectorSize},
+                    Payload::FromBytes(std::string_view(bitmap_).substr(offset, kSectorSize)));
+  }
+  co_await io_.AwaitCommits();
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <string>
+
+#include "manager/snapshot/background_io.h"
+#include "manager/state/state_committer.h"
+#include "runtime/memory_budget.h"
+
+namespace spindown::manager {
+
+// Fills a clone from the snapshot of its CloneOrigin, in the background and on demand. A client's
+// request waits until its units are copied and marked in a bitmap in an internal run, so copied
+// data is older than every write of a client. Requires a recovered volume.
+class CloneCopier {
+ public:
+  CloneCopier(VolumeContext& volume, RunTable& runs, StateCommitter& committer, BackgroundIo& io,
+              CloneOrigin origin);
+
+  // 0 once the whole copy has committed.
+  uint64_t GetRemainingSize() const { return origin_.size - copied_prefix_size_; }
+  bool IsCopied(ByteRange range) const;
+  // Completes when IsCopied(range). It must not be cancelled before this object is destroyed.
+  Task<> CopyRange(ByteRange range) { return FillRange(range, /*is_zero=*/false); }
+
+ private:
+  Task<> CopyVolume();
+  Task<> LoadBitmap();
+  Task<> CopyWindow(ByteRange window);
+  Task<> FillRange(ByteRange range, bool is_zero);
+  Task<> CopyUnits(ByteRange range);
+  Task<> MarkUnits(ByteRange range);
+  // Retries until the origin's manager answers, or fails with kIoError.
+  template <typename Request>
+  Task<Result<typename Request::Response>> CallOrigin(Request request);
+  bool IsMarked(uint64_t offset) const;
+  bool IsInProgress(uint64_t offset) const;
+
+  VolumeContext& volume_;
+  RunTable& runs_;
+  StateCommitter& committer_;
+  BackgroundIo& io_;
+  CloneOrigin origin_;
+  uint64_t unit_size_;
+  std::optional<EpochRecord> origin_epoch_;
+  std::string bitmap_;  // Empty until it is loaded. It includes the marks that are being written.
+  MemoryCharge charge_;
+  uint64_t copied_prefix_size_ = 0;
+  std::list<ByteRange> active_ranges_;
+  WaitQueue progressed_;
+  TaskScope task_;
+};
+
+}  // namespace spindown::manager

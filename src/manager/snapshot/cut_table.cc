@@ -1,0 +1,84 @@
+#include "manager/snapshot/cut_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace spindown::manager {
+namespace {
+
+constexpr size_t kMaxCutCount = 16;
+constexpr Duration kPollInterval = 1ms;
+
+std::unexpected<Error> MakeAbandonedError(const VolumeContext& volume) {
+  return MakeError(ErrorCode::kUnavailable, "the cut of volume {} was abandoned",
+                   volume.record().name);
+}
+
+bool HasBypassedHome(const Run& run) {
+  return !run.is_internal() && std::ranges::any_of(run.homes(), [](const Home& home) {
+    return home.bypassed_watermark.has_value();
+  });
+}
+
+}  // namespace
+
+void CutTable::AppendVersions(std::vector<Version>& versions) const {
+  for (const auto& [id, version] : cuts_) {
+    if (version) versions.push_back(*version);
+  }
+}
+
+void CutTable::DropResolvedCuts() {
+  if (std::exchange(record_revision_, volume_.record_revision()) != record_revision_) cuts_.clear();
+}
+
+Task<Result<EmptyResponse>> CutTable::BeginCut(BeginCutRequest request) {
+  // A duplicate must not begin a second hold, which could follow the end of another volume's.
+  if (request.record_revision != record_revision_ || cuts_.size() >= kMaxCutCount ||
+      !cuts_.try_emplace(request.cut_id).second) {
+    co_return MakeAbandonedError(volume_);
+  }
+  holding_cut_id_ = request.cut_id;
+  timers_.Spawn(ReleaseWritesAfter(request.hold_timeout, request.cut_id));
+  while (holding_cut_id_ == request.cut_id && write_path_.HasPartlySentWrite()) {
+    co_await volume_.clock().SleepFor(kPollInterval);
+  }
+  if (holding_cut_id_ != request.cut_id || !cuts_.contains(request.cut_id)) {
+    co_return MakeError(ErrorCode::kOutOfOrder, "a partly sent write has outlasted hold_timeout");
+  }
+  // Its catch-up can overwrite units while no home is readable to preserve them from.
+  if (std::ranges::any_of(runs_, HasBypassedHome)) {
+    ReleaseWrites(request.cut_id);
+    co_return MakeError(ErrorCode::kConflict,
+                        "volume {} can get its first snapshot only after its repair has finished",
+                        volume_.record().name);
+  }
+  cuts_[request.cut_id] = write_path_.GetLastVersion();
+  apply_versions_();
+  co_return EmptyResponse{};
+}
+
+Task<Result<EndCutResponse>> CutTable::EndCut(EndCutRequest request) {
+  const bool was_held = ReleaseWrites(request.cut_id);
+  const auto cut = cuts_.find(request.cut_id);
+  const std::optional<Version> version = cut == cuts_.end() ? std::nullopt : cut->second;
+  if (!version) co_return MakeAbandonedError(volume_);
+  while (runs_.committed_version() < *version) co_await append_queue_.committed().Wait();
+  // This overwrites a bypass that was being stored at the time of the cut.
+  co_await committer_.Commit();
+  co_return EndCutResponse{*version, was_held};
+}
+
+Task<> CutTable::ReleaseWritesAfter(Duration timeout, uint64_t cut_id) {
+  co_await volume_.clock().SleepFor(timeout);
+  if (ReleaseWrites(cut_id)) volume_.RecordProbe("snapshot.hold_expired");
+}
+
+bool CutTable::ReleaseWrites(uint64_t cut_id) {
+  if (holding_cut_id_ != cut_id) return false;
+  holding_cut_id_ = 0;
+  write_path_.SendWaitingWrites();
+  return true;
+}
+
+}  // namespace spindown::manager

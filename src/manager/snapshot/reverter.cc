@@ -1,0 +1,95 @@
+#include "manager/snapshot/reverter.h"
+
+#include <utility>
+
+#include "base/byte_ranges.h"
+#include "rpc/snapshot_messages.h"
+
+namespace spindown::manager {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kAdmissionInterval = 20ms;
+constexpr uint64_t kMaxConcurrentRangeCount = 8;
+
+Task<> StoreFailure(Task<Result<>> task, [[maybe_unused]] Semaphore::Permit permit,
+                    Result<>& status) {
+  if (Result<> result = co_await task; !result) status = std::move(result);
+}
+
+}  // namespace
+
+void Reverter::SetIntent(std::optional<RevertIntent> intent) {
+  intent_ = intent;
+  if (intent_ && task_.empty()) task_.Spawn(RunLoop());
+}
+
+Task<> Reverter::RunLoop() {
+  while (intent_ && intent_->id != completed_id_) {
+    const RevertIntent intent = *intent_;
+    // The leader reports the loss of the snapshot, and the volume must not wait for it forever.
+    if (co_await RevertVolume(intent) || !runs_.HasSnapshot(intent.version)) {
+      volume_.RecordProbe("snapshot.reverted");
+      completed_id_ = intent.id;
+      volume_.host().request_report();
+    } else {
+      co_await volume_.clock().SleepFor(kRetryDelay);
+    }
+  }
+}
+
+Task<Result<>> Reverter::RevertVolume(RevertIntent intent) {
+  // A delayed write of a closed connection must not follow the revert.
+  const auto attached = co_await write_path_.Attach(write_path_.IssueConnectionNumber());
+  if (!attached) co_return ForwardError(attached);
+  Result<> status;
+  Semaphore slots(kMaxConcurrentRangeCount);
+  TaskScope tasks;
+  for (uint64_t offset = 0; offset < volume_.size() && status && IsCurrent(intent);) {
+    const ByteRange window =
+        GetAlignedPrefix(MakeRange(offset, volume_.size()), MapSnapshotRequest::kMaxLength);
+    offset = window.end();
+    const auto changes = co_await reader_.FindChanges(window, intent.version, kLatestVersion);
+    if (!changes) status = ForwardError(changes);
+    std::vector<ByteRange> parts;
+    for (const ByteRange range : changes.value_or(std::vector<ByteRange>())) {
+      VisitAlignedParts(range, kMaxVolumeRequestSize,
+                        [&](ByteRange part) { parts.push_back(part); });
+    }
+    for (const ByteRange part : parts) {
+      Semaphore::Permit permit = co_await slots.Acquire();
+      if (!status || !IsCurrent(intent)) break;
+      tasks.Spawn(StoreFailure(RevertRange(intent.version, part), std::move(permit), status));
+    }
+  }
+  co_await tasks.Join();
+  co_await io_.AwaitCommits();
+  if (!runs_.lost_ranges().ranges().empty()) co_await committer_.Commit();
+  co_return status;
+}
+
+Task<Result<>> Reverter::RevertRange(Version version, ByteRange range) {
+  const Result<Payload> data = co_await reader_.Read(version, range);
+  if (!data && (!HasError(data, ErrorCode::kIoError) || !runs_.HasSnapshot(version))) {
+    co_return ForwardError(data);
+  }
+  const ByteRange first_unit = GetAlignedPrefix(range, volume_.record().snapshot_unit_size);
+  if (!data && first_unit != range) {
+    if (Result<> status = co_await RevertRange(version, first_unit); !status) co_return status;
+    co_return co_await RevertRange(version, MakeRange(first_unit.end(), range.end()));
+  }
+  const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
+  co_await io_.AwaitLowPressure(kFullThreshold);
+  for (ScopedCount wait; const std::optional<WaitReason> reason = preserver_.AdmitWrite(range);) {
+    wait = volume_.waits().BeginWait(*reason);
+    co_await volume_.clock().SleepFor(kAdmissionInterval);
+  }
+  if (data) {
+    co_await io_.QueueWrite(range, data->IsAllZeros() ? Payload() : *data);
+  } else if (!runs_.MarkLost(range)) {
+    co_return ForwardError(data);
+  }
+  co_return {};
+}
+
+}  // namespace spindown::manager

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/units.h"
+
+namespace spindown::manager {
+
+// The addresses in a snapshot store; see docs/formats/snapshots.md. It is a sequence of groups,
+// each with one unit of table entries and then one slot for each entry.
+class StoreLayout {
+ public:
+  static constexpr uint64_t kEntrySize = 16;
+  static constexpr uint64_t kEntriesPerSector = kSectorSize / kEntrySize;
+
+  explicit StoreLayout(uint64_t unit_size) : unit_size_(unit_size) {}
+
+  uint64_t unit_size() const { return unit_size_; }
+  uint64_t slots_per_group() const { return unit_size_ / kEntrySize; }
+  ByteRange GetUnitRange(uint64_t unit_index) const {
+    return {unit_index * unit_size_, unit_size_};
+  }
+  ByteRange GetSlotRange(uint64_t slot_index) const;
+  uint64_t GetEntryOffset(uint64_t slot_index) const;
+  uint64_t CountSlots(uint64_t store_size) const;
+  uint64_t GetStoreSize(uint64_t slot_count) const;
+
+ private:
+  uint64_t unit_size_;
+};
+
+// One unit of a volume at the version of a snapshot.
+struct UnitVersion {
+  uint64_t unit_index = 0;
+  Version version;
+
+  auto operator<=>(const UnitVersion&) const = default;
+};
+
+// Part of the format.
+enum class SlotContents : uint8_t { kData, kZeros, kLost };
+
+struct PreservedUnit {
+  uint64_t slot_index = 0;
+  SlotContents contents = SlotContents::kData;
+};
+
+// The units that have been written after a snapshot. Each is pending, or preserved in a slot. A
+// unit's entry also serves the older snapshots after its previous entry. Performs no I/O.
+class SlotTable {
+ public:
+  explicit SlotTable(uint64_t unit_size) : unit_size_(unit_size) {}
+
+  uint64_t pending_count() const { return pending_.size(); }
+  uint64_t preserved_count() const { return preserved_.size(); }
+  uint64_t GetMemorySize() const;
+
+  // `versions` is sorted, and a new one is not below any entry. Frees the slots that no snapshot
+  // needs, without a write: their stored entries can never be needed again.
+  void SetSnapshotVersions(const std::vector<Version>& versions);
+  // Adds the stored entries from `first_slot_index`, which ascends. Requires that no slot has been
+  // allocated.
+  void LoadEntries(uint64_t first_slot_index, std::string_view entries);
+
+  // Counts the units that AddWrite would make pending for a write after all snapshots.
+  uint64_t CountNewUnits(ByteRange range) const;
+  void AddWrite(ByteRange range, Version version);
+
+  // Returns the pending entries in `range`, by unit and then by version.
+  std::vector<UnitVersion> ListPending(ByteRange range, size_t max_count = SIZE_MAX) const;
+  // True if the unit has a pending entry up to that version.
+  bool IsPending(UnitVersion unit) const;
+
+  // The steps that preserve the oldest pending entry of a unit. Call SetEntry once the slot's data
+  // has committed, and IndexSlot once its encoded sector has.
+  std::optional<uint64_t> AllocateSlot(uint64_t slot_count);
+  void SetEntry(uint64_t slot_index, UnitVersion unit, SlotContents contents);
+  std::string EncodeSector(uint64_t first_slot_index) const;
+  void IndexSlot(uint64_t slot_index);
+
+  // Returns nothing if the homes and the logs still have the unit of that snapshot.
+  std::optional<PreservedUnit> FindPreserved(UnitVersion unit) const;
+  // Returns the parts of `range` with a write above the snapshot `base_version` and up to
+  // `version`.
+  std::vector<ByteRange> FindChanges(ByteRange range, Version base_version, Version version) const;
+
+ private:
+  struct Entry {
+    uint64_t unit_index : 56 = 0;
+    SlotContents contents : 8 = SlotContents::kData;
+    Version version;  // 0 for an unused slot.
+  };
+
+  // Replaces the version by that of the newest snapshot up to it, if there is one.
+  std::optional<UnitVersion> FindKey(UnitVersion unit) const;
+  void FreeSlot(uint64_t slot_index);
+
+  uint64_t unit_size_;
+  std::vector<Version> versions_;
+  // The keys have versions of `versions_`. A unit's pending entries follow its preserved ones.
+  absl::btree_map<UnitVersion, uint64_t> preserved_;
+  absl::btree_set<UnitVersion> pending_;
+  std::deque<Entry> entries_;  // By slot.
+  absl::btree_set<uint64_t> free_slots_;
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "manager/read/read_barrier.h"
+#include "manager/snapshot/background_io.h"
+#include "manager/snapshot/snapshot_store.h"
+
+namespace spindown::manager {
+
+// Reads the snapshots of one volume at background priority. Its operations fail with kIoError if
+// the snapshot of a version is deleted or lost. Requires a recovered volume.
+class SnapshotReader {
+ public:
+  SnapshotReader(VolumeContext& volume, const RunTable& runs, ReadBarrier& barrier,
+                 BackgroundIo& io, SnapshotStore& store)
+      : volume_(volume), runs_(runs), barrier_(barrier), io_(io), store_(store) {}
+
+  Result<> CheckSnapshot(Version version) const;
+  Task<Result<Payload>> Read(Version version, ByteRange range);
+  // See SlotTable::FindChanges. `version` may be kLatestVersion.
+  Task<Result<std::vector<ByteRange>>> FindChanges(ByteRange range, Version base_version,
+                                                   Version version);
+
+ private:
+  // Where each unit of a range is.
+  struct Plan {
+    std::vector<VersionedRange> sources;  // Of the units that are not in `zero_ranges`.
+    std::vector<ByteRange> zero_ranges;
+    size_t preserved_count = 0;
+  };
+
+  Result<Plan> PlanRead(Version version, ByteRange range) const;
+
+  VolumeContext& volume_;
+  const RunTable& runs_;
+  ReadBarrier& barrier_;
+  BackgroundIo& io_;
+  SnapshotStore& store_;
+  Semaphore read_bytes_{16 * kMiB};
+};
+
+}  // namespace spindown::manager

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "manager/snapshot/background_io.h"
+#include "manager/snapshot/slot_table.h"
+#include "manager/state/state_committer.h"
+#include "runtime/memory_budget.h"
+#include "runtime/semaphore.h"
+
+namespace spindown::manager {
+
+struct UnitCopy {
+  UnitVersion unit;
+  SlotContents contents = SlotContents::kData;
+  Payload data;
+};
+
+// The preserved units of one volume, in its internal runs; see docs/formats/snapshots.md. The table
+// is loaded on first use, so that a recovery wakes no home. Until then it has only pending
+// entries, some of which may be preserved already.
+class SnapshotStore {
+ public:
+  SnapshotStore(VolumeContext& volume, RunTable& runs, StateCommitter& committer, BackgroundIo& io);
+
+  const StoreLayout& layout() const { return layout_; }
+  const SlotTable& table() const { return table_; }
+  bool is_loaded() const { return is_loaded_; }
+
+  // Requires that the runs of that size are stored and journaled.
+  void SetSize(uint64_t store_size);
+  // Follows RunTable::snapshot_versions().
+  void ApplySnapshotVersions();
+  // Adds the writes in the redirect maps. Call it at the end of the recovery.
+  void AddRecoveredWrites();
+  // For a recovery: true if no logged write of `run` needs a unit preserved.
+  Task<bool> IsRunPreserved(const Run& run);
+
+  // If the table is destroyed, this declares all snapshots lost. Requires a recovered volume.
+  Task<Result<>> LoadTable();
+  // Makes the units of a new write pending. Returns false if their slots or memory are lacking.
+  bool ReserveUnits(ByteRange range);
+  // Preserves the oldest pending entries of different units. Requires a loaded table. Returns false
+  // if a slot was lacking.
+  Task<bool> StoreUnits(std::vector<UnitCopy> copies);
+
+  void AddToReport(SnapshotReport& report) const;
+
+ private:
+  Task<Result<std::vector<Payload>>> ReadTable();
+  void LoadGroups(const std::vector<Payload>& groups, SlotTable& table) const;
+  uint64_t CountUsedSlots() const { return runs_.preserved_unit_count() + table_.pending_count(); }
+  void UpdateUsage();
+
+  VolumeContext& volume_;
+  RunTable& runs_;
+  StateCommitter& committer_;
+  BackgroundIo& io_;
+  StoreLayout layout_;
+  SlotTable table_;
+  MemoryCharge charge_;
+  Semaphore load_mutex_{1};
+  bool is_loaded_ = false;
+  bool needs_growth_ = false;
+  uint64_t slot_count_ = 0;
+  uint64_t refused_slot_count_ = 0;  // Of the last call of ReserveUnits.
+};
+
+}  // namespace spindown::manager

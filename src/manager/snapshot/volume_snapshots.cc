@@ -1,0 +1,114 @@
+#include "manager/snapshot/volume_snapshots.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace spindown::manager {
+
+VolumeSnapshots::VolumeSnapshots(VolumeCopies& copies, const WritePressure& pressure,
+                                 StateCommitter& committer, AppendQueue& append_queue,
+                                 WritePath& write_path, ReadBarrier& barrier)
+    : volume_(copies.volume),
+      runs_(copies.runs),
+      barrier_(barrier),
+      waiting_charge_(volume_.host().runtime.memory, MemoryUse::kClientRequests),
+      io_(copies, pressure, append_queue, write_path),
+      store_(volume_, runs_, committer, io_),
+      cuts_(volume_, runs_, committer, append_queue, write_path, [this] { ApplyVersions(); }),
+      reverter_(volume_, runs_, committer, write_path, io_, preserver_, reader_),
+      committer_(committer) {
+  copies.preserver = &preserver_;
+  write_path.set_admission_check([this](ByteRange range) {
+    return cuts_.is_holding_writes() ? WaitReason::kCut : preserver_.AdmitWrite(range);
+  });
+}
+
+void VolumeSnapshots::ApplyRecord() {
+  const VolumeRecord& record = volume_.record();
+  listed_versions_.clear();
+  for (const Snapshot& snapshot : record.snapshots) listed_versions_.push_back(snapshot.version);
+  cuts_.DropResolvedCuts();
+  store_.SetSize(record.GetPlacedSize(kSnapshotStoreOffset));
+  ApplyVersions();
+  committer_.ScheduleCommit();  // A deletion can unpin records.
+  revert_intent_ = record.revert_intent;
+  if (volume_.phase() == ManagerPhase::kServing) reverter_.SetIntent(revert_intent_);
+}
+
+void VolumeSnapshots::ApplyVersions() {
+  std::vector<Version> versions = listed_versions_;
+  cuts_.AppendVersions(versions);
+  runs_.SetSnapshotVersions(versions);
+  store_.ApplySnapshotVersions();
+}
+
+void VolumeSnapshots::StartServing() {
+  store_.AddRecoveredWrites();
+  reverter_.SetIntent(revert_intent_);
+  if (const std::optional<CloneOrigin> origin = volume_.record().clone_origin) {
+    clone_.emplace(volume_, runs_, committer_, io_, *origin);
+  }
+}
+
+SnapshotReport VolumeSnapshots::BuildReport() const {
+  SnapshotReport report{.cut_revision = cuts_.GetRevision(),
+                        .loss_version = committer_.stored_state().snapshot_loss_version,
+                        .completed_revert_id = reverter_.completed_id()};
+  if (clone_) report.uncopied_size = clone_->GetRemainingSize();
+  store_.AddToReport(report);
+  return report;
+}
+
+Task<bool> VolumeSnapshots::PrepareRange(ByteRange range) {
+  const uint64_t memory_size = kRequestMemorySize + std::min(range.length, kMaxVolumeRequestSize);
+  if (!clone_ || reverter_.IsActive() || !waiting_charge_.CanAddSize(memory_size)) co_return false;
+  volume_.RecordProbe("snapshot.clone_copied_on_demand");
+  waiting_charge_.AddSize(memory_size);
+  co_await clone_->CopyRange(range);
+  waiting_charge_.SubtractSize(memory_size);
+  co_return true;
+}
+
+// A later manager may not have applied the record yet.
+Task<Result<EmptyResponse>> VolumeSnapshots::Serve(ApplyRecordRequest /*request*/) {
+  co_await barrier_.Pass();
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> VolumeSnapshots::Serve(BeginCutRequest request) {
+  if (reverter_.IsActive() || IsCloning()) {
+    co_return MakeError(ErrorCode::kUnavailable, "volume {} is being reverted or copied",
+                        volume_.record().name);
+  }
+  co_return co_await cuts_.BeginCut(request);
+}
+
+Task<Result<ReadVolumeResponse>> VolumeSnapshots::Serve(ReadSnapshotRequest request) {
+  const Result<> valid = volume_.ValidateRange(request.range, kMaxVolumeRequestSize);
+  Result<Payload> data =
+      valid ? co_await reader_.Read(request.version, request.range) : ForwardError(valid);
+  if (data) co_return ReadVolumeResponse{*std::move(data)};
+  // Only a later manager may know the snapshot.
+  co_await barrier_.Pass();
+  co_return ForwardError(data);
+}
+
+Task<Result<MapSnapshotResponse>> VolumeSnapshots::Serve(MapSnapshotRequest request) {
+  co_await barrier_.Pass();
+  Result<> valid = volume_.ValidateRange(request.range, MapSnapshotRequest::kMaxLength);
+  if (valid) valid = reader_.CheckSnapshot(request.version);
+  if (!valid) co_return ForwardError(valid);
+  if (!request.base_version) {
+    // The allocation map only grows while the volume has a snapshot.
+    const auto allocated = runs_.allocation().FindAllocated(request.range);
+    co_return MapSnapshotResponse{{allocated.begin(), allocated.end()}};
+  }
+  auto changes =
+      co_await reader_.FindChanges(request.range, *request.base_version, request.version);
+  // A later manager may have reused slots while this one read the table.
+  co_await barrier_.Pass();
+  if (!changes) co_return ForwardError(changes);
+  co_return MapSnapshotResponse{*std::move(changes)};
+}
+
+}  // namespace spindown::manager

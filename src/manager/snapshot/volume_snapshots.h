@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "manager/snapshot/clone_copier.h"
+#include "manager/snapshot/cut_table.h"
+#include "manager/snapshot/preserver.h"
+#include "manager/snapshot/reverter.h"
+#include "manager/snapshot/snapshot_reader.h"
+#include "rpc/snapshot_messages.h"
+
+namespace spindown::manager {
+
+// The part of a manager that exists only if its volume has had a snapshot or is a clone; see
+// "Snapshots" in docs/protocol.md.
+class VolumeSnapshots {
+ public:
+  // Installs its hooks in `copies` and `write_path`.
+  VolumeSnapshots(VolumeCopies& copies, const WritePressure& pressure, StateCommitter& committer,
+                  AppendQueue& append_queue, WritePath& write_path, ReadBarrier& barrier);
+
+  // Call it after construction and after each VolumeContext::ActivateRecord.
+  void ApplyRecord();
+  // Call it when the recovery has ended, before any request.
+  void StartServing();
+  SnapshotReport BuildReport() const;
+
+  // True while the allocation map lacks the ranges that a clone has yet to copy.
+  bool IsCloning() const { return clone_ && clone_->GetRemainingSize() > 0; }
+  // False if a client's request for `range` must wait for a revert or for the copy of a clone.
+  bool IsRangeReady(ByteRange range) const {
+    return !reverter_.IsActive() && (!clone_ || clone_->IsCopied(range));
+  }
+  // Works towards IsRangeReady(range), and returns false if the request should be resent instead.
+  Task<bool> PrepareRange(ByteRange range);
+
+  Task<Result<EmptyResponse>> Serve(ApplyRecordRequest request);
+  Task<Result<EmptyResponse>> Serve(BeginCutRequest request);
+  Task<Result<EndCutResponse>> Serve(EndCutRequest request) { return cuts_.EndCut(request); }
+  Task<Result<ReadVolumeResponse>> Serve(ReadSnapshotRequest request);
+  Task<Result<MapSnapshotResponse>> Serve(MapSnapshotRequest request);
+
+ private:
+  void ApplyVersions();
+
+  VolumeContext& volume_;
+  RunTable& runs_;
+  ReadBarrier& barrier_;
+  // Of the last applied record. VolumeContext::record() can be newer, and not yet journaled twice.
+  std::vector<Version> listed_versions_;
+  std::optional<RevertIntent> revert_intent_;
+  MemoryCharge waiting_charge_;  // Of the requests in PrepareRange.
+  BackgroundIo io_;
+  SnapshotStore store_;
+  Preserver preserver_{volume_, runs_, io_, store_};
+  SnapshotReader reader_{volume_, runs_, barrier_, io_, store_};
+  CutTable cuts_;
+  Reverter reverter_;
+  StateCommitter& committer_;
+  std::optional<CloneCopier> clone_;
+};
+
+}  // namespace spindown::manager
