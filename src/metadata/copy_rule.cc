@@ -21,6 +21,12 @@ std::string_view FindDefect(const RemainingHome& remaining) {
   return {};
 }
 
+// True if `home` is bypassed, and `candidate` has every write that it lacks.
+bool CompletesBypassedHome(const HomeRecord& candidate, const HomeRecord& home) {
+  return home.bypassed_watermark && candidate.replacement &&
+         candidate.replacement->base_watermark <= *home.bypassed_watermark;
+}
+
 }  // namespace
 
 std::string FormatStorageUnit(StorageUnit unit) {
@@ -110,12 +116,23 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
     min_count = std::min(min_count.value_or(count), count);
   };
   for (const RunState& run : state.runs) {
-    const auto count_homes = [&](const auto& is_selected) {
-      return CountCopies(run.homes, [&](const HomeRecord& home) {
-        return home.is_readable && is_selected(home.disk);
-      });
+    const auto holds_data_in_unit = [&](const HomeRecord& home) {
+      const auto forms_copy = [&](const HomeRecord& other) {
+        return CompletesBypassedHome(other, home) || CompletesBypassedHome(home, other);
+      };
+      return is_in_unit(home.disk) &&
+             (home.is_readable || std::ranges::any_of(run.homes, forms_copy));
     };
-    if (count_homes(is_in_unit) > 0) add_count(count_homes(is_other));
+    const auto is_other_copy = [&](const HomeRecord& home) {
+      const auto completes_home = [&](const HomeRecord& other) {
+        return is_other(other.disk) && CompletesBypassedHome(other, home);
+      };
+      return is_other(home.disk) &&
+             (home.is_readable || std::ranges::any_of(run.homes, completes_home));
+    };
+    if (std::ranges::any_of(run.homes, holds_data_in_unit)) {
+      add_count(CountCopies(run.homes, is_other_copy));
+    }
   }
   for (const StreamRecord& stream : state.streams) {
     if (std::ranges::none_of(stream.members, is_in_unit, &StreamMember::disk)) continue;

@@ -81,7 +81,8 @@ Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_
                              StorageUnit unit);
 
 // Returns the fewest copies that any run or stream with a copy on `unit` has elsewhere, on disks
-// that satisfy `is_counted`. Unset if `unit` holds no copy of the volume.
+// that satisfy `is_counted`. Unset if `unit` holds no copy of the volume. A bypassed home and its
+// replacement are one copy, which needs both of their disks.
 std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit unit,
                                          const std::function<bool(DiskId)>& is_counted);
 // Likewise for the unlisted homes on `unit`, by a key whose home ID is 0. They may differ in age.

@@ -83,5 +83,22 @@ TEST(CountOtherCopiesTest, ReturnsTheMinimumOverRunsAndStreams) {
   EXPECT_EQ(CountOtherCopies(state, {2, 1}, is_counted), std::nullopt);
 }
 
+TEST(CountOtherCopiesTest, BypassedHomeAndItsReplacementAreOneCopy) {
+  VolumeState state{.runs = {{{{1, {1, 0}}, {2, {2, 0}}, {3, {3, 0}}}}}};
+  std::vector<HomeRecord>& homes = state.runs[0].homes;
+  homes[1].MarkBypassed();
+  homes[2].is_readable = false;
+  homes[2].replacement.emplace();
+  const auto count_copies = [&](NodeId node, NodeId failed_node) {
+    return CountOtherCopies(state, {node}, [&](DiskId disk) { return disk.node != failed_node; });
+  };
+  EXPECT_EQ(count_copies(2, /*failed_node=*/1), 0);
+  EXPECT_EQ(count_copies(3, /*failed_node=*/1), 0);
+  EXPECT_EQ(count_copies(3, /*failed_node=*/2), 1);
+  EXPECT_EQ(count_copies(1, /*failed_node=*/1), 1);
+  EXPECT_EQ(count_copies(1, /*failed_node=*/2), 0);
+  EXPECT_EQ(count_copies(1, /*failed_node=*/3), 0);
+}
+
 }  // namespace
 }  // namespace spindown
