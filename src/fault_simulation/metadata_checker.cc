@@ -35,12 +35,12 @@ std::string DescribeVolumeState(const VolumeState& state) {
   return text;
 }
 
-bool HasCompleteCopy(const RunState& run) {
+bool HasBypassedCopy(const RunState& run) {
   return std::ranges::any_of(run.homes, [&](const HomeRecord& home) {
     const auto has_later_writes = [&](const HomeRecord& other) {
       return other.replacement && other.replacement->base_watermark <= home.bypassed_watermark;
     };
-    return home.is_readable || std::ranges::any_of(run.homes, has_later_writes);
+    return std::ranges::any_of(run.homes, has_later_writes);
   });
 }
 
@@ -53,6 +53,12 @@ void MetadataChecker::CheckChanges() {
     states_.clear();
   }
   if (std::exchange(checked_revision_, revision) == revision) return;
+  if (!has_declared_destruction_ && context_.damaged_node != 0) {
+    has_declared_destruction_ =
+        std::ranges::any_of(context_.ListMetadata<NodeRecord>(), [&](const NodeRecord& node) {
+          return context_.IsDamaged(node.id) && (node.is_removed || !node.destroyed_disks.empty());
+        });
+  }
   for (const EpochRecord& epoch : context_.ListMetadata<EpochRecord>()) {
     CheckEpoch(std::exchange(epochs_[epoch.id], epoch), epoch);
   }
@@ -97,7 +103,10 @@ void MetadataChecker::CheckVolumeState(const VolumeState& previous, const Volume
   }
   Require(open_epochs.size() <= 2, current.id, "the open streams span at most two epochs");
   for (const RunState& run : current.runs) {
-    Require(HasCompleteCopy(run), current.id,
+    if (std::ranges::any_of(run.homes, &HomeRecord::is_readable)) continue;
+    Require(has_declared_destruction_, current.id,
+            "only a declared destruction takes the last readable home of a run");
+    Require(HasBypassedCopy(run), current.id,
             "each run has a readable home, or a bypassed one with its replacement");
   }
 }

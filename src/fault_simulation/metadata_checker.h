@@ -25,6 +25,7 @@ class MetadataChecker {
 
   SimulationContext& context_;
   Revision checked_revision_ = 0;
+  bool has_declared_destruction_ = false;  // Stays set after the disk is replaced.
   std::map<VolumeId, EpochRecord> epochs_;
   std::map<VolumeId, VolumeState> states_;
   // Outlasts a restore, which brings streams back without opening them.

@@ -54,12 +54,13 @@ MetadataSnapshot CopyVolumeRecords(const MemoryMetadataServer& server) {
   return records;
 }
 
-// True if a running server has log streams and no working disk.
-bool HasUndrainableServer(const Leader& leader) {
-  return std::ranges::any_of(leader.cluster().nodes(), [](const auto& entry) {
+// True if a damaged server runs, and has log streams and no working disk.
+bool HasUndrainableServer(const SimulationContext& context, const Leader& leader) {
+  return std::ranges::any_of(leader.cluster().nodes(), [&](const auto& entry) {
     const NodeEntry& node = entry.second;
     const auto& disks = node.observation.disks;
-    return node.is_running() && node.SumOccupancy().stream_count > 0 &&
+    return context.IsDamaged(node.id()) && node.is_running() &&
+           node.SumOccupancy().stream_count > 0 &&
            std::ranges::count(disks, DiskState::kFailed, &DiskReport::state) == std::ssize(disks);
   });
 }
@@ -70,7 +71,7 @@ Task<> EndBlockingCap(SimulationContext& context, std::vector<VolumeRecord> volu
   co_await context.clock.SleepFor(kBlockedReadTimeout);
   const auto caps = context.ListMetadata<CapRecord>();
   if (caps.empty() || caps.front().cap.max_machine_count > 2) co_return;
-  if (HasUndrainableServer(*co_await context.cluster.WaitForLeader())) {
+  if (HasUndrainableServer(context, *co_await context.cluster.WaitForLeader())) {
     co_return co_await RestoreCluster(context);
   }
   const auto can_serve = [&](const HomeRecord& home) {

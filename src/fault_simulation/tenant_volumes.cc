@@ -68,7 +68,7 @@ Task<> TenantVolumes::RecoverUnlisted(Tenant tenant) {
     // The API client reports a lack of space as kConflict.
     const Result<> adopted =
         co_await (co_await context_.cluster.WaitForLeader())->AdoptUnlistedVolume(request);
-    if (adopted) continue;
+    if (adopted) co_return context_.ReportViolation("the API refuses the adoption of {}", id);
     if (HasError(adopted, ErrorCode::kNoSpace)) co_return;
     co_return context_.ReportViolation("P1: the unlisted homes of {} were not kept: {}", id,
                                        adopted.error().message);
