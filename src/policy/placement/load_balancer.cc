@@ -67,8 +67,10 @@ void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, Cluste
     if (!source.can_start_move || source.load <= kOverloadFraction) continue;
     const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
     DiskLoad* const target = FindSpreadingTarget(model, source, busiest, cluster);
-    if (target == nullptr || !KeepsSeparation(model, busiest.other_homes(), source.id, target->id))
+    if (target == nullptr ||
+        !KeepsSeparation(model, busiest.other_homes(), source.id, target->id)) {
       continue;
+    }
     if (auto move = FindNextMove(model, space, busiest, source.id, *target)) {
       moves.push_back(*std::move(move));
       source.AddMove();

@@ -137,8 +137,9 @@ void LearnUsage(ClusterModel& model) {
   const Duration elapsed = std::exchange(prices.unsampled_time, {});
   const size_t period = GetPeriod(model);
   prices.age += elapsed;
-  if (!model.cap && prices.age > kParameters.volumes.unread_hold_time)
+  if (!model.cap && prices.age > kParameters.volumes.unread_hold_time) {
     LearnPrices(model, elapsed, period, prices);
+  }
   for (auto& [id, volume] : model.volumes) {
     if (volume.age <= kParameters.volumes.unread_hold_time + elapsed) continue;
     volume.history.usage().ObserveState(elapsed, period, IsBusy(model, volume));
