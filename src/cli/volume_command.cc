@@ -18,28 +18,33 @@ struct VolumeOptions : ClientOptions, VolumeCreationArguments {
   bool is_forced = false;
   std::string client_name;
   std::string snapshot_name;
+  std::optional<uint32_t> iops;
+  std::optional<std::string> bandwidth;
 };
 
 void PrintVolume(const ApiJson& volume) {
-  fmt::print("{}", FormatFields(volume, {{"Name", "name"},
-                                         {"NBD URI", "nbd_uri"},
-                                         {"Size", "size_bytes", FormatSizeValue},
-                                         {"Used", "used_bytes", FormatSizeValue},
-                                         {"Snapshots", "snapshot_count"},
-                                         {"Snapshot data", "snapshot_bytes", FormatSizeValue},
-                                         {"Left to clone", "uncopied_clone_bytes", FormatSizeValue},
-                                         {"Class", "class"},
-                                         {"State", "state"},
-                                         {"Manager", "manager"},
-                                         {"Homes", "homes"},
-                                         {"Loggers", "loggers"},
-                                         {"Off-loaded", "offloaded_bytes", FormatSizeValue},
-                                         {"Replicas", "replicas"},
-                                         {"Intact copies", "redundancy"},
-                                         {"Left to copy", "repair_bytes", FormatSizeValue},
-                                         {"Repair", "repair_status"},
-                                         {"Waits for", "blocked_reason"},
-                                         {"TLS clients", "allowed_clients"}}));
+  fmt::print("{}",
+             FormatFields(volume, {{"Name", "name"},
+                                   {"NBD URI", "nbd_uri"},
+                                   {"Size", "size_bytes", FormatSizeValue},
+                                   {"Used", "used_bytes", FormatSizeValue},
+                                   {"Snapshots", "snapshot_count"},
+                                   {"Snapshot data", "snapshot_bytes", FormatSizeValue},
+                                   {"Left to clone", "uncopied_clone_bytes", FormatSizeValue},
+                                   {"Class", "class"},
+                                   {"State", "state"},
+                                   {"Manager", "manager"},
+                                   {"Homes", "homes"},
+                                   {"Loggers", "loggers"},
+                                   {"Off-loaded", "offloaded_bytes", FormatSizeValue},
+                                   {"Replicas", "replicas"},
+                                   {"Intact copies", "redundancy"},
+                                   {"Left to copy", "repair_bytes", FormatSizeValue},
+                                   {"Repair", "repair_status"},
+                                   {"Waits for", "blocked_reason"},
+                                   {"IOPS limit", "iops_limit"},
+                                   {"Bandwidth limit", "bandwidth_limit_bytes", FormatSizeValue},
+                                   {"TLS clients", "allowed_clients"}}));
 }
 
 void PrintVolumeWithConnections(const ApiJson& volume) {
@@ -113,6 +118,17 @@ Result<> ResizeVolume(const VolumeOptions& options) {
 Result<> SetVolumeClass(const VolumeOptions& options) {
   return options.CallAndPrint(MakeClassChangeRequest(options.name, options.volume_class),
                               PrintVolume);
+}
+
+Result<> SetVolumeLimit(const VolumeOptions& options) {
+  if (!options.iops && !options.bandwidth) {
+    return MakeError(ErrorCode::kInvalidArgument, "--iops or --bandwidth is required");
+  }
+  std::optional<uint64_t> bandwidth;
+  if (options.bandwidth) {
+    SPINDOWN_ASSIGN_OR_RETURN(bandwidth, ParseSize(*options.bandwidth));
+  }
+  return options.CallAndPrint(MakeLimitRequest(options.name, options.iops, bandwidth), PrintVolume);
 }
 
 Result<> DeleteVolume(const VolumeOptions& options) {
@@ -195,6 +211,11 @@ void AddVolumeCommand(Command root) {
   AddClassOption(AddNamedCommand(group, "set-class", SetVolumeClass, "Change a volume's class."),
                  "CLASS")
       .Require();
+  auto limit = AddNamedCommand(group, "set-limit", SetVolumeLimit,
+                               "Limit the sum of a volume's reads and writes. 0 removes a limit.");
+  limit.command.AddOption("--iops", limit.options.iops, "Requests per second.").SetValueName("N");
+  limit.command.AddOption("--bandwidth", limit.options.bandwidth, "Bytes per second, such as 50M.")
+      .SetValueName("SIZE");
   auto deletion =
       AddNamedCommand(group, "delete", DeleteVolume,
                       "Delete a volume and its data, unless it has a client or a snapshot.");

@@ -49,6 +49,12 @@ Task<> SetVolumeClass(SimulationContext& context) {
   return SendRequest(context, MakeClassChangeRequest(DrawVolume(context).name, volume_class));
 }
 
+Task<> SetLimits(SimulationContext& context) {
+  const auto iops = DrawChoice<uint64_t>(context.random, {0, 100, 1000});
+  const auto bandwidth = DrawChoice<uint64_t>(context.random, {0, kMiB});
+  return SendRequest(context, MakeLimitRequest(DrawVolume(context).name, iops, bandwidth));
+}
+
 Task<> GrantOrRevokeAccess(SimulationContext& context) {
   const auto make_request =
       context.random.DrawBernoulli(0.5) ? MakeGrantRequest : MakeRevocationRequest;
@@ -134,6 +140,7 @@ constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.sleep_or_wake", SetVolumeSleeping, 0.5},
     {"operator.resize", ResizeVolume, 0.2},
     {"operator.set_class", SetVolumeClass, 0.1},
+    {"operator.set_limit", SetLimits, 0.1},
     {"operator.grant_or_revoke", GrantOrRevokeAccess, 0.05},
     {"operator.query", QueryCluster, 0.1},
     {"operator.create_or_delete", CreateOrDeleteVolume, 0.2},

@@ -21,6 +21,11 @@ def test_volume_lifecycle(shared_cluster):
     assert cluster.connect("share").get_size() == 128 * MIB
     assert cluster.run("volume", "resize", "share", "--size=1M", exit_code=None).returncode != 0
     assert cluster.run_json("volume", "set-class", "share", "latency")["class"] == "latency"
+    cluster.run("volume", "set-limit", "share", "--iops=500", "--bandwidth=2M")
+    limited = cluster.run_json("volume", "set-limit", "share", "--iops=0")
+    assert (limited["iops_limit"], limited["bandwidth_limit_bytes"]) == (0, 2 * MIB)
+    refused = cluster.run("volume", "set-limit", "share", "--bandwidth=1K", exit_code=None)
+    assert refused.returncode != 0 and "at least 128K" in refused.stderr
     assert "Reason:" in cluster.run("volume", "explain", "share").stdout
 
     cluster.run("volume", "delete", "share")
