@@ -55,20 +55,26 @@ std::vector<SegmentDescriptor> LogPruner::ReadSealedSegments(const SparseContent
   return std::move(newest.segments);
 }
 
-std::optional<LogPruner::StreamEnds> LogPruner::ReadStreamEnds(const SparseContents& file,
+std::optional<LogPruner::PrunedSegment> LogPruner::ReadSummary(const SparseContents& file,
                                                                const SegmentDescriptor& segment) {
   const std::string summary = file.Read(ToFileRange(segment.summary)).ToString();
   std::string_view remaining = summary;
   StreamIndexes end_indexes;
+  PrunedSegment result;
   while (const std::optional<LogFrame> frame = ParseFrame(remaining, segment.nonce)) {
     const GroupTrailer group = DecodeFromString<GroupTrailer>(frame->body).value();
     for (const RecordDescriptor& record : group.records) {
       end_indexes[{record.key.volume, record.key.stream}] = record.index + 1;
+      if (record.range.offset >= kSnapshotStoreOffset && record.range.length == kSectorSize) {
+        result.table_sectors.emplace_back(record.key.volume,
+                                          ToFileRange({record.data_sector * kSectorSize}).offset);
+      }
     }
     remaining.remove_prefix(frame->size);
   }
   if (!remaining.empty()) return std::nullopt;
-  return StreamEnds(end_indexes.begin(), end_indexes.end());
+  result.live_streams.assign(end_indexes.begin(), end_indexes.end());
+  return result;
 }
 
 void LogPruner::PruneLog(SparseContents& file, bool should_keep_summaries,
@@ -79,8 +85,8 @@ void LogPruner::PruneLog(SparseContents& file, bool should_keep_summaries,
   for (const SegmentDescriptor& segment : segments) {
     if (auto previous = previous_segments.extract(segment.nonce)) {
       pruned_segments_.insert(std::move(previous));
-    } else if (std::optional<StreamEnds> ends = ReadStreamEnds(file, segment)) {
-      pruned_segments_[segment.nonce] = {.live_streams = *std::move(ends)};
+    } else if (std::optional<PrunedSegment> summary = ReadSummary(file, segment)) {
+      pruned_segments_[segment.nonce] = *std::move(summary);
     } else {
       continue;
     }
@@ -101,9 +107,17 @@ void LogPruner::PruneSegment(SparseContents& file, ByteRange range, PrunedSegmen
 
   std::vector<bool> has_live_record(std::ranges::max(volume_ids_) + 1);
   for (const auto& [key, end_index] : segment.live_streams) has_live_record[key.volume] = true;
+  std::erase_if(segment.table_sectors,
+                [&](const auto& sector) { return !has_live_record[sector.first]; });
+  std::map<uint64_t, std::string> saved_sectors;
+  for (const auto& [volume, offset] : segment.table_sectors) {
+    const Payload data = file.Read({offset, kSectorSize});
+    if (data.segments().front().tag == 0) saved_sectors[offset] = data.ToString();
+  }
   file.RetainTags(ToFileRange(range), [&](uint64_t tag) -> bool {
     return has_live_record[volume_ids_[tag >> kTagSuffixBits]];
   });
+  for (const auto& [offset, bytes] : saved_sectors) file.Write(offset, Payload::FromBytes(bytes));
 }
 
 }  // namespace spindown

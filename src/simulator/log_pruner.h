@@ -32,12 +32,14 @@ class LogPruner {
   using StreamEnds = std::vector<std::pair<StreamKey, uint64_t>>;
   struct PrunedSegment {
     StreamEnds live_streams;
+    // The file offsets of the sectors of snapshot tables, which hold bytes instead of tags.
+    std::vector<std::pair<VolumeId, uint64_t>> table_sectors;
     uint64_t pruned_size = 0;  // From the start of the segment.
   };
 
   std::vector<SegmentDescriptor> ReadSealedSegments(const SparseContents& file) const;
   // Returns nothing if the summary is damaged or erased.
-  static std::optional<StreamEnds> ReadStreamEnds(const SparseContents& file,
+  static std::optional<PrunedSegment> ReadSummary(const SparseContents& file,
                                                   const SegmentDescriptor& segment);
   void PruneLog(SparseContents& file, bool should_keep_summaries,
                 std::map<uint64_t, PrunedSegment>& previous_segments);
