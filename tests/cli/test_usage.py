@@ -19,7 +19,7 @@ def test_version_and_help_go_to_standard_output():
     "command_line, expected_message",
     [
         ("", "a command is required; expected one of cluster, status"),
-        ("volume creat", "unknown command 'creat'; expected one of create, list"),
+        ("volume creat", "unknown command 'creat'; expected one of create, clone"),
         ("volume create v 1G", "Usage: spindown volume create NAME --size SIZE"),
         ("--dir=cluster status", "--dir must follow `spindown status`"),
         ("status --endpoint 127.0.0.1:1", "is neither http://HOST"),
