@@ -51,13 +51,14 @@ others, recurrence among them, were not.
 
 | Workload, seed | Thursday | Friday | Saturday | Sunday | Violated windows |
 | --- | --- | --- | --- | --- | --- |
-| `office-week` 301 | 540 | 491 | 356 | 321 | 2 |
+| `office-week` 301 | 540 | 491 | 356 | 323 | 2 |
 | `office-week` 302 | 538 | 497 | 307 | 303 | 0 |
 | `office-week` 303 | 541 | 492 | 316 | 301 | 0 |
+| `late-workers` 301 | 641 | 637 | 481 | 450 | 3 |
 | `late-workers` 302 | 713 | 687 | 560 | 519 | 2 |
 | `late-workers` 303 | 669 | 659 | 504 | 493 | 2 |
 
-With four such Fridays, a week would save 66.3 to 66.8% and 52 to 54%. The screen is thus about 1 and 4 points too
+With four such Fridays, a week would save 66.2 to 66.8% and 52 to 56%. The screen is thus about 1 and 4 points too
 optimistic. The energy by cause showed two losses that it lacks, and both were fixed afterwards. Disks of reserve servers
 kept spinning to save a cycle, and drew up to 130 W on the first afternoon. Second homes of sleeping volumes attracted reads
 and never stopped, and drew up to 85 W.
