@@ -274,3 +274,29 @@ Not covered: partitions other than pauses, clock jumps, TLS, and unsynced writes
 
 The first three findings were fixed. All 48 scenarios then passed at `9c71e9f` with a new seed: 188,502 requests and
 728 faults.
+
+## Replacement homes, snapshots and returning disks
+
+A model that wrote none of the product checked `f94b7c3` to `f01bd3f` with a new libnbd client and checker, which are
+kept outside the repository. Clusters of 3 to 9 nodes in three racks ran in tmpfs. Each scenario ends with a site
+power cut, an erased rack and a read of all data.
+
+| Promise | Faults |
+| --- | --- |
+| P1, P2, P4 | A home is down past the repair delay, and the other is erased before, during or after its return. Also record limits, 512 MiB of memory, returning disks, slot power-off, rack loss, emergencies, `config set` and loss of etcd. |
+| P3, as `status` reports it | Sheds of 30% and 50% |
+| A fenced write never takes effect | A paused gateway, and a killed or paused manager |
+| A cut is one instant and never changes; changed blocks, reverts and clones are exact | Kills, pauses and power cuts during the commands; repairs; restores of old backups |
+
+No read was stale, corrupt or failed. At `f01bd3f`, 24 of 24 scenarios passed. One is a control: it rolls the whole cluster
+back, and the checker must report that.
+
+**Open:** `metadata restore` without a backup resets the feature level to 1, even if snapshots exist. By the code, an
+older release can then join until the leader raises the level again, after at least 10 s.
+
+One wrong assumption: a new cluster also starts at level 1, so the first runs injected many faults before replacement
+homes were enabled. The scenarios now wait for level 3. One run failed because the check's snapshot reader did not
+reconnect after its gateway was killed.
+
+Not covered: partitions other than pauses, clock jumps, TLS, real syncs, upgrades, `backup create`, exhausted snapshot
+space and a full memory budget. A bypass is only inferred from the logged bytes.
