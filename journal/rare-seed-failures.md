@@ -62,3 +62,18 @@ had abandoned a write, so the history checker saw no order between them.
 drop waits for that rebuild, and keeps its mark meanwhile. The rebuilt home is unreadable, which cancels the drop.
 Only a drop whose commit is already in flight completes, and it has confirmed the other homes in their current boots.
 So harm needs damage to every remaining home during that commit, which no verification could prevent.
+
+## Open failures
+
+Of 555,000 seeds between 80,000,000 and 81,450,000, eleven fail at `f01bd3f`. None is analysed.
+
+| Seeds | Failed check |
+| --- | --- |
+| 81433243 | P1: a home is dropped in favour of an erased one. |
+| 80842789 | A range is declared lost. |
+| 81321941, 80418021 | No convergence: a home stays unreadable. |
+| 80125778, 80503953, 80748770, 81330478 | A run loses its last readable home without a declared destruction. |
+| 80049083, 81436333 | P3: a live node is forced off. |
+| 81342936 | The process aborts. |
+
+A checker for availability during link faults fails seed 16106066 on top of `dc9c8a6`. It is in `5c1d3ff`, which the next commit reverts.

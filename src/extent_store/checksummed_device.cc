@@ -157,6 +157,7 @@ ChecksummedDevice::UnitReads ChecksummedDevice::ListUnits(std::span<const ByteRa
   return units;
 }
 
+// NOLINTNEXTLINE(readability-function-cognitive-complexity)
 Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAccess access) {
   const uint64_t unit_size = GetUnitSize();
   ByteRanges ranges;

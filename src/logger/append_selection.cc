@@ -21,8 +21,9 @@ std::vector<bool> SelectFairAppends(std::span<const QueuedAppend> appends, uint6
   for (size_t index = 1; index < appends.size(); ++index) {
     const QueuedAppend& append = appends[index];
     const uint64_t size = volume_sizes[append.volume] += append.size;
-    if (size <= max_size)
+    if (size <= max_size) {
       order.emplace_back(size / (append.has_priority ? kPriorityWeight : 1), index);
+    }
   }
   std::ranges::sort(order);
   is_selected[0] = true;

@@ -107,8 +107,9 @@ SyntheticModel MakeNoisyTenantModel(const SyntheticOptions& options) {
       options, [noisy_index](const OfficeVolume& volume, uint32_t index, Duration time) {
         VolumeActivity activity = GetOfficeActivity(volume, time);
         if (index == noisy_index && time / 1min % 5 == 1) activity.cold_read_rate = kReadRate;
-        if (index == noisy_index && time / 1min % 5 == 4)
+        if (index == noisy_index && time / 1min % 5 == 4) {
           activity.sequential_write_rate = kWriteRate;
+        }
         return activity;
       });
   model.volumes[noisy_index].is_noisy = true;

@@ -16,7 +16,7 @@ def open_browser(url: str, directory: Path) -> Iterator[webdriver.Chrome]:
     """Yield a browser that shows url. Its profile and its downloads go to directory."""
     host = urlsplit(url).hostname or "localhost"
     options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
+    options.binary_location = shutil.which("chromium") or "chromium"
     for feature in ("gpu", "quic", "background-networking", "component-update", "sync"):
         options.add_argument(f"--disable-{feature}")
     options.add_argument("--headless")
@@ -29,6 +29,8 @@ def open_browser(url: str, directory: Path) -> Iterator[webdriver.Chrome]:
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium does not start as root without it.
     options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with webdriver.Chrome(
+        service=Service(shutil.which("chromedriver") or "chromedriver"), options=options
+    ) as driver:
         driver.get(url)
         yield driver

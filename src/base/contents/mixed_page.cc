@@ -27,8 +27,9 @@ size_t MixedPage::IntervalList<Source>::FindIndex(uint64_t offset) const {
   if (intervals.empty() || intervals.back().end <= offset) return intervals.size();
   size_t low = EstimateIndex(offset);
   size_t high = low;
-  for (size_t step = 2; low > 0 && intervals[low].end > offset; step *= 2)
+  for (size_t step = 2; low > 0 && intervals[low].end > offset; step *= 2) {
     low -= std::min(low, step);
+  }
   for (size_t step = 2; intervals[high].end <= offset; step *= 2) {
     high = std::min(high + step, intervals.size() - 1);
   }

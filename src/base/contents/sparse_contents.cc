@@ -111,8 +111,9 @@ void SparseContents::PrefetchPage(uint64_t offset) const {
 }
 
 void SparseContents::PrefetchIntervals(uint64_t offset) const {
-  if (const TagPage* const page = FindTagPage(offset / kContentsPageSize))
+  if (const TagPage* const page = FindTagPage(offset / kContentsPageSize)) {
     page->PrefetchIntervals();
+  }
 }
 
 TagPage* SparseContents::FindTagPage(uint64_t page_index) const {

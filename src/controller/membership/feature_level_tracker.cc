@@ -32,8 +32,9 @@ std::vector<std::string> FeatureLevelTracker::ListOutdatedMembers() const {
   for (const auto& [name, gateway] : gateways_.gateways()) {
     if (gateway.identity.feature_level < kSupportedFeatureLevel) names.push_back(name);
   }
-  if (environment_.GetTime() < outdated_standby_expiry_time_)
+  if (environment_.GetTime() < outdated_standby_expiry_time_) {
     names.emplace_back("standby controller");
+  }
   return names;
 }
 

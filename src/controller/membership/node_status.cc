@@ -20,8 +20,9 @@ std::string GetReason(const LeaderView& view, const NodeEntry& node) {
   }
   if (node.power_state() == NodePowerState::kDraining) {
     const std::string obstacle = FindPowerOffObstacle(view, node);
-    if (!obstacle.empty())
+    if (!obstacle.empty()) {
       return fmt::format("{}; waiting: {}", node.lifecycle.state_reason(), obstacle);
+    }
   }
   const NodePlan* const plan = view.planner.FindNodePlan(node.id());
   if (plan != nullptr && node.power_state() == NodePowerState::kOff && !node.record().is_removed &&

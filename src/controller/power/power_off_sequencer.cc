@@ -146,8 +146,9 @@ bool PowerOffSequencer::ShouldPowerOff(const NodeEntry& node) const {
   if (!node.observation.has_power_control()) return false;
   if (view_.limits.is_powering_off()) return true;
   if (!view_.limits.cap() &&
-      node.lifecycle.rejoin_time() > environment_.GetTime() - kRejoinHoldTime)
+      node.lifecycle.rejoin_time() > environment_.GetTime() - kRejoinHoldTime) {
     return false;
+  }
   return !view_.planner.ShouldBePowered(node.id());
 }
 

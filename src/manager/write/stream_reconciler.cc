@@ -111,8 +111,9 @@ std::vector<LogPair> StreamReconciler::SelectPairsToOpen() {
   }
   const bool has_healthy = std::ranges::any_of(
       append_queue_.appenders(), [&](const auto& appender) { return IsHealthy(*appender); });
-  if (has_healthy || !pairs.empty() || volume_.clock().GetTime() < next_fallback_time_)
+  if (has_healthy || !pairs.empty() || volume_.clock().GetTime() < next_fallback_time_) {
     return pairs;
+  }
   if (const std::optional<LogPair> pair = SelectFallbackPair()) {
     volume_.RecordProbe("manager.fallback_pair");
     next_fallback_time_ = volume_.clock().GetTime() + kRetryInterval;

@@ -121,8 +121,9 @@ ReclaimSchedule PlanCatchUps(const ClusterModel& model) {
   std::ranges::sort(due_nodes);
   for (const auto& [priority, id] : due_nodes) {
     if (catch_up_count++ >=
-        std::max<size_t>(1, model.nodes.size() / kParameters.reclaim.servers_per_catch_up))
+        std::max<size_t>(1, model.nodes.size() / kParameters.reclaim.servers_per_catch_up)) {
       break;
+    }
     result.demands.Raise(id, NodeDemand::kReclaim);
     for (const DiskModel& disk : model.nodes[id].disks) StartCatchUp(disk, model.time, result);
   }

@@ -91,8 +91,9 @@ std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeMo
     return Decision{kReduced, "class latency", kSettings};
   }
   if (history.is_in_use() || (model.stall_budget.IsTargetUnreachable() &&
-                              history.idle_time() < kParameters.cold_sleep.read_hold_time))
+                              history.idle_time() < kParameters.cold_sleep.read_hold_time)) {
     return Decision{kReduced, "recent reads"};
+  }
   if (model.config.policy.uses_forecast && history.schedule().GetForecast()) {
     return Decision{kReduced, "its schedule forecasts reads", kForecast};
   }
