@@ -45,6 +45,8 @@ were marked for draining. The leader also counted nodes with failed or full logs
 The checker's own condition was wrong twice before it was committed: it counted failed or full logs as writable,
 and a home with damaged sectors as a copy (2 of 20,000 seeds).
 
+The checker is not active: `73d49b0` reverted it until [its failing seed](rare-seed-failures.md#open-failures) is analysed.
+
 ## Repair under a full cap
 
 A copy needs its target powered, so it must displace a server that is being read. Holding that slot for a whole

@@ -11,7 +11,7 @@ at the commit that failed, and compare the two traces: they must first differ at
 
 ## Faults of the product
 
-All are fixed. A star marks a seed that was replayed with its fix. The others rest on unit tests and later batches.
+These causes are fixed. A star marks a seed that was replayed with its fix. The others rest on unit tests and later batches.
 
 | Commit | Seeds | Cause |
 | --- | --- | --- |
@@ -53,8 +53,8 @@ its manager has not seen the deletion. Its reads then fail, and it can be delete
 
 Powering that server off with its streams was rejected: its disk can return, and P3 would need an exception.
 
-The mutation `spare-newer-connections` first survived 3,000 seeds. The client resent in the nanosecond in which it
-had abandoned a write, so the history checker saw no order between them.
+The mutation `spare-newer-connections` survives 3,000 seeds. The client resends in the nanosecond in which it
+abandons a write, so the history checker sees no order between them. The workload must delay that resend, and does not yet.
 
 ## Leaving homes as verified copies
 
@@ -69,11 +69,23 @@ Of 555,000 seeds between 80,000,000 and 81,450,000, eleven fail at `f01bd3f`. No
 
 | Seeds | Failed check |
 | --- | --- |
-| 81433243 | P1: a home is dropped in favour of an erased one. |
-| 80842789 | A range is declared lost. |
-| 81321941, 80418021 | No convergence: a home stays unreadable. |
-| 80125778, 80503953, 80748770, 81330478 | A run loses its last readable home without a declared destruction. |
+| 81433243 | P1: a bypassed home is dropped in favour of an erased one. Possible data loss. |
+| 80842789 | A range is declared lost. Possible data loss. |
+| 81321941 | No convergence: no home is intact. Possible data loss. |
+| 80418021 | No convergence: a home stays unreadable. |
+| 80125778, 80503953, 80748770, 81330478 | A run loses its last readable home without a declared destruction. `f854fdb` tightened this check. |
 | 80049083, 81436333 | P3: a live node is forced off. |
-| 81342936 | The process aborts. |
+| 81342936 | The process aborts in `.at(0)` on an empty vector. |
+
+Replacement homes (`e2686c0`) and snapshots (`b3145e6`) are unconfirmed suspects for the first three.
+These failures at earlier commits are also open:
+
+| Commit | Seed | Failure |
+| --- | --- | --- |
+| `94021d3` | 67027462 | Both logs are reported lost after a restore with one erased machine. |
+| `fbfddc2` | 65617763 | Besides the revived volume above, both logs are reported lost. No analysis of that is recorded. |
+| Not recorded | 63200787 | No convergence. No fix is confirmed. |
+
+None of these seeds is in `regression_seeds.txt`.
 
 A checker for availability during link faults fails seed 16106066 on top of `dc9c8a6`. It is in `5c1d3ff`, which the next commit reverts.

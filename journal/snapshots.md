@@ -22,7 +22,8 @@ Only the last one was built. The others were rejected by reasoning.
 | Batches are bounded by the node's memory; a store can grow while one rack runs; a repair does not await a node's return | 1 of 20,000, whose disks of 8 MiB were really full |
 
 The parts of each row were not measured alone. Seeds with snapshots now have disks of 32 MiB. With snapshots in a quarter
-of the seeds, 12,000 passed.
+of the seeds, 12,000 passed. The mutation `cut-without-hold` survives 300 seeds. Neither the code nor the larger
+disks have been reviewed.
 
 ## Energy
 
