@@ -58,4 +58,10 @@ bool HasError(const Result<T>& result, ErrorCode code) {
   return !result && result.error().code == code;
 }
 
+// True if `result` shows that no answer arrived, as opposed to an error from the peer.
+template <typename T>
+bool IsTransportError(const Result<T>& result) {
+  return HasError(result, ErrorCode::kTimeout) || HasError(result, ErrorCode::kUnavailable);
+}
+
 }  // namespace spindown

@@ -3,7 +3,6 @@
 #include <functional>
 #include <utility>
 
-#include "connectivity/sampling_network.h"
 #include "metadata/metadata_store.h"
 
 namespace spindown {

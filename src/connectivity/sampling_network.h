@@ -8,12 +8,6 @@
 
 namespace spindown {
 
-// True if `result` shows that no answer arrived, as opposed to an error from the peer.
-template <typename T>
-bool IsTransportError(const Result<T>& result) {
-  return HasError(result, ErrorCode::kTimeout) || HasError(result, ErrorCode::kUnavailable);
-}
-
 // Forwards to another Network, and keeps one call to each peer as a sample. It sends nothing
 // itself.
 class SamplingNetwork final : public Network {

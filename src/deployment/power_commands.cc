@@ -25,8 +25,7 @@ Task<Result<ApiJson>> CallUntilDelivered(ApiSession& session, Duration timeout,
     ApiRequest request = make_request(elapsed);
     request.retry_timeout = 0s;
     Result<ApiJson> response = co_await session.Call(std::move(request));
-    if (!HasError(response, ErrorCode::kUnavailable) && !HasError(response, ErrorCode::kTimeout) &&
-        !HasError(response, ErrorCode::kNotLeader)) {
+    if (!IsTransportError(response) && !HasError(response, ErrorCode::kNotLeader)) {
       co_return response;
     }
     if (elapsed == 0s) {

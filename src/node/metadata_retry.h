@@ -17,8 +17,7 @@ auto RetryTransientErrors(Runtime& runtime, Attempt attempt) -> decltype(attempt
   bool has_logged = false;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     auto result = co_await attempt();
-    if (!HasError(result, ErrorCode::kUnavailable) && !HasError(result, ErrorCode::kTimeout) &&
-        !HasError(result, ErrorCode::kConflict)) {
+    if (!IsTransportError(result) && !HasError(result, ErrorCode::kConflict)) {
       co_return result;
     }
     if (delay == kMaxRetryDelay && !std::exchange(has_logged, true)) {

@@ -37,8 +37,7 @@ Task<Result<T>> EventExecutor::CallLeader(Operation operation) {
   while (true) {
     Leader* const leader = co_await cluster_.WaitForLeader();
     Result<T> result = co_await operation(*leader);
-    if (!HasError(result, ErrorCode::kNotLeader) && !HasError(result, ErrorCode::kUnavailable) &&
-        !HasError(result, ErrorCode::kTimeout)) {
+    if (!HasError(result, ErrorCode::kNotLeader) && !IsTransportError(result)) {
       co_return result;
     }
     co_await clock_.SleepFor(kPollInterval);

@@ -16,8 +16,7 @@ constexpr uint64_t kSampleStride = 32 * backup::kMaxReadSize;
 std::string FormatSnapshotName(uint32_t number) { return fmt::format("night{}", number); }
 
 bool IsFinal(const Result<>& result) {
-  return !HasError(result, ErrorCode::kNotLeader) && !HasError(result, ErrorCode::kUnavailable) &&
-         !HasError(result, ErrorCode::kTimeout);
+  return !HasError(result, ErrorCode::kNotLeader) && !IsTransportError(result);
 }
 
 }  // namespace

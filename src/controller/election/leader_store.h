@@ -74,7 +74,7 @@ class LeaderStore {
     const Semaphore::Permit permit = co_await requests_.Acquire();
     for (;; co_await runtime_.clock.SleepFor(kRetryDelay)) {
       auto result = co_await operation();
-      if (!HasError(result, ErrorCode::kUnavailable) && !HasError(result, ErrorCode::kTimeout)) {
+      if (!IsTransportError(result)) {
         co_return result;
       }
     }

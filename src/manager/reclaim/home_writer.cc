@@ -366,9 +366,7 @@ Task<Result<>> HomeWriter::AwaitResponse() {
     if (HasError(response, ErrorCode::kLimitExceeded) && ++refusal_count < kMaxRefusalCount) {
       co_await volume_.model_clock().SleepFor(kRefusalDelay);
     } else if (++attempt_count == kMaxAttemptCount ||
-               (!HasError(response, ErrorCode::kTimeout) &&
-                !HasError(response, ErrorCode::kUnavailable) &&
-                !HasError(response, ErrorCode::kOutOfOrder))) {
+               (!IsTransportError(response) && !HasError(response, ErrorCode::kOutOfOrder))) {
       co_return ForwardError(response);
     }
     volume_.RecordProbe("manager.home_write_retried");
