@@ -157,7 +157,6 @@ ChecksummedDevice::UnitReads ChecksummedDevice::ListUnits(std::span<const ByteRa
   return units;
 }
 
-// NOLINTNEXTLINE(readability-function-cognitive-complexity)
 Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAccess access) {
   const uint64_t unit_size = GetUnitSize();
   ByteRanges ranges;
@@ -176,8 +175,13 @@ Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAcces
     if (unit.is_read) AppendOrExtendRange(ranges, {unit.index * unit_size, unit_size});
   }
   if (ranges.empty()) co_return {};
+  co_return co_await ReadAndVerifyData(units, ranges, access.context);
+}
 
-  Result<Payload> data = co_await device_.Read(ranges, access.context);
+Task<Result<>> ChecksummedDevice::ReadAndVerifyData(std::span<UnitRead> units,
+                                                    const ByteRanges& ranges, IoContext context) {
+  const uint64_t unit_size = GetUnitSize();
+  Result<Payload> data = co_await device_.Read(ranges, context);
   if (!data) co_return ForwardError(data);
   PayloadCursor cursor(*data);
   for (UnitRead& unit : units) {
@@ -188,7 +192,7 @@ Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAcces
       continue;
     }
     const Result<UnitState> state = co_await table_.units().format2_reader().LocateDamage(
-        unit.index * unit_size, unit.data, unit.state, access.context);
+        unit.index * unit_size, unit.data, unit.state, context);
     if (!state) co_return ForwardError(state);
     unit.state = *state;
   }

@@ -66,6 +66,9 @@ class ChecksummedDevice {
   UnitReads ListUnits(std::span<const ByteRange> ranges);
   // Sets the states and the data of those `units` that have needed sectors.
   Task<Result<>> ReadUnits(std::span<UnitRead> units, DataAccess access);
+  // Reads `ranges` into the `units` that have `is_read` set. A checksum mismatch updates `state`.
+  Task<Result<>> ReadAndVerifyData(std::span<UnitRead> units, const ByteRanges& ranges,
+                                   IoContext context);
   // Reads each failed unit again, until no concurrent write explains the failure.
   Task<Result<>> ConfirmFailures(std::span<UnitRead> units, DataAccess access);
   Task<Result<>> WriteBatch(std::span<const UnitUpdate> updates, DataAccess access);
