@@ -18,8 +18,7 @@ void ConfigureMemory(const NodeOptions& options) {
   if (memory.checksum_fraction() == 1) return;
   spdlog::warn(
       "the checksums of the disks need {} MiB, more than half of node.memory_size={}, so some "
-      "reads "
-      "will take two accesses",
+      "reads will take two accesses",
       checksum_size / kMiB, FormatSize(memory.total_size()));
 }
 

@@ -46,8 +46,7 @@ Task<> ScsiDevice::ExecuteCommand(Task<Result<>> transfer, DeviceCommand& comman
 Task<Result<>> ScsiDevice::ReadRange(DeviceCommand& command) const {
   // A drive with logical blocks of 4 KiB transfers nothing smaller.
   const ByteRange range = command.range;
-  const uint64_t offset = AlignDown(range.offset, kMaxPhysicalSectorSize);
-  const ByteRange sectors{offset, AlignUp(range.end(), kMaxPhysicalSectorSize) - offset};
+  const ByteRange sectors = AlignOutward(range, kMaxPhysicalSectorSize);
   const BufferPtr buffer = AllocateAlignedBuffer(sectors.length);
   const Result<ByteRange> unreadable =
       co_await drive_.Call([buffer, sectors](const ScsiDrive& drive) {
@@ -57,7 +56,7 @@ Task<Result<>> ScsiDevice::ReadRange(DeviceCommand& command) const {
   if (unreadable->length > 0) {
     command.unreadable_range = IntersectRanges(*unreadable, range);
   } else {
-    command.data = Payload::FromBuffer(buffer, range.offset - offset, range.length);
+    command.data = Payload::FromBuffer(buffer, range.offset - sectors.offset, range.length);
   }
   co_return {};
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/posix/asio_completion.h"
+#include "runtime/posix/socket_error.h"
 #include "runtime/posix/tcp_stream.h"
 
 namespace spindown {
@@ -156,12 +157,8 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::strin
   if (!peer) co_return ForwardError(peer);
   Connector connector(loop, timeout);
   if (const error_code error = co_await connector.ConnectToHost(*peer)) {
-    // None of these errors shows that the peer's process is gone.
-    const bool is_timeout = error == boost::asio::error::timed_out ||
-                            error == boost::asio::error::host_unreachable ||
-                            error == boost::asio::error::network_unreachable;
-    co_return MakeError(is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
-                        "cannot connect to {}: {}", address, error.message());
+    co_return MakeError(ClassifySocketError(error.value()), "cannot connect to {}: {}", address,
+                        error.message());
   }
   TcpSocket socket = connector.TakeSocket();
   SetOption(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, stall_timeout / 1ms);
