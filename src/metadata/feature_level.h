@@ -9,7 +9,7 @@ namespace spindown {
 
 // Raise this in a release that adds a field or a message which an older process must not ignore,
 // and use that addition only once the cluster has the new level. Release 0.1.0 has level 1.
-inline constexpr uint32_t kSupportedFeatureLevel = 3;
+inline constexpr uint32_t kSupportedFeatureLevel = 4;
 // Needed for HomeRecord::replacement and HomeRecord::bypassed_watermark.
 inline constexpr uint32_t kReplacementFeatureLevel = 3;
 inline constexpr uint32_t kVolumeLimitsFeatureLevel = 3;
