@@ -7,11 +7,14 @@ To regenerate tests/upgrade/fixtures/, run this in tests/:
 
 import shutil
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness.cluster import KIB, MIB, Cluster
 from harness.commands import REPOSITORY_ROOT, run_program, run_spindown
 from harness.faults import cut_cluster_power, replace_sectors
+from harness.ports import lock_port
 from harness.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_ROOT / "tests/upgrade/fixtures"
@@ -91,20 +94,30 @@ def generate_fixture(name: str) -> None:
         finally:
             if cluster.list_process_ids():
                 cluster.stop()
-        # The fixture holds no private key: extract_fixture creates new credentials.
-        for subdirectory in ("credentials", "logs"):
-            shutil.rmtree(cluster.directory / subdirectory)
-        for path in cluster.directory.glob("etcd/*/member/wal/*"):
-            run_program("fallocate", "--dig-holes", path)
-        archive = FIXTURE_DIRECTORY / f"{name}.tar.xz"
-        run_program("tar", "--create", "--sparse", "--xz", "--file", archive, "-C", directory, ".")
+        archive_fixture(name, cluster.directory)
 
 
-def extract_fixture(name: str, directory: Path) -> Cluster:
+def archive_fixture(name: str, directory: Path) -> None:
+    # The fixture holds no private key: extract_fixture creates new credentials.
+    for subdirectory in ("credentials", "logs"):
+        shutil.rmtree(directory / subdirectory)
+    for path in directory.glob("etcd/*/member/wal/*"):
+        run_program("fallocate", "--dig-holes", path)
+    archive = FIXTURE_DIRECTORY / f"{name}.tar.xz"
+    run_program("tar", "--create", "--sparse", "--xz", "--file", archive, "-C", directory, ".")
+
+
+@contextmanager
+def extract_fixture(name: str, directory: Path, base_port: int) -> Iterator[Cluster]:
     archive = FIXTURE_DIRECTORY / f"{name}.tar.xz"
     run_program("tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory)
     run_spindown("credentials", "create", "--dir", directory / "credentials")
-    return Cluster(directory, BASE_PORTS[name])
+    cluster = Cluster(directory, base_port)
+    with lock_port(base_port + 1):
+        try:
+            yield cluster
+        finally:
+            cluster.destroy()
 
 
 if __name__ == "__main__":

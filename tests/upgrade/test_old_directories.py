@@ -12,18 +12,13 @@ from harness.old_release import (
     extract_fixture,
     has_live_log_records,
 )
-from harness.ports import lock_port
 from harness.waiting import wait_until
 
 
 @pytest.fixture(params=BASE_PORTS)
 def old_cluster(request, tmp_path):
-    with lock_port(BASE_PORTS[request.param] + 1):
-        cluster = extract_fixture(request.param, tmp_path)
-        try:
-            yield cluster
-        finally:
-            cluster.destroy()
+    with extract_fixture(request.param, tmp_path, BASE_PORTS[request.param]) as cluster:
+        yield cluster
 
 
 def verify_volumes(cluster, expected_contents):
