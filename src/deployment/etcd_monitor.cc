@@ -14,10 +14,13 @@ constexpr Duration kMinShrinkInterval = 10s;
 constexpr std::string_view kSpaceAlarmError =
     "etcd refuses writes: a database exceeds its quota (NOSPACE)";
 
-// `daemon etcd` names a member after its client address. One that has never started has no name.
+// `daemon etcd` names a member after its client address. One that has never started has no
+// client URL yet.
 Result<> CheckMemberNames(nlohmann::json members) {
   for (nlohmann::json& member : members) {
-    if (!member.is_object() || !member["name"].is_string()) continue;
+    if (!member.is_object() || !member["name"].is_string() || member["clientURLs"].empty()) {
+      continue;
+    }
     const std::string name = member["name"];
     if (member["clientURLs"].dump().contains(fmt::format("://{}\"", name))) continue;
     return MakeError(ErrorCode::kInvalidArgument,
