@@ -1,7 +1,8 @@
 #include "cli/metadata_command.h"
 
 #include <algorithm>
-#include <ctime>
+#include <chrono>
+#include <random>
 
 #include "base/files.h"
 #include "base/result_macros.h"
@@ -115,7 +116,9 @@ Result<RestoredMetadata> MergeSources(const RestoreOptions& options,
     if (!frame) return MakeError(frame.error().code, "{}: {}", path, frame.error().message);
     sources.push_back(*std::move(frame));
   }
-  MergeOptions merge{.expected_nodes = {expected_nodes.begin(), expected_nodes.end()}};
+  std::random_device random;
+  MergeOptions merge{.expected_nodes = {expected_nodes.begin(), expected_nodes.end()},
+                     .history_id = std::uniform_int_distribution<uint64_t>()(random)};
   SPINDOWN_ASSIGN_OR_RETURN(merge.removed_nodes, ParseNodeNames(options.removed_node_names));
   SPINDOWN_ASSIGN_OR_RETURN(merge.nodes_without_journal,
                             ParseNodeNames(options.missing_journal_names));
@@ -186,7 +189,8 @@ Result<> RestoreLocalCluster(const RestoreOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(directory.GetRestoreMarkerPath(), ""));
   for (uint32_t index = 0; index < kEtcdMemberCount; ++index) {
     const fs::path path = directory.GetEtcdDirectory(index);
-    if (exists(path)) rename(path, fmt::format("{}.old-{}", path.string(), std::time(nullptr)));
+    const auto time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    if (exists(path)) rename(path, fmt::format("{}.old-{}", path.string(), time_ms));
   }
   ClusterLauncher launcher(directory);
   SPINDOWN_RETURN_IF_ERROR(launcher.StartEtcd(/*should_bootstrap=*/true));

@@ -28,7 +28,13 @@ void Controller::RegisterHeartbeatHandler() {
 }
 
 Controller::Controller(ControllerOptions options)
-    : options_(std::move(options)),
+    : history_guard_(options.metadata, options.runtime.clock),
+      options_{options.runtime,
+               history_guard_,
+               options.bmc,
+               options.config,
+               std::move(options.api_url),
+               std::move(options.make_policy)},
       start_time_(options_.runtime.clock.GetWallTime()),
       election_(options_.runtime, options_.metadata, options_.config.controller.election_timeout,
                 options_.api_url),
@@ -43,7 +49,22 @@ Controller::Controller(ControllerOptions options)
   server_.RegisterCallback<ReportLinksRequest>([this](const auto& request, auto reply) {
     reply.Send(leader() != nullptr ? leader()->HandleLinkReport(request) : MakeStandbyError());
   });
-  tasks_.Spawn(RunTerms());
+  tasks_.Spawn(RunHistories());
+}
+
+// A controller stays available to report a rollback, so it discards its state and does not exit.
+Task<> Controller::RunHistories() {
+  for (;;) {
+    TaskScope terms;
+    terms.Spawn(RunTerms());
+    const Result<> ended = co_await history_guard_.WaitForHistoryEnd();
+    spdlog::error("discarding all cached metadata: {}", ended.error().message);
+    terms.CancelAll();
+    is_leader_ready_ = false;
+    leader_.reset();
+    election_.ResetLeader();
+    history_guard_.ResetHistory();
+  }
 }
 
 Task<> Controller::RunTerms() {

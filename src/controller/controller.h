@@ -4,6 +4,7 @@
 
 #include "controller/election/election.h"
 #include "controller/leader.h"
+#include "metadata/history_guard.h"
 #include "rpc/rpc.h"
 
 namespace spindown {
@@ -26,10 +27,12 @@ class Controller {
  private:
   template <typename Request>
   void RegisterHeartbeatHandler();
+  Task<> RunHistories();
   Task<> RunTerms();
   Task<> StartLeader();
 
-  ControllerOptions options_;
+  HistoryGuard history_guard_;
+  ControllerOptions options_;  // Its metadata store is `history_guard_`.
   WallTime start_time_;
   Election election_;
   RpcServer server_;

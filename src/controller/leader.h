@@ -60,7 +60,8 @@ class Leader {
         bmc_(options.bmc),
         store_(options.runtime, options.metadata, election),
         events_(options.runtime, store_),
-        planner_(options.runtime, options.config, options.make_policy, store_, events_, cluster_) {}
+        planner_(options.runtime, options.config, options.make_policy, store_, events_, cluster_),
+        journals_(environment_, options.metadata, cluster_, history_) {}
 
   // Loads the metadata, waits for the nodes' first reports, and starts the control loop. Fails if
   // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
@@ -194,7 +195,9 @@ class Leader {
   LinkTable links_{environment_, store_, events_, cluster_};
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   GatewayRegistry gateways_{environment_, store_};
-  FeatureLevelTracker feature_level_{environment_, store_, events_, cluster_, history_, gateways_};
+  JournalDistributor journals_;
+  FeatureLevelTracker feature_level_{environment_, store_,    events_,  cluster_,
+                                     history_,     gateways_, journals_};
   StandbyRegistry standbys_{environment_};
   EnergyLedger ledger_{environment_, store_, cluster_, planner_};
   PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_};

@@ -24,7 +24,11 @@ constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kWarningInterval = 5s;
 
-Task<HttpResponse> ServeLogEnd(HttpRequest request, EtcdLogPosition end) {
+Task<HttpResponse> ServeLogEnd(HttpRequest request, EtcdLogPosition end,
+                               std::optional<EtcdHistory> history) {
+  if (request.target == EtcdPeerClient::kHistoryTarget) {
+    co_return HttpResponse{.body = EncodeToString(history)};
+  }
   if (request.target != EtcdPeerClient::kLogEndTarget) co_return HttpResponse{.status = 503};
   co_return HttpResponse{.body = EncodeToString(end)};
 }
@@ -33,7 +37,8 @@ Task<HttpResponse> ServeLogEnd(HttpRequest request, EtcdLogPosition end) {
 Result<EtcdLogSummary> InspectDirectory(const std::filesystem::path& data_directory) {
   Result<EtcdLogSummary> log = ReadEtcdLog(data_directory);
   const Result<> verified =
-      log ? VerifyEtcdDatabase(data_directory, log->snapshot_index) : ForwardError(log);
+      log ? VerifyEtcdDatabase(data_directory, log->snapshot_index, log->history)
+          : ForwardError(log);
   if (verified) return log;
   if (!HasError(verified, ErrorCode::kCorrupt)) return ForwardError(verified);
   spdlog::error("{}", verified.error().message);
@@ -42,7 +47,8 @@ Result<EtcdLogSummary> InspectDirectory(const std::filesystem::path& data_direct
 
 class EtcdAdmission {
  public:
-  EtcdAdmission(EventLoop& loop, const EtcdMemberOptions& options, EtcdLogSummary log)
+  // Resets `log` if it belongs to another history than the other members have.
+  EtcdAdmission(EventLoop& loop, const EtcdMemberOptions& options, EtcdLogSummary& log)
       : clock_(loop.clock()), options_(options), log_(log), client_(loop, options) {}
 
   Task<Result<>> WaitUntilAdmitted() {
@@ -68,6 +74,11 @@ class EtcdAdmission {
     if (survey.running.size() > options_.member_addresses.size() / 2) {
       co_return co_await JoinQuorum(survey.running);
     }
+    std::vector<EtcdHistory> histories;
+    histories.reserve(peer_histories_.size());
+    for (const auto& [address, history] : peer_histories_) histories.push_back(history);
+    const std::optional<EtcdHistory> own_history = log_.history.GetHistory();
+    if (own_history && IsEtcdHistoryOutdated(*own_history, histories)) DiscardLog();
     if (log_.member_id == 0) {
       co_return MakeError(
           ErrorCode::kUnavailable,
@@ -88,11 +99,25 @@ class EtcdAdmission {
     co_return {};
   }
 
+  void DiscardLog() {
+    spdlog::error("{} is not from the `metadata restore` that the other members have",
+                  options_.data_directory.string());
+    log_ = {};
+  }
+
+  // Returns false if the member at `address` no longer waits for its admission.
+  Task<bool> UpdatePeerHistory(std::string address) {
+    const auto history = co_await client_.GetWaitingHistory(address);
+    if (history && *history) peer_histories_[address] = **history;
+    co_return history.has_value();
+  }
+
   Task<Survey> SurveyMembers() {
     Survey survey;
     for (const std::string& address : options_.member_addresses) {
       if (address == options_.address) continue;
-      const auto [is_running, end] = co_await client_.ProbeProcess(address);
+      auto [is_running, end] = co_await client_.ProbeProcess(address);
+      if (end && !co_await UpdatePeerHistory(address)) end.reset();
       if (is_running) {
         survey.running.push_back(address);
       } else if (end && std::tie(*end, address) > std::tie(log_.end, options_.address)) {
@@ -109,6 +134,11 @@ class EtcdAdmission {
     const std::string address = addresses[attempt_count_++ % addresses.size()];
     Result<json> read = co_await client_.CallMethod(address, "kv/range", {{"key", "AA=="}});
     if (!read) co_return ForwardError(read);
+    if (const std::optional<EtcdHistory> own_history = log_.history.GetHistory()) {
+      const auto history = co_await client_.ReadHistory(address, *own_history);
+      if (!history) co_return ForwardError(history);
+      if (*history != own_history) DiscardLog();
+    }
     Result<json> list = co_await client_.CallMethod(address, "cluster/member/list", json::object());
     if (!list) co_return ForwardError(list);
     const auto is_this_member = [&](json& member) {
@@ -183,7 +213,8 @@ class EtcdAdmission {
 
   Clock& clock_;
   const EtcdMemberOptions& options_;
-  EtcdLogSummary log_;
+  EtcdLogSummary& log_;
+  std::map<std::string, EtcdHistory> peer_histories_;  // By address, as of their last wait.
   EtcdPeerClient client_;
   json first_term_;  // In which the other members first answered a linearizable read.
   size_t attempt_count_ = 0;
@@ -197,12 +228,13 @@ Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options, bool is_damaged)
   // Holding the port also proves that no earlier process of this member still runs.
   SPINDOWN_ASSIGN_OR_RETURN(
       const auto server,
-      HttpServer::Start(
-          loop,
-          {.listen_address = GetEtcdPeerAddress(options.listen_address),
-           .tls = options.credentials.tls(),
-           .client_authentication = ClientAuthentication::kMemberCertificate},
-          [&log](HttpRequest request) { return ServeLogEnd(std::move(request), log.end); }));
+      HttpServer::Start(loop,
+                        {.listen_address = GetEtcdPeerAddress(options.listen_address),
+                         .tls = options.credentials.tls(),
+                         .client_authentication = ClientAuthentication::kMemberCertificate},
+                        [&log](HttpRequest request) {
+                          return ServeLogEnd(std::move(request), log.end, log.history.GetHistory());
+                        }));
   if (!is_damaged) {
     SPINDOWN_ASSIGN_OR_RETURN(log, InspectDirectory(options.data_directory));
   }

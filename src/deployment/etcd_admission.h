@@ -15,6 +15,8 @@ namespace spindown {
 //    those that wait. The first majority then includes the newest log of all, which has every
 //    committed entry unless two members have lost data.
 //
+// A member with another EtcdHistory than the others counts as one without data.
+//
 // Meanwhile it reports the end of its log on its peer port. It fails only if that port or a file
 // is inaccessible. With `is_damaged`, the member counts as one without intact data.
 Result<> WaitForEtcdAdmission(const EtcdMemberOptions& options, bool is_damaged);

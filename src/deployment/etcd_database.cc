@@ -157,7 +157,7 @@ void VerifyRecord(std::string_view revision_key, std::string_view record) {
 }
 
 // Returns the index of the last Raft entry that the database includes.
-uint64_t VerifyContents(std::string_view contents) {
+uint64_t VerifyContents(std::string_view contents, EtcdHistoryScanner& history) {
   if (contents.empty()) return 0;
   const BoltFile file(contents);
   std::string_view previous_key;
@@ -166,6 +166,8 @@ uint64_t VerifyContents(std::string_view contents) {
       throw std::invalid_argument("the revisions are out of order");
     }
     VerifyRecord(key, record);
+    const ProtobufFields fields = ParseProtobufFields(record);
+    history.AddValue(fields.bytes[1], fields.bytes[5]);
   });
   uint64_t applied_index = 0;
   file.VisitBucket("meta", [&](std::string_view key, std::string_view value) {
@@ -180,14 +182,15 @@ std::filesystem::path GetEtcdDatabasePath(const std::filesystem::path& data_dire
   return data_directory / "member" / "snap" / "db";
 }
 
-Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory, uint64_t snapshot_index) {
+Result<> VerifyEtcdDatabase(const std::filesystem::path& data_directory, uint64_t snapshot_index,
+                            EtcdHistoryScanner& history) {
   const std::filesystem::path path = GetEtcdDatabasePath(data_directory);
   // etcd installs a database that it received from the leader just before it stopped.
   const auto received_path = path.parent_path() / fmt::format("{:016x}.snap.db", snapshot_index);
   const Result<std::string> contents = ReadFile(path);
   if (!contents && !HasError(contents, ErrorCode::kNotFound)) return ForwardError(contents);
   try {
-    const uint64_t applied_index = contents ? VerifyContents(*contents) : 0;
+    const uint64_t applied_index = contents ? VerifyContents(*contents, history) : 0;
     if (applied_index >= snapshot_index || exists(received_path)) return {};
     return MakeError(ErrorCode::kCorrupt, "{} ends at index {}, before snapshot_index={}",
                      path.string(), applied_index, snapshot_index);

@@ -41,7 +41,8 @@ bool IsTorn(std::string_view bytes, uint64_t file_offset) {
   return false;
 }
 
-// The messages are Metadata{1: NodeID}, Entry{2: Term, 3: Index} and Snapshot{1: index, 2: term}.
+// The messages are Metadata{1: NodeID}, Entry{2: Term, 3: Index, 4: Data} and
+// Snapshot{1: index, 2: term}.
 void ApplyRecord(uint64_t type, std::string_view data, EtcdLogSummary& summary) {
   const auto fields = ParseProtobufFields(data).integers;
   if (type == kMetadataType) {
@@ -49,6 +50,7 @@ void ApplyRecord(uint64_t type, std::string_view data, EtcdLogSummary& summary) 
   } else if (type == kEntryType) {
     // An entry replaces every earlier one with the same or a higher index.
     summary.end = {.term = fields[2], .index = fields[3]};
+    summary.history.AddRaftRequest(ParseProtobufFields(data).bytes[4]);
   } else if (type == kSnapshotType) {
     summary.snapshot_index = std::max(summary.snapshot_index, fields[1]);
     if (fields[1] > summary.end.index) summary.end = {.term = fields[2], .index = fields[1]};

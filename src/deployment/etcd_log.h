@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/result.h"
+#include "deployment/etcd_history.h"
 
 namespace spindown {
 
@@ -21,6 +22,7 @@ struct EtcdLogSummary {
   uint64_t member_id = 0;
   EtcdLogPosition end;
   uint64_t snapshot_index = 0;  // etcd replays only the entries after its last snapshot.
+  EtcdHistoryScanner history;   // Has received every entry.
 };
 
 // True if `data_directory` holds the write-ahead log of a member.

@@ -1,5 +1,7 @@
 #include "deployment/etcd_peer_client.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/codec.h"
 
 namespace spindown {
@@ -17,6 +19,34 @@ Task<EtcdPeerClient::ProcessState> EtcdPeerClient::ProbeProcess(std::string addr
   if (status != 200) co_return state;
   if (const auto end = DecodeFromString<EtcdLogPosition>(response->body)) state.log_end = *end;
   co_return state;
+}
+
+Task<Result<std::optional<EtcdHistory>>> EtcdPeerClient::GetWaitingHistory(std::string address) {
+  const Result<HttpResponse> response =
+      co_await http_->Send(options_.GetPeerUrl(address), {.target = kHistoryTarget}, kProbeTimeout);
+  if (!response) co_return ForwardError(response);
+  if (response->status == 503) co_return std::nullopt;
+  if (response->status != 200) {
+    co_return MakeError(ErrorCode::kUnavailable, "member {} returned status {}", address,
+                        response->status);
+  }
+  co_return DecodeFromString<std::optional<EtcdHistory>>(response->body);
+}
+
+Task<Result<std::optional<EtcdHistory>>> EtcdPeerClient::ReadHistory(std::string address,
+                                                                     EtcdHistory own) {
+  EtcdHistoryScanner scanner;
+  for (const std::string& key : own.ListKeys()) {
+    Result<json> range =
+        co_await CallMethod(address, "kv/range", {{"key", absl::Base64Escape(key)}});
+    if (!range) co_return ForwardError(range);
+    for (const json& entry : (*range)["kvs"]) {
+      std::string value;
+      absl::Base64Unescape(entry.value("value", ""), &value);
+      scanner.AddValue(key, value);
+    }
+  }
+  co_return scanner.GetHistory();
 }
 
 Task<Result<HttpResponse>> EtcdPeerClient::SendRequest(std::string address, HttpRequest request,

@@ -19,6 +19,8 @@ class EtcdPeerClient {
   static constexpr Duration kProbeTimeout = 2s;
   // On the peer port, a waiting member returns its EtcdLogPosition, and etcd returns status 404.
   static constexpr const char* kLogEndTarget = "/spindown/log-end";
+  // Likewise for its optional EtcdHistory. Release d4f34c0 returns status 503.
+  static constexpr const char* kHistoryTarget = "/spindown/history";
 
   // Neither field is set if the member does not answer.
   struct ProcessState {
@@ -30,6 +32,10 @@ class EtcdPeerClient {
   EtcdPeerClient(EventLoop& loop, const EtcdMemberOptions& options);
 
   Task<ProcessState> ProbeProcess(std::string address);
+  // Fails unless the member waits for its admission.
+  Task<Result<std::optional<EtcdHistory>>> GetWaitingHistory(std::string address);
+  // Reads the history under the key prefix of `own` from a member with a quorum.
+  Task<Result<std::optional<EtcdHistory>>> ReadHistory(std::string address, EtcdHistory own);
   // Sends `request` to the client listener at `address`.
   Task<Result<HttpResponse>> SendRequest(std::string address, HttpRequest request,
                                          Duration timeout);

@@ -8,7 +8,7 @@ namespace spindown {
 
 // The first fields of a Protocol Buffers message, indexed by field number.
 struct ProtobufFields {
-  static constexpr size_t kFieldCount = 6;
+  static constexpr size_t kFieldCount = 7;
 
   std::array<uint64_t, kFieldCount> integers{};
   std::array<std::string_view, kFieldCount> bytes{};

@@ -17,6 +17,8 @@ struct RestoreRecord {
   static constexpr std::string_view kKeyPrefix = "restore";
 
   uint64_t generation = 0;
+  uint64_t history_id = 0;  // Random: two restores from the same sources have one `generation`.
+  bool operator==(const RestoreRecord&) const = default;
 };
 
 // Under the key MakeKey<RollbackRecord>(""). While it exists, no controller leads and no node runs.
@@ -24,14 +26,14 @@ struct RestoreRecord {
 struct RollbackRecord {
   static constexpr std::string_view kKeyPrefix = "rollback";
 
-  NodeId node = 0;
+  NodeId node = 0;       // 0 for a controller, a gateway or a new node.
   std::string evidence;  // What `node` knows and the store lacks.
 
   std::string FormatRefusal() const {
     return fmt::format(
-        "etcd was rolled back: it lacks {}, which node {} has seen, so reads could be stale; stop "
+        "etcd was rolled back: it lacks {}, which {} has seen, so reads could be stale; stop "
         "the cluster and run `spindown metadata restore`",
-        evidence, FormatNodeName(node));
+        evidence, node == 0 ? "a daemon" : "node " + FormatNodeName(node));
   }
 };
 

@@ -26,6 +26,7 @@ struct Transaction {
   struct Comparison {
     std::string key;
     Revision expected_revision = 0;
+    bool allows_higher_revision = false;
   };
   struct Put {
     std::string key;
@@ -49,10 +50,15 @@ class MetadataStore {
   virtual Task<Result<KeyValue>> Get(std::string key) = 0;
   // Like Get, but includes every commit that completed before the call. It can cost a Commit.
   virtual Task<Result<KeyValue>> GetConfirmed(std::string key) { return Get(std::move(key)); }
+  // Like Get for each of `keys`, in order. The client of a server reads them in one request.
+  virtual Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys);
   // Returns a snapshot of the keys that start with `prefix`, in key order.
   virtual Task<Result<std::vector<KeyValue>>> List(std::string prefix) = 0;
   // Returns the revision of the modified keys, or kConflict if a comparison failed.
   virtual Task<Result<Revision>> Commit(Transaction transaction) = 0;
+  // A client that has seen the store's revision decrease fails every operation until this call,
+  // which then returns true. Results after it can be older than those before it.
+  virtual bool ClearRevisionDecrease() { return false; }
 };
 
 }  // namespace spindown

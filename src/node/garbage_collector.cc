@@ -85,6 +85,10 @@ Task<Result<>> GarbageCollector::RunRound(const CollectedStorage& storage,
   if (unlisted_.revision() != known_revision) pending_volumes_.merge(unlisted_.ListVolumes());
   for (const VolumeId id : volumes) {
     const Result<VolumeRetention> volume = co_await ReadRetention(id);
+    if (HasError(volume, ErrorCode::kCorrupt) || HasError(volume, ErrorCode::kUnsupportedVersion)) {
+      spdlog::warn("keeping all data of volume {}: {}", id, volume.error().message);
+      continue;
+    }
     if (!volume) co_return ForwardError(volume);
     if (volume->is_deleted()) {
       runtime_.probes.RecordHit("node.deleted_volume_collected");

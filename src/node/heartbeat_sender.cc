@@ -21,13 +21,18 @@ Task<> HeartbeatSender::SendHeartbeats() {
   for (;;) {
     const TimePoint start_time = clock.GetTime();
     Result<HeartbeatResponse> response = std::unexpected(Error{});
+    const uint64_t called_term = leader_term_;
+    bool has_report = false;
     if (leader_) {
-      response = co_await CallPeer(options_.runtime.network, *leader_, BuildRequest(),
+      HeartbeatRequest request = BuildRequest();
+      has_report = request.report.has_value();
+      response = co_await CallPeer(options_.runtime.network, *leader_, std::move(request),
                                    std::max(options_.interval, kMinCallTimeout));
     }
     if (response) {
-      HandleResponse(*response);
-    } else {
+      // A successor can have announced itself during the call.
+      if (leader_term_ <= std::max(called_term, response->version.term)) HandleResponse(*response);
+    } else if (has_report) {
       next_report_time_ = TimePoint::min();
     }
     if ((!response || response->is_term_unconfirmed) && leader_lookup.empty()) {

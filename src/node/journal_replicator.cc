@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "metadata/cluster_record.h"
+#include "metadata/feature_level.h"
+#include "metadata/settings_record.h"
 
 namespace spindown {
 namespace {
@@ -188,6 +190,11 @@ Task<> JournalReplicator::RefreshDeletions() {
     co_await store_.RefreshDeletedVolumes();
     co_await runtime_.clock.SleepFor(kDeletionRefreshInterval);
   }
+}
+
+Task<> JournalReplicator::RefreshClusterRecords() {
+  std::ignore =
+      co_await store_.GetBatch({MakeKey<FeatureLevelRecord>(""), MakeKey<SettingsRecord>("")});
 }
 
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {

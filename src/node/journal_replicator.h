@@ -47,6 +47,8 @@ class JournalReplicator {
   Task<> ReplicateNodeRecord();
   // True until that has happened, unless the node has taken part in a volume in an earlier boot.
   bool is_unknown_to_peers() const { return is_unknown_to_peers_; }
+  // Journals the records that the leader has sent to only a few nodes, which can be removed later.
+  Task<> RefreshClusterRecords();
 
  private:
   Task<Result<EmptyResponse>> HandleRequest(ReplicateJournalRequest request);

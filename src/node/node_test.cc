@@ -432,5 +432,48 @@ TEST_F(NodeTest, RequestForAnotherNodeWithTheSameBootIdIsRefused) {
   EXPECT_TRUE(HasError(CallNode(ConfirmEpochRequest{}), ErrorCode::kWrongBoot));
 }
 
+TEST_F(NodeTest, UndecodableVolumeDoesNotStopTheCollectionOfOthers) {
+  constexpr VolumeId kUndecodableVolume = kVolume - 1;
+  static_assert(kUndecodableVolume > 0);
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeRecord>(kUndecodableVolume), "?"}}}));
+  StartNode();
+  AppendTwoRecords(1);
+  Network& network = client_.network();
+  ASSERT_TRUE(world_.RunToCompletion(CallPeer(network, network.ResolvePeer("node:1"),
+                                              CollectGarbageRequest{kUndecodableVolume}, 1s)));
+  PutRecord("", DeletedVolumesRecord{{{{kVolume, kVolume}}}});
+  RunGarbageCollection();
+  EXPECT_TRUE(HasError(CallNode(ConfirmEpochRequest{}), ErrorCode::kFenced));
+}
+
+TEST_F(NodeTest, DirectiveThatArrivesAfterTheAnnouncementOfASuccessorIsIgnored) {
+  VirtualProcess deposed(world_, "controller:2");
+  RpcServer server(deposed.network());
+  std::optional<Reply<HeartbeatResponse>> delayed_reply;
+  server.RegisterCallback<HeartbeatRequest>(
+      [&](const auto& /*request*/, auto reply) { delayed_reply.emplace(std::move(reply)); });
+  StartNode();
+  Network& network = client_.network();
+  for (const uint64_t term : {2, 3}) {
+    const RequestHeartbeatRequest request{term, fmt::format("controller:{}", term)};
+    ASSERT_TRUE(
+        world_.RunToCompletion(CallPeer(network, network.ResolvePeer("node:1"), request, 1s)));
+    ASSERT_TRUE(world_.RunUntil([&] { return delayed_reply.has_value(); }, 1s));
+  }
+  delayed_reply->Send(
+      HeartbeatResponse{.version = {.term = 2}, .directive = NodeDirective{.disks = {{1s}, {1s}}}});
+  world_.RunFor(10s);
+  EXPECT_EQ(node_->disks->GetDisk(0).GetState(), DiskState::kIdle);
+}
+
+TEST_F(NodeTest, TimeoutOfAHeartbeatWithoutAReportAddsNoReport) {
+  StartNode();
+  controller_.reset();
+  world_.RunFor(1s);
+  controller_.emplace(world_, "controller:1", 1);
+  ASSERT_TRUE(world_.RunUntil([&] { return !controller_->heartbeats.empty(); }, 2s));
+  EXPECT_FALSE(controller_->heartbeats[0].report);
+}
+
 }  // namespace
 }  // namespace spindown

@@ -23,6 +23,8 @@ class Election {
   Task<> Campaign();
   // Renews the term until another controller takes over. An outage of the store does not end it.
   Task<> HoldTerm();
+  // Call it after the cancellation of either task.
+  void ResetLeader() { leader_ = {}; }
 
   // The latest known leader. Its term is 0 if there is none.
   const Stored<LeaderRecord>& leader() const { return leader_; }

@@ -45,6 +45,8 @@ Task<> FeatureLevelTracker::RaiseLevel() {
     if (!history_.is_confirmed() || !ListOutdatedMembers().empty()) continue;
     if (co_await store_.SaveSingleton(record)) break;
   }
+  // A restore must not lower the level once a feature of it is in use.
+  std::ignore = co_await journals_.DistributeKeys({MakeKey<FeatureLevelRecord>("")});
   level_ = record->level;
   events_.RecordEvent("feature_level_raised", kClusterSubject,
                       fmt::format("every member supports feature level {}", level_));

@@ -7,6 +7,7 @@
 #include "controller/election/leader_store.h"
 #include "controller/membership/gateway_registry.h"
 #include "controller/membership/history_gate.h"
+#include "controller/membership/journal_distributor.h"
 #include "controller/state/cluster_state.h"
 #include "controller/state/leader_environment.h"
 #include "controller/telemetry/event_log.h"
@@ -20,13 +21,14 @@ class FeatureLevelTracker {
  public:
   FeatureLevelTracker(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
                       const ClusterState& cluster, const HistoryGate& history,
-                      const GatewayRegistry& gateways)
+                      const GatewayRegistry& gateways, JournalDistributor& journals)
       : environment_(environment),
         store_(store),
         events_(events),
         cluster_(cluster),
         history_(history),
-        gateways_(gateways) {}
+        gateways_(gateways),
+        journals_(journals) {}
 
   // Fails with kUnsupportedVersion if this release does not support the cluster's level.
   Task<Result<>> Load();
@@ -45,6 +47,7 @@ class FeatureLevelTracker {
   const ClusterState& cluster_;
   const HistoryGate& history_;
   const GatewayRegistry& gateways_;
+  JournalDistributor& journals_;
   uint32_t level_ = FeatureLevelRecord().level;
   TimePoint outdated_standby_expiry_time_;
   TaskScope tasks_;

@@ -36,6 +36,7 @@ class HistoryGate {
 
   // Until then no volume changes or gets a manager, and nothing is collected.
   bool is_confirmed() const { return is_confirmed_; }
+  uint64_t restore_generation() const { return restore_generation_; }
 
  private:
   Result<> ReportRollback(const RollbackRecord& rollback);

@@ -162,5 +162,34 @@ TEST_F(EtcdIsolationTest, OtherPrefixesAndClientCertificatesSeeNoKeys) {
   EXPECT_FALSE(backend.RunTask(client->Get("key")));
 }
 
+TYPED_TEST(MetadataConformanceTest, BatchReadKeepsTheOrderOfPresentMissingAndRepeatedKeys) {
+  const Revision revision = this->CommitTransaction({.puts = {{"a", "1"}, {"b", "2"}}}).value();
+  EXPECT_THAT(this->backend.RunTask(this->backend.store->GetBatch({"b", "c", "a", "b"})).value(),
+              ElementsAre(FieldsAre("b", "2", revision), FieldsAre("c", "", 0),
+                          FieldsAre("a", "1", revision), FieldsAre("b", "2", revision)));
+}
+
+TYPED_TEST(MetadataConformanceTest, ComparisonCanAllowAHigherRevision) {
+  const Revision revision = this->CommitTransaction({.puts = {{"key", ""}}}).value();
+  const auto has_at_least = [&](const char* key, Revision min_revision) {
+    return this->CommitTransaction({.comparisons = {{key, min_revision, true}}}).has_value();
+  };
+  EXPECT_TRUE(has_at_least("key", revision - 1));
+  EXPECT_TRUE(has_at_least("key", revision));
+  EXPECT_FALSE(has_at_least("key", revision + 1));
+  EXPECT_TRUE(has_at_least("missing", 0));
+  EXPECT_FALSE(has_at_least("missing", 1));
+}
+
+using EtcdLimitTest = MetadataConformanceTest<EtcdBackend>;
+
+// etcd refuses the first size, and its gRPC server the second.
+TEST_F(EtcdLimitTest, OversizedTransactionFailsPermanently) {
+  for (const uint64_t size : {1700 * kKiB, 4 * kMiB}) {
+    EXPECT_TRUE(HasError(CommitTransaction({.puts = {{"key", std::string(size, 'x')}}}),
+                         ErrorCode::kLimitExceeded));
+  }
+}
+
 }  // namespace
 }  // namespace spindown

@@ -21,10 +21,6 @@ std::string FormatChecksum(std::string_view key, std::string_view value) {
   return fmt::format("{}{:08x}", kChecksumMarker, ComputeCrc32c(value, ComputeCrc32c(key)));
 }
 
-std::string_view RemoveChecksum(std::string_view stored) {
-  return stored.substr(0, stored.size() - std::min(stored.size(), kChecksumSize));
-}
-
 // The four functions below throw std::exception on malformed input.
 
 std::string DecodeBytes(const json& object, const char* name) {
@@ -47,7 +43,7 @@ KeyValue DecodeEntry(const json& object) {
   KeyValue entry{.key = DecodeBytes(object, "key"),
                  .revision = DecodeRevision(object, "mod_revision")};
   const std::string stored = DecodeBytes(object, "value");
-  entry.value = RemoveChecksum(stored);
+  entry.value = RemoveEtcdChecksum(stored);
   if (!stored.ends_with(FormatChecksum(entry.key, entry.value))) {
     throw std::invalid_argument(
         fmt::format("checksum mismatch for key {}", absl::CEscape(entry.key)));
@@ -61,8 +57,12 @@ std::unexpected<Error> MakeDecodeError(const std::exception& cause) {
 
 }  // namespace
 
+std::string_view RemoveEtcdChecksum(std::string_view stored) {
+  return stored.substr(0, stored.size() - std::min(stored.size(), kChecksumSize));
+}
+
 bool HasWrongEtcdChecksum(std::string_view key, std::string_view stored) {
-  const std::string_view value = RemoveChecksum(stored);
+  const std::string_view value = RemoveEtcdChecksum(stored);
   const std::string_view checksum = stored.substr(value.size());
   return checksum.starts_with(kChecksumMarker) && checksum != FormatChecksum(key, value);
 }
@@ -82,13 +82,23 @@ std::string EncodeEtcdRange(const EtcdRangeRequest& request) {
       .dump();
 }
 
+std::string EncodeEtcdBatchRead(const std::vector<std::string>& keys,
+                                const std::string& key_prefix) {
+  json operations = json::array();
+  for (const std::string& key : keys) {
+    operations.emplace_back()["request_range"]["key"] = Base64Escape(key_prefix + key);
+  }
+  return json{{"success", std::move(operations)}}.dump();
+}
+
 std::string EncodeEtcdTransaction(const Transaction& transaction, const std::string& key_prefix) {
   json comparisons = json::array();
-  for (const auto& [key, expected_revision] : transaction.comparisons) {
+  for (const auto& [key, expected_revision, allows_higher_revision] : transaction.comparisons) {
+    const Revision operand = allows_higher_revision ? expected_revision - 1 : expected_revision;
     comparisons.push_back({{"key", Base64Escape(key_prefix + key)},
                            {"target", "MOD"},
-                           {"result", "EQUAL"},
-                           {"mod_revision", std::to_string(expected_revision)}});
+                           {"result", allows_higher_revision ? "GREATER" : "EQUAL"},
+                           {"mod_revision", std::to_string(operand)}});
   }
   json operations = json::array();
   for (const auto& [key, value] : transaction.puts) {
@@ -109,6 +119,11 @@ Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body) try {
                           .raft_term = std::stoull(response["header"].value("raft_term", "0")),
                           .has_more = response.value("more", false)};
   for (const json& entry : response["kvs"]) range.entries.push_back(DecodeEntry(entry));
+  for (json& part : response["responses"]) {
+    for (const json& entry : part["response_range"]["kvs"]) {
+      range.entries.push_back(DecodeEntry(entry));
+    }
+  }
   return range;
 } catch (const std::exception& cause) {
   return MakeDecodeError(cause);

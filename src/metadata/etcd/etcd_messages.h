@@ -26,6 +26,7 @@ struct EtcdRangeResponse {
   bool has_more = false;
 };
 
+std::string_view RemoveEtcdChecksum(std::string_view stored);
 // False for a `stored` value without a checksum, which another program may have written.
 bool HasWrongEtcdChecksum(std::string_view key, std::string_view stored);
 
@@ -33,10 +34,13 @@ bool HasWrongEtcdChecksum(std::string_view key, std::string_view stored);
 std::string GetPrefixRangeEnd(std::string prefix);
 
 std::string EncodeEtcdRange(const EtcdRangeRequest& request);
+// A transaction that only reads `keys`. etcd serves it like a range request, without a log entry.
+std::string EncodeEtcdBatchRead(const std::vector<std::string>& keys,
+                                const std::string& key_prefix);
 std::string EncodeEtcdTransaction(const Transaction& transaction, const std::string& key_prefix);
 
 // Both fail with kUnavailable if `body` is malformed or a value is corrupt. The second fails with
-// kConflict if a comparison failed.
+// kConflict if a comparison failed. The first also decodes the response to a batch read.
 Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body);
 Result<Revision> DecodeEtcdTransaction(std::string_view body);
 

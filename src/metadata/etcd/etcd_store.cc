@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/result_macros.h"
 #include "http/http_client.h"
 #include "metadata/etcd/etcd_messages.h"
@@ -28,7 +31,18 @@ constexpr int kPageTimeoutFactor = 6;
 // Each needs its own connection, whose TLS handshake costs etcd far more than a request.
 constexpr uint64_t kMaxConcurrentOperations = 8;
 constexpr size_t kMaxQuotedBodySize = 200;
+constexpr const char* kRangePath = "/v3/kv/range";
+constexpr const char* kTransactionPath = "/v3/kv/txn";
 constexpr const char* kNeverWrittenKey = "never-written";
+
+// The statuses 400 and 429 also report transient errors, such as a compacted revision or a quota.
+bool IsPermanentRefusal(const HttpResponse& response) {
+  constexpr std::array kMessages = {"etcdserver: request is too large", "message larger than max",
+                                    "etcdserver: too many operations"};
+  return response.status == 413 || std::ranges::any_of(kMessages, [&](const char* message) {
+           return response.body.contains(message);
+         });
+}
 
 class EtcdStore final : public MetadataStore {
  public:
@@ -57,6 +71,23 @@ class EtcdStore final : public MetadataStore {
     if (confirmed) co_return entry;
     co_return MakeError(ErrorCode::kUnavailable, "cannot confirm revision {} of key {}: {}",
                         entry->revision, key, confirmed.error().message);
+  }
+
+  Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override {
+    const Result<Semaphore::Permit> permit = co_await AcquireSlot();
+    if (!permit) co_return ForwardError(permit);
+    Result<EtcdRangeResponse> range =
+        co_await SendHedgedRead(kTransactionPath, EncodeEtcdBatchRead(keys, options_.key_prefix),
+                                GetHedgeDelay(), kOperationTimeout);
+    if (!range) co_return ForwardError(range);
+    std::vector<KeyValue> entries;
+    for (std::string& key : keys) {
+      const auto found =
+          std::ranges::find(range->entries, options_.key_prefix + key, &KeyValue::key);
+      entries.push_back(found == range->entries.end() ? KeyValue() : *found);
+      entries.back().key = std::move(key);
+    }
+    co_return entries;
   }
 
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
@@ -93,9 +124,17 @@ class EtcdStore final : public MetadataStore {
     co_return co_await outcome.GetFuture();
   }
 
+  bool ClearRevisionDecrease() override {
+    if (!std::exchange(rollback_error_, std::nullopt)) return false;
+    highest_revision_ = 0;
+    raft_term_ = 0;
+    return true;
+  }
+
  private:
   // The attempts of one read.
   struct HedgedRead {
+    std::string path;
     std::string request_body;
     TimePoint deadline;
     Revision min_revision = 0;
@@ -119,12 +158,13 @@ class EtcdStore final : public MetadataStore {
     const Result<Semaphore::Permit> permit = co_await AcquireSlot();
     if (!permit) co_return ForwardError(permit);
     const int factor = request.range_end.empty() ? 1 : kPageTimeoutFactor;
-    co_return co_await SendHedgedRead(std::move(request), factor * GetHedgeDelay(),
-                                      factor * kOperationTimeout);
+    co_return co_await SendHedgedRead(kRangePath, EncodeEtcdRange(request),
+                                      factor * GetHedgeDelay(), factor * kOperationTimeout);
   }
 
   Task<Result<EtcdRangeResponse>> ProbeEndpoints(Duration hedge_delay) {
-    return SendHedgedRead({.key = options_.key_prefix}, hedge_delay, kOperationTimeout);
+    return SendHedgedRead(kRangePath, EncodeEtcdRange({.key = options_.key_prefix}), hedge_delay,
+                          kOperationTimeout);
   }
 
   Duration GetHedgeDelay() const {
@@ -134,7 +174,7 @@ class EtcdStore final : public MetadataStore {
   Task<> PostTransaction(Transaction transaction, TimePoint deadline,
                          Promise<Result<Revision>> outcome) {
     const Result<std::string> body =
-        co_await PostRequest(endpoint_index_, "/v3/kv/txn",
+        co_await PostRequest(endpoint_index_, kTransactionPath,
                              EncodeEtcdTransaction(transaction, options_.key_prefix), deadline);
     Result<Revision> revision = body ? DecodeEtcdTransaction(*body) : ForwardError(body);
     highest_revision_ = std::max(highest_revision_, revision.value_or(0));
@@ -154,11 +194,12 @@ class EtcdStore final : public MetadataStore {
   }
 
   // Starts an attempt at the next endpoint after each failure and after each `hedge_delay`.
-  Task<Result<EtcdRangeResponse>> SendHedgedRead(EtcdRangeRequest request, Duration hedge_delay,
-                                                 Duration timeout) {
+  Task<Result<EtcdRangeResponse>> SendHedgedRead(std::string path, std::string body,
+                                                 Duration hedge_delay, Duration timeout) {
     const size_t endpoint_count = options_.endpoints.size();
     const size_t first_index = endpoint_index_;
-    HedgedRead read{.request_body = EncodeEtcdRange(request),
+    HedgedRead read{.path = std::move(path),
+                    .request_body = std::move(body),
                     .deadline = clock_.GetTime() + timeout,
                     .min_revision = highest_revision_};
     TaskScope attempts;
@@ -178,7 +219,7 @@ class EtcdStore final : public MetadataStore {
   Task<> PostReadAttempt(size_t index, HedgedRead& read) {
     const TimePoint start_time = clock_.GetTime();
     const Result<std::string> body =
-        co_await PostRequest(index, "/v3/kv/range", read.request_body, read.deadline);
+        co_await PostRequest(index, read.path, read.request_body, read.deadline);
     Result<EtcdRangeResponse> range = body ? AcceptResponse(*body, read) : ForwardError(body);
     if (body && !range) spdlog::error("{}: {}", options_.endpoints[index], range.error().message);
     if (range) {
@@ -224,6 +265,10 @@ class EtcdStore final : public MetadataStore {
       endpoint_index_ = index;
       endpoint_expiry_ = clock_.GetTime() + kMaxResponseAge;
       co_return std::move(response->body);
+    }
+    if (response && IsPermanentRefusal(*response)) {
+      co_return MakeError(ErrorCode::kLimitExceeded, "the request exceeds a limit of etcd: {}",
+                          response->body.substr(0, kMaxQuotedBodySize));
     }
     if (index == endpoint_index_) {
       endpoint_index_ = (index + 1) % options_.endpoints.size();

@@ -1,6 +1,7 @@
 #include "metadata/journal/journaled_store.h"
 
 #include "metadata/journal/boot_intent.h"
+#include "metadata/journal/rollback_check.h"
 #include "metadata/retention_records.h"
 #include "metadata/schema.h"
 
@@ -9,6 +10,10 @@ namespace {
 
 // Bounds the values of deleted volumes that a compaction keeps.
 constexpr uint64_t kDeletionRefreshSize = 256 * kKiB;
+
+std::unexpected<Error> MakeRollbackError() {
+  return MakeError(ErrorCode::kUnavailable, "etcd lacks a revision that the metadata journal has");
+}
 
 }  // namespace
 
@@ -35,6 +40,7 @@ Task<Result<>> JournaledStore::Run() {
 }
 
 Task<Result<>> JournaledStore::LoadGeneration() {
+  if (rollback_evidence_.is_set()) co_return MakeRollbackError();
   if (generation_) co_return Result<>();
   const Result<uint64_t> generation = co_await GetRestoreGeneration(store_);
   if (!generation) co_return ForwardError(generation);
@@ -83,18 +89,35 @@ Task<> JournaledStore::JournalBootIntent(const Transaction& transaction) {
   return WaitUntilJournaled(std::move(changes));
 }
 
-Task<Result<KeyValue>> JournaledStore::Get(std::string key) {
+Revision JournaledStore::GetJournaledRevision(const std::string& key) const {
+  return std::max(snapshot().GetRevision(key, *generation_),
+                  pending_changes_.GetRevision(key, *generation_));
+}
+
+Task<Result<KeyValue>> JournaledStore::ReadEntry(std::string key, bool is_confirmed) {
   if (const Result<> loaded = co_await LoadGeneration(); !loaded) co_return ForwardError(loaded);
-  Result<KeyValue> entry = co_await store_.Get(std::move(key));
-  if (entry && entry->revision != 0) co_await JournalEntry(*entry);
+  // Other nodes can add a newer value during the read.
+  const Revision journaled_revision = GetJournaledRevision(key);
+  Task<Result<KeyValue>> read = is_confirmed ? store_.GetConfirmed(key) : store_.Get(key);
+  Result<KeyValue> entry = co_await read;
+  if (!entry) co_return entry;
+  if (entry->revision < journaled_revision) {
+    const auto evidence = co_await FindLostRevision(store_, *entry, journaled_revision);
+    if (!evidence) co_return ForwardError(evidence);
+    if (!evidence->empty() && !is_confirmed) co_return co_await GetConfirmed(std::move(key));
+    if (!evidence->empty()) rollback_evidence_.SetValue(*evidence);
+  }
+  if (rollback_evidence_.is_set()) co_return MakeRollbackError();
+  if (entry->revision != 0) co_await JournalEntry(*entry);
   co_return entry;
 }
 
+Task<Result<KeyValue>> JournaledStore::Get(std::string key) {
+  return ReadEntry(std::move(key), /*is_confirmed=*/false);
+}
+
 Task<Result<KeyValue>> JournaledStore::GetConfirmed(std::string key) {
-  if (const Result<> loaded = co_await LoadGeneration(); !loaded) co_return ForwardError(loaded);
-  Result<KeyValue> entry = co_await store_.GetConfirmed(std::move(key));
-  if (entry && entry->revision != 0) co_await JournalEntry(*entry);
-  co_return entry;
+  return ReadEntry(std::move(key), /*is_confirmed=*/true);
 }
 
 Task<Result<std::vector<KeyValue>>> JournaledStore::List(std::string prefix) {

@@ -26,6 +26,10 @@ class JournaledStore final : public MetadataStore {
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
+  // Completes, with RollbackRecord::evidence, once a read has returned an older value than the
+  // journal has. That read and every later Get and Commit fail with kUnavailable.
+  Future<std::string> GetRollbackEvidence() const { return rollback_evidence_.GetFuture(); }
+
   const MetadataSnapshot& snapshot() const { return journal_.snapshot(); }
   // Requires a successful Get or Commit.
   uint64_t generation() const { return generation_.value(); }
@@ -47,14 +51,17 @@ class JournaledStore final : public MetadataStore {
 
  private:
   Task<Result<>> LoadGeneration();
+  Revision GetJournaledRevision(const std::string& key) const;
+  Task<Result<KeyValue>> ReadEntry(std::string key, bool is_confirmed);
   Task<> JournalEntry(const KeyValue& entry);
   Task<> JournalBootIntent(const Transaction& transaction);
 
   MetadataStore& store_;
   MetadataJournal journal_;
-  std::optional<uint64_t> generation_;  // Constant, because a restore requires stopped nodes.
+  std::optional<uint64_t> generation_;  // Constant; see HistoryGuard.
   MetadataSnapshot pending_changes_;    // At most one value for each key.
   Promise<bool> pending_append_;
+  Promise<std::string> rollback_evidence_;
   WaitQueue changes_added_;
   std::function<void(const MetadataSnapshot&)> commit_observer_;
   std::function<void(const MetadataSnapshot&)> read_observer_;

@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint64_t kFileSize = 256 * kMiB;  // Sparse.
 constexpr uint64_t kMinCompactionThreshold = kMiB;
-// The first aligned range of this size that holds only zeros ends a file.
 constexpr uint64_t kReadSize = 256 * kKiB;
 
 // True if the frame that ends at `used_size` is that of a compaction, and covers `snapshot`.
@@ -61,12 +60,14 @@ Task<Result<MetadataJournal>> MetadataJournal::Open(Storage& storage) {
 
 Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
   std::string contents;
-  while (contents.size() < kFileSize) {
-    const ByteRange range = {contents.size(), kReadSize};
+  for (ByteRange range = {0, kReadSize};
+       range.offset < kFileSize && journal_file.file->MayHaveDataFrom(range.offset);
+       range.offset += kReadSize) {
     const Result<Payload> data = co_await journal_file.file->Read({&range, 1});
     if (!data) co_return ForwardError(data);
     const std::string bytes = data->ToString();
-    if (bytes.find_first_not_of('\0') == std::string::npos) break;
+    if (bytes.find_first_not_of('\0') == std::string::npos) continue;
+    contents.resize(range.offset);
     contents += bytes;
   }
   journal_file.nonzero_size = contents.find_last_not_of('\0') + 1;

@@ -207,5 +207,31 @@ TEST_F(MetadataJournalTest, CommitThatCannotBeJournaledNeverReturns) {
   EXPECT_FALSE(has_returned);
 }
 
+TEST_F(MetadataJournalTest, FramesAfterALargeZeroedRangeAreReadAndExposeTheDamage) {
+  MetadataJournal journal = OpenJournal();
+  for (Revision revision = 1; revision <= 200; ++revision) {
+    AppendValue(journal, "key", {.revision = revision, .value = "v"});
+  }
+  storage.GetContents("metadata0.journal").Write(256 * kKiB, Payload::FromZeros(512 * kKiB));
+  journal = OpenJournal();
+  EXPECT_TRUE(journal.is_damaged());
+  EXPECT_EQ(journal.snapshot().values().at("key").revision, 200);
+}
+
+TEST_F(MetadataJournalTest, ValueOlderThanTheJournaledOneEndsTheUseOfTheStore) {
+  ASSERT_TRUE(server.Commit({.puts = {{"key", "old"}}}));
+  const MemoryMetadataServer::Contents old_contents = server.CopyContents();
+  JournaledStore store(metadata, OpenJournal());
+  Result<> outcome;
+  TaskScope tasks;
+  tasks.Spawn(RunStore(store, outcome));
+  ASSERT_TRUE(world.RunToCompletion(store.Commit({.puts = {{"key", "new"}}})));
+
+  server.ReplaceContents(old_contents);
+  EXPECT_FALSE(world.RunToCompletion(store.Get("key")));
+  EXPECT_TRUE(store.GetRollbackEvidence().is_ready());
+  EXPECT_FALSE(world.RunToCompletion(store.Commit({.puts = {{"other", ""}}})));
+}
+
 }  // namespace
 }  // namespace spindown

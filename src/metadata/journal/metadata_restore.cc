@@ -10,6 +10,7 @@
 #include "metadata/journal/known_nodes.h"
 #include "metadata/journal/restored_nodes.h"
 #include "metadata/journal/restored_volumes.h"
+#include "metadata/journal/rollback_check.h"
 
 namespace spindown {
 namespace {
@@ -41,6 +42,18 @@ MergeOptions AddKnownNodes(MergeOptions options, std::span<const SnapshotFrame> 
   return options;
 }
 
+// True if `backup` is of a store that was restored from an outdated copy of one of the journals.
+bool IsOutdatedRestore(const SnapshotFrame& backup, std::span<const SnapshotFrame> sources) {
+  if (backup.source_node != 0) return false;
+  const uint64_t generation = backup.snapshot.GetMaxGeneration();
+  return std::ranges::any_of(sources, [&](const SnapshotFrame& journal) {
+    const auto node = backup.snapshot.FindRecord<NodeRecord>(journal.source_node);
+    return node && backup.snapshot.GetRevision(MakeKey<NodeRecord>(node->id), generation) != 0 &&
+           HasLaterBoot(journal.snapshot, *node) &&
+           journal.snapshot.GetMaxGeneration() < generation;
+  });
+}
+
 // These keys describe processes and the history of the lost store.
 bool IsTransientKey(const std::string& key, const SnapshotValue& /*value*/) {
   return key == MakeKey<CheckpointRecord>("") || key == MakeKey<RollbackRecord>("") ||
@@ -67,8 +80,16 @@ Result<RestoredMetadata> MergeForRestore(std::span<const SnapshotFrame> sources,
   SPINDOWN_RETURN_IF_ERROR(CheckSameCluster(sources));
   RestoredMetadata restored;
   MetadataSnapshot& merged = restored.snapshot;
-  for (const SnapshotFrame& source : sources) merged.Merge(source.snapshot);
-  merged.ReplaceRecord("", RestoreRecord{merged.GetMaxGeneration() + 1});
+  uint64_t generation = 0;
+  for (const SnapshotFrame& source : sources) {
+    generation = std::max(generation, source.snapshot.GetMaxGeneration());
+    // Despite their higher generation, such values must supersede no other value.
+    const bool is_outdated = IsOutdatedRestore(source, sources);
+    for (const auto& [key, value] : source.snapshot.values()) {
+      merged.Merge(key, is_outdated ? SnapshotValue{.revision = 1, .value = value.value} : value);
+    }
+  }
+  merged.ReplaceRecord("", RestoreRecord{generation + 1, options.history_id});
   SPINDOWN_ASSIGN_OR_RETURN(const auto exempted_nodes,
                             ReconcileNodes(merged, sources, AddKnownNodes(options, sources)));
   SPINDOWN_RETURN_IF_ERROR(ReconcileVolumes(restored, exempted_nodes));

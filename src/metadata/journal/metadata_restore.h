@@ -18,6 +18,7 @@ struct MergeOptions {
   // The operator accepts that the journals of these nodes are missing.
   std::set<NodeId> removed_nodes;
   std::set<NodeId> nodes_without_journal;  // They stay in the cluster with their data.
+  uint64_t history_id = 0;                 // Of the RestoreRecord.
 };
 
 struct RestoredMetadata {

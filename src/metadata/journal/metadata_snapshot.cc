@@ -67,6 +67,12 @@ uint64_t MetadataSnapshot::GetMaxGeneration() const {
   return generation;
 }
 
+Revision MetadataSnapshot::GetRevision(const std::string& key, uint64_t generation) const {
+  const auto found = values_.find(key);
+  const bool is_current = found != values_.end() && found->second.generation == generation;
+  return is_current ? found->second.revision : 0;
+}
+
 bool MetadataSnapshot::Covers(const std::string& key, const SnapshotValue& value) const {
   const auto known = values_.find(key);
   return known != values_.end() && GetPrecedence(known->second) >= GetPrecedence(value);

@@ -32,14 +32,15 @@ std::set<std::string> SelectNewestKeys(const MetadataSnapshot& journal, NodeId n
 Task<Evidence> CheckKey(MetadataStore& store, std::string key, Revision journaled_revision) {
   const Result<KeyValue> entry = co_await store.Get(key);
   if (!entry) co_return ForwardError(entry);
-  if (entry->revision >= journaled_revision) co_return "";
-  if (const VolumeId volume = ParseVolumeKey(key); volume != 0 && entry->revision == 0) {
-    // A store that has issued the ID has deleted the volume since.
-    const auto counter = co_await GetRecordOrDefault<VolumeCounterRecord>(store, std::string());
-    if (!counter) co_return ForwardError(counter);
-    if (counter->record.last_id >= volume) co_return "";
-  }
-  co_return fmt::format("revision {} of the key {}", journaled_revision, key);
+  co_return co_await FindLostRevision(store, *entry, journaled_revision);
+}
+
+Task<Evidence> CheckBoot(MetadataStore& store, const MetadataSnapshot& journal, NodeId node) {
+  const auto stored = co_await GetRecordOrDefault<NodeRecord>(store, node);
+  if (!stored) co_return ForwardError(stored);
+  // A restore omits a node that no source mentions.
+  if (stored->revision == 0 || !HasLaterBoot(journal, stored->record)) co_return "";
+  co_return fmt::format("the boots after boot_id={}", stored->record.boot_id);
 }
 
 Task<Evidence> CheckPosition(MetadataStore& store, TermPosition position) {
@@ -52,17 +53,18 @@ Task<Evidence> CheckPosition(MetadataStore& store, TermPosition position) {
 }
 
 Task<Evidence> CheckJournal(MetadataStore& store, const MetadataSnapshot& journal, NodeId node) {
-  const Result<uint64_t> generation = co_await GetRestoreGeneration(store);
-  if (!generation) co_return ForwardError(generation);
-  if (journal.GetMaxGeneration() > *generation) {
+  const auto restore = co_await GetRecordOrDefault<RestoreRecord>(store, std::string());
+  if (!restore) co_return ForwardError(restore);
+  const uint64_t generation = restore->record.generation;
+  const auto journaled = journal.FindRecord<RestoreRecord>("").value_or(restore->record);
+  if (journal.GetMaxGeneration() > generation ||
+      (journaled.generation == generation && journaled != restore->record)) {
     co_return fmt::format("restore number {}", journal.GetMaxGeneration());
   }
-  // Revisions from before the last restore are not comparable, and count as 0.
-  const auto get_revision = [&](const std::string& key) -> Revision {
-    const auto found = journal.values().find(key);
-    const bool is_current =
-        found != journal.values().end() && found->second.generation == *generation;
-    return is_current ? found->second.revision : 0;
+  const Evidence lost_boot = co_await CheckBoot(store, journal, node);
+  if (!lost_boot || !lost_boot->empty()) co_return lost_boot;
+  const auto get_revision = [&](const std::string& key) {
+    return journal.GetRevision(key, generation);
   };
   for (const std::string& key : SelectNewestKeys(journal, node)) {
     if (get_revision(key) == 0) continue;
@@ -76,6 +78,22 @@ Task<Evidence> CheckJournal(MetadataStore& store, const MetadataSnapshot& journa
 }
 
 }  // namespace
+
+Task<Evidence> FindLostRevision(MetadataStore& store, KeyValue entry, Revision journaled_revision) {
+  if (entry.revision >= journaled_revision) co_return "";
+  if (const VolumeId volume = ParseVolumeKey(entry.key); volume != 0 && entry.revision == 0) {
+    // A store that has issued the ID has deleted the volume since.
+    const auto counter = co_await GetRecordOrDefault<VolumeCounterRecord>(store, std::string());
+    if (!counter) co_return ForwardError(counter);
+    if (counter->record.last_id >= volume) co_return "";
+  }
+  co_return fmt::format("revision {} of the key {}", journaled_revision, entry.key);
+}
+
+bool HasLaterBoot(const MetadataSnapshot& journal, const NodeRecord& stored) {
+  const Result<NodeRecord> journaled = journal.FindRecord<NodeRecord>(stored.id);
+  return journaled && journaled->boot_id > stored.boot_id && !stored.is_removed;
+}
 
 Task<Result<std::optional<RollbackRecord>>> FindRollback(MetadataStore& store,
                                                          const MetadataSnapshot& journal,

@@ -45,10 +45,11 @@ std::vector<KeyValue> MemoryMetadataServer::List(const std::string& prefix) cons
 
 Result<Revision> MemoryMetadataServer::Commit(const Transaction& transaction) {
   CheckTransactionLimits(transaction);
-  for (const auto& [key, expected_revision] : transaction.comparisons) {
+  for (const auto& [key, expected_revision, allows_higher_revision] : transaction.comparisons) {
     const auto entry = entries_.find(key);
     const Revision actual_revision = entry == entries_.end() ? 0 : entry->second.revision;
-    if (actual_revision != expected_revision) {
+    if (actual_revision < expected_revision ||
+        (actual_revision > expected_revision && !allows_higher_revision)) {
       return MakeError(ErrorCode::kConflict, "metadata key {} has revision {}, expected {}", key,
                        actual_revision, expected_revision);
     }
@@ -117,6 +118,16 @@ Task<Result<T>> MemoryMetadataStore::CallServer(bool is_commit, Operation operat
 Task<Result<KeyValue>> MemoryMetadataStore::Get(std::string key) {
   return CallServer<KeyValue>(
       /*is_commit=*/false, [key = std::move(key)](auto& server) { return server.Get(key); });
+}
+
+Task<Result<std::vector<KeyValue>>> MemoryMetadataStore::GetBatch(std::vector<std::string> keys) {
+  return CallServer<std::vector<KeyValue>>(
+      /*is_commit=*/false, [keys = std::move(keys)](auto& server) {
+        std::vector<KeyValue> entries;
+        entries.reserve(keys.size());
+        for (const std::string& key : keys) entries.push_back(server.Get(key));
+        return entries;
+      });
 }
 
 Task<Result<std::vector<KeyValue>>> MemoryMetadataStore::List(std::string prefix) {

@@ -82,6 +82,7 @@ class MemoryMetadataStore final : public MetadataStore {
       : server_(server), process_(process) {}
 
   Task<Result<KeyValue>> Get(std::string key) override;
+  Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override;
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 

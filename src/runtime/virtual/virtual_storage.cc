@@ -53,6 +53,11 @@ class VirtualStorage::Handle final : public File {
     return WriteDurably({{.offset = range.offset, .data = Payload::FromZeros(range.length)}});
   }
 
+  bool MayHaveDataFrom(uint64_t offset) override {
+    const std::vector<ByteRange> ranges = file_.contents.ListStoredRanges();
+    return !ranges.empty() && ranges.back().end() > offset;
+  }
+
   // Stale bytes stay, as in a real file, so that tests of recovery meet them.
   void AdviseUnneeded(ByteRange range) override {
     if (storage_.options_.holds_tags) {

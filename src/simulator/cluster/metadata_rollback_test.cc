@@ -186,5 +186,39 @@ TEST_F(MetadataRollbackTest,
               HasSubstr("lacks restore number 1"));
 }
 
+// Another application of the same etcd, or `--bump-revision`, raises the revision.
+TEST_F(MetadataRollbackTest, RunningClusterStopsOnASnapshotOfItsTermWithARaisedRevision) {
+  old_contents_.revision = cluster_.metadata().revision() + 1000;
+  cluster_.metadata().ReplaceContents(old_contents_);
+  world_.RunFor(10s);
+  ExpectEveryNodeToRefuse();
+}
+
+TEST_F(MetadataRollbackTest, RunningNodesJournalNothingFromBeforeARestore) {
+  RestoreMetadata();
+  RestartWithout({});
+  ASSERT_TRUE(WaitUntilServing(1min));
+  const auto get_next_stream_id = [&] {
+    const KeyValue entry = cluster_.metadata().Get(MakeKey<VolumeState>(1));
+    return DecodeRecord<VolumeState>(entry).value().record.next_stream_id;
+  };
+  const StreamId next_stream_id = get_next_stream_id();
+  cluster_.KillController(0);
+  old_contents_.revision += 100'000;
+  for (auto& [key, entry] : old_contents_.entries) entry.revision += 100'000;
+  cluster_.metadata().ReplaceContents(old_contents_);
+  world_.RunFor(20min);  // Includes a garbage collection, which reads the volume's state.
+  ExpectEveryNodeToRefuse();
+
+  RestoreMetadata();
+  EXPECT_GE(get_next_stream_id(), next_stream_id + 65536);
+}
+
+TEST_F(MetadataRollbackTest, ConfirmedDeletionSurvivesAnImmediateLossOfTheStore) {
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
+  RestoreMetadata();
+  EXPECT_EQ(cluster_.metadata().Get(MakeKey<VolumeRecord>(2)).revision, 0);
+}
+
 }  // namespace
 }  // namespace spindown

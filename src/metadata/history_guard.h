@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "metadata/metadata_store.h"
+#include "runtime/clock.h"
+#include "runtime/wait_queue.h"
+
+namespace spindown {
+
+// Binds a process to one history of the metadata store; see docs/metadata-recovery.md.
+//
+// The marker keys name the cluster, the last restore, the term and its last renewal. Every read
+// includes them, and every transaction compares them. So no value comes from, and no commit goes
+// to, a store that lacks the markers that this process has seen. Such an operation fails with
+// kUnavailable, and so does every later one. A store without a ClusterRecord binds no process.
+class HistoryGuard final : public MetadataStore {
+ public:
+  // `node` is unset in a controller or gateway. In a node, a RollbackRecord also ends the history.
+  // `store` and `clock` must outlive this object.
+  HistoryGuard(MetadataStore& store, Clock& clock, std::optional<NodeId> node = {})
+      : store_(store), clock_(clock), node_(node) {}
+
+  Task<Result<KeyValue>> Get(std::string key) override;
+  Task<Result<KeyValue>> GetConfirmed(std::string key) override;
+  Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
+  Task<Result<Revision>> Commit(Transaction transaction) override;
+
+  // Completes, with kPermissionDenied, once the history has ended and the store belongs to this
+  // cluster. If that store was rolled back, it has a RollbackRecord by then.
+  Task<Result<>> WaitForHistoryEnd();
+  // Accepts any history again. The caller must have cancelled its operations, and must discard
+  // everything that it has read.
+  void ResetHistory();
+
+ private:
+  using Markers = std::vector<KeyValue>;
+
+  Task<Result<Markers>> ReadConfirmedMarkers();
+  Task<Result<std::string>> ReportHistoryEnd();
+  void AdvanceMarkers(const Markers& markers);
+  std::unexpected<Error> EndHistory();
+  std::unexpected<Error> HandleError(Error error);
+
+  MetadataStore& store_;
+  Clock& clock_;
+  std::optional<NodeId> node_;
+  Markers markers_;  // The newest entry of each marker key. Empty until the store has a cluster.
+  bool has_ended_ = false;
+  WaitQueue ended_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,95 @@
+#include "metadata/history_guard.h"
+
+#include <gmock/gmock.h>
+
+#include "metadata/cluster_record.h"
+#include "metadata/history_records.h"
+#include "metadata/leader_record.h"
+#include "metadata/memory/memory_metadata_store.h"
+#include "metadata/records.h"
+
+namespace spindown {
+namespace {
+
+using testing::HasSubstr;
+
+// `guard` has seen one renewal more than `snapshot` has.
+class HistoryGuardTest : public testing::Test {
+ protected:
+  HistoryGuardTest() {
+    PutRecord(RestoreRecord{.generation = 1, .history_id = 5});
+    PutRecord(ClusterRecord{.id = 9});
+    BeginTerm(1);
+    snapshot = server.CopyContents();
+    snapshot.revision += 1000;
+    EXPECT_TRUE(world.RunToCompletion(guard.Get("key")));
+    EXPECT_TRUE(world.RunToCompletion(guard.Commit({.puts = {{kRenewalKey, ""}}})));
+    tasks.Spawn(RecordHistoryEnd());
+  }
+
+  Task<> RecordHistoryEnd() { end_message = (co_await guard.WaitForHistoryEnd()).error().message; }
+
+  template <typename Record>
+  void PutRecord(const Record& record) {
+    EXPECT_TRUE(server.Commit({.puts = {{MakeKey<Record>(""), EncodeRecord(record)}}}));
+  }
+  void BeginTerm(uint64_t term) {
+    PutRecord(LeaderRecord{.term = term,
+                           .past_terms = {{term - 1, 0, server.Get(kRenewalKey).revision}}});
+    EXPECT_TRUE(server.Commit({.puts = {{kRenewalKey, ""}}}));
+  }
+  Result<Revision> CommitKey() {
+    return world.RunToCompletion(guard.Commit({.puts = {{"key", ""}}}));
+  }
+  bool HasRollbackRecord() const { return server.Get(MakeKey<RollbackRecord>("")).revision != 0; }
+
+  VirtualWorld world;
+  VirtualProcess process{world, "gateway:1"};
+  MemoryMetadataServer server{world};
+  MemoryMetadataStore store{server, process};
+  HistoryGuard guard{store, process.clock()};
+  MemoryMetadataServer::Contents snapshot;
+  std::string end_message;
+  TaskScope tasks;
+};
+
+TEST_F(HistoryGuardTest, CommitSucceedsInALaterTermAndConflictsAreReturned) {
+  BeginTerm(2);
+  EXPECT_TRUE(CommitKey());
+  EXPECT_TRUE(HasError(world.RunToCompletion(guard.Commit({.comparisons = {{"key", 0}}})),
+                       ErrorCode::kConflict));
+  world.RunFor(5s);
+  EXPECT_EQ(end_message, "");
+}
+
+TEST_F(HistoryGuardTest, NewTermDoesNotHideARollback) {
+  server.ReplaceContents(snapshot);
+  BeginTerm(2);
+  EXPECT_TRUE(HasError(CommitKey(), ErrorCode::kUnavailable));
+  world.RunFor(5s);
+  EXPECT_EQ(server.Get("key").revision, 0);
+  EXPECT_THAT(end_message, HasSubstr("etcd was rolled back"));
+  EXPECT_TRUE(HasRollbackRecord());
+}
+
+TEST_F(HistoryGuardTest, EmptyStoreYieldsNoMissingKeyAndStaysEmpty) {
+  server.ReplaceContents({});
+  EXPECT_TRUE(HasError(world.RunToCompletion(guard.Get("key")), ErrorCode::kUnavailable));
+  EXPECT_FALSE(CommitKey());
+  world.RunFor(5s);
+  EXPECT_EQ(end_message, "");
+  EXPECT_TRUE(server.List("").empty());
+}
+
+TEST_F(HistoryGuardTest, RepeatedRestoreEndsOnlyThisProcess) {
+  snapshot.entries.at(MakeKey<RestoreRecord>("")).value =
+      EncodeRecord(RestoreRecord{.generation = 1, .history_id = 6});
+  server.ReplaceContents(snapshot);
+  EXPECT_FALSE(world.RunToCompletion(guard.List("")));
+  world.RunFor(5s);
+  EXPECT_THAT(end_message, HasSubstr("etcd was restored"));
+  EXPECT_FALSE(HasRollbackRecord());
+}
+
+}  // namespace
+}  // namespace spindown

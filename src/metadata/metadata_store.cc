@@ -1,0 +1,15 @@
+#include "metadata/metadata_store.h"
+
+namespace spindown {
+
+Task<Result<std::vector<KeyValue>>> MetadataStore::GetBatch(std::vector<std::string> keys) {
+  std::vector<KeyValue> entries;
+  for (std::string& key : keys) {
+    Result<KeyValue> entry = co_await Get(std::move(key));
+    if (!entry) co_return ForwardError(entry);
+    entries.push_back(*std::move(entry));
+  }
+  co_return entries;
+}
+
+}  // namespace spindown
