@@ -1,9 +1,15 @@
 #include "base/checksum.h"
 
+#include <xxhash.h>
+
+#include <string>
+
 #include "base/units.h"
 
 namespace spindown {
 namespace {
+
+constexpr uint32_t kStoredChecksumOfZeros = 0x9E3779B9;
 
 // Returns the sum of the weights of the sectors below `sector_index`, plus a constant.
 uint64_t GetCumulativeWeight(uint64_t sector_index) { return Random(sector_index)() >> 33U; }
@@ -17,16 +23,43 @@ uint32_t WeighSectors(uint32_t sector_checksum, uint64_t first_index, uint64_t s
   return weight * std::min(sector_checksum, UINT32_MAX - 1) % kDataChecksumModulus;
 }
 
-}  // namespace
+// The XXH3 hash of one sector that is padded with zeros, minus that of zeros.
+class SectorHash {
+ public:
+  void AddSegment(const Segment& segment, uint64_t offset, uint64_t length) {
+    if (!segment.buffer) return tags_.AddSegment(segment, offset, length);
+    const std::string_view bytes = segment.bytes().substr(offset, length);
+    if (length == kSectorSize) {
+      contiguous_bytes_ = bytes;
+    } else {
+      copied_bytes_.resize(kSectorSize);
+      copied_bytes_.replace(size(), length, bytes);
+    }
+    tags_.AddSegment({.length = length}, 0, length);
+  }
 
-uint32_t WeighSectorChecksum(uint32_t sector_checksum, uint64_t sector_index) {
-  return WeighSectors(sector_checksum, sector_index, 1);
-}
+  uint64_t size() const { return tags_.size(); }
+  uint32_t value() const {
+    static const uint64_t kHashOfZeros = HashBytes(std::string(kSectorSize, '\0'));
+    const std::string_view bytes = copied_bytes_.empty() ? contiguous_bytes_ : copied_bytes_;
+    return tags_.value() + (bytes.empty() ? 0 : HashBytes(bytes) - kHashOfZeros);
+  }
 
-uint32_t ComputeDataChecksum(const Payload& data, uint64_t offset) {
+ private:
+  static uint64_t HashBytes(std::string_view bytes) {
+    return XXH3_64bits(bytes.data(), bytes.size());
+  }
+
+  std::string_view contiguous_bytes_;
+  std::string copied_bytes_;  // Of a sector that spans several segments.
+  DataChecksum tags_;         // Of the sector with zeros in place of its bytes.
+};
+
+template <typename SectorChecksum>
+uint32_t SumSectorChecksums(const Payload& data, uint64_t offset) {
   uint64_t sum = 0;
   uint64_t sector_index = offset / kSectorSize;
-  DataChecksum sector;
+  SectorChecksum sector;
   for (const Segment& segment : data.segments()) {
     for (uint64_t position = 0; position < segment.length;) {
       const uint64_t sector_count = (segment.length - position) / kSectorSize;
@@ -50,6 +83,24 @@ uint32_t ComputeDataChecksum(const Payload& data, uint64_t offset) {
   }
   if (sector.size() > 0) sum += WeighSectorChecksum(sector.value(), sector_index);
   return sum % kDataChecksumModulus;
+}
+
+}  // namespace
+
+uint32_t WeighSectorChecksum(uint32_t sector_checksum, uint64_t sector_index) {
+  return WeighSectors(sector_checksum, sector_index, 1);
+}
+
+uint32_t ComputeDataChecksum(const Payload& data, uint64_t offset) {
+  return SumSectorChecksums<SectorHash>(data, offset);
+}
+
+uint32_t ComputeCrcChecksum(const Payload& data) {
+  return SumSectorChecksums<DataChecksum>(data, 0);
+}
+
+uint32_t ComputeStoredChecksum(const Payload& data) {
+  return AddDataChecksums(kStoredChecksumOfZeros, ComputeDataChecksum(data));
 }
 
 }  // namespace spindown

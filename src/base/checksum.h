@@ -20,9 +20,8 @@ inline uint32_t ComputeCrc32c(std::string_view bytes, uint32_t previous = 0) {
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
 }
 
-// The checksum of volume data: the low half of a CRC-64, without the inversions, so that zeros have
-// the checksum 0. CRC32C would not do: file systems and databases end blocks with their own CRC32C,
-// which gives every version of such a block the same CRC32C.
+// The checksum of volume data in disk formats 2 and 3: the low half of a CRC-64, without the
+// inversions. It is 0 for zeros, but also for every block that ends with its own CRC-64.
 class DataChecksum {
  public:
   DataChecksum& AddBytes(std::string_view bytes) {
@@ -81,13 +80,21 @@ void VisitBlockChecksums(const Payload& data, uint64_t block_size, Visitor visit
 // Every result of ComputeDataChecksum is below this prime.
 inline constexpr uint32_t kDataChecksumModulus = 0xFFFFFFFB;
 
-// Returns the weighted sum of the DataChecksum of each sector of `data`, which may have any size;
-// see docs/formats/disk.md. Zeros have the checksum 0. A segment of zeros or a tag takes constant
-// time. `data` is the part of a block that starts at the sector-aligned `offset`: the checksum of a
-// block is the sum of those of its parts.
+// Returns the weighted sum of the XXH3 hashes of the sectors of `data`, which may have any size;
+// see docs/formats/disk.md. Zeros have the sum 0. A segment of zeros or a tag takes constant time.
+// `data` is the part of a block that starts at the sector-aligned `offset`: the sum of a block is
+// the sum of those of its parts.
 uint32_t ComputeDataChecksum(const Payload& data, uint64_t offset = 0);
 
-// Returns the term of ComputeDataChecksum for one sector with the DataChecksum `sector_checksum`.
+// Like ComputeDataChecksum, with the DataChecksum of each sector. Disk format 3 stored this value.
+uint32_t ComputeCrcChecksum(const Payload& data);
+
+// Returns the checksum that is stored for the block `data`: ComputeDataChecksum plus a constant.
+// Without the constant, zeros would match a CRC of 0 that an earlier format stored for other data,
+// and such data would match the stored checksum of zeros.
+uint32_t ComputeStoredChecksum(const Payload& data);
+
+// Returns the term of ComputeCrcChecksum for one sector with the DataChecksum `sector_checksum`.
 uint32_t WeighSectorChecksum(uint32_t sector_checksum, uint64_t sector_index);
 
 constexpr uint32_t AddDataChecksums(uint32_t left, uint32_t right) {

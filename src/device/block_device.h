@@ -44,7 +44,16 @@ class BlockDevice {
   // A hint that frees space on the host. The contents of `range` are undefined afterwards. It takes
   // no mechanical time and causes no spin-up.
   virtual Future<Result<>> Discard(ByteRange range, IoContext context) = 0;
+
+  // See Device::IsHole.
+  virtual bool IsHole(ByteRange range) const = 0;
 };
+
+// Work that does not extend the idle timeout calls this before each access, and ends on an error.
+inline Result<> CheckNeedsNoSpinUp(const BlockDevice& device, const IoContext& context) {
+  if (context.extends_idle_timeout || IsSpinning(device.GetState())) return {};
+  return MakeError(ErrorCode::kUnavailable, "{} is not spinning", device.GetInfo().identity);
+}
 
 // A region with a generation number, which exposes an empty or rolled-back file. It also advances
 // before each spin-down.
@@ -62,6 +71,10 @@ class VersionedDevice : public BlockDevice {
   // Durably sets a generation above the current one and above `lower_bound`, and returns it. A
   // stopped disk returns that of its spin-down instead, if that is at least `lower_bound`.
   virtual Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) = 0;
+
+  // Repairs a damaged copy of the superblock. If the region was erased, rolled back or replaced
+  // since its mount, the disk fails, and returns only in a new boot. It postpones no spin-down.
+  virtual Future<Result<>> VerifySuperblock() = 0;
 };
 
 // The offsets in which disk format 2 stored the checksums of a home region of `region_size` bytes.

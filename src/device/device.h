@@ -53,6 +53,10 @@ class Device {
   // A hint that the contents of the range are no longer needed. It does not access the medium.
   virtual void Discard(DeviceCommand& command, CommandObserver& observer) = 0;
 
+  // True only if `range` is a hole in a file, and thus reads as zeros. It does not access the
+  // medium.
+  virtual bool IsHole(ByteRange /*range*/) const { return false; }
+
   // At most one of these four may be in progress.
   virtual Future<Result<DevicePowerState>> GetPowerState() = 0;
   virtual Future<Result<>> SpinUp() = 0;  // Powers the slot on first, if it is off.

@@ -26,9 +26,24 @@ Task<bool> ExecuteCommand(Device& device, CommandKind kind, DeviceCommand& comma
   co_return co_await completed;
 }
 
+// The file of `region` can have been replaced since its mount.
+Task<bool> CanMountRegion(Device& device, const DiskRegion& region) {
+  for (const ByteRange range : region.superblock_ranges()) {
+    DeviceCommand command{.range = range};
+    if (!co_await ExecuteCommand(device, CommandKind::kRead, command)) co_return false;
+    const Result<Superblock> copy = DecodeOwnSuperblock(command.data, region.GetIdentity());
+    if (!copy && !HasError(copy, ErrorCode::kCorrupt)) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
-Task<bool> ProbeDevice(Device& device, FailedCommand failed) {
+Task<bool> ProbeDevice(Device& device, std::array<const DiskRegion*, 2> regions,
+                       FailedCommand failed) {
+  for (const DiskRegion* region : regions) {
+    if (!co_await CanMountRegion(device, *region)) co_return false;
+  }
   DeviceCommand command{.range = failed.range};
   if (failed.kind != CommandKind::kWrite) {
     co_return co_await ExecuteCommand(device, failed.kind, command);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/device_info.h"
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "device/io_context.h"
@@ -23,6 +24,9 @@ struct FailedCommand {
   CommandKind kind = CommandKind::kRead;
   ByteRange range;
 };
+
+// Probes a disk whose failure had another cause than a transfer.
+inline constexpr FailedCommand kSuperblockRead{CommandKind::kRead, {0, kMaxPhysicalSectorSize}};
 
 // Records the failure of one disk, which lasts for the rest of the node's boot.
 class DiskHealth {

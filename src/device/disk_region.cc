@@ -10,6 +10,8 @@ namespace {
 // either end of its region. Only the home region of a converted disk has others, and it is a file,
 // in which a discard leaves zeros.
 constexpr uint64_t kTableAreaSize = 8 * kMiB;
+// The second checkpoint of a home region moves by this fraction of the region's size.
+constexpr uint64_t kTableAreaDivisor = kMiB;
 
 }  // namespace
 
@@ -105,21 +107,43 @@ Future<Result<uint64_t>> DiskRegion::AdvanceGeneration(uint64_t lower_bound) {
       [this, lower_bound] { return superblocks_.AdvanceGeneration(lower_bound); });
 }
 
+Future<Result<>> DiskRegion::VerifySuperblock() {
+  return StartAfterMount<void>([this] { return VerifyMountedSuperblock(); });
+}
+
+Task<Result<>> DiskRegion::VerifyMountedSuperblock() {
+  const Result<> verified = co_await superblocks_.VerifyCopies();
+  if (verified) co_return {};
+  FailDisk(verified.error(), kSuperblockRead);
+  co_return std::unexpected(*options_.health.failure());
+}
+
+void DiskRegion::FailDisk(const Error& error, std::optional<FailedCommand> command) {
+  options_.health.Fail(
+      fmt::format("{}.{}: {}", GetInfo().identity, GetRegionName(kind_), error.message), command);
+}
+
+bool DiskRegion::IsHole(ByteRange range) const {
+  return std::ranges::all_of(MapRange(range), [this](ByteRange part) {
+    return part.length == 0 || options_.device.IsHole(part);
+  });
+}
+
+RegionIdentity DiskRegion::GetIdentity() const {
+  return {options_.owner.cluster_id,
+          {options_.owner.node, options_.disk_index},
+          std::string(GetRegionName(kind_)),
+          options_.layout.GetNominalSize(kind_)};
+}
+
 Task<> DiskRegion::Mount() {
   const Semaphore::Permit permit = co_await mount_lock_.Acquire();
   if (is_mounted_ || options_.health.failure()) co_return;
   const DiskOwner& owner = options_.owner;
-  const RegionIdentity identity{owner.cluster_id,
-                                {owner.node, options_.disk_index},
-                                std::string(GetRegionName(kind_)),
-                                options_.layout.GetNominalSize(kind_)};
   layout_ = options_.layout.GetRegion(kind_, owner.has_format2_size);
   const Result<> mounted = co_await superblocks_.Mount(
-      {.identity = identity, .has_format2_size = owner.has_format2_size}, EraseContents());
-  if (!mounted) {
-    co_return options_.health.Fail(fmt::format("{}.{}: {}", GetInfo().identity,
-                                               identity.region_name, mounted.error().message));
-  }
+      {.identity = GetIdentity(), .has_format2_size = owner.has_format2_size}, EraseContents());
+  if (!mounted) co_return FailDisk(mounted.error());
   is_mounted_ = true;
   layout_ = options_.layout.GetRegion(kind_, HasFormat2Size());
 }
@@ -129,7 +153,8 @@ Task<Result<>> DiskRegion::EraseContents() {
   const Result<> discarded = co_await DiscardParts({0, layout_.GetSize()}, context);
   if (!discarded) co_return discarded;
   const uint64_t size = layout_.GetSize();
-  const uint64_t prefix_size = std::min(size, kTableAreaSize);
+  const uint64_t prefix_size =
+      std::min(size, kTableAreaSize + AlignDown(size / kTableAreaDivisor, kMiB));
   const uint64_t suffix_size = std::min(size - prefix_size, kTableAreaSize);
   co_return co_await WriteParts(
       {{0, Payload::FromZeros(prefix_size)}, {size - suffix_size, Payload::FromZeros(suffix_size)}},

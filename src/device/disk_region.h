@@ -13,7 +13,7 @@ struct DiskRegionOptions {
   IoScheduler& scheduler;
   const SpinController& spin;
   DiskHealth& health;
-  const DeviceInfo& info;
+  const Device& device;
   const DiskLayout& layout;
   const DiskOwner& owner;
   uint32_t disk_index = 0;
@@ -25,7 +25,7 @@ class DiskRegion final : public VersionedDevice {
  public:
   DiskRegion(const DiskRegionOptions& options, RegionKind kind);
 
-  const DeviceInfo& GetInfo() const override { return options_.info; }
+  const DeviceInfo& GetInfo() const override { return options_.device.GetInfo(); }
   uint64_t GetSize() const override;
   std::optional<uint64_t> GetFormat2Size() const override;
   DiskState GetState() const override;
@@ -35,10 +35,14 @@ class DiskRegion final : public VersionedDevice {
   Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext context) override;
   Future<Result<>> WriteDurably(std::vector<WritePiece> pieces, IoContext context) override;
   Future<Result<>> Discard(ByteRange range, IoContext context) override;
+  bool IsHole(ByteRange range) const override;
   Future<Result<uint64_t>> ReadGeneration() override;
   Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) override;
+  Future<Result<>> VerifySuperblock() override;
 
   bool is_mounted() const { return is_mounted_; }
+  RegionIdentity GetIdentity() const;
+  const std::array<ByteRange, 2>& superblock_ranges() const { return layout_.superblocks; }
 
  private:
   bool HasFormat2Size() const;
@@ -50,6 +54,8 @@ class DiskRegion final : public VersionedDevice {
   template <typename T, typename Start>
   Task<> RunAfterMount(Start start, Promise<Result<T>> promise);
   Task<> Mount();
+  Task<Result<>> VerifyMountedSuperblock();
+  void FailDisk(const Error& error, std::optional<FailedCommand> command = std::nullopt);
   Task<Result<>> EraseContents();
   Task<Result<>> DiscardParts(ByteRange range, IoContext context);
   Future<Result<>> WriteParts(std::vector<WritePiece> pieces, IoContext context);

@@ -77,6 +77,12 @@ class DiskTest : public testing::Test {
     EXPECT_EQ(GetDisk().GetState(), DiskState::kFailed);
   }
 
+  bool WaitForRecovery(Duration timeout) {
+    TaskScope tasks;
+    tasks.Spawn(disks_->WaitForRecoveredDisk());
+    return world_.RunUntil([&] { return tasks.empty(); }, timeout);
+  }
+
   VirtualWorld world_;
   VirtualStorage storage_;
   Config config_;
@@ -416,7 +422,7 @@ TEST_F(DiskTest, NewerFormatIsRefused) {
   const EnvelopeFormat newer{Superblock::kFormat.magic, Superblock::kFormat.version + 1};
   OverwriteFile({0, newer.Wrap("")});
   Restart();
-  ExpectFailure("format version 4, but this release supports version 3");
+  ExpectFailure("format version 5, but this release supports version 4");
 }
 
 TEST_F(DiskTest, FailedSyncFailsTheDisk) {
@@ -502,6 +508,58 @@ class StalledHostTest : public DiskTest {
 };
 
 TEST_F(StalledHostTest, StalledHostIoFailsTheDisk) { ExpectFailure("a command has exceeded"); }
+
+TEST_F(DiskTest, Format3IsConvertedSoThatItsReleaseRefusesIt) {
+  ASSERT_TRUE(Write({0, 512}, 'a'));
+  const RegionIdentity identity{
+      1, {1, 0}, "homes", GetDisk().GetLayout().GetNominalSize(RegionKind::kHomes)};
+  for (const uint64_t offset : {uint64_t{0}, 2 * kMiB}) {
+    OverwriteFile({offset, Superblock::kFormat3.Wrap(EncodeToString(Superblock{identity, 7}))});
+  }
+  Restart();
+  EXPECT_EQ(Read().value(), std::string(512, 'a'));
+  EXPECT_EQ(ReadGeneration(), 7);
+  for (const uint64_t offset : {uint64_t{0}, 2 * kMiB}) {
+    const Payload copy = storage_.GetContents(kFileName).Read({offset, 512});
+    EXPECT_TRUE(HasError(Superblock::kFormat3.Unwrap(copy), ErrorCode::kUnsupportedVersion));
+  }
+}
+
+TEST_F(DiskTest, VerificationRepairsOneSuperblockCopy) {
+  ASSERT_TRUE(Write({0, 512}, 'a'));
+  for (const uint64_t offset : {uint64_t{0}, 2 * kMiB}) {
+    storage_.FlipBit(kFileName, offset);
+    ASSERT_TRUE(world_.RunToCompletion(GetDisk().GetHomeRegion().VerifySuperblock()));
+  }
+  Restart();
+  EXPECT_EQ(Read().value(), std::string(512, 'a'));
+}
+
+TEST_F(DiskTest, VerificationFailsARolledBackDiskUntilItsNextBoot) {
+  ReadGeneration();
+  const VirtualStorage::Snapshot snapshot = storage_.TakeSnapshot();
+  ASSERT_TRUE(world_.RunToCompletion(GetDisk().GetHomeRegion().AdvanceGeneration(0)));
+  storage_.RestoreSnapshot(snapshot);
+  EXPECT_FALSE(world_.RunToCompletion(GetDisk().GetHomeRegion().VerifySuperblock()));
+  ExpectFailure("generation=0, expected 1");
+  EXPECT_TRUE(WaitForRecovery(1min));
+}
+
+TEST_F(DiskTest, ProbeLeavesAForeignFileUnmodified) {
+  Restart(/*cluster_id=*/2);
+  ASSERT_TRUE(Write({0, 4096}, 'f'));
+  const VirtualStorage::Snapshot foreign_files = storage_.TakeSnapshot();
+  storage_.EraseAllFiles();
+  Restart();
+  ASSERT_TRUE(Read());
+  storage_.SetFull(true);
+  ASSERT_FALSE(Write({0, 4096}, 'a'));
+  storage_.SetFull(false);
+  storage_.RestoreSnapshot(foreign_files);
+  EXPECT_FALSE(WaitForRecovery(10min));
+  Restart(/*cluster_id=*/2);
+  EXPECT_EQ(Read().value(), std::string(512, 'f'));
+}
 
 }  // namespace
 }  // namespace spindown

@@ -43,9 +43,7 @@ void FileDevice::CompleteCommand(Result<T> result, const Access& access) {
     if (!result) return tasks_.Spawn(ReadEachSector(access));
     access.command.data = *std::move(result);
   } else if (!result) {
-    access.command.error = std::move(result.error());
-    // A File stays failed after a failed sync, so the next command opens it again.
-    files_[std::to_underlying(access.kind)].opened_size = 0;
+    FailCommand(access.command, std::move(result.error()));
   }
   access.observer.HandleCompletion(access.command);
 }
@@ -68,34 +66,53 @@ Task<> FileDevice::ReadEachSector(Access access) {
       continue;
     }
     command.data = {};
-    for (const uint64_t other_offset : {offset - kProbeDistance, offset + kProbeDistance}) {
+    // ext4 cannot read the new blocks of a failed sync, which can span several MiB.
+    for (const uint64_t other_offset : {offset - kProbeDistance, offset + kProbeDistance, uint64_t{0}}) {
       const ByteRange other{other_offset, kSectorSize};
       if (other_offset < region_file.size && co_await region_file.file->Read({&other, 1})) {
         command.unreadable_range = {command.range.offset + offset - range.offset, sector.length};
       }
     }
-    if (command.unreadable_range.length == 0) command.error = data.error();
+    if (command.unreadable_range.length == 0) FailCommand(command, data.error());
     break;
   }
   observer.HandleCompletion(command);
 }
 
+void FileDevice::FailCommand(DeviceCommand& command, Error error) {
+  command.error = std::move(error);
+  // A File stays failed after a failed sync, and an operator may replace either file.
+  for (RegionFile& region_file : files_) region_file.opened_size = 0;
+}
+
+std::pair<RegionKind, ByteRange> FileDevice::MapToFile(ByteRange range) const {
+  const auto mapping = std::ranges::find_if(
+      mappings_, [&](const Mapping& entry) { return entry.device_range.Contains(range); });
+  SPINDOWN_CHECK(mapping != mappings_.end());
+  return {mapping->kind,
+          {mapping->file_offset + range.offset - mapping->device_range.offset, range.length}};
+}
+
+bool FileDevice::IsHole(ByteRange range) const {
+  const auto [kind, file_range] = MapToFile(range);
+  const RegionFile& region_file = files_[std::to_underlying(kind)];
+  return region_file.opened_size > 0 && region_file.file->IsHole(file_range);
+}
+
 template <typename Start>
 void FileDevice::Execute(DeviceCommand& command, CommandObserver& observer, Start start) {
-  const auto mapping = std::ranges::find_if(
-      mappings_, [&](const Mapping& entry) { return entry.device_range.Contains(command.range); });
-  SPINDOWN_CHECK(mapping != mappings_.end());
-  const ByteRange range{mapping->file_offset + command.range.offset - mapping->device_range.offset,
-                        command.range.length};
-  const RegionFile& region_file = files_[std::to_underlying(mapping->kind)];
-  if (range.end() > region_file.opened_size) {
-    if (const Result<> opened = OpenFile(mapping->kind, range.end()); !opened) {
-      command.error = opened.error();
+  const auto [kind, range] = MapToFile(command.range);
+  const RegionFile& region_file = files_[std::to_underlying(kind)];
+  // A read of a superblock must not extend the file, which may have another owner.
+  const uint64_t min_size = std::max(range.end(), command.data.empty() ? 0 : region_file.size);
+  if (min_size > region_file.opened_size) {
+    if (const Result<> opened = OpenFile(kind, min_size); !opened) {
+      FailCommand(command, opened.error());
       return observer.HandleCompletion(command);
     }
   }
-  const Access access{command, observer, range, mapping->kind};
-  auto operation = start(*region_file.file, range, mapping->kind);
+  const Access access{command, observer, range, kind};
+  auto operation = start(*region_file.file, range, kind);
   if (operation.is_ready()) {
     CompleteCommand(operation.operator co_await().await_resume(), access);
   } else {
@@ -130,7 +147,8 @@ void FileDevice::Discard(DeviceCommand& command, CommandObserver& observer) {
 
 Result<> FileDevice::OpenFile(RegionKind kind, uint64_t min_size) {
   RegionFile& region_file = files_[std::to_underlying(kind)];
-  const uint64_t size = min_size <= region_file.size ? region_file.size : region_file.format2_size;
+  uint64_t size = min_size <= region_file.size ? region_file.size : region_file.format2_size;
+  if (min_size <= kRegionOffset) size = kRegionOffset;
   SPINDOWN_ASSIGN_OR_RETURN(
       region_file.file,
       storage_.OpenFile(fmt::format("{}.{}", info_.identity, GetRegionName(kind)), size));

@@ -23,7 +23,8 @@ struct FileDeviceOptions {
 // They are opened on first use. A command must lie within one range of a RegionLayout.
 //
 // The device always spins. A file system names no damaged range, so a failed read is repeated for
-// each physical sector. An unreadable sector near a readable one is a medium error.
+// each physical sector. An unreadable sector is a medium error if a nearby one or the superblock is
+// readable.
 class FileDevice final : public Device {
  public:
   // `storage` must outlive the device.
@@ -33,6 +34,7 @@ class FileDevice final : public Device {
   void Read(DeviceCommand& command, CommandObserver& observer) override;
   void WriteDurably(DeviceCommand& command, CommandObserver& observer) override;
   void Discard(DeviceCommand& command, CommandObserver& observer) override;
+  bool IsHole(ByteRange range) const override;
   Future<Result<DevicePowerState>> GetPowerState() override {
     return MakeReadyFuture<Result<DevicePowerState>>(DevicePowerState::kSpinning);
   }
@@ -58,6 +60,9 @@ class FileDevice final : public Device {
     RegionKind kind;
   };
 
+  std::pair<RegionKind, ByteRange> MapToFile(ByteRange range) const;
+  // Sets the error of `command`. The next command opens its file again.
+  void FailCommand(DeviceCommand& command, Error error);
   // Completes `command` with the result of `start(file, file_range, kind)`.
   template <typename Start>
   void Execute(DeviceCommand& command, CommandObserver& observer, Start start);

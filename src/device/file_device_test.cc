@@ -29,7 +29,8 @@ class DamagedFile final : public File {
 
 class FileDeviceTest : public testing::Test, public Storage, public CommandObserver {
  public:
-  Result<std::unique_ptr<File>> OpenFile(const std::string& /*name*/, uint64_t /*size*/) override {
+  Result<std::unique_ptr<File>> OpenFile(const std::string& /*name*/, uint64_t size) override {
+    file_size_ = std::max(file_size_, size);
     return std::make_unique<DamagedFile>(unreadable_range_);
   }
   void HandleCompletion(DeviceCommand& /*command*/) override { is_complete_ = true; }
@@ -46,6 +47,7 @@ class FileDeviceTest : public testing::Test, public Storage, public CommandObser
   VirtualWorld world_;
   ByteRange unreadable_range_;
   bool is_complete_ = false;
+  uint64_t file_size_ = 0;
   uint64_t home_offset_ =
       DiskLayout(kGiB, kMiB).GetRegion(RegionKind::kHomes, false).parts[0].offset;
   FileDevice device_{*this, {.name = "disk00", .capacity = kGiB, .log_size = kMiB}};
@@ -63,6 +65,24 @@ TEST_F(FileDeviceTest, UnreadableFileIsADeviceError) {
   const DeviceCommand command = ReadUnit();
   EXPECT_TRUE(command.error);
   EXPECT_EQ(command.unreadable_range.length, 0);
+}
+
+TEST_F(FileDeviceTest, ReadOfASuperblockDoesNotExtendTheFile) {
+  for (const ByteRange range :
+       DiskLayout(kGiB, kMiB).GetRegion(RegionKind::kHomes, false).superblocks) {
+    DeviceCommand command{.range = range};
+    device_.Read(command, *this);
+  }
+  EXPECT_EQ(file_size_, Superblock::kAreaSize);
+  ReadUnit();
+  EXPECT_GT(file_size_, kGiB - kMiB);
+}
+
+TEST_F(FileDeviceTest, LongUnreadableRangeInAReadableFileIsAMediumError) {
+  unreadable_range_ = {Superblock::kAreaSize - kMiB, 4 * kMiB};
+  const DeviceCommand command = ReadUnit();
+  EXPECT_FALSE(command.error);
+  EXPECT_EQ(command.unreadable_range, (ByteRange{home_offset_, 4 * kKiB}));
 }
 
 }  // namespace

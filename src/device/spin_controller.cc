@@ -77,7 +77,10 @@ Task<Result<T>> SpinController::AwaitDevice(Future<Result<T>> request, std::stri
       MakeError(ErrorCode::kTimeout, "its {} is overdue by disk.failure_timeout_seconds", name);
   if (request.is_ready()) result = co_await request;
   if (!result) {
-    options_.health.Fail(result.error().message);
+    // A probe must not overlap `request`, and awaits only `transition_`.
+    const bool can_probe = request.is_ready() || (transition_ && !transition_->is_ready());
+    options_.health.Fail(result.error().message,
+                         can_probe ? std::optional(kSuperblockRead) : std::nullopt);
     co_await std::suspend_always();
   }
   co_return result;

@@ -17,7 +17,9 @@ struct RegionIdentity {
 
 // Describes one disk region; see docs/formats/disk.md.
 struct Superblock {
-  static constexpr EnvelopeFormat kFormat{.magic = "SPINDISK", .version = 3};
+  static constexpr EnvelopeFormat kFormat{.magic = "SPINDISK", .version = 4};
+  // Has the same fields. Its release cannot verify the data checksums of format 4.
+  static constexpr EnvelopeFormat kFormat3{.magic = kFormat.magic, .version = 3};
   // Bytes that precede a region in the file of a FileDevice, with the two copies of the superblock.
   // The size keeps extents aligned in the file.
   static constexpr uint64_t kAreaSize = 4 * kMiB;
@@ -34,5 +36,14 @@ struct Format2Superblock {
   RegionIdentity identity;
   uint64_t generation = 0;
 };
+
+// Accepts formats 2 to 4. Fails like EnvelopeFormat::Unwrap.
+Result<Superblock> DecodeSuperblock(const Payload& stored);
+
+// Like DecodeSuperblock, but fails with kConflict unless the identity is `expected`.
+Result<Superblock> DecodeOwnSuperblock(const Payload& stored, const RegionIdentity& expected);
+
+// The result is one physical sector.
+Payload EncodeSuperblock(const Superblock& superblock);
 
 }  // namespace spindown

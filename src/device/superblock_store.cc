@@ -3,30 +3,10 @@
 #include <algorithm>
 #include <optional>
 
-#include "device/disk_layout.h"
-
 namespace spindown {
 namespace {
 
 constexpr IoContext kContext{.priority = IoPriority::kLogAppend, .extends_idle_timeout = false};
-constexpr uint64_t kCopySize = DiskLayout::kSuperblockSize;
-
-std::string FormatIdentity(const RegionIdentity& identity) {
-  return fmt::format("cluster_id={:016x} node={} disk={} region={} size={}", identity.cluster_id,
-                     FormatNodeName(identity.disk.node), identity.disk.index, identity.region_name,
-                     identity.region_size);
-}
-
-Result<Superblock> ParseCopy(const Payload& copy, const RegionIdentity& expected) {
-  const Result<Format2Superblock> old = UnwrapRecord<Format2Superblock>(copy);
-  Result<Superblock> actual = old ? Superblock{.identity = old->identity,
-                                               .generation = old->generation,
-                                               .has_format2_size = true}
-                                  : UnwrapRecord<Superblock>(copy);
-  if (!actual || actual->identity == expected) return actual;
-  return MakeError(ErrorCode::kConflict, "the superblock has {}, expected {}",
-                   FormatIdentity(actual->identity), FormatIdentity(expected));
-}
 
 bool IsUnreadable(const Payload& data) {
   return data.ToString().find_first_not_of(kUnreadableByte) == std::string::npos;
@@ -44,7 +24,7 @@ Task<Result<>> SuperblockStore::Mount(Superblock initial, Task<Result<>> erase_r
 
   std::optional<Superblock> newest;
   for (size_t index = 0; index < copies.size(); ++index) {
-    const Result<Superblock> copy = ParseCopy(copies[index], initial.identity);
+    const Result<Superblock> copy = DecodeOwnSuperblock(copies[index], initial.identity);
     if (HasError(copy, ErrorCode::kCorrupt)) continue;
     if (!copy) co_return ForwardError(copy);
     if (newest && copy->generation <= newest->generation) continue;
@@ -82,10 +62,30 @@ Task<Result<uint64_t>> SuperblockStore::AdvanceGeneration(uint64_t lower_bound) 
   co_return next.generation;
 }
 
+Task<Result<>> SuperblockStore::VerifyCopies() {
+  const Semaphore::Permit permit = co_await update_lock_.Acquire();
+  std::optional<size_t> damaged_index;
+  for (size_t index = 0; index < copy_ranges_.size(); ++index) {
+    const Result<Payload> stored = co_await scheduler_.Read({&copy_ranges_[index], 1}, kContext);
+    if (!stored) co_return ForwardError(stored);
+    const Result<Superblock> copy = DecodeOwnSuperblock(*stored, superblock_.identity);
+    if (HasError(copy, ErrorCode::kCorrupt)) {
+      if (!std::exchange(damaged_index, index)) continue;
+      co_return MakeError(ErrorCode::kCorrupt, "both copies of the superblock are damaged");
+    }
+    if (!copy) co_return ForwardError(copy);
+    if (index == newest_copy_index_ && copy->generation < superblock_.generation) {
+      co_return MakeError(ErrorCode::kCorrupt, "the superblock has generation={}, expected {}",
+                          copy->generation, superblock_.generation);
+    }
+  }
+  if (!damaged_index) co_return {};
+  co_return co_await WriteCopy(*damaged_index, superblock_);
+}
+
 Future<Result<>> SuperblockStore::WriteCopy(size_t copy_index, const Superblock& superblock) {
-  Payload data = WrapRecord(superblock);
-  data.PadWithZeros(kCopySize);
-  return scheduler_.WriteDurably({{copy_ranges_[copy_index].offset, std::move(data)}}, kContext);
+  return scheduler_.WriteDurably({{copy_ranges_[copy_index].offset, EncodeSuperblock(superblock)}},
+                                 kContext);
 }
 
 }  // namespace spindown

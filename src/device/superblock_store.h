@@ -25,6 +25,10 @@ class SuperblockStore {
   // Durably sets a generation above the current one and above `lower_bound`, and returns it.
   Task<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound);
 
+  // Reads both copies, and rewrites one that is damaged. Fails, without a write, if both are
+  // damaged or if one is outdated or has another identity.
+  Task<Result<>> VerifyCopies();
+
  private:
   Future<Result<>> WriteCopy(size_t copy_index, const Superblock& superblock);
 

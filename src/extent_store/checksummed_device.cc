@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/byte_ranges.h"
+#include "base/checksum.h"
 #include "base/payload_cursor.h"
 
 namespace spindown {
@@ -75,6 +76,9 @@ Task<Result<ByteRanges>> ChecksummedDevice::FindDamage(ByteRange range, DataAcce
   range = AlignOutward(range, unit_size);
   UnitReads units = ListUnits({&range, 1});
   Result<> status = co_await ReadUnits(units, access);
+  if (status && ConvertChecksums(units) && table_.NeedsCommit()) {
+    status = co_await table_.Commit(access.context);
+  }
   if (status) status = co_await ConfirmFailures(units, access);
   if (!status) co_return ForwardError(status);
   ByteRanges damaged_ranges;
@@ -187,8 +191,12 @@ Task<Result<>> ChecksummedDevice::ReadAndVerifyData(std::span<UnitRead> units,
   for (UnitRead& unit : units) {
     if (!unit.is_read) continue;
     unit.data = data->size() == unit_size ? std::exchange(*data, {}) : cursor.Take(unit_size);
-    if (!unit.state.is_written ||
-        ComputeMaskedChecksum(unit.data, ~unit.state.invalid_sectors) == unit.state.checksum) {
+    if (!unit.state.is_written) continue;
+    const Payload valid_data = ZeroSectors(unit.data, unit.state.invalid_sectors);
+    const uint32_t checksum = ComputeStoredChecksum(valid_data);
+    if (checksum == unit.state.checksum) continue;
+    if (ComputeCrcChecksum(valid_data) == unit.state.checksum) {
+      unit.converted_checksum = checksum;
       continue;
     }
     const Result<UnitState> state = co_await table_.units().format2_reader().LocateDamage(
@@ -197,6 +205,21 @@ Task<Result<>> ChecksummedDevice::ReadAndVerifyData(std::span<UnitRead> units,
     unit.state = *state;
   }
   co_return {};
+}
+
+bool ChecksummedDevice::ConvertChecksums(std::span<const UnitRead> units) {
+  bool has_converted = false;
+  for (const UnitRead& unit : units) {
+    if (!unit.converted_checksum || table_.units().FindState(unit.index) != unit.state ||
+        IsBeingModified({unit.index * GetUnitSize(), GetUnitSize()})) {
+      continue;
+    }
+    UnitState state = unit.state;
+    state.checksum = *unit.converted_checksum;
+    table_.units().SetState(unit.index, state);
+    has_converted = true;
+  }
+  return has_converted;
 }
 
 Task<Result<>> ChecksummedDevice::ConfirmFailures(std::span<UnitRead> units, DataAccess access) {

@@ -30,7 +30,8 @@ class ChecksummedDevice {
   // Returns the concatenated contents of `ranges`. Fails with kCorrupt unless each sector holds
   // what was last written to it.
   Task<Result<Payload>> Read(ByteRanges ranges, DataAccess access);
-  // Returns the sectors for which Read fails, in the units that `range` overlaps.
+  // Returns the sectors for which Read fails, in the units that `range` overlaps. Replaces
+  // the checksums of earlier disk formats in the intact units.
   Task<Result<ByteRanges>> FindDamage(ByteRange range, DataAccess access);
   // While too many units are partly valid, a write to part of a unit fails: with kCorrupt if that
   // is damaged, and otherwise with kLimitExceeded.
@@ -51,6 +52,8 @@ class ChecksummedDevice {
     uint64_t index = 0;
     Payload data;  // Empty unless the unit was read.
     bool is_read = false;
+    // Set if `data` matches a checksum of disk format 2 or 3: its current equivalent.
+    std::optional<uint32_t> converted_checksum;
 
     bool HasNewDamage() const { return state != table_state; }
     bool HasFailed() const { return (needed_sectors & state.invalid_sectors) != 0; }
@@ -69,6 +72,8 @@ class ChecksummedDevice {
   // Reads `ranges` into the `units` that have `is_read` set. A checksum mismatch updates `state`.
   Task<Result<>> ReadAndVerifyData(std::span<UnitRead> units, const ByteRanges& ranges,
                                    IoContext context);
+  // Stores the `converted_checksum` of each unit that is unchanged. Returns false if there is none.
+  bool ConvertChecksums(std::span<const UnitRead> units);
   // Reads each failed unit again, until no concurrent write explains the failure.
   Task<Result<>> ConfirmFailures(std::span<UnitRead> units, DataAccess access);
   Task<Result<>> WriteBatch(std::span<const UnitUpdate> updates, DataAccess access);

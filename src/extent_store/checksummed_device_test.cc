@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "base/self_checksummed_fixture.h"
 #include "extent_store/checksummed_device_fixture.h"
 
 namespace spindown {
@@ -253,6 +254,70 @@ TEST_P(PowerCutTest, TornPhysicalSectorsAffectOnlyUncommittedSectors) {
     ASSERT_FALSE(actual.contains('?'));
   }
   EXPECT_TRUE(world_.probes().hit_counts().contains("extent_store.saved_sectors_restored"));
+}
+
+TEST_F(ChecksummedDeviceTest, SectorWithItsOwnCrc64DiffersFromZerosAndFromItsOtherVersions) {
+  const std::array versions{MakeSectors('\0'), MakeSelfChecksummedSector('a'),
+                            MakeSelfChecksummedSector('b')};
+  for (const Payload& written : versions) {
+    ASSERT_EQ(ComputeCrcChecksum(written), 0);
+    Payload unit = written;
+    unit.PadWithZeros(kUnitSize);
+    ASSERT_TRUE(Write(kOffset, unit, {.is_replacement = true}));
+    for (const Payload& stored : versions) {
+      disk_.contents.Write(kOffset, stored);
+      EXPECT_EQ(ReadSectors(kOffset) == "!", &stored != &written);
+    }
+  }
+}
+
+TEST_F(ChecksummedDeviceTest, TornSavedSectorWithItsOwnCrc64IsNotRestored) {
+  ASSERT_TRUE(Write(kOffset, MakeSelfChecksummedSector('a')) && Commit());
+  const Payload old_sector = disk_.contents.Read({kOffset, kMaxPhysicalSectorSize});
+  disk_.writes.clear();
+  ASSERT_TRUE(Write(kOffset + kSectorSize, MakeSelfChecksummedSector('b')));
+  // The power failed during the journal record, before its saved sector was written.
+  disk_.contents.Write(disk_.writes.front().end() - kMaxPhysicalSectorSize,
+                       Payload::FromZeros(kMaxPhysicalSectorSize));
+  disk_.contents.Write(kOffset, old_sector);
+  ASSERT_TRUE(Restart());
+  EXPECT_EQ(ReadSectors(kOffset, 2), "a0");
+}
+
+TEST_F(ChecksummedDeviceTest, ChecksumOfFormat3IsAcceptedUntilAWriteOrAScrubConvertsIt) {
+  Payload data = MakeSelfChecksummedSector('a');
+  data.Append(MakeSectors('b', 2));
+  for (const uint64_t offset : {kOffset, 2 * kOffset}) {
+    disk_.contents.Write(offset, data);
+    table().units().SetState(offset / kUnitSize,
+                             {.checksum = ComputeCrcChecksum(data), .is_written = true});
+    EXPECT_EQ(ReadSectors(offset, 3), "abb");
+  }
+  ASSERT_TRUE(Write(kOffset + kSectorSize, MakeSectors('c')));
+  EXPECT_TRUE(world_.RunToCompletion(device_->FindDamage({2 * kOffset, kMiB}, {}))->empty());
+  ASSERT_TRUE(Commit() && Restart());
+  EXPECT_EQ(ReadSectors(kOffset, 3) + ReadSectors(2 * kOffset, 3), "acbabb");
+  for (const uint64_t offset : {kOffset, 2 * kOffset}) {
+    disk_.contents.Write(offset, Payload::FromZeros(kSectorSize));
+    EXPECT_EQ(ReadSectors(offset), "!");
+  }
+}
+
+TEST_F(ChecksummedDeviceTest, TableWithTheLayoutOfAnotherCapacityIsMoved) {
+  const HomeLayout expected_layout = table().units().layout();
+  HomeLayout old_layout = HomeGeometry(32 * kGiB, std::nullopt).PlanLayout(kUnitSize).value();
+  old_layout.page_unit_count /= 4;
+  ASSERT_TRUE(world_.RunToCompletion(table().units().ChangeLayout(old_layout, {})));
+  FillPage(1);
+  ASSERT_TRUE(Checkpoint() && Write(4 * kOffset, MakeSectors('a')) && Commit());
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_TRUE(Restart());
+    EXPECT_EQ(table().units().layout(), expected_layout);
+    EXPECT_EQ(ReadSectors(4 * kOffset, 2), "a0");
+    for (uint64_t offset = kOffset; offset < kOffset + kGiB; offset += kMiB) {
+      ASSERT_EQ(Read({offset, kSectorSize}).value().segments().front().tag, 1);
+    }
+  }
 }
 
 }  // namespace

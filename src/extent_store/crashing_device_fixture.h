@@ -31,6 +31,8 @@ class CrashingDevice final : public VersionedDevice {
   Future<Result<uint64_t>> AdvanceGeneration(uint64_t lower_bound) override {
     return MakeReadyFuture<Result<uint64_t>>(lower_bound + 1);
   }
+  Future<Result<>> VerifySuperblock() override { return MakeReadyFuture(Result<>()); }
+  bool IsHole(ByteRange range) const override { return contents.Read(range).IsAllZeros(); }
 
   Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext /*context*/) override {
     const Promise<Result<Payload>> promise;

@@ -24,6 +24,11 @@ class Format2Layout {
                           AlignUp(5 * GetDirectoryCount(), kSectorSize);
     return {copy_index * size, size};
   }
+  // Contains the fragments of all homes.
+  ByteRange GetDataRange() const {
+    const uint64_t offset = std::min(GetTableRange(1).end(), region_size_);
+    return {offset, region_size_ - offset};
+  }
   uint64_t GetLeafOffset(uint64_t leaf_index, size_t slot) const {
     const ByteRange area = GetChecksumArea(region_size_);
     return area.offset + (slot * (area.length / 2)) + (leaf_index * kPageSize);

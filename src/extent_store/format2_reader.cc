@@ -76,7 +76,28 @@ bool Format2Reader::MayHaveData(ByteRange range) const {
   for (uint64_t index = range.offset / kDirectorySpan; index < end_index; ++index) {
     if (IsStored(roots_[index])) return true;
   }
-  return false;
+  return IsAllocated(range);
+}
+
+bool Format2Reader::IsAllocated(ByteRange range) const {
+  const ByteRange data_range = layout_.GetDataRange();
+  return range.Overlaps(data_range) && !device_.IsHole(IntersectRanges(range, data_range));
+}
+
+Task<Result<uint32_t>> Format2Reader::ComputeValueWithoutLeaf(ByteRange unit, IoContext context) {
+  // The conversion is final, so one bad transfer must not make the unit unwritten.
+  bool has_mismatch = true;
+  for (int attempt = 0; attempt < 2 && std::exchange(has_mismatch, false); ++attempt) {
+    const Result<Payload> data = co_await device_.Read({&unit, 1}, context);
+    if (!data) co_return ForwardError(data);
+    for (uint64_t offset = 0; offset < unit.length; offset += kSectorSize) {
+      const Payload sector = data->Slice(offset, kSectorSize);
+      if (sector.IsAllZeros()) continue;
+      if (ComputeCrcChecksum(sector) == 0) co_return EncodeTableValue({.is_written = true});
+      has_mismatch = true;  // A write whose checksum was never stored. A log still has it.
+    }
+  }
+  co_return kUnwrittenValue;
 }
 
 Task<Result<std::vector<uint32_t>>> Format2Reader::ComputeTableValues(ByteRange range,
@@ -92,11 +113,20 @@ Task<Result<std::vector<uint32_t>>> Format2Reader::ComputeTableValues(ByteRange 
       leaves = co_await ReadLeaves(part, context);
     }
     if (!leaves) co_return ForwardError(leaves);
-    for (; offset < part.end(); offset += unit_size) {
-      const Entries& leaf = (*leaves)[(offset / kLeafSpan) - (part.offset / kLeafSpan)];
-      values.push_back(leaf.empty() ? kUnwrittenValue
-                                    : EncodeTableValue(CombineChecksums(
-                                          SelectSectors(leaf, {offset, unit_size}), 0)));
+    for (const Entries& leaf : *leaves) {
+      const ByteRange leaf_range = GetAlignedPrefix(MakeRange(offset, part.end()), kLeafSpan);
+      const bool needs_data = leaf.empty() && IsAllocated(leaf_range);
+      for (; offset < leaf_range.end(); offset += unit_size) {
+        const ByteRange unit{offset, unit_size};
+        Result<uint32_t> value = kUnwrittenValue;
+        if (!leaf.empty()) {
+          value = EncodeTableValue(CombineChecksums(SelectSectors(leaf, unit), 0));
+        } else if (needs_data && IsAllocated(unit)) {
+          value = co_await ComputeValueWithoutLeaf(unit, context);
+        }
+        if (!value) co_return ForwardError(value);
+        values.push_back(*value);
+      }
     }
   }
   co_return values;
@@ -105,10 +135,11 @@ Task<Result<std::vector<uint32_t>>> Format2Reader::ComputeTableValues(ByteRange 
 Task<Result<UnitState>> Format2Reader::LocateDamage(uint64_t offset, Payload data, UnitState state,
                                                     IoContext context) {
   const ByteRange unit{offset, data.size()};
-  if (!MayHaveData(unit)) co_return kDamagedUnit;
-  const Result<std::vector<Entries>> leaves = co_await ReadLeaves(unit, context);
+  // Without a leaf, every sector has the checksum 0.
+  if (roots_.empty() && state.checksum != 0) co_return kDamagedUnit;
+  Result<std::vector<Entries>> leaves = co_await ReadLeaves(unit, context);
   if (!leaves) co_return ForwardError(leaves);
-  if (leaves->front().empty()) co_return kDamagedUnit;
+  leaves->front().resize(kPageEntryCount);
   const std::span<const uint32_t> expected = SelectSectors(leaves->front(), unit);
   if (CombineChecksums(expected, state.invalid_sectors) != state) co_return kDamagedUnit;
 

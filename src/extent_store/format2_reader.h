@@ -27,7 +27,8 @@ class Format2Reader {
   // False if `range` holds only zeros.
   bool MayHaveData(ByteRange range) const;
 
-  // Returns the table value of each unit of `range`, and reads no data.
+  // Returns the table value of each unit of `range`. It reads data only where the file has no hole
+  // and the tree has no leaf.
   Task<Result<std::vector<uint32_t>>> ComputeTableValues(ByteRange range, uint64_t unit_size,
                                                          IoContext context);
   // The unit at `offset` holds `data`, which does not match `state`. Returns a state that matches,
@@ -39,6 +40,9 @@ class Format2Reader {
  private:
   using Entries = std::vector<uint32_t>;
 
+  bool IsAllocated(ByteRange range) const;
+  // Format 2 omits a leaf whose checksums are all 0, which other sectors than zeros have too.
+  Task<Result<uint32_t>> ComputeValueWithoutLeaf(ByteRange unit, IoContext context);
   // Returns the sector checksums of each leaf that overlaps `range`, or none for a leaf of zeros.
   // `range` is within one directory.
   Task<Result<std::vector<Entries>>> ReadLeaves(ByteRange range, IoContext context);

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/self_checksummed_fixture.h"
 #include "extent_store/checksummed_device_fixture.h"
 
 namespace spindown {
@@ -130,6 +131,35 @@ TEST_F(Format2Test, PowerCutAtEachWriteOfTheUpgradeLosesNothing) {
     ASSERT_TRUE(upgrade() && Restart());
     for (const uint64_t offset : kOffsets) ASSERT_EQ(ReadSectors(offset, 9), "baaaaaaaa");
   }
+}
+
+TEST_F(Format2Test, SectorsWithTheChecksumZeroSurviveWithoutALeafADirectoryOrARoot) {
+  const std::array offsets{8 * kMiB, kGiB, 5 * kGiB};
+  for (const uint64_t offset : offsets)
+    disk_.contents.Write(offset, MakeSelfChecksummedSector('r'));
+  const SparseContents old_contents = disk_.contents;
+  for (const bool has_roots : {true, false}) {
+    disk_.contents = old_contents;
+    if (!has_roots) {
+      const Format2HomeTable stored{2, {.homes = {{.volume = 1, .id = 2}}}};
+      disk_.contents.Write(layout_.GetTableRange(0).offset,
+                           EnvelopeFormat{"SPINHOME", 2}.Wrap(EncodeToString(stored)));
+    }
+    ASSERT_TRUE(Restart());
+    for (const uint64_t offset : offsets) EXPECT_EQ(ReadSectors(offset, 2), "r0");
+    ASSERT_TRUE(ConvertPages() && Restart());
+    for (const uint64_t offset : offsets) EXPECT_EQ(ReadSectors(offset, 2), "r0");
+    EXPECT_EQ(world_.RunToCompletion(table().units().FindWrittenRanges({kGiB, kGiB}, {})),
+              (ByteRanges{{kGiB, kUnitSize}}));
+  }
+}
+
+TEST_F(Format2Test, TornFirstWriteWithoutALeafDamagesNoOtherSector) {
+  disk_.contents.Write(kGiB, MakeSectors('?'));
+  disk_.contents.Write(2 * kGiB, MakeSectors('?'));
+  disk_.contents.Write((2 * kGiB) + kSectorSize, MakeSelfChecksummedSector('r'));
+  ASSERT_TRUE(Restart() && ConvertPages());
+  EXPECT_EQ(ReadSectors(kGiB, 2) + ReadSectors(2 * kGiB, 3), "00!r0");
 }
 
 }  // namespace

@@ -107,7 +107,30 @@ Task<Result<std::vector<ByteRange>>> HomeDisk::FindDamage(const LocalHome& home,
     if (!found) co_return ForwardError(found);
     damaged_ranges.insert(damaged_ranges.end(), found->begin(), found->end());
   }
+  if (!damaged_ranges.empty()) {
+    // The cause may have damaged the metadata too, and the home counts again after its repair.
+    Result<> status = co_await VerifyPages(home, range, context);
+    if (status) status = co_await RepairMetadata(context);
+    if (!status) co_return ForwardError(status);
+  }
   co_return home.MapToVolume(damaged_ranges);
+}
+
+Task<Result<>> HomeDisk::VerifyPages(const LocalHome& home, ByteRange range, IoContext context) {
+  for (const ByteRange part : home.MapStoredRange(range)) {
+    Result<> status = CheckNeedsNoSpinUp(device_, context);
+    if (status) status = co_await table().units().VerifyPages(part, context);
+    if (!status) co_return status;
+  }
+  co_return {};
+}
+
+Task<Result<>> HomeDisk::RepairMetadata(IoContext context) {
+  Result<> status = CheckNeedsNoSpinUp(device_, context);
+  if (status) status = co_await device_.VerifySuperblock();
+  if (status) status = CheckNeedsNoSpinUp(device_, context);
+  if (status) status = co_await table().Checkpoint(context);
+  co_return status;
 }
 
 Task<Result<>> HomeDisk::StoreHome(LocalHome& home, Version watermark, bool completes_home) {

@@ -44,6 +44,12 @@ class HomeDisk {
                                                          IoContext context);
   Task<Result<std::vector<ByteRange>>> FindDamage(const LocalHome& home, ByteRange range,
                                                   IoContext context);
+  // Calls UnitTable::VerifyPages for the volume range `range`.
+  Task<Result<>> VerifyPages(const LocalHome& home, ByteRange range, IoContext context);
+  // Verifies the superblock, and replaces both checkpoints and the journal from memory. Only a
+  // mount reads those otherwise.
+  Task<Result<>> RepairMetadata(IoContext context);
+
   // Durably records a zeroed `home`, with at least `watermark`, and the checksums of all completed
   // writes.
   Task<Result<>> StoreHome(LocalHome& home, Version watermark, bool completes_home = false);

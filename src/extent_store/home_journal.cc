@@ -66,9 +66,10 @@ void HomeJournal::ParseEntries(const Payload& journal, std::vector<Entry>& entri
     auto record = DecodeEnvelope<HomeJournalRecord>(kRecordFormat, cursor.Take(size));
     if (!record || record->previous_id != last_id_) break;
     const uint64_t saved_size = record->saved_sector_offsets.size() * kMaxPhysicalSectorSize;
-    if (size + saved_size > free_range_.length ||
-        ComputeDataChecksum(PayloadCursor(cursor).Take(saved_size)) !=
-            record->saved_sector_checksum) {
+    if (size + saved_size > free_range_.length) break;
+    const Payload saved_data = PayloadCursor(cursor).Take(saved_size);
+    if (record->saved_sector_checksum != ComputeStoredChecksum(saved_data) &&
+        record->saved_sector_checksum != ComputeCrcChecksum(saved_data)) {
       break;
     }
     Entry& entry = entries.emplace_back(*std::move(record));
@@ -103,7 +104,7 @@ Task<Result<bool>> HomeJournal::Append(HomeJournalRecord record,
     record.saved_sector_offsets.push_back(sector.offset);
     saved_data.Append(sector.data);
   }
-  record.saved_sector_checksum = ComputeDataChecksum(saved_data);
+  record.saved_sector_checksum = ComputeStoredChecksum(saved_data);
   record.previous_id = last_id_;
   record.id = random_();
   WritePiece piece{free_range_.offset, EncodeEnvelope(kRecordFormat, record)};

@@ -50,27 +50,38 @@ Task<Result<>> HomeTable::Mount() {
   homes_.clear();
   for (const HomeEntry& entry : checkpoint->homes) homes_[entry.GetKey()] = entry;
   if (!has_checkpoint) co_return {};
-  co_return co_await ReplayJournal();
+  if (const Result<> replayed = co_await ReplayJournal(); !replayed) co_return replayed;
+
+  // Disk format 3 kept the checkpoint of a formatted SCSI disk, whose layout is for another
+  // capacity.
+  const Result<HomeLayout> layout = geometry_.PlanLayout(checkpoint->layout.unit_size);
+  if (!layout) co_return ForwardError(layout);
+  if (*layout == checkpoint->layout) co_return {};
+  if (const Result<> changed = co_await units_->ChangeLayout(*layout, kMountContext); !changed) {
+    co_return changed;
+  }
+  co_return co_await Checkpoint(kMountContext);
 }
 
 void HomeTable::PutHome(const HomeEntry& entry) {
   homes_[entry.GetKey()] = entry;
   pending_homes_.insert(entry.GetKey());
-  oldest_verification_time_.reset();
+  verification_times_.reset();
 }
 
 void HomeTable::RemoveHome(HomeKey key) {
   if (homes_.erase(key) > 0) pending_homes_.insert(key);
-  oldest_verification_time_.reset();
+  verification_times_.reset();
 }
 
-WallTime HomeTable::GetOldestVerificationTime() {
-  if (oldest_verification_time_) return *oldest_verification_time_;
-  WallTime oldest_time = WallTime::max();
+HomeTable::VerificationTimes HomeTable::GetVerificationTimes() {
+  if (verification_times_) return *verification_times_;
+  VerificationTimes times;
   for (const auto& [key, entry] : homes_) {
-    oldest_time = std::min(oldest_time, entry.scrub.verified_time);
+    times.oldest = std::min(times.oldest, entry.scrub.verified_time);
+    times.newest = std::max(times.newest, entry.scrub.verified_time);
   }
-  return oldest_verification_time_.emplace(oldest_time);
+  return verification_times_.emplace(times);
 }
 
 bool HomeTable::NeedsCommit() const {

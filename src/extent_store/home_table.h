@@ -27,6 +27,12 @@ struct HomeTableOptions {
 // write the disk's contents are unknown, so every later commit and write fails too.
 class HomeTable {
  public:
+  // The extremes of ScrubProgress::verified_time over all homes.
+  struct VerificationTimes {
+    WallTime oldest = WallTime::max();
+    WallTime newest = WallTime::min();
+  };
+
   explicit HomeTable(HomeTableOptions options);
 
   const HomeGeometry& geometry() const { return geometry_; }
@@ -38,8 +44,7 @@ class HomeTable {
   const absl::btree_map<HomeKey, HomeEntry>& homes() const { return homes_; }
   void PutHome(const HomeEntry& entry);
   void RemoveHome(HomeKey key);
-  // Returns the lowest ScrubProgress::verified_time, or WallTime::max() without homes.
-  WallTime GetOldestVerificationTime();
+  VerificationTimes GetVerificationTimes();
 
   // True if the caller must commit before it changes more units or writes data.
   bool NeedsCommit() const;
@@ -68,7 +73,7 @@ class HomeTable {
   HomeJournal journal_;
   std::optional<UnitTable> units_;
   absl::btree_map<HomeKey, HomeEntry> homes_;
-  std::optional<WallTime> oldest_verification_time_;  // Reset when `homes_` changes.
+  std::optional<VerificationTimes> verification_times_;  // Reset when `homes_` changes.
   absl::btree_set<HomeKey> pending_homes_;
   Semaphore lock_{1};
   Result<> write_status_;

@@ -9,11 +9,7 @@ namespace {
 
 constexpr IoContext kContext{.extends_idle_timeout = false};
 // In model time.
-constexpr Duration kPollInterval = 15s;
 constexpr Duration kProgressInterval = 3s;
-// Beside client I/O, a read is shorter, and a pause of a multiple of its duration follows it.
-constexpr uint64_t kBusyReadSize = kMiB;
-constexpr int kBusyPauseFactor = 15;
 constexpr uint64_t kSearchSize = 32 * kMiB;
 
 bool IsStored(const LocalHome& home) { return home.stage == LocalHome::Stage::kStored; }
@@ -27,7 +23,20 @@ Scrubber::Scrubber(ScrubberOptions options) : options_(std::move(options)) {
 
 std::optional<WallTime> Scrubber::GetOldestVerificationTime() const {
   if (!options_.disk.is_mounted()) return std::nullopt;
-  return std::min(GetWallTime(), options_.disk.table().GetOldestVerificationTime());
+  const auto [oldest_time, newest_time] = options_.disk.table().GetVerificationTimes();
+  const WallTime now = GetWallTime();
+  return newest_time > now ? ScrubSchedule::kInvalidTime : std::min(now, oldest_time);
+}
+
+void Scrubber::InvalidateFutureTimes() {
+  HomeDisk& disk = options_.disk;
+  const WallTime now = GetWallTime();
+  if (!disk.is_mounted() || disk.table().GetVerificationTimes().newest <= now) return;
+  for (const auto& [key, home] : disk.homes()) {
+    if (home->entry.scrub.verified_time <= now) continue;
+    home->entry.scrub.verified_time = ScrubSchedule::kInvalidTime;
+    disk.UpdateEntry(*home);
+  }
 }
 
 bool Scrubber::IsUrgent(const LocalHome& home) const {
@@ -67,7 +76,8 @@ LocalHomePtr Scrubber::SelectHome() const {
 
 Task<> Scrubber::RunLoop() {
   while (true) {
-    co_await options_.runtime.model_clock.SleepFor(kPollInterval);
+    co_await options_.runtime.model_clock.SleepFor(ScrubSchedule::kPollInterval);
+    InvalidateFutureTimes();
     if (!IsSpinning(options_.disk.device().GetState()) || !co_await options_.disk.Mount()) continue;
     for (size_t count = options_.disk.homes().size(); count > 0; --count) {
       const LocalHomePtr home = SelectHome();
@@ -97,7 +107,7 @@ Task<bool> Scrubber::ScrubHome(LocalHome& home) {
     }
     if (is_complete) co_return true;
     if (!options_.disk.device().IsIdle() && !IsUrgent(home)) {
-      co_await clock.SleepFor(std::min(kBusyPauseFactor * read_time, kPollInterval));
+      co_await clock.SleepFor(ScrubSchedule::GetBusyPause(read_time));
     }
   }
   co_return false;
@@ -111,7 +121,7 @@ Task<Result<>> Scrubber::ScrubNextRange(LocalHome& home) {
   const auto written_ranges = co_await disk.FindWrittenRanges(home, range, kContext);
   if (!written_ranges) co_return ForwardError(written_ranges);
 
-  const uint64_t max_size = disk.device().IsIdle() ? kMaxReadSize : kBusyReadSize;
+  const uint64_t max_size = disk.device().IsIdle() ? kMaxReadSize : ScrubSchedule::kBusyReadSize;
   uint64_t size = 0;
   for (const ByteRange written : *written_ranges) {
     const uint64_t length = std::min(written.length, max_size - size);
@@ -120,16 +130,18 @@ Task<Result<>> Scrubber::ScrubNextRange(LocalHome& home) {
     range = MakeRange(range.offset, written.offset + length);
     break;
   }
-  for (const ByteRange part : home.MapStoredRange(range)) {
-    if (!CanScrub(home)) co_return {};
-    const Result<> verified = co_await disk.table().units().VerifyPages(part, kContext);
-    if (!verified) co_return verified;
+  if (const Result<> verified = co_await disk.VerifyPages(home, range, kContext); !verified) {
+    co_return verified;
   }
   if (!CanScrub(home)) co_return {};
   if (size > 0) {
     const auto damaged_ranges = co_await disk.FindDamage(home, range, kContext);
     if (!damaged_ranges) co_return ForwardError(damaged_ranges);
     for (const ByteRange damaged : *damaged_ranges) disk.RecordDamage(home, damaged);
+  }
+  if (range.end() == run.end()) {
+    if (const Result<> repaired = co_await disk.RepairMetadata(kContext); !repaired)
+      co_return repaired;
   }
   home.entry.scrub.scrubbed_size += range.length;
   for (uncounted_size_ += size; uncounted_size_ >= kMiB; uncounted_size_ -= kMiB) {
@@ -164,7 +176,7 @@ Task<> Scrubber::ReportDamage() {
       if (home.entry.scrub.damaged_range == range) home.entry.scrub.damaged_range = {};
       disk.UpdateEntry(home);
     }
-    co_await options_.runtime.model_clock.SleepFor(kPollInterval);
+    co_await options_.runtime.model_clock.SleepFor(ScrubSchedule::kPollInterval);
   }
 }
 

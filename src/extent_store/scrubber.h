@@ -30,6 +30,8 @@ class Scrubber {
 
  private:
   WallTime GetWallTime() const { return options_.runtime.model_clock.GetWallTime(); }
+  // A verification time in the future was set by a wrong clock, and says nothing about the age.
+  void InvalidateFutureTimes();
   bool IsUrgent(const LocalHome& home) const;
   bool CanScrub(const LocalHome& home) const;
   // Returns null if no home is due.

@@ -118,5 +118,49 @@ TEST_F(ScrubberTest, DamageIsKeptUntilItsReportSucceeds) {
   EXPECT_THAT(reported_ranges_, testing::ElementsAre(ByteRange{kRun.offset + kGiB, 64 * kKiB}));
 }
 
+TEST_F(ScrubberTest, EachScrubRepairsTheCheckpointsTheJournalAndThePages) {
+  constexpr HomeReference kHome{.id = 1, .run = {0, 768 * kMiB}};
+  const LocalHomePtr home = disk_->OpenHome({.volume = 1}, kHome).value();
+  const ByteRange fragment = home->entry.fragments.front();
+  world_.RunToCompletion(disk_->ZeroHome(*home, IoPriority::kBackground)).value();
+  const WritePiece piece{fragment.offset, Payload::FromTag(1, 0, fragment.length)};
+  world_.RunToCompletion(disk_->data().Write({piece}, {})).value();
+  world_.RunToCompletion(disk_->StoreHome(*home, {1})).value();
+  world_.RunToCompletion(disk_->table().Checkpoint({})).value();
+  world_.RunFor(71h);
+  device_.contents.Write(0, Payload::FromZeros(fragment.offset));
+  world_.RunFor(71h);
+  ASSERT_LT(GetOldestAge(), 71h);
+  Restart();
+  EXPECT_EQ(disk_->homes().size(), 1);
+  const auto data = world_.RunToCompletion(disk_->data().Read({{fragment.offset, 512}}, {}));
+  EXPECT_TRUE(data && data->segments().front().tag == 1);
+}
+
+TEST_F(ScrubberTest, SearchThatFindsDamageRepairsTheJournal) {
+  const uint64_t offset = AddHome(1, /*is_preallocated=*/false);
+  device_.contents.Write(0, Payload::FromZeros(offset + kMiB));
+  const LocalHome& home = *disk_->homes().begin()->second;
+  EXPECT_EQ(world_.RunToCompletion(disk_->FindDamage(home, {kRun.offset + kGiB, kMiB}, {}))->size(),
+            1);
+  Restart();
+  EXPECT_EQ(disk_->homes().size(), 1);
+}
+
+TEST_F(ScrubberTest, TimeThatAWrongClockHasSetIsInvalidAndUrgent) {
+  AddHome(1, /*is_preallocated=*/false);
+  process_.clock().JumpWallTime(kPeriod);
+  world_.RunFor(1min);
+  device_.state = DiskState::kStandby;
+  process_.clock().JumpWallTime(-kPeriod);
+  EXPECT_EQ(scrubber_->GetOldestVerificationTime(), ScrubSchedule::kInvalidTime);
+  world_.RunFor(kPeriod + 1h);
+  EXPECT_EQ(scrubber_->GetOldestVerificationTime(), ScrubSchedule::kInvalidTime);
+  device_.state = DiskState::kIdle;
+  device_.takes_appends = true;
+  world_.RunFor(1min);
+  EXPECT_LT(GetOldestAge(), 1min);
+}
+
 }  // namespace
 }  // namespace spindown

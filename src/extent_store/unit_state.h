@@ -37,7 +37,7 @@ void VisitSectorRanges(SectorMask mask, Visitor visit) {
 // Describes the contents of one unit. An unwritten unit reads as zeros, whatever the disk holds.
 struct UnitState {
   SectorMask invalid_sectors = 0;  // Reads of these fail until they are written.
-  uint32_t checksum = 0;           // ComputeDataChecksum, with zeros for `invalid_sectors`.
+  uint32_t checksum = 0;           // Of the unit with zeros for `invalid_sectors`.
   bool is_written = false;
 
   bool is_partly_valid() const { return invalid_sectors != 0 && invalid_sectors != kAllSectors; }

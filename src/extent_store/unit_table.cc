@@ -32,7 +32,7 @@ UnitTable::UnitTable(UnitTableOptions options, const HomeCheckpoint& checkpoint)
     pages_[reference.page_index] = std::make_unique<Page>(Page{.reference = reference});
   };
   std::ranges::for_each(checkpoint.pages, add_stored_page);
-  if (checkpoint.generation == 0 && !checkpoint.format2_roots.empty()) {
+  if (checkpoint.generation == 0 && !checkpoint.homes.empty()) {
     for (uint64_t index = 0; GetCoveredRange(index).offset < options_.geometry.covered_size();
          ++index) {
       if (!format2_reader_.MayHaveData(GetCoveredRange(index))) continue;
@@ -168,7 +168,36 @@ Task<Result<>> UnitTable::VerifyPages(ByteRange range, IoContext context) {
   co_return {};
 }
 
+Task<Result<>> UnitTable::ChangeLayout(HomeLayout layout, IoContext context) {
+  const uint64_t unit_count = DivideRoundingUp(options_.geometry.covered_size(), layout.unit_size);
+  std::vector<TablePage> new_pages;
+  for (uint64_t first_index = 0; first_index < unit_count; first_index += layout.page_unit_count) {
+    std::vector<uint32_t> values(layout.page_unit_count);
+    for (uint64_t index = 0; index < std::min(values.size(), unit_count - first_index); ++index) {
+      if (!FindState(first_index + index)) {
+        const Result<UnitState> loaded = co_await LoadState(first_index + index, context);
+        if (!loaded) co_return ForwardError(loaded);
+      }
+      values[index] = EncodeTableValue(*FindState(first_index + index));
+    }
+    new_pages.push_back(MakePage(values));
+    co_await Yield();
+  }
+  layout_ = layout;
+  loaded_pages_.clear();
+  loaded_size_ = 0;
+  pages_.clear();
+  for (size_t index = 0; index < new_pages.size(); ++index) {
+    if (new_pages[index].size() == 0) continue;
+    Page& page = GetOrAddPage(index);
+    page.is_unsaved = true;
+    SetContents(page, std::move(new_pages[index]));
+  }
+  co_return {};
+}
+
 Task<Result<>> UnitTable::FillCheckpoint(HomeCheckpoint& checkpoint, IoContext context) {
+  verified_index_ = UINT64_MAX;
   for (auto pages = SelectPagesToWrite(); !pages.empty(); pages = SelectPagesToWrite()) {
     for (Page* const page : pages) {
       if (const Result<> written = co_await WritePage(*page, context); !written) co_return written;
@@ -280,7 +309,7 @@ Task<Result<TablePage>> UnitTable::ReadPage(PageReference reference, IoContext c
   const Result<Payload> stored = co_await options_.device.Read({&range, 1}, context);
   if (!stored) co_return ForwardError(stored);
   const Payload bytes = stored->Slice(0, reference.size);
-  if (ComputeDataChecksum(bytes) != reference.checksum) {
+  if (ComputeCrcChecksum(bytes) != reference.checksum) {
     co_return MakeError(ErrorCode::kCorrupt, "table page {} is damaged", reference.page_index);
   }
   co_return TablePage(bytes, layout_.page_unit_count);
@@ -302,7 +331,7 @@ Task<Result<>> UnitTable::WritePage(Page& page, IoContext context) {
   PageReference& reference = page.reference;
   if (!std::exchange(page.is_rewritten, true)) reference.slot = 1 - reference.slot;
   reference.size = bytes.size();
-  reference.checksum = ComputeDataChecksum(bytes);
+  reference.checksum = ComputeCrcChecksum(bytes);
   reference.is_format2 = false;
   if (bytes.empty()) co_return {};
   bytes.PadWithZeros(kMaxPhysicalSectorSize);

@@ -57,8 +57,13 @@ class UnitTable {
   // The number of pages that the next checkpoint writes even without changes.
   size_t CountUnsavedPages() const;
   // Reads the stored pages of `range` that are also in memory. A damaged one becomes unsaved. It
-  // skips the page that the previous call ended with, unless `range` contains its start.
+  // skips the page that the previous call ended with, unless `range` contains its start or a
+  // checkpoint has followed.
   Task<Result<>> VerifyPages(ByteRange range, IoContext context);
+
+  // Loads all pages, and makes the next checkpoint store them in `layout`, which has the same unit
+  // size. That checkpoint can overwrite pages of the previous one, so a crash can damage them.
+  Task<Result<>> ChangeLayout(HomeLayout layout, IoContext context);
 
   // Writes pages until the remaining changes fit in `checkpoint`, and sets its fields that describe
   // units. The pages of the previous checkpoint stay intact. No two checkpoints may overlap.

@@ -55,14 +55,16 @@ void AppendPiece(std::vector<WritePiece>& pieces, uint64_t offset, Payload data)
 
 }  // namespace
 
-uint32_t ComputeMaskedChecksum(const Payload& unit_data, SectorMask mask) {
-  if (mask == kAllSectors) return ComputeDataChecksum(unit_data);
-  uint32_t checksum = 0;
+Payload ZeroSectors(const Payload& unit_data, SectorMask mask) {
+  Payload result;
+  PayloadCursor cursor(unit_data);
   VisitSectorRanges(mask & MakeSectorMask({0, unit_data.size()}), [&](ByteRange range) {
-    checksum = AddDataChecksums(
-        checksum, ComputeDataChecksum(unit_data.Slice(range.offset, range.length), range.offset));
+    cursor.AppendTo(result, range.offset - result.size());
+    cursor.Skip(range.length);
+    result.Append(Segment{.length = range.length});
   });
-  return checksum;
+  cursor.AppendTo(result, unit_data.size() - result.size());
+  return result;
 }
 
 uint64_t UnitUpdate::CountPartialPhysicalSectors() const {
@@ -110,7 +112,7 @@ void WritePlan::AddUpdate(const UnitUpdate& update, UnitState state, const Paylo
     Payload contents = BuildContents(update, {}, whole_unit);
     const bool has_data = is_replacement || !contents.IsAllZeros();
     if (is_replacement && state.is_written) transition.state_during_write = UnitState();
-    transition.final_state = {.checksum = ComputeDataChecksum(contents), .is_written = has_data};
+    transition.final_state = {.checksum = ComputeStoredChecksum(contents), .is_written = has_data};
     if (has_data || should_write_zeros) {
       AppendPiece(pieces, update.unit.offset, std::move(contents));
     }
@@ -118,10 +120,9 @@ void WritePlan::AddUpdate(const UnitUpdate& update, UnitState state, const Paylo
   }
 
   const SectorMask kept_sectors = other_sectors & ~state.invalid_sectors;
-  uint32_t checksum = 0;
+  // `state.checksum` can be of disk format 3, so no term is subtracted from it.
+  uint32_t checksum = ComputeStoredChecksum(ZeroSectors(data, ~kept_sectors));
   if (kept_sectors != 0) {
-    const uint32_t replaced = ComputeMaskedChecksum(data, update.sectors & ~state.invalid_sectors);
-    checksum = AddDataChecksums(state.checksum, kDataChecksumModulus - replaced);
     transition.state_during_write = {state.invalid_sectors | update.sectors, checksum, true};
   }
   for (const WritePiece& part : update.parts) {

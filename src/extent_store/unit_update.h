@@ -13,8 +13,8 @@
 
 namespace spindown {
 
-// Returns the terms of the checksum of `unit_data` for the sectors in `mask`.
-uint32_t ComputeMaskedChecksum(const Payload& unit_data, SectorMask mask);
+// Returns `unit_data` with zeros in the sectors of `mask`.
+Payload ZeroSectors(const Payload& unit_data, SectorMask mask);
 
 // The part of a write that is in one unit.
 struct UnitUpdate {

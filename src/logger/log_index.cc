@@ -104,6 +104,13 @@ FetchLogIndexResponse StreamIndex::ListEntries(uint64_t first_index) const {
   return response;
 }
 
+std::optional<LogPiece> StreamIndex::FindRecord(uint64_t index) const {
+  if (index < start_index_ || index >= GetEndIndex()) return std::nullopt;
+  const Entry& entry = entries_[index - start_index_];
+  if (entry.sector_count == 0) return std::nullopt;
+  return LogPiece{index, entry.GetRange()};
+}
+
 std::optional<uint64_t> StreamIndex::FindEndIndex(SegmentSequence sequence) const {
   const auto next = std::ranges::upper_bound(spans_, sequence, {}, &SegmentSpan::sequence);
   if (next == spans_.begin()) return std::nullopt;

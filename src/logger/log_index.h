@@ -38,6 +38,8 @@ class StreamIndex {
   // Returns nothing unless a record with data contains `piece`.
   std::optional<PieceBlocks> LocatePiece(const LogPiece& piece) const;
   FetchLogIndexResponse ListEntries(uint64_t first_index) const;
+  // Returns the whole record `index`, or nothing if it is missing or truncated.
+  std::optional<LogPiece> FindRecord(uint64_t index) const;
   // Returns the index after the last live record in the segments up to `sequence`, if there is one.
   std::optional<uint64_t> FindEndIndex(SegmentSequence sequence) const;
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "base/self_checksummed_fixture.h"
 #include "device/superblock.h"
 #include "logger/logger_fixture.h"
 
@@ -238,6 +239,29 @@ TEST_P(LogRecoveryTest, FuzzedFramesWithValidChecksumsAreSurvived) {
     }
     RestartLogger();
   }
+}
+
+TEST_P(LogRecoveryTest, RecordsAfterALongGapInTheOpenSegmentAreRecovered) {
+  config_.disk.log_capacity = 32 * kGiB;
+  record_size_unit_ = 256 * kKiB;
+  RestartLogger();
+  AppendRange(1, 0, 60);
+  logger().TruncateStream({kVolume, 1}, 60);
+  OverwriteLog(GetGeometry().GetSegmentRange(0).offset + kMiB, Payload::FromZeros(34 * kMiB));
+  AppendRange(1, 60, 70);
+  RestartLogger();
+  EXPECT_EQ(ListVerifiedIndexes(1), MakeIndexes(60, 70));
+}
+
+TEST(LogChecksumTest, ZeroedSectorWithItsOwnCrc64IsDetectedAndFormat3IsAccepted) {
+  const Payload other_sector = Payload::FromBytes(std::string(kSectorSize, 'b'));
+  Payload data = MakeSelfChecksummedSector('a');
+  data.Append(other_sector);
+  Payload damaged = Payload::FromZeros(kSectorSize);
+  damaged.Append(other_sector);
+  EXPECT_TRUE(MatchesLogChecksums(data, ComputeLogChecksums(data)));
+  EXPECT_FALSE(MatchesLogChecksums(damaged, ComputeLogChecksums(data)));
+  EXPECT_TRUE(MatchesLogChecksums(data, {DataChecksum().AddBytes(data.ToString()).value()}));
 }
 
 }  // namespace

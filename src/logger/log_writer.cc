@@ -8,6 +8,9 @@
 namespace spindown {
 namespace {
 
+// The reserved part of the open segment grows by this factor, because each step costs a table.
+constexpr uint64_t kReservationFactor = 4;
+constexpr uint64_t kInitialReservationSize = 2 * kMaxGroupSize;
 constexpr uint32_t kMinReservedSegmentCount = 2;
 constexpr uint32_t kRecoveryReserveDivisor = 64;
 constexpr uint32_t kRelocationReserveDivisor = 16;
@@ -90,6 +93,11 @@ std::vector<WritePiece> LogWriter::FinishGroup() {
   group_data_.Append(frame);
   group_pieces_.push_back({head_.offset, PadToPhysicalSector(std::exchange(group_data_, {}))});
   head_.offset += group_pieces_.back().data.size();
+  if (head_.offset > head_.reserved_end) {
+    const ByteRange segment = geometry_.GetSegmentRange(index_.segments().open_segment()->index);
+    head_.reserved_end = segment.offset + (kReservationFactor * (head_.offset - segment.offset));
+    std::ranges::move(EncodeTable(), std::back_inserter(group_pieces_));
+  }
   return std::exchange(group_pieces_, {});
 }
 
@@ -109,9 +117,10 @@ bool LogWriter::IsTableStale() const {
 
 std::vector<WritePiece> LogWriter::EncodeTable() {
   freed_count_in_table_ = index_.segments().freed_count();
-  const SegmentTable table{.sequence = ++head_.table_sequence,
-                           .capacity = geometry_.capacity(),
-                           .segments = index_.segments().ListSegments()};
+  SegmentTable table{.sequence = ++head_.table_sequence,
+                     .capacity = geometry_.capacity(),
+                     .segments = index_.segments().ListSegments()};
+  if (!table.segments.empty()) table.segments.back().summary = {head_.reserved_end, 0};
   const Payload frame = PadToPhysicalSector(FrameEncoder().EncodeFrame(kSegmentTableNonce, table));
   std::vector<WritePiece> pieces;
   for (uint32_t copy_index = 0; copy_index < LogGeometry::kTableCopyCount; ++copy_index) {
@@ -155,6 +164,7 @@ void LogWriter::SwitchSegment() {
   // A nonzero nonce differs from unwritten sectors.
   index_.segments().OpenSegment(runtime_.random() | 1U);
   head_.offset = geometry_.GetSegmentRange(index_.segments().open_segment()->index).offset;
+  head_.reserved_end = head_.offset + kInitialReservationSize;
   head_.summary = {};
   head_.record_count = 0;
   group_pieces_ = EncodeTable();

@@ -23,6 +23,7 @@ class LogWriter {
             LogIndex& index, Runtime& runtime);
 
   void SetHead(LogHead head) { head_ = std::move(head); }
+  const LogHead& head() const { return head_; }
   const LogGeometry& geometry() const { return geometry_; }
 
   // Like GetMaxStoredSize, but a short record counts as its share of a segment's records.

@@ -27,6 +27,12 @@ class SegmentAllocator {
   uint64_t freed_count() const { return freed_count_; }
   // Oldest first.
   std::vector<SegmentDescriptor> ListSegments() const;
+  // Returns the oldest segment in use whose sequence is at least `sequence`, and that sequence.
+  // Requires that `sequence` is at most last_sequence().
+  std::pair<SegmentSequence, SegmentDescriptor> FindNextSegment(SegmentSequence sequence) const {
+    const auto entry = used_.lower_bound(sequence);
+    return {entry->first, entry->second.descriptor};
+  }
   // Returns the newest of the `count` oldest sealed segments, or 0 if none is sealed.
   SegmentSequence FindOldestSealed(uint64_t count) const;
 

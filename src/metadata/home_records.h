@@ -65,6 +65,7 @@ struct HomeLayout {
   uint64_t page_unit_count = 0;
   std::array<uint64_t, 2> slot_offsets{};  // Of the two slots of page 0.
   ByteRange journal;
+  bool operator==(const HomeLayout&) const = default;
 };
 
 struct HomeCheckpoint {
@@ -83,7 +84,7 @@ struct HomeJournalRecord {
   std::vector<HomeKey> removed_homes;
   std::vector<HomeEntry> changed_homes;
   UnitChanges units;
-  // The physical sectors that follow the record, and the ComputeDataChecksum of all of them.
+  // The physical sectors that follow the record, and the stored checksum of all of them.
   std::vector<uint64_t> saved_sector_offsets;
   uint32_t saved_sector_checksum = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "base/identifiers.h"
 #include "metadata/metadata_store.h"
+#include "rpc/log_messages.h"
 #include "runtime/network.h"
 #include "runtime/task.h"
 
@@ -11,5 +12,9 @@ namespace spindown {
 // volume does not exist.
 Task<Result<>> SendDamageReport(MetadataStore& metadata, Network& network, HomeKey key,
                                 ByteRange range);
+
+// Likewise, for a `request` with `is_damaged`.
+Task<Result<>> SendLogDamageReport(MetadataStore& metadata, Network& network,
+                                   ReleaseLogRequest request);
 
 }  // namespace spindown

@@ -9,7 +9,7 @@
 
 namespace spindown {
 
-inline constexpr uint32_t kDirectoryFormatVersion = 3;
+inline constexpr uint32_t kDirectoryFormatVersion = 4;
 inline constexpr uint32_t kMinDirectoryFormatVersion = 2;
 
 // The contents of the file `identity`, which binds a data directory to one node of one cluster.

@@ -1,5 +1,5 @@
-// The bytes of each structure in a data directory of disk format 3, without trailing zeros. A new
-// field needs new bytes beside these.
+// The bytes of each structure in a data directory of disk formats 3 and 4, without trailing zeros.
+// A new field needs new bytes beside these.
 
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
@@ -57,8 +57,8 @@ std::string FormatRanges(std::initializer_list<ByteRange> ranges) {
 TEST(DiskFormatTest, DirectoryIdentity) {
   VirtualWorld world;
   VirtualProcess process(world, "n01:1");
-  ASSERT_TRUE(world.RunToCompletion(
-      WriteDirectoryIdentity(process.storage(), {.cluster_id = 1, .node = 2})));
+  ASSERT_TRUE(world.RunToCompletion(WriteDirectoryIdentity(
+      process.storage(), {.format_version = 3, .cluster_id = 1, .node = 2})));
   EXPECT_EQ(
       "5350444e4e4f4445040000000deaf23203030102",
       FormatBytes(process.storage().GetContents("identity").Read({0, kSectorSize}).ToString()));
@@ -79,6 +79,8 @@ TEST(DiskFormatTest, Superblock) {
                               .generation = 5,
                               .has_format2_size = true};
   EXPECT_EQ("5350494e4449534b030000000d0000005d065a8f030401020203036c6f67040501",
+            FormatBytes(Superblock::kFormat3.Wrap(EncodeToString(superblock)).ToString()));
+  EXPECT_EQ("5350494e4449534b040000000d000000383e88bf030401020203036c6f67040501",
             FormatBytes(WrapRecord(superblock).ToString()));
 }
 
@@ -158,9 +160,11 @@ TEST(DiskFormatTest, DataChecksums) {
   std::string bytes;
   while (bytes.size() < 64 * kKiB) bytes += fmt::format("{:08}", bytes.size());
   const Payload data = Payload::FromBytes(bytes);
+  EXPECT_EQ(ComputeCrcChecksum(data), 0x887078bd);
+  EXPECT_TRUE(MatchesLogChecksums(data, {0xda90d914, 0x989ea2ad}));
   const LogChecksums blocks = ComputeLogChecksums(data);
-  EXPECT_EQ("887078bd;da90d914;989ea2ad",
-            fmt::format("{:x};{:x};{:x}", ComputeDataChecksum(data), blocks.at(0), blocks.at(1)));
+  EXPECT_EQ("2226a6e;7a130d5c;2aa2cc9f",
+            fmt::format("{:x};{:x};{:x}", ComputeStoredChecksum(data), blocks.at(0), blocks.at(1)));
 }
 
 // No structure stores these positions.

@@ -4,6 +4,7 @@
 
 #include "metadata/records.h"
 #include "metadata/schema.h"
+#include "node/damage_report.h"
 
 namespace spindown {
 namespace {
@@ -37,6 +38,12 @@ LogService::LogService(LogServiceOptions options) : options_(std::move(options))
             SelectMaxGroupSize(node.config.logger, node.disks.GetDisk(disk_index).GetInfo()),
         .max_index_size =
             node.runtime.memory.GetLimit(MemoryUse::kLogIndexes) / node.disks.GetDiskCount()}));
+    scrubbers_.push_back(std::make_unique<LogScrubber>(LogScrubberOptions{
+        .runtime = node.runtime,
+        .logger = *loggers_.back(),
+        .device = node.disks.GetDisk(disk_index).GetLogRegion(),
+        .schedule = ScrubSchedule(node.config.node.scrub_period, node.config.time_scale),
+        .report_damage = std::bind_front(&LogService::ReportDamage, this)}));
   }
   options_.server.RegisterCallback<AppendLogRequest>(
       [this](AppendLogRequest&& request, Reply<AppendLogResponse> reply) {
@@ -68,6 +75,7 @@ Result<Logger*> LogService::FindLogger(uint32_t disk_index) const {
 
 void LogService::HandleStateChange(uint32_t disk_index) {
   const Logger& logger = *loggers_[disk_index];
+  scrubbers_[disk_index]->UpdateVerificationTime();
   if (logger.failure()) {
     spdlog::error("the log of disk {} failed: {}", disk_index, logger.failure()->message);
     options_.request_report();
@@ -119,6 +127,12 @@ Task<> LogService::SendReleaseRequests(std::vector<ReleaseLogRequest> requests) 
   for (const PendingCall<EmptyResponse>& call : calls) {
     if (!co_await call) managers_.erase(volume);
   }
+}
+
+Task<Result<>> LogService::ReportDamage(ReleaseLogRequest request) {
+  // The records may be live only because a TruncateLogRequest was lost.
+  options_.request_garbage_collection(request.volume);
+  return SendLogDamageReport(options_.node.metadata, options_.node.runtime.network, request);
 }
 
 }  // namespace spindown

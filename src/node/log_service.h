@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "logger/log_scrubber.h"
 #include "logger/logger.h"
 #include "node/node.h"
 
@@ -21,13 +22,14 @@ struct LogServiceOptions {
 };
 
 // Runs the loggers of one node: dispatches their requests, and asks the managers that pin a nearly
-// full log to release it.
+// full or damaged log to release it.
 class LogService {
  public:
   explicit LogService(LogServiceOptions options);
 
   // Indexed by disk.
   std::span<const std::unique_ptr<Logger>> loggers() const { return loggers_; }
+  const LogScrubber& GetScrubber(uint32_t disk_index) const { return *scrubbers_.at(disk_index); }
 
  private:
   template <typename Request>
@@ -36,10 +38,12 @@ class LogService {
   void HandleStateChange(uint32_t disk_index);
   Task<> RelieveFullLogs();
   Task<> SendReleaseRequests(std::vector<ReleaseLogRequest> requests);
+  Task<Result<>> ReportDamage(ReleaseLogRequest request);
 
   LogServiceOptions options_;
   WaitQueue log_filled_;
   std::vector<std::unique_ptr<Logger>> loggers_;
+  std::vector<std::unique_ptr<LogScrubber>> scrubbers_;
   std::map<VolumeId, PeerId> managers_;  // A cache of EpochRecords.
   TaskScope tasks_;
 };

@@ -127,6 +127,10 @@ struct ReleaseLogRequest {
   StreamId stream = 0;
   uint64_t end_index = 0;
   double fill_fraction = 0;  // As in AppendLogResponse.
+  // The log has lost the record before `end_index`, so the whole stream must be evacuated. A
+  // manager that ignores this field still releases the records, and the request is repeated until
+  // then.
+  bool is_damaged = false;
 };
 
 }  // namespace spindown

@@ -35,6 +35,9 @@ class File {
   // A hint that the contents of `range` are no longer needed, although it will be written again.
   virtual void AdviseUnneeded(ByteRange /*range*/) {}
 
+  // True only if `range` is unallocated, and thus reads as zeros.
+  virtual bool IsHole(ByteRange /*range*/) const { return false; }
+
   // Bypasses the host's page cache, where the file system supports that. No operation may be in
   // progress, and all later reads and writes must cover whole sectors.
   virtual void EnableDirectIo() {}
@@ -46,7 +49,7 @@ class Storage {
   virtual ~Storage() = default;
 
   // Opens the file `name`, and creates it durably with `size` bytes if it does not exist. Extends a
-  // shorter file.
+  // shorter file. Reads return only durable contents, also after a failed sync of another File.
   virtual Result<std::unique_ptr<File>> OpenFile(const std::string& name, uint64_t size) = 0;
 };
 

@@ -48,6 +48,10 @@ void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
   if (stream == nullptr) return;
   volume_.RecordProbe("manager.log_release_requested");
   committer_.ResendTruncation(request.stream);
+  if (request.is_damaged) {
+    if (request.end_index > stream->start_index) streams_.MarkDamaged(*stream);
+    return;
+  }
   const TimePoint now = volume_.clock().GetTime();
   if (request.end_index > std::max(stream->release_end_index, stream->start_index)) {
     const uint64_t min_count =

@@ -11,6 +11,20 @@ constexpr uint64_t kFileSize = 256 * kMiB;  // Sparse.
 constexpr uint64_t kMinCompactionThreshold = kMiB;
 constexpr uint64_t kReadSize = 256 * kKiB;
 
+// Returns garbage for each unreadable sector, so that the next append overwrites it like a torn frame.
+// ext4 cannot read the new blocks of a failed sync until then. Fails if the whole file is unreadable.
+Task<Result<Payload>> ReadEachSector(File& file, ByteRange range) {
+  const ByteRange last_sector{kFileSize - kMaxPhysicalSectorSize, kMaxPhysicalSectorSize};
+  if (const auto probed = co_await file.Read({&last_sector, 1}); !probed) co_return ForwardError(probed);
+  Payload data;
+  while (data.size() < range.length) {
+    const ByteRange sector{range.offset + data.size(), kMaxPhysicalSectorSize};
+    const Result<Payload> contents = co_await file.Read({&sector, 1});
+    data.Append(contents ? *contents : Payload::FromBytes(std::string(sector.length, '?')));
+  }
+  co_return data;
+}
+
 // True if the frame that ends at `used_size` is that of a compaction, and covers `snapshot`.
 Task<Result<bool>> EndsWithFullSnapshot(File& file, uint64_t used_size, MetadataSnapshot snapshot) {
   if (used_size <= kMinCompactionThreshold) co_return false;
@@ -61,9 +75,13 @@ Task<Result<MetadataJournal>> MetadataJournal::Open(Storage& storage) {
 Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
   std::string contents;
   for (ByteRange range = {0, kReadSize};
-       range.offset < kFileSize && journal_file.file->MayHaveDataFrom(range.offset);
+       range.offset < kFileSize && !journal_file.file->IsHole({range.offset, kFileSize - range.offset});
        range.offset += kReadSize) {
-    const Result<Payload> data = co_await journal_file.file->Read({&range, 1});
+    Result<Payload> data = co_await journal_file.file->Read({&range, 1});
+    if (!data) {
+      is_damaged_ = true;
+      data = co_await ReadEachSector(*journal_file.file, range);
+    }
     if (!data) co_return ForwardError(data);
     const std::string bytes = data->ToString();
     if (bytes.find_first_not_of('\0') == std::string::npos) continue;

@@ -16,7 +16,8 @@ class MetadataJournal {
   static Task<Result<MetadataJournal>> Open(Storage& storage);
 
   const MetadataSnapshot& snapshot() const { return snapshot_; }
-  // True if a frame other than the last one of a file was unreadable, which a crash cannot cause.
+  // True after a read error, or if a frame other than the last one of a file was invalid, which a
+  // crash cannot cause.
   bool is_damaged() const { return is_damaged_; }
 
   // Calls must not overlap. Do not call it again after an error.

@@ -233,5 +233,41 @@ TEST_F(MetadataJournalTest, ValueOlderThanTheJournaledOneEndsTheUseOfTheStore) {
   EXPECT_FALSE(world.RunToCompletion(store.Commit({.puts = {{"other", ""}}})));
 }
 
+// The third physical sector of each file is unreadable unless it holds zeros.
+class FailedSyncFile final : public File {
+ public:
+  explicit FailedSyncFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  Future<Result<Payload>> Read(std::span<const ByteRange> ranges) override {
+    constexpr ByteRange kSector{2 * kMaxPhysicalSectorSize, kMaxPhysicalSectorSize};
+    if (!ranges.front().Overlaps(kSector) || file_->IsHole(kSector)) return file_->Read(ranges);
+    return MakeReadyFuture<Result<Payload>>(MakeError(ErrorCode::kIoError, "EIO"));
+  }
+  Future<Result<>> WriteDurably(std::vector<WritePiece> pieces) override {
+    return file_->WriteDurably(std::move(pieces));
+  }
+  Future<Result<>> Discard(ByteRange range) override { return file_->Discard(range); }
+  bool IsHole(ByteRange range) const override { return file_->IsHole(range); }
+
+ private:
+  std::unique_ptr<File> file_;
+};
+
+class FailedSyncJournalTest : public MetadataJournalTest, public Storage {
+ public:
+  Result<std::unique_ptr<File>> OpenFile(const std::string& name, uint64_t size) override {
+    return std::make_unique<FailedSyncFile>(storage.OpenFile(name, size).value());
+  }
+};
+
+TEST_F(FailedSyncJournalTest, UnreadableSectorLosesOnlyItsFrame) {
+  MetadataJournal journal = OpenJournal();
+  for (const char* key : {"a", "b", "c"}) AppendValue(journal, key, {.revision = 1, .value = "x"});
+  const Result<MetadataJournal> opened = world.RunToCompletion(MetadataJournal::Open(*this));
+  ASSERT_TRUE(opened);
+  EXPECT_EQ(opened->snapshot().values().size(), 2);
+  EXPECT_TRUE(opened->is_damaged());
+}
+
 }  // namespace
 }  // namespace spindown

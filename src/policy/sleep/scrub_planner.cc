@@ -10,7 +10,9 @@ ScrubPlan PlanScrubs(const ClusterModel& model) {
   const ScrubSchedule schedule(model.config.node.scrub_period, model.config.time_scale);
   const auto is_due = [&](const DiskModel& disk) {
     const std::optional<WallTime> time = disk.report.verified_time;
-    return schedule.is_enabled() && disk.is_usable && disk.has_homes &&
+    const bool has_records =
+        model.nodes[disk.id.node].has_streams && disk.report.live_log_bytes > 0;
+    return schedule.is_enabled() && disk.is_usable && (disk.has_homes || has_records) &&
            (!time || schedule.IsDue(*time, model.wall_time));
   };
   const auto is_urgent = [&](const DiskModel& disk) {
@@ -33,6 +35,11 @@ ScrubPlan PlanScrubs(const ClusterModel& model) {
     for (const DiskModel& disk : node.disks) {
       if (!model.decisions.scrub.is_scrubbing[disk.id] || !is_due(disk)) continue;
       result.is_scrubbing[disk.id] = true;
+      // A node whose clock stays ahead never ends its scrub, and must not block the others.
+      if (IsSpinning(disk.report.state) &&
+          schedule.IsFarInFuture(disk.report.verified_time.value_or(WallTime()), model.wall_time)) {
+        result.demands.Raise(node.id, NodeDemand::kScrub);
+      }
       demand_node(node);
     }
   }

@@ -47,5 +47,15 @@ TEST_F(ScrubPlannerTest, ServerWithAnUnknownAgeBootsAfterADay) {
   EXPECT_EQ(CountWokenDisks(), 1);
 }
 
+TEST_F(ScrubPlannerTest, ServerWithAVerificationInTheFutureBootsAndBlocksNoOther) {
+  for (const DiskId id : off_disks_) SetAge(id, 0s);
+  SetAge(off_disks_[0], -365 * 24h);
+  RunFor(1h);
+  EXPECT_EQ(CountWokenDisks(), 1);
+  SetAge(off_disks_[1], 29 * 24h);
+  RunFor(1h);
+  EXPECT_EQ(CountWokenDisks(), 2);
+}
+
 }  // namespace
 }  // namespace spindown

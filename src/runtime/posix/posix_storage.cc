@@ -41,6 +41,8 @@ Result<std::unique_ptr<File>> PosixStorage::OpenFile(const std::string& name, ui
   if (fsync(file.value()) != 0 || fsync(directory_.value()) != 0) {
     return MakeFileError("sync", path);
   }
+  // Linux marks the pages of a failed writeback as clean, so no later sync stores them.
+  posix_fadvise(file.value(), 0, 0, POSIX_FADV_DONTNEED);
   // Kernel read-ahead would fill the page cache with the zeros of holes.
   posix_fadvise(file.value(), 0, 0, POSIX_FADV_RANDOM);
   return CreatePosixFile(*ring_, std::move(file), std::move(path));

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include "runtime/posix/posix_file.h"
 #include "runtime/posix/testing/fixtures.h"
@@ -131,6 +134,39 @@ TEST_F(PosixStorageTest, FailedSyncFailsLaterReads) {
   EXPECT_TRUE(HasError(WriteBytes(*file, 0, "data"), ErrorCode::kIoError));
   EXPECT_TRUE(HasError(ReadRanges({{0, 512}}), ErrorCode::kIoError));
   file.reset();
+}
+
+// After a failed writeback, a clean page can differ from the device.
+TEST_F(PosixStorageTest, OpeningAFileEvictsItsCleanPages) {
+  struct statfs file_system{};
+  ASSERT_EQ(statfs(file_path.c_str(), &file_system), 0);
+  if (file_system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "tmpfs has no device";
+  ASSERT_TRUE(WriteBytes(*file, 0, "data"));
+  OpenStorage();
+  const FileDescriptor descriptor(open(file_path.c_str(), O_RDONLY | O_CLOEXEC));
+  void* const address = mmap(nullptr, 1, PROT_READ, MAP_SHARED, descriptor.value(), 0);
+  unsigned char residency = 0;
+  ASSERT_EQ(mincore(address, 1, &residency), 0);
+  munmap(address, 1);
+  EXPECT_EQ(residency & 1U, 0);
+  EXPECT_EQ(ReadRanges({{0, 4}})->ToString(), "data");
+}
+
+TEST_F(PosixStorageTest, WriteToADeletedOrReplacedFileFails) {
+  std::filesystem::remove(file_path);
+  EXPECT_TRUE(HasError(WriteBytes(*file, 0, "data"), ErrorCode::kIoError));
+  OpenStorage();
+  std::filesystem::rename(file_path, directory.path() / "old");
+  const std::unique_ptr<File> replacement = storage->OpenFile("disk", kMiB).value();
+  EXPECT_TRUE(HasError(WriteBytes(*file, 0, "data"), ErrorCode::kIoError));
+  EXPECT_TRUE(WriteBytes(*replacement, 0, "data"));
+}
+
+TEST_F(PosixStorageTest, HolesExcludeWrittenData) {
+  ASSERT_TRUE(WriteBytes(*file, kGiB, "data"));
+  EXPECT_TRUE(file->IsHole({0, kGiB}));
+  EXPECT_FALSE(file->IsHole({0, kGiB + 1}));
+  EXPECT_TRUE(file->IsHole({2 * kGiB, kGiB}));
 }
 
 }  // namespace

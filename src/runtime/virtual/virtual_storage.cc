@@ -53,17 +53,14 @@ class VirtualStorage::Handle final : public File {
     return WriteDurably({{.offset = range.offset, .data = Payload::FromZeros(range.length)}});
   }
 
-  bool MayHaveDataFrom(uint64_t offset) override {
-    const std::vector<ByteRange> ranges = file_.contents.ListStoredRanges();
-    return !ranges.empty() && ranges.back().end() > offset;
-  }
-
   // Stale bytes stay, as in a real file, so that tests of recovery meet them.
   void AdviseUnneeded(ByteRange range) override {
     if (storage_.options_.holds_tags) {
       file_.contents.Write(range.offset, Payload::FromZeros(range.length));
     }
   }
+
+  bool IsHole(ByteRange range) const override { return file_.contents.Read(range).IsAllZeros(); }
 
  private:
   bool HasLatency() const { return storage_.options_.max_latency > 0ns; }

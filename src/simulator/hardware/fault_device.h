@@ -39,6 +39,7 @@ class FaultDevice final : public Device, private CommandObserver {
   void Discard(DeviceCommand& command, CommandObserver& observer) override {
     if (has_power_) device_->Discard(command, observer);
   }
+  bool IsHole(ByteRange range) const override { return device_->IsHole(range); }
   Future<Result<DevicePowerState>> GetPowerState() override { return device_->GetPowerState(); }
   Future<Result<>> SpinUp() override;
   Future<Result<>> SpinDown() override { return device_->SpinDown(); }

@@ -34,6 +34,7 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
   void Discard(DeviceCommand& command, CommandObserver& observer) override {
     medium_->Discard(command, observer);
   }
+  bool IsHole(ByteRange range) const override { return medium_->IsHole(range); }
   Future<Result<DevicePowerState>> GetPowerState() override;
   Future<Result<>> SpinUp() override;
   Future<Result<>> SpinDown() override;
