@@ -63,6 +63,10 @@ class DiskArray {
 
   // The disk gets the next index. Nothing is read or written before the first use of a region.
   void AddDisk(std::unique_ptr<Device> device);
+  // Call this before SetOwner. Disks that carry labels are modified only now, and only if none of
+  // them has another owner; otherwise it fails with kPermissionDenied.
+  virtual Task<Result<>> ClaimDisks(uint64_t /*cluster_id*/, NodeId /*node*/) { co_return {}; }
+
   // Call these before the first use of a region; see DiskOwner.
   void SetOwner(uint64_t cluster_id, NodeId node) {
     owner_.cluster_id = cluster_id;
@@ -79,7 +83,7 @@ class DiskArray {
   // Notified when a disk changes its state, other than between kActive and kIdle.
   WaitQueue& GetStateChangeQueue() { return state_changed_; }
 
-  // Completes when a disk that failed by a device error or a stalled command has passed a probe.
+  // Completes when a disk that has a DiskHealth::failed_command has passed a probe.
   // The probes of one disk become rarer, also across RestartDisks.
   Task<> WaitForRecoveredDisk();
   // Awaits the operations in progress, and puts each working or recovered disk in the state after

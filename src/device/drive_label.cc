@@ -48,6 +48,13 @@ Result<DriveLabel> AssembleArray(std::span<const LabelledDrive> drives, uint64_t
       return MakeError(ErrorCode::kInvalidArgument, "drives {} and {} belong to different nodes",
                        newest.wwn, drive.wwn);
     }
+    const size_t index = std::ranges::find(drive.label.wwns, drive.wwn) - drive.label.wwns.begin();
+    if (index < std::min(drive.label.wwns.size(), label.wwns.size()) &&
+        is_absent(label.wwns[index]) && std::ranges::count(label.wwns, drive.wwn) == 0) {
+      label.wwns[index] = drive.wwn;
+    }
+  }
+  for (const LabelledDrive& drive : drives) {
     if (!drive.label.is_unused() || drive.capacity < label.capacity ||
         std::ranges::count(label.wwns, drive.wwn) > 0) {
       continue;

@@ -35,7 +35,8 @@ struct LabelledDrive {
 
 // Returns the label for the array of `drives`, which must not be empty. A drive keeps its index. An
 // unused one takes the lowest index whose drive is absent, or a new index; it is left out if it is
-// too small. A replaced drive that returns is left out too.
+// too small. A replaced drive that returns regains its index if its replacement is absent, and is
+// left out otherwise.
 //
 // If all drives are unused, the array gets `new_array_id`, and `new_capacity` or, if that is 0, the
 // capacity of the smallest drive.

@@ -40,8 +40,14 @@ TEST(DriveLabelTest, InterruptedUpdateIsCompleted) {
 
 TEST(DriveLabelTest, ReplacedDriveThatReturnsIsLeftOut) {
   const DriveLabel updated{7, 2, 1000, {"a", "d", "c"}};
-  EXPECT_THAT(AssembleDrives({MakeMember("b"), {"a", 1000, updated}})->wwns,
+  EXPECT_THAT(AssembleDrives({MakeMember("b"), {"a", 1000, updated}, {"d", 1000, updated}})->wwns,
               ElementsAre("a", "d", "c"));
+}
+
+TEST(DriveLabelTest, ReplacedDriveRegainsTheIndexOfItsAbsentReplacement) {
+  const DriveLabel updated{7, 2, 1000, {"a", "d", "c"}};
+  EXPECT_EQ(AssembleDrives({{"e", 1000}, MakeMember("b"), {"a", 1000, updated}}),
+            (DriveLabel{7, 3, 1000, {"a", "b", "e"}}));
 }
 
 TEST(DriveLabelTest, DriveOfAnotherNodeIsRefused) {

@@ -118,6 +118,8 @@ Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node
   if (!previous) co_return ForwardError(previous);
   Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
   if (!record) co_return record;
+  const Result<> claimed = co_await options.disks.ClaimDisks(cluster_id, record->id);
+  if (!claimed) co_return ForwardError(claimed);
   // The ID of a new node is not final until its record is stored.
   if (previous->revision != 0) {
     options.disks.SetOwner(cluster_id, record->id);

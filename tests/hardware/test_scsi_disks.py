@@ -15,3 +15,7 @@ def test_format_refuses_a_regular_file(tmp_path):
 
 def test_cluster_on_scsi_debug_disks(tmp_path):
     run_tests_in_guest(Path(__file__).with_name("guest") / "test_scsi_debug.py", tmp_path)
+
+
+def test_reused_scsi_debug_disks(tmp_path):
+    run_tests_in_guest(Path(__file__).with_name("guest") / "test_scsi_reuse.py", tmp_path)

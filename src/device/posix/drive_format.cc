@@ -1,9 +1,9 @@
 #include "device/posix/drive_format.h"
 
 #include <array>
+#include <vector>
 
 #include "base/result_macros.h"
-#include "device/superblock.h"
 
 namespace spindown {
 namespace {
@@ -25,6 +25,22 @@ Result<Payload> ReadSector(const ScsiDrive& drive, uint64_t offset) {
 Result<DriveLabel> ReadLabelCopy(const ScsiDrive& drive, uint64_t offset) {
   SPINDOWN_ASSIGN_OR_RETURN(const Payload sector, ReadSector(drive, offset));
   return DecodeDriveLabel(sector);
+}
+
+Result<Superblock> ReadSuperblock(const ScsiDrive& drive, uint64_t offset) {
+  SPINDOWN_ASSIGN_OR_RETURN(const Payload sector, ReadSector(drive, offset));
+  return DecodeSuperblock(sector);
+}
+
+std::vector<uint64_t> ListSuperblockOffsets(const DiskLayout& layout) {
+  std::vector<uint64_t> offsets;
+  for (const RegionKind kind : {RegionKind::kLog, RegionKind::kHomes}) {
+    const RegionLayout region = layout.GetRegion(kind, /*has_format2_size=*/false);
+    for (const ByteRange range : region.superblocks) {
+      offsets.push_back(ScsiDrive::kMarginSize + range.offset);
+    }
+  }
+  return offsets;
 }
 
 // Fails with kCorrupt if no copy is intact.
@@ -73,14 +89,35 @@ Result<> StoreDriveLabel(const ScsiDrive& drive, const DriveLabel& label) {
   return {};
 }
 
+Result<std::optional<RegionIdentity>> ReadDriveOwner(const ScsiDrive& drive) {
+  // The offsets of the first copies do not depend on the layout.
+  for (const uint64_t offset : {uint64_t{0}, DiskLayout::kSuperblockSize}) {
+    const Result<Superblock> superblock = ReadSuperblock(drive, ScsiDrive::kMarginSize + offset);
+    if (superblock) return superblock->identity;
+    if (!HasError(superblock, ErrorCode::kCorrupt)) return ForwardError(superblock);
+  }
+  return std::nullopt;
+}
+
 Result<> EraseSuperblocks(const ScsiDrive& drive, const DiskLayout& layout) {
-  const PhysicalSector zeros;
-  for (const RegionKind kind : {RegionKind::kLog, RegionKind::kHomes}) {
-    const RegionLayout region = layout.GetRegion(kind, /*has_format2_size=*/false);
-    for (const ByteRange range : region.superblocks) {
-      SPINDOWN_RETURN_IF_ERROR(
-          drive.WriteDurably(ScsiDrive::kMarginSize + range.offset, zeros.bytes));
-    }
+  // A mount takes superblocks of zeros for a new file, and would keep the old tables.
+  PhysicalSector invalid_superblock;
+  invalid_superblock.bytes.fill('E');
+  for (const uint64_t offset : ListSuperblockOffsets(layout)) {
+    SPINDOWN_RETURN_IF_ERROR(drive.WriteDurably(offset, invalid_superblock.bytes));
+  }
+  return {};
+}
+
+Result<> ResetGenerations(const ScsiDrive& drive, const DiskLayout& layout) {
+  for (const uint64_t offset : ListSuperblockOffsets(layout)) {
+    Result<Superblock> superblock = ReadSuperblock(drive, offset);
+    if (HasError(superblock, ErrorCode::kCorrupt)) continue;
+    if (!superblock) return ForwardError(superblock);
+    superblock->generation = 0;
+    PhysicalSector sector;
+    EncodeSuperblock(*superblock).CopyTo(sector.bytes);
+    SPINDOWN_RETURN_IF_ERROR(drive.WriteDurably(offset, sector.bytes));
   }
   return {};
 }

@@ -48,6 +48,8 @@ class ScsiDevice final : public Device {
   Future<Result<>> SpinUp() override;
   Future<Result<>> SpinDown() override;
 
+  ThreadedDrive& drive() { return drive_; }
+
  private:
   Task<> ExecuteCommand(Task<Result<>> transfer, DeviceCommand& command, CommandObserver& observer);
   Task<Result<>> ReadRange(DeviceCommand& command) const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "base/result_macros.h"
@@ -17,20 +18,92 @@ namespace {
 struct OpenedDrive {
   std::shared_ptr<const ScsiDrive> drive;
   DriveLabel label;
+  std::optional<RegionIdentity> owner;
 };
 
 Result<OpenedDrive> OpenDrive(const std::string& path, Duration spin_up_timeout) {
   SPINDOWN_ASSIGN_OR_RETURN(ScsiDrive drive, ScsiDrive::Open(path));
   SPINDOWN_ASSIGN_OR_RETURN(DriveLabel label, LoadDriveLabel(drive, spin_up_timeout));
-  return OpenedDrive{std::make_shared<ScsiDrive>(std::move(drive)), std::move(label)};
+  std::optional<RegionIdentity> owner;
+  if (!label.is_unused()) {
+    SPINDOWN_ASSIGN_OR_RETURN(owner, ReadDriveOwner(drive));
+  }
+  return OpenedDrive{std::make_shared<ScsiDrive>(std::move(drive)), std::move(label),
+                     std::move(owner)};
+}
+
+template <typename T>
+Task<Result<T>> AwaitWithTimeout(Clock& clock, Duration timeout, Future<Result<T>> call,
+                                 std::string name) {
+  if (call.is_ready() || co_await clock.WaitFor(call.completed(), timeout)) co_return co_await call;
+  co_return MakeError(ErrorCode::kTimeout, "{} has not responded for {} s", name,
+                      ToSeconds(timeout));
 }
 
 class ScsiDisks final : public DiskArray {
  public:
-  using DiskArray::DiskArray;
+  // A usable drive that has an index in the array.
+  struct Member {
+    ThreadedDrive* drive = nullptr;
+    std::string name;
+    bool is_unused = false;
+    bool was_replaced = false;  // Another drive has had its index since it was last used.
+  };
 
+  ScsiDisks(Runtime& runtime, const Config& config, DriveLabel label, Duration timeout)
+      : DiskArray(runtime, MakeDiskArrayOptions(config)),
+        clock_(runtime.clock),
+        label_(std::move(label)),
+        timeout_(timeout) {}
+
+  Task<Result<>> ClaimDisks(uint64_t cluster_id, NodeId node) override {
+    for (const auto& [name, identity] : owners_by_name) {
+      if (identity.cluster_id == cluster_id && identity.disk.node == node) continue;
+      co_return MakeError(
+          ErrorCode::kPermissionDenied,
+          "{} belongs to node {} of cluster {:016x}, not to node {} of cluster "
+          "{:016x}; remove it from --device, or format it if its data is not needed",
+          name, FormatNodeName(identity.disk.node), identity.cluster_id, FormatNodeName(node),
+          cluster_id);
+    }
+    // The generations of a replaced drive can exceed those of its replacement. Once any label lists
+    // the drive again, no later start could tell that it is outdated.
+    for (const Member& member : unclaimed_members) {
+      if (!member.was_replaced) continue;
+      const auto reset_generations = [layout = GetDisk(0).GetLayout()](const ScsiDrive& drive) {
+        return ResetGenerations(drive, layout);
+      };
+      const Result<> reset = co_await AwaitWithTimeout(
+          clock_, timeout_, member.drive->Call(reset_generations), member.name);
+      if (!reset) co_return MakeError(ErrorCode::kIoError, "{}", reset.error().message);
+    }
+    TaskScope tasks;
+    for (const Member& member : std::exchange(unclaimed_members, {}))
+      tasks.Spawn(JoinArray(member));
+    co_await tasks.Join();
+    co_return {};
+  }
+
+  std::map<std::string, RegionIdentity> owners_by_name;
+  std::vector<Member> unclaimed_members;
   // Destroying the workers of a hung drive would block.
   std::vector<std::unique_ptr<WorkerPool>> abandoned_workers;
+
+ private:
+  Task<> JoinArray(Member member) {
+    const auto store_label = [is_unused = member.is_unused, layout = GetDisk(0).GetLayout(),
+                              label = label_](const ScsiDrive& drive) -> Result<> {
+      if (is_unused) SPINDOWN_RETURN_IF_ERROR(EraseSuperblocks(drive, layout));
+      return StoreDriveLabel(drive, label);
+    };
+    const Result<> stored =
+        co_await AwaitWithTimeout(clock_, timeout_, member.drive->Call(store_label), member.name);
+    if (!stored) member.drive->drive = ForwardError(stored);
+  }
+
+  Clock& clock_;
+  DriveLabel label_;
+  Duration timeout_;
 };
 
 class ArrayOpener {
@@ -50,27 +123,19 @@ class ArrayOpener {
     co_await tasks_.Join();
     const Result<DriveLabel> label = BuildLabel();
     if (!label) co_return ForwardError(label);
-    for (Candidate& candidate : candidates_) tasks_.Spawn(JoinArray(candidate, *label));
-    co_await tasks_.Join();
     co_return BuildDisks(*label);
   }
 
  private:
-  struct Candidate : ThreadedDrive, LabelledDrive {};
-
-  template <typename T>
-  Task<Result<T>> AwaitWithTimeout(Future<Result<T>> call, std::string name) {
-    if (call.is_ready() || co_await runtime_.clock.WaitFor(call.completed(), timeout_)) {
-      co_return co_await call;
-    }
-    co_return MakeError(ErrorCode::kTimeout, "{} has not responded for {} s", name,
-                        ToSeconds(timeout_));
-  }
+  struct Candidate : ThreadedDrive, LabelledDrive {
+    std::optional<RegionIdentity> owner;
+  };
 
   Task<> OpenCandidate(Candidate& candidate, std::string path) {
     candidate.workers = std::make_unique<WorkerPool>(loop_, DeviceInfo().queue_depth + 1);
     const Semaphore::Permit permit = co_await spin_up_slots_.Acquire();
     const Result<OpenedDrive> opened = co_await AwaitWithTimeout(
+        runtime_.clock, timeout_,
         candidate.workers->Call(std::bind_front(OpenDrive, path, timeout_)), path);
     if (!opened) {
       candidate.drive = ForwardError(opened);
@@ -82,6 +147,7 @@ class ArrayOpener {
       candidate.wwn = opened->drive->wwn();
       candidate.capacity = opened->drive->capacity();
       candidate.label = opened->label;
+      candidate.owner = opened->owner;
     }
   }
 
@@ -100,29 +166,29 @@ class ArrayOpener {
     return label;
   }
 
-  Task<> JoinArray(Candidate& candidate, DriveLabel label) {
-    if (!candidate.drive) co_return;
-    const std::string name = (*candidate.drive)->name();
-    const bool is_unused = candidate.label.is_unused();
-    if (std::ranges::count(label.wwns, candidate.wwn) == 0) {
-      candidate.drive =
-          MakeError(ErrorCode::kConflict, "{} is not used, because it {}", name,
-                    is_unused ? fmt::format("has under {} bytes", label.capacity) : "was replaced");
-      co_return;
-    }
-    const DiskProfile profile = ResolveDiskProfile(config_.disk);
-    const DiskLayout layout(profile.capacity, profile.log_capacity);
-    const auto store_label = [is_unused, layout, label](const ScsiDrive& drive) -> Result<> {
-      if (is_unused) SPINDOWN_RETURN_IF_ERROR(EraseSuperblocks(drive, layout));
-      return StoreDriveLabel(drive, label);
-    };
-    const Result<> stored = co_await AwaitWithTimeout(candidate.Call(store_label), name);
-    if (!stored) candidate.drive = ForwardError(stored);
+  // Fails the drive of `candidate` unless `label` lists it.
+  static void ExcludeUnlistedDrive(Candidate& candidate, const DriveLabel& label) {
+    if (!candidate.drive || std::ranges::count(label.wwns, candidate.wwn) > 0) return;
+    candidate.drive =
+        MakeError(ErrorCode::kConflict, "{} is not used, because it {}", (*candidate.drive)->name(),
+                  candidate.label.is_unused()
+                      ? fmt::format("has under {} bytes", label.capacity)
+                      : "was replaced; to use its data, remove its replacement from --device");
+  }
+
+  bool WasReplaced(const Candidate& candidate) const {
+    return !candidate.label.is_unused() &&
+           std::ranges::any_of(candidates_, [&](const Candidate& other) {
+             return other.label.sequence > candidate.label.sequence &&
+                    std::ranges::count(other.label.wwns, candidate.wwn) == 0;
+           });
   }
 
   std::unique_ptr<DiskArray> BuildDisks(const DriveLabel& label) {
-    auto disks = std::make_unique<ScsiDisks>(runtime_, MakeDiskArrayOptions(config_));
+    auto disks = std::make_unique<ScsiDisks>(runtime_, config_, label, timeout_);
     for (Candidate& candidate : candidates_) {
+      if (candidate.owner) disks->owners_by_name[(*candidate.drive)->name()] = *candidate.owner;
+      ExcludeUnlistedDrive(candidate, label);
       if (candidate.drive) continue;
       spdlog::error("{}", candidate.drive.error().message);
       disks->abandoned_workers.push_back(std::move(candidate.workers));
@@ -135,8 +201,12 @@ class ArrayOpener {
       ThreadedDrive drive{MakeError(ErrorCode::kNotFound, "drive {} is absent or unusable", wwn)};
       const auto candidate = std::ranges::find(candidates_, wwn, &Candidate::wwn);
       if (candidate != candidates_.end()) drive = {candidate->drive, std::move(candidate->workers)};
-      disks->AddDisk(
-          std::make_unique<ScsiDevice>(runtime_.clock, std::move(drive), info, timeout_));
+      auto device = std::make_unique<ScsiDevice>(runtime_.clock, std::move(drive), info, timeout_);
+      if (const auto& opened = device->drive().drive) {
+        disks->unclaimed_members.push_back({&device->drive(), (*opened)->name(),
+                                            candidate->label.is_unused(), WasReplaced(*candidate)});
+      }
+      disks->AddDisk(std::move(device));
     }
     return disks;
   }

@@ -10,8 +10,8 @@
 
 namespace spindown {
 
-// Opens the drives at `paths`, in any order, and updates their labels; see AssembleArray. Sets
-// `config.disk.capacity` to that of the array.
+// Opens the drives at `paths`, in any order; see AssembleArray. Sets `config.disk.capacity` to that
+// of the array. DiskArray::ClaimDisks updates the labels.
 //
 // The first start fails unless every drive is usable. Later, an absent or unusable drive only fails
 // its own disk. `loop` and `runtime` must outlive the result.

@@ -21,17 +21,23 @@ namespace spindown {
 namespace {
 
 constexpr Duration kReadinessPollInterval = 100ms;
-constexpr int kMaxUnitAttentionCount = 8;
+constexpr int kMaxRetryCount = 8;
+constexpr Duration kRetryDelay = 20ms;
+// A drive rejects one command to report each event, such as a reset. SG_IO also leaves the retry
+// after a link error or a busy drive to its caller.
+constexpr std::array kTransientStatuses = {SG_LIB_CAT_UNIT_ATTENTION, SG_LIB_CAT_ABORTED_COMMAND,
+                                           SG_LIB_CAT_BUSY,           SG_LIB_CAT_TS_FULL,
+                                           SG_LIB_CAT_TASK_ABORTED,   SG_LIB_CAT_OTHER};
 // SPC-4, "ASC and ASCQ assignments".
 constexpr uint8_t kLowPowerConditionCode = 0x5E;
 constexpr std::array<uint8_t, 5> kStandbyQualifiers = {0x02, 0x04, 0x09, 0x0A, 0x43};
 
-// A drive rejects one command to report each event, such as a reset.
 template <typename Send>
-int RetryAfterUnitAttentions(Send send) {
+int RetryTransientStatuses(Send send) {
   int status = send();
-  for (int count = 0; status == SG_LIB_CAT_UNIT_ATTENTION && count < kMaxUnitAttentionCount;
+  for (int count = 0; std::ranges::count(kTransientStatuses, status) > 0 && count < kMaxRetryCount;
        ++count) {
+    std::this_thread::sleep_for(count * kRetryDelay);
     status = send();
   }
   return status;
@@ -99,7 +105,7 @@ Result<> ScsiDrive::CheckCommand(std::string_view command, int status) const {
 }
 
 Result<DevicePowerState> ScsiDrive::GetPowerState() const {
-  const int status = RetryAfterUnitAttentions([&] {
+  const int status = RetryTransientStatuses([&] {
     return sg_ll_test_unit_ready(descriptor_.value(), /*pack_id=*/0, /*noisy=*/false,
                                  /*verbose=*/0);
   });
@@ -119,7 +125,7 @@ Result<DevicePowerState> ScsiDrive::GetPowerState() const {
 }
 
 Result<> ScsiDrive::SendStartStopUnit(bool should_start) const {
-  return CheckCommand("START STOP UNIT", RetryAfterUnitAttentions([&] {
+  return CheckCommand("START STOP UNIT", RetryTransientStatuses([&] {
                         return sg_ll_start_stop_unit(
                             descriptor_.value(), /*immed=*/should_start, /*pc_mod__fl_num=*/0,
                             /*power_cond=*/0, /*noflush__fl=*/false, /*loej=*/false, should_start,
