@@ -141,6 +141,10 @@ struct CapExchange {
   std::optional<TimePoint> rejoin_time;
   // If it is for a repair: the source and the targets of a copy, including `node`.
   std::vector<NodeId> copy_nodes;
+  // DiskReport::client_read_busy_time of each disk of `node`, as of `sample_time`.
+  std::vector<Duration> read_busy_times;
+  std::optional<TimePoint> sample_time;
+  bool has_read_backlog = false;
 
   bool NeedsNode(NodeId id) const { return id == node || std::ranges::count(copy_nodes, id) > 0; }
 };

@@ -58,6 +58,7 @@ struct ObservedNode {
   bool is_usable = false;  // It is running, or can be powered on.
   bool is_member = false;  // It is not removed, or has yet to shut down.
   bool can_power_off = false;
+  bool is_shutdown_blocked = false;  // It runs; see NodeObservation.
   bool is_evacuating = false;
   bool is_avoided = false;    // It stays powered, but its duties move elsewhere.
   bool is_check_due = false;  // See NodeObservation.

@@ -245,6 +245,9 @@ struct PolicyParameters {
     Duration drain_time = 20s;
     // A node serves the reads that waited for it within this time after its spin-up.
     Duration service_time = 15s;
+    // It still has a backlog while reads keep a disk busy for this share of each such interval.
+    double min_backlog_utilization = 0.4;
+    Duration backlog_sample_interval = 10s;
     // Leaves the busy node time to return before its own reads time out.
     Duration max_catch_up_time = 3min;
     // A blocked repair takes a slot after the first time if that stalls few reads, and after the

@@ -113,6 +113,23 @@ bool IsCopyExchangeFinished(const ClusterModel& model, const CapExchange& exchan
           !model.IsWithin(exchange.rejoin_time, kParameters.exchanges.max_copy_time));
 }
 
+// Managers do not report the reads that are queued for a spinning disk.
+void TrackReadBacklog(const ClusterModel& model, CapExchange& exchange) {
+  if (model.IsWithin(exchange.sample_time, kParameters.exchanges.backlog_sample_interval)) return;
+  const std::vector<DiskModel>& disks = model.nodes[exchange.node].disks;
+  exchange.read_busy_times.resize(disks.size());
+  Duration max_busy_time{};
+  for (const DiskModel& disk : disks) {
+    Duration& previous = exchange.read_busy_times[disk.id.index];
+    max_busy_time = std::max(max_busy_time, disk.report.client_read_busy_time - previous);
+    previous = disk.report.client_read_busy_time;
+  }
+  exchange.has_read_backlog =
+      exchange.sample_time && max_busy_time >= kParameters.exchanges.min_backlog_utilization *
+                                                   (model.time - *exchange.sample_time);
+  exchange.sample_time = model.time;
+}
+
 bool IsFinished(const ClusterModel& model, const CapExchange& exchange,
                 const NodeDemands& wait_demands) {
   if (!exchange.copy_nodes.empty()) return IsCopyExchangeFinished(model, exchange);
@@ -121,7 +138,7 @@ bool IsFinished(const ClusterModel& model, const CapExchange& exchange,
   if (!exchange.rejoin_time) return !node.is_usable || demand < NodeDemand::kUrgentReclaim;
   const bool needs_catch_up = exchange.is_for_reclaim && !node.has_caught_up();
   return !node.is_running() ||
-         !model.IsWithin(exchange.rejoin_time, needs_catch_up
+         !model.IsWithin(exchange.rejoin_time, needs_catch_up || exchange.has_read_backlog
                                                    ? kParameters.exchanges.max_catch_up_time
                                                    : model.disk_costs.max_spin_up_time +
                                                          kParameters.exchanges.service_time);
@@ -203,6 +220,7 @@ ExchangePlan PlanCapExchange(const ClusterModel& model) {
         AreRunning(model, exchange->copy_nodes)) {
       exchange->rejoin_time = model.time;
     }
+    if (exchange->rejoin_time) TrackReadBacklog(model, *exchange);
     if (!IsFinished(model, *exchange, result.demands)) return result;
   }
   // A further drain would delay a shed.

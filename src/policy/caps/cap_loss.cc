@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "policy/caps/peak_power.h"
+
 namespace spindown {
 namespace {
 
@@ -14,6 +16,24 @@ CapLoss GetReclaimLoss(const NodeModel& node, NodeDemand demand) {
   return is_urgent && !(node.is_running() && node.has_caught_up()) ? kUnfinishedCatchUp : kNothing;
 }
 
+// True if the cap has room for a boot beside the two loggers, whichever servers those are.
+bool AllowsExchanges(const ClusterModel& model) {
+  const NodeConfig& server = model.config.node;
+  double standby_watts = 0;
+  double running_watts = 0;
+  double boot_watts = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (!node.is_member) continue;
+    const PowerCosts disk = node.GetMaxPowerCosts();
+    standby_watts += server.off_watts;
+    running_watts = std::max(running_watts, GetPeakWatts(server, disk, node.disks.size()));
+    boot_watts = std::max(boot_watts, GetBootPeakWatts(server, disk, node.disks.size()));
+  }
+  return model.cap->Allows(kMinLoggerCount + 1,
+                           standby_watts + (kMinLoggerCount * (running_watts - server.off_watts)) +
+                               (boot_watts - server.off_watts));
+}
+
 }  // namespace
 
 CapLossEstimator::CapLossEstimator(const ClusterModel& model, CapResult& result)
@@ -22,7 +42,7 @@ CapLossEstimator::CapLossEstimator(const ClusterModel& model, CapResult& result)
       homes_(model.nodes.size()),
       running_logs_(model.SumLogPressure(&NodeModel::is_running_or_draining)) {
   // Neither of two machines can be drained, so a volume that wakes later could not get a home.
-  const bool allows_exchanges = model.cap->max_machine_count.value_or(UINT32_MAX) > kMinLoggerCount;
+  const bool allows_exchanges = AllowsExchanges(model);
   for (const auto& [id, volume] : model.volumes) {
     if (!model.IsAwake(volume) && allows_exchanges) continue;
     for (const HomeGroup& group : volume.layout.groups) {

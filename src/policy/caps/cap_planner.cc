@@ -128,6 +128,7 @@ class CapPlanner {
 
   // A lower rank goes first: nodes with nothing to drain, and among equals those that would have to
   // boot. A node that has caught up gives its slot to the one with the oldest backlog or request.
+  // A drain continues unless its loss has grown, or else plans could cancel each other's drains.
   auto GetRank(const NodeModel& node) const {
     const NodeDemand demand = model_.GetDemand(node);
     const bool only_reclaims = demand == NodeDemand::kReclaim ||
@@ -138,7 +139,8 @@ class CapPlanner {
             ? node.GetBacklogAge()
             : model_.time -
                   model_.decisions.exchange.waits[node.id].start_time.value_or(model_.time);
-    return std::tuple(node.has_streams, node.has_streams && node.is_running(), demand,
+    return std::tuple(node.has_streams, node.has_streams && node.is_running(),
+                      node.power_state != NodePowerState::kDraining, demand,
                       only_reclaims && !node.has_caught_up(), node.is_starting_or_running(), age,
                       model_.SumReadRates(node), losses_.GetSharedReadRate(node),
                       model_.IsCore(node), node.SumLiveLogBytes());
@@ -147,7 +149,9 @@ class CapPlanner {
   std::vector<const NodeModel*> ListCandidates() const {
     std::vector<const NodeModel*> candidates;
     for (const NodeModel& node : model_.nodes) {
-      if (NeedsPower(node) && node.can_power_off) candidates.push_back(&node);
+      if (NeedsPower(node) && node.can_power_off && !node.is_shutdown_blocked) {
+        candidates.push_back(&node);
+      }
     }
     std::ranges::stable_sort(candidates, {}, [&](const NodeModel* node) { return GetRank(*node); });
     return candidates;
@@ -179,6 +183,7 @@ class CapPlanner {
       if (!NeedsPower(node) || IsNeededForLogPair(node)) continue;
       const std::string name = FormatNodeName(node.id);
       if (!node.can_power_off) return fmt::format("{} has no BMC", name);
+      if (node.is_shutdown_blocked) return fmt::format("the BMC of {} does not answer", name);
       const CapLoss loss = losses_.GetLoss(node);
       if (loss == CapLoss::kUndrainableLog) {
         return fmt::format("{} holds log records of a volume that cannot recover yet", name);

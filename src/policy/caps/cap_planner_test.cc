@@ -64,5 +64,94 @@ TEST_F(PeakPowerTest, WattCapReservesUnusedDisksAndPendingRestarts) {
   EXPECT_EQ(count_powered_nodes(watts + 1), 3);
 }
 
+using CapSelectionTest = PolicyFixture;
+
+TEST_F(CapSelectionTest, DrainOfANewNodeInACatchUpIsNotCancelled) {
+  StartCluster(8, 1);
+  for (int index = 0; index < 4; ++index) CreateVolume(700 * kGiB);
+  RunFor(kStep);
+  for (auto& [id, volume] : cluster_.volumes) {
+    for (const DiskId disk : ListDisks(id, 1)) {
+      volume.report.home_disks.push_back({.disk = disk, .pending_bytes = kGiB, .pending_age = 24h});
+    }
+  }
+  RunFor(kStep);
+  for (auto& [id, volume] : cluster_.volumes) volume.command = {true, cluster_.time};
+  RunFor(kStep);
+  cluster_.cap = {.max_machine_count = 6};
+  std::set<NodeId> drained_nodes;
+  for (int plan_index = 0; plan_index < 10; ++plan_index) {
+    cluster_.time += 50ms;
+    plan_ = policy_->UpdatePlan(cluster_);
+    for (auto& [id, node] : cluster_.nodes) {
+      node.power_state = IsPowered(id) ? NodePowerState::kOn : NodePowerState::kDraining;
+      if (!IsPowered(id)) drained_nodes.insert(id);
+    }
+  }
+  EXPECT_THAT(drained_nodes, testing::SizeIs(2));
+}
+
+TEST_F(CapSelectionTest, ServerWhoseShutdownIsBlockedStaysPowered) {
+  StartCluster(6, 1);
+  RunFor(kStep);
+  plan_ = policy_->PreviewCap(cluster_, {.max_machine_count = 5});
+  NodeId blocked_node = 1;
+  while (IsPowered(blocked_node)) ++blocked_node;
+  cluster_.nodes.at(blocked_node).is_shutdown_blocked = true;
+  plan_ = policy_->PreviewCap(cluster_, {.max_machine_count = 4});
+  EXPECT_TRUE(IsPowered(blocked_node));
+  EXPECT_EQ(CountPoweredNodes(), 4);
+  RunFor(2h);
+  EXPECT_TRUE(IsPowered(blocked_node));
+}
+
+TEST_F(CapSelectionTest, WattCapForTwoServersKeepsAHomeOfASleepingVolume) {
+  StartCluster(6, 1);
+  const VolumeId volume = CreateVolume(kGiB);
+  RunFor(kStep);
+  cluster_.volumes.at(volume).command = {true, cluster_.time};
+  RunFor(kStep);
+  std::vector<DiskId> log_disks;
+  for (const auto& [id, node] : cluster_.nodes) {
+    if (id != GetHome(volume, 0).node && id != GetHome(volume, 1).node)
+      log_disks.push_back({id, 0});
+  }
+  VolumeObservation& observation = cluster_.volumes.at(volume);
+  observation.state.streams = {{.members = {{{.disk = log_disks[0]}, {.disk = log_disks[1]}}}}};
+  ++observation.change_count;
+  plan_ = policy_->PreviewCap(cluster_, {.max_watts = 300});
+  EXPECT_EQ(CountPoweredNodes(), 2);
+  EXPECT_TRUE(IsPowered(GetHome(volume, 0).node) || IsPowered(GetHome(volume, 1).node));
+}
+
+TEST_F(CapSelectionTest, ExchangeForReadsLastsWhileTheySaturateADisk) {
+  StartCluster(10, 1);
+  for (int index = 0; index < 5; ++index) read_rates_[CreateVolume(770 * kGiB)] = 1;
+  RunFor(1h);
+  cluster_.cap = {.max_machine_count = 4};
+  RunFor(1min);
+  VolumeId volume = 1;
+  while (IsPowered(GetHome(volume, 0).node)) ++volume;
+  cluster_.volumes.at(volume).report.home_disks = {
+      {.disk = GetHome(volume, 0), .waiting_request_count = 1000}};
+  const DiskId disk = GetHome(volume, 0);
+  for (int step = 0; step < 200 && !IsPowered(disk.node); ++step) RunFor(kStep);
+  cluster_.volumes.at(volume).report.home_disks.clear();
+
+  // Delayed writes need the slot for the catch-up of a second home.
+  const VolumeId delayed_volume = volume == 5 ? 4 : 5;
+  VolumeReport& report = cluster_.volumes.at(delayed_volume).report;
+  report.are_writes_delayed = true;
+  report.needed_nodes = {GetHome(delayed_volume, 1).node};
+  for (auto& [id, rate] : read_rates_) rate = id == volume ? 1 : 5;
+  for (Duration elapsed{}; elapsed < 2min; elapsed += kStep) {
+    ASSERT_TRUE(IsPowered(disk.node)) << ToSeconds(elapsed);
+    GetDisk(disk).client_read_busy_time += kStep;
+    RunFor(kStep);
+  }
+  RunFor(30s);
+  EXPECT_TRUE(IsPowered(report.needed_nodes.front()));
+}
+
 }  // namespace
 }  // namespace spindown

@@ -8,7 +8,8 @@ namespace spindown {
 namespace {
 
 bool IsDrained(const ClusterModel& model, const NodeModel& node) {
-  return node.can_power_off && !model.IsCore(node) && !node.has_streams && node.manager_count == 0;
+  return node.can_power_off && !node.is_shutdown_blocked && !model.IsCore(node) &&
+         !node.has_streams && node.manager_count == 0;
 }
 
 Duration GetMaxBurstTime(const ClusterModel& model) {

@@ -120,9 +120,11 @@ HomeDemands PlanNodeDemands(const ClusterModel& model) {
       model.kind == PolicyKind::kAdaptive && model.config.policy.can_power_off_servers;
   for (const NodeModel& node : model.nodes) {
     result.nodes[node.id].is_permanent = !powers_off || !node.can_power_off;
-    const bool is_new = node.is_running() && node.age < kParameters.nodes.initial_power_time;
+    // A drain must not change the demand by which a cap has selected the node.
+    const bool is_new =
+        node.is_running_or_draining() && node.age < kParameters.nodes.initial_power_time;
     if (result.nodes[node.id].is_permanent || is_new || node.is_avoided ||
-        (model.has_broken_links && node.manager_count > 0)) {
+        node.is_shutdown_blocked || (model.has_broken_links && node.manager_count > 0)) {
       result.demands.Raise(node.id, NodeDemand::kReserve);
     }
   }
