@@ -57,7 +57,7 @@ std::string_view DescribeCause(EnergyCause cause) {
 }
 
 double GetJoulesIncrease(double previous, double current) {
-  return current >= previous - 1 ? std::max(current - previous, 0.0) : current;
+  return std::max(current - previous, 0.0);
 }
 
 EnergyCause GetEnergyCause(const PowerPlan& plan, DiskId disk, DiskState state) {

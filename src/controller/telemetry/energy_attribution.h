@@ -17,7 +17,8 @@ JoulesByCause MakeJoulesByCause();
 // Returns a phrase for operators.
 std::string_view DescribeCause(EnergyCause cause);
 
-// Returns the increase of an energy counter. A counter that has decreased was reset to zero.
+// Returns the increase of an energy counter. It is 0 for a counter that has decreased, because the
+// value from which that counter restarted is unknown.
 double GetJoulesIncrease(double previous, double current);
 
 // Returns why a disk of a running server draws the power of `state`.

@@ -12,6 +12,7 @@
 namespace spindown {
 namespace {
 
+constexpr Duration kFirstSaveDelay = 10s;
 constexpr Duration kSaveInterval = 2min;
 constexpr Duration kMaxReadingGap = 1min;
 constexpr Duration kMaxSlowReadingGap = 4min;  // A reading takes three requests.
@@ -76,7 +77,8 @@ double EnergyLedger::AddCounters(const NodeEntry& node, const BmcReading& readin
   const MeterCounters previous =
       std::exchange(counters_.try_emplace(node.id(), current).first->second, current);
   if (!previous.system_uuid.empty() && previous.system_uuid != current.system_uuid) return 0;
-  const double joules = GetJoulesIncrease(previous.joules, current.joules);
+  if (current.joules < previous.joules) return 0;  // The period has no baseline either.
+  const double joules = current.joules - previous.joules;
   const double disk_joules = GetJoulesIncrease(previous.disk_joules, current.disk_joules);
 
   double chassis_baseline = joules - disk_joules;
@@ -224,10 +226,10 @@ Task<Result<>> EnergyLedger::AddStoredDay(Day day, EnergyReport& report) {
 }
 
 Task<> EnergyLedger::SavePeriodically() {
-  for (;;) {
+  for (Duration interval = kFirstSaveDelay;; interval = kSaveInterval) {
     const Duration until_midnight =
         GetToday() + std::chrono::days(1) - environment_.clock().GetWallTime();
-    co_await environment_.clock().SleepFor(std::min(kSaveInterval, until_midnight));
+    co_await environment_.clock().SleepFor(std::min(interval, until_midnight));
     co_await Save();
   }
 }

@@ -47,6 +47,7 @@ class EnergyLedger {
   double AddReading(const NodeEntry& node, const BmcReading& reading, TimePoint reading_time);
   // Counts the time since the previous call as unmetered if `node` has no power reading.
   void CountUnmeteredTime(const NodeEntry& node);
+  bool HasEnergyCounter(NodeId node) const { return counters_.contains(node); }
   Task<> Save();
   // Both days are inclusive.
   Task<Result<EnergyReport>> BuildReport(Day first_day, Day last_day);

@@ -89,5 +89,30 @@ TEST_F(EnergyLedgerTest, UnmeteredTimeHasNoSaving) {
   EXPECT_NEAR(after.unmetered_seconds, 1000, 1);
 }
 
+class CounterRollbackTest : public EnergyLedgerTest {
+ public:
+  Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
+    Result<BmcReading> reading = co_await ControllerFixture::GetReading(bmc_url);
+    reading->joules -= lost_joules_;
+    reading->disks[0].joules -= lost_joules_ / 50;
+    co_return reading;
+  }
+
+ protected:
+  double lost_joules_ = 0;
+};
+
+TEST_F(CounterRollbackTest, CounterThatRestartsFromAnOlderValueIsNotCountedAgain) {
+  world.RunFor(1000s);
+  const EnergyReport before = BuildReport(0, 0);
+  lost_joules_ = 900;
+  const EnergyReport after = BuildReport(0, 0);
+  EXPECT_NEAR(after.servers.at(1).joules, before.servers.at(1).joules, 10);
+  EXPECT_NEAR(after.disks.joules, before.disks.joules, 10);
+  EXPECT_NEAR(SumCauses(after), SumCauses(before), 10);
+  world.RunFor(100s);
+  EXPECT_NEAR(BuildReport(0, 0).servers[1].joules - after.servers.at(1).joules, 100 * 95, 10);
+}
+
 }  // namespace
 }  // namespace spindown
