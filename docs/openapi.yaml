@@ -928,11 +928,15 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [is_leader, leader_url, refusal, etcd_error]
+      required: [is_leader, term, is_term_confirmed, leader_url, refusal, etcd_error]
       properties:
         etcd_error: {type: string, description: Empty while most etcd members are healthy.}
         refusal: {type: string, description: "Empty, unless etcd was rolled back."}
         is_leader: {type: boolean}
+        term: {type: integer, description: Each election raises it. 0 on a standby.}
+        is_term_confirmed:
+          type: boolean
+          description: If it is false on a leader, prefer a leader with a higher term.
         leader_url: {type: string}
     AlertList:
       type: object

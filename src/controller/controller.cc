@@ -1,5 +1,6 @@
 #include "controller/controller.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -34,7 +35,8 @@ Controller::Controller(ControllerOptions options)
                options.bmc,
                options.config,
                std::move(options.api_url),
-               std::move(options.make_policy)},
+               std::move(options.make_policy),
+               options.host_boot_time},
       start_time_(options_.runtime.clock.GetWallTime()),
       election_(options_.runtime, options_.metadata, options_.config.controller.election_timeout,
                 options_.api_url),
@@ -60,8 +62,6 @@ Task<> Controller::RunHistories() {
     const Result<> ended = co_await history_guard_.WaitForHistoryEnd();
     spdlog::error("discarding all cached metadata: {}", ended.error().message);
     terms.CancelAll();
-    is_leader_ready_ = false;
-    leader_.reset();
     election_.ResetLeader();
     history_guard_.ResetHistory();
   }
@@ -70,25 +70,43 @@ Task<> Controller::RunHistories() {
 Task<> Controller::RunTerms() {
   for (;;) {
     co_await election_.Campaign();
-    TaskScope startup;
-    startup.Spawn(StartLeader());
-    co_await election_.HoldTerm();
-    startup.CancelAll();
-    is_leader_ready_ = false;
-    leader_.reset();
+    WaitQueue term_ended;
+    TaskScope term;
+    term.Spawn(HoldTerm(term_ended));
+    co_await term_ended.Wait();
   }
 }
 
-Task<> Controller::StartLeader() {
+Task<> Controller::HoldTerm(WaitQueue& term_ended) {
+  const absl::Cleanup destroy_leader = [this] {
+    is_leader_ready_ = false;
+    leader_.reset();
+  };
+  TaskScope startup;
+  startup.Spawn(StartLeader(term_ended));
+  co_await election_.HoldTerm();
+  term_ended.NotifyAll();
+}
+
+Task<> Controller::WatchForSuccessor(WaitQueue& term_ended) {
+  co_await leader_->WaitForSuccessor();
+  spdlog::warn("term {} has a successor; this controller steps down", leader_->store().term());
+  term_ended.NotifyAll();
+}
+
+Task<> Controller::StartLeader(WaitQueue& term_ended) {
   constexpr Duration kRetryDelay = 5s;
   for (;; co_await options_.runtime.clock.SleepFor(kRetryDelay)) {
     leader_ = std::make_unique<Leader>(options_, election_);
+    TaskScope watch;
+    watch.Spawn(WatchForSuccessor(term_ended));
     const Result<> started = co_await leader_->Start(start_time_, election_.inherited_emergency());
-    if (started) break;
+    is_leader_ready_ = started.has_value();
+    if (started) co_return co_await watch.Join();
     spdlog::error("cannot load the cluster's metadata: {}", started.error().message);
+    watch.CancelAll();
     leader_.reset();
   }
-  is_leader_ready_ = true;
 }
 
 }  // namespace spindown

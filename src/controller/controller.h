@@ -29,7 +29,10 @@ class Controller {
   void RegisterHeartbeatHandler();
   Task<> RunHistories();
   Task<> RunTerms();
-  Task<> StartLeader();
+  // Both notify `term_ended` when they learn of a later term.
+  Task<> HoldTerm(WaitQueue& term_ended);
+  Task<> WatchForSuccessor(WaitQueue& term_ended);
+  Task<> StartLeader(WaitQueue& term_ended);
 
   HistoryGuard history_guard_;
   ControllerOptions options_;  // Its metadata store is `history_guard_`.

@@ -15,6 +15,7 @@
 #include "controller/membership/off_node_monitor.h"
 #include "controller/membership/rack_monitor.h"
 #include "controller/membership/standby_registry.h"
+#include "controller/membership/term_verifier.h"
 #include "controller/operations.h"
 #include "controller/power/boot_sequencer.h"
 #include "controller/power/cap_service.h"
@@ -45,6 +46,7 @@ struct ControllerOptions {
   const Config& config;
   std::string api_url;  // Published in the LeaderRecord.
   PolicyFactory make_policy = MakePowerPolicy;
+  std::optional<WallTime> host_boot_time;  // Unset: the host has booted with the process.
 };
 
 // One term of the elected controller. It observes the cluster, asks the policy for a plan, and
@@ -58,6 +60,7 @@ class Leader {
   Leader(const ControllerOptions& options, const Election& election)
       : environment_(options.runtime, options.config),
         bmc_(options.bmc),
+        host_boot_time_(options.host_boot_time),
         store_(options.runtime, options.metadata, election),
         events_(options.runtime, store_),
         planner_(options.runtime, options.config, options.make_policy, store_, events_, cluster_),
@@ -75,6 +78,11 @@ class Leader {
   Result<ReportLinksResponse> HandleLinkReport(const ReportLinksRequest& request) {
     return links_.HandleReport(request);
   }
+
+  // See TermVerifier.
+  Task<> WaitForSuccessor() { return term_verifier_.WaitForSuccessor(); }
+  bool MayHaveSuccessor() const { return term_verifier_.MayHaveSuccessor(); }
+  Future<Result<>> CheckForSuccessor();
 
   // Completes when the volume serves requests.
   Future<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
@@ -177,9 +185,11 @@ class Leader {
 
   LeaderEnvironment environment_;
   BmcClient& bmc_;
+  std::optional<WallTime> host_boot_time_;
   LeaderStore store_;
   EventLog events_;
   ClusterState cluster_{environment_, store_, events_};
+  TermVerifier term_verifier_{environment_, store_, cluster_};
   Planner planner_;
   SettingsService settings_{environment_, store_, events_, planner_};
   PowerLimits limits_;
@@ -200,12 +210,12 @@ class Leader {
                                      history_,     gateways_, journals_};
   StandbyRegistry standbys_{environment_};
   EnergyLedger ledger_{environment_, store_, cluster_, planner_};
-  PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_};
+  PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_, term_verifier_};
   Timeline timeline_{environment_, cluster_, limits_, meter_};
   ManagerAssigner assigner_{environment_, store_, events_, cluster_, planner_, limits_, links_};
   PowerOffSequencer power_offs_{environment_, cluster_, view_, prober_};
   BootSequencer boots_{environment_, store_, events_, cluster_, planner_, limits_, prober_, meter_};
-  HostShutdown host_shutdowns_{environment_, store_, events_, cluster_, prober_, meter_};
+  HostShutdown host_shutdowns_{environment_, events_, cluster_, prober_, meter_};
   RepairScheduler repairs_{environment_, store_, events_, cluster_, planner_, limits_};
   CapService caps_{environment_, store_, events_, cluster_, planner_, limits_, view_, meter_};
   ShutdownService shutdown_{environment_, store_,  events_, cluster_,

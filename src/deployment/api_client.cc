@@ -13,53 +13,91 @@ namespace {
 constexpr Duration kHealthTimeout = 1s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr size_t kMaxEndpointCount = 16;
+constexpr Duration kMonitorInterval = 1s;
+// A call fails after this time without a health response of its leader, even without a successor.
+constexpr Duration kSilenceTimeout = 30s;
+
+// Returns an empty string if `value` has another type.
+std::string GetString(const ApiJson& value) {
+  return value.is_string() ? value.get<std::string>() : "";
+}
 
 }  // namespace
 
 ApiClient::ApiClient(ApiClientOptions options)
     : options_(std::move(options)), http_(HttpClient::Create(loop_, options_.tls)) {}
 
-Result<HttpResponse> ApiClient::Send(const std::string& origin, HttpRequest request,
-                                     Duration timeout) {
-  SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(origin));
-  return loop_.Run(http_->Send(origin, std::move(request), timeout));
+Task<Result<HttpResponse>> ApiClient::Send(std::string origin, HttpRequest request,
+                                           Duration timeout) {
+  if (const Result<> secure = CheckOriginIsSecure(origin); !secure) co_return ForwardError(secure);
+  co_return co_await http_->Send(origin, std::move(request), timeout);
 }
 
 // Probing with a short timeout keeps a paused controller from holding a request for its whole
 // response timeout. Fails with kNotLeader if a later attempt may succeed.
-Result<std::string> ApiClient::FindLeader() {
+Task<Result<ApiClient::LeaderEndpoint>> ApiClient::FindLeader() {
   std::vector<std::string> endpoints = options_.endpoints;
+  std::optional<LeaderEndpoint> latest_leader;
   bool is_any_running = false;
   Error last_error;
   std::string etcd_error;
   for (size_t index = 0; index < std::min(endpoints.size(), kMaxEndpointCount); ++index) {
-    const auto response = Send(endpoints[index], {.target = "/v1/health"}, kHealthTimeout);
+    const auto response = co_await Send(endpoints[index], {.target = "/v1/health"}, kHealthTimeout);
     is_any_running |= response || HasError(response, ErrorCode::kTimeout);
     if (!response) {
       last_error = response.error();
       continue;
     }
-    SPINDOWN_ASSIGN_OR_RETURN(ApiJson health, ParseApiObject(response->body));
-    if (health["is_leader"] == true) return endpoints[index];
-    if (const ApiJson& refusal = health["refusal"];
-        refusal.is_string() && !refusal.get<std::string>().empty()) {
-      return MakeError(ErrorCode::kPermissionDenied, "{}", refusal.get<std::string>());
+    Result<ApiJson> parsed = ParseApiObject(response->body);
+    if (!parsed) co_return ForwardError(parsed);
+    ApiJson& health = *parsed;
+    const std::string url = GetString(health["leader_url"]);
+    if (health["is_leader"] == true) {
+      const uint64_t term =
+          health["term"].is_number_unsigned() ? health["term"].get<uint64_t>() : 0;
+      if (!latest_leader || term > latest_leader->term)
+        latest_leader = {endpoints[index], url, term};
+      // A leader that cannot confirm its term may have a successor.
+      if (health["is_term_confirmed"] == false) continue;
+      co_return LeaderEndpoint{endpoints[index], url, term};
     }
-    if (health["etcd_error"].is_string()) etcd_error = health["etcd_error"];
-    if (!health["leader_url"].is_string()) continue;
-    const std::string leader = health["leader_url"];
-    if (!leader.empty() && std::ranges::count(endpoints, leader) == 0) endpoints.push_back(leader);
+    if (const std::string refusal = GetString(health["refusal"]); !refusal.empty()) {
+      co_return MakeError(ErrorCode::kPermissionDenied, "{}", refusal);
+    }
+    etcd_error = GetString(health["etcd_error"]);
+    if (!url.empty() && std::ranges::count(endpoints, url) == 0) endpoints.push_back(url);
   }
+  if (latest_leader) co_return *latest_leader;
   if (is_any_running) {
     const std::string cause =
         etcd_error.empty() ? last_error.message : "etcd is unavailable: " + etcd_error;
-    return MakeError(ErrorCode::kNotLeader, "no controller answers as the leader; {}",
-                     cause.empty() ? "check that etcd has a quorum" : cause);
+    co_return MakeError(ErrorCode::kNotLeader, "no controller answers as the leader; {}",
+                        cause.empty() ? "check that etcd has a quorum" : cause);
   }
-  return MakeError(last_error.code, "cannot reach a controller: {}", last_error.message);
+  co_return MakeError(last_error.code, "cannot reach a controller: {}", last_error.message);
 }
 
-Result<std::string> ApiClient::CallLeader(const std::string& leader, const ApiRequest& request) {
+Task<> ApiClient::ReceiveBody(std::string origin, HttpRequest request,
+                              Promise<Result<std::string>> body) {
+  Result<HttpResponse> response =
+      co_await Send(std::move(origin), std::move(request), options_.response_timeout);
+  body.SetValue(response ? TakeApiBody(*std::move(response)) : ForwardError(response));
+}
+
+Task<> ApiClient::MonitorLeader(LeaderEndpoint leader, Promise<Result<std::string>> body) {
+  Clock& clock = loop_.clock();
+  for (TimePoint answer_time = clock.GetTime(); clock.GetTime() - answer_time < kSilenceTimeout;) {
+    co_await clock.SleepFor(kMonitorInterval);
+    const Result<LeaderEndpoint> current = co_await FindLeader();
+    if (!current || (current->term != 0 && current->term < leader.term)) continue;
+    if (current->term != leader.term || current->published_url != leader.published_url) break;
+    answer_time = clock.GetTime();
+  }
+  body.SetValue(MakeError(ErrorCode::kUnavailable,
+                          "the controller at {} no longer answers as the leader", leader.origin));
+}
+
+Task<Result<std::string>> ApiClient::CallLeader(LeaderEndpoint leader, const ApiRequest& request) {
   HttpRequest message = {.method = request.method,
                          .target = request.target,
                          .headers = {{"authorization", "Bearer " + options_.token}}};
@@ -67,16 +105,19 @@ Result<std::string> ApiClient::CallLeader(const std::string& leader, const ApiRe
     message.headers["content-type"] = "application/json";
     message.body = request.body.dump(-1, ' ', false, ApiJson::error_handler_t::replace);
   }
-  SPINDOWN_ASSIGN_OR_RETURN(HttpResponse response,
-                            Send(leader, std::move(message), options_.response_timeout));
-  return TakeApiBody(std::move(response));
+  const Promise<Result<std::string>> body;
+  TaskScope tasks;
+  tasks.Spawn(ReceiveBody(leader.origin, std::move(message), body));
+  tasks.Spawn(MonitorLeader(leader, body));
+  co_return co_await body.GetFuture();
 }
 
 Result<std::string> ApiClient::CallForText(const ApiRequest& request) {
   std::optional<TimePoint> deadline;
   while (true) {
-    const Result<std::string> leader = FindLeader();
-    Result<std::string> body = leader ? CallLeader(*leader, request) : leader;
+    const Result<LeaderEndpoint> leader = loop_.Run(FindLeader());
+    Result<std::string> body =
+        leader ? loop_.Run(CallLeader(*leader, request)) : ForwardError(leader);
     const bool is_outcome_unknown = leader && HasError(body, ErrorCode::kUnavailable);
     if (is_outcome_unknown && !request.is_idempotent) {
       body.error().message += " (the operation may have taken effect)";

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "http/http_client.h"
+#include "runtime/future.h"
 
 namespace spindown {
 
@@ -43,9 +44,19 @@ class ApiClient {
   Result<ApiJson> Call(const ApiRequest& request);
 
  private:
-  Result<HttpResponse> Send(const std::string& origin, HttpRequest request, Duration timeout);
-  Result<std::string> FindLeader();
-  Result<std::string> CallLeader(const std::string& leader, const ApiRequest& request);
+  struct LeaderEndpoint {
+    std::string origin;
+    std::string published_url;  // Identifies the controller, which can have several origins.
+    uint64_t term = 0;          // 0 if its release reports none.
+  };
+
+  Task<Result<HttpResponse>> Send(std::string origin, HttpRequest request, Duration timeout);
+  Task<Result<LeaderEndpoint>> FindLeader();
+  // Fails with kUnavailable if `leader` is replaced or stops answering during the call.
+  Task<Result<std::string>> CallLeader(LeaderEndpoint leader, const ApiRequest& request);
+  // The first of these two to complete sets `body`.
+  Task<> ReceiveBody(std::string origin, HttpRequest request, Promise<Result<std::string>> body);
+  Task<> MonitorLeader(LeaderEndpoint leader, Promise<Result<std::string>> body);
 
   ApiClientOptions options_;
   EventLoop loop_;

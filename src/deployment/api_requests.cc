@@ -77,9 +77,10 @@ ApiRequest MakeWakeRequest(const std::string& volume_name) {
 }
 
 ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads) {
-  return {"POST",
-          GetVolumeTarget(volume_name) + "/accept-loss",
-          {{"allow_stale_reads", allows_stale_reads}}};
+  return {.method = "POST",
+          .target = GetVolumeTarget(volume_name) + "/accept-loss",
+          .body = {{"allow_stale_reads", allows_stale_reads}},
+          .is_idempotent = false};
 }
 
 ApiRequest MakeGrantRequest(const std::string& volume_name, const std::string& client_name) {
@@ -121,7 +122,8 @@ ApiRequest MakeUndrainRequest(const std::string& node_name) {
 }
 
 ApiRequest MakeRestartRequest(const std::string& node_name) {
-  return {"POST", GetNodeTarget(node_name) + "/restart"};
+  return {
+      .method = "POST", .target = GetNodeTarget(node_name) + "/restart", .is_idempotent = false};
 }
 
 ApiRequest MakePowerCutRequest(const std::string& node_name) {

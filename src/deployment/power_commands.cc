@@ -67,8 +67,10 @@ Task<Result<ApiJson>> RunPowerRestore(ApiSession& session, PowerOrigin origin,
     const auto make_request = [&](Duration /*elapsed*/) {
       return ApiRequest{"DELETE", fmt::format("/v1/power/{}{}", limit, query)};
     };
-    response = co_await CallUntilDelivered(session, timeout, make_request);
-    if (!response) break;
+    Result<ApiJson> result = co_await CallUntilDelivered(session, timeout, make_request);
+    // kConflict: a later request supersedes this one. The limits are ordered separately.
+    if (!result && !HasError(result, ErrorCode::kConflict)) co_return result;
+    if (response) response = std::move(result);
   }
   co_return response;
 }

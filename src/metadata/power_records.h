@@ -49,14 +49,21 @@ struct NodeBoot {
   BootId boot_id = 0;
 };
 
+struct SourceDeadline {
+  std::string source;
+  WallTime deadline;
+};
+
 // Exists during an emergency.
 struct EmergencyRecord {
   static constexpr std::string_view kKeyPrefix = "emergency";
 
   WallTime start_time;
-  WallTime deadline;
+  WallTime deadline;            // The earliest of all requests.
   std::vector<NodeBoot> boots;  // At `start_time`.
   std::vector<std::string> sources;
+  // The latest deadline of each source. A source without an entry has `deadline`.
+  std::vector<SourceDeadline> source_deadlines;
 };
 
 // The policy that was set online. It lapses when the configured policy changes.

@@ -40,6 +40,7 @@ class HeartbeatSender {
   // Sends later heartbeats to `address`, unless the leader of a higher term is known.
   void UpdateLeader(uint64_t term, const std::string& address);
   std::optional<PeerId> leader() const { return leader_; }
+  uint64_t leader_term() const { return leader_term_; }
 
  private:
   HeartbeatRequest BuildRequest();

@@ -54,6 +54,9 @@ enum class Method : uint8_t {
   kGatewayHeartbeat = 50,
   kProbeLeader = 51,
 
+  // To a node: rpc/term_messages.h.
+  kGetLeaderTerm = 52,
+
   // rpc/link_messages.h.
   kReportLinks = 56,
   kProbeLinks = 57,

@@ -131,6 +131,11 @@ Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
     co_return RejectRole(role, *route);
   }
 
+  if (Leader* const leader = controller_.leader();
+      leader != nullptr && !route->is_served_by_standby && leader->MayHaveSuccessor()) {
+    const Result<> checked = co_await leader->CheckForSuccessor();
+    if (!checked) co_return MakeErrorResponse(checked.error());
+  }
   const ApiCall call{.controller = controller_,
                      .etcd_health = etcd_health_,
                      .certificates = certificates_,

@@ -27,10 +27,14 @@ std::string SummarizeEtcdErrors(const EtcdHealth& health) {
 }
 
 Task<Result<HttpResponse>> GetHealth(const ApiCall& call) {
-  co_return MakeApiResponse({{"is_leader", call.controller.leader() != nullptr},
-                             {"leader_url", call.controller.leader_api_url()},
-                             {"refusal", call.controller.refusal()},
-                             {"etcd_error", SummarizeEtcdErrors(call.etcd_health)}});
+  const Leader* const leader = call.controller.leader();
+  co_return MakeApiResponse(
+      {{"is_leader", leader != nullptr},
+       {"term", leader != nullptr ? leader->store().term() : 0},
+       {"is_term_confirmed", leader != nullptr && !leader->MayHaveSuccessor()},
+       {"leader_url", call.controller.leader_api_url()},
+       {"refusal", call.controller.refusal()},
+       {"etcd_error", SummarizeEtcdErrors(call.etcd_health)}});
 }
 
 Task<Result<HttpResponse>> GetMetrics(const ApiCall& call) {

@@ -45,7 +45,7 @@ Task<Result<>> NodeService::RestartNode(NodeEntry& node, bool is_graceful) {
   if (!is_graceful) co_return co_await boots_.RestartNode(node);
   Result<> status = co_await restarts_.PrepareRestart(node);
   if (!status || node.power_state() == NodePowerState::kOff) co_return status;
-  status = co_await boots_.RestartNode(node);
+  status = co_await boots_.RestartNode(node, [&] { return restarts_.ConfirmRestart(node); });
   // kConflict: a concurrent request restarts the node. A failed reset may still take effect.
   if (!status && !HasError(status, ErrorCode::kConflict)) {
     status.error().message +=

@@ -113,7 +113,8 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   return cap;
 }
 
-Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
+Task<Result<>> BootSequencer::RestartNode(NodeEntry& node,
+                                          std::function<Task<Result<>>()> confirm_restart) {
   const std::string name = FormatNodeName(node.id());
   if (restarting_nodes_.contains(node.id())) {
     co_return MakeError(ErrorCode::kConflict, "node {} is already restarting", name);
@@ -131,15 +132,25 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node) {
     return !commanded_nodes_.contains(node.id()) && (holds_slot || IsBootAdmitted(node));
   };
   const Duration timeout = environment_.GetBootTimeout() + node.GetBmcStateDelay();
-  if (!co_await planner_.WaitUntil(can_start, timeout)) {
-    co_return MakeCapError(node);
+  const auto check_state = [&]() -> Result<> {
+    if (!confirm_restart || IsRestartPending(node.record())) return {};
+    return MakeError(ErrorCode::kConflict, "the restart of node {} was cancelled", name);
+  };
+  for (bool is_ready = false; !is_ready; is_ready = can_start()) {
+    const bool is_in_time = co_await planner_.WaitUntil(
+        [&] { return !CheckBootAllowed(node) || can_start(); }, timeout);
+    if (!is_in_time) co_return MakeCapError(node);
+    if (Result<> allowed = CheckBootAllowed(node); !allowed) co_return allowed;
+    if (!confirm_restart) break;
+    Result<> confirmed = co_await confirm_restart();
+    if (!confirmed || node.power_state() == NodePowerState::kOff) co_return confirmed;
   }
 
   const BootId boot_id = node.record().boot_id;
   {
     const auto command = InsertScoped(commanded_nodes_, node.id());
-    Result<> sent =
-        co_await SendBootCommand(node, ResetType::kForceRestart, "restarted by request");
+    Result<> sent = co_await SendBootCommand(node, ResetType::kForceRestart, "restarted by request",
+                                             {.check_state = check_state});
     if (!sent) co_return sent;
   }
   const auto has_rejoined = [&] { return node.lifecycle.heartbeat_boot_id() > boot_id; };
@@ -198,12 +209,14 @@ void BootSequencer::SuperviseStoppedNode(NodeEntry& node) {
   const bool is_on_after_shutdown =
       state == BmcPowerState::kOn && node.power_state() == NodePowerState::kOff &&
       node.reading_time - node.lifecycle.state_change_time() > environment_.GetShutdownTimeout();
-  const bool has_inherited_boot = !state && node.is_bmc_silent &&
+  const bool has_inherited_boot = (node.has_standard_bmc() || (!state && node.is_bmc_silent)) &&
                                   node.power_state() == NodePowerState::kOff &&
                                   node.record().commanded_boot_id > node.record().boot_id;
   if ((state == BmcPowerState::kPoweringOn && !backoffs_.contains(node.id())) ||
       is_on_after_shutdown || has_inherited_boot) {
     node.lifecycle.BeginBoot();
+    // The command can still take effect.
+    if (has_inherited_boot && node.has_standard_bmc()) node.lifecycle.ConfirmBootCommand(0);
     node.lifecycle.MarkBooting(has_inherited_boot ? "an earlier leader commanded a boot"
                                                   : "the BMC reports a boot");
   } else if (state == BmcPowerState::kOn && node.power_state() == NodePowerState::kFailed &&
@@ -276,9 +289,16 @@ bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
   if (node.power_state() == NodePowerState::kBooting) {
     return !planner_.ShouldBePowered(node.id()) && !IsCapExcluding(node);
   }
+  // Another server must power off instead of one whose shutdown is overdue.
+  const bool is_shutdown_overdue =
+      node.power_state() == NodePowerState::kOff && cluster_.IsPowered(node) &&
+      (node.record().is_removed ||
+       (node.observation.is_shutdown_blocked && !planner_.ShouldBePowered(node.id()))) &&
+      environment_.GetTime() - node.lifecycle.state_change_time() >=
+          environment_.GetShutdownTimeout();
   const bool may_be_running =
       backoffs_.contains(node.id()) && !node.lifecycle.pending_boot() && cluster_.IsPowered(node);
-  return may_be_running || HasPriority(node);
+  return is_shutdown_overdue || may_be_running || HasPriority(node);
 }
 
 // Only an emergency leaves streams on a node that is off.
@@ -376,7 +396,8 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
   environment_.probes().RecordHit("controller.failed_node_reset");
   events_.RecordEvent("node_reset", FormatNodeName(node.id()), node.lifecycle.state_reason());
   std::ignore = co_await SendBootCommand(
-      node, is_powered ? ResetType::kForceRestart : ResetType::kOn, std::nullopt);
+      node, is_powered ? ResetType::kForceRestart : ResetType::kOn, std::nullopt,
+      is_powered ? RequireLostProcess(node) : ResetConditions());
 }
 
 // A timeout is no evidence: a paused or partitioned node can still hold a needed copy.
@@ -409,34 +430,60 @@ Task<Result<>> BootSequencer::StoreCommandedBoot(const NodeEntry& node, BootId b
       node, [boot_id](NodeRecord& record) { record.commanded_boot_id = boot_id; });
 }
 
+ResetConditions BootSequencer::RequireLostProcess(NodeEntry& node) {
+  return {.is_process_lost = [this, &node] { return IsProcessLost(node); },
+          .probe_time = environment_.GetTime()};
+}
+
+Result<> BootSequencer::CheckBootAllowed(const NodeEntry& node) const {
+  const std::string name = FormatNodeName(node.id());
+  // No cap counts the server of a removed node.
+  if (node.record().is_removed) {
+    return MakeError(ErrorCode::kConflict, "node {} was removed before its boot", name);
+  }
+  if (limits_.is_shutting_down()) {
+    return MakeError(ErrorCode::kConflict, "cannot boot node {}: the cluster is shutting down",
+                     name);
+  }
+  if (node.record().is_in_maintenance && !restarting_nodes_.contains(node.id())) {
+    return MakeError(ErrorCode::kConflict, "cannot boot node {}: it is in maintenance", name);
+  }
+  return {};
+}
+
 // Stores the boot first: if the BMC falls silent, the next leader must still count the server.
 Task<Result<>> BootSequencer::AttemptBootCommand(NodeEntry& node, ResetType type,
-                                                 BootId next_boot_id) {
+                                                 BootId next_boot_id, ResetConditions conditions) {
   const std::optional<PowerCap> admitting_cap = limits_.cap();
   const bool was_admitted = IsBootAdmitted(node);  // A restart in its own slot needs no admission.
-  Result<> ready = co_await meter_.VerifyBmc(node);
-  if (ready) ready = co_await StoreCommandedBoot(node, next_boot_id);
-  if (ready) ready = co_await store_.ConfirmTerm();
-  if (!ready) co_return ready;
-  // The node can be removed during any wait before this point, and then no cap counts its server.
-  if (node.record().is_removed) {
+  const BootId previous_commanded_boot_id = node.record().commanded_boot_id;
+  bool is_cancelled = false;
+  conditions.check_state = [&, check_request = conditions.check_state] {
+    Result<> allowed = CheckBootAllowed(node);
+    if (allowed && check_request) allowed = check_request();
+    // During a slow commit the cap can change, and servers can join or power on by themselves.
+    if (allowed && (was_admitted || limits_.cap() != admitting_cap) && !IsBootAdmitted(node)) {
+      allowed = MakeCapError(node);
+    }
+    is_cancelled = !allowed;
+    return allowed;
+  };
+  Result<> status = co_await meter_.VerifyBmc(node);
+  if (status) status = co_await StoreCommandedBoot(node, next_boot_id);
+  if (status) status = co_await meter_.ResetServer(node, type, std::move(conditions));
+  if (is_cancelled) {
     node.lifecycle.CancelBoot();
-    co_return MakeError(ErrorCode::kConflict, "node {} was removed before its boot",
-                        FormatNodeName(node.id()));
+    std::ignore = co_await StoreCommandedBoot(node, previous_commanded_boot_id);
   }
-  // During a slow commit the cap can change, and servers can join or power on by themselves.
-  if ((was_admitted || limits_.cap() != admitting_cap) && !IsBootAdmitted(node)) {
-    node.lifecycle.CancelBoot();
-    co_return MakeCapError(node);
-  }
-  co_return co_await meter_.ResetServer(node, type);
+  co_return status;
 }
 
 Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
-                                              std::optional<std::string> booting_reason) {
+                                              std::optional<std::string> booting_reason,
+                                              ResetConditions conditions) {
   const BootId boot_id = node.record().boot_id;
   node.lifecycle.BeginBoot();
-  Result<> sent = co_await AttemptBootCommand(node, type, boot_id + 1);
+  Result<> sent = co_await AttemptBootCommand(node, type, boot_id + 1, conditions);
   const TimePoint busy_deadline = environment_.GetTime() + node.GetBmcStateDelay();
   for (int attempt = 1; !sent; ++attempt) {
     // A BMC refuses commands during a change of power. Otherwise, only kOn can be repeated.
@@ -447,7 +494,7 @@ Task<Result<>> BootSequencer::SendBootCommand(NodeEntry& node, ResetType type,
     // A cap was set meanwhile.
     if (!node.lifecycle.pending_boot() || !IsBootAdmitted(node)) break;
     if (node.lifecycle.heartbeat_boot_id() > boot_id) break;
-    sent = co_await AttemptBootCommand(node, type, boot_id + 1);
+    sent = co_await AttemptBootCommand(node, type, boot_id + 1, conditions);
   }
   if (!node.lifecycle.pending_boot() || node.lifecycle.heartbeat_boot_id() > boot_id) {
     node.lifecycle.CancelBoot();  // The node has rejoined or was removed, or a cap has intervened.
@@ -469,7 +516,12 @@ Task<> BootSequencer::ForceOff(NodeEntry& node, std::string reason) {
     co_return;
   }
   node.lifecycle.BeginForcedOff();
-  if (!co_await meter_.ResetServer(node, ResetType::kForceOff)) {
+  ResetConditions conditions = RequireLostProcess(node);
+  conditions.check_state = [&]() -> Result<> {
+    if (!node.is_running() && (limits_.is_powering_off() || IsCapExcluding(node))) return {};
+    return MakeError(ErrorCode::kConflict, "node {} may stay powered", FormatNodeName(node.id()));
+  };
+  if (!co_await meter_.ResetServer(node, ResetType::kForceOff, std::move(conditions))) {
     node.lifecycle.CancelForcedOff();
     PostponeReset(node);
     co_return;

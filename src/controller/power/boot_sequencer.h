@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -37,7 +38,8 @@ class BootSequencer {
   // them: those of RestartNode, and failed ones that a volume needs or that may still be running.
   std::optional<PowerCap> GetPolicyCap() const;
   // Power-cycles `node` in any state, once a hard cap has room, and waits until it has rejoined.
-  Task<Result<>> RestartNode(NodeEntry& node);
+  // A graceful restart passes `confirm_restart`, which is called after the wait for the cap.
+  Task<Result<>> RestartNode(NodeEntry& node, std::function<Task<Result<>>()> confirm_restart = {});
   // True if a hard watt cap has no room for the pending restart of `node`.
   bool LacksRestartWatts(const NodeEntry& node) const;
   Task<Result<>> WaitForRestartWatts(const NodeEntry& node);
@@ -64,10 +66,15 @@ class BootSequencer {
   Task<> ResetFailedNode(NodeEntry& node);
   Task<bool> IsProcessLost(NodeEntry& node);
   Task<Result<>> StoreCommandedBoot(const NodeEntry& node, BootId boot_id);
-  Task<Result<>> AttemptBootCommand(NodeEntry& node, ResetType type, BootId next_boot_id);
+  // Requires that IsProcessLost has just returned true.
+  ResetConditions RequireLostProcess(NodeEntry& node);
+  Result<> CheckBootAllowed(const NodeEntry& node) const;
+  Task<Result<>> AttemptBootCommand(NodeEntry& node, ResetType type, BootId next_boot_id,
+                                    ResetConditions conditions);
   // Sets kBooting on success if there is a `booting_reason`.
   Task<Result<>> SendBootCommand(NodeEntry& node, ResetType type,
-                                 std::optional<std::string> booting_reason);
+                                 std::optional<std::string> booting_reason,
+                                 ResetConditions conditions = {});
   Task<> ForceOff(NodeEntry& node, std::string reason);
 
   struct ResetBackoff {

@@ -166,5 +166,37 @@ TEST_F(BootTest, RestartOfAnUnpoweredServerNeedsASlotEvenIfItsNodeCountsAsRunnin
   EXPECT_EQ(CountPoweredServers(), 9);
 }
 
+// The graceful restart of n02 waits for room in a watt cap.
+class WaitingRestartTest : public ControllerFixture {
+ protected:
+  Future<Result<>> StartRestart() {
+    CreateVolume();
+    script.preferred_manager = 3;
+    EXPECT_TRUE(Await(GetLeader().SetCap({.cap = {.max_watts = 10 * 124}})));
+    const auto restart = GetLeader().ApplyNodeAction(2, NodeAction::kRestartGracefully);
+    world.RunFor(20s);
+    EXPECT_FALSE(restart.is_ready());
+    return restart;
+  }
+  void ExpectNoResetOnceTheCapHasRoom() {
+    script.off_nodes = {9, 10};
+    world.RunFor(30s);
+    EXPECT_EQ(GetServer(2).power_cut_count, 0);
+  }
+};
+
+TEST_F(WaitingRestartTest, UndrainCancelsIt) {
+  const auto restart = StartRestart();
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kUndrain)));
+  ExpectNoResetOnceTheCapHasRoom();
+  EXPECT_FALSE(Await(restart));
+}
+
+TEST_F(WaitingRestartTest, CrashOfThePartnerDelaysIt) {
+  StartRestart();
+  GetServer(1).Crash();
+  ExpectNoResetOnceTheCapHasRoom();
+}
+
 }  // namespace
 }  // namespace spindown

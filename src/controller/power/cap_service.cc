@@ -85,15 +85,25 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
   return volumes;
 }
 
-// Includes the servers that are off only because of an emergency. Otherwise a shed during a power
-// outage would hold the cluster at 0 machines after it.
+// Includes the servers that are off only because of an emergency or a failure. Otherwise a shed
+// during a power outage would hold the cluster at 0 machines after it. Servers that have been
+// replaced count only if they are the majority, which indicates a long outage.
 uint32_t CountShedBase(const LeaderView& view) {
   const bool includes_planned_nodes = view.limits.IsAffectedByShutdown(view.environment.GetTime());
-  return std::ranges::count_if(view.cluster.nodes(), [&](const auto& entry) {
-    const auto& [id, node] = entry;
-    return view.cluster.IsPowered(node) || (includes_planned_nodes && !node.record().is_removed &&
-                                            view.planner.ShouldBePowered(id));
-  });
+  uint32_t base_count = 0;
+  uint32_t replaced_count = 0;
+  for (const auto& [id, node] : view.cluster.nodes()) {
+    const NodeRecord& record = node.record();
+    if (view.cluster.IsPowered(node) ||
+        (includes_planned_nodes && !record.is_removed && view.planner.ShouldBePowered(id))) {
+      ++base_count;
+    } else if (node.power_state() == NodePowerState::kFailed && !record.is_in_maintenance) {
+      const bool is_replaced =
+          node.has_repair_delay_passed || record.power_state == NodePowerState::kOff;
+      ++(is_replaced ? replaced_count : base_count);
+    }
+  }
+  return replaced_count > base_count ? base_count + replaced_count : base_count;
 }
 
 // A watt cap reserves power for only one spin-up on each server.
@@ -113,6 +123,11 @@ Task<Result<>> CapService::Load() {
     record->sources.push_back({"", record->cap, record->shed_percent, record->expiry_time});
   }
   ApplyRecord(record);
+  for (const SourceCap& cap : GetSourceCaps()) {
+    if (!cap.expiry_time) continue;
+    expiry_times_[cap.source] =
+        environment_.GetTime() + (*cap.expiry_time - environment_.clock().GetWallTime());
+  }
   tasks_.Spawn(ExpireCaps());
   co_return {};
 }
@@ -141,6 +156,8 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
   if (const Result<> committed = co_await CommitRecord(record, reason); !committed) {
     co_return ForwardError(committed);
   }
+  if (request.expires_after)
+    expiry_times_[source] = environment_.GetTime() + *request.expires_after;
   permit = {};
   co_await WaitForCap(source, outcome);
   outcome.elapsed = environment_.model_clock().GetTime() - start_time;
@@ -213,6 +230,9 @@ Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::st
 void CapService::ApplyRecord(std::optional<CapRecord> record) {
   limits_.SetCap(record ? std::optional(record->cap) : std::nullopt);
   record_ = std::move(record);
+  std::erase_if(expiry_times_, [&](const auto& entry) {
+    return !record_ || !FindSourceCap(*record_, entry.first);
+  });
   cluster_.changed().Set();
   record_changed_.Set();
 }
@@ -299,7 +319,7 @@ Task<> CapService::ExpireCaps() {
     co_await clock.SleepFor(kExpiryCheckInterval);
     const Semaphore::Permit permit = co_await mutex_.Acquire();
     const auto has_expired = [&](const SourceCap& cap) {
-      return cap.expiry_time && *cap.expiry_time <= clock.GetWallTime();
+      return cap.expiry_time && expiry_times_.at(cap.source) <= clock.GetTime();
     };
     std::vector<SourceCap> sources = GetSourceCaps();
     if (std::erase_if(sources, has_expired) == 0) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -68,6 +69,8 @@ class CapService {
   const LeaderView& view_;
   PowerMeter& meter_;
   std::optional<CapRecord> record_;
+  // SourceCap::expiry_time by source, on the monotonic clock, which never jumps.
+  std::map<std::string, TimePoint> expiry_times_;
   RequestOrder order_{store_, "cap"};
   Trigger record_changed_;
   Semaphore mutex_{1};

@@ -14,6 +14,10 @@ class CapTest : public ControllerFixture {
   bool ExceedsMachineCount(uint32_t count, Duration duration) {
     return world.RunUntil([&] { return CountPoweredServers() > count; }, duration);
   }
+  bool WaitForPoweredCount(uint32_t count) {
+    const ClusterState& cluster = GetLeader().cluster();
+    return world.RunUntil([&] { return cluster.CountPoweredNodes() == count; }, 1h);
+  }
   VolumeReport& GetReport(VolumeId volume) {
     return GetServer(GetEpoch(volume).manager).reports.at(volume);
   }
@@ -276,6 +280,29 @@ TEST_F(CapTest, CapExpiresInLaterTerm) {
   ReplaceLeader();
   EXPECT_FALSE(ExceedsMachineCount(7, 30s));
   EXPECT_TRUE(ExceedsMachineCount(9, 30s));
+}
+
+TEST_F(CapTest, ClockJumpDoesNotExpireACap) {
+  SetCap({.shed_percent = 30, .expires_after = 1min});
+  GetLeaderProcess().process.clock().JumpWallTime(1h);
+  EXPECT_FALSE(ExceedsMachineCount(7, 30s));
+  EXPECT_TRUE(ExceedsMachineCount(9, 30s));
+}
+
+TEST_F(CapTest, ShedDuringAnOutageCountsTheServersThatLostPower) {
+  for (FakeServer& server : servers) server.power().SetMainsPower(false);
+  for (const Duration delay : {Duration(5s), 2 * config.controller.repair_delay}) {
+    world.RunFor(delay);
+    ASSERT_TRUE(WaitForPoweredCount(0));
+    EXPECT_EQ(SetCap({.shed_percent = 30, .is_dry_run = true}).cap.max_machine_count, 7);
+  }
+}
+
+TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
+  for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
+  world.RunFor(2 * config.controller.repair_delay);
+  ASSERT_TRUE(WaitForPoweredCount(7));
+  EXPECT_EQ(SetCap({.shed_percent = 30}).cap.max_machine_count, 4);
 }
 
 }  // namespace

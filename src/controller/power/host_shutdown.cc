@@ -46,14 +46,28 @@ Task<> HostShutdown::ShutDownHost(NodeEntry& node) {
   active_nodes_.erase(node.id());
 }
 
-Task<Result<>> HostShutdown::SendCommand(NodeEntry& node, ResetType type) {
-  // The server may have been powered on again between two readings.
+// The server may have been powered on again between two readings.
+Task<bool> HostShutdown::HasNodeExited(const NodeEntry& node, ResetType type) {
   const Result<EmptyResponse> response = co_await prober_.RequestHeartbeat(node);
-  if (!HasError(response, ErrorCode::kUnavailable) || !node.lifecycle.is_shutdown_pending() ||
-      !store_.IsTermConfirmed()) {
-    co_return MakeError(ErrorCode::kConflict, "a node process may run on the server");
-  }
-  co_return co_await meter_.ResetServer(node, type);
+  if (HasError(response, ErrorCode::kUnavailable)) co_return true;
+  if (response || type != ResetType::kForceOff || node.record().is_in_maintenance) co_return false;
+  // A host can hang after it has stopped its network. A new boot registers before it serves.
+  const Result<> refreshed = co_await cluster_.RefreshNode(node.id());
+  co_return refreshed.has_value() && node.record().power_state == NodePowerState::kOff;
+}
+
+Task<Result<>> HostShutdown::SendCommand(NodeEntry& node, ResetType type) {
+  const bool has_exited = co_await HasNodeExited(node, type);
+  const auto check_state = [&]() -> Result<> {
+    if (has_exited && node.lifecycle.is_shutdown_pending()) return {};
+    return MakeError(ErrorCode::kConflict, "a node process may run on the server");
+  };
+  if (Result<> checked = check_state(); !checked) co_return checked;
+  co_return co_await meter_.ResetServer(
+      node, type,
+      {.check_state = check_state,
+       .is_process_lost = [&] { return HasNodeExited(node, type); },
+       .probe_time = environment_.GetTime()});
 }
 
 }  // namespace spindown

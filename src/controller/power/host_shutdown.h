@@ -11,10 +11,9 @@ namespace spindown {
 // node therefore needs no privilege. A host that ignores the request is forced off.
 class HostShutdown {
  public:
-  HostShutdown(const LeaderEnvironment& environment, const LeaderStore& store, EventLog& events,
-               ClusterState& cluster, NodeProber& prober, PowerMeter& meter)
+  HostShutdown(const LeaderEnvironment& environment, EventLog& events, ClusterState& cluster,
+               NodeProber& prober, PowerMeter& meter)
       : environment_(environment),
-        store_(store),
         events_(events),
         cluster_(cluster),
         prober_(prober),
@@ -24,11 +23,11 @@ class HostShutdown {
 
  private:
   Task<> ShutDownHost(NodeEntry& node);
-  // Sends nothing unless the host refuses connections to the node.
+  Task<bool> HasNodeExited(const NodeEntry& node, ResetType type);
+  // Sends nothing unless HasNodeExited is true.
   Task<Result<>> SendCommand(NodeEntry& node, ResetType type);
 
   const LeaderEnvironment& environment_;
-  const LeaderStore& store_;
   EventLog& events_;
   ClusterState& cluster_;
   NodeProber& prober_;

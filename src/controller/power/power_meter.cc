@@ -15,6 +15,7 @@ constexpr Duration kSteadyPollInterval = 10s;
 constexpr Duration kWattCapPollInterval = 2s;
 constexpr Duration kShutdownPollInterval = 250ms;
 constexpr Duration kMaxPollDelay = 1s;
+constexpr Duration kMaxProbeAge = 50ms;
 
 }  // namespace
 
@@ -38,9 +39,60 @@ Task<Result<>> PowerMeter::VerifyBmc(NodeEntry& node) {
                       node.bmc_error);
 }
 
-Task<Result<>> PowerMeter::ResetServer(NodeEntry& node, ResetType type) {
+Task<Result<>> PowerMeter::ResetServer(NodeEntry& node, ResetType type,
+                                       ResetConditions conditions) {
   if (Result<> verified = co_await VerifyBmc(node); !verified) co_return verified;
-  co_return co_await bmc_.ResetSystem(node.record().bmc_url, type);
+  const bool is_power_off = type == ResetType::kGracefulShutdown || type == ResetType::kForceOff;
+  Result<> status =
+      co_await (is_power_off && limits_.is_powering_off() ? term_verifier_.VerifyTermForEmergency()
+                                                          : term_verifier_.VerifyTerm());
+  if (!status) co_return status;
+  if (conditions.is_process_lost && environment_.GetTime() - conditions.probe_time > kMaxProbeAge &&
+      !co_await conditions.is_process_lost()) {
+    co_return MakeError(ErrorCode::kConflict, "a node process may run on the server");
+  }
+  if (conditions.check_state) status = conditions.check_state();
+  if (!status) co_return status;
+  // The machine can have joined as another node meanwhile.
+  if (!node.reading || !CheckBmcIdentity(cluster_, node, *node.reading)) {
+    co_return MakeError(ErrorCode::kConflict, "the BMC of node {} is no longer verified",
+                        FormatNodeName(node.id()));
+  }
+
+  status = co_await bmc_.ResetSystem(node.record().bmc_url, type);
+  if (is_power_off) {
+    histories_[node.id()].has_failed_power_off = !status && !HasError(status, ErrorCode::kConflict);
+  } else {
+    histories_[node.id()].power_on_time =
+        environment_.GetTime();  // A failed one can take effect too.
+  }
+  co_return status;
+}
+
+bool PowerMeter::IsConfirmedOff(const NodeEntry& node) const {
+  if (cluster_.IsPowered(node) || node.GetBmcPowerState() != BmcPowerState::kOff) return false;
+  return histories_.at(node.id()).power_on_time <= node.reading_time - node.GetBmcStateDelay();
+}
+
+BmcPowerState PowerMeter::CorrectLaggingState(const NodeEntry& node, BmcPowerState state,
+                                              TimePoint reading_time) {
+  const bool may_lag =
+      histories_[node.id()].reported_boot_id != node.lifecycle.heartbeat_boot_id() &&
+      reading_time < node.lifecycle.running_since() + kMaxBmcStateDelay;
+  return may_lag ? BmcPowerState::kOn : state;
+}
+
+// The BMC simulator shuts a server down when its node exits, even while it is silent. Only it has
+// an energy counter, which earlier terms have stored.
+void PowerMeter::UpdateShutdownBlock(NodeEntry& node) {
+  BmcHistory& history = histories_[node.id()];
+  if (node.is_running()) history.has_failed_power_off = false;
+  const bool is_blocked =
+      (node.is_bmc_silent || history.has_failed_power_off) &&
+      (node.reading ? node.has_standard_bmc() : !ledger_.HasEnergyCounter(node.id()));
+  if (std::exchange(node.observation.is_shutdown_blocked, is_blocked) != is_blocked) {
+    cluster_.changed().Set();
+  }
 }
 
 // Does nothing if a reading of `node` is in progress.
@@ -52,14 +104,23 @@ Task<> PowerMeter::PollNode(NodeEntry& node) {
   if (record.bmc_url.empty()) {
     node.bmc_error.clear();
     node.is_bmc_silent = node.observation.is_bmc_rejected = false;
+    UpdateShutdownBlock(node);
     co_return;
   }
   if (!pending_nodes_.insert(record.id).second) co_return;
+  histories_.try_emplace(record.id, BmcHistory{.power_on_time = start_time});
   const std::string url = record.bmc_url;
   Result<BmcReading> reading = co_await bmc_.GetReading(url);
   pending_nodes_.erase(record.id);
   completed_.NotifyAll();
-  if (url == record.bmc_url) StoreReading(node, std::move(reading), start_time);
+  if (url != record.bmc_url) co_return;
+  // A BMC that serves several systems no longer lists one that was taken out.
+  if (record.is_removed && HasError(reading, ErrorCode::kNotFound)) {
+    node.SetReading({.has_watts = false, .has_joules = false}, start_time);
+  } else {
+    StoreReading(node, std::move(reading), start_time);
+  }
+  UpdateShutdownBlock(node);
 }
 
 void PowerMeter::StoreReading(NodeEntry& node, Result<BmcReading> reading, TimePoint reading_time) {
@@ -90,6 +151,13 @@ void PowerMeter::StoreReading(NodeEntry& node, Result<BmcReading> reading, TimeP
     node.metered_joules = reading->joules;
   } else if (reading->has_watts) {
     node.metered_joules = node.metered_joules.value_or(0) + joules;
+  }
+  if (reading->power_state == BmcPowerState::kOn) {
+    BmcHistory& history = histories_[node.id()];
+    history.reported_boot_id = node.lifecycle.heartbeat_boot_id();
+    if (history.power_on_time <= reading_time) history.power_on_time.reset();
+  } else if (!reading->has_process_state()) {
+    reading->power_state = CorrectLaggingState(node, reading->power_state, reading_time);
   }
   node.SetReading(*std::move(reading), reading_time);
 }
@@ -162,8 +230,9 @@ bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
 }
 
 Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {
-  const bool is_stopping =
-      node.power_state() == NodePowerState::kOff || node.lifecycle.power_off_revision() != 0;
+  const bool is_stopping = limits_.is_powering_off() ||
+                           node.power_state() == NodePowerState::kOff ||
+                           node.lifecycle.power_off_revision() != 0;
   if (is_stopping && cluster_.IsPowered(node)) {
     return node.has_standard_bmc() ? kWattCapPollInterval : kShutdownPollInterval;
   }

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
+#include "controller/membership/term_verifier.h"
 #include "controller/state/cluster_state.h"
 #include "controller/state/leader_environment.h"
 #include "controller/state/power_limits.h"
@@ -13,18 +16,29 @@
 
 namespace spindown {
 
+// What must still hold when a reset is sent. Both functions can be null.
+struct ResetConditions {
+  // Is called after the last suspension.
+  std::function<Result<>()> check_state;
+  // Repeats the probe of `probe_time` if that is outdated by then.
+  std::function<Task<bool>()> is_process_lost;
+  TimePoint probe_time;
+};
+
 // Polls the BMCs, and stores their readings in the ClusterState and the EnergyLedger. It is the
 // only user of the BmcClient, and neither meters nor resets a server that fails CheckBmcIdentity.
 class PowerMeter {
  public:
   PowerMeter(const LeaderEnvironment& environment, BmcClient& bmc, EventLog& events,
-             ClusterState& cluster, const PowerLimits& limits, EnergyLedger& ledger)
+             ClusterState& cluster, const PowerLimits& limits, EnergyLedger& ledger,
+             TermVerifier& term_verifier)
       : environment_(environment),
         bmc_(bmc),
         events_(events),
         cluster_(cluster),
         limits_(limits),
-        ledger_(ledger) {}
+        ledger_(ledger),
+        term_verifier_(term_verifier) {}
 
   void StartPolling() { tasks_.Spawn(PollPeriodically()); }
   // Requests a reading from every BMC, and waits for them until `deadline`.
@@ -34,8 +48,11 @@ class PowerMeter {
 
   // Fails unless the BMC of `node` is accepted. Suspends only if there is no reading yet.
   Task<Result<>> VerifyBmc(NodeEntry& node);
-  // Sends nothing if VerifyBmc fails.
-  Task<Result<>> ResetServer(NodeEntry& node, ResetType type);
+  // Sends nothing unless VerifyBmc succeeds, the term is verified, and `conditions` hold. Only the
+  // power-offs of an emergency work without the metadata store.
+  Task<Result<>> ResetServer(NodeEntry& node, ResetType type, ResetConditions conditions = {});
+  // True if the BMC reports kOff, and no commanded power-on can take effect or be reported later.
+  bool IsConfirmedOff(const NodeEntry& node) const;
 
   // The powered servers whose watts are unknown, and therefore estimated.
   std::vector<NodeId> FindUnmeteredNodes() const;
@@ -52,6 +69,18 @@ class PowerMeter {
   bool WouldExceedCap(const NodeEntry& node) const;
 
  private:
+  struct BmcHistory {
+    // Of a power-on command that the BMC has not reported yet, or of the first reading of this
+    // term.
+    std::optional<TimePoint> power_on_time;
+    BootId reported_boot_id = 0;  // The last boot during which the BMC reported kOn.
+    bool has_failed_power_off = false;
+  };
+
+  // Returns `state`, or kOn if it can predate a boot from which a heartbeat has arrived.
+  BmcPowerState CorrectLaggingState(const NodeEntry& node, BmcPowerState state,
+                                    TimePoint reading_time);
+  void UpdateShutdownBlock(NodeEntry& node);
   Duration GetPollInterval(const NodeEntry& node) const;
   Task<> PollNode(NodeEntry& node);
   void StoreReading(NodeEntry& node, Result<BmcReading> reading, TimePoint reading_time);
@@ -63,6 +92,8 @@ class PowerMeter {
   ClusterState& cluster_;
   const PowerLimits& limits_;
   EnergyLedger& ledger_;
+  TermVerifier& term_verifier_;
+  std::map<NodeId, BmcHistory> histories_;
   std::map<NodeId, TimePoint> poll_times_;
   std::set<NodeId> pending_nodes_;
   WaitQueue completed_;

@@ -13,15 +13,18 @@ constexpr Duration kQuiesceDuration = 1min;
 // What each step of an emergency leaves before the latest start of the servers' shutdown.
 constexpr Duration kReclaimMargin = 10s;
 constexpr Duration kSealMargin = 5s;
-constexpr Duration kPowerOffTimeout = 2s;
 constexpr Duration kMinSealTime = 1s;
+constexpr Duration kReadingTimeout = 250ms;
 // Further sources count as the unnamed one, since an emergency is never refused.
 constexpr size_t kMaxSourceCount = 128;
 
-Task<> RequestGracefulShutdown(PowerMeter& meter, NodeEntry& node) {
-  const Result<> sent = co_await meter.ResetServer(node, ResetType::kGracefulShutdown);
-  if (sent) co_return;
-  spdlog::error("cannot shut down {}: {}", FormatNodeName(node.id()), sent.error().message);
+WallTime GetSourceDeadline(const EmergencyRecord& record, const std::string& source) {
+  const auto found = std::ranges::find(record.source_deadlines, source, &SourceDeadline::source);
+  return found == record.source_deadlines.end() ? record.deadline : found->deadline;
+}
+
+std::string EncodeEmergency(const std::optional<EmergencyRecord>& record) {
+  return record ? EncodeRecord(*record) : std::string();
 }
 
 }  // namespace
@@ -30,52 +33,84 @@ Task<Result<>> ShutdownService::Load() {
   Result<> loaded = co_await store_.LoadSingleton(emergency_);
   if (!loaded) co_return loaded;
   if (emergency_ && emergency_->sources.empty()) emergency_->sources = {""};
-  is_emergency_stored_ = emergency_.has_value();
+  for (const std::string& source : GetEmergencySources()) {
+    AddSource(source, GetSourceDeadline(*emergency_, source));
+  }
+  stored_emergency_ = EncodeEmergency(emergency_);
   co_return co_await order_.Load();
 }
 
 std::string ShutdownService::EncodeUnsavedEmergency() const {
-  return emergency_ && !is_emergency_stored_ ? EncodeRecord(*emergency_) : std::string();
+  const std::string encoded = EncodeEmergency(emergency_);
+  return encoded == stored_emergency_ ? std::string() : encoded;
 }
 
 void ShutdownService::InheritEmergency(const std::string& encoded_record) {
-  if (emergency_ || encoded_record.empty()) return;
-  auto inherited = DecodeRecord<EmergencyRecord>({.value = encoded_record, .revision = 1});
+  if (encoded_record.empty()) return;
+  const auto inherited = DecodeRecord<EmergencyRecord>({.value = encoded_record, .revision = 1});
   if (!inherited) return;
-  emergency_ = std::move(inherited->record);
+  const EmergencyRecord& record = inherited->record;
+  if (!emergency_) emergency_ = record;
+  emergency_->deadline = std::min(emergency_->deadline, record.deadline);
+  for (const std::string& source : record.sources) {
+    AddSource(source, GetSourceDeadline(record, source));
+  }
   tasks_.Spawn(SaveState());
+}
+
+void ShutdownService::AddSource(const std::string& source, WallTime deadline) {
+  const TimePoint time = environment_.GetTime() + (deadline - environment_.clock().GetWallTime());
+  if (source_deadlines_.contains(source) && source_deadlines_.at(source) >= time) return;
+  source_deadlines_[source] = time;
+  if (std::ranges::count(emergency_->sources, source) == 0) emergency_->sources.push_back(source);
+  std::erase_if(emergency_->source_deadlines,
+                [&](const SourceDeadline& entry) { return entry.source == source; });
+  emergency_->source_deadlines.push_back({source, deadline});
 }
 
 std::vector<std::string> ShutdownService::GetEmergencySources() const {
   return emergency_ ? emergency_->sources : std::vector<std::string>();
 }
 
-void ShutdownService::ResumeEmergency(WallTime process_start_time) {
+void ShutdownService::ResumeEmergency(WallTime process_start_time, WallTime host_boot_time) {
   if (!emergency_) return;
   const bool has_surviving_node = std::ranges::any_of(emergency_->boots, [&](const NodeBoot& boot) {
     return cluster_.nodes().at(boot.node).lifecycle.heartbeat_boot_id() == boot.boot_id;
   });
-  if (has_surviving_node || process_start_time <= emergency_->start_time) {
-    procedure_.Spawn(RunEmergency());
+  has_restarted_ = !has_surviving_node && process_start_time > emergency_->start_time;
+  // A process can also be restarted on battery.
+  if (has_restarted_ && host_boot_time > emergency_->start_time) {
+    tasks_.Spawn(HandlePowerReturn("the host of the controller has booted"));
   } else {
-    tasks_.Spawn(HandlePowerReturn("the controller and the nodes have restarted"));
+    procedure_.Spawn(RunEmergency());
   }
 }
 
-void ShutdownService::ApplyPlan() {
-  if (!limits_.is_powering_off()) return;
-  if (environment_.clock().GetWallTime() >=
-      emergency_->deadline + environment_.config().controller.emergency_hold_time) {
-    tasks_.Spawn(HandlePowerReturn("the controller still has power long after the deadline"));
-    return;
-  }
-  for (const auto& [id, node] : cluster_.nodes()) {
-    if (!cluster_.IsPowered(node)) {
-      unpowered_nodes_.insert(id);
-    } else if (unpowered_nodes_.contains(id)) {
-      tasks_.Spawn(HandlePowerReturn("a server has powered on without a command"));
-      return;
+bool ShutdownService::HasStartingNode() const {
+  return std::ranges::any_of(emergency_->boots, [&](const NodeBoot& boot) {
+    const NodeEntry& node = cluster_.nodes().at(boot.node);
+    if (node.lifecycle.heartbeat_boot_id() != 0) {
+      return node.lifecycle.heartbeat_boot_id() > boot.boot_id;
     }
+    return node.reading && node.reading->has_process_state() &&
+           (node.reading->process_id != 0 ||
+            node.reading->power_state == BmcPowerState::kPoweringOn);
+  });
+}
+
+void ShutdownService::ApplyPlan() {
+  if (has_restarted_ && HasStartingNode()) {
+    tasks_.Spawn(HandlePowerReturn("the controller and the nodes have restarted"));
+  }
+  if (!power_off_) return;
+  const auto has_hold_time_passed = [&](const auto& entry) {
+    return environment_.GetTime() >=
+           entry.second + environment_.config().controller.emergency_hold_time;
+  };
+  if (std::ranges::all_of(source_deadlines_, has_hold_time_passed)) {
+    tasks_.Spawn(HandlePowerReturn("the controller still has power long after the deadline"));
+  } else if (power_off_->DetectPowerReturn()) {
+    tasks_.Spawn(HandlePowerReturn("a server has powered on without a command"));
   }
 }
 
@@ -97,30 +132,33 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
   if (const Result<> admitted = order_.AdmitRequest(origin); !admitted) {
     co_return ForwardError(admitted);
   }
-  std::vector<std::string> sources = GetEmergencySources();
-  const std::string source = sources.size() < kMaxSourceCount ? origin.source : "";
-  if (std::ranges::count(sources, source) == 0) sources.push_back(source);
+  const std::string source = source_deadlines_.size() < kMaxSourceCount ? origin.source : "";
   const TimePoint start_time = environment_.GetTime();
   const WallTime now = environment_.clock().GetWallTime();
-  if (!emergency_ || now + deadline < emergency_->deadline) {
+  const bool is_earliest = !emergency_ || now + deadline < emergency_->deadline;
+  if (is_earliest) {
     events_.RecordEvent("emergency_started", kClusterSubject,
                         fmt::format("the deadline is in {} s{}", ToSeconds(deadline),
                                     DescribeSource(origin.source)));
-    emergency_ = {.start_time = now, .deadline = now + deadline, .sources = sources};
+    if (!emergency_) emergency_.emplace();
+    emergency_->start_time = now;
+    emergency_->deadline = now + deadline;
+    emergency_->boots.clear();
     for (const auto& [id, node] : cluster_.nodes()) {
       emergency_->boots.push_back({id, node.record().boot_id});
     }
-    tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
+  }
+  AddSource(source, now + deadline);
+  tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
+  if (is_earliest || power_off_) {
     procedure_.CancelAll();
     procedure_.Spawn(RunEmergency());
-  } else {
-    emergency_->sources = sources;
-    tasks_.Spawn(SaveState());
   }
-  co_await planner_.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); }, deadline);
-  if (!emergency_) co_return MakeOutcome(start_time, "the emergency has ended");
-  const std::string obstacle = FindPoweredNode();
-  co_return MakeOutcome(start_time, obstacle.empty() ? FindUnsealedVolume() : obstacle);
+  if (!co_await planner_.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
+                                   deadline)) {
+    co_await meter_.CollectReadings(environment_.GetTime() + kReadingTimeout);
+  }
+  co_return MakeOutcome(start_time, emergency_ ? FindPoweredNode() : "the emergency has ended");
 }
 
 Task<Result<>> ShutdownService::WithdrawEmergency(RestoreRequest request) {
@@ -128,7 +166,13 @@ Task<Result<>> ShutdownService::WithdrawEmergency(RestoreRequest request) {
   if (emergency_) {
     std::erase_if(emergency_->sources,
                   [&](const std::string& source) { return request.EndsSource(source); });
+    std::erase_if(emergency_->source_deadlines,
+                  [&](const SourceDeadline& entry) { return request.EndsSource(entry.source); });
+    std::erase_if(source_deadlines_,
+                  [&](const auto& entry) { return request.EndsSource(entry.first); });
     if (!emergency_->sources.empty()) co_return co_await SaveEmergency();
+  } else if (!request.is_for_all_sources) {
+    co_return co_await SaveEmergency();  // A quiesce belongs to no source.
   }
   co_return co_await EndEmergency("restored by request" + DescribeSource(request.origin.source));
 }
@@ -136,6 +180,8 @@ Task<Result<>> ShutdownService::WithdrawEmergency(RestoreRequest request) {
 Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
   procedure_.CancelAll();
   SetPhase(ShutdownPhase::kNone);
+  source_deadlines_.clear();
+  has_restarted_ = false;
   // A restore that ends nothing must still supersede an emergency that arrives late.
   if (!std::exchange(emergency_, std::nullopt)) co_return co_await SaveEmergency();
   cluster_.observation().should_reclaim_all = false;
@@ -149,15 +195,17 @@ Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
 
 void ShutdownService::SetPhase(ShutdownPhase phase) {
   limits_.SetShutdownPhase(phase);
-  unpowered_nodes_.clear();
+  power_off_.reset();
+  if (limits_.is_powering_off()) power_off_.emplace(environment_, store_, cluster_, meter_);
   cluster_.changed().Set();
 }
 
 Task<> ShutdownService::RunEmergency() {
   Planner& planner = planner_;
+  const TimePoint deadline =
+      environment_.GetTime() + (emergency_->deadline - environment_.clock().GetWallTime());
   const TimePoint shutdown_time =
-      environment_.GetTime() + (emergency_->deadline - environment_.clock().GetWallTime()) -
-      environment_.ToClockDuration(environment_.config().node.shutdown_time);
+      deadline - environment_.ToClockDuration(environment_.config().node.shutdown_time);
   const auto get_time_left = [&] { return shutdown_time - environment_.GetTime(); };
 
   if (!limits_.is_powering_off()) {
@@ -171,15 +219,7 @@ Task<> ShutdownService::RunEmergency() {
                                std::max(get_time_left() - kSealMargin, kMinSealTime));
     SetPhase(ShutdownPhase::kPoweringOff);
   }
-
-  // A node cannot commit kOff while the metadata store is unreachable.
-  co_await environment_.clock().SleepFor(kPowerOffTimeout);
-  for (auto& [id, node] : cluster_.nodes()) {
-    if (cluster_.IsPowered(node) && node.power_state() != NodePowerState::kOff &&
-        node.observation.has_power_control()) {
-      tasks_.Spawn(RequestGracefulShutdown(meter_, node));
-    }
-  }
+  power_off_->StartRequests(deadline);
 }
 
 Task<> ShutdownService::ResumeAfterQuiesce() {
@@ -195,10 +235,10 @@ Task<> ShutdownService::HandlePowerReturn(const char* evidence) {
 
 Task<Result<>> ShutdownService::SaveEmergency() {
   const Semaphore::Permit permit = co_await save_mutex_.Acquire();
-  const bool has_emergency = emergency_.has_value();
+  std::string encoded = EncodeEmergency(emergency_);
   const Result<Revision> saved = co_await order_.SaveWithLimit(emergency_);
   if (!saved) co_return ForwardError(saved);
-  is_emergency_stored_ = has_emergency;
+  stored_emergency_ = std::move(encoded);
   co_return {};
 }
 
@@ -232,6 +272,11 @@ std::string ShutdownService::FindPoweredNode() const {
   for (const auto& [id, node] : cluster_.nodes()) {
     if (cluster_.IsPowered(node) && !node.record().bmc_url.empty()) {
       return fmt::format("{} is still powered", FormatNodeName(id));
+    }
+    // Its node may have exited in an earlier term, without a shutdown of its host.
+    const NodeRecord& record = node.record();
+    if (node.is_bmc_silent && !node.reading && !record.is_removed && !record.is_in_maintenance) {
+      return fmt::format("{} may still be powered: its BMC does not answer", FormatNodeName(id));
     }
   }
   return {};

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "controller/election/leader_store.h"
 #include "controller/operations.h"
+#include "controller/power/emergency_power_off.h"
 #include "controller/power/power_meter.h"
 #include "controller/power/request_order.h"
 #include "controller/state/cluster_state.h"
@@ -21,9 +22,9 @@ namespace spindown {
 // Stops the whole cluster: for a power emergency, or before a planned shutdown.
 //
 // An emergency survives a failover. It ends once every source has withdrawn it, or with evidence
-// that power has returned: a server boots without a command, a new controller process finds no node
-// from before the emergency, or the leader outlives the deadline by
-// controller.emergency_hold_seconds.
+// that power has returned: a server boots without a command, a controller whose host has booted
+// since finds no node from before the emergency, or the leader outlives the deadline of every
+// source by controller.emergency_hold_seconds.
 class ShutdownService {
  public:
   ShutdownService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
@@ -43,7 +44,7 @@ class ShutdownService {
   std::string EncodeUnsavedEmergency() const;
   void InheritEmergency(const std::string& encoded_record);
   // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
-  void ResumeEmergency(WallTime process_start_time);
+  void ResumeEmergency(WallTime process_start_time, WallTime host_boot_time);
   void ApplyPlan();
 
   Task<Result<ShutdownOutcome>> Quiesce();
@@ -55,12 +56,15 @@ class ShutdownService {
 
  private:
   void SetPhase(ShutdownPhase phase);
+  // Adds `source` to the emergency, or extends its hold time.
+  void AddSource(const std::string& source, WallTime deadline);
   Task<Result<>> EndEmergency(std::string reason);
   Task<> RunEmergency();
   Task<> ResumeAfterQuiesce();
   Task<> HandlePowerReturn(const char* evidence);
   Task<Result<>> SaveEmergency();
   Task<> SaveState();
+  bool HasStartingNode() const;
   bool HasReclaimableData() const;
   // Both return an empty string if there is none.
   std::string FindUnsealedVolume() const;
@@ -77,8 +81,12 @@ class ShutdownService {
   EnergyLedger& ledger_;
   std::optional<EmergencyRecord> emergency_;
   RequestOrder order_{store_, "emergency"};
-  std::set<NodeId> unpowered_nodes_;  // Seen off during this emergency.
-  bool is_emergency_stored_ = false;
+  // EmergencyRecord::source_deadlines on the monotonic clock, which never jumps.
+  std::map<std::string, TimePoint> source_deadlines_;
+  std::string stored_emergency_;                // Encoded. Empty if the store has none.
+  std::optional<EmergencyPowerOff> power_off_;  // Set in the phase kPoweringOff.
+  // This process is newer than the emergency, and has found no node from before it.
+  bool has_restarted_ = false;
   Semaphore save_mutex_{1};
   TaskScope tasks_;
   TaskScope procedure_;  // RunEmergency or ResumeAfterQuiesce.

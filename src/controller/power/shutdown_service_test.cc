@@ -135,5 +135,85 @@ TEST_F(ShutdownTest, QuiesceSealsAndLapses) {
   ExpectServing();
 }
 
+TEST_F(ShutdownTest, RestoreOfOneSourceDoesNotEndAQuiesce) {
+  ASSERT_TRUE(Await(GetLeader().Quiesce()));
+  ASSERT_TRUE(Await(GetLeader().RestorePower({.origin = {"solar"}, .is_for_all_sources = false})));
+  EXPECT_TRUE(GetLeader().limits().is_shutting_down());
+}
+
+TEST_F(ShutdownTest, EmergencyWithoutTheMetadataStoreIsReportedAsComplete) {
+  world.RunFor(10s);
+  ReplaceLeader();  // Loads the open stream.
+  world.RunFor(10s);
+  metadata.SetFaults({.is_unavailable = true});
+  GetServer(1).process().Pause();  // A fake manager would seal without the store.
+  EXPECT_EQ(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
+  EXPECT_EQ(CountPoweredServers(), 0);
+}
+
+TEST_F(ShutdownTest, WaitingRestartBootsNoServerInAnEmergency) {
+  script.off_nodes_under_cap = {10};
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = 9}})));
+  const auto restart = GetLeader().ApplyNodeAction(10, NodeAction::kRestart);
+  world.RunFor(2s);
+  RunEmergency();
+  EXPECT_FALSE(Await(restart));
+  EXPECT_EQ(GetServer(10).power().power_on_count(), 1);
+}
+
+TEST_F(ShutdownTest, EmergencyHoldsUntilTheLatestDeadlineOfItsSources) {
+  host_boot_time = kVirtualCalendarOrigin;
+  ASSERT_TRUE(Await(GetLeader().StartEmergency(1min, {"ups-a"})));
+  world.RunFor(10min);
+  ASSERT_TRUE(Await(GetLeader().StartEmergency(2min, {"ups-b"})));
+  world.RunFor(1s);
+  ReplaceLeader();
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 11min));
+  world.RunFor(1min);
+  ExpectServing();
+}
+
+TEST_F(ShutdownTest, SuccessorInheritsASourceThatWasNeverStored) {
+  const std::string address = GetLeaderProcess().process.network().GetLocalAddress();
+  ASSERT_TRUE(Await(GetLeader().StartEmergency(1min, {"ups-a"})));
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(5s);
+  ASSERT_TRUE(Await(GetLeader().StartEmergency(2min, {"ups-b"})));
+  world.RunFor(1s);
+  world.fabric().Partition(address, MemoryMetadataServer::kAddress);
+  metadata.SetFaults({});
+  world.RunFor(1min);
+  EXPECT_THAT(GetLeader().shutdown().GetEmergencySources(), testing::ElementsAre("ups-a", "ups-b"));
+}
+
+TEST_F(ShutdownTest, RestartOfTheControllerProcessAloneDoesNotEndAnEmergency) {
+  host_boot_time = kVirtualCalendarOrigin;
+  RunEmergency();
+  world.RunFor(1s);
+  controllers.clear();
+  StartController();
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
+  controllers.clear();
+  GetServer(3).power().Reset(ResetType::kOn);
+  StartController();
+  ExpectServing();
+}
+
+TEST_F(ShutdownTest, ClockJumpDoesNotEndAnEmergency) {
+  RunEmergency();
+  GetLeaderProcess().process.clock().JumpWallTime(1h);
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
+}
+
+TEST_F(ShutdownTest, EndOfMaintenanceDoesNotEndAnEmergency) {
+  GetServer(9).is_bmc_silent = true;
+  GetServer(9).power().SetMainsPower(false);
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(9, NodeAction::kStartMaintenance)));
+  world.RunFor(20s);
+  RunEmergency();
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(9, NodeAction::kEndMaintenance)));
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
+}
+
 }  // namespace
 }  // namespace spindown

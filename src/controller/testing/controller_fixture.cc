@@ -15,9 +15,11 @@ ControllerFixture::ControllerProcess::ControllerProcess(ControllerFixture& fixtu
                   .bmc = fixture,
                   .config = fixture.config,
                   .api_url = "http://" + address,
-                  .make_policy = [&fixture](const Config& /*config*/) {
-                    return std::make_unique<ScriptedPolicy>(fixture.script);
-                  }}) {}
+                  .make_policy =
+                      [&fixture](const Config& /*config*/) {
+                        return std::make_unique<ScriptedPolicy>(fixture.script);
+                      },
+                  .host_boot_time = fixture.host_boot_time}) {}
 
 ControllerFixture::ControllerFixture() {
   spdlog::set_level(spdlog::level::err);

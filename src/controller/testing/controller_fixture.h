@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -57,6 +58,7 @@ class ControllerFixture : public testing::Test, public BmcClient {
   size_t CountEvents(std::string_view type);
 
   Config config;
+  std::optional<WallTime> host_boot_time;  // Of the controllers that start later.
   PolicyScript script;
   VirtualWorld world;
   MemoryMetadataServer metadata{world};

@@ -4,6 +4,7 @@
 
 #include "metadata/leader_record.h"
 #include "rpc/restore_messages.h"
+#include "rpc/term_messages.h"
 
 namespace spindown {
 
@@ -38,6 +39,9 @@ uint32_t FakeServer::Start() {
   server_->RegisterCallback<RequestHeartbeatRequest>([this](auto /*request*/, auto reply) {
     heartbeat_requested_.Set();
     reply.Send(EmptyResponse{});
+  });
+  server_->RegisterCallback<GetLeaderTermRequest>([this](auto /*request*/, auto reply) {
+    reply.Send(GetLeaderTermResponse{PeekRecord<LeaderRecord>(metadata_, "").record.term});
   });
   server_->RegisterCallback<VerifyHomeRequest>([this](auto request, auto reply) {
     if (has_damaged_homes && request.offset > 0) {

@@ -1,0 +1,207 @@
+// Caps and emergencies with standard BMCs that report late, act late, or fail.
+
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using enum NodePowerState;
+using testing::HasSubstr;
+
+// The faults apply to the server kFaultyNode.
+class FaultyBmcTest : public ControllerFixture {
+ public:
+  Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
+    Result<BmcReading> reading = co_await ControllerFixture::GetReading(bmc_url);
+    if (!reading) co_return reading;
+    if (reading->power_state != BmcPowerState::kOff) reading->power_state = BmcPowerState::kOn;
+    if (bmc_url != server_.bmc_url) co_return reading;
+    if (is_system_missing_) co_return MakeError(ErrorCode::kNotFound, "HTTP status 404");
+    if (world.clock().GetTime() < off_report_end_time_) reading->power_state = BmcPowerState::kOff;
+    co_return reading;
+  }
+  Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
+    if (bmc_url == server_.bmc_url) {
+      if (reset_error_count_ > 0) {
+        --reset_error_count_;
+        co_return MakeError(ErrorCode::kUnavailable, "HTTP status 503");
+      }
+      if (type == ResetType::kGracefulShutdown && should_hang_in_shutdown_) {
+        world.fabric().Isolate(server_.address());
+        co_return {};
+      }
+      if (type == ResetType::kOn) {
+        tasks_.Spawn(PowerOnServer());
+        co_return {};
+      }
+    }
+    co_return co_await ControllerFixture::ResetSystem(bmc_url, type);
+  }
+
+ protected:
+  static constexpr NodeId kFaultyNode = 5;
+
+  FaultyBmcTest() {
+    for (FakeServer& server : servers) {
+      server.has_standard_bmc = true;
+      server.power().SetSensors(BmcSensors::kWattsOnly);
+    }
+    script.off_nodes_under_cap = {kFaultyNode};
+    host_boot_time = kVirtualCalendarOrigin;
+    world.RunFor(3min);
+  }
+
+  Task<> PowerOnServer() {
+    co_await world.clock().SleepFor(power_on_delay_);
+    off_report_end_time_ = world.clock().GetTime() + report_delay_;
+    server_.power().Reset(ResetType::kOn);
+  }
+  CapOutcome SetMachineCap(uint32_t machine_count) {
+    return Await(GetLeader().SetCap({.cap = {.max_machine_count = machine_count}})).value();
+  }
+  void StartSecondBoot() {
+    ASSERT_EQ(SetMachineCap(9).obstacle, "");
+    ASSERT_TRUE(Await(GetLeader().RestorePower()));
+    ASSERT_TRUE(WaitForNodeState(kFaultyNode, kBooting, 10s));
+  }
+  void BootWithLaggingState() {
+    report_delay_ = 100s;
+    StartSecondBoot();
+    ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOn, 70s));
+    world.RunFor(15s);
+  }
+  void ExpectCompleteEmergency(Duration deadline = 2min) {
+    EXPECT_EQ(Await(GetLeader().StartEmergency(deadline)).value().obstacle, "");
+    EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
+    EXPECT_TRUE(GetLeader().is_emergency());
+  }
+
+  FakeServer& server_ = GetServer(kFaultyNode);
+  Duration power_on_delay_{};
+  Duration report_delay_{};
+  TimePoint off_report_end_time_;
+  int reset_error_count_ = 0;
+  bool should_hang_in_shutdown_ = false;
+  bool is_system_missing_ = false;
+  TaskScope tasks_;
+};
+
+TEST_F(FaultyBmcTest, LaggingOffStateMeetsNoCap) {
+  BootWithLaggingState();
+  EXPECT_EQ(SetMachineCap(9).obstacle, "");
+  EXPECT_FALSE(server_.is_powered());
+  EXPECT_EQ(server_.power_cut_count, 0);
+}
+
+TEST_F(FaultyBmcTest, LaggingOffStateNeitherCompletesNorEndsAnEmergency) {
+  BootWithLaggingState();
+  ExpectCompleteEmergency(3min);
+}
+
+TEST_F(FaultyBmcTest, LaggingOffStateDoesNotEndTheEmergencyOfTheNextLeader) {
+  BootWithLaggingState();
+  GetLeader().StartEmergency(2min);
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOff, 10s));
+  ReplaceLeader();
+  world.RunFor(2min);
+  EXPECT_EQ(CountPoweredServers(), 0);
+}
+
+TEST_F(FaultyBmcTest, NextLeaderCountsAnAcceptedPowerOn) {
+  power_on_delay_ = 1min;
+  StartSecondBoot();
+  GetLeader().SetCap({.cap = {.max_machine_count = 9}});
+  world.RunFor(2s);
+  ReplaceLeader();
+  EXPECT_EQ(SetMachineCap(9).obstacle, "");
+  EXPECT_FALSE(world.RunUntil([&] { return server_.is_powered(); }, 5min));
+}
+
+TEST_F(FaultyBmcTest, HostThatHangsWithoutItsNetworkIsForcedOff) {
+  should_hang_in_shutdown_ = true;
+  script.off_nodes = {kFaultyNode};
+  world.RunFor(200s);
+  EXPECT_FALSE(server_.is_powered());
+}
+
+TEST_F(FaultyBmcTest, EmergencyForcesAHungHostOffBeforeTheDeadline) {
+  should_hang_in_shutdown_ = true;
+  ExpectCompleteEmergency();
+  EXPECT_EQ(GetServer(6).power_cut_count, 0);
+}
+
+TEST_F(FaultyBmcTest, EmergencyRepeatsAFailedShutdownRequest) {
+  reset_error_count_ = 1;
+  server_.Crash();
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kFailed, 5s));
+  ExpectCompleteEmergency();
+  EXPECT_EQ(server_.power_cut_count, 0);
+}
+
+TEST_F(FaultyBmcTest, NextLeaderShutsDownTheHostsOfAnEmergency) {
+  GetLeader().StartEmergency(2min);
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOff, 10s));
+  ReplaceLeader();
+  world.RunFor(30s);
+  EXPECT_EQ(CountPoweredServers(), 0);
+}
+
+TEST_F(FaultyBmcTest, ReturnOfMainsPowerEndsAnEmergency) {
+  ASSERT_EQ(Await(GetLeader().StartEmergency(2min)).value().obstacle, "");
+  server_.power().Reset(ResetType::kOn);
+  world.RunFor(2min);
+  EXPECT_EQ(CountPoweredServers(), kNodeCount);
+}
+
+TEST_F(FaultyBmcTest, EmergencyNamesAServerWithASilentBmcInEveryTerm) {
+  server_.is_bmc_silent = true;
+  for (int term = 0; term < 2; ++term) {
+    ReplaceLeader();
+    EXPECT_THAT(Await(GetLeader().StartEmergency(1min)).value().obstacle, HasSubstr("n05"));
+  }
+}
+
+TEST_F(FaultyBmcTest, CapTakesAnotherServerIfABmcIsSilent) {
+  server_.is_bmc_silent = true;
+  script.off_nodes_by_machine_cap = {{6, 8}};
+  ReplaceLeader();
+  const CapOutcome outcome = SetMachineCap(9);
+  EXPECT_THAT(outcome.powered_off_nodes, testing::ElementsAre(6));
+  EXPECT_LT(outcome.elapsed, 1min);
+  EXPECT_TRUE(GetLeader().observation().nodes.at(kFaultyNode).is_shutdown_blocked);
+}
+
+TEST_F(FaultyBmcTest, CapTakesAnotherServerIfABmcFailsEveryReset) {
+  reset_error_count_ = 1000;
+  script.off_nodes_by_machine_cap = {{6, 8}};
+  EXPECT_LT(SetMachineCap(9).elapsed, 1min);
+  EXPECT_EQ(CountPoweredServers(), 9);
+}
+
+TEST_F(FaultyBmcTest, RemovedServerWhoseSystemIsGoneCountsAsOff) {
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(kFaultyNode, NodeAction::kRemove)));
+  is_system_missing_ = true;
+  world.RunFor(15s);
+  EXPECT_EQ(GetLeader().cluster().CountPoweredNodes(), 9);
+}
+
+TEST_F(FaultyBmcTest, CapMakesRoomForARemovedServerWithASilentBmc) {
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(kFaultyNode, NodeAction::kRemove)));
+  server_.is_bmc_silent = true;
+  script.off_nodes_by_machine_cap = {{6, 8}};
+  const CapOutcome outcome = SetMachineCap(9);
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_LT(outcome.elapsed, 1min);
+}
+
+TEST_F(FaultyBmcTest, BootCommandIsNotRetriedInMaintenance) {
+  ASSERT_EQ(SetMachineCap(9).obstacle, "");
+  reset_error_count_ = 1;
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  ASSERT_TRUE(world.RunUntil([&] { return reset_error_count_ == 0; }, 10s));
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(kFaultyNode, NodeAction::kStartMaintenance)));
+  EXPECT_FALSE(world.RunUntil([&] { return server_.is_powered(); }, 5min));
+}
+
+}  // namespace
+}  // namespace spindown
