@@ -1,3 +1,4 @@
 pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
-spindown_add_module(backup DEPENDS PkgConfig::libnbd spindown_deployment)
+pkg_check_modules(libxxhash REQUIRED IMPORTED_TARGET libxxhash)
+spindown_add_module(backup DEPENDS PkgConfig::libnbd PkgConfig::libxxhash spindown_deployment)
 target_compile_definitions(spindown_backup PRIVATE BOOST_PROCESS_USE_STD_FS)

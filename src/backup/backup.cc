@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 #include <future>
+#include <latch>
 #include <set>
 
 #include "backup/volume_backup.h"
@@ -38,13 +39,18 @@ class Backup {
     SPINDOWN_RETURN_IF_ERROR(RunJobs());
     ApiJson files = ApiJson::array();
     for (VolumeBackup& volume : volumes_) {
+      if (read_errors_.contains(volume.volume_name())) continue;
       SPINDOWN_ASSIGN_OR_RETURN(files.emplace_back(), volume.Finish());
     }
     SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(unfinished_path_, ""));
-    for (const VolumeBackup& volume : volumes_) {
-      SPINDOWN_RETURN_IF_ERROR(DeleteOldSnapshots(volume));
+    SPINDOWN_RETURN_IF_ERROR(DeleteUnusedSnapshots());
+    if (read_errors_.empty()) return ApiJson{{"backups", std::move(files)}};
+    std::string causes;
+    for (const auto& [name, message] : read_errors_) {
+      causes +=
+          fmt::format("volume {} has unreadable data and got no backup ({}); ", name, message);
     }
-    return ApiJson{{"backups", std::move(files)}};
+    return MakeError(ErrorCode::kIoError, "{}{} other volume(s) got one", causes, files.size());
   }
 
  private:
@@ -74,6 +80,7 @@ class Backup {
   }
 
   Result<> CreateSnapshots() {
+    SPINDOWN_RETURN_IF_ERROR(DeleteUnusedSnapshots());
     const auto now = std::chrono::system_clock::now();
     snapshot_name_ = fmt::format("{}{:%Y%m%d-%H%M%S}-{:03}", snapshot_prefix_,
                                  fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
@@ -111,8 +118,17 @@ class Backup {
           chunks, [&](Chunk chunk) { return volumes_[chunk.volume_index].HasChunk(chunk.range); });
       for (const Chunk chunk : chunks) total_size += chunk.range.length;
     }
-    std::vector<std::future<Result<>>> jobs(std::min<size_t>(options_.job_count, plan_.size()));
-    for (auto& job : jobs) job = std::async(std::launch::async, &Backup::CopyDisks, this);
+    const auto job_count = std::min<ptrdiff_t>(options_.job_count, std::ssize(plan_));
+    // The jobs share qemu-nbd processes, each of which ends with the thread that started it.
+    std::latch finished(job_count);
+    std::vector<std::future<Result<>>> jobs(job_count);
+    for (auto& job : jobs) {
+      job = std::async(std::launch::async, [&] {
+        Result<> result = CopyDisks();
+        finished.arrive_and_wait();
+        return result;
+      });
+    }
     Result<> status;
     for (auto& job : jobs) {
       while (job.wait_for(kProgressInterval) == std::future_status::timeout) {
@@ -133,8 +149,12 @@ class Backup {
         chunks_by_volume[chunk.volume_index].push_back(chunk.range);
       }
       for (const auto& [index, chunks] : chunks_by_volume) {
-        SPINDOWN_RETURN_IF_ERROR(
-            volumes_[index].CopyChunks(chunks, options_.certificate_directory, scanned_size_));
+        Result<> copied =
+            volumes_[index].CopyChunks(chunks, options_.certificate_directory, scanned_size_);
+        if (copied) continue;
+        if (!HasError(copied, ErrorCode::kCorrupt)) return copied;
+        const std::scoped_lock error_lock(plan_mutex_);
+        read_errors_.emplace(volumes_[index].volume_name(), copied.error().message);
       }
     }
     return {};
@@ -147,13 +167,23 @@ class Backup {
                FormatSize(total_size), FormatSize(copied_size));
   }
 
+  Result<> DeleteUnusedSnapshots() {
+    for (const VolumeBackup& volume : volumes_) {
+      SPINDOWN_RETURN_IF_ERROR(DeleteOldSnapshots(volume));
+    }
+    return {};
+  }
+
+  // Keeps the snapshot of the volume's last file, which the next backup needs.
   Result<> DeleteOldSnapshots(const VolumeBackup& volume) {
+    SPINDOWN_ASSIGN_OR_RETURN(const auto files, ListBackupFiles(directory_ / volume.volume_name()));
+    const std::string kept_name = files.empty() ? "" : files.back().snapshot_name;
     SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume, "snapshots"));
     for (const ApiJson& snapshot : snapshots) {
       const std::string name = snapshot.at("name");
-      if (!name.starts_with(snapshot_prefix_) || name == snapshot_name_) continue;
+      if (!name.starts_with(snapshot_prefix_) || name == kept_name) continue;
       const auto deleted = api_.Call(MakeSnapshotDeletionRequest({volume.volume_name(), name}));
-      // The backup is complete, and the next one repeats the deletion.
+      // The next backup repeats the deletion.
       if (!deleted) {
         fmt::print(stderr, "cannot delete an old snapshot: {}\n", deleted.error().message);
       }
@@ -168,8 +198,9 @@ class Backup {
   std::filesystem::path unfinished_path_ = directory_ / ".unfinished";
   std::string snapshot_name_;
   std::deque<VolumeBackup> volumes_;
-  std::mutex plan_mutex_;
+  std::mutex plan_mutex_;  // Guards the next two fields while the jobs run.
   CopyPlan plan_;
+  std::map<std::string, std::string> read_errors_;  // By volume name.
   std::atomic<uint64_t> scanned_size_ = 0;
 };
 

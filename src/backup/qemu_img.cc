@@ -6,29 +6,20 @@
 #include <boost/process/child.hpp>
 #include <boost/process/error.hpp>
 #include <boost/process/io.hpp>
-#include <iterator>
 
 namespace spindown::backup {
 
-Result<std::string> RunQemuImg(const std::vector<std::string>& arguments, bool shows_progress) {
+Result<> RunQemuImg(const std::vector<std::string>& arguments) {
   namespace process = boost::process;
   constexpr int kNotFoundExitCode = 127;  // Of env(1), which searches PATH.
   std::error_code error;
-  process::ipstream pipe;
-  process::child child("/usr/bin/env", "qemu-img", arguments, process::std_out > pipe, error);
-  std::string output;
-  for (char character = 0; !error && pipe.get(character);) {
-    if (shows_progress) {
-      fmt::print(stderr, "{}", character);
-    } else {
-      output += character;
-    }
-  }
+  process::child child("/usr/bin/env", "qemu-img", arguments, process::std_out > process::null,
+                       error);
   if (!error) child.wait(error);
   if (error || child.exit_code() == kNotFoundExitCode) {
     return MakeError(ErrorCode::kNotFound, "cannot run qemu-img; install the package qemu-utils");
   }
-  if (child.exit_code() == 0) return output;
+  if (child.exit_code() == 0) return {};
   return MakeError(ErrorCode::kIoError, "`qemu-img {}` failed", fmt::join(arguments, " "));
 }
 

@@ -17,7 +17,7 @@ struct RestoreOptions {
 };
 
 // Creates a volume with the contents of a backup, and returns its description. It never writes to
-// an existing volume, and deletes the new one if the copy fails.
+// an existing volume, and deletes the new one if the copy fails and nobody else uses it.
 Result<ApiJson> RestoreBackup(ApiClient& api, const RestoreOptions& options);
 
 }  // namespace spindown::backup

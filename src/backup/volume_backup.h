@@ -24,7 +24,8 @@ class VolumeBackup {
   uint64_t copied_size() const { return copied_size_; }
 
   // Creates the partial file, or resumes it. `snapshots` is the API's list for the volume. The
-  // backup is incremental if that has the snapshot of the last file, unless `is_full`.
+  // backup is incremental if that has the snapshot of the last file, and that file's chain is
+  // intact and shorter than kMaxChainLength, unless `is_full`.
   Result<> Begin(const ApiJson& snapshots, const std::string& snapshot_name, bool is_full);
   bool HasChunk(ByteRange chunk) const { return is_complete_ || copied_chunks_.contains(chunk); }
   // Copies one chunk after the other, and adds each length to `scanned_size`. Thread-safe.
@@ -36,7 +37,9 @@ class VolumeBackup {
  private:
   std::filesystem::path GetPartialPath() const { return directory_ / "partial.qcow2"; }
   std::filesystem::path GetProgressPath() const { return directory_ / "partial.progress"; }
-  // Returns false unless the partial file belongs to this backup.
+  // True if `file` and its backing files are intact, and at most `max_length` files.
+  bool HasIntactChain(const BackupFile& file, size_t max_length) const;
+  // Returns false unless the partial file belongs to this backup and is usable.
   bool LoadProgress();
   Result<> SaveProgress() const;
   // Only one qemu-nbd can write a file, so the threads share it for as long as one needs it.

@@ -9,8 +9,10 @@
 #include <mutex>
 
 #include "base/result_macros.h"
+#include "deployment/volume_connections.h"
 #include "replay/power_sampler.h"
 #include "replay/replay_worker.h"
+#include "runtime/posix/address.h"
 #include "runtime/posix/signal_set.h"
 #include "simulator/measurement/latency_recorder.h"
 
@@ -43,7 +45,7 @@ class Replay {
     PowerSampler sampler(*api);
     std::this_thread::sleep_for(options_.start_delay);
     SPINDOWN_RETURN_IF_ERROR(sampler.WaitForSpinUps(kSpinUpTimeout));
-    SPINDOWN_RETURN_IF_ERROR(StartWorkers(sampler));
+    SPINDOWN_RETURN_IF_ERROR(StartWorkers(*api, sampler));
     const Result<> sampled = SampleUntilEnd(sampler);
     for (auto& worker : workers_) SPINDOWN_RETURN_IF_ERROR(worker.get());
     SPINDOWN_RETURN_IF_ERROR(sampled);
@@ -51,12 +53,16 @@ class Replay {
   }
 
  private:
-  // Distributes the volumes over the running gateways.
+  // Distributes the volumes over the running gateways. A loopback address can belong to another
+  // host, so it is used only if no gateway has another.
   Result<> AssignGateways(ApiClient& api, std::span<const std::string> nbd_uris) {
     SPINDOWN_ASSIGN_OR_RETURN(ApiJson status, api.Call({.target = "/v1/status"}));
     std::vector<std::string> addresses;
     for (ApiJson& gateway : status["gateways"]) {
       if (!gateway["pid"].is_null()) addresses.push_back(gateway["address"]);
+    }
+    if (!std::ranges::all_of(addresses, IsLoopbackAddress)) {
+      std::erase_if(addresses, IsLoopbackAddress);
     }
     for (size_t index = 0; index < nbd_uris.size(); ++index) {
       SPINDOWN_ASSIGN_OR_RETURN(NbdEndpoint endpoint,
@@ -67,12 +73,24 @@ class Replay {
     return {};
   }
 
-  Result<> StartWorkers(PowerSampler& sampler) {
+  Result<> StartWorkers(ApiClient& api, PowerSampler& sampler) {
+    std::map<std::string, ApiJson> first_volumes;  // By gateway address.
+    for (size_t index = 0; index < endpoints_.size(); ++index) {
+      if (first_volumes.contains(endpoints_[index].address)) continue;
+      const std::string& name = workloads_.front()->description().volumes[index].name;
+      SPINDOWN_ASSIGN_OR_RETURN(first_volumes[endpoints_[index].address],
+                                GetVolumeWithConnections(api, name));
+    }
     for (size_t index = 0; index < workloads_.size(); ++index) {
       workers_.push_back(std::async(std::launch::async, &Replay::RunWorker, this, index));
     }
     connected_.wait();
     Result<> sampled = TakeSample(sampler);
+    for (const auto& [address, volume] : first_volumes) {
+      if (!sampled || context_.should_stop) break;
+      const Result<ApiJson> connection = FindNewConnection(api, volume, address);
+      if (!connection) sampled = ForwardError(connection);
+    }
     if (!sampled) context_.should_stop = true;
     start_time_ = GetTime();
     started_.count_down();
@@ -89,6 +107,7 @@ class Replay {
     for (size_t volume = index; result && volume < endpoints_.size(); volume += workloads_.size()) {
       result = loop.Run(worker.ConnectVolume(volume, endpoints_[volume]));
     }
+    if (!result) context_.should_stop = true;
     connected_.count_down();
     started_.wait();
     if (result) result = loop.Run(worker.SendRequests(*workloads_[index], start_time_));

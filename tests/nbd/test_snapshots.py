@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import KIB, MIB
 from harness.commands import BINARY, run_program
+from harness.exports import read_export, write_bytes
 from harness.waiting import wait_until
 
 UNIT_SIZE = 64 * KIB
@@ -18,17 +19,6 @@ SIZE = 8 * MIB
 @pytest.fixture
 def cluster(shared_cluster):
     return shared_cluster
-
-
-def write_bytes(cluster, name, data, offset=0):
-    connection = cluster.connect(name)
-    connection.pwrite(data, offset)
-    connection.shutdown()
-
-
-def read_export(cluster, name):
-    connection = cluster.connect(name)
-    return connection.pread(connection.get_size(), 0)
 
 
 def create_filled_volume(cluster, name):

@@ -109,6 +109,18 @@ TEST_F(ApiTest, GatewaysWithTheSameAddressHaveSeparateEntries) {
   EXPECT_EQ(gateways.at(1).at("pid"), 42);
 }
 
+TEST_F(ApiTest, UriAvoidsAGatewayOnLoopback) {
+  VirtualProcess process(world, "gateway:1");
+  MemoryMetadataStore store(metadata, process);
+  TaskScope heartbeats;
+  for (const char* const address : {"127.0.0.1:10809", "m1:10809"}) {
+    heartbeats.Spawn(
+        SendGatewayHeartbeats(process.runtime(), store, {.nbd_address = address, .name = address}));
+  }
+  CreateVolume();
+  EXPECT_EQ(GetJson("/v1/status")["volumes"][0]["nbd_uri"], "nbd://m1:10809/share");
+}
+
 TEST_F(ApiTest, StatusFollowsProcesses) {
   VirtualProcess gateway(world, "gateway:1");
   MemoryMetadataStore store(metadata, gateway);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "metadata/export_name.h"
+#include "runtime/posix/address.h"
 
 namespace spindown {
 namespace {
@@ -55,9 +56,10 @@ bool GatewayRegistry::IsRunning(const std::string& name) const {
 std::optional<std::string> GatewayRegistry::MakeNbdUri(const VolumeRecord& volume,
                                                        const std::string& snapshot_name) const {
   if (gateways_.empty()) return std::nullopt;
-  const auto running =
-      std::ranges::find_if(gateways_, [&](const auto& entry) { return IsRunning(entry.second); });
-  const auto& [name, gateway] = running == gateways_.end() ? *gateways_.begin() : *running;
+  const auto& [name, gateway] = *std::ranges::min_element(gateways_, {}, [&](const auto& entry) {
+    return std::pair(!IsRunning(entry.second),
+                     IsLoopbackAddress(entry.second.identity.nbd_address));
+  });
   return fmt::format("{}://{}/{}", gateway.identity.requires_tls ? "nbds" : "nbd",
                      gateway.identity.nbd_address,
                      ExportName{volume.name, volume.fence_token, snapshot_name}.Format());

@@ -36,7 +36,8 @@ class GatewayRegistry {
   const std::map<std::string, Gateway>& gateways() const { return gateways_; }
   bool IsRunning(const Gateway& gateway) const;
   bool IsRunning(const std::string& name) const;
-  // Names the first running gateway, or else the first known one.
+  // Names the first running gateway, or else the first known one. A loopback address,
+  // which only one host can use, comes last in each group.
   std::optional<std::string> MakeNbdUri(const VolumeRecord& volume,
                                         const std::string& snapshot_name = {}) const;
 

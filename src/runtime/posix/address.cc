@@ -31,4 +31,9 @@ bool IsLoopbackHost(const std::string& host) {
   return host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
 }
 
+bool IsLoopbackAddress(std::string_view address) {
+  const Result<HostPort> parsed = ParseHostPort(address);
+  return parsed && IsLoopbackHost(parsed->host);
+}
+
 }  // namespace spindown

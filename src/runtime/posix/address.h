@@ -19,5 +19,7 @@ std::string FormatHostPort(const HostPort& address);
 
 // True for "localhost", 127.0.0.0/8 and ::1. Resolves no name.
 bool IsLoopbackHost(const std::string& host);
+// True if `address` is a valid "host:port" with such a host.
+bool IsLoopbackAddress(std::string_view address);
 
 }  // namespace spindown

@@ -35,10 +35,7 @@ void ConfigureSocket(int socket) {
   fcntl(socket, F_SETFD, FD_CLOEXEC);
   SelectCongestionControl(socket);
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 10);
+  EnableKeepalive(socket);
 }
 
 HostPort ToHostPort(const tcp::endpoint& endpoint) {
@@ -139,6 +136,13 @@ class Connector {
 };
 
 }  // namespace
+
+void EnableKeepalive(int socket) {
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 10);
+}
 
 Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address) {
   const Result<HostPort> local = ParseHostPort(address);

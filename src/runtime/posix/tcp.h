@@ -9,6 +9,9 @@
 
 namespace spindown {
 
+// Makes an idle connection fail one minute after its peer's host has gone silent.
+void EnableKeepalive(int socket);
+
 // `address` is "host:port"; port 0 selects a free port. Fails with kInvalidArgument if it is
 // malformed, and with kUnavailable if it cannot be bound.
 Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address);

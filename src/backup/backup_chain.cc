@@ -1,0 +1,90 @@
+#include "backup/backup_chain.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/files.h"
+#include "base/result_macros.h"
+#include "base/units.h"
+#include "runtime/posix/file_descriptor.h"
+
+namespace spindown::backup {
+namespace {
+
+std::filesystem::path GetChecksumPath(const std::filesystem::path& path) {
+  const std::filesystem::path directory = path.parent_path();
+  return directory.parent_path() / ".checksums" / directory.filename() / path.stem();
+}
+
+// Returns the first line of a checksum file.
+Result<std::string> HashFile(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) return MakeFileError("open", path);
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  XXH3_64bits_reset(state.get());
+  for (std::vector<char> buffer(kMiB);;) {
+    const ssize_t size = read(file.value(), buffer.data(), buffer.size());
+    if (size < 0) return MakeFileError("read", path);
+    if (size == 0) return fmt::format("{:016x}\n", XXH3_64bits_digest(state.get()));
+    XXH3_64bits_update(state.get(), buffer.data(), size);
+  }
+}
+
+// Returns the second line of a checksum file.
+Result<std::string> FormatAttributes(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return MakeFileError("examine", path);
+  return fmt::format("{} {}.{:09}\n", status.st_size, status.st_mtim.tv_sec,
+                     status.st_mtim.tv_nsec);
+}
+
+}  // namespace
+
+Result<std::vector<Qcow2File>> ListChain(const std::filesystem::path& path) {
+  std::vector<Qcow2File> chain;
+  for (std::string name = path.filename(); !name.empty(); name = chain.back().backing_file_name) {
+    const std::filesystem::path next_path = path.parent_path() / name;
+    if (name.contains('/') || std::ranges::count(chain, next_path, &Qcow2File::path) > 0) {
+      return MakeError(ErrorCode::kCorrupt, "{} has the invalid backing file {:?}",
+                       chain.back().path.string(), name);
+    }
+    SPINDOWN_ASSIGN_OR_RETURN(chain.emplace_back(), DescribeQcow2File(next_path));
+  }
+  return chain;
+}
+
+Result<> SaveChecksum(const std::filesystem::path& partial_path,
+                      const std::filesystem::path& path) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string attributes, FormatAttributes(partial_path));
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string hash, HashFile(partial_path));
+  SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(GetChecksumPath(path).parent_path()));
+  return WritePrivateFile(GetChecksumPath(path), hash + attributes);
+}
+
+Result<> VerifyFile(const std::filesystem::path& path) {
+  const Result<std::string> saved = ReadFile(GetChecksumPath(path));
+  if (HasError(saved, ErrorCode::kNotFound)) return CheckQcow2Bounds(path);
+  SPINDOWN_RETURN_IF_ERROR(saved);
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string hash, HashFile(path));
+  if (saved->starts_with(hash)) return {};
+  SPINDOWN_RETURN_IF_ERROR(CheckQcow2Bounds(path));
+  return MakeError(ErrorCode::kCorrupt, "{} is damaged: its checksum differs from that in {}",
+                   path.string(), GetChecksumPath(path).string());
+}
+
+Result<> VerifyFileIfModified(const std::filesystem::path& path) {
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string attributes, FormatAttributes(path));
+  const Result<std::string> saved = ReadFile(GetChecksumPath(path));
+  if (!saved) return VerifyFile(path);
+  const std::string updated = saved->substr(0, saved->find('\n') + 1) + attributes;
+  if (updated == *saved) return {};
+  SPINDOWN_RETURN_IF_ERROR(VerifyFile(path));
+  return WritePrivateFile(GetChecksumPath(path), updated);
+}
+
+}  // namespace spindown::backup
