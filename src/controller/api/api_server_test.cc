@@ -109,6 +109,24 @@ TEST_F(ApiTest, GatewaysWithTheSameAddressHaveSeparateEntries) {
   EXPECT_EQ(gateways.at(1).at("pid"), 42);
 }
 
+Task<> ReplaceCertificates(Clock& clock, ApiHandler& handler, std::string host) {
+  for (;; co_await clock.SleepFor(10us)) {
+    handler.SetCertificates({{.host = host}});
+    host = "replacement";
+  }
+}
+
+TEST_F(ApiTest, StatusKeepsItsCertificatesWhileItWaitsForReports) {
+  const EtcdHealth etcd_health;
+  ApiHandler handler(GetLeaderProcess().controller, etcd_health, {.read_only = {"view"}});
+  const std::string host(100, 'h');
+  TaskScope refresher;
+  refresher.Spawn(ReplaceCertificates(world.clock(), handler, host));
+  const HttpResponse response = Await(handler.HandleRequest(
+      {.target = "/v1/status", .headers = {{"authorization", "Bearer view"}}}));
+  EXPECT_THAT(response.body, HasSubstr(host));
+}
+
 TEST_F(ApiTest, UriAvoidsAGatewayOnLoopback) {
   VirtualProcess process(world, "gateway:1");
   MemoryMetadataStore store(metadata, process);

@@ -21,8 +21,8 @@ enum class ApiRole : uint8_t { kAnonymous, kReadOnly, kPower, kAdministrator };
 struct ApiCall {
   Controller& controller;
   const EtcdHealth& etcd_health;
-  // The earliest expiry comes first. Valid until the first suspension.
-  std::span<const CertificateExpiryRecord> certificates;
+  // The earliest expiry comes first. A copy, because the list changes while a call is suspended.
+  std::vector<CertificateExpiryRecord> certificates;
   HttpTarget target;
   std::vector<std::string> parameters;  // The path segments that match placeholders, in order.
   std::string body;

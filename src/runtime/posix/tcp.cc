@@ -29,8 +29,7 @@ void SelectCongestionControl(int socket) {
   }
 }
 
-// Accepted sockets inherit the options of their listener. Keepalive probes release the connection a
-// minute after its peer's host has disappeared.
+// Accepted sockets inherit the options of their listener.
 void ConfigureSocket(int socket) {
   fcntl(socket, F_SETFD, FD_CLOEXEC);
   SelectCongestionControl(socket);
