@@ -23,6 +23,7 @@ class ReadOnlyImage final : public BlockDevice {
 
   const DeviceInfo& GetInfo() const override { return info_; }
   uint64_t GetSize() const override { return kCapacity; }
+  bool IsHole(ByteRange /*range*/) const override { return false; }
   DiskState GetState() const override { return DiskState::kIdle; }
   Future<Result<Payload>> Read(std::span<const ByteRange> ranges, IoContext) override {
     Payload contents;
