@@ -24,5 +24,6 @@ stays more than 1/30 of the period ahead keeps its disks spinning.
 
 ## Tests
 
+`ScrubStatusTest`,
 `ScrubberTest.TimeThatAWrongClockHasSetIsInvalidAndUrgent` and
 `ScrubPlannerTest.ServerWithAVerificationInTheFutureBootsAndBlocksNoOther`.

@@ -126,6 +126,20 @@ TEST_F(NodeTest, AllocatedIdSurvivesRestartsAndAnEmptyDirectory) {
   EXPECT_EQ(controller_->heartbeats.back().boot_id, 3U);
 }
 
+TEST_F(NodeTest, DirectoryOfFormat3GetsTheCurrentVersion) {
+  StartNode();
+  node_.reset();
+  const auto read_identity = [&] {
+    return world_.RunToCompletion(ReadDirectoryIdentity(storage_)).value().value();
+  };
+  DirectoryIdentity identity = read_identity();
+  identity.format_version = 3;
+  ASSERT_TRUE(world_.RunToCompletion(WriteDirectoryIdentity(storage_, identity)));
+  StartNode();
+  EXPECT_EQ(read_identity().format_version, kDirectoryFormatVersion);
+  EXPECT_EQ(read_identity().node, identity.node);
+}
+
 TEST_F(NodeTest, DiskOnATemporarilyFullFileSystemReturnsInAnUnplannedBoot) {
   StartNode();
   AppendTwoRecords(1);

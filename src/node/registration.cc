@@ -183,7 +183,9 @@ Task<Result<Registration>> RegisterNode(const NodeOptions& options) {
   const Result<NodeRecord> record = co_await RetryTransientErrors(
       runtime, [&] { return IncrementBootId(options, node, *cluster_id); });
   if (!record) co_return ForwardError(record);
-  if (!identity) {
+  // The release of format 3 must refuse converted disks at its start. Version 2 stays, because it
+  // selects the size of the home regions.
+  if (!identity || identity->format_version == 3) {
     const Result<> written = co_await WriteDirectoryIdentity(
         runtime.storage, {.cluster_id = *cluster_id, .node = record->id});
     if (!written) co_return ForwardError(written);
