@@ -268,8 +268,12 @@ paths:
       parameters:
         - name: force
           in: query
-          description: Delete the volume even if clients are connected.
+          description: Delete the volume even if it has snapshots or clients are connected.
           schema: {type: boolean, default: false}
+        - name: id
+          in: query
+          description: Fail with 409 if the volume of this name has another `id`.
+          schema: {type: integer}
       responses:
         "200":
           description: Success.

@@ -52,19 +52,20 @@ Result<> RevertVolume(const SnapshotOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const SnapshotName name, SnapshotName::Parse(options.name));
   SPINDOWN_RETURN_IF_ERROR(options.Call(MakeRevertRequest(name)));
   const std::string target = GetVolumeTarget(name.volume_name);
-  Result<ApiJson> volume;
-  while ((volume = options.Call({.target = target})) && volume->at("is_reverting") == true) {
-    std::this_thread::sleep_for(kPollInterval);
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson volume, options.Call({.target = target}));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson list, options.Call({.target = target + "/snapshots"}));
+    for (const ApiJson& snapshot : list.at("snapshots")) {
+      if (snapshot.at("name") != name.snapshot_name || snapshot.at("is_lost") == false) continue;
+      return MakeError(ErrorCode::kIoError,
+                       "snapshot {} was lost, so the revert is incomplete; delete the snapshot to "
+                       "accept the partly reverted volume",
+                       options.name);
+    }
+    if (volume.at("is_reverting") == true) continue;
+    options.Print(volume, [&](const ApiJson&) { fmt::print("Reverted to {}.\n", options.name); });
+    return {};
   }
-  SPINDOWN_RETURN_IF_ERROR(volume);
-  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson list, options.Call({.target = target + "/snapshots"}));
-  for (const ApiJson& snapshot : list.at("snapshots")) {
-    if (snapshot.at("name") != name.snapshot_name || snapshot.at("is_lost") == false) continue;
-    return MakeError(ErrorCode::kIoError, "snapshot {} was lost, so the revert is incomplete",
-                     options.name);
-  }
-  options.Print(*volume, [&](const ApiJson&) { fmt::print("Reverted to {}.\n", options.name); });
-  return {};
 }
 
 void AddSnapshotArgument(ClientCommand<SnapshotOptions> added) {

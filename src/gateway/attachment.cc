@@ -11,7 +11,8 @@ constexpr RetryPolicy kUpdateRetryPolicy{.first_attempt_timeout = 2500ms};
 Task<Result<>> Attachment::Attach() {
   if (!std::exchange(has_sent_attach_, true)) {
     const AttachVolumeRequest request{.connection_number = connection_number_,
-                                      .fence_token = fence_token_};
+                                      .fence_token = fence_token_,
+                                      .min_sibling_number = min_sibling_number_};
     attach_result_ = co_await channel_.Call(request, kUpdateRetryPolicy);
     attach_completed_.NotifyAll();
   }

@@ -18,6 +18,22 @@ constexpr Duration kMaxRetryDelay = 2s;
 // How long a connection waits for its own entry if another one of its gateway is stored.
 constexpr Duration kOptionalUpdateTimeout = 1s;
 
+// Only two different certificates prove that the clients differ.
+bool MayHaveSameClient(const ClientConnection& first, const ClientConnection& second) {
+  return first.client_name == second.client_name || first.client_name.empty() ||
+         second.client_name.empty();
+}
+
+void AddSiblings(const ClientConnection& connection, const std::vector<ClientConnection>& entries,
+                 ConnectionRegistry::CommitView& view) {
+  if (entries.size() >= ConnectionListRecord::kMaxDetailedCount) view.min_sibling_number = 0;
+  for (const ClientConnection& entry : entries) {
+    if (entry.number == connection.number || !MayHaveSameClient(connection, entry)) continue;
+    view.min_sibling_number = std::min(entry.number, view.min_sibling_number.value_or(UINT64_MAX));
+    view.has_newer_sibling |= entry.number > connection.number;
+  }
+}
+
 }  // namespace
 
 ConnectionRegistry::Registration::Registration(ConnectionRegistry& registry, VolumeId volume,
@@ -31,27 +47,37 @@ ConnectionRegistry::Registration::Registration(ConnectionRegistry& registry, Vol
 }
 
 ConnectionRegistry::Registration::~Registration() {
-  registry_.volumes_[volume_].by_number.erase(number_);
+  VolumeConnections& local = registry_.volumes_[volume_];
+  local.by_number.erase(number_);
+  local.first_views.erase(number_);
   registry_.RecordChange(volume_);
 }
 
 Task<Result<>> ConnectionRegistry::Registration::WaitUntilStored() {
   VolumeConnections& local = registry_.volumes_.at(volume_);
   const uint64_t change_count = local.change_count;
-  const uint64_t fence_token = local.by_number.at(number_).fence_token;
+  const ClientConnection& connection = local.by_number.at(number_);
   while (local.completed_change_count < change_count) {
     const bool has_timed_out =
         !co_await registry_.runtime_.clock.WaitFor(local.update_completed, kOptionalUpdateTimeout);
-    if (has_timed_out && local.stored_token == fence_token) co_return Result<>();
+    if (has_timed_out && local.stored_token == connection.fence_token &&
+        connection.client_name.empty()) {
+      // The stored entry has prevented any revert since the last commit. The siblings are unknown.
+      view_ = local.last_view;
+      view_.min_sibling_number = 0;
+      co_return Result<>();
+    }
   }
+  if (local.last_result) view_ = local.first_views.at(number_);
   co_return local.last_result;
 }
 
 ConnectionRegistry::ConnectionRegistry(Runtime& runtime, MetadataStore& metadata,
-                                       std::string gateway_name)
+                                       std::string gateway_name, RetentionSender send_retention)
     : runtime_(runtime),
       metadata_(metadata),
       gateway_name_(std::move(gateway_name)),
+      send_retention_(std::move(send_retention)),
       instance_id_(runtime.random()) {
   tasks_.Spawn(RemoveStaleEntries());
   tasks_.Spawn(DetectSharedName());
@@ -94,13 +120,25 @@ Task<Result<>> ConnectionRegistry::TryRemoveStaleEntries() {
 
 // This also restores the entries if they were removed while the metadata store was unreachable.
 Task<> ConnectionRegistry::DetectSharedName() {
-  while (!is_name_shared_) {
+  for (TaskScope retention; !is_name_shared_;) {
     co_await runtime_.clock.SleepFor(GatewayRestartRecord::kPollInterval);
+    if (retention.empty()) retention.Spawn(RetainConnections());
     const auto restart = co_await GetRecord<GatewayRestartRecord>(metadata_, gateway_name_);
+    if (!IsTransportError(restart)) retention.CancelAll();
     is_name_shared_ = restart && restart->record.ReplacesInstance(instance_id_);
   }
   spdlog::error("another gateway has the name {}; give each a unique --name", gateway_name_);
   for (const auto& [volume, local] : volumes_) RecordChange(volume);
+}
+
+// Runs until the metadata store answers.
+Task<> ConnectionRegistry::RetainConnections() {
+  co_await runtime_.clock.SleepFor(kOptionalUpdateTimeout);
+  for (;; co_await runtime_.clock.SleepFor(GatewayRestartRecord::kPollInterval)) {
+    for (const auto& [volume, local] : volumes_) {
+      if (!local.by_number.empty()) send_retention_(volume, local.by_number.rbegin()->second);
+    }
+  }
 }
 
 void ConnectionRegistry::RecordChange(VolumeId volume) {
@@ -133,18 +171,20 @@ Task<> ConnectionRegistry::StoreChanges(VolumeId volume) {
 
 // It commits even an unchanged record, so that no earlier attempt can be applied afterwards.
 Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnections& local) {
-  Transaction transaction;
-  auto stored = co_await GetRecord<ConnectionListRecord>(metadata_, volume);
-  if (HasError(stored, ErrorCode::kNotFound)) {
-    // The record must not be created after the deletion of its volume.
-    const auto epoch = co_await GetRecord<EpochRecord>(metadata_, volume);
-    if (!epoch) co_return ForwardError(epoch);
-    transaction.comparisons.push_back({MakeKey<EpochRecord>(volume), epoch->revision});
-    stored.emplace();
-  }
+  const auto record = co_await GetRecord<VolumeRecord>(metadata_, volume);
+  if (!record) co_return ForwardError(record);
+  // This orders the commit and the deletion or the revert of the volume.
+  Transaction transaction{.comparisons = {{MakeKey<VolumeRecord>(volume), record->revision}}};
+  auto stored = co_await GetRecordOrDefault<ConnectionListRecord>(metadata_, volume);
   if (!stored) co_return ForwardError(stored);
   if (Result<> merged = MergeEntries(local, stored->record); !merged) co_return merged;
 
+  const CommitView view{record->revision, record->record.revert_intent.has_value()};
+  std::map<uint64_t, CommitView> new_views;
+  for (const auto& [number, connection] : local.by_number) {
+    if (local.first_views.contains(number)) continue;
+    AddSiblings(connection, stored->record.connections, new_views[number] = view);
+  }
   std::optional<uint64_t> newest_token;
   if (!local.by_number.empty()) newest_token = local.by_number.rbegin()->second.fence_token;
   if (local.stored_token != newest_token) local.stored_token.reset();
@@ -154,6 +194,10 @@ Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnect
   const Result<Revision> committed = co_await metadata_.Commit(std::move(transaction));
   if (!committed) co_return ForwardError(committed);
   local.stored_token = newest_token;
+  local.last_view = view;
+  std::erase_if(new_views,
+                [&](const auto& entry) { return !local.by_number.contains(entry.first); });
+  local.first_views.merge(new_views);
   co_return Result<>();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -15,6 +16,15 @@ namespace spindown {
 // by removing the entries that an ended process of the same name has left.
 class ConnectionRegistry {
  public:
+  // What the commit that listed a connection has compared. A sibling is another connection that may
+  // belong to the same client.
+  struct CommitView {
+    Revision record_revision = 0;  // Of the VolumeRecord.
+    bool has_revert_intent = false;
+    std::optional<uint64_t> min_sibling_number;  // See AttachVolumeRequest.
+    bool has_newer_sibling = false;
+  };
+
   // Lists a connection for the lifetime of this object, which must not outlive the registry.
   class Registration {
    public:
@@ -24,16 +34,24 @@ class ConnectionRegistry {
     ~Registration();
 
     // Completes once the connection is stored. While the metadata store is unreachable, another
-    // stored connection of this gateway suffices. Fails with kNotFound if the volume is deleted.
+    // stored connection of this gateway suffices for a client without a certificate. Fails with
+    // kNotFound if the volume is deleted.
     Task<Result<>> WaitUntilStored();
+    // Requires that WaitUntilStored has succeeded.
+    const CommitView& view() const { return view_; }
 
    private:
     ConnectionRegistry& registry_;
     VolumeId volume_;
     uint64_t number_;
+    CommitView view_;
   };
 
-  ConnectionRegistry(Runtime& runtime, MetadataStore& metadata, std::string gateway_name);
+  // Sends a RetainConnectionRequest.
+  using RetentionSender = std::function<void(VolumeId, const ClientConnection&)>;
+
+  ConnectionRegistry(Runtime& runtime, MetadataStore& metadata, std::string gateway_name,
+                     RetentionSender send_retention);
 
  private:
   // Exists while the volume has a connection or an update in progress.
@@ -44,12 +62,15 @@ class ConnectionRegistry {
     Result<> last_result;
     // The fence token of the newest stored entry, unless an update may have removed it.
     std::optional<uint64_t> stored_token;
+    CommitView last_view;                        // Without siblings.
+    std::map<uint64_t, CommitView> first_views;  // By number: of the first commit with it.
     WaitQueue update_completed;
   };
 
   Task<> RemoveStaleEntries();
   Task<Result<>> TryRemoveStaleEntries();
   Task<> DetectSharedName();
+  Task<> RetainConnections();
   void RecordChange(VolumeId volume);
   Task<> StoreChanges(VolumeId volume);
   Task<Result<>> ReplaceEntries(VolumeId volume, VolumeConnections& local);
@@ -58,6 +79,7 @@ class ConnectionRegistry {
   Runtime& runtime_;
   MetadataStore& metadata_;
   std::string gateway_name_;
+  RetentionSender send_retention_;
   uint64_t instance_id_;
   bool is_name_shared_ = false;
   GatewayRestartRecord restart_;  // Empty until its kRemovalDelay has passed.

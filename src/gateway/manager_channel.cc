@@ -4,6 +4,7 @@
 
 #include "metadata/records.h"
 #include "metadata/schema.h"
+#include "rpc/volume_messages.h"
 
 namespace spindown {
 namespace {
@@ -46,6 +47,7 @@ bool ManagerChannel::IsFinal(ErrorCode code, const RetryPolicy& policy) {
     case ErrorCode::kDetached:
       return true;
     case ErrorCode::kIoError:
+    case kRecoverableLossError:
       return policy.is_io_error_final;
     default:
       return false;

@@ -63,9 +63,12 @@ class SnapshotConnection final : public VolumeConnection {
   Task<Result<typename Request::Response>> CallManager(Request request, Duration timeout) {
     request.record_revision = record_revision_;
     request.version = snapshots_.back().version;
-    return session_->channel.Call(std::move(request), {.first_attempt_timeout = kFirstReadTimeout,
-                                                       .total_timeout = timeout,
-                                                       .is_io_error_final = true});
+    const RetryPolicy policy{.first_attempt_timeout = kFirstReadTimeout,
+                             .total_timeout = timeout,
+                             .is_io_error_final = true};
+    auto response = co_await session_->channel.Call(std::move(request), policy);
+    if (HasError(response, kRecoverableLossError)) response.error().code = ErrorCode::kIoError;
+    co_return response;
   }
 
   Task<Result<std::vector<ByteRange>>> MapRange(ByteRange range,

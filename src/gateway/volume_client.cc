@@ -2,12 +2,14 @@
 
 #include <map>
 
+#include "base/protobuf.h"
 #include "connectivity/link_monitor.h"
 #include "gateway/snapshot_connection.h"
 #include "gateway/volume_session.h"
 #include "metadata/export_name.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
+#include "rpc/connection_messages.h"
 #include "rpc/volume_messages.h"
 
 namespace spindown {
@@ -22,7 +24,11 @@ class SessionClient final : public VolumeClient {
         runtime_(links_.runtime()),
         metadata_(metadata),
         watchdog_(runtime.clock),
-        registry_(runtime, metadata, std::move(gateway_name)) {}
+        registry_(runtime, metadata, std::move(gateway_name),
+                  [this](VolumeId volume, const ClientConnection& connection) {
+                    retention_scope_.Spawn(
+                        SendRetention(volume, {.connection = EncodeProtobuf(connection)}));
+                  }) {}
 
   Task<Result<VolumeDescription>> Describe(std::string export_name) override {
     if (SnapshotName::Parse(export_name)) {
@@ -31,7 +37,10 @@ class SessionClient final : public VolumeClient {
       co_return VolumeDescription{(*snapshot)->volume_id(), (*snapshot)->size(),
                                   /*is_read_only=*/true};
     }
-    const Result<OpenedVolume> opened = co_await OpenAtManager(ExportName::Parse(export_name));
+    const ExportName name = ExportName::Parse(export_name);
+    const auto session = co_await ResolveSession(name.volume_name);
+    if (!session) co_return ForwardError(session);
+    const auto opened = co_await OpenAtManager(*session, {.fence_token = name.fence_token});
     if (!opened) co_return ForwardError(opened);
     co_return VolumeDescription{opened->session->channel.volume(), opened->size};
   }
@@ -43,16 +52,22 @@ class SessionClient final : public VolumeClient {
       if (!session) co_return ForwardError(session);
       co_return co_await OpenSnapshot(metadata_, *session, name->snapshot_name);
     }
-    const Result<OpenedVolume> opened = co_await OpenAtManager(ExportName::Parse(export_name));
+    const ExportName name = ExportName::Parse(export_name);
+    const auto session = co_await ResolveSession(name.volume_name);
+    if (!session) co_return ForwardError(session);
+    OpenVolumeRequest request{.fence_token = name.fence_token};
+    std::unique_ptr<ConnectionRegistry::Registration> registration;
+    Result<OpenedVolume> opened = co_await OpenAndRegister(*session, request, client, registration);
     if (!opened) co_return ForwardError(opened);
-    auto registration = std::make_unique<ConnectionRegistry::Registration>(
-        registry_, opened->session->channel.volume(),
-        ClientConnection{.number = opened->connection_number,
-                         .fence_token = opened->fence_token,
-                         .client_address = std::move(client.address),
-                         .client_name = std::move(client.name)});
-    const Result<> stored = co_await registration->WaitUntilStored();
-    if (!stored) co_return ForwardError(stored);
+    // The number precedes the entry. A revert in between can fence that number, or be unknown to
+    // the manager, and a newer connection in between has not found this one. The first entry
+    // excludes both for a second number.
+    if (const ConnectionRegistry::CommitView view = registration->view();
+        view.record_revision > opened->record_revision || view.has_newer_sibling) {
+      if (view.has_revert_intent) request.min_record_revision = view.record_revision;
+      opened = co_await OpenAndRegister(*session, request, client, registration);
+      if (!opened) co_return ForwardError(opened);
+    }
     co_return MakeConnection(*opened, std::move(registration));
   }
 
@@ -65,13 +80,37 @@ class SessionClient final : public VolumeClient {
     return report;
   }
 
-  Task<Result<OpenedVolume>> OpenAtManager(ExportName name) {
-    const auto session = co_await ResolveSession(name.volume_name);
-    if (!session) co_return ForwardError(session);
-    const auto opened = co_await (*session)->channel.Call(
-        OpenVolumeRequest{.fence_token = name.fence_token}, kQueryRetryPolicy);
+  Task<> SendRetention(VolumeId volume, RetainConnectionRequest request) {
+    constexpr RetryPolicy kSingleAttempt{
+        .first_attempt_timeout = GatewayRestartRecord::kPollInterval, .total_timeout = 0s};
+    if (const auto session = FindSession(sessions_by_id_, volume)) {
+      std::ignore = co_await session->channel.Call(std::move(request), kSingleAttempt);
+    }
+  }
+
+  static Task<Result<OpenedVolume>> OpenAtManager(std::shared_ptr<VolumeSession> session,
+                                                  OpenVolumeRequest request) {
+    const auto opened = co_await session->channel.Call(request, kQueryRetryPolicy);
     if (!opened) co_return ForwardError(opened);
-    co_return OpenedVolume{*session, opened->size, opened->connection_number, name.fence_token};
+    co_return OpenedVolume{session, opened->size, opened->connection_number, request.fence_token,
+                           opened->record_revision};
+  }
+
+  // One commit replaces the entry of an existing `registration`.
+  Task<Result<OpenedVolume>> OpenAndRegister(
+      std::shared_ptr<VolumeSession> session, OpenVolumeRequest request, ClientDescription client,
+      std::unique_ptr<ConnectionRegistry::Registration>& registration) {
+    Result<OpenedVolume> opened = co_await OpenAtManager(session, request);
+    if (!opened) co_return opened;
+    registration = std::make_unique<ConnectionRegistry::Registration>(
+        registry_, session->channel.volume(),
+        ClientConnection{.number = opened->connection_number,
+                         .fence_token = opened->fence_token,
+                         .client_address = std::move(client.address),
+                         .client_name = std::move(client.name)});
+    const Result<> stored = co_await registration->WaitUntilStored();
+    if (!stored) co_return ForwardError(stored);
+    co_return opened;
   }
 
   Task<Result<std::shared_ptr<VolumeSession>>> ResolveSession(std::string name) {
@@ -136,6 +175,7 @@ class SessionClient final : public VolumeClient {
   SessionIndex<VolumeId> sessions_by_id_;
   SessionIndex<std::string> sessions_by_name_;  // Only sessions that have a route.
   TaskScope write_scope_;
+  TaskScope retention_scope_;
 };
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "manager/snapshot/volume_snapshots.h"
 #include "manager/write/stream_reconciler.h"
 #include "manager/write/write_path.h"
+#include "rpc/connection_messages.h"
 
 namespace spindown::manager {
 
@@ -51,7 +52,10 @@ class VolumeManager {
     const TimePoint arrival_time = volume_.model_clock().GetTime();
     uint64_t memory_size = kRequestMemorySize;
     if constexpr (requires { request.data; }) memory_size += request.data.size();
-    const Result<> recovered = co_await AwaitRecovery(memory_size);
+    Result<> recovered = co_await AwaitRecovery(memory_size);
+    if constexpr (requires { request.record_revision; }) {  // A request for a snapshot.
+      if (HasError(recovered, ErrorCode::kIoError)) recovered.error().code = kRecoverableLossError;
+    }
     // A client must be able to connect to a volume with lost records, or it would look deleted.
     if (recovered ||
         (std::is_same_v<Request, OpenVolumeRequest> && HasError(recovered, ErrorCode::kIoError))) {
@@ -83,11 +87,12 @@ class VolumeManager {
 
   static ByteRange GetAccessedRange(const auto& request) { return request.range; }
   static ByteRange GetAccessedRange(const GetAllocationRequest& /*request*/) { return {}; }
-  // Dropping `reply` makes the gateway resend the request.
   template <typename Request>
   Task<> ServeWhenReady(Request request, Reply<typename Request::Response> reply) {
-    if (co_await snapshots_->PrepareRange(GetAccessedRange(request))) {
+    if (const Result<> prepared = co_await snapshots_->PrepareRange(GetAccessedRange(request))) {
       ServeUnlessFenced(std::move(request), std::move(reply));
+    } else {
+      reply.Send(ForwardError(prepared));
     }
   }
 
@@ -114,6 +119,7 @@ class VolumeManager {
   Task<Result<OpenVolumeResponse>> BuildResponse(OpenVolumeRequest request);
   Task<Result<EmptyResponse>> BuildResponse(AttachVolumeRequest request);
   Task<Result<EmptyResponse>> BuildResponse(FenceVolumeRequest request);
+  Task<Result<EmptyResponse>> BuildResponse(RetainConnectionRequest request);
   Task<Result<GetAllocationResponse>> BuildResponse(GetAllocationRequest request);
   Task<Result<EmptyResponse>> BuildResponse(ReportHomeDamageRequest request);
   // For rpc/snapshot_messages.h.

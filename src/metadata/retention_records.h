@@ -7,6 +7,7 @@
 
 #include "base/identifiers.h"
 #include "base/units.h"
+#include "metadata/fenced_names.h"
 #include "metadata/id_ranges.h"
 
 namespace spindown {
@@ -18,6 +19,7 @@ struct DeletedVolumesRecord {
   static constexpr std::string_view kKeyPrefix = "deleted-volumes";
 
   IdRanges ids;
+  FencedNames fenced_names;
 };
 
 // Data on one disk that no volume lists, and whose deletion was never recorded.

@@ -16,6 +16,7 @@ enum class Method : uint8_t {
   kWriteVolume = 4,
   kGetAllocation = 5,
   kFenceVolume = 6,
+  kRetainConnection = 7,  // In rpc/connection_messages.h.
 
   // To a manager: rpc/snapshot_messages.h.
   kApplyRecord = 11,

@@ -11,7 +11,8 @@
 
 // Requests to the manager of a volume that concern its snapshots. They are routed like those of
 // rpc/volume_messages.h, but no fence affects them. Each one first waits until the manager has
-// applied the VolumeRecord of `record_revision` or a later one.
+// applied the VolumeRecord of `record_revision` or a later one. kIoError reports only a final loss;
+// see kRecoverableLossError.
 
 namespace spindown {
 

@@ -5,10 +5,12 @@
 // exactly that epoch, and waits while the manager recovers. It fails with kDetached unless its
 // `fence_token` is that of the VolumeRecord. Ranges are sector-aligned.
 
+#include <optional>
 #include <vector>
 
 #include "base/identifiers.h"
 #include "base/payload.h"
+#include "base/result.h"
 #include "base/units.h"
 #include "rpc/method.h"
 
@@ -21,11 +23,17 @@ inline constexpr uint64_t kMaxVolumeRequestSize = kMiB;
 // spin-up, because a manager executes each duplicate.
 inline constexpr Duration kFirstReadTimeout = 20s;
 
+// No copy is intact at present, but one can return until an operator accepts the loss. A client
+// gets an I/O error, and nothing may record the data as lost.
+inline constexpr ErrorCode kRecoverableLossError = ErrorCode::kStaleHome;
+
 struct OpenVolumeResponse {
   uint64_t size = 0;
   // Higher than the number in every response that any manager of the volume sent before the
   // request.
   uint64_t connection_number = 0;
+  // Of the applied VolumeRecord. No revert up to this revision fences `connection_number`.
+  int64_t record_revision = 0;
 };
 
 // Sent for each new client connection. Wakes no disk.
@@ -36,11 +44,13 @@ struct OpenVolumeRequest {
   VolumeId volume = 0;
   Epoch epoch = 0;
   uint64_t fence_token = 0;
+  int64_t min_record_revision = 0;  // The manager first applies this VolumeRecord or a later one.
 };
 
 // Sent before the first write of a connection, to make it the volume's only writer. Answered once
 // `connection_number` is stored and every accepted write of a lower one is resolved. Fails with
-// kDetached if a higher one has attached. It is idempotent.
+// kDetached if a higher one has attached, or if the same client may have written on another
+// connection since the handshake of this one. It is idempotent.
 struct AttachVolumeRequest {
   static constexpr Method kMethod = Method::kAttachVolume;
   using Response = EmptyResponse;
@@ -49,6 +59,9 @@ struct AttachVolumeRequest {
   Epoch epoch = 0;
   uint64_t connection_number = 0;
   uint64_t fence_token = 0;
+  // A lower bound on the numbers of the other connections that the same client may have had during
+  // the handshake. Unset if it had none.
+  std::optional<uint64_t> min_sibling_number;
 };
 
 // From the controller, after it has stored `fence_token`. Answered once every write with an earlier

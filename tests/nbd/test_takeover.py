@@ -2,6 +2,8 @@
 
 import json
 import signal
+import subprocess
+from urllib.parse import urlparse
 
 import nbd
 import pytest
@@ -10,6 +12,7 @@ from harness.commands import run_spindown
 
 OLD_DATA = b"o" * 512
 NEW_DATA = b"n" * 512
+QEMU_PROMPT = b"qemu-io> "
 
 
 def test_first_write_takes_the_volume_over_and_the_loser_disconnects(shared_cluster):
@@ -17,10 +20,11 @@ def test_first_write_takes_the_volume_over_and_the_loser_disconnects(shared_clus
     first = shared_cluster.connect("takeover", 0)
     idle = shared_cluster.connect("takeover", 0)
     first.pwrite(OLD_DATA, 0)
-    second = shared_cluster.connect("takeover", 1)
-    assert second.pread(512, 0) == OLD_DATA
+    reader = shared_cluster.connect("takeover", 1)
+    assert reader.pread(512, 0) == OLD_DATA
     first.pwrite(OLD_DATA, 0)
 
+    second = shared_cluster.connect("takeover", 1)
     second.pwrite(NEW_DATA, 0)
 
     with pytest.raises(nbd.Error):
@@ -34,11 +38,34 @@ def test_first_write_takes_the_volume_over_and_the_loser_disconnects(shared_clus
 
 def test_migration_target_writes_after_the_first_write_of_its_source(shared_cluster):
     shared_cluster.create_volume("migrating")
-    source, target = (shared_cluster.connect("migrating", index) for index in (0, 1))
-    source.pwrite(OLD_DATA, 0)
-    assert target.pread(512, 0) == OLD_DATA
-    target.pwrite(NEW_DATA, 0)
-    assert target.pread(512, 0) == NEW_DATA
+    source = shared_cluster.connect("migrating", 0)
+    port = urlparse(shared_cluster.get_uri("migrating", 1)).port
+    options = f"driver=nbd,host=127.0.0.1,port={port},export=migrating,reconnect-delay=660"
+    with subprocess.Popen(
+        ["qemu-io", "--image-opts", options], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as target:
+        assert target.stdout.read(len(QEMU_PROMPT)) == QEMU_PROMPT
+        source.pwrite(OLD_DATA, 0)
+        target.communicate(b"read -P 0x6f 0 512\nwrite -P 0x6e 0 512\nread -P 0x6e 0 512\n")
+    assert target.returncode == 0
+    assert source.pread(512, 0) == NEW_DATA
+
+
+def test_delayed_first_write_does_not_replace_a_write_on_an_older_connection(shared_cluster):
+    shared_cluster.create_volume("multipath")
+    older, newer = (shared_cluster.connect("multipath", index) for index in (0, 1))
+    shared_cluster.send_signal("gateway2", signal.SIGSTOP)
+    try:
+        cookie = newer.aio_pwrite(OLD_DATA, 0)
+        older.pwrite(OLD_DATA, 0)
+        older.pwrite(NEW_DATA, 0)
+    finally:
+        shared_cluster.send_signal("gateway2", signal.SIGCONT)
+
+    with pytest.raises(nbd.Error):
+        while not newer.aio_command_completed(cookie):
+            newer.poll(-1)
+    assert older.pread(512, 0) == NEW_DATA
 
 
 def test_fenced_client_can_neither_write_nor_reconnect(shared_cluster):

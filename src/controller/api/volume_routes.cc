@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "base/result_macros.h"
+#include "base/text.h"
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
@@ -187,6 +188,13 @@ Result<Future<Result<>>> DeleteVolume(Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
   SPINDOWN_ASSIGN_OR_RETURN(const bool is_forced,
                             ReadQuerySwitch(call.target, "force", "false", "true"));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const uint64_t expected_id,
+      ReadQueryParameter<uint64_t>(call.target, "id", volume->id(), ParseUnsigned));
+  if (expected_id != volume->id()) {
+    return MakeError(ErrorCode::kConflict, "volume {} has id={}, not id={}", volume->record().name,
+                     volume->id(), expected_id);
+  }
   return leader.DeleteVolume(volume->id(), is_forced);
 }
 

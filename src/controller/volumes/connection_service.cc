@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/volumes/snapshot_checks.h"
 #include "controller/volumes/volume_wait.h"
 #include "rpc/rpc.h"
 #include "rpc/volume_messages.h"
@@ -14,8 +15,6 @@ constexpr Duration kFenceAttemptTimeout = 1s;
 constexpr Duration kListTimeout = 1s;
 // A gateway removes the entry of a connection shortly after its client has exited.
 constexpr Duration kDisconnectTimeout = 2s;
-// The increment is random, so that a restore of older metadata does not issue a token twice.
-constexpr uint64_t kMaxTokenIncrement = uint64_t{1} << 32U;
 
 }  // namespace
 
@@ -55,7 +54,7 @@ Task<Result<uint64_t>> ConnectionService::ReplaceFenceToken(VolumeId id) {
   const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   VolumeRecord record = (*volume)->record();
-  record.fence_token += 1 + environment_.random().DrawBelow(kMaxTokenIncrement);
+  record.fence_token = DrawFenceToken(environment_.random(), record.fence_token);
   const uint64_t token = record.fence_token;
   const Result<Revision> revision = co_await store_.Write({.puts = {MakePut(id, record)}});
   if (!revision) co_return ForwardError(revision);
@@ -88,13 +87,10 @@ Task<> ConnectionService::ReadConnectionList(VolumeId id,
 
 Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
   const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
-  if (volume && !(*volume)->record().snapshots.empty()) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "volume {} has {} snapshot(s); delete them, or use --force",
-                        (*volume)->record().name, (*volume)->record().snapshots.size());
-  }
+  if (!volume) co_return ForwardError(volume);
+  if (Result<> checked = CheckNoSnapshot((*volume)->record()); !checked) co_return checked;
   co_return co_await RunWithoutClients(id, "--force", [&](Transaction::Comparison is_unused) {
-    return volumes_.DeleteVolume(id, {std::move(is_unused)});
+    return volumes_.DeleteVolume(id, std::move(is_unused));
   });
 }
 

@@ -46,6 +46,13 @@ Result<const VolumeEntry*> CheckNewSnapshot(const ClusterState& cluster, const S
   return MakeError(ErrorCode::kUnavailable, "volume {} has no serving manager", record.name);
 }
 
+Result<> CheckNoSnapshot(const VolumeRecord& record) {
+  if (record.snapshots.empty()) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "volume {} has {} snapshot(s); delete them, or use --force", record.name,
+                   record.snapshots.size());
+}
+
 Result<> CheckNoClone(const ClusterState& cluster, const VolumeRecord& origin,
                       std::optional<Version> version) {
   if (origin.snapshots.empty()) return {};
@@ -63,7 +70,8 @@ Result<> CheckNoClone(const ClusterState& cluster, const VolumeRecord& origin,
 
 Result<> CheckSnapshotUnused(const ClusterState& cluster, const SnapshotEntry& entry) {
   const VolumeRecord& record = entry.volume.record();
-  if (record.revert_intent && record.revert_intent->version == entry.snapshot.version) {
+  if (record.revert_intent && record.revert_intent->version == entry.snapshot.version &&
+      !IsSnapshotLost(entry.volume, entry.snapshot)) {
     return MakeError(ErrorCode::kConflict, "volume {} is being reverted to snapshot {}",
                      record.name, entry.snapshot.name);
   }

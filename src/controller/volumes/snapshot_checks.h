@@ -26,10 +26,12 @@ Result<SnapshotEntry> FindIntactSnapshot(const ClusterState& cluster, const Snap
 // Returns the volume if it can get the snapshot. Fails with kUnavailable while it does not serve.
 Result<const VolumeEntry*> CheckNewSnapshot(const ClusterState& cluster, const SnapshotName& name);
 
+// Fails with kConflict if the volume has a snapshot.
+Result<> CheckNoSnapshot(const VolumeRecord& record);
 // Fails with kConflict while a clone copies a snapshot of `origin`, or the one of `version`.
 Result<> CheckNoClone(const ClusterState& cluster, const VolumeRecord& origin,
                       std::optional<Version> version = {});
-// Fails with kConflict while a clone or a revert needs the snapshot.
+// Fails with kConflict while a clone or a revert needs the snapshot. No revert needs a lost one.
 Result<> CheckSnapshotUnused(const ClusterState& cluster, const SnapshotEntry& entry);
 
 }  // namespace spindown

@@ -117,6 +117,10 @@ Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& name
         {names[index].snapshot_name, cut->versions[index], record.size, time});
   }
   const Result<> written = co_await WriteRecords(std::move(records), cut->conditions);
+  if (HasError(written, ErrorCode::kLimitExceeded)) {
+    co_return MakeError(ErrorCode::kLimitExceeded,
+                        "no snapshot was created; name fewer volumes: {}", written.error().message);
+  }
   if (!written) co_return MakeError(ErrorCode::kUnavailable, "{}", written.error().message);
   for (const SnapshotName& name : names) {
     events_.RecordEvent("snapshot_created", name.volume_name, name.Format());
@@ -183,6 +187,10 @@ Task<Result<>> SnapshotService::DeleteSnapshot(SnapshotName name) {
   if (Result<> unused = CheckSnapshotUnused(cluster_, *found); !unused) co_return unused;
   VolumeRecord record = found->volume.record();
   std::erase(record.snapshots, found->snapshot);
+  // This accepts the contents of a volume whose snapshot was lost during the revert.
+  if (record.revert_intent && record.revert_intent->version == found->snapshot.version) {
+    record.revert_intent.reset();
+  }
   if (Result<> written = co_await WriteRecords({std::move(record)}); !written) co_return written;
   events_.RecordEvent("snapshot_deleted", name.volume_name, name.Format());
   permit = {};

@@ -33,8 +33,8 @@ class VolumeService {
 
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
-  // Fails with kConflict unless `conditions` hold.
-  Task<Result<>> DeleteVolume(VolumeId id, std::vector<Transaction::Comparison> conditions);
+  // With `is_unused`, it fails with kConflict unless that holds and the volume has no snapshot.
+  Task<Result<>> DeleteVolume(VolumeId id, std::optional<Transaction::Comparison> is_unused);
   Task<Result<>> AcceptLoss(VolumeId id);
 
  private:

@@ -272,6 +272,11 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
     if (!lost_range) co_return ForwardError(read);
     // A loss is final, and one checksum failure can also be due to a concurrent repair.
     if (std::exchange(suspected_range, lost_range) != lost_range) {
+      // A lost range has no version, so it would also hide the intact unit of a snapshot.
+      if (copies_.preserver != nullptr) {
+        const auto status = co_await copies_.preserver->PreserveRange(run_, *lost_range, priority_);
+        if (!status) co_return ForwardError(status);
+      }
       co_await volume_.clock().SleepFor(kLossConfirmationDelay);
       continue;
     }

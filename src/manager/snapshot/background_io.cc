@@ -27,7 +27,7 @@ Task<Result<Payload>> BackgroundIo::Read(std::vector<VersionedRange> ranges, IoP
     return std::ranges::any_of(copies_.runs.FindRun(part.range.offset).homes(), &Home::IsOutdated);
   };
   if (HasError(data, ErrorCode::kIoError) && std::ranges::any_of(ranges, has_outdated_home)) {
-    co_return MakeError(ErrorCode::kUnavailable, "a home of volume {} is outdated", volume_.id());
+    co_return MakeError(kRecoverableLossError, "a home of volume {} is outdated", volume_.id());
   }
   co_return data;
 }

@@ -15,6 +15,12 @@ struct VersionedRange {
   Version version = kLatestVersion;
 };
 
+// What to do about a prefix of a lost range of an internal run.
+struct RangeRewrite {
+  ByteRange range;
+  std::optional<Payload> data;  // Empty for zeros. Unset if the range stays lost.
+};
+
 // The reads and writes that a manager issues to its own volume. They bypass the cache and the
 // queue of client writes, and count as no client request. Writes require a recovered volume.
 class BackgroundIo final : private CommitListener {
@@ -28,7 +34,8 @@ class BackgroundIo final : private CommitListener {
         write_path_(write_path) {}
 
   // Returns the concatenated contents. Has a server booted if no copy is powered, and fails with
-  // kTimeout after manager.request_timeout_seconds. kIoError means that a sector is destroyed.
+  // kTimeout after manager.request_timeout_seconds. kIoError means that a sector is destroyed,
+  // unlike kRecoverableLossError.
   Task<Result<Payload>> Read(std::vector<VersionedRange> ranges, IoPriority priority);
 
   // Completes when the records are queued. Empty `data` zeroes `range`. It waits for log space, but

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/byte_ranges.h"
+#include "base/payload_cursor.h"
 #include "metadata/records.h"
 #include "rpc/snapshot_messages.h"
 
@@ -12,9 +13,35 @@ namespace {
 
 constexpr Duration kRetryDelay = 250ms;
 constexpr uint64_t kMaxBackgroundCopyCount = 4;
+constexpr uint64_t kMaxComparisonCount = 16;
 constexpr uint64_t kUnitsPerByte = 8;
 
 Task<> RunWithPermit(Task<> task, [[maybe_unused]] Semaphore::Permit permit) { co_await task; }
+
+// True if every home of `range` is given up, and no log has any part of it.
+bool IsWithoutSource(const Run& run, ByteRange range) {
+  const auto holds_data = [](const Home& home) {
+    return home.is_readable || home.bypassed_watermark;
+  };
+  if (!run.range().Contains(range) || std::ranges::any_of(run.homes(), holds_data)) return false;
+  bool is_logged = false;
+  run.redirects().VisitRange(range, [&](const Redirect& /*entry*/) {
+    is_logged = true;
+    return false;
+  });
+  return !is_logged;
+}
+
+// A nonzero sector of a clone is either copied or a client's. A zero one may be uncopied instead.
+bool HasAmbiguousSector(const Payload& clone_data, const Payload& origin_data) {
+  PayloadCursor clone(clone_data);
+  PayloadCursor origin(origin_data);
+  for (uint64_t offset = 0; offset < clone_data.size(); offset += kSectorSize) {
+    const bool is_origin_zero = origin.Take(kSectorSize).IsAllZeros();
+    if (clone.Take(kSectorSize).IsAllZeros() && !is_origin_zero) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -37,21 +64,28 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
   request.volume = origin_.volume;
   request.version = origin_.version;
   Duration timeout = kFirstReadTimeout;
+  ScopedCount blocked_count;
   for (ScopedCount wait;; co_await volume_.clock().SleepFor(kRetryDelay)) {
-    if (!origin_epoch_) {
-      auto stored = co_await GetRecord<EpochRecord>(volume_.host().metadata, origin_.volume);
-      if (stored) origin_epoch_ = std::move(stored->record);
-    }
+    if (!origin_epoch_) co_await RefreshOriginRoute();
     if (origin_epoch_) {
       request.epoch = origin_epoch_->epoch;
       const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
       auto response = co_await CallPeer(network, manager, request, timeout);
       if (response || HasError(response, ErrorCode::kIoError)) co_return response;
       if (HasError(response, ErrorCode::kTimeout)) timeout = 2 * kFirstReadTimeout;
-      origin_epoch_.reset();
+      blocked_count = HasError(response, kRecoverableLossError)
+                          ? IncrementScoped(blocked_read_count_)
+                          : nullptr;
+      // The last route stays in use while the metadata store is unreachable.
+      if (route_refresh_.empty()) route_refresh_.Spawn(RefreshOriginRoute());
     }
     wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
   }
+}
+
+Task<> CloneCopier::RefreshOriginRoute() {
+  auto stored = co_await GetRecord<EpochRecord>(volume_.host().metadata, origin_.volume);
+  if (stored) origin_epoch_ = std::move(stored->record);
 }
 
 bool CloneCopier::IsMarked(uint64_t offset) const {
@@ -89,27 +123,118 @@ Task<> CloneCopier::CopyVolume() {
 Task<> CloneCopier::LoadBitmap() {
   const uint64_t size = GetCloneBitmapSize(origin_.size, unit_size_);
   std::string bitmap;
-  while (bitmap.size() < size) {
+  for (uint64_t read_size = kMaxVolumeRequestSize; bitmap.size() < size;) {
     const ByteRange range{kCloneBitmapOffset + bitmap.size(),
-                          std::min(kMaxVolumeRequestSize, size - bitmap.size())};
-    if (const Result<Payload> data = co_await io_.Read({{range}}, IoPriority::kUrgentReclaim)) {
+                          std::min(read_size, size - bitmap.size())};
+    if (const std::optional<Payload> data = co_await ReadOwnRange(range)) {
       bitmap += data->ToString();
+    } else if (range.length > kSectorSize) {
+      read_size = kSectorSize;
     } else {
-      const ScopedCount wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
-      co_await volume_.clock().SleepFor(kFirstReadTimeout);
+      const uint64_t size_per_byte = kUnitsPerByte * unit_size_;
+      co_await ResolveUnknownUnits(IntersectRanges(
+          {bitmap.size() * size_per_byte, kSectorSize * size_per_byte}, {0, origin_.size}));
+      const std::string marks(kSectorSize, '\xff');
+      co_await io_.QueueWrite(range, Payload::FromBytes(marks));
+      co_await io_.AwaitCommits();
+      bitmap += marks;
     }
   }
   bitmap_ = std::move(bitmap);
   progressed_.NotifyAll();
+  volume_.conditions_changed().Notify();  // For PlanRewrite.
 }
 
-Task<> CloneCopier::CopyWindow(ByteRange window) {
-  if (IsCopied(window)) co_return;
+Task<std::optional<Payload>> CloneCopier::ReadOwnRange(ByteRange range) {
+  ScopedCount blocked_count;
+  for (ScopedCount wait; runs_.lost_ranges().FindPresent(range).empty();) {
+    Result<Payload> data = co_await io_.Read({{range}}, IoPriority::kUrgentReclaim);
+    if (data) co_return *std::move(data);
+    if (HasError(data, ErrorCode::kIoError)) break;
+    blocked_count =
+        HasError(data, kRecoverableLossError) ? IncrementScoped(blocked_read_count_) : nullptr;
+    wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
+    co_await volume_.clock().SleepFor(kRetryDelay);
+  }
+  co_return std::nullopt;
+}
+
+Task<> CloneCopier::ResolveUnknownUnits(ByteRange range) {
+  std::vector<ByteRange> parts;
+  const RangeSet allocated = co_await MapOrigin(range);
+  for (const ByteRange units : allocated.FindPresent(range)) {
+    VisitAlignedParts(units, kMaxVolumeRequestSize, [&](ByteRange part) { parts.push_back(part); });
+  }
+  RangeSet ambiguous_units;
+  Semaphore slots(kMaxComparisonCount);
+  TaskScope comparisons;
+  for (const ByteRange part : parts) {
+    Semaphore::Permit permit = co_await slots.Acquire();
+    comparisons.Spawn(RunWithPermit(FindAmbiguousUnits(part, ambiguous_units), std::move(permit)));
+  }
+  co_await comparisons.Join();
+  std::vector<ByteRange> lost_ranges = ambiguous_units.ranges();
+  if (lost_ranges.empty()) co_return;
+  if (runs_.lost_ranges().ranges().size() + lost_ranges.size() > kMaxLostRangeCount / 2) {
+    lost_ranges = {MakeRange(lost_ranges.front().offset, lost_ranges.back().end())};
+  }
+  co_await StoreLoss(std::move(lost_ranges));
+}
+
+Task<> CloneCopier::FindAmbiguousUnits(ByteRange range, RangeSet& ambiguous_units) {
+  const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, 2 * range.length);
+  if (IsWithoutSource(runs_.FindRun(range.offset), range) ||
+      runs_.allocation().FindAllocated(range).empty() || runs_.lost_ranges().Contains(range)) {
+    co_return ambiguous_units.Insert(range);
+  }
+  if (const std::optional<Payload> data = co_await ReadOwnRange(range)) {
+    if (const auto origin = co_await CallOrigin(ReadSnapshotRequest{.range = range})) {
+      co_return VisitAlignedParts(range, unit_size_, [&](ByteRange unit) {
+        const uint64_t position = unit.offset - range.offset;
+        if (HasAmbiguousSector(data->Slice(position, unit.length),
+                               origin->data.Slice(position, unit.length))) {
+          ambiguous_units.Insert(unit);
+        }
+      });
+    }
+  }
+  if (range.length <= unit_size_) co_return ambiguous_units.Insert(range);
+  for (const ByteRange half : SplitAtUnit(range))
+    co_await FindAmbiguousUnits(half, ambiguous_units);
+}
+
+std::array<ByteRange, 2> CloneCopier::SplitAtUnit(ByteRange range) const {
+  const uint64_t middle = range.offset + AlignUp(range.length / 2, unit_size_);
+  return {MakeRange(range.offset, middle), MakeRange(middle, range.end())};
+}
+
+Task<> CloneCopier::StoreLoss(std::vector<ByteRange> ranges) {
+  for (const ByteRange range : ranges) {
+    while (!runs_.MarkLost(range)) co_await volume_.clock().SleepFor(kRetryDelay);
+  }
+  co_await committer_.Commit();
+}
+
+RangeRewrite CloneCopier::PlanRewrite(ByteRange lost_range) const {
+  if (bitmap_.empty()) return {lost_range};
+  const uint64_t position = lost_range.offset - kCloneBitmapOffset;
+  if (position >= bitmap_.size()) return {lost_range, Payload()};
+  return {{lost_range.offset, kSectorSize},
+          Payload::FromBytes(std::string_view(bitmap_).substr(position, kSectorSize))};
+}
+
+Task<RangeSet> CloneCopier::MapOrigin(ByteRange window) {
   const auto map = co_await CallOrigin(MapSnapshotRequest{.range = window});
   RangeSet allocated;
   for (const ByteRange range : map ? map->ranges : std::vector{window}) {
     allocated.Insert(AlignOutward(range, unit_size_));
   }
+  co_return allocated;
+}
+
+Task<> CloneCopier::CopyWindow(ByteRange window) {
+  if (IsCopied(window)) co_return;
+  const RangeSet allocated = co_await MapOrigin(window);
   for (const ByteRange range : allocated.FindAbsent(window)) {
     co_await FillRange(range, /*is_zero=*/true);
   }
@@ -156,12 +281,9 @@ Task<> CloneCopier::CopyUnits(ByteRange range) {
     if (!response->data.IsAllZeros()) co_await io_.QueueWrite(range, response->data);
     co_await io_.AwaitCommits();
   } else if (range.length > unit_size_) {
-    const uint64_t middle = range.offset + AlignUp(range.length / 2, unit_size_);
-    co_await CopyUnits(MakeRange(range.offset, middle));
-    co_await CopyUnits(MakeRange(middle, range.end()));
+    for (const ByteRange half : SplitAtUnit(range)) co_await CopyUnits(half);
   } else {
-    while (!runs_.MarkLost(range)) co_await volume_.clock().SleepFor(kRetryDelay);
-    co_await committer_.Commit();
+    co_await StoreLoss({range});
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <list>
 #include <optional>
@@ -24,10 +25,25 @@ class CloneCopier {
   bool IsCopied(ByteRange range) const;
   // Completes when IsCopied(range). It must not be cancelled before this object is destroyed.
   Task<> CopyRange(ByteRange range) { return FillRange(range, /*is_zero=*/false); }
+  // True while the bitmap or the snapshot fails with kRecoverableLossError.
+  bool is_blocked_by_loss() const { return blocked_read_count_ > 0; }
+  // Restores the bitmap from memory, once it is loaded.
+  RangeRewrite PlanRewrite(ByteRange lost_range) const;
 
  private:
   Task<> CopyVolume();
   Task<> LoadBitmap();
+  // Reads from the clone itself. Retries every error except a final loss.
+  Task<std::optional<Payload>> ReadOwnRange(ByteRange range);
+  // Marks the units of a destroyed sector of the bitmap as lost, unless they need no copy. A second
+  // copy could overwrite a client's write.
+  Task<> ResolveUnknownUnits(ByteRange range);
+  Task<> FindAmbiguousUnits(ByteRange range, RangeSet& ambiguous_units);
+  // Returns the units of `window` that may have data in the snapshot.
+  Task<RangeSet> MapOrigin(ByteRange window);
+  std::array<ByteRange, 2> SplitAtUnit(ByteRange range) const;
+  Task<> StoreLoss(std::vector<ByteRange> ranges);
+  Task<> RefreshOriginRoute();
   Task<> CopyWindow(ByteRange window);
   Task<> FillRange(ByteRange range, bool is_zero);
   Task<> CopyUnits(ByteRange range);
@@ -50,6 +66,8 @@ class CloneCopier {
   uint64_t copied_prefix_size_ = 0;
   std::list<ByteRange> active_ranges_;
   WaitQueue progressed_;
+  uint32_t blocked_read_count_ = 0;
+  TaskScope route_refresh_;
   TaskScope task_;
 };
 

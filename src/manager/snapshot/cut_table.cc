@@ -29,7 +29,8 @@ void CutTable::AppendVersions(std::vector<Version>& versions) const {
 }
 
 void CutTable::DropResolvedCuts() {
-  if (std::exchange(record_revision_, volume_.record_revision()) != record_revision_) cuts_.clear();
+  if (record_revision_ != volume_.record_revision()) cuts_.clear();
+  record_revision_ = volume_.record_revision();
 }
 
 Task<Result<EmptyResponse>> CutTable::BeginCut(BeginCutRequest request) {

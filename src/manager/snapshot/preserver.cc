@@ -74,6 +74,14 @@ Task<Result<>> Preserver::PreserveRange(const Run& run, ByteRange range, IoPrior
   co_return {};
 }
 
+Task<> Preserver::AwaitPendingUnits(ByteRange range) {
+  for (ScopedCount wait; !store_.table().ListPending(range, 1).empty();) {
+    wait = volume_.waits().BeginWait(WaitReason::kPreservation);
+    StartSweep(runs_.FindRun(range.offset), IoPriority::kUrgentReclaim);
+    co_await volume_.clock().WaitFor(progressed_, kPollInterval);
+  }
+}
+
 bool Preserver::IsOverwritten(const Run& run, UnitVersion unit) const {
   bool is_overwritten = false;
   run.redirects().VisitRange(store_.layout().GetUnitRange(unit.unit_index),

@@ -25,6 +25,8 @@ class Preserver {
   // data for a home and before writing it, and for the whole run before raising a watermark. It
   // fails if that stalls, because the caller's reclaim slot may be needed to free log space.
   Task<Result<>> PreserveRange(const Run& run, ByteRange range, IoPriority priority);
+  // Completes once `range`, which is within one run, has no pending unit, even without a write.
+  Task<> AwaitPendingUnits(ByteRange range);
 
  private:
   // False if the write that made the unit pending has not committed, so no home can get it yet.

@@ -21,14 +21,22 @@ Task<> StoreFailure(Task<Result<>> task, [[maybe_unused]] Semaphore::Permit perm
 
 void Reverter::SetIntent(std::optional<RevertIntent> intent) {
   intent_ = intent;
+  // A delayed write of a closed connection must not follow the revert. Later connections wait for
+  // the revert, so each intent fences only once.
+  if (intent && intent->id != committer_.fenced_revert_id()) {
+    committer_.set_attachment_generation(write_path_.IssueConnectionNumber());
+    committer_.set_fenced_revert_id(intent->id);
+  }
   if (intent_ && task_.empty()) task_.Spawn(RunLoop());
 }
 
 Task<> Reverter::RunLoop() {
   while (intent_ && intent_->id != completed_id_) {
     const RevertIntent intent = *intent_;
-    // The leader reports the loss of the snapshot, and the volume must not wait for it forever.
-    if (co_await RevertVolume(intent) || !runs_.HasSnapshot(intent.version)) {
+    if (HasLostSnapshot()) {
+      const ScopedCount wait = volume_.waits().BeginWait(WaitReason::kLostRevertSnapshot);
+      while (IsCurrent(intent)) co_await volume_.clock().SleepFor(kRetryDelay);
+    } else if (co_await RevertVolume(intent)) {
       volume_.RecordProbe("snapshot.reverted");
       completed_id_ = intent.id;
       volume_.host().request_report();
@@ -39,8 +47,9 @@ Task<> Reverter::RunLoop() {
 }
 
 Task<Result<>> Reverter::RevertVolume(RevertIntent intent) {
-  // A delayed write of a closed connection must not follow the revert.
-  const auto attached = co_await write_path_.Attach(write_path_.IssueConnectionNumber());
+  // This stores the fence, and resolves the accepted writes of earlier connections.
+  const auto attached =
+      co_await write_path_.Attach({.connection_number = committer_.attachment_generation()});
   if (!attached) co_return ForwardError(attached);
   Result<> status;
   Semaphore slots(kMaxConcurrentRangeCount);
@@ -86,9 +95,11 @@ Task<Result<>> Reverter::RevertRange(Version version, ByteRange range) {
   }
   if (data) {
     co_await io_.QueueWrite(range, data->IsAllZeros() ? Payload() : *data);
-  } else if (!runs_.MarkLost(range)) {
-    co_return ForwardError(data);
+    co_return {};
   }
+  // A lost range has no version, so it would also hide the unit of a newer snapshot.
+  co_await preserver_.AwaitPendingUnits(range);
+  if (!runs_.MarkLost(range)) co_return ForwardError(data);
   co_return {};
 }
 

@@ -10,7 +10,8 @@ namespace spindown::manager {
 
 // Executes the RevertIntent of a volume: writes the snapshot's contents to every unit that has
 // changed since. These are ordinary versioned writes, so they reach every home and the cache in
-// order, keep the other snapshots and count as changes. A later manager starts over.
+// order, keep the other snapshots and count as changes. A later manager starts over. If the
+// snapshot is lost, the revert stays active until the leader withdraws the intent.
 class Reverter {
  public:
   Reverter(VolumeContext& volume, RunTable& runs, StateCommitter& committer, WritePath& write_path,
@@ -25,6 +26,9 @@ class Reverter {
 
   // Client requests must wait while this is true.
   bool IsActive() const { return intent_ || !task_.empty(); }
+  bool HasLostSnapshot() const {
+    return intent_ && intent_->id != completed_id_ && !runs_.HasSnapshot(intent_->version);
+  }
   uint64_t completed_id() const { return completed_id_; }
 
   // Requires a recovered volume.

@@ -139,6 +139,7 @@ void SlotTable::SetEntry(uint64_t slot_index, UnitVersion unit, SlotContents con
 
 std::string SlotTable::EncodeSector(uint64_t first_slot_index) const {
   std::string sector(kSectorSize, '\0');
+  if (first_slot_index >= entries_.size()) return sector;
   const uint64_t count =
       std::min(StoreLayout::kEntriesPerSector, entries_.size() - first_slot_index);
   for (uint64_t index = 0; index < count; ++index) {
@@ -147,6 +148,11 @@ std::string SlotTable::EncodeSector(uint64_t first_slot_index) const {
     std::memcpy(&sector[index * sizeof(stored)], &stored, sizeof(stored));
   }
   return sector;
+}
+
+bool SlotTable::HoldsData(uint64_t slot_index) const {
+  return slot_index < entries_.size() && !free_slots_.contains(slot_index) &&
+         entries_[slot_index].contents == SlotContents::kData;
 }
 
 std::optional<PreservedUnit> SlotTable::FindPreserved(UnitVersion unit) const {

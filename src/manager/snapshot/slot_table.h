@@ -87,6 +87,11 @@ class SlotTable {
   std::string EncodeSector(uint64_t first_slot_index) const;
   void IndexSlot(uint64_t slot_index);
 
+  // No slot from this index is in use.
+  uint64_t GetEndSlotIndex() const { return entries_.size(); }
+  // False if the contents of the slot's range are irrelevant.
+  bool HoldsData(uint64_t slot_index) const;
+
   // Returns nothing if the homes and the logs still have the unit of that snapshot.
   std::optional<PreservedUnit> FindPreserved(UnitVersion unit) const;
   // Returns the parts of `range` with a write above the snapshot `base_version` and up to

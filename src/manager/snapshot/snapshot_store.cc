@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "base/byte_ranges.h"
+
 namespace spindown::manager {
 namespace {
 
@@ -131,6 +133,31 @@ Task<Result<>> SnapshotStore::LoadTable() {
     ApplySnapshotVersions();
   }
   co_return ForwardError(groups);
+}
+
+bool SnapshotStore::MayHaveLostEntries() const {
+  for (uint64_t index = 0; index < slot_count_; index += layout_.slots_per_group()) {
+    const ByteRange range{layout_.GetEntryOffset(index), layout_.unit_size()};
+    if (!runs_.lost_ranges().FindPresent(range).empty() ||
+        std::ranges::none_of(runs_.FindRun(range.offset).homes(), &Home::is_readable)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+RangeRewrite SnapshotStore::PlanRewrite(ByteRange lost_range) const {
+  const uint64_t position = lost_range.offset - kSnapshotStoreOffset;
+  if (position >= layout_.GetStoreSize(table_.GetEndSlotIndex())) return {lost_range, Payload()};
+  // The slot at `position`, or the first one of the table unit there.
+  const uint64_t slot_index = layout_.CountSlots(position);
+  if (layout_.GetSlotRange(slot_index).offset <= lost_range.offset) {
+    const ByteRange range = GetAlignedPrefix(lost_range, layout_.unit_size());
+    return table_.HoldsData(slot_index) ? RangeRewrite{range} : RangeRewrite{range, Payload()};
+  }
+  const uint64_t entry_index = position % layout_.unit_size() / StoreLayout::kEntrySize;
+  return {{lost_range.offset, kSectorSize},
+          Payload::FromBytes(table_.EncodeSector(slot_index + entry_index))};
 }
 
 bool SnapshotStore::ReserveUnits(ByteRange range) {

@@ -46,6 +46,11 @@ class SnapshotStore {
   // if a slot was lacking.
   Task<bool> StoreUnits(std::vector<UnitCopy> copies);
 
+  // True if a later load of the table could fail because of a loss that has already happened.
+  bool MayHaveLostEntries() const;
+  // Restores the table from memory, and zeroes unused slots. Requires a loaded table.
+  RangeRewrite PlanRewrite(ByteRange lost_range) const;
+
   void AddToReport(SnapshotReport& report) const;
 
  private:

@@ -3,7 +3,29 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/byte_ranges.h"
+
 namespace spindown::manager {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+
+std::unexpected<Error> MakeBusyError(const VolumeContext& volume) {
+  return MakeError(ErrorCode::kUnavailable, "volume {} is being reverted or copied",
+                   volume.record().name);
+}
+
+// Returns the first lost part from `offset` that fits into one record.
+std::optional<ByteRange> FindLostPart(RunTable& runs, uint64_t offset) {
+  const std::vector<ByteRange>& ranges = runs.lost_ranges().ranges();
+  const auto lost = std::ranges::upper_bound(ranges, offset, {}, &ByteRange::end);
+  if (lost == ranges.end()) return std::nullopt;
+  offset = std::max(offset, lost->offset);
+  return MakeRange(offset, std::min({lost->end(), runs.FindRun(offset).range().end(),
+                                     offset + kMaxRecordLength}));
+}
+
+}  // namespace
 
 VolumeSnapshots::VolumeSnapshots(VolumeCopies& copies, const WritePressure& pressure,
                                  StateCommitter& committer, AppendQueue& append_queue,
@@ -48,6 +70,31 @@ void VolumeSnapshots::StartServing() {
   if (const std::optional<CloneOrigin> origin = volume_.record().clone_origin) {
     clone_.emplace(volume_, runs_, committer_, io_, *origin);
   }
+  task_.Spawn(RewriteLostRanges());
+}
+
+Task<> VolumeSnapshots::RewriteLostRanges() {
+  ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
+  for (;; co_await changes.Wait()) {
+    uint64_t offset = kSnapshotStoreOffset;
+    if (!FindLostPart(runs_, offset)) continue;
+    while (!co_await store_.LoadTable()) co_await volume_.clock().SleepFor(kRetryDelay);
+    while (true) {
+      // A slot or a mark must not change between its plan and its record.
+      co_await io_.AwaitRecordSpace();
+      const std::optional<ByteRange> lost_range = FindLostPart(runs_, offset);
+      if (!lost_range) break;
+      RangeRewrite rewrite = PlanRewrite(*lost_range);
+      if (rewrite.data) io_.QueueRecord(rewrite.range, *std::move(rewrite.data));
+      offset = rewrite.range.end();
+    }
+    co_await io_.AwaitCommits();
+  }
+}
+
+RangeRewrite VolumeSnapshots::PlanRewrite(ByteRange lost_range) const {
+  if (lost_range.offset < kCloneBitmapOffset) return store_.PlanRewrite(lost_range);
+  return clone_ ? clone_->PlanRewrite(lost_range) : RangeRewrite{lost_range, Payload()};
 }
 
 SnapshotReport VolumeSnapshots::BuildReport() const {
@@ -59,14 +106,20 @@ SnapshotReport VolumeSnapshots::BuildReport() const {
   return report;
 }
 
-Task<bool> VolumeSnapshots::PrepareRange(ByteRange range) {
+Task<Result<>> VolumeSnapshots::PrepareRange(ByteRange range) {
+  if (reverter_.HasLostSnapshot() || (clone_ && clone_->is_blocked_by_loss())) {
+    co_return MakeError(ErrorCode::kIoError, "the revert or the copy of volume {} needs lost data",
+                        volume_.record().name);
+  }
   const uint64_t memory_size = kRequestMemorySize + std::min(range.length, kMaxVolumeRequestSize);
-  if (!clone_ || reverter_.IsActive() || !waiting_charge_.CanAddSize(memory_size)) co_return false;
+  if (!clone_ || reverter_.IsActive() || !waiting_charge_.CanAddSize(memory_size)) {
+    co_return MakeBusyError(volume_);
+  }
   volume_.RecordProbe("snapshot.clone_copied_on_demand");
   waiting_charge_.AddSize(memory_size);
   co_await clone_->CopyRange(range);
   waiting_charge_.SubtractSize(memory_size);
-  co_return true;
+  co_return {};
 }
 
 // A later manager may not have applied the record yet.
@@ -77,8 +130,11 @@ Task<Result<EmptyResponse>> VolumeSnapshots::Serve(ApplyRecordRequest /*request*
 
 Task<Result<EmptyResponse>> VolumeSnapshots::Serve(BeginCutRequest request) {
   if (reverter_.IsActive() || IsCloning()) {
-    co_return MakeError(ErrorCode::kUnavailable, "volume {} is being reverted or copied",
-                        volume_.record().name);
+    co_return MakeBusyError(volume_);
+  }
+  if (store_.MayHaveLostEntries()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the snapshot store of volume {} is being repaired", volume_.record().name);
   }
   co_return co_await cuts_.BeginCut(request);
 }

@@ -32,8 +32,9 @@ class VolumeSnapshots {
   bool IsRangeReady(ByteRange range) const {
     return !reverter_.IsActive() && (!clone_ || clone_->IsCopied(range));
   }
-  // Works towards IsRangeReady(range), and returns false if the request should be resent instead.
-  Task<bool> PrepareRange(ByteRange range);
+  // Works towards IsRangeReady(range). Fails with kUnavailable if the request should be resent
+  // instead, and with kIoError while a loss blocks the revert or the copy.
+  Task<Result<>> PrepareRange(ByteRange range);
 
   Task<Result<EmptyResponse>> Serve(ApplyRecordRequest request);
   Task<Result<EmptyResponse>> Serve(BeginCutRequest request);
@@ -43,6 +44,9 @@ class VolumeSnapshots {
 
  private:
   void ApplyVersions();
+  // No client can overwrite the lost ranges of internal runs, so these do.
+  Task<> RewriteLostRanges();
+  RangeRewrite PlanRewrite(ByteRange lost_range) const;
 
   VolumeContext& volume_;
   RunTable& runs_;
@@ -59,6 +63,7 @@ class VolumeSnapshots {
   Reverter reverter_;
   StateCommitter& committer_;
   std::optional<CloneCopier> clone_;
+  TaskScope task_;
 };
 
 }  // namespace spindown::manager

@@ -42,6 +42,8 @@ class StateCommitter {
   // decided version above RunTable::committed_version().
   uint64_t attachment_generation() const { return attachment_generation_; }
   void set_attachment_generation(uint64_t generation) { attachment_generation_ = generation; }
+  uint64_t fenced_revert_id() const { return fenced_revert_id_; }
+  void set_fenced_revert_id(uint64_t id) { fenced_revert_id_ = id; }
   Version decided_version() const { return decided_version_; }
   void set_decided_version(Version version) { decided_version_ = version; }
 
@@ -90,6 +92,7 @@ class StateCommitter {
   StreamTable& streams_;
   const VolumeMetrics& metrics_;
   uint64_t attachment_generation_ = 0;
+  uint64_t fenced_revert_id_ = 0;
   Version decided_version_;
   VolumeState stored_state_;
   Revision state_revision_ = 0;

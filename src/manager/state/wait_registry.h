@@ -37,6 +37,7 @@ enum class WaitReason : uint8_t {
   kPreservation,
   kSnapshotLogSpace,
   kCloneOrigin,
+  kLostRevertSnapshot,
 };
 
 // Counts what the requests and the recovery of one volume wait for, for its report.

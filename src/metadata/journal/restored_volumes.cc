@@ -116,7 +116,9 @@ Result<> ReconcileVolumes(RestoredMetadata& restored,
     return value.value.empty() || key.starts_with(VolumeNameRecord::kKeyPrefix) ||
            key.starts_with(EpochPageRecord::kKeyPrefix);
   });
-  merged.ReplaceRecord("", DeletedVolumesRecord{deleted_ids});
+  auto deleted = merged.FindRecord<DeletedVolumesRecord>("").value_or(DeletedVolumesRecord());
+  deleted.ids = deleted_ids;
+  merged.ReplaceRecord("", deleted);
   RaiseVolumeCounter(merged, deleted_ids);
 
   std::set<VolumeId, std::greater<>> ids;

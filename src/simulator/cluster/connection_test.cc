@@ -114,6 +114,20 @@ TEST_F(ClusterConnectionTest, IsolatedGatewayRestoresEntriesThatOneWithTheSameNa
   EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
 }
 
+TEST_F(ClusterConnectionTest, GatewayWithoutTheStoreStaysListedBesideOneWithTheSameName) {
+  Connect();
+  world_.fabric().Partition("gateway:1", MemoryMetadataServer::kAddress);
+  SimulatedGateway host(cluster_, "gateway:2");
+  host.client = MakeVolumeClient(host.process.runtime(), host.metadata, "gateway:1");
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+  world_.RunFor(1min);
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+  connection_.reset();
+  world_.fabric().HealPartitions();
+  world_.RunFor(1min);
+  EXPECT_TRUE(DeleteVolume());
+}
+
 TEST_F(ClusterConnectionTest, FencedConnectionDoesNotPreventDeletion) {
   Connect();
   KillGateway();
@@ -152,9 +166,71 @@ TEST_F(ClusterConnectionTest, ListIsBoundedAndNamesEveryGateway) {
   EXPECT_EQ(list.connections.back().number, list.writer_number);
 }
 
-class NewerConnectionTest : public ClusterConnectionTest {
+TEST_F(ClusterConnectionTest, FencedExportNamesDoNotOpenLaterVolumesOfTheSameName) {
+  ASSERT_TRUE(Await(GetLeader().FenceVolume(kVolume)));
+  const std::string fenced_name = GetExportName();
+  ASSERT_TRUE(Await(GetLeader().FenceVolume(kVolume)));
+  for (const VolumeId volume : {kVolume, kVolume + 1}) {
+    ASSERT_TRUE(Await(GetLeader().DeleteVolume(volume)));
+    if (volume == kVolume) {
+      cluster_.KillController(0);
+      cluster_.StartController(0);
+    }
+    CreateVolume();
+    EXPECT_TRUE(HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached));
+    EXPECT_TRUE(HasError(Await(gateway_->client->Open(fenced_name)), ErrorCode::kDetached));
+    const uint64_t token = GetLeader().observation().volumes.at(volume + 1).record.fence_token;
+    EXPECT_TRUE(Await(gateway_->client->Open(ExportName{"share", token}.Format())));
+  }
+}
+
+TEST_F(ClusterConnectionTest, FirstWriteAfterAFailoverSucceedsWithoutAnOlderWriter) {
+  Connect();
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  for (const bool has_reader : {false, true}) {
+    connection_.reset();
+    const auto reader = has_reader ? Await(gateway_->client->Open("share")).value() : nullptr;
+    Connect();
+    cluster_.SetMainsPower(false);
+    cluster_.SetMainsPower(true);
+    EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  }
+}
+
+TEST_F(ClusterConnectionTest, OnlyAnotherCertificateTakesOverAfterAWriteSinceItsHandshake) {
+  for (const std::string name : {"source", "target"}) {
+    const auto older = Await(gateway_->client->OpenForClient("share", {.name = "source"})).value();
+    const auto newer = Await(gateway_->client->OpenForClient("share", {.name = name})).value();
+    ASSERT_TRUE(Await(older->WriteZeros(kFirstSector)));
+    EXPECT_EQ(Await(newer->WriteZeros(kFirstSector)).has_value(), name == "target");
+  }
+}
+
+TEST_F(ClusterConnectionTest, DelayedFirstWriteIsRefusedAfterOverlappingHandshakes) {
+  SimulatedGateway second_gateway(cluster_, "gateway:2");
+  std::unique_ptr<VolumeConnection> second;
+  const auto open_after = [&](Duration delay) -> Task<> {
+    co_await world_.clock().SleepFor(delay);
+    second = (co_await second_gateway.client->Open("share")).value();
+  };
+  world_.fabric().SetSendDelay("gateway:1", 100ms);
+  for (Duration delay{}; delay < 700ms; delay += 50ms) {
+    TaskScope handshake;
+    handshake.Spawn(open_after(delay));
+    Connect();
+    world_.RunFor(5s);
+    ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+    EXPECT_FALSE(Await(second->WriteZeros(kFirstSector))) << ToSeconds(delay);
+    connection_.reset();
+    second.reset();
+    world_.RunFor(5s);
+  }
+}
+
+// The parameter is manager.fence_newer_connections.
+class NewerConnectionTest : public ClusterConnectionTest, public testing::WithParamInterface<bool> {
  protected:
-  NewerConnectionTest() : ClusterConnectionTest({.fences_newer_connections = true}) {
+  NewerConnectionTest() : ClusterConnectionTest({.fences_newer_connections = GetParam()}) {
     Connect();
     EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
     newer_connection_ = Await(second_gateway_.client->Open("share")).value();
@@ -164,7 +240,9 @@ class NewerConnectionTest : public ClusterConnectionTest {
   std::unique_ptr<VolumeConnection> newer_connection_;
 };
 
-TEST_F(NewerConnectionTest, WriteOfAnOlderConnectionFencesItAlsoAfterAPowerCut) {
+INSTANTIATE_TEST_SUITE_P(Setting, NewerConnectionTest, testing::Bool());
+
+TEST_P(NewerConnectionTest, WriteOfAnOlderConnectionFencesItAlsoAfterAPowerCut) {
   ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
   cluster_.SetMainsPower(false);
   cluster_.SetMainsPower(true);
@@ -177,7 +255,7 @@ TEST_F(NewerConnectionTest, WriteOfAnOlderConnectionFencesItAlsoAfterAPowerCut) 
   EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
 }
 
-TEST_F(NewerConnectionTest, OlderConnectionCannotOvertakeAFirstWriteThatWaitsForTheStore) {
+TEST_P(NewerConnectionTest, OlderConnectionCannotOvertakeAFirstWriteThatWaitsForTheStore) {
   cluster_.metadata().SetFaults({.is_unavailable = true});
   const auto first_write = newer_connection_->WriteZeros(kFirstSector);
   world_.RunFor(1s);
