@@ -3,6 +3,8 @@
 import nbd
 import pytest
 
+from harness.api import ApiClient
+
 
 def test_fenced_export_name_does_not_open_the_next_volume(shared_cluster):
     fenced_uris = [shared_cluster.create_volume("recreated")]
@@ -18,3 +20,16 @@ def test_fenced_export_name_does_not_open_the_next_volume(shared_cluster):
     client.connect_uri(uri)
     client.pwrite(b"n" * 512, 0)
     assert client.pread(512, 0) == b"n" * 512
+
+
+def test_deletion_with_an_earlier_id_keeps_the_next_volume(shared_cluster):
+    api = ApiClient(shared_cluster)
+    shared_cluster.create_volume("replaced")
+    target = f"/v1/volumes/replaced?force=true&id={shared_cluster.get_volume('replaced')['id']}"
+    assert api.send_request("DELETE", target).status == 200
+    uri = shared_cluster.create_volume("replaced")
+
+    assert api.send_request("DELETE", target).status == 409
+    assert api.send_request("DELETE", "/v1/volumes/replaced?id=first").status == 400
+    assert shared_cluster.get_volume("replaced")["nbd_uri"] == uri
+    assert uri.endswith("/replaced")
