@@ -67,7 +67,8 @@ Task<> FileDevice::ReadEachSector(Access access) {
     }
     command.data = {};
     // ext4 cannot read the new blocks of a failed sync, which can span several MiB.
-    for (const uint64_t other_offset : {offset - kProbeDistance, offset + kProbeDistance, uint64_t{0}}) {
+    for (const uint64_t other_offset :
+         {offset - kProbeDistance, offset + kProbeDistance, uint64_t{0}}) {
       const ByteRange other{other_offset, kSectorSize};
       if (other_offset < region_file.size && co_await region_file.file->Read({&other, 1})) {
         command.unreadable_range = {command.range.offset + offset - range.offset, sector.length};

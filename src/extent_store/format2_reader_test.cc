@@ -135,8 +135,9 @@ TEST_F(Format2Test, PowerCutAtEachWriteOfTheUpgradeLosesNothing) {
 
 TEST_F(Format2Test, SectorsWithTheChecksumZeroSurviveWithoutALeafADirectoryOrARoot) {
   const std::array offsets{8 * kMiB, kGiB, 5 * kGiB};
-  for (const uint64_t offset : offsets)
+  for (const uint64_t offset : offsets) {
     disk_.contents.Write(offset, MakeSelfChecksummedSector('r'));
+  }
   const SparseContents old_contents = disk_.contents;
   for (const bool has_roots : {true, false}) {
     disk_.contents = old_contents;

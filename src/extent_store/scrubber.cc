@@ -140,8 +140,9 @@ Task<Result<>> Scrubber::ScrubNextRange(LocalHome& home) {
     for (const ByteRange damaged : *damaged_ranges) disk.RecordDamage(home, damaged);
   }
   if (range.end() == run.end()) {
-    if (const Result<> repaired = co_await disk.RepairMetadata(kContext); !repaired)
+    if (const Result<> repaired = co_await disk.RepairMetadata(kContext); !repaired) {
       co_return repaired;
+    }
   }
   home.entry.scrub.scrubbed_size += range.length;
   for (uncounted_size_ += size; uncounted_size_ >= kMiB; uncounted_size_ -= kMiB) {

@@ -78,8 +78,9 @@ class ScsiDisks final : public DiskArray {
       if (!reset) co_return MakeError(ErrorCode::kIoError, "{}", reset.error().message);
     }
     TaskScope tasks;
-    for (const Member& member : std::exchange(unclaimed_members, {}))
+    for (const Member& member : std::exchange(unclaimed_members, {})) {
       tasks.Spawn(JoinArray(member));
+    }
     co_await tasks.Join();
     co_return {};
   }

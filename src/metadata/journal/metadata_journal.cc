@@ -11,11 +11,14 @@ constexpr uint64_t kFileSize = 256 * kMiB;  // Sparse.
 constexpr uint64_t kMinCompactionThreshold = kMiB;
 constexpr uint64_t kReadSize = 256 * kKiB;
 
-// Returns garbage for each unreadable sector, so that the next append overwrites it like a torn frame.
-// ext4 cannot read the new blocks of a failed sync until then. Fails if the whole file is unreadable.
+// Returns garbage for each unreadable sector, so that the next append overwrites it like a torn
+// frame. ext4 cannot read the new blocks of a failed sync until then. Fails if the whole file is
+// unreadable.
 Task<Result<Payload>> ReadEachSector(File& file, ByteRange range) {
   const ByteRange last_sector{kFileSize - kMaxPhysicalSectorSize, kMaxPhysicalSectorSize};
-  if (const auto probed = co_await file.Read({&last_sector, 1}); !probed) co_return ForwardError(probed);
+  if (const auto probed = co_await file.Read({&last_sector, 1}); !probed) {
+    co_return ForwardError(probed);
+  }
   Payload data;
   while (data.size() < range.length) {
     const ByteRange sector{range.offset + data.size(), kMaxPhysicalSectorSize};
@@ -75,7 +78,8 @@ Task<Result<MetadataJournal>> MetadataJournal::Open(Storage& storage) {
 Task<Result<>> MetadataJournal::LoadFile(JournalFile& journal_file) {
   std::string contents;
   for (ByteRange range = {0, kReadSize};
-       range.offset < kFileSize && !journal_file.file->IsHole({range.offset, kFileSize - range.offset});
+       range.offset < kFileSize &&
+       !journal_file.file->IsHole({range.offset, kFileSize - range.offset});
        range.offset += kReadSize) {
     Result<Payload> data = co_await journal_file.file->Read({&range, 1});
     if (!data) {

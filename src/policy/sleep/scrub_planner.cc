@@ -5,14 +5,27 @@
 #include "base/scrub_schedule.h"
 
 namespace spindown {
+namespace {
+
+bool HasData(const ClusterModel& model, const DiskModel& disk) {
+  return disk.has_homes ||
+         (model.nodes[disk.id.node].has_streams && disk.report.live_log_bytes > 0);
+}
+
+// A running node reports no time that is in the future of its own clock.
+bool HasClockAhead(const ClusterModel& model, const ScrubSchedule& schedule,
+                   const DiskModel& disk) {
+  const std::optional<WallTime> time = disk.report.verified_time;
+  return IsSpinning(disk.report.state) && time && schedule.IsFarInFuture(*time, model.wall_time);
+}
+
+}  // namespace
 
 ScrubPlan PlanScrubs(const ClusterModel& model) {
   const ScrubSchedule schedule(model.config.node.scrub_period, model.config.time_scale);
   const auto is_due = [&](const DiskModel& disk) {
     const std::optional<WallTime> time = disk.report.verified_time;
-    const bool has_records =
-        model.nodes[disk.id.node].has_streams && disk.report.live_log_bytes > 0;
-    return schedule.is_enabled() && disk.is_usable && (disk.has_homes || has_records) &&
+    return schedule.is_enabled() && disk.is_usable && HasData(model, disk) &&
            (!time || schedule.IsDue(*time, model.wall_time));
   };
   const auto is_urgent = [&](const DiskModel& disk) {
@@ -36,10 +49,7 @@ ScrubPlan PlanScrubs(const ClusterModel& model) {
       if (!model.decisions.scrub.is_scrubbing[disk.id] || !is_due(disk)) continue;
       result.is_scrubbing[disk.id] = true;
       // A node whose clock stays ahead never ends its scrub, and must not block the others.
-      if (IsSpinning(disk.report.state) &&
-          schedule.IsFarInFuture(disk.report.verified_time.value_or(WallTime()), model.wall_time)) {
-        result.demands.Raise(node.id, NodeDemand::kScrub);
-      }
+      if (HasClockAhead(model, schedule, disk)) result.demands.Raise(node.id, NodeDemand::kScrub);
       demand_node(node);
     }
   }

@@ -42,7 +42,9 @@ def write_volume(cluster, size):
     cluster.deployment.connect("share").pwrite(data, 0)
     cluster.run_json("volume", "wake", "share")
     wait_until(
-        lambda: not any(disk["live_log_bytes"] for disk in cluster.run_json("disk", "list")["disks"]),
+        lambda: not any(
+            disk["live_log_bytes"] for disk in cluster.run_json("disk", "list")["disks"]
+        ),
         "the logs are empty",
     )
     return data
