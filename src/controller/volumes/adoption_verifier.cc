@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "controller/volumes/volume_status.h"
+#include "metadata/copy_rule.h"
 #include "rpc/restore_messages.h"
 #include "rpc/rpc.h"
 
@@ -46,7 +46,7 @@ Task<AdoptionVerifier::HomeCondition> AdoptionVerifier::VerifyHome(UnlistedVolum
   const Semaphore::Permit permit = co_await disk_lock.Acquire();
   const NodeEntry& node = cluster_.nodes().at(home.node);
   while (request.offset < home.data.run.end()) {
-    if (!IsIntact(cluster_, {.disk = request.disk})) co_return HomeCondition::kUnreadable;
+    if (IsDestroyed(node.record(), request.disk.index)) co_return HomeCondition::kUnreadable;
     Result<VerifyHomeResponse> response = std::unexpected(Error{ErrorCode::kUnavailable});
     if (node.is_running()) {
       response = co_await CallPeer(environment_.network(), node.peer, request, kCallTimeout);
@@ -54,8 +54,7 @@ Task<AdoptionVerifier::HomeCondition> AdoptionVerifier::VerifyHome(UnlistedVolum
     const bool is_damaged = HasError(response, ErrorCode::kCorrupt);
     if (response) {
       request.offset = response->end_offset;
-    } else if (is_damaged || HasError(response, ErrorCode::kNotFound) ||
-               HasError(response, ErrorCode::kIoError)) {
+    } else if (is_damaged || HasError(response, ErrorCode::kNotFound)) {
       spdlog::warn("the verification of an unlisted home on {} failed: {}",
                    FormatNodeName(home.node), response.error().message);
       co_return is_damaged ? HomeCondition::kDamaged : HomeCondition::kUnreadable;

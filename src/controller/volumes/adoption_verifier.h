@@ -24,7 +24,7 @@ class AdoptionVerifier {
   }
 
   bool is_complete() const { return tasks_.empty(); }
-  // Sorted. The verification waits until they run or have failed.
+  // Sorted. The verification waits until they answer or are declared destroyed.
   std::vector<NodeId> ListNeededNodes() const;
   // By run index. Omits a run none of whose candidates can be read.
   const std::map<size_t, UnlistedVolume::Part>& selected_homes() const { return selected_homes_; }

@@ -20,6 +20,13 @@ namespace {
 constexpr Duration kCallTimeout = 30s;  // Includes a spin-up.
 constexpr Duration kRetryDelay = 1s;
 
+bool HasNewerHome(const UnlistedVolume& remainder, const VolumeRecord& record) {
+  return std::ranges::any_of(remainder.SelectNewestHomes(), [&](const UnlistedVolume::Part& home) {
+    const auto run = std::ranges::find(record.adopted_runs, home.data.run, &AdoptedRun::range);
+    return run == record.adopted_runs.end() || run->watermark < home.data.watermark;
+  });
+}
+
 }  // namespace
 
 Task<Result<>> UnlistedService::Load() {
@@ -120,6 +127,10 @@ Result<> UnlistedService::CheckIsReplaced(const std::string& unlisted_id,
     } else if (copy_count < record.replica_count) {
       replaced = MakeError(ErrorCode::kConflict, "volume {} has {} of {} copies", record.name,
                            copy_count, record.replica_count);
+    } else if (HasNewerHome(remainder, record)) {
+      replaced =
+          MakeError(ErrorCode::kConflict,
+                    "one of them can be newer than the home that volume {} adopted", record.name);
     } else {
       return {};
     }
@@ -134,8 +145,7 @@ Task<Result<>> UnlistedService::WaitForDiskSearches() {
     names.clear();
     for (auto& [id, node] : cluster_.nodes()) {
       if (records_[id].record.scanned_generation >= restore_generation_ ||
-          node.record().is_removed || node.record().off_state.is_lost ||
-          node.power_state() == NodePowerState::kFailed) {
+          node.record().is_removed) {
         continue;
       }
       node.observation.is_check_due = true;
@@ -147,13 +157,23 @@ Task<Result<>> UnlistedService::WaitForDiskSearches() {
       co_await planner_.WaitUntil(request_searches, GetWakeTimeout(environment_))) {
     co_return {};
   }
-  co_return MakeError(
-      ErrorCode::kTimeout,
-      "{} must run to search for unlisted data; end any power cap, and repeat the command",
-      fmt::join(names, ", "));
+  co_return MakeError(ErrorCode::kTimeout,
+                      "{} must run to search for unlisted data; end any power cap, start a failed "
+                      "node or remove it with --destroyed, and repeat the command",
+                      fmt::join(names, ", "));
 }
 
 Result<UnlistedVolume> UnlistedService::FindVolume(const std::string& unlisted_id) const {
+  for (const auto& [id, volume] : cluster_.volumes()) {
+    const VolumeRecord& record = volume.record();
+    if (record.adopted_unlisted_id == unlisted_id &&
+        std::ranges::any_of(record.adopted_homes, &AdoptedHome::is_tentative)) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "volume {} is still verifying the homes of {}; wait until it serves, or delete it",
+          record.name, unlisted_id);
+    }
+  }
   if (auto entry = ListVolumes().extract(unlisted_id)) return std::move(entry.mapped());
   return MakeError(ErrorCode::kNotFound, "no unlisted data has the ID {:?}", unlisted_id);
 }

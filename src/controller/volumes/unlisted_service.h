@@ -51,6 +51,7 @@ class UnlistedService {
   Task<Result<>> DiscardVolume(std::string unlisted_id, bool is_forced);
 
  private:
+  // Fails with kConflict while an adoption can still select any of its homes.
   Result<UnlistedVolume> FindVolume(const std::string& unlisted_id) const;
   void ApplyRecord(Stored<UnlistedDataRecord> stored);
   Task<> RefreshRecord(NodeId node);

@@ -95,6 +95,38 @@ TEST_F(UnlistedServiceTest, AdoptionWaitsForNodesThatHaveNotSearchedTheirDisks) 
               testing::HasSubstr("n10 must run to search"));
 }
 
+TEST_F(UnlistedServiceTest, AdoptionWaitsForTheNewestHomeOnAFailedNode) {
+  for (const NodeId node : {2, 3}) StoreUnlistedHome(node, {node});
+  GetServer(3).can_start = false;
+  GetServer(3).Crash();
+  ReplaceLeader();
+  ASSERT_TRUE(WaitForNodeState(3, NodePowerState::kFailed, 1min));
+  ASSERT_FALSE(Await(GetLeader().AdoptUnlistedVolume({"7-00000005", "share"})));
+  EXPECT_TRUE(HasError(Await(GetLeader().AdoptUnlistedVolume({"7-00000005", "second"})),
+                       ErrorCode::kConflict));
+  EXPECT_TRUE(HasError(Await(GetLeader().DiscardUnlistedVolume("7-00000005", /*is_forced=*/true)),
+                       ErrorCode::kConflict));
+
+  GetServer(3).can_start = true;
+  ASSERT_TRUE(WaitForNodeState(3, NodePowerState::kOn, 1h));
+  world.RunFor(1min);
+  const AdoptedHome home = PeekRecord<VolumeRecord>(metadata, 1).record.adopted_homes.at(0);
+  EXPECT_FALSE(home.is_tentative);
+  EXPECT_EQ(home.disk.node, 3);
+}
+
+TEST_F(UnlistedServiceTest, DiscardKeepsADamagedHomeThatIsNewer) {
+  for (const NodeId node : {2, 3}) StoreUnlistedHome(node, {node});
+  GetServer(3).has_damaged_homes = true;
+  ASSERT_EQ(AdoptAndGetSelectedNode(), 2);
+  PutRecord(metadata, UnlistedDataRecord{.id = 2});  // As after the relabelling.
+  ReplaceLeader();
+  world.RunFor(5s);
+  GetServer(GetEpoch(1).manager).reports.at(1).intact_home_count = 2;
+  world.RunFor(1s);
+  EXPECT_THAT(GetDiscardRefusal(), testing::HasSubstr("can be newer"));
+}
+
 TEST_F(UnlistedServiceTest, DiscardRequiresAllCopiesOfEveryRange) {
   StoreUnlistedHome(2, {10});
   StoreUnlistedHome(3, {11});

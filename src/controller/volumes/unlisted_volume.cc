@@ -106,6 +106,7 @@ Result<> ReplaceAdoptedHome(size_t run_index, const UnlistedVolume::Part& replac
   std::vector<HomeRecord>& homes = state.runs.at(run_index).homes;
   const auto adopted = std::ranges::find(record.adopted_homes, homes[0].id, &AdoptedHome::new_id);
   if (adopted == record.adopted_homes.end()) return {};  // The run is an accepted gap.
+  record.adopted_runs.push_back({replacement.data.run, replacement.data.watermark});
   adopted->key = replacement.data.key;
   if (std::exchange(adopted->disk, replacement.GetDisk()) == replacement.GetDisk()) return {};
   homes[0].disk = adopted->disk;
