@@ -12,6 +12,10 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kOverdueInterval = 500ms;
+// A copied window does not suspend, so the event loop serves heartbeats after this much of a scan.
+constexpr uint64_t kScanSizePerTimeSlice = 32 * MapSnapshotRequest::kMaxLength;
+constexpr Duration kTimeSliceGap = 100us;
 constexpr uint64_t kMaxBackgroundCopyCount = 4;
 constexpr uint64_t kMaxComparisonCount = 16;
 constexpr uint64_t kUnitsPerByte = 8;
@@ -70,17 +74,30 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
     if (origin_epoch_) {
       request.epoch = origin_epoch_->epoch;
       const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
-      auto response = co_await CallPeer(network, manager, request, timeout);
+      const auto call = CallPeer(network, manager, request, timeout);
+      while (!call.is_ready() && origin_epoch_->epoch == request.epoch) {
+        if (!co_await volume_.clock().WaitFor(call.completed(), kOverdueInterval))
+          StartRouteRefresh();
+      }
+      if (!call.is_ready()) continue;
+      auto response = co_await call;
       if (response || HasError(response, ErrorCode::kIoError)) co_return response;
       if (HasError(response, ErrorCode::kTimeout)) timeout = 2 * kFirstReadTimeout;
       blocked_count = HasError(response, kRecoverableLossError)
                           ? IncrementScoped(blocked_read_count_)
                           : nullptr;
-      // The last route stays in use while the metadata store is unreachable.
-      if (route_refresh_.empty()) route_refresh_.Spawn(RefreshOriginRoute());
+      StartRouteRefresh();
     }
     wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
   }
+}
+
+// The last route stays in use while the metadata store is unreachable.
+void CloneCopier::StartRouteRefresh() {
+  const TimePoint now = volume_.clock().GetTime();
+  if (!route_refresh_.empty() || now < next_refresh_time_) return;
+  next_refresh_time_ = now + kRetryDelay;
+  route_refresh_.Spawn(RefreshOriginRoute());
 }
 
 Task<> CloneCopier::RefreshOriginRoute() {
@@ -115,6 +132,7 @@ Task<> CloneCopier::CopyVolume() {
                                               MapSnapshotRequest::kMaxLength);
     co_await CopyWindow(window);
     copied_prefix_size_ = window.end();
+    if (window.end() % kScanSizePerTimeSlice == 0) co_await volume_.clock().SleepFor(kTimeSliceGap);
   }
   volume_.RecordProbe("snapshot.clone_copied");
   volume_.host().request_report();
@@ -123,6 +141,7 @@ Task<> CloneCopier::CopyVolume() {
 Task<> CloneCopier::LoadBitmap() {
   const uint64_t size = GetCloneBitmapSize(origin_.size, unit_size_);
   std::string bitmap;
+  bitmap.reserve(size);
   for (uint64_t read_size = kMaxVolumeRequestSize; bitmap.size() < size;) {
     const ByteRange range{kCloneBitmapOffset + bitmap.size(),
                           std::min(read_size, size - bitmap.size())};

@@ -43,6 +43,7 @@ class CloneCopier {
   Task<RangeSet> MapOrigin(ByteRange window);
   std::array<ByteRange, 2> SplitAtUnit(ByteRange range) const;
   Task<> StoreLoss(std::vector<ByteRange> ranges);
+  void StartRouteRefresh();
   Task<> RefreshOriginRoute();
   Task<> CopyWindow(ByteRange window);
   Task<> FillRange(ByteRange range, bool is_zero);
@@ -67,6 +68,7 @@ class CloneCopier {
   std::list<ByteRange> active_ranges_;
   WaitQueue progressed_;
   uint32_t blocked_read_count_ = 0;
+  TimePoint next_refresh_time_;
   TaskScope route_refresh_;
   TaskScope task_;
 };

@@ -1,0 +1,69 @@
+#include <set>
+
+#include "manager/testing/manager_fixture.h"
+#include "metadata/records.h"
+#include "rpc/snapshot_messages.h"
+
+namespace spindown::manager {
+namespace {
+
+// A clone of an empty snapshot.
+class CloneCopierTest : public ManagerFixture {
+ protected:
+  static constexpr VolumeId kOrigin = 2;
+
+  struct OriginManager {
+    VirtualProcess process;
+    RpcServer server{process.network()};
+  };
+
+  CloneCopierTest() {
+    record_.size = kTiB;
+    record_.runs[0].range = {0, record_.size};
+    record_.runs[1].range = {kCloneBitmapOffset, kRunSize};
+    record_.snapshot_unit_size = kMaxSnapshotUnitSize;
+    record_.clone_origin = CloneOrigin{.volume = kOrigin, .size = record_.size};
+  }
+
+  std::unique_ptr<OriginManager> StartOriginManager(Epoch epoch) {
+    const EpochRecord record{
+        .id = kOrigin, .epoch = epoch, .manager_address = fmt::format("origin{}:1", epoch)};
+    std::unique_ptr<OriginManager> manager(
+        new OriginManager{.process{world_, record.manager_address}});
+    manager->server.RegisterCallback<MapSnapshotRequest>(
+        [](const MapSnapshotRequest& /*request*/, Reply<MapSnapshotResponse> reply) {
+          reply.Send(MapSnapshotResponse{});
+        });
+    EXPECT_TRUE(
+        metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kOrigin), EncodeRecord(record)}}}));
+    return manager;
+  }
+  uint64_t GetUncopiedSize() { return GetReport().snapshots.uncopied_size.value_or(record_.size); }
+};
+
+TEST_F(CloneCopierTest, ScanOfCopiedWindowsYieldsToTheEventLoop) {
+  const auto origin = StartOriginManager(1);
+  StartCluster();
+  ASSERT_TRUE(WaitUntil([&] { return GetUncopiedSize() == 0; }));
+  KillManager();
+  StartManager();
+  std::set<uint64_t> observed_sizes;
+  for (const TimePoint deadline = GetTime() + 2min; GetUncopiedSize() > 0; world_.RunFor(50us)) {
+    ASSERT_LT(GetTime(), deadline);
+    observed_sizes.insert(GetUncopiedSize());
+  }
+  EXPECT_GE(observed_sizes.size(), 16);
+}
+
+TEST_F(CloneCopierTest, CallToAPausedOriginFollowsItsFailover) {
+  const auto paused_origin = StartOriginManager(1);
+  StartCluster();
+  paused_origin->process.Pause();
+  world_.RunFor(1s);
+  const uint64_t uncopied_size = GetUncopiedSize();
+  const auto origin = StartOriginManager(2);
+  EXPECT_TRUE(WaitUntil([&] { return GetUncopiedSize() < uncopied_size; }, 2s));
+}
+
+}  // namespace
+}  // namespace spindown::manager
