@@ -1148,11 +1148,13 @@ components:
         replicas: {enum: [2, 3], default: 2}
         preallocate: {type: boolean}
         wait_until_awake: {type: boolean, default: true}
+        is_restoring: {type: boolean, description: Refuses snapshots until an update clears it.}
     VolumeUpdate:
       type: object
       additionalProperties: false
       properties:
         size_bytes: {type: integer, description: At least the current size.}
+        is_restoring: {type: boolean}
         iops_limit: {type: integer, minimum: 0, description: Requests per second. 0 is no limit.}
         bandwidth_limit_bytes:
           {type: integer, minimum: 0, description: "Per second: 0 for no limit, or at least 131072."}
@@ -1202,6 +1204,7 @@ components:
         snapshot_bytes: {type: integer, description: Of the units that changed after a snapshot.}
         snapshot_reserved_bytes: {type: integer, description: The space placed for snapshot_bytes.}
         is_reverting: {type: boolean}
+        is_restoring: {type: boolean, description: A restore of a backup has not completed.}
         uncopied_clone_bytes: {type: integer, description: 0 once a clone is independent.}
         allowed_clients: {type: array, items: {type: string}}
         connections:

@@ -42,6 +42,11 @@ class Restore {
     return target.Flush();
   }
 
+  Result<ApiJson> MarkComplete() {
+    SPINDOWN_RETURN_IF_ERROR(GetVolume());
+    return api_.Call({"PATCH", GetVolumeTarget(name_), {{"is_restoring", false}}});
+  }
+
   Result<> DeleteVolume() {
     SPINDOWN_ASSIGN_OR_RETURN(const ApiJson volume, GetVolume());
     // A gateway that has died still lists the connection of this restore.
@@ -133,11 +138,12 @@ Result<ApiJson> RestoreBackup(ApiClient& api, const RestoreOptions& options) {
   fmt::print(stderr, "verifying {} and {} backing file(s)\n", path.string(), chain.size() - 1);
   for (const Qcow2File& file : chain) SPINDOWN_RETURN_IF_ERROR(VerifyFile(file.path));
 
-  SPINDOWN_ASSIGN_OR_RETURN(
-      ApiJson volume, api.Call(MakeVolumeCreationRequest(name, chain.front().virtual_size, {})));
+  ApiRequest creation = MakeVolumeCreationRequest(name, chain.front().virtual_size, {});
+  creation.body["is_restoring"] = true;
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson volume, api.Call(creation));
   Restore restore(api, options, volume);
   const Result<> filled = restore.FillVolume(chain);
-  if (filled) return volume;
+  if (filled) return restore.MarkComplete();
   const Result<> deleted = restore.DeleteVolume();
   std::string outcome = "was deleted";
   if (HasError(deleted, ErrorCode::kNotFound)) {

@@ -30,6 +30,7 @@ void PrintVolume(const ApiJson& volume) {
                                    {"Used", "used_bytes", FormatSizeValue},
                                    {"Snapshots", "snapshot_count"},
                                    {"Snapshot data", "snapshot_bytes", FormatSizeValue},
+                                   {"Being restored", "is_restoring"},
                                    {"Left to clone", "uncopied_clone_bytes", FormatSizeValue},
                                    {"Class", "class"},
                                    {"State", "state"},

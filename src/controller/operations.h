@@ -22,6 +22,7 @@ struct VolumeSpecification {
   // Also wait for the spin-up of its homes and logs, except during a bulk creation.
   bool should_wait_until_awake = false;
   std::optional<CloneOrigin> clone_origin;
+  bool is_restoring = false;
 };
 
 // Unset fields keep their values.
@@ -32,6 +33,7 @@ struct VolumeUpdate {
   std::optional<std::string> revoked_client;
   std::optional<uint64_t> iops_limit;
   std::optional<uint64_t> bandwidth_limit;
+  std::optional<bool> is_restoring;
 };
 
 enum class NodeAction : uint8_t {

@@ -188,6 +188,22 @@ def test_restore_deletes_its_volume_if_the_gateway_dies(start_cluster, tmp_path)
     assert [volume["name"] for volume in cluster.get_status()["volumes"]] == ["data"]
 
 
+def test_incomplete_restore_is_not_backed_up(cluster, tmp_path):
+    contents = create_random_volume(cluster, "incomplete")
+    create_backup(cluster, "incomplete", tmp_path)
+    cluster.run("volume", "delete", "incomplete", "--force")
+    restore = ["backup", "restore", "incomplete", "--from", tmp_path]
+    with start_with_blocked_qemu_nbd(cluster, tmp_path, *restore) as (process, _):
+        process.kill()
+    result = cluster.run("backup", "create", "incomplete", "--to", tmp_path, exit_code=1)
+    assert "is incomplete" in result.stderr
+
+    cluster.run("volume", "delete", "incomplete", "--force")
+    cluster.run(*restore)
+    create_backup(cluster, "incomplete", tmp_path)
+    assert restore_backup(cluster, "incomplete", tmp_path) == contents
+
+
 def test_qemu_nbd_ends_with_a_killed_backup(cluster, tmp_path):
     contents = create_random_volume(cluster, "killed")
     create = ["backup", "create", "killed", "--to", tmp_path]

@@ -139,6 +139,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
           {"snapshot_bytes", snapshots.used_size},
           {"snapshot_reserved_bytes", record.GetPlacedSize(kSnapshotStoreOffset)},
           {"is_reverting", record.revert_intent.has_value()},
+          {"is_restoring", record.is_restoring},
           {"uncopied_clone_bytes",
            record.clone_origin
                ? std::max(kSectorSize, snapshots.uncopied_size.value_or(record.clone_origin->size))

@@ -142,6 +142,7 @@ Task<Result<HttpResponse>> CreateVolume(const ApiCall& call) {
   reader.ReadOptional("class", specification.volume_class);
   reader.ReadOptional("replicas", specification.replica_count);
   reader.ReadOptional("preallocate", specification.is_preallocated);
+  reader.ReadOptional("is_restoring", specification.is_restoring);
   reader.ReadOptional("wait_until_awake", specification.should_wait_until_awake);
   if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
   const Result<VolumeId> id = co_await call.controller.leader()->CreateVolume(specification);
@@ -162,6 +163,7 @@ Result<Future<Result<>>> PatchVolume(Leader& leader, const ApiCall& call) {
   BodyReader reader(call.body);
   reader.ReadOptional("size_bytes", update.size);
   reader.ReadOptional("class", update.volume_class);
+  reader.ReadOptional("is_restoring", update.is_restoring);
   reader.ReadOptional("iops_limit", update.iops_limit);
   reader.ReadOptional("bandwidth_limit_bytes", update.bandwidth_limit);
   SPINDOWN_RETURN_IF_ERROR(reader.Finish());

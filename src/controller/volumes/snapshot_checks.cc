@@ -42,6 +42,12 @@ Result<const VolumeEntry*> CheckNewSnapshot(const ClusterState& cluster, const S
     return MakeError(ErrorCode::kConflict, "volume {} can get a snapshot only after its {}",
                      record.name, record.revert_intent ? "revert" : "copy from its origin");
   }
+  if (record.is_restoring) {
+    return MakeError(ErrorCode::kConflict,
+                     "the restore of volume {} is incomplete; wait for it, or delete the volume "
+                     "and repeat `backup restore`",
+                     record.name);
+  }
   if (cluster.IsServing(*volume)) return volume;
   return MakeError(ErrorCode::kUnavailable, "volume {} has no serving manager", record.name);
 }
