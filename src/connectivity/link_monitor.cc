@@ -29,6 +29,11 @@ void LinkMonitor::StartProbing(const std::string& address) {
   network_.sample_added().NotifyAll();
 }
 
+bool LinkMonitor::IsBusy(const std::string& address, const Suspect& suspect) {
+  return !address.empty() && !suspect.has_refused_probe &&
+         network_.GetPeerStatus(network_.ResolvePeer(address)).silence < kProbeInterval;
+}
+
 Task<> LinkMonitor::RunLoop() {
   for (;;) {
     while (!network_.has_samples() && silences_.empty() && !has_reported_peers_) {
@@ -37,8 +42,9 @@ Task<> LinkMonitor::RunLoop() {
     co_await runtime_.clock.SleepFor(kProbeInterval);
     std::vector<SilentPeer> peers;
     peers.reserve(silences_.size());
-    for (auto& [address, silence] : silences_) {
-      peers.push_back({address, silence += kProbeInterval});
+    for (auto& [address, suspect] : silences_) {
+      suspect.silence = IsBusy(address, suspect) ? 0s : suspect.silence + kProbeInterval;
+      peers.push_back({address, suspect.silence});
     }
     for (const SilentPeer& peer : peers) tasks_.Spawn(ProbePeer(peer.address));
     for (const std::string& address : network_.TakeSuspectedAddresses()) StartProbing(address);
@@ -61,7 +67,11 @@ Task<> LinkMonitor::ProbePeer(std::string address) {
     // A node of any release rejects volume ID 0 at once.
     const auto probe =
         CallPeer(network, network.ResolvePeer(address), GetAllocationRequest{}, kProbeTimeout);
-    if (IsTransportError(co_await probe)) co_return;
+    const Result<GetAllocationResponse> response = co_await probe;
+    if (const auto suspect = silences_.find(address); suspect != silences_.end()) {
+      suspect->second.has_refused_probe = HasError(response, ErrorCode::kUnavailable);
+    }
+    if (IsTransportError(response)) co_return;
   }
   silences_.erase(address);
 }

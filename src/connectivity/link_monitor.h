@@ -27,7 +27,7 @@ struct LinkMonitorOptions {
 
 // Finds the nodes, or the metadata store, that this process cannot reach, and reports them to the
 // leader. It probes a peer from an overdue or failed call until its next answer, so it sends
-// nothing while calls succeed.
+// nothing while calls succeed. A peer that answers other calls is busy, and is not reported.
 class LinkMonitor {
  public:
   explicit LinkMonitor(LinkMonitorOptions options);
@@ -40,6 +40,14 @@ class LinkMonitor {
   void StartProbing(const std::string& address);
 
  private:
+  struct Suspect {
+    // It advances with the probes, so a pause of this process does not count.
+    Duration silence{};
+    bool has_refused_probe = false;
+  };
+
+  // True if the probes are only queued behind other calls, which the peer answers.
+  bool IsBusy(const std::string& address, const Suspect& suspect);
   Task<> RunLoop();
   Task<> ProbePeer(std::string address);
   Task<> SendReport(ReportLinksRequest report);
@@ -48,8 +56,7 @@ class LinkMonitor {
   SamplingNetwork network_;
   Runtime runtime_;
   MonitoredStore metadata_;
-  // By address. It advances with the probes, so a pause of this process does not count.
-  std::map<std::string, Duration> silences_;
+  std::map<std::string, Suspect> silences_;  // By address.
   std::optional<PeerId> leader_;
   bool has_reported_peers_ = false;
   TaskScope report_;

@@ -15,7 +15,7 @@ PeerId SamplingNetwork::ResolvePeer(std::string_view address) {
 
 Future<Result<MessagePtr>> SamplingNetwork::Call(PeerId peer, MethodId method, MessagePtr request,
                                                  MessageDecoder response_decoder,
-                                                 Duration timeout) {
+                                                 CallTimeout timeout) {
   auto response = network_.Call(peer, method, std::move(request), response_decoder, timeout);
   if (const size_t index = std::to_underlying(peer); !is_sampled_.at(index)) {
     is_sampled_[index] = true;

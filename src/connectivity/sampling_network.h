@@ -19,7 +19,8 @@ class SamplingNetwork final : public Network {
   void SetHandler(RequestHandler* handler) override { network_.SetHandler(handler); }
   // Requires a `peer` from this object's ResolvePeer.
   Future<Result<MessagePtr>> Call(PeerId peer, MethodId method, MessagePtr request,
-                                  MessageDecoder response_decoder, Duration timeout) override;
+                                  MessageDecoder response_decoder, CallTimeout timeout) override;
+  PeerStatus GetPeerStatus(PeerId peer) const override { return network_.GetPeerStatus(peer); }
 
   // Returns the peers whose sample has failed, or was already pending at the previous call.
   std::vector<std::string> TakeSuspectedAddresses();

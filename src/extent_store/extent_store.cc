@@ -285,6 +285,8 @@ class DiskExtentStore final : public ExtentStore {
     (*home)->last_accepted_write = position;
     status = co_await ApplyWrite(disk, **home, request);
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
+    // The manager retries kLimitExceeded without a bound, but this limit can need its repair.
+    if (HasError(status, ErrorCode::kLimitExceeded)) status.error().code = ErrorCode::kConflict;
     if (!status) co_return ForwardError(status);
     co_return EmptyResponse();
   }

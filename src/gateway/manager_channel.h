@@ -9,9 +9,9 @@
 namespace spindown {
 
 struct RetryPolicy {
-  // Doubles after each attempt that times out. Failover does not depend on it.
+  // See MakeSilenceTimeout. It doubles after each kTimeout. Failover does not depend on it.
   Duration first_attempt_timeout{};
-  // An attempt that fails at this age of the request is the last one. Model time.
+  // From this age of the request, it fails within one attempt timeout. Model time.
   Duration total_timeout = Duration::max();
   bool is_io_error_final = false;
 };
@@ -47,10 +47,18 @@ class ManagerChannel : public AutoUnlinkHook {
     while (!is_deleted_) {
       request.epoch = epoch_;
       if constexpr (requires { request.age; }) request.age = GetAge(issue_time);
-      const auto attempt = CallPeer(runtime_.network, manager_, request, call.attempt_timeout);
+      const auto attempt =
+          CallPeer(runtime_.network, manager_, request, MakeSilenceTimeout(call.attempt_timeout));
       if (!attempt.is_ready()) {
         call.attempt_completed = &attempt.completed();
-        co_await attempt.completed().Wait();
+        if (policy.total_timeout == Duration::max()) {
+          co_await attempt.completed().Wait();
+        } else {
+          while (!co_await runtime_.clock.WaitFor(attempt.completed(), call.attempt_timeout) &&
+                 !attempt.is_ready() && request.epoch == epoch_ && !is_deleted_ &&
+                 GetAge(issue_time) < policy.total_timeout) {
+          }
+        }
         call.attempt_completed = nullptr;
       }
       ErrorCode code = ErrorCode::kNotManager;  // If a new route has interrupted the attempt.

@@ -113,6 +113,15 @@ TEST_F(VolumeClientTest, ReadDuringSpinUpIsSentOnce) {
   EXPECT_EQ(received_reads.size(), 1);
 }
 
+TEST_F(VolumeClientTest, SlowRequestsToARunningManagerAreSentOnce) {
+  read_delay = write_delay = 7min;
+  EXPECT_TRUE(Await(connection->Write(0, MakeData('a'))));
+  EXPECT_EQ(received_writes.size(), 1);
+  EXPECT_TRUE(Await(connection->ReadWithin(kFirstSector, 10min)));
+  EXPECT_EQ(received_reads.size(), 1);
+  EXPECT_TRUE(HasError(Await(connection->ReadWithin(kFirstSector, 1min)), ErrorCode::kTimeout));
+}
+
 TEST_F(VolumeClientTest, ReadOutlastsALongOutage) {
   KillManager();
   connection->Write(0, MakeData('a'));

@@ -48,7 +48,7 @@ struct ReadHomeRequest {
   HomeReference home;
   IoPriority priority = IoPriority::kClientRead;
   absl::InlinedVector<ByteRange, 1> ranges;
-  // The manager waits this long, so a read that is then still queued for the disk is dropped.
+  // A read that is still queued for the disk after this time is dropped.
   Duration timeout = std::chrono::hours(1);
 };
 
@@ -87,7 +87,8 @@ struct ListHomeDataRequest {
 // Writes `pieces` and zeroes `zero_ranges`, all disjoint. If `new_watermark` is set, the request
 // then makes itself and the home's earlier writes durable, and raises the durable watermark to that
 // value if it is higher. Until then a restart can leave the written sectors damaged, but no others.
-// kCorrupt means that damage around the written sectors must be repaired first.
+// kCorrupt means that damage around the written sectors must be repaired first, and kConflict
+// that too many units of the disk are partly valid. kLimitExceeded: the disk's queue is full.
 //
 // The writes to one home are applied in `sequence` order: one whose sequence does not exceed the
 // last accepted one of its epoch gets kOutOfOrder.

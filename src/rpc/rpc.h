@@ -64,7 +64,8 @@ class PendingCall : public Future<Result<MessagePtr>> {
 
 // Sends `request` immediately; see Network::Call for the failure behaviour.
 template <typename Request, typename Response = Request::Response>
-PendingCall<Response> CallPeer(Network& network, PeerId peer, Request request, Duration timeout) {
+PendingCall<Response> CallPeer(Network& network, PeerId peer, Request request,
+                               CallTimeout timeout) {
   return PendingCall<Response>(network.Call(peer, std::to_underlying(Request::kMethod),
                                             TypedMessage<Request>::Wrap(std::move(request)),
                                             &TypedMessage<Response>::Decode, timeout));
@@ -75,6 +76,10 @@ template <typename Response>
 class Reply {
  public:
   explicit Reply(std::unique_ptr<Responder> responder) : responder_(std::move(responder)) {}
+
+  // See Responder. Both require an unanswered request.
+  bool IsCongested() const { return responder_->IsCongested(); }
+  Task<> AwaitSendCapacity() { return responder_->AwaitSendCapacity(); }
 
   // Call at most once.
   void Send(Result<Response> response) {

@@ -9,7 +9,9 @@
 #include "base/protobuf.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "runtime/call_timeout.h"
 #include "runtime/future.h"
+#include "runtime/task.h"
 
 namespace spindown {
 
@@ -40,6 +42,10 @@ class Responder : public Pooled {
  public:
   virtual ~Responder() = default;
   virtual void Respond(Result<MessagePtr> response) = 0;
+  // True if many earlier responses to the caller are still unsent.
+  virtual bool IsCongested() const { return false; }
+  // Completes when IsCongested() is false. It closes a connection whose peer has stopped reading.
+  virtual Task<> AwaitSendCapacity() { co_return; }
 };
 
 class RequestHandler {
@@ -50,6 +56,11 @@ class RequestHandler {
   // Requires a `method` that has a decoder.
   virtual void HandleRequest(MethodId method, MessagePtr request,
                              std::unique_ptr<Responder> responder) = 0;
+};
+
+struct PeerStatus {
+  Duration silence = Duration::max();  // Since the last response, which can be an error.
+  bool has_send_backlog = false;       // Requests wait for the link.
 };
 
 // Request-response transport of one process. Requests to one peer normally arrive once and in
@@ -69,7 +80,8 @@ class Network {
   // connection is refused or reset, and with kTimeout up to 50 ms after `timeout`, or earlier
   // if the host is unreachable.
   virtual Future<Result<MessagePtr>> Call(PeerId peer, MethodId method, MessagePtr request,
-                                          MessageDecoder response_decoder, Duration timeout) = 0;
+                                          MessageDecoder response_decoder, CallTimeout timeout) = 0;
+  virtual PeerStatus GetPeerStatus(PeerId peer) const = 0;
 };
 
 }  // namespace spindown

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "manager/read/read_memory.h"
 #include "manager/read/read_planner.h"
 
 namespace spindown::manager {
@@ -21,6 +22,9 @@ class RangeReader {
         priority_(priority),
         planner_(copies, priority),
         start_version_(copies.runs.committed_version()) {}
+
+  // Read reserves its data there, except while it waits for a copy to become reachable.
+  void set_reservation(ReadMemory::Reservation& reservation) { reservation_ = &reservation; }
 
   // The caller must not suspend between the constructor, these calls and Read.
   // `source` is read only where no other copy is intact.
@@ -70,6 +74,7 @@ class RangeReader {
   // Returns the worst rank of the sources of the pieces without data, if there is such a piece.
   std::optional<SourceRank> FindWorstRank() const;
   void PlanMissingPieces();
+  uint64_t SumPlannedSize() const;
 
   SourceReads SendReads();
   SourceRead SendRead(const Source& source);
@@ -88,6 +93,8 @@ class RangeReader {
   ReadPlanner planner_;
   ReadPlan plan_;
   Version start_version_;
+  ReadMemory::Reservation* reservation_ = nullptr;
+  std::vector<const DiskStatus*> abandoned_disks_;
   std::vector<ScopedCount> node_waits_;
   std::optional<ByteRange> newly_lost_range_;
   uint32_t failure_count_ = 0;

@@ -31,9 +31,17 @@ class ReadPath {
         limiter_(limiter),
         barrier_(barrier) {}
 
-  void Read(ByteRange range, Reply<ReadVolumeResponse> reply);
+  // Each queue serves the read with the highest `age` first, so a resent one keeps its position.
+  void Read(ByteRange range, Reply<ReadVolumeResponse> reply, Duration age = {});
 
  private:
+  struct ClientRead {
+    ByteRange range;
+    TimePoint issue_time;  // Model time, like `deadline`.
+    TimePoint deadline;
+    ReadMemory::Reservation reservation;
+  };
+
   struct ReadResult {
     Result<Payload> data;
     bool has_read_home = false;
@@ -56,11 +64,11 @@ class ReadPath {
     uint64_t prefetch_end = 0;
   };
 
-  Task<> ServeRead(ByteRange range, Reply<ReadVolumeResponse> reply);
+  Task<> ServeRead(ByteRange range, TimePoint issue_time, Reply<ReadVolumeResponse> reply);
   // Returns false if the read has waited for too long.
-  Task<bool> AwaitLimiter(uint64_t size);
-  Task<ReadResult> ServeMiss(ByteRange range, uint64_t sequential_length, TimePoint deadline);
-  Task<ReadResult> ReadWithoutCache(ByteRange range, TimePoint deadline);
+  Task<bool> AwaitLimiter(uint64_t size, TimePoint issue_time);
+  Task<ReadResult> ServeMiss(ClientRead& read, uint64_t sequential_length);
+  Task<ReadResult> ReadWithoutCache(ClientRead& client_read);
   // Reads `range` with `reader` and caches it. Misses within `range` wait for the result.
   Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader, TimePoint deadline);
   void ExtendPrefetch(Sequence& sequence);
@@ -86,8 +94,9 @@ class ReadPath {
   ReadBarrier& barrier_;
   MissSlots miss_slots_{volume_};
   Semaphore limited_reads_{1};  // One read at a time competes with the writes for the limiter.
+  ReadMemory memory_{volume_.host().runtime.memory};
   uint32_t read_count_ = 0;
-  // Of the reads in progress, and of the data of those that wait for the barrier.
+  // Of the reads in progress, and of cached data that waits for the barrier or the connection.
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};
   uint32_t prefetch_count_ = 0;
   std::array<Sequence, 8> recent_sequences_{};  // Most recently extended first.

@@ -10,11 +10,10 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kBaseTimeout = 5s;
-constexpr Duration kTimeoutPerPiece = 150ms;  // Model time, for a read and a write.
 constexpr Duration kTargetPollInterval = 1s;
 constexpr Duration kLossConfirmationDelay = 20ms;
 constexpr int kMaxAttemptCount = 3;
-// A node refuses writes while its queues are full.
+// Of kConflict. A full queue drains by itself, so those refusals have no bound.
 constexpr int kMaxRefusalCount = 60;
 constexpr Duration kRefusalDelay = 500ms;  // Model time.
 constexpr uint64_t kLossSearchSize = 4 * kMiB;
@@ -45,6 +44,17 @@ ByteRange GetUnloggedPrefix(const Run& run, ByteRange range) {
 
 ByteRange GetListWindow(const Run& run, uint64_t offset) {
   return IntersectRanges(run.range(), AlignOutward({offset, 1}, ListHomeDataRequest::kMaxLength));
+}
+
+std::vector<ByteRange> ValidRanges::FindMissingUnits(
+    std::span<const ByteRange> needed_ranges) const {
+  std::vector<ByteRange> missing_ranges;
+  for (const ByteRange range : needed_ranges) {
+    for (const ByteRange part : ranges.FindAbsent(AlignOutward(range, unit_size))) {
+      AppendMerged(missing_ranges, part);
+    }
+  }
+  return missing_ranges;
 }
 
 void HomeBatch::AddRange(ByteRange range) {
@@ -93,7 +103,7 @@ HomeWriter::HomeWriter(const VolumeCopies& copies, Run& run, Home& home, IoPrior
 
 Task<Result<ValidRanges>> HomeWriter::ListValidRanges(ByteRange window) {
   const ListHomeDataRequest request{.home = reference_, .range = window};
-  auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
+  auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout());
   if (!response) {
     runs_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
@@ -117,7 +127,7 @@ Task<Result<uint64_t>> HomeWriter::SkipUnwrittenSpace(uint64_t offset) {
   const ListHomeDataRequest request{
       .home = reference_,
       .range = IntersectRanges(run_.range(), {offset, ListHomeDataRequest::kMaxLength})};
-  const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
+  const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout());
   if (!response) {
     runs_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
@@ -128,7 +138,7 @@ Task<Result<uint64_t>> HomeWriter::SkipUnwrittenSpace(uint64_t offset) {
 
 Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) {
   const FindHomeDamageRequest request{.home = reference_, .priority = priority_, .range = range};
-  const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout(1));
+  const auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout());
   if (!response) {
     runs_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
@@ -179,7 +189,7 @@ Task<std::vector<ByteRange>> HomeWriter::ListWrittenRanges(ByteRange range) {
     }
     DiskStatus& disk = *source->status;
     const ListHomeDataRequest request{.home = run_.MakeReference(*source), .range = range};
-    const auto call = volume_.CallNode(disk, disk.boot_id, request, GetTimeout(1));
+    const auto call = volume_.CallNode(disk, disk.boot_id, request, GetTimeout());
     while (!call.is_ready() && disk.IsAvailable()) {
       co_await volume_.clock().WaitFor(call.completed(), kTargetPollInterval);
     }
@@ -191,9 +201,8 @@ Task<std::vector<ByteRange>> HomeWriter::ListWrittenRanges(ByteRange range) {
   co_return std::vector{range};
 }
 
-Duration HomeWriter::GetTimeout(size_t piece_count) const {
-  return kBaseTimeout +
-         volume_.host().ToRealDuration(kMaxSpinUpWait + (kTimeoutPerPiece * piece_count));
+CallTimeout HomeWriter::GetTimeout() const {
+  return MakeSilenceTimeout(kBaseTimeout + volume_.host().ToRealDuration(kMaxSpinUpWait));
 }
 
 Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark) {
@@ -236,7 +245,9 @@ Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new
   Result<std::vector<WritePiece>> pieces = co_await PrepareBatch(batch, new_watermark);
   if (!pieces) co_return ForwardError(pieces);
   if (call_) {
-    if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
+    const Result<> written = co_await AwaitResponse();
+    has_failed_write_ = !written;
+    if (!written) co_return written;
   }
   sent_batch_ = std::move(batch);
   sent_watermark_ = new_watermark;
@@ -300,7 +311,7 @@ Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
     const FindHomeDamageRequest request{
         .home = run_.MakeReference(home), .priority = priority_, .range = extended};
     const auto response =
-        co_await volume_.CallNode(*home.status, home.status->boot_id, request, GetTimeout(1));
+        co_await volume_.CallNode(*home.status, home.status->boot_id, request, GetTimeout());
     if (!response || ListReadableHomes(run_) != home_ids) co_return std::nullopt;
     const auto damaged = std::ranges::find_if(
         response->damaged_ranges, [&](ByteRange other) { return other.Contains(range); });
@@ -340,7 +351,7 @@ std::vector<WritePiece> HomeWriter::ListZeroFill(const HomeBatch& batch) const {
 }
 
 void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
-  const Duration timeout = GetTimeout(pieces.size());
+  sent_pieces_ = pieces;
   call_ = volume_.CallNode(disk_, boot_id_,
                            WriteHomeRequest{.home = reference_,
                                             .priority = priority_,
@@ -349,7 +360,7 @@ void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
                                             .zero_ranges = sent_batch_.zero_ranges_,
                                             .new_watermark = sent_watermark_,
                                             .completes_home = completes_home_},
-                           timeout);
+                           GetTimeout());
 }
 
 Task<Result<>> HomeWriter::AwaitResponse() {
@@ -362,16 +373,21 @@ Task<Result<>> HomeWriter::AwaitResponse() {
     if (IsInvalidated()) co_return MakeInvalidatedError(home_id_);
     if (response) {
       call_.reset();
+      sent_pieces_.clear();
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }
     runs_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
     if (HasError(response, ErrorCode::kCorrupt)) runs_.InvalidateIncompleteHome(run_, GetHome());
-    // kOutOfOrder answers the second delivery of a duplicated request.
-    if (HasError(response, ErrorCode::kLimitExceeded) && ++refusal_count < kMaxRefusalCount) {
+    if (HasError(response, ErrorCode::kLimitExceeded) ||
+        (HasError(response, ErrorCode::kConflict) && ++refusal_count < kMaxRefusalCount)) {
       co_await volume_.model_clock().SleepFor(kRefusalDelay);
-    } else if (++attempt_count == kMaxAttemptCount ||
-               (!IsTransportError(response) && !HasError(response, ErrorCode::kOutOfOrder))) {
+      SendRequest(std::exchange(sent_pieces_, {}));
+      continue;
+    }
+    // kOutOfOrder answers the second delivery of a duplicated request.
+    if (++attempt_count == kMaxAttemptCount ||
+        (!IsTransportError(response) && !HasError(response, ErrorCode::kOutOfOrder))) {
       co_return ForwardError(response);
     }
     volume_.RecordProbe("manager.home_write_retried");

@@ -48,6 +48,9 @@ struct ValidRanges {
   RangeSet ranges;
   RangeSet written_ranges;  // The others are zeroed.
   uint64_t unit_size = 0;
+
+  // Returns the units of `needed_ranges` that are not valid.
+  std::vector<ByteRange> FindMissingUnits(std::span<const ByteRange> needed_ranges) const;
 };
 
 // Returns the part of `run` around `offset` that one ListHomeDataRequest covers.
@@ -68,6 +71,9 @@ class HomeWriter {
   // A home with a writer is never dropped.
   Home& GetHome() const { return *run_.FindHome(home_id_); }
 
+  // As of the construction.
+  bool is_replacement() const { return reference_.is_replacement; }
+  bool has_failed_write() const { return has_failed_write_; }
   void set_priority(IoPriority priority) { priority_ = priority; }
   // Also reads from the home of `replacement`. Requires that all written ranges are valid there.
   void AllowSource(const HomeWriter& replacement) {
@@ -88,7 +94,7 @@ class HomeWriter {
   // Adds the allocated parts of `range` to Home::copied_size.
   void CountCopiedRange(ByteRange range);
 
-  // Completes when `batch` is sent. After a failure, no other call is allowed.
+  // Completes when `batch` is sent. Once has_failed_write(), no other call is allowed.
   Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
@@ -113,7 +119,7 @@ class HomeWriter {
   std::vector<WritePiece> ListZeroFill(const HomeBatch& batch) const;
   void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();
-  Duration GetTimeout(size_t piece_count) const;
+  CallTimeout GetTimeout() const;
   // True if the home was a replacement and has been given up.
   bool IsInvalidated() const { return reference_.is_replacement && !GetHome().replacement; }
   bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
@@ -129,9 +135,11 @@ class HomeWriter {
   IoPriority priority_;
   ReplacementSource replacement_;
   bool completes_home_ = false;
+  bool has_failed_write_ = false;
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kBackgroundReads};
   // The request in flight.
   HomeBatch sent_batch_;
+  std::vector<WritePiece> sent_pieces_;
   std::optional<Version> sent_watermark_;
   std::optional<PendingCall<EmptyResponse>> call_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <set>
 #include <utility>
 
 #include "manager/reclaim/replacement_pass.h"
@@ -33,6 +34,23 @@ constexpr uint64_t kMinPassesPerLog = 16;
 Duration GetFirstLazyAge(const VolumeContext& volume) {
   const double phase = std::fmod((volume.id() - 1) * std::numbers::phi, 1);
   return FromSeconds(ToSeconds(volume.config().lazy_reclaim_age) * (1 - phase));
+}
+
+// Returns the lowest watermark of the other homes. If they are too few copies of their records,
+// returns that of `new_home`, which then keeps the records in two logs.
+Version GetRedundantVersion(const FailureDomainMap& domains, const Run& run, const Home& new_home) {
+  Version version{UINT64_MAX};
+  std::set<NodeId> nodes;
+  for (const Home& home : run.homes()) {
+    if (home.id == new_home.id) continue;
+    if (!home.IsVerified() || home.is_leaving || home.status->IsLost()) return new_home.watermark;
+    version = std::min(version, home.watermark);
+    nodes.insert(home.disk.node);
+  }
+  const bool is_redundant =
+      nodes.size() >= 2 &&
+      (domains.SpansTwoDomains(nodes) || !domains.AreSeparate(*nodes.begin(), new_home.disk.node));
+  return is_redundant ? version : new_home.watermark;
 }
 
 }  // namespace
@@ -237,9 +255,10 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   const Version new_watermark = SelectPassVersion(run, writer.GetHome());
   run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock().GetTime());
   if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
-  const Result<> written = co_await (writer.GetHome().replacement
-                                         ? WriteReplacementPass(copies_, run, writer, new_watermark)
-                                         : WritePass(run, writer, new_watermark));
+  const Result<> written = co_await (
+      writer.GetHome().replacement
+          ? WriteReplacementPass(copies_, run, writer, new_watermark)
+          : WritePass(run, writer, run.range(), writer.GetHome().watermark, new_watermark));
   Home& home = writer.GetHome();
   if (!written || (!home.is_readable && !home.replacement)) co_return written;
   run.CompletePass(home);
@@ -248,11 +267,32 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   co_return {};
 }
 
-Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Version new_watermark) {
-  const Version watermark = writer.GetHome().watermark;
+Task<Result<>> Reclaimer::AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange copied_range) {
+  const FailureDomainMap& domains = volume_.host().cluster.domains();
+  const Version version = GetRedundantVersion(domains, run, writer.GetHome());
+  if (version <= writer.GetHome().watermark || !IsUrgent(run, writer.GetHome())) co_return {};
+  const Version copied_version = writer.GetHome().pass_version;
+  if (version > copied_version) {
+    const Result<> written = co_await WritePass(run, writer, copied_range, copied_version, version);
+    if (!written) co_return written;
+  }
+  Home& home = writer.GetHome();
+  if (GetRedundantVersion(domains, run, home) < version) co_return {};
+  run.BeginPass(home, version, volume_.model_clock().GetTime());
+  run.CompletePass(home);
+  run.BeginPass(home, std::max(version, copied_version), volume_.model_clock().GetTime());
+  volume_.relog_requested().Notify();
+  committer_.ScheduleCommit();
+  co_return {};
+}
 
-  ByteRange remaining = run.range();
+Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, ByteRange range,
+                                    Version watermark, Version new_watermark) {
+  // The disk must not list an incomplete home with a watermark.
+  const Version durable_watermark = writer.GetHome().is_readable ? new_watermark : Version{};
+  ByteRange remaining = range;
   const auto collect_batch = [&] {
+    if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
     BatchLimits limits = SelectReclaimBatch(volume_.host().GetTuning(*writer.GetHome().status),
                                             append_queue_.queued_size(), CountWorkers());
     limits.data_size = volume_.host().FitBatchInMemory(limits.data_size);
@@ -271,7 +311,7 @@ Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Version 
     if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
     co_await volume_.host().reclaim_rate.WaitUntilReady();
   }
-  co_return co_await writer.WriteLastBatch(std::move(batch), new_watermark);
+  co_return co_await writer.WriteLastBatch(std::move(batch), durable_watermark);
 }
 
 }  // namespace spindown::manager

@@ -30,6 +30,9 @@ class Reclaimer {
   // For a copy, which is the only writer of its home.
   bool IsPassDue(const Run& run, const Home& home) const;
   Task<Result<>> RunPass(Run& run, HomeWriter& writer);
+  // For the copy to a home that is no replacement. If the records that only this home pins are
+  // urgent, writes those of `copied_range` to it, and raises its watermark to that of the others.
+  Task<Result<>> AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange copied_range);
 
  private:
   void AdvanceLazyVersion();
@@ -50,7 +53,9 @@ class Reclaimer {
   Version SelectPassVersion(const Run& run, const Home& home) const;
   Task<> UpdateHome(Run& run, Home& home);
   void CommitProgress(const DiskStatus& disk);
-  Task<Result<>> WritePass(const Run& run, HomeWriter& writer, Version new_watermark);
+  // Writes the entries of `range` with a version in (`watermark`, `new_watermark`].
+  Task<Result<>> WritePass(const Run& run, HomeWriter& writer, ByteRange range, Version watermark,
+                           Version new_watermark);
 
   const VolumeCopies& copies_;
   VolumeContext& volume_;

@@ -8,6 +8,7 @@
 namespace spindown::manager {
 namespace {
 
+constexpr uint64_t kCopyStepSize = 4 * kMiB;
 constexpr Duration kWriterPollInterval = 20ms;
 // Longer than the retry delay of a run, so that a home that keeps failing does not prevent the
 // copy.
@@ -15,18 +16,6 @@ constexpr Duration kCatchUpRetryDelay = 2min;
 
 std::unexpected<Error> MakeChangedHomesError() {
   return MakeError(ErrorCode::kConflict, "the placement or the homes of the run have changed");
-}
-
-// Returns the units of `ranges` that are not valid.
-std::vector<ByteRange> FindMissingUnits(std::span<const ByteRange> ranges,
-                                        const ValidRanges& valid) {
-  std::vector<ByteRange> missing_ranges;
-  for (const ByteRange range : ranges) {
-    for (const ByteRange part : valid.ranges.FindAbsent(AlignOutward(range, valid.unit_size))) {
-      AppendMerged(missing_ranges, part);
-    }
-  }
-  return missing_ranges;
 }
 
 }  // namespace
@@ -69,15 +58,42 @@ Task<Result<>> RunCopier::CopyWindow(size_t run_index, HomeWriter& writer, ByteR
       FindHomeToCatchUp(runs_[run_index]) != nullptr) {
     co_return MakeChangedHomesError();
   }
+  const bool is_replacement = writer.is_replacement();
   std::vector<ByteRange> ranges = co_await writer.FindRangesToCopy(window);
   if (writer.GetHome().replacement && !ranges.empty()) {
     const Result<ValidRanges> valid = co_await writer.ListValidRanges(window);
     if (!valid) co_return ForwardError(valid);
-    ranges = FindMissingUnits(ranges, *valid);
+    ranges = valid->FindMissingUnits(ranges);
   }
-  const Result<> sent = co_await writer.WriteRanges(ranges, {});
+  const Result<> sent = co_await (is_replacement ? writer.WriteRanges(ranges, {})
+                                                 : CopyInSteps(runs_[run_index], writer, window, ranges));
   if (sent) writer.CountCopiedRange(window);
   co_return sent;
+}
+
+Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange window,
+                                      std::span<const ByteRange> ranges) {
+  const RangeSet all_ranges({ranges.begin(), ranges.end()});
+  // `ranges` lacks the later writes to unwritten space, also in the rest of `window`.
+  const ByteRange listed_range = MakeRange(run.range().offset, window.end());
+  TimePoint next_advance_time;
+  for (uint64_t offset = ranges.empty() ? 0 : ranges.front().offset; offset < all_ranges.end();) {
+    const ByteRange step = GetAlignedPrefix(MakeRange(offset, all_ranges.end()), kCopyStepSize);
+    offset = step.end();
+    const RangeSet::Ranges parts = all_ranges.FindPresent(step);
+    Result<> status = co_await writer.WriteRanges({parts.data(), parts.size()}, {});
+    if (const TimePoint start_time = volume_.clock().GetTime();
+        status && start_time >= next_advance_time) {
+      status =
+          co_await reclaimer_.AdvanceNewHome(run, writer, listed_range);
+      writer.set_priority(IoPriority::kBackground);
+      // The copy keeps half of the time, so that a saturating writer cannot starve it.
+      const TimePoint now = volume_.clock().GetTime();
+      next_advance_time = now + (now - start_time);
+    }
+    if (!status) co_return status;
+  }
+  co_return {};
 }
 
 const Home* RunCopier::FindHomeToCatchUp(const Run& run) const {

@@ -53,7 +53,8 @@ class VolumeContext {
 
   // Sends `request` to the node of `disk`, which must have been running, in its boot `boot_id`.
   template <typename Request>
-  auto CallNode(const DiskStatus& disk, BootId boot_id, Request request, Duration timeout) const {
+  auto CallNode(const DiskStatus& disk, BootId boot_id, Request request,
+                CallTimeout timeout) const {
     request.header = {.volume = id(),
                       .epoch = epoch(),
                       .boot_id = boot_id,

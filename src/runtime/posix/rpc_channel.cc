@@ -12,6 +12,17 @@ constexpr Duration kStallTimeout = 3s;
 constexpr Duration kIdleTimeout = 60s;
 constexpr uint64_t kMaxQueuedRequestSize = 256 * kMiB;
 constexpr Duration kUnreachableDelay = 100ms;
+// A longer send queue has a ping after each part of this size, so a peer that reads is not silent.
+constexpr uint64_t kBacklogSize = kMiB;
+// No release serves this method, so the peer's listener answers it at once with an error.
+constexpr MethodId kPingMethod = UINT16_MAX;
+
+class PingMessage final : public Message {
+ public:
+  void Encode(ProtobufEncoder& /*encoder*/) const override {}
+  MessagePtr Clone() const override { return std::make_unique<PingMessage>(); }
+  uint64_t GetDataSize() const override { return 0; }
+};
 
 // The controller takes kUnavailable as evidence of a lost process, and may then reset its server.
 Error ToCallError(const Error& error) {
@@ -23,9 +34,13 @@ Error ToCallError(const Error& error) {
 
 class RpcChannel::CallState final : public Timer, public Pooled {
  public:
-  CallState(RpcChannel& channel, CallId call_id, MessageDecoder decoder, Duration timeout)
-      : channel_(channel), call_id_(call_id), decoder_(decoder) {
-    channel_.clock_.Arm(*this, channel_.clock_.GetTime() + timeout);
+  CallState(RpcChannel& channel, CallId call_id, MessageDecoder decoder, CallTimeout timeout)
+      : channel_(channel),
+        call_id_(call_id),
+        decoder_(decoder),
+        timeout_(timeout),
+        start_time_(channel.clock_.GetTime()) {
+    channel_.clock_.Arm(*this, start_time_ + timeout.GetFirstCheckDelay());
     channel_.polling_policy_.BeginOutgoingCall();
   }
   ~CallState() override {
@@ -38,12 +53,23 @@ class RpcChannel::CallState final : public Timer, public Pooled {
 
  private:
   void Fire() override {
+    if (timeout_.counts_only_silence && !promise_.is_abandoned()) {
+      const TimePoint now = channel_.clock_.GetTime();
+      const SilenceCheck check = CheckSilence(
+          std::min(now - start_time_, channel_.GetPeerStatus().silence), timeout_.duration);
+      if (!check.has_expired) {
+        if (check.needs_ping) channel_.PingPeer();
+        return channel_.clock_.Arm(*this, now + check.next_check_delay);
+      }
+    }
     channel_.CompleteCall(call_id_, MakeError(ErrorCode::kTimeout, "RPC timed out"));
   }
 
   RpcChannel& channel_;
   CallId call_id_;
   MessageDecoder decoder_;
+  CallTimeout timeout_;
+  TimePoint start_time_;
   Promise<Result<MessagePtr>> promise_;
 };
 
@@ -53,7 +79,7 @@ RpcChannel::RpcChannel(EventLoop& loop)
 RpcChannel::~RpcChannel() = default;
 
 Future<Result<MessagePtr>> RpcChannel::Call(MethodId method, MessagePtr request,
-                                            MessageDecoder response_decoder, Duration timeout) {
+                                            MessageDecoder response_decoder, CallTimeout timeout) {
   if (calls_.size() >= kMaxCallsPerConnection) {
     return MakeReadyFuture<Result<MessagePtr>>(
         MakeError(ErrorCode::kUnavailable, "{} calls to the peer are pending", calls_.size()));
@@ -124,12 +150,39 @@ void RemoteChannel::SendRequest(Request request) {
     if (connection_.empty()) connection_.Spawn(RunConnection());
     return;
   }
+  // A full queue must not fail the probes of a LinkMonitor, or other requests without data.
+  const uint64_t max_size =
+      kMaxQueuedRequestSize + (request.message->GetDataSize() == 0 ? 2 * kMaxMessageSize : 0);
+  const uint64_t queued_size = stream_->GetQueuedSize();
   const Result<> sent =
-      stream_->GetQueuedSize() < kMaxQueuedRequestSize
+      queued_size < max_size
           ? SendRequestFrame(*stream_, request.call_id, request.method, *request.message,
                              loop_.polling_policy().advice())
           : MakeError(ErrorCode::kUnavailable, "the send queue to {} is full", address_);
   if (!sent) CompleteCall(request.call_id, ForwardError(sent));
+  if (queued_size < kBacklogSize) return;
+  size_since_ping_ += stream_->GetQueuedSize() - queued_size;
+  if (size_since_ping_ >= kBacklogSize) SendPing();
+}
+
+PeerStatus RemoteChannel::GetPeerStatus() const {
+  return {.silence = last_response_time_ ? loop_.clock().GetTime() - *last_response_time_
+                                         : Duration::max(),
+          .has_send_backlog = stream_ && stream_->GetQueuedSize() >= kBacklogSize};
+}
+
+void RemoteChannel::PingPeer() {
+  const TimePoint now = loop_.clock().GetTime();
+  if (!stream_ || now < next_ping_time_) return;
+  next_ping_time_ = now + kMinPingInterval;
+  SendPing();
+}
+
+void RemoteChannel::SendPing() {
+  size_since_ping_ = 0;
+  // No call has ID 0, and an empty message cannot exceed kMaxMessageSize.
+  std::ignore = SendRequestFrame(*stream_, /*call_id=*/0, kPingMethod, PingMessage(),
+                                 loop_.polling_policy().advice());
 }
 
 Task<> RemoteChannel::RunConnection() {
@@ -168,6 +221,7 @@ Task<Error> RemoteChannel::ReadResponses() {
   while (true) {
     const Result<> received = co_await ReadFrame(*stream_, frame);
     if (!received) co_return received.error();
+    last_response_time_ = loop_.clock().GetTime();
     CompleteCall(frame);
   }
 }

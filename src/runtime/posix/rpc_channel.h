@@ -19,7 +19,8 @@ class RpcChannel {
 
   // See Network::Call.
   Future<Result<MessagePtr>> Call(MethodId method, MessagePtr request,
-                                  MessageDecoder response_decoder, Duration timeout);
+                                  MessageDecoder response_decoder, CallTimeout timeout);
+  virtual PeerStatus GetPeerStatus() const = 0;
 
  protected:
   struct Request {
@@ -31,6 +32,8 @@ class RpcChannel {
   explicit RpcChannel(EventLoop& loop);
 
   virtual void SendRequest(Request request) = 0;
+  // Makes a silent peer respond, if it runs.
+  virtual void PingPeer() {}
 
   // These ignore a call that has already completed.
   void CompleteCall(CallId call_id, Result<MessagePtr> result);
@@ -56,6 +59,8 @@ class LocalChannel final : public RpcChannel {
   // `handler` is read for each request, and may be null.
   LocalChannel(EventLoop& loop, RequestHandler* const& handler);
 
+  PeerStatus GetPeerStatus() const override { return {.silence = 0s}; }
+
  private:
   class LocalResponder;
 
@@ -72,8 +77,12 @@ class RemoteChannel final : public RpcChannel {
  public:
   RemoteChannel(EventLoop& loop, std::string address, std::optional<TlsContext> tls);
 
+  PeerStatus GetPeerStatus() const override;
+
  private:
   void SendRequest(Request request) override;
+  void PingPeer() override;
+  void SendPing();
   Task<> RunConnection();
   Task<Result<std::unique_ptr<ByteStream>>> Connect();
   Task<Error> ReadResponses();
@@ -84,6 +93,9 @@ class RemoteChannel final : public RpcChannel {
   std::optional<TlsContext> tls_;
   std::unique_ptr<ByteStream> stream_;  // Null unless connected.
   std::vector<Request> unsent_requests_;
+  std::optional<TimePoint> last_response_time_;
+  TimePoint next_ping_time_;
+  uint64_t size_since_ping_ = 0;
   TaskScope connection_;
   TaskScope idle_timer_;
 };

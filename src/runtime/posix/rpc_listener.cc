@@ -9,12 +9,22 @@ namespace {
 
 constexpr uint64_t kMaxConnectionCount = 8192;
 constexpr uint64_t kMaxQueuedResponseSize = 64 * kMiB;
+constexpr uint64_t kCongestionSize = 4 * kMiB;
+constexpr Duration kDrainPollInterval = 1ms;
+// A congested connection is closed if its peer reads nothing for this time.
+constexpr Duration kDrainTimeout = 10s;
 
 // Referenced by its reader and by each unanswered request.
 struct Connection : boost::intrusive_ref_counter<Connection, boost::thread_unsafe_counter> {
-  explicit Connection(std::unique_ptr<ByteStream> accepted) : stream(std::move(accepted)) {}
+  Connection(Clock& loop_clock, std::unique_ptr<ByteStream> accepted)
+      : clock(loop_clock), stream(std::move(accepted)) {}
 
+  uint64_t GetSentSize() const { return response_size - stream->GetQueuedSize(); }
+
+  Clock& clock;
   std::unique_ptr<ByteStream> stream;
+  uint64_t response_size = 0;  // Of all sent and queued responses.
+  Semaphore drain_lock{1};
 };
 
 using ConnectionPtr = boost::intrusive_ptr<Connection>;
@@ -28,8 +38,30 @@ class RemoteResponder final : public Responder {
   }
 
   void Respond(Result<MessagePtr> response) override {
+    const uint64_t queued_size = connection_->stream->GetQueuedSize();
     SendResponseFrame(*connection_->stream, call_id_, response);
+    connection_->response_size += connection_->stream->GetQueuedSize() - queued_size;
     connection_.reset();
+  }
+
+  bool IsCongested() const override {
+    return connection_->drain_lock.available() == 0 ||
+           connection_->stream->GetQueuedSize() > kCongestionSize;
+  }
+
+  Task<> AwaitSendCapacity() override {
+    const Semaphore::Permit permit = co_await connection_->drain_lock.Acquire();
+    Connection& connection = *connection_;
+    // Later responses that do not wait cannot delay this one.
+    const uint64_t end_position = connection.response_size;
+    TimePoint progress_time = connection.clock.GetTime();
+    while (connection.GetSentSize() + kCongestionSize < end_position) {
+      const uint64_t sent_size = connection.GetSentSize();
+      co_await connection.clock.SleepFor(kDrainPollInterval);
+      const TimePoint now = connection.clock.GetTime();
+      if (connection.GetSentSize() != sent_size) progress_time = now;
+      if (now - progress_time >= kDrainTimeout) co_return connection.stream->Close();
+    }
   }
 
  private:
@@ -91,7 +123,7 @@ Task<> RpcListener::AcceptConnections() {
 Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
                                     [[maybe_unused]] Semaphore::Permit permit) {
   ByteStream& peer = *stream;
-  const ConnectionPtr connection(new Connection(std::move(stream)));
+  const ConnectionPtr connection(new Connection(loop_.clock(), std::move(stream)));
   Frame frame;
   Result<> status = co_await AuthenticatePeer(peer);
   while (status) {

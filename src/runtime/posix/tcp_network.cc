@@ -27,9 +27,13 @@ std::unique_ptr<RpcChannel> TcpNetwork::CreateChannel(const std::string& address
 }
 
 Future<Result<MessagePtr>> TcpNetwork::Call(PeerId peer, MethodId method, MessagePtr request,
-                                            MessageDecoder response_decoder, Duration timeout) {
+                                            MessageDecoder response_decoder, CallTimeout timeout) {
   return channels_.at(std::to_underlying(peer))
       ->Call(method, std::move(request), response_decoder, timeout);
+}
+
+PeerStatus TcpNetwork::GetPeerStatus(PeerId peer) const {
+  return channels_.at(std::to_underlying(peer))->GetPeerStatus();
 }
 
 }  // namespace spindown

@@ -24,7 +24,8 @@ class TcpNetwork final : public Network {
   PeerId ResolvePeer(std::string_view address) override;
   void SetHandler(RequestHandler* handler) override { handler_ = handler; }
   Future<Result<MessagePtr>> Call(PeerId peer, MethodId method, MessagePtr request,
-                                  MessageDecoder response_decoder, Duration timeout) override;
+                                  MessageDecoder response_decoder, CallTimeout timeout) override;
+  PeerStatus GetPeerStatus(PeerId peer) const override;
 
  private:
   std::unique_ptr<RpcChannel> CreateChannel(const std::string& address);

@@ -52,7 +52,7 @@ class TcpNetworkTest : public testing::TestWithParam<Transport> {
     client.emplace(loop, tls);
   }
 
-  PendingCall<Payload> SendRequest(TestRequest request, Duration timeout = 1min) {
+  PendingCall<Payload> SendRequest(TestRequest request, CallTimeout timeout = 1min) {
     Network& network = GetParam() == Transport::kLocal ? server->network : *client;
     return CallPeer(network, network.ResolvePeer(address), std::move(request), timeout);
   }
@@ -104,8 +104,38 @@ TEST_P(TcpNetworkTest, ResponseAfterTimeoutIsIgnored) {
   EXPECT_TRUE(CallServer().value().empty());
 }
 
+TEST_P(TcpNetworkTest, SilenceTimeoutDoesNotExpireWhileThePeerAnswersPings) {
+  const auto call = SendRequest({Action::kDefer}, MakeSilenceTimeout(2s));
+  EXPECT_TRUE(HasError(CallServer({Action::kDefer}, 3s), ErrorCode::kTimeout));
+  server->deferred_replies.at(0).Send(Payload::FromBytes("late"));
+  EXPECT_EQ(WaitForResult(loop, call).value().ToString(), "late");
+}
+
 using RemoteCallTest = TcpNetworkTest;
 INSTANTIATE_TEST_SUITE_P(All, RemoteCallTest, testing::Values(Transport::kTcp, Transport::kTls));
+
+TEST_P(RemoteCallTest, SilenceTimeoutExpiresIfThePeerDoesNotRun) {
+  EventLoop stopped_loop;
+  const TestServer stopped_server(stopped_loop, tls, "127.0.0.1:0");
+  address = stopped_server.network.GetLocalAddress();
+  EXPECT_TRUE(HasError(WaitForResult(loop, SendRequest({}, MakeSilenceTimeout(100ms))), ErrorCode::kTimeout));
+}
+
+TEST_P(RemoteCallTest, PeerThatOnlyReadsALongSendQueueIsNotSilent) {
+  constexpr int kRequestCount = 16;
+  for (int count = 0; count < kRequestCount; ++count) {
+    SendRequest({Action::kDefer, Payload::FromBytes(std::string(kMiB, 'a'))});
+  }
+  const auto await_response = [&]() -> Task<bool> {
+    const PeerId peer = client->ResolvePeer(address);
+    for (int count = 0; count < 2000; ++count) {
+      if (client->GetPeerStatus(peer).silence != Duration::max()) co_return true;
+      co_await loop.clock().SleepFor(10ms);
+    }
+    co_return false;
+  };
+  EXPECT_TRUE(WaitForResult(loop, await_response()));
+}
 
 // Linux drops the connection attempts that exceed the backlog, as a partition does.
 TEST_P(RemoteCallTest, UnansweredConnectionAttemptIsATimeoutAndNotARefusal) {

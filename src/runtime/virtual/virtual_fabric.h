@@ -41,6 +41,7 @@ class VirtualFabric {
     Duration send_delay{};
     TimePoint egress_free_time;
     TimePoint ingress_free_time;
+    std::vector<std::optional<TimePoint>> last_response_times;  // Indexed by the sender's PeerId.
   };
 
   VirtualFabric(VirtualScheduler& scheduler, uint64_t seed, LinkModel link);
