@@ -104,9 +104,12 @@ TEST_F(OverloadTest, ReplacementGetsNoZerosForTrimsOfUnwrittenSpace) {
   record_.runs[0].disks = {{1, 0}, {7, 0}};
   StoreRecord();
   ASSERT_TRUE(WaitUntil([&] { return HasReadableHomeOn(7); }, 1h));
-  EXPECT_LT(CountAccesses(7, IoPriority::kBackground) + CountAccesses(7, IoPriority::kUrgentReclaim), 500);
+  EXPECT_LT(
+      CountAccesses(7, IoPriority::kBackground) + CountAccesses(7, IoPriority::kUrgentReclaim),
+      500);
   KillNode(1);
-  for (uint64_t offset = 0; offset < kGiB; offset += kStride) EXPECT_EQ(Read({offset, 1536}), "a00");
+  for (uint64_t offset = 0; offset < kGiB; offset += kStride)
+    EXPECT_EQ(Read({offset, 1536}), "a00");
 }
 
 TEST_F(OverloadTest, SlowMigrationReleasesTheRecordsThatWritesWaitFor) {
@@ -129,9 +132,11 @@ TEST_F(OverloadTest, SlowMigrationReleasesTheRecordsThatWritesWaitFor) {
   EXPECT_FALSE(HasReadableHomeOn(7)) << "the writes have waited for the end of the copy";
 
   SetDiskFault(7, {});
-  ASSERT_TRUE(WaitUntil([&] { return HasReadableHomeOn(7) && GetReport().offloaded_bytes == 0; }, 1h));
+  ASSERT_TRUE(
+      WaitUntil([&] { return HasReadableHomeOn(7) && GetReport().offloaded_bytes == 0; }, 1h));
   for (const NodeId node : {1, 2}) KillNode(node);
-  for (uint64_t index = 0; index < kWriteCount; ++index) ASSERT_EQ(Read(get_range(index)), "b") << index;
+  for (uint64_t index = 0; index < kWriteCount; ++index)
+    ASSERT_EQ(Read(get_range(index)), "b") << index;
   EXPECT_EQ(Read({kDataSize - 512, 1024}), "a0");
 }
 

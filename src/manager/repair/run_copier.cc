@@ -65,8 +65,9 @@ Task<Result<>> RunCopier::CopyWindow(size_t run_index, HomeWriter& writer, ByteR
     if (!valid) co_return ForwardError(valid);
     ranges = valid->FindMissingUnits(ranges);
   }
-  const Result<> sent = co_await (is_replacement ? writer.WriteRanges(ranges, {})
-                                                 : CopyInSteps(runs_[run_index], writer, window, ranges));
+  const Result<> sent =
+      co_await (is_replacement ? writer.WriteRanges(ranges, {})
+                               : CopyInSteps(runs_[run_index], writer, window, ranges));
   if (sent) writer.CountCopiedRange(window);
   co_return sent;
 }
@@ -84,8 +85,7 @@ Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange wi
     Result<> status = co_await writer.WriteRanges({parts.data(), parts.size()}, {});
     if (const TimePoint start_time = volume_.clock().GetTime();
         status && start_time >= next_advance_time) {
-      status =
-          co_await reclaimer_.AdvanceNewHome(run, writer, listed_range);
+      status = co_await reclaimer_.AdvanceNewHome(run, writer, listed_range);
       writer.set_priority(IoPriority::kBackground);
       // The copy keeps half of the time, so that a saturating writer cannot starve it.
       const TimePoint now = volume_.clock().GetTime();

@@ -27,7 +27,8 @@ class RunCopier {
   Task<Home*> AwaitIdleHome(Run& run, HomeId home_id);
   Task<Result<>> CopyWindow(size_t run_index, HomeWriter& writer, ByteRange window);
   // For a home that is no replacement. Between its steps, it releases the records that it pins.
-  Task<Result<>> CopyInSteps(Run& run, HomeWriter& writer, ByteRange window, std::span<const ByteRange> ranges);
+  Task<Result<>> CopyInSteps(Run& run, HomeWriter& writer, ByteRange window,
+                             std::span<const ByteRange> ranges);
   static Task<Result<>> CopyChangedRanges(const Run& run, HomeWriter& writer,
                                           HomeWriter& replacement);
 

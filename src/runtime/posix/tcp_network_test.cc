@@ -118,7 +118,8 @@ TEST_P(RemoteCallTest, SilenceTimeoutExpiresIfThePeerDoesNotRun) {
   EventLoop stopped_loop;
   const TestServer stopped_server(stopped_loop, tls, "127.0.0.1:0");
   address = stopped_server.network.GetLocalAddress();
-  EXPECT_TRUE(HasError(WaitForResult(loop, SendRequest({}, MakeSilenceTimeout(100ms))), ErrorCode::kTimeout));
+  EXPECT_TRUE(HasError(WaitForResult(loop, SendRequest({}, MakeSilenceTimeout(100ms))),
+                       ErrorCode::kTimeout));
 }
 
 TEST_P(RemoteCallTest, PeerThatOnlyReadsALongSendQueueIsNotSilent) {

@@ -1,0 +1,52 @@
+#include "connectivity/link_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "metadata/memory/memory_metadata_store.h"
+#include "rpc/rpc.h"
+#include "rpc/volume_messages.h"
+
+namespace spindown {
+namespace {
+
+TEST(LinkMonitorTest, PeerBehindALongSendQueueIsReportedOnlyOnceItIsSilent) {
+  VirtualWorld world;
+  MemoryMetadataServer metadata(world);
+  VirtualProcess node(world, "node:1");
+  RpcServer server(node.network());
+  server.RegisterCallback<WriteVolumeRequest>(
+      [](const WriteVolumeRequest& /*request*/, auto reply) { reply.Send(EmptyResponse()); });
+  server.RegisterCallback<GetAllocationRequest>(
+      [](const GetAllocationRequest& /*request*/, auto reply) {
+        reply.Send(GetAllocationResponse());
+      });
+  VirtualProcess gateway(world, "gateway:1");
+  MemoryMetadataStore store(metadata, gateway);
+  int report_count = 0;
+  const auto describe_sender = [&] {
+    ++report_count;
+    return ReportLinksRequest();
+  };
+  LinkMonitor monitor(
+      {.runtime = gateway.runtime(), .metadata = store, .describe_sender = describe_sender});
+  Network& network = monitor.runtime().network;
+  const auto send_write = [&] {
+    return CallPeer(network, network.ResolvePeer("node:1"),
+                    WriteVolumeRequest{.data = Payload::FromZeros(kMiB)}, MakeSilenceTimeout(2s));
+  };
+
+  // These occupy the link for 25 s.
+  for (int count = 0; count < 30'000; ++count) send_write();
+  world.RunFor(1s);
+  EXPECT_TRUE(world.RunToCompletion(send_write()));
+  EXPECT_EQ(report_count, 0);
+
+  world.RunFor(5s);
+  world.fabric().Partition("gateway:1", "node:1");
+  EXPECT_TRUE(HasError(world.RunToCompletion(send_write()), ErrorCode::kTimeout));
+  world.RunFor(1s);
+  EXPECT_GT(report_count, 0);
+}
+
+}  // namespace
+}  // namespace spindown
