@@ -114,12 +114,15 @@ Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
   Result<> status = co_await Write({{range.offset, Payload::FromZeros(begin - range.offset)},
                                     {end, Payload::FromZeros(range.end() - end)}},
                                    access);
+  // Most of a replacement is unwritten, and its repair would wait for each discard.
+  bool needs_discard = !access.is_replacement;
   for (uint64_t offset = begin; status && offset < end;) {
     const ByteRange part =
         GetAlignedPrefix(MakeRange(offset, end), kMaxZeroedUnitCount * unit_size);
     offset = part.end();
     const auto written_ranges = co_await table_.units().FindWrittenRanges(part, access.context);
     if (!written_ranges) co_return ForwardError(written_ranges);
+    needs_discard |= !written_ranges->empty();
     for (const ByteRange written : *written_ranges) {
       VisitAlignedParts(written, unit_size, [&](ByteRange unit) {
         table_.units().SetState(unit.offset / unit_size, {});
@@ -128,7 +131,7 @@ Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
     }
     if (table_.NeedsCommit()) status = co_await table_.Commit(access.context);
   }
-  if (!status || begin == end) co_return status;
+  if (!status || begin == end || !needs_discard) co_return status;
   co_return co_await device_.Discard(MakeRange(begin, end), access.context);
 }
 

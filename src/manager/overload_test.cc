@@ -41,6 +41,19 @@ TEST_F(OverloadTest, SlowBatchOfSmallTrimsIsSentOnce) {
   EXPECT_EQ(Read({3 * kKiB, 2 * kKiB}), "00aa");
 }
 
+TEST_F(OverloadTest, PassesOfASlowHomeShrinkToFreeSpaceBeforeWritesTimeOut) {
+  UseOneRun(256 * kMiB);
+  config_.manager.max_map_entry_count = 500;
+  StartCluster();
+  SetDiskFault(1, {.access_delay = 2s});
+  // Only the first pass, which measures the disk, takes longer than the request timeout.
+  int refused_count = 0;
+  for (uint64_t index = 0; index < 1500; ++index) {
+    if (!Call(MakeWrite({index * 128 * kKiB, 4 * kKiB}, 'a')) && index > 600) ++refused_count;
+  }
+  EXPECT_EQ(refused_count, 0);
+}
+
 TEST_F(OverloadTest, ReadsOfManyRecordsOnSlowLogsComplete) {
   StartCluster();
   // Neighbouring sectors are far apart in the log, so each needs an access.

@@ -28,6 +28,9 @@ constexpr double kPartialPassShare = 1.0 / 32;
 constexpr uint64_t kMinPassEntryCount = 2048;
 constexpr uint64_t kMinPassSize = 64 * kMiB;
 constexpr uint64_t kMinPassesPerLog = 16;
+// A pass frees space only at its end. On an overloaded disk it shrinks to this model time.
+constexpr Duration kMaxPartialPassTime = 1min;
+constexpr uint64_t kMinSlowPassSize = 32 * kKiB;
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
 // golden ratio spread consecutive volume IDs evenly.
@@ -209,12 +212,30 @@ size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
 
 Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
   if (!IsSpaceNeeded()) return runs_.committed_version();
-  const uint64_t min_size =
+  uint64_t min_size =
       std::min(kMinPassSize, volume_.host().cluster.min_log_capacity() / kMinPassesPerLog);
-  const Version version = run.FindOldestPart(home, kPartialPassShare, kMinPassEntryCount, min_size);
+  double share = kPartialPassShare;
+  if (const auto limit = max_pass_sizes_.find(home.disk); limit != max_pass_sizes_.end()) {
+    min_size = std::min(min_size, limit->second);
+    share = std::min(
+        share, static_cast<double>(limit->second) / static_cast<double>(home.pending_size + 1));
+  }
+  const Version version = run.FindOldestPart(home, share, kMinPassEntryCount, min_size);
   if (version == run.last_version()) return runs_.committed_version();
   volume_.RecordProbe("manager.partial_pass");
   return version;
+}
+
+void Reclaimer::AdjustPassSize(const Home& home, uint64_t size, Duration duration) {
+  if (duration > kMaxPartialPassTime) {
+    const double fraction = ToSeconds(kMaxPartialPassTime) / ToSeconds(duration);
+    max_pass_sizes_[home.disk] =
+        std::max(kMinSlowPassSize, static_cast<uint64_t>(static_cast<double>(size) * fraction));
+  } else if (const auto limit = max_pass_sizes_.find(home.disk);
+             limit != max_pass_sizes_.end() && duration < kMaxPartialPassTime / 2) {
+    limit->second *= 2;
+    if (limit->second > volume_.config().max_offloaded_size) max_pass_sizes_.erase(limit);
+  }
 }
 
 Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
@@ -253,7 +274,9 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   const Version new_watermark = SelectPassVersion(run, writer.GetHome());
-  run.BeginPass(writer.GetHome(), new_watermark, volume_.model_clock().GetTime());
+  const TimePoint start_time = volume_.model_clock().GetTime();
+  run.BeginPass(writer.GetHome(), new_watermark, start_time);
+  const uint64_t pass_size = writer.GetHome().pass_size;
   if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
   const Result<> written = co_await (
       writer.GetHome().replacement
@@ -261,6 +284,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
           : WritePass(run, writer, run.range(), writer.GetHome().watermark, new_watermark));
   Home& home = writer.GetHome();
   if (!written || (!home.is_readable && !home.replacement)) co_return written;
+  AdjustPassSize(home, pass_size, volume_.model_clock().GetTime() - start_time);
   run.CompletePass(home);
   volume_.relog_requested().Notify();
   committer_.ScheduleCommit();

@@ -52,6 +52,7 @@ class Reclaimer {
   size_t FindOldestDueRun(const DiskStatus* disk) const;
   Version SelectPassVersion(const Run& run, const Home& home) const;
   Task<> UpdateHome(Run& run, Home& home);
+  void AdjustPassSize(const Home& home, uint64_t size, Duration duration);
   void CommitProgress(const DiskStatus& disk);
   // Writes the entries of `range` with a version in (`watermark`, `new_watermark`].
   Task<Result<>> WritePass(const Run& run, HomeWriter& writer, ByteRange range, Version watermark,
@@ -70,6 +71,7 @@ class Reclaimer {
   TimePoint next_lazy_time_ = TimePoint::max();  // Model time.
   TimePoint backlog_since_;                      // Model time.
   TimePoint prompt_commit_time_;                 // Model time.
+  std::map<DiskId, uint64_t> max_pass_sizes_;    // Of the disks on which a pass was slow.
   std::map<DiskId, uint32_t> worker_counts_;
   TaskScope workers_;
 };
