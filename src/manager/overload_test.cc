@@ -1,4 +1,6 @@
+#include "manager/state/run_table.h"
 #include "manager/testing/manager_fixture.h"
+#include "metadata/records.h"
 
 namespace spindown::manager {
 namespace {
@@ -44,8 +46,9 @@ TEST_F(OverloadTest, SlowBatchOfSmallTrimsIsSentOnce) {
 TEST_F(OverloadTest, PassesOfASlowHomeShrinkToFreeSpaceBeforeWritesTimeOut) {
   UseOneRun(256 * kMiB);
   config_.manager.max_map_entry_count = 500;
+  config_.manager.request_timeout = 2min;
   StartCluster();
-  SetDiskFault(1, {.access_delay = 2s});
+  SetDiskFault(1, kSlowDisk);
   // Only the first pass, which measures the disk, takes longer than the request timeout.
   int refused_count = 0;
   for (uint64_t index = 0; index < 1500; ++index) {
@@ -62,7 +65,7 @@ TEST_F(OverloadTest, ReadsOfManyRecordsOnSlowLogsComplete) {
     Write({index * 512, 512}, 'a');
     Write({kMiB + (index * 128 * kKiB), 128 * kKiB}, 'b');
   }
-  for (const NodeId node : {3, 4, 5, 6}) SetDiskFault(node, {.access_delay = 2s});
+  for (const NodeId node : {3, 4, 5, 6}) SetDiskFault(node, kSlowDisk);
   std::vector<PendingCall<ReadVolumeResponse>> reads;
   for (int count = 0; count < 64; ++count) {
     reads.push_back(Send(ReadVolumeRequest{.range = {0, kSectorCount * 512}}));
@@ -91,17 +94,48 @@ TEST_F(OverloadTest, MissesWaitForTheirMemory) {
   EXPECT_EQ(memory.GetSize(MemoryUse::kClientReads), 0);
 }
 
-TEST_F(OverloadTest, ReadsThatWaitForABootHoldNoMemory) {
+TEST_F(OverloadTest, ReadsThatWaitForABootDelayNoReadOfLoggedData) {
   config_.node.memory_size = 64 * kMiB;
   StartCluster();
   FillHomes(kMiB);
   Write({kMiB, kMiB}, 'b');
   for (const NodeId node : {1, 2}) KillNode(node, NodePowerState::kOff);
   world_.RunFor(1s);
-  for (int count = 0; count < 64; ++count) Send(ReadVolumeRequest{.range = {0, kMiB}});
+  for (int count = 0; count < 500; ++count) Send(ReadVolumeRequest{.range = {0, kMiB}});
   const TimePoint start_time = GetTime();
   EXPECT_EQ(Read({kMiB, kMiB}), std::string(2048, 'b'));
   EXPECT_LT(GetTime() - start_time, 1s);
+}
+
+TEST_F(OverloadTest, ReadOfLoggedDataDoesNotWaitForTheFillOfItsCacheBlock) {
+  config_.node.cache_size = 16 * kMiB;
+  StartCluster();
+  FillHomes(kMiB);
+  Write({4 * kKiB, 512}, 'b');
+  FailOver();
+  for (const NodeId node : {1, 2}) KillNode(node, NodePowerState::kOff);
+  world_.RunFor(1s);
+  Send(ReadVolumeRequest{.range = kBlock});
+  const TimePoint start_time = GetTime();
+  EXPECT_EQ(Read({4 * kKiB, 512}), "b");
+  EXPECT_LT(GetTime() - start_time, 1s);
+}
+
+TEST_F(OverloadTest, WriteThatWouldSplitTooManyLostRangesIsRefusedFinally) {
+  UseOneRun(64 * kMiB);
+  StartCluster();
+  KillManager();
+  VolumeState state = GetStoredState();
+  for (uint64_t index = 0; index < kMaxLostRangeCount; ++index)
+    state.lost_ranges.push_back({index * 2 * kKiB, 1536});
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
+  StartManager();
+  WaitUntilServing();
+  const WriteVolumeRequest request = MakeWrite({512, 512}, 'a');
+  EXPECT_TRUE(HasError(Call(request), ErrorCode::kNoSpace));
+  Write({0, 1536}, 'b');
+  EXPECT_TRUE(HasError(Call(request), ErrorCode::kNoSpace)) << "a late duplicate took effect";
+  EXPECT_EQ(Read({0, 1536}), "bbb");
 }
 
 TEST_F(OverloadTest, ReplacementGetsNoZerosForTrimsOfUnwrittenSpace) {
@@ -112,7 +146,9 @@ TEST_F(OverloadTest, ReplacementGetsNoZerosForTrimsOfUnwrittenSpace) {
   ReclaimEverything();
   KillNode(2);
   // No trim covers an extent.
-  for (uint64_t offset = 0; offset < kGiB; offset += kMiB) Write({offset + 512, 960 * kKiB}, 0);
+  for (uint64_t offset = 0; offset < kGiB; offset += kMiB)
+    Write({offset + (64 * kKiB), 960 * kKiB}, 0);
+  for (uint64_t offset = 0; offset < kGiB; offset += kStride) Write({offset + 512, 512}, 0);
   GetView(1).reclaim_mode = GetView(7).reclaim_mode = ReclaimMode::kEager;
   record_.runs[0].disks = {{1, 0}, {7, 0}};
   StoreRecord();
@@ -133,10 +169,10 @@ TEST_F(OverloadTest, SlowMigrationReleasesTheRecordsThatWritesWaitFor) {
   StartCluster();
   FillHomes(kDataSize);
   for (const NodeId node : {1, 2, 7}) GetView(node).reclaim_mode = ReclaimMode::kEager;
-  SetDiskFault(7, {.access_delay = 4s});
+  SetDiskFault(7, kSlowDisk);
   record_.runs[0].disks = {{1, 0}, {7, 0}};
   StoreRecord();
-  world_.RunFor(1min);
+  world_.RunFor(20s);
   // These are in copied space, in uncopied space, and in space that the copy skips.
   const auto get_range = [&](uint64_t index) {
     return ByteRange{(index % 3 * 100 * kMiB) + (index / 3 * 512), 512};

@@ -98,7 +98,7 @@ class VolumeManager {
 
   void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {
     append_queue_.Prefetch();
-    read_path_.Read(request.range, std::move(reply));
+    read_path_.Read(request.range, std::move(reply), request.age);
   }
   void ServeRequest(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
     append_queue_.Prefetch();

@@ -67,6 +67,7 @@ struct ReadSnapshotRequest {
   int64_t record_revision = 0;
   Version version;
   ByteRange range;
+  bool is_urgent = false;  // A client of a clone waits, so the read has the priority of a client's.
 };
 
 struct MapSnapshotResponse {

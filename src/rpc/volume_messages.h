@@ -19,8 +19,7 @@ namespace spindown {
 // Bounds a read and a write of data. The gateway splits larger client requests.
 inline constexpr uint64_t kMaxVolumeRequestSize = kMiB;
 
-// The gateway resends a read after this time at the earliest. It is longer than a spin-down plus a
-// spin-up, because a manager executes each duplicate.
+// The gateway resends a read if its manager is silent for this time; see MakeSilenceTimeout.
 inline constexpr Duration kFirstReadTimeout = 20s;
 
 // No copy is intact at present, but one can return until an operator accepts the loss. A client
@@ -90,6 +89,7 @@ struct ReadVolumeRequest {
   Epoch epoch = 0;
   ByteRange range;
   uint64_t fence_token = 0;
+  Duration age{};  // Model time since the client issued the read. Older reads are served first.
 };
 
 // Succeeds once the write is durable on two machines. kNoSpace is final: this manager refused the

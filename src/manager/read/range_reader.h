@@ -9,6 +9,12 @@
 
 namespace spindown::manager {
 
+// What a client read holds, and other reads wait for.
+struct ReadResources {
+  ReadMemory::Reservation memory;
+  Semaphore::Permit miss_slot;
+};
+
 // One read of a volume's contents, for a client or for a background copy. Each sector of the result
 // is committed, and at least as new as every version that was committed when the read began.
 //
@@ -23,8 +29,8 @@ class RangeReader {
         planner_(copies, priority),
         start_version_(copies.runs.committed_version()) {}
 
-  // Read reserves its data there, except while it waits for a copy to become reachable.
-  void set_reservation(ReadMemory::Reservation& reservation) { reservation_ = &reservation; }
+  // Read reserves its memory there, and releases both resources while it waits for a node.
+  void set_resources(ReadResources& resources) { resources_ = &resources; }
 
   // The caller must not suspend between the constructor, these calls and Read.
   // `source` is read only where no other copy is intact.
@@ -93,7 +99,7 @@ class RangeReader {
   ReadPlanner planner_;
   ReadPlan plan_;
   Version start_version_;
-  ReadMemory::Reservation* reservation_ = nullptr;
+  ReadResources* resources_ = nullptr;
   std::vector<const DiskStatus*> abandoned_disks_;
   std::vector<ScopedCount> node_waits_;
   std::optional<ByteRange> newly_lost_range_;

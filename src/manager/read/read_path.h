@@ -32,14 +32,14 @@ class ReadPath {
         barrier_(barrier) {}
 
   // Each queue serves the read with the highest `age` first, so a resent one keeps its position.
-  void Read(ByteRange range, Reply<ReadVolumeResponse> reply, Duration age = {});
+  void Read(ByteRange range, Reply<ReadVolumeResponse> reply, Duration age);
 
  private:
   struct ClientRead {
     ByteRange range;
     TimePoint issue_time;  // Model time, like `deadline`.
     TimePoint deadline;
-    ReadMemory::Reservation reservation;
+    ReadResources resources;
   };
 
   struct ReadResult {
@@ -76,6 +76,7 @@ class ReadPath {
   // Returns the sequence that `range` continues, as it was before. A new one has `read_size` 0.
   Sequence TrackSequence(ByteRange range);
   uint64_t GetReadAheadSize(uint64_t offset) const;
+  bool NeedsHome(ByteRange range) const;
   bool CanCache(ByteRange range) const;
   // Of the fills that overlap `range`, returns the one with the lowest offset, or null.
   CacheFill* FindFirstFill(ByteRange range);

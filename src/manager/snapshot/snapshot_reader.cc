@@ -58,16 +58,18 @@ Result<SnapshotReader::Plan> SnapshotReader::PlanRead(Version version, ByteRange
   return plan;
 }
 
-Task<Result<Payload>> SnapshotReader::Read(Version version, ByteRange range) {
+Task<Result<Payload>> SnapshotReader::Read(Version version, ByteRange range, bool is_urgent) {
   if (const Result<> loaded = co_await store_.LoadTable(); !loaded) co_return ForwardError(loaded);
-  const Semaphore::Permit permit = co_await read_bytes_.Acquire(range.length);
-  const Semaphore::Permit node_permit =
-      co_await volume_.host().snapshot_read_bytes.Acquire(range.length);
+  const Semaphore::Permit permit =
+      co_await (is_urgent ? urgent_read_bytes_ : read_bytes_).Acquire(range.length);
+  Semaphore::Permit node_permit;
+  if (!is_urgent) node_permit = co_await volume_.host().snapshot_read_bytes.Acquire(range.length);
   const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
   Result<Plan> plan = PlanRead(version, range);
   while (plan) {
     const size_t preserved_count = plan->preserved_count;
-    const Result<Payload> data = co_await io_.Read(plan->sources, IoPriority::kBackground);
+    const Result<Payload> data = co_await io_.Read(
+        plan->sources, is_urgent ? IoPriority::kClientRead : IoPriority::kBackground);
     // A later manager may have overwritten a home during the read.
     co_await barrier_.Pass();
     // So may this one, if it has preserved a unit meanwhile.

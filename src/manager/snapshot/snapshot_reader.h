@@ -17,7 +17,8 @@ class SnapshotReader {
       : volume_(volume), runs_(runs), barrier_(barrier), io_(io), store_(store) {}
 
   Result<> CheckSnapshot(Version version) const;
-  Task<Result<Payload>> Read(Version version, ByteRange range);
+  // See ReadSnapshotRequest for `is_urgent`.
+  Task<Result<Payload>> Read(Version version, ByteRange range, bool is_urgent = false);
   // See SlotTable::FindChanges. `version` may be kLatestVersion.
   Task<Result<std::vector<ByteRange>>> FindChanges(ByteRange range, Version base_version,
                                                    Version version);
@@ -38,6 +39,7 @@ class SnapshotReader {
   BackgroundIo& io_;
   SnapshotStore& store_;
   Semaphore read_bytes_{16 * kMiB};
+  Semaphore urgent_read_bytes_{4 * kMiB};
 };
 
 }  // namespace spindown::manager

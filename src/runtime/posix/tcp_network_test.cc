@@ -135,7 +135,7 @@ TEST_P(RemoteCallTest, PeerThatOnlyReadsALongSendQueueIsNotSilent) {
     }
     co_return false;
   };
-  EXPECT_TRUE(WaitForResult(loop, await_response()));
+  EXPECT_TRUE(loop.Run(await_response()));
 }
 
 // Linux drops the connection attempts that exceed the backlog, as a partition does.
