@@ -122,7 +122,15 @@ Result<RestoredMetadata> MergeSources(const RestoreOptions& options,
   SPINDOWN_ASSIGN_OR_RETURN(merge.removed_nodes, ParseNodeNames(options.removed_node_names));
   SPINDOWN_ASSIGN_OR_RETURN(merge.nodes_without_journal,
                             ParseNodeNames(options.missing_journal_names));
-  return MergeForRestore(sources, merge);
+  SPINDOWN_ASSIGN_OR_RETURN(RestoredMetadata restored, MergeForRestore(sources, merge));
+  for (const NodeId node : merge.nodes_without_journal) {
+    if (!restored.snapshot.FindRecord<NodeRecord>(node).value().address.empty()) continue;
+    restored.warnings.push_back(
+        fmt::format("no source has the record of node {0}; if that node does not exist, run "
+                    "`spindown node remove {0} --destroyed` after the start",
+                    FormatNodeName(node)));
+  }
+  return restored;
 }
 
 Result<> WriteToStore(const StoreOptions& options, const RestoredMetadata& restored) {

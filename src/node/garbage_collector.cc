@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "metadata/journal/metadata_snapshot.h"
+#include "metadata/journal/discarded_volumes.h"
 
 namespace spindown {
 namespace {
@@ -68,6 +68,7 @@ Task<> GarbageCollector::ScanDisksAfterRestore(CollectedStorage storage) {
     if (generation == 0) co_return;
     if (!generation || !unlisted_.is_loaded()) continue;
     if (*generation <= unlisted_.scanned_generation()) co_return;
+    if (!co_await metadata_.Get(MakeKey<RestoredVolumesRecord>(""))) continue;  // Journals it.
     TaskScope mounts;
     for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
       mounts.Spawn(MountDisk(storage.extent_store, index));

@@ -30,8 +30,6 @@ class File {
   virtual Future<Result<>> WriteDurably(std::vector<WritePiece> pieces) = 0;
   // Deallocates `range`, which then reads as zeros. Durable on completion.
   virtual Future<Result<>> Discard(ByteRange range) = 0;
-  // False if the file is a hole from `offset` to its end.
-  virtual bool MayHaveDataFrom(uint64_t /*offset*/) { return true; }
   // A hint that the contents of `range` are no longer needed, although it will be written again.
   virtual void AdviseUnneeded(ByteRange /*range*/) {}
 

@@ -40,7 +40,7 @@ def test_member_from_before_a_restore_is_replaced(start_cluster, tmp_path, is_co
         cluster.kill_process("etcd3")
     replace_directory(tmp_path / "old-member", member_directory)
     cluster.start()
-    assert "replacing the member" in cluster.read_logs()["etcd3"]
+    assert "is not from the `metadata restore`" in cluster.read_logs()["etcd3"]
     assert cluster.connect("share").pread(MIB, 0) == data
 
 
@@ -101,3 +101,32 @@ def test_restore_keeps_maintenance_settings_and_feature_level(start_cluster):
         settings["manager.hedge_delay_ms"],
     ) == (feature_level, True, "99")
     assert "feature_level_raised" not in cluster.run("events").stdout
+
+
+def test_second_restore_omits_a_discarded_volume(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, policy="always-on")
+    nodes_directory = cluster.directory / "nodes"
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.create_volume("share")
+    cluster.connect("share").pwrite(random.randbytes(MIB), 0)
+    cluster.wait_for_volume("share", offloaded_bytes=0)
+    flags = [f"--missing-journal={name}" for name in cluster.get_nodes()]
+    destroy_etcd(cluster)
+    nodes_directory.rename(tmp_path / "nodes")
+    cluster.run("metadata", "restore", tmp_path / "backup", *flags)
+    (tmp_path / "nodes").rename(nodes_directory)
+    cluster.start()
+    wait_until(
+        lambda: int(cluster.get_status()["capacity"]["unlisted_bytes"]) == 128 * MIB,
+        "both homes are unlisted",
+    )
+    (unlisted,) = cluster.run_json("unlisted", "list")["unlisted"]
+    cluster.run("unlisted", "discard", unlisted["id"], "--force")
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    destroy_etcd(cluster)
+
+    result = cluster.run("metadata", "restore", tmp_path / "backup", "--missing-journal=n09")
+    cluster.start()
+    assert cluster.get_status()["volumes"] == []
+    assert "no source has the record of node n09" in result.stderr
+    cluster.run("node", "remove", "n09", "--destroyed")

@@ -7,6 +7,7 @@
 #include "metadata/connection_list.h"
 #include "metadata/history_records.h"
 #include "metadata/journal/boot_intent.h"
+#include "metadata/journal/discarded_volumes.h"
 #include "metadata/journal/known_nodes.h"
 #include "metadata/journal/restored_nodes.h"
 #include "metadata/journal/restored_volumes.h"
@@ -92,7 +93,9 @@ Result<RestoredMetadata> MergeForRestore(std::span<const SnapshotFrame> sources,
   merged.ReplaceRecord("", RestoreRecord{generation + 1, options.history_id});
   SPINDOWN_ASSIGN_OR_RETURN(const auto exempted_nodes,
                             ReconcileNodes(merged, sources, AddKnownNodes(options, sources)));
+  SPINDOWN_RETURN_IF_ERROR(OmitDiscardedVolumes(restored));
   SPINDOWN_RETURN_IF_ERROR(ReconcileVolumes(restored, exempted_nodes));
+  RecordRestoredVolumes(merged, generation + 1);
   merged.EraseIf(IsTransientKey);
   return restored;
 }

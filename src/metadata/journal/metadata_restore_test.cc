@@ -5,6 +5,7 @@
 
 #include "metadata/cluster_record.h"
 #include "metadata/journal/boot_intent.h"
+#include "metadata/journal/discarded_volumes.h"
 #include "metadata/journal/known_nodes.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
@@ -258,6 +259,24 @@ TEST_F(MetadataRestoreTest, ManyKeysSpanTransactionsAndOnlyFillAnEmptyStore) {
   ASSERT_TRUE(Restore());
   EXPECT_EQ(CountRestored<EpochRecord>(), 300);
   EXPECT_TRUE(HasError(Restore(), ErrorCode::kAlreadyExists));
+}
+
+TEST_F(MetadataRestoreTest, VolumeThatThePreviousRestoreLackedIsOmittedOnlyIfItWasDiscarded) {
+  const auto add_volume = [&](VolumeId id, const char* name, NodeId node, uint64_t generation) {
+    AddRecord(1, id, VolumeRecord{.id = id, .name = name, .runs = {{{0, kMiB}, {{node, 0}}}}}, 1,
+              generation);
+  };
+  add_volume(1, "restored", 1, 0);
+  add_volume(2, "discarded", 1, 0);
+  add_volume(3, "unlisted", 1, 0);
+  add_volume(4, "unsearched", 2, 0);
+  add_volume(5, "created-later", 1, 1);
+  AddRecord(1, "", RestoredVolumesRecord{1, {{{1, 1}}}}, 1, 1);
+  AddRecord(1, 1, UnlistedDataRecord{1, 1, {{.key = {2}, .is_discarded = true}, {.key = {3}}}}, 1,
+            1);
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(CountRestored<VolumeRecord>(), 4);
+  EXPECT_THAT(warnings, testing::ElementsAre(HasSubstr("volume discarded is omitted")));
 }
 
 }  // namespace

@@ -1,0 +1,63 @@
+#include "metadata/journal/discarded_volumes.h"
+
+#include <algorithm>
+
+#include "base/result_macros.h"
+#include "metadata/retention_records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+// True if no node keeps unlisted data of `volume`, and each node of its homes is removed or has
+// searched its disks since the restore with `generation`.
+bool IsDiscarded(const MetadataSnapshot& merged, const std::vector<UnlistedDataRecord>& records,
+                 const VolumeRecord& volume, uint64_t generation) {
+  std::set<NodeId> scanned_nodes;
+  for (const UnlistedDataRecord& record : records) {
+    if (record.scanned_generation >= generation) scanned_nodes.insert(record.id);
+    for (const UnlistedData& data : record.entries) {
+      if (data.key.volume == volume.id && !data.is_discarded) return false;
+    }
+  }
+  const auto is_searched = [&](DiskId disk) {
+    return scanned_nodes.contains(disk.node) ||
+           merged.FindRecord<NodeRecord>(disk.node).value_or(NodeRecord()).is_removed;
+  };
+  return std::ranges::all_of(volume.runs, [&](const RunPlacement& run) {
+    return std::ranges::all_of(run.disks, is_searched);
+  });
+}
+
+}  // namespace
+
+Result<> OmitDiscardedVolumes(RestoredMetadata& restored) {
+  auto& [merged, warnings] = restored;
+  const auto previous = merged.FindRecord<RestoredVolumesRecord>("");
+  if (!previous) return {};
+  SPINDOWN_ASSIGN_OR_RETURN(const auto unlisted, merged.ListRecords<UnlistedDataRecord>());
+  SPINDOWN_ASSIGN_OR_RETURN(const auto volumes, merged.ListRecords<VolumeRecord>());
+  for (const VolumeRecord& volume : volumes) {
+    const uint64_t generation = merged.values().at(MakeKey<VolumeRecord>(volume.id)).generation;
+    if (generation >= previous->generation || previous->ids.Contains(volume.id) ||
+        !IsDiscarded(merged, unlisted, volume, previous->generation)) {
+      continue;
+    }
+    for (const std::string& key : ListVolumeKeys(volume.id)) merged.Erase(key);
+    const auto counter = merged.FindRecord<VolumeCounterRecord>("").value_or(VolumeCounterRecord());
+    merged.ReplaceRecord("", VolumeCounterRecord{std::max(counter.last_id, volume.id)});
+    warnings.push_back(fmt::format(
+        "the former volume {} is omitted, because its data was discarded", volume.name));
+  }
+  return {};
+}
+
+void RecordRestoredVolumes(MetadataSnapshot& merged, uint64_t generation) {
+  RestoredVolumesRecord record{.generation = generation};
+  for (const auto& [key, value] : merged.values()) {
+    if (const VolumeId id = ParseVolumeKey(key); id != 0) record.ids.Insert({id, id});
+  }
+  merged.ReplaceRecord("", record);
+}
+
+}  // namespace spindown
