@@ -4,8 +4,8 @@
 
 **Cause.** Journals that the first restore lacked kept the records of the volume, and a discard superseded none of them.
 
-**Fix.** A restore stores the IDs of its volumes. The next one omits an older volume that is not among them, if the
-nodes of its homes have searched their disks and no node keeps unlisted data of it. Omitting every such volume would
+**Fix.** A restore stores the IDs of its volumes. The next one omits an older volume that is not among them, if its
+unlisted data has been discarded. Omitting every such volume would
 prevent its recovery from journals that are found later. The restore also warns if `--missing-journal` names a node that
 no source has a record of.
 

@@ -9,17 +9,22 @@
 namespace spindown {
 namespace {
 
-// True if no node keeps unlisted data of `volume`, and each node of its homes is removed or has
-// searched its disks since the restore with `generation`.
+// True if the unlisted data of `volume` was discarded after the restore with `generation`.
 bool IsDiscarded(const MetadataSnapshot& merged, const std::vector<UnlistedDataRecord>& records,
                  const VolumeRecord& volume, uint64_t generation) {
   std::set<NodeId> scanned_nodes;
+  bool has_discarded_entry = false;
+  bool has_log_records = false;
   for (const UnlistedDataRecord& record : records) {
     if (record.scanned_generation >= generation) scanned_nodes.insert(record.id);
     for (const UnlistedData& data : record.entries) {
-      if (data.key.volume == volume.id && !data.is_discarded) return false;
+      if (data.key.volume != volume.id) continue;
+      if (data.is_home() && !data.is_discarded) return false;
+      (data.is_discarded ? has_discarded_entry : has_log_records) = true;
     }
   }
+  if (has_discarded_entry || has_log_records) return has_discarded_entry;
+  // A later boot removes the discarded entries.
   const auto is_searched = [&](DiskId disk) {
     return scanned_nodes.contains(disk.node) ||
            merged.FindRecord<NodeRecord>(disk.node).value_or(NodeRecord()).is_removed;
