@@ -71,23 +71,25 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
   ScopedCount blocked_count;
   for (ScopedCount wait;; co_await volume_.clock().SleepFor(kRetryDelay)) {
     if (!origin_epoch_) co_await RefreshOriginRoute();
-    if (origin_epoch_) {
-      request.epoch = origin_epoch_->epoch;
-      const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
-      const auto call = CallPeer(network, manager, request, timeout);
-      while (!call.is_ready() && origin_epoch_->epoch == request.epoch) {
-        if (!co_await volume_.clock().WaitFor(call.completed(), kOverdueInterval))
-          StartRouteRefresh();
-      }
-      if (!call.is_ready()) continue;
-      auto response = co_await call;
-      if (response || HasError(response, ErrorCode::kIoError)) co_return response;
-      if (HasError(response, ErrorCode::kTimeout)) timeout = 2 * kFirstReadTimeout;
-      blocked_count = HasError(response, kRecoverableLossError)
-                          ? IncrementScoped(blocked_read_count_)
-                          : nullptr;
-      StartRouteRefresh();
+    if (!origin_epoch_) {
+      wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
+      continue;
     }
+    request.epoch = origin_epoch_->epoch;
+    const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
+    const auto call = CallPeer(network, manager, request, timeout);
+    while (!call.is_ready() && origin_epoch_->epoch == request.epoch) {
+      if (!co_await volume_.clock().WaitFor(call.completed(), kOverdueInterval)) {
+        StartRouteRefresh();
+      }
+    }
+    if (!call.is_ready()) continue;
+    auto response = co_await call;
+    if (response || HasError(response, ErrorCode::kIoError)) co_return response;
+    if (HasError(response, ErrorCode::kTimeout)) timeout = 2 * kFirstReadTimeout;
+    blocked_count =
+        HasError(response, kRecoverableLossError) ? IncrementScoped(blocked_read_count_) : nullptr;
+    StartRouteRefresh();
     wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
   }
 }
@@ -218,8 +220,9 @@ Task<> CloneCopier::FindAmbiguousUnits(ByteRange range, RangeSet& ambiguous_unit
     }
   }
   if (range.length <= unit_size_) co_return ambiguous_units.Insert(range);
-  for (const ByteRange half : SplitAtUnit(range))
+  for (const ByteRange half : SplitAtUnit(range)) {
     co_await FindAmbiguousUnits(half, ambiguous_units);
+  }
 }
 
 std::array<ByteRange, 2> CloneCopier::SplitAtUnit(ByteRange range) const {
