@@ -1,6 +1,7 @@
 #include "fault_simulation/fault_injector.h"
 
 #include "fault_simulation/identity_faults.h"
+#include "fault_simulation/leader_faults.h"
 #include "fault_simulation/network_faults.h"
 #include "fault_simulation/process_faults.h"
 #include "fault_simulation/rack_faults.h"
@@ -32,6 +33,7 @@ Task<> FaultInjector::Stop() {
 }
 
 Task<> FaultInjector::RunSchedule() {
+  faults_.Spawn(PauseLeaderInEmergency(state_));
   while (true) {
     const Duration max_interval = state_.context.scenario.max_fault_interval;
     co_await state_.context.clock.SleepFor(

@@ -14,8 +14,9 @@ constexpr Duration kPollInterval = 100ms;
 // The client of one controller process. BMCs have their own network, which has no partitions.
 class SimulatedBmcClient final : public BmcClient {
  public:
-  SimulatedBmcClient(Clock& clock, const std::map<std::string, SimulatedServer*>& servers_by_url)
-      : clock_(clock), servers_by_url_(servers_by_url) {}
+  SimulatedBmcClient(Clock& clock, const std::map<std::string, SimulatedServer*>& servers_by_url,
+                     std::function<void()> record_reset)
+      : clock_(clock), servers_by_url_(servers_by_url), record_reset_(std::move(record_reset)) {}
 
   Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
     const Result<SimulatedServer*> server = co_await ReachServer(std::move(bmc_url));
@@ -26,6 +27,7 @@ class SimulatedBmcClient final : public BmcClient {
   }
 
   Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
+    record_reset_();
     const Result<SimulatedServer*> server = co_await ReachServer(std::move(bmc_url));
     if (!server) co_return ForwardError(server);
     (*server)->ApplyBmcReset(type);
@@ -47,6 +49,7 @@ class SimulatedBmcClient final : public BmcClient {
 
   Clock& clock_;
   const std::map<std::string, SimulatedServer*>& servers_by_url_;
+  std::function<void()> record_reset_;
 };
 
 }  // namespace
@@ -55,7 +58,12 @@ struct SimulatedCluster::ControllerProcess {
   ControllerProcess(SimulatedCluster& cluster, uint32_t index)
       : process(cluster.world_, fmt::format("controller{}:7000", index + 1)),
         metadata(cluster.metadata_, process),
-        bmc(process.clock(), cluster.servers_by_bmc_url_),
+        bmc(process.clock(), cluster.servers_by_bmc_url_,
+            [this, &cluster] {
+              if (const Leader* const leader = controller.leader()) {
+                ++cluster.reset_counts_[leader->store().leader().term_id];
+              }
+            }),
         controller({.runtime = process.runtime(),
                     .metadata = metadata,
                     .bmc = bmc,
@@ -128,6 +136,11 @@ SimulatedCluster::ControllerProcess* SimulatedCluster::FindElectedProcess() {
     }
   }
   return nullptr;
+}
+
+VirtualProcess* SimulatedCluster::FindLeaderProcess() {
+  ControllerProcess* const elected = FindElectedProcess();
+  return elected == nullptr ? nullptr : &elected->process;
 }
 
 Leader* SimulatedCluster::FindLeader() {

@@ -51,6 +51,9 @@ class SimulatedCluster {
   void StartController(uint32_t index);
   // Returns the leader that the metadata store names, or null. Valid until the next event.
   Leader* FindLeader();
+  VirtualProcess* FindLeaderProcess();
+  // Counts the reset requests of the leader with that LeaderRecord::term_id.
+  uint64_t CountBmcResets(uint64_t term_id) { return reset_counts_[term_id]; }
   // The result is valid until the caller's next suspension.
   Task<Leader*> WaitForLeader();
   // Runs a task that is cancelled if its controller is killed. Requires a leader.
@@ -76,6 +79,7 @@ class SimulatedCluster {
   std::vector<ProcessEndObserver> process_end_observers_;
   std::deque<SimulatedServer> servers_;
   std::map<std::string, SimulatedServer*> servers_by_bmc_url_;
+  std::map<uint64_t, uint64_t> reset_counts_;  // By term ID.
   std::vector<std::unique_ptr<ControllerProcess>> controllers_;
   TaskScope control_plane_boot_;
 };
