@@ -8,6 +8,7 @@
 #include "rpc/home_messages.h"
 #include "rpc/log_messages.h"
 #include "rpc/restore_messages.h"
+#include "rpc/term_messages.h"
 #include "rpc/volume_messages.h"
 
 namespace spindown {
@@ -281,6 +282,8 @@ TEST(WireFormatTest, OtherControlMessages) {
                                         .name = "n",
                                         .feature_level = 3});
   ExpectRequest(51, "0802", ProbeLeaderRequest{.feature_level = 2});
+  ExpectRequest(52, "", GetLeaderTermRequest{});
+  ExpectDecodesTo("0803", GetLeaderTermResponse{.term = 3});
 }
 
 }  // namespace

@@ -114,6 +114,8 @@ class RedfishClient final : public BmcClient {
     if (!system) co_return ForwardError(system);
 
     BmcReading reading{.power_state = reset_actions_.at(bmc_url).power_state};
+    // A reset must follow its caller's checks without a further slow request.
+    co_await ListAllowedTypes(reset_actions_.at(bmc_url));
     reading.system_uuid =
         ParseSystemUuid(GetProperty<std::string>(*system, "/UUID").value_or("")).value_or("");
     if (const auto meters = GetProperty<Json::object_t>(*system, "/Oem/Spindown")) {
@@ -171,17 +173,29 @@ class RedfishClient final : public BmcClient {
     co_return system;
   }
 
-  Task<Result<std::string>> SelectResetType(ResetAction action, ResetType type) {
-    std::vector<std::string>& allowed = action.allowed_types;
-    if (allowed.empty() && action.info_path.starts_with('/')) {
-      const Result<Json> info = co_await SendRequest(GetOrigin(action.url) + action.info_path, {});
-      const auto parameters = GetProperty<Json::array_t>(info ? *info : Json(), "/Parameters");
-      for (const Json& parameter : parameters.value_or(Json::array_t())) {
-        if (GetProperty<std::string>(parameter, "/Name").value_or("") != "ResetType") continue;
-        allowed =
-            GetProperty<std::vector<std::string>>(parameter, "/AllowableValues").value_or(allowed);
-      }
+  // Returns an empty list if the types are unknown.
+  Task<std::vector<std::string>> ListAllowedTypes(ResetAction action) {
+    if (!action.allowed_types.empty() || !action.info_path.starts_with('/')) {
+      co_return action.allowed_types;
     }
+    const std::string url = GetOrigin(action.url) + action.info_path;
+    if (const auto cached = action_infos_.find(url); cached != action_infos_.end()) {
+      co_return cached->second;
+    }
+    const Result<Json> info = co_await SendRequest(url, {});
+    if (IsTransportError(info)) co_return {};
+    std::vector<std::string>& allowed = action_infos_[url];
+    const auto parameters = GetProperty<Json::array_t>(info ? *info : Json(), "/Parameters");
+    for (const Json& parameter : parameters.value_or(Json::array_t())) {
+      if (GetProperty<std::string>(parameter, "/Name").value_or("") != "ResetType") continue;
+      allowed =
+          GetProperty<std::vector<std::string>>(parameter, "/AllowableValues").value_or(allowed);
+    }
+    co_return allowed;
+  }
+
+  Task<Result<std::string>> SelectResetType(ResetAction action, ResetType type) {
+    const std::vector<std::string> allowed = co_await ListAllowedTypes(action);
     for (const std::string& name : ListEquivalentResets(type, action.power_state)) {
       if (allowed.empty() || std::ranges::count(allowed, name) > 0) co_return name;
     }
@@ -255,7 +269,8 @@ class RedfishClient final : public BmcClient {
   }
 
   BmcAccessProvider get_access_;
-  std::map<std::string, ResetAction> reset_actions_;  // By URL of the system.
+  std::map<std::string, ResetAction> reset_actions_;              // By URL of the system.
+  std::map<std::string, std::vector<std::string>> action_infos_;  // The allowed types, by URL.
   std::set<std::string> slow_origins_;
   std::map<std::string, std::string> accepted_passwords_;  // By origin.
 };

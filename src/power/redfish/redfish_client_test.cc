@@ -74,6 +74,15 @@ TEST_F(StandardRedfishTest, ActionInfoListsTheAllowedTypes) {
   EXPECT_EQ(last_reset_, "/reset PowerCycle");
 }
 
+TEST_F(StandardRedfishTest, NoRequestPrecedesTheResetAfterAReading) {
+  action_["@Redfish.ActionInfo"] = "/info";
+  ASSERT_TRUE(GetReading());
+  const TimePoint start_time = world_.clock().GetTime();
+  EXPECT_TRUE(ResetSystem(ResetType::kForceRestart));
+  EXPECT_EQ(world_.clock().GetTime() - start_time, latency_);
+  EXPECT_EQ(last_reset_, "/reset PowerCycle");
+}
+
 TEST_F(StandardRedfishTest, RestartOfAServerThatIsOffPowersItOn) {
   resources_["/system"]["PowerState"] = "Off";
   EXPECT_TRUE(ResetSystem(ResetType::kForceRestart));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "base/result.h"
@@ -8,8 +10,10 @@ namespace spindown {
 
 // Returns kTimeout for an `errno` value that does not show that the peer's process is gone.
 inline ErrorCode ClassifySocketError(int error_number) {
-  const bool is_timeout =
-      error_number == ETIMEDOUT || error_number == EHOSTUNREACH || error_number == ENETUNREACH;
+  constexpr std::array kInconclusiveErrors = {ETIMEDOUT, EHOSTUNREACH, ENETUNREACH,   EHOSTDOWN,
+                                              ENETDOWN,  EACCES,       EADDRNOTAVAIL, EMFILE,
+                                              ENFILE,    ENOBUFS,      ENOMEM};
+  const bool is_timeout = std::ranges::count(kInconclusiveErrors, error_number) > 0;
   return is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable;
 }
 
