@@ -11,3 +11,4 @@
 - **Test:** `ShutdownTest.EmergencyHoldsUntilTheLatestDeadlineOfItsSources`,
   `SuccessorInheritsASourceThatWasNeverStored`, `ClockJumpDoesNotEndAnEmergency`, `RestoreOfOneSourceDoesNotEndAQuiesce`
   and `CapTest.ClockJumpDoesNotExpireACap`, which failed without the fix.
+  That failure of the first test can also stem from the restarted controller of `restart-ends-emergency`.

@@ -8,3 +8,4 @@
 - **Cost:** A host whose shutdown is too slow loses power 5 s before the deadline.
 - **Test:** `FaultyBmcTest.EmergencyRepeatsAFailedShutdownRequest`, `NextLeaderShutsDownTheHostsOfAnEmergency` and
   `EmergencyForcesAHungHostOffBeforeTheDeadline`, which failed without the fix.
+  That failure of the second test can also stem from the restarted controller of `restart-ends-emergency`.

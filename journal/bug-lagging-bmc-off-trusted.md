@@ -9,3 +9,4 @@
 - **Cost:** If the BMC never reports that boot, the command waits up to 150 s. With standard BMCs, a new leader can miss
   a return of power in its first 150 s, and shut those servers down again.
 - **Test:** The three tests `FaultyBmcTest.LaggingOffState*`, which failed without the fix.
+  That failure of the third test can also stem from the restarted controller of `restart-ends-emergency`.

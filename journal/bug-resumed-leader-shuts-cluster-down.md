@@ -12,3 +12,4 @@
 - **Cost:** One etcd transaction for each reset, or 1 s without etcd. A leader that was paused and then reaches neither
   etcd nor a node powers nothing off. One new RPC.
 - **Test:** `DeposedLeaderTest.EndedEmergencyIsNotContinued`; all three partitions failed without the fix.
+  The fault simulation caught the mutation `reset-without-term` in 4 of 1,000 seeds.

@@ -1,5 +1,6 @@
 #include "node/address_change.h"
 
+#include "rpc/connection_refusal.h"
 #include "rpc/rpc.h"
 #include "rpc/storage_messages.h"
 
@@ -8,12 +9,8 @@ namespace {
 
 constexpr Duration kProbeTimeout = 5s;
 
-// kUnavailable also covers a missing route, a failed name lookup and a failed TLS handshake, which
-// say nothing about the process. Only its message distinguishes a refused connection.
 bool ProvesProcessEnd(const Error& error) {
-  return error.code == ErrorCode::kWrongBoot ||
-         (error.code == ErrorCode::kUnavailable && (error.message.contains("Connection refused") ||
-                                                    error.message.contains("connection refused")));
+  return error.code == ErrorCode::kWrongBoot || IsConnectionRefused(error);
 }
 
 }  // namespace

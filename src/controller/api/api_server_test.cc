@@ -29,6 +29,20 @@ class ApiTest : public ControllerFixture {
   }
 };
 
+TEST_F(ApiTest, ResumedLeaderAnswersNoRequestFromItsCache) {
+  ControllerProcess& old_leader = GetLeaderProcess();
+  old_leader.process.Pause();
+  world.RunFor(10s);
+  EXPECT_EQ(GetJson("/v1/health")["term"], 2);
+  EXPECT_EQ(GetJson("/v1/health")["is_term_confirmed"], true);
+  world.fabric().Partition(old_leader.process.network().GetLocalAddress(),
+                           MemoryMetadataServer::kAddress);
+  old_leader.process.Resume();
+  EXPECT_THAT(SendTo(old_leader.controller, {.target = "/v1/health"}, "").body,
+              HasSubstr(R"("is_term_confirmed":false)"));
+  EXPECT_EQ(SendTo(old_leader.controller, {.target = "/v1/nodes?cached=true"}, "view").status, 503);
+}
+
 TEST_F(ApiTest, RolesAreEnforced) {
   for (const char* token : {"", "vie", "view ", "wrong"}) {
     EXPECT_EQ(SendRequest("GET", "/v1/status", "", token).status, 401) << token;

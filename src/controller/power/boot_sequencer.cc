@@ -7,6 +7,7 @@
 
 #include "controller/volumes/volume_status.h"
 #include "metadata/copy_rule.h"
+#include "rpc/connection_refusal.h"
 
 namespace spindown {
 namespace {
@@ -417,7 +418,7 @@ Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
     if (node.reading->power_state != BmcPowerState::kOn) co_return true;
     if (node.reading->has_process_state()) co_return node.reading->process_id == 0;
   }
-  co_return HasError(response, ErrorCode::kUnavailable) && start_time >= oldest_time;
+  co_return IsConnectionRefused(response.error()) && start_time >= oldest_time;
 }
 
 Task<Result<>> BootSequencer::StoreCommandedBoot(const NodeEntry& node, BootId boot_id) {

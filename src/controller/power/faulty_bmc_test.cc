@@ -194,6 +194,13 @@ TEST_F(FaultyBmcTest, CapMakesRoomForARemovedServerWithASilentBmc) {
   EXPECT_LT(outcome.elapsed, 1min);
 }
 
+TEST_F(FaultyBmcTest, NodeWhoseTlsHandshakesFailIsNotReset) {
+  server_.fails_tls_handshakes = true;
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kFailed, 10s));
+  world.RunFor(10min);
+  EXPECT_EQ(server_.power_cut_count, 0);
+}
+
 TEST_F(FaultyBmcTest, BootCommandIsNotRetriedInMaintenance) {
   ASSERT_EQ(SetMachineCap(9).obstacle, "");
   reset_error_count_ = 1;

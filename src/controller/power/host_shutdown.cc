@@ -1,5 +1,7 @@
 #include "controller/power/host_shutdown.h"
 
+#include "rpc/connection_refusal.h"
+
 namespace spindown {
 namespace {
 
@@ -49,7 +51,7 @@ Task<> HostShutdown::ShutDownHost(NodeEntry& node) {
 // The server may have been powered on again between two readings.
 Task<bool> HostShutdown::HasNodeExited(const NodeEntry& node, ResetType type) {
   const Result<EmptyResponse> response = co_await prober_.RequestHeartbeat(node);
-  if (HasError(response, ErrorCode::kUnavailable)) co_return true;
+  if (!response && IsConnectionRefused(response.error())) co_return true;
   if (response || type != ResetType::kForceOff || node.record().is_in_maintenance) co_return false;
   // A host can hang after it has stopped its network. A new boot registers before it serves.
   const Result<> refreshed = co_await cluster_.RefreshNode(node.id());

@@ -37,6 +37,9 @@ uint32_t FakeServer::Start() {
   process_ = std::make_unique<VirtualProcess>(world_, address_);
   server_ = std::make_unique<RpcServer>(process_->network());
   server_->RegisterCallback<RequestHeartbeatRequest>([this](auto /*request*/, auto reply) {
+    if (fails_tls_handshakes) {
+      return reply.Send(MakeError(ErrorCode::kUnavailable, "TLS handshake failed"));
+    }
     heartbeat_requested_.Set();
     reply.Send(EmptyResponse{});
   });
@@ -94,7 +97,7 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
     co_await heartbeat_requested_.WaitUntil(clock,
                                             clock.GetTime() + config_.node.heartbeat_interval);
     const Stored<LeaderRecord> leader = PeekRecord<LeaderRecord>(metadata_, "");
-    if (leader.revision == 0) continue;
+    if (leader.revision == 0 || fails_tls_handshakes) continue;
     Network& network = process_->network();
     HeartbeatRequest request{id_, boot_id, id_, version, BuildReport()};
     request.restore_generation = restore_generation;

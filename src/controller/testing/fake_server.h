@@ -51,6 +51,7 @@ class FakeServer final : public ServerProcess {
   bool is_bmc_silent = false;
   bool has_standard_bmc = false;  // The host then stays on when its node exits.
   bool should_obey_power_off = true;
+  bool fails_tls_handshakes = false;  // Of heartbeats and of requests for them.
   bool has_failed_disk = false;
   bool is_unknown_to_peers = false;
   bool has_damaged_homes = false;
