@@ -22,6 +22,18 @@ std::string GetString(const ApiJson& value) {
   return value.is_string() ? value.get<std::string>() : "";
 }
 
+// Returns 0 if `value` has another type.
+uint64_t GetUnsigned(const ApiJson& value) {
+  return value.is_number_unsigned() ? value.get<uint64_t>() : 0;
+}
+
+std::unexpected<Error> MakeNoLeaderError(const std::string& etcd_error, const Error& last_error) {
+  const std::string cause =
+      etcd_error.empty() ? last_error.message : "etcd is unavailable: " + etcd_error;
+  return MakeError(ErrorCode::kNotLeader, "no controller answers as the leader; {}",
+                   cause.empty() ? "check that etcd has a quorum" : cause);
+}
+
 }  // namespace
 
 ApiClient::ApiClient(ApiClientOptions options)
@@ -53,10 +65,10 @@ Task<Result<ApiClient::LeaderEndpoint>> ApiClient::FindLeader() {
     ApiJson& health = *parsed;
     const std::string url = GetString(health["leader_url"]);
     if (health["is_leader"] == true) {
-      const uint64_t term =
-          health["term"].is_number_unsigned() ? health["term"].get<uint64_t>() : 0;
-      if (!latest_leader || term > latest_leader->term)
+      const uint64_t term = GetUnsigned(health["term"]);
+      if (!latest_leader || term > latest_leader->term) {
         latest_leader = {endpoints[index], url, term};
+      }
       // A leader that cannot confirm its term may have a successor.
       if (health["is_term_confirmed"] == false) continue;
       co_return LeaderEndpoint{endpoints[index], url, term};
@@ -68,12 +80,7 @@ Task<Result<ApiClient::LeaderEndpoint>> ApiClient::FindLeader() {
     if (!url.empty() && std::ranges::count(endpoints, url) == 0) endpoints.push_back(url);
   }
   if (latest_leader) co_return *latest_leader;
-  if (is_any_running) {
-    const std::string cause =
-        etcd_error.empty() ? last_error.message : "etcd is unavailable: " + etcd_error;
-    co_return MakeError(ErrorCode::kNotLeader, "no controller answers as the leader; {}",
-                        cause.empty() ? "check that etcd has a quorum" : cause);
-  }
+  if (is_any_running) co_return MakeNoLeaderError(etcd_error, last_error);
   co_return MakeError(last_error.code, "cannot reach a controller: {}", last_error.message);
 }
 

@@ -156,8 +156,9 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
   if (const Result<> committed = co_await CommitRecord(record, reason); !committed) {
     co_return ForwardError(committed);
   }
-  if (request.expires_after)
+  if (request.expires_after) {
     expiry_times_[source] = environment_.GetTime() + *request.expires_after;
+  }
   permit = {};
   co_await WaitForCap(source, outcome);
   outcome.elapsed = environment_.model_clock().GetTime() - start_time;

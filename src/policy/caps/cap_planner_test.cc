@@ -113,8 +113,9 @@ TEST_F(CapSelectionTest, WattCapForTwoServersKeepsAHomeOfASleepingVolume) {
   RunFor(kStep);
   std::vector<DiskId> log_disks;
   for (const auto& [id, node] : cluster_.nodes) {
-    if (id != GetHome(volume, 0).node && id != GetHome(volume, 1).node)
+    if (id != GetHome(volume, 0).node && id != GetHome(volume, 1).node) {
       log_disks.push_back({id, 0});
+    }
   }
   VolumeObservation& observation = cluster_.volumes.at(volume);
   observation.state.streams = {{.members = {{{.disk = log_disks[0]}, {.disk = log_disks[1]}}}}};
