@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <utility>
+#include <variant>
 
 #include "base/byte_ranges.h"
+#include "runtime/future.h"
 
 namespace spindown::manager {
 namespace {
@@ -13,6 +15,18 @@ constexpr Duration kRetryDelay = 1s;
 std::unexpected<Error> MakeBusyError(const VolumeContext& volume) {
   return MakeError(ErrorCode::kUnavailable, "volume {} is being reverted or copied",
                    volume.record().name);
+}
+
+std::unexpected<Error> MakeLossError(const VolumeContext& volume) {
+  return MakeError(ErrorCode::kIoError, "the revert or the copy of volume {} needs lost data",
+                   volume.record().name);
+}
+
+Task<> RunChargedCopy(Task<> copy, MemoryCharge& charge, uint64_t charged_size,
+                      Promise<std::monostate> copied) {
+  co_await copy;
+  charge.SubtractSize(charged_size);
+  copied.SetValue({});
 }
 
 // Returns the first lost part from `offset` that fits into one record.
@@ -108,8 +122,7 @@ SnapshotReport VolumeSnapshots::BuildReport() const {
 
 Task<Result<>> VolumeSnapshots::PrepareRange(ByteRange range) {
   if (reverter_.HasLostSnapshot() || (clone_ && clone_->is_blocked_by_loss())) {
-    co_return MakeError(ErrorCode::kIoError, "the revert or the copy of volume {} needs lost data",
-                        volume_.record().name);
+    co_return MakeLossError(volume_);
   }
   const uint64_t memory_size = kRequestMemorySize + std::min(range.length, kMaxVolumeRequestSize);
   if (!clone_ || reverter_.IsActive() || !waiting_charge_.CanAddSize(memory_size)) {
@@ -117,8 +130,14 @@ Task<Result<>> VolumeSnapshots::PrepareRange(ByteRange range) {
   }
   volume_.RecordProbe("snapshot.clone_copied_on_demand");
   waiting_charge_.AddSize(memory_size);
-  co_await clone_->CopyRange(range);
-  waiting_charge_.SubtractSize(memory_size);
+  // The copy must not be cancelled, so it outlives a request that fails.
+  const Promise<std::monostate> promise;
+  const Future<std::monostate> copied = promise.GetFuture();
+  task_.Spawn(RunChargedCopy(clone_->CopyRange(range), waiting_charge_, memory_size, promise));
+  while (!copied.is_ready()) {
+    if (clone_->is_blocked_by_loss()) co_return MakeLossError(volume_);
+    co_await volume_.clock().WaitFor(copied.completed(), kRetryDelay);
+  }
   co_return {};
 }
 
