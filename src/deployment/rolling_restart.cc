@@ -66,6 +66,10 @@ Task<Result<>> RestartNodeGracefully(ApiSession& session, std::string node_name,
   const Result<ApiJson> node = co_await session.Call({.target = target});
   if (!node) co_return ForwardError(node);
   if (node->at("power_state") == "off") co_return {};
+  if (node->value("is_in_maintenance", false)) {
+    session.ReportProgress("Skipping " + node_name + ", which is in maintenance");
+    co_return {};
+  }
   session.ReportProgress("Restarting " + node_name);
   if (restart_daemon) co_return co_await PrepareAndRestartDaemon(session, target, restart_daemon);
   const auto restarted = co_await session.Call({"POST", target + "/restart?graceful=true"});

@@ -48,9 +48,17 @@ bool IsRestartPending(const NodeRecord& node) {
          node.power_state != NodePowerState::kOff;
 }
 
+bool IsStopExpected(const NodeRecord& node) {
+  return node.is_in_maintenance || IsRestartPending(node);
+}
+
 bool AcceptsStreams(const NodeRecord& node, uint32_t disk_index) {
   return node.power_state == NodePowerState::kOn && !IsLeaving(node, disk_index) &&
          !IsRestartPending(node);
+}
+
+bool PrecedesAcceptedLoss(const StreamRecord& stream, const VolumeState& state) {
+  return state.snapshot_loss_version >= Version::Make(stream.epoch + 1, 0);
 }
 
 Result<> CheckHomeDrop(const HomeDrop& drop) {
@@ -108,7 +116,8 @@ Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_
 }
 
 std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit unit,
-                                         const std::function<bool(DiskId)>& is_counted) {
+                                         const std::function<bool(DiskId)>& is_counted,
+                                         const CopyFilter& filter) {
   const auto is_in_unit = [&](DiskId disk) { return unit.Contains(disk); };
   const auto is_other = [&](DiskId disk) { return !unit.Contains(disk) && is_counted(disk); };
   std::optional<uint32_t> min_count;
@@ -127,8 +136,9 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
       const auto completes_home = [&](const HomeRecord& other) {
         return is_other(other.disk) && CompletesBypassedHome(other, home);
       };
-      return is_other(home.disk) &&
-             (home.is_readable || std::ranges::any_of(run.homes, completes_home));
+      if (!is_other(home.disk)) return false;
+      if (!home.is_readable) return std::ranges::any_of(run.homes, completes_home);
+      return !filter.accepts_readable_home || filter.accepts_readable_home(home);
     };
     if (std::ranges::any_of(run.homes, holds_data_in_unit)) {
       add_count(CountCopies(run.homes, is_other_copy));
@@ -136,7 +146,10 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
   }
   for (const StreamRecord& stream : state.streams) {
     if (std::ranges::none_of(stream.members, is_in_unit, &StreamMember::disk)) continue;
-    add_count(std::ranges::count_if(stream.members, is_other, &StreamMember::disk));
+    add_count(std::ranges::count_if(stream.members, [&](const StreamMember& member) {
+      return is_other(member.disk) &&
+             (!filter.accepts_member || filter.accepts_member(stream, member));
+    }));
   }
   return min_count;
 }
@@ -150,12 +163,18 @@ std::map<HomeKey, uint32_t> CountOtherUnlistedCopies(
       if (data.is_discarded || !data.is_home()) continue;
       HomeKey volume = data.key;
       volume.id = 0;
-      runs[{volume, data.run.offset}].homes.push_back({.disk = {record.id, data.disk_index}});
+      runs[{volume, data.run.offset}].homes.push_back(
+          {.disk = {record.id, data.disk_index}, .watermark = data.watermark});
     }
   }
   std::map<HomeKey, uint32_t> counts;
+  const auto may_be_unfinished = [](const HomeRecord& home) { return home.watermark == Version(); };
   for (const auto& [key, run] : runs) {
-    if (const auto count = CountOtherCopies({.runs = {run}}, unit, is_counted)) {
+    CopyFilter filter;
+    if (!std::ranges::all_of(run.homes, may_be_unfinished)) {
+      filter.accepts_readable_home = std::not_fn(may_be_unfinished);
+    }
+    if (const auto count = CountOtherCopies({.runs = {run}}, unit, is_counted, filter)) {
       uint32_t& min_count = counts.try_emplace(key.first, *count).first->second;
       min_count = std::min(min_count, *count);
     }

@@ -38,8 +38,13 @@ bool IsLeaving(const NodeRecord& node, uint32_t disk_index);
 bool IsDestroyed(const NodeRecord& node, uint32_t disk_index);
 // True from the preparation of a graceful restart until the next boot or power-off.
 bool IsRestartPending(const NodeRecord& node);
+// True if an operator may stop the node at any time, so that it permits no other node's stop.
+bool IsStopExpected(const NodeRecord& node);
 // True if a stream may open on the disk.
 bool AcceptsStreams(const NodeRecord& node, uint32_t disk_index);
+
+// True if a recovery after the epoch of `stream` may have applied `volume accept-loss`.
+bool PrecedesAcceptedLoss(const StreamRecord& stream, const VolumeState& state);
 
 // A home that stays in its run.
 struct RemainingHome {
@@ -80,11 +85,18 @@ struct UnitReferences {
 Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_generation,
                              StorageUnit unit);
 
+// Exclude individual copies on a disk that is counted. An empty function excludes none.
+struct CopyFilter {
+  std::function<bool(const HomeRecord&)> accepts_readable_home;
+  std::function<bool(const StreamRecord&, const StreamMember&)> accepts_member;
+};
+
 // Returns the fewest copies that any run or stream with a copy on `unit` has elsewhere, on disks
 // that satisfy `is_counted`. Unset if `unit` holds no copy of the volume. A bypassed home and its
 // replacement are one copy, which needs both of their disks.
 std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit unit,
-                                         const std::function<bool(DiskId)>& is_counted);
+                                         const std::function<bool(DiskId)>& is_counted,
+                                         const CopyFilter& filter = {});
 // Likewise for the unlisted homes on `unit`, by a key whose home ID is 0. They may differ in age.
 std::map<HomeKey, uint32_t> CountOtherUnlistedCopies(
     std::span<const Stored<UnlistedDataRecord>> records, StorageUnit unit,

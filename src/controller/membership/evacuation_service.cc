@@ -7,6 +7,7 @@
 
 #include "controller/membership/evacuation_fit.h"
 #include "controller/volumes/unlisted_volume.h"
+#include "controller/volumes/volume_status.h"
 #include "metadata/history_records.h"
 
 namespace spindown {
@@ -86,7 +87,8 @@ bool IsRemaining(const ClusterState& cluster, DiskId disk) {
 }
 
 bool IsWorking(const ClusterState& cluster, DiskId disk) {
-  return IsRemaining(cluster, disk) && !HasFailed(cluster, {disk.node, disk.index});
+  return IsRemaining(cluster, disk) && !HasFailed(cluster, {disk.node, disk.index}) &&
+         !cluster.nodes().at(disk.node).HasCrashed();
 }
 
 // Returns the names of the volumes that would have no working copy of some data.
@@ -221,7 +223,10 @@ Task<Result<>> EvacuationService::RemoveNode(NodeId id) {
 Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(StorageUnit unit) {
   const Result<NodeEntry*> found = GetNode(unit);
   if (!found) co_return ForwardError(found);
-  const NodeEntry& node = **found;
+  NodeEntry& node = **found;
+  if (!node.is_running() && !node.reading && node.observation.has_power_control()) {
+    co_await meter_.ReadNode(node);
+  }
   const auto is_down = [&] {
     return HasFailed(cluster_, unit) || IsGivenUp(node.record(), unit) ||
            (!node.is_running() && (node.is_bmc_silent || !node.reading));
@@ -232,13 +237,12 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   }
 
   const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
-  if (const Result<> refreshed = co_await cluster_.RefreshVolumeStates(); !refreshed) {
-    co_return ForwardError(refreshed);
-  }
+  std::vector<VolumeLoss> unlisted_losses;
+  Result<> refreshed = co_await AddUnlistedLosses(unit, unlisted_losses);
+  if (refreshed) refreshed = co_await cluster_.RefreshVolumeStates();
+  if (!refreshed) co_return ForwardError(refreshed);
   std::vector<VolumeLoss> losses = FindLosses(unit);
-  if (const Result<> added = co_await AddUnlistedLosses(unit, losses); !added) {
-    co_return ForwardError(added);
-  }
+  std::ranges::move(unlisted_losses, std::back_inserter(losses));
   if (IsGivenUp(node.record(), unit)) co_return losses;
   const std::string last_copies = FormatLastCopies(losses);
   if (!is_down() && !last_copies.empty()) {
@@ -251,8 +255,17 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   // The BMC of a destroyed machine never confirms a shutdown.
   const bool needs_shutdown =
       node.is_running() || (cluster_.IsPowered(node) && !node.is_bmc_silent);
-  const Result<> stored = co_await cluster_.UpdateNodeRecord(
-      node, [&](NodeRecord& record) { MarkGivenUp(record, unit, needs_shutdown); });
+  const BootId checked_boot_id = node.record().boot_id;
+  Result<> stored;
+  do {
+    NodeRecord record = node.record();
+    if (record.boot_id != checked_boot_id) {
+      co_return MakeError(ErrorCode::kConflict, "node {} has started again during the command",
+                          FormatNodeName(unit.node));
+    }
+    MarkGivenUp(record, unit, needs_shutdown);
+    stored = co_await cluster_.SwapNodeRecord(std::move(record));
+  } while (HasError(stored, ErrorCode::kConflict));
   if (!stored) co_return ForwardError(stored);
   events_.RecordEvent("declared_destroyed", FormatNodeName(unit.node),
                       fmt::format("{} held copies of {} volumes; without another working copy: {}",
@@ -286,9 +299,17 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
   std::vector<VolumeLoss> losses;
   for (const auto& [id, volume] : cluster.volumes()) {
     const VolumeState& state = volume.observation.state;
-    if (const std::optional<uint32_t> count = CountOtherCopies(state, unit, is_remaining)) {
-      losses.push_back(
-          {volume.record().name, *count, CountOtherCopies(state, unit, is_working).value_or(0)});
+    const auto may_be_complete = [&](const HomeRecord& home) {
+      return !home.is_damaged &&
+             !std::ranges::binary_search(volume.observation.report.outdated_homes, home.id);
+    };
+    const auto is_verified = [&](const auto&... copy) {
+      return IsVerifiedCopy(cluster, volume, copy...);
+    };
+    if (const auto count = CountOtherCopies(state, unit, is_remaining, {may_be_complete})) {
+      const auto working_count =
+          CountOtherCopies(state, unit, is_working, {is_verified, is_verified});
+      losses.push_back({volume.record().name, *count, working_count.value_or(0)});
     }
   }
   return losses;

@@ -43,6 +43,10 @@ Task<Result<>> NodeService::ApplyAction(NodeId id, NodeAction action) {
 Task<Result<>> NodeService::RestartNode(NodeEntry& node, bool is_graceful) {
   if (Result<> has_bmc = RequireBmc(node); !has_bmc) co_return has_bmc;
   if (!is_graceful) co_return co_await boots_.RestartNode(node);
+  if (node.IsStoppedForMaintenance()) {
+    co_return MakeError(ErrorCode::kConflict, "node {} is stopped for maintenance",
+                        FormatNodeName(node.id()));
+  }
   Result<> status = co_await restarts_.PrepareRestart(node);
   if (!status || node.power_state() == NodePowerState::kOff) co_return status;
   status = co_await boots_.RestartNode(node, [&] { return restarts_.ConfirmRestart(node); });

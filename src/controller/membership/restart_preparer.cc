@@ -29,7 +29,7 @@ Result<> CheckRedundancy(const LeaderView& view) {
 
 bool CanHostLogs(const ClusterState& cluster, const NodeEntry& node) {
   const NodeRecord& record = node.record();
-  if (record.off_state.is_lost || node.power_state() == NodePowerState::kFailed) return false;
+  if (node.IsAbsent()) return false;
   for (uint32_t index = 0; index < record.disk_count; ++index) {
     if (!IsLeaving(record, index) &&
         cluster.GetDiskState({node.id(), index}) != DiskState::kFailed) {
@@ -64,16 +64,21 @@ bool NeedsPoweredHome(const LeaderView& view, const VolumeEntry& volume) {
          (!view.limits.cap() && volume.record().volume_class != VolumeClass::kArchive);
 }
 
-bool HoldsLastRunningHome(const ClusterState& cluster, const RunState& run, NodeId node) {
+bool HoldsLastRunningHome(const ClusterState& cluster, const VolumeEntry& volume,
+                          const RunState& run, NodeId node) {
   const auto is_local = [&](const HomeRecord& home) { return home.disk.node == node; };
   return std::ranges::any_of(run.homes, is_local) &&
          std::ranges::none_of(run.homes, [&](const HomeRecord& home) {
-           return !is_local(home) && !home.is_leaving && IsIntact(cluster, home) &&
-                  cluster.nodes().at(home.disk.node).power_state() == NodePowerState::kOn;
+           const NodeEntry& partner = cluster.nodes().at(home.disk.node);
+           return !is_local(home) && IsVerifiedCopy(cluster, volume, home) &&
+                  partner.power_state() == NodePowerState::kOn && !IsStopExpected(partner.record());
          });
 }
 
 Result<> CheckUnneeded(const LeaderView& view, const NodeEntry& node) {
+  if (node.IsStoppedForMaintenance()) {
+    return MakeError(ErrorCode::kTimeout, "it is stopped for maintenance");
+  }
   Result<> status = CheckNoDuties(view, node);
   return status ? CheckRedundancy(view) : status;
 }
@@ -90,7 +95,7 @@ Result<> CheckNoDuties(const LeaderView& view, const NodeEntry& node) {
     const VolumeEntry& volume = view.cluster.volumes().at(id);
     if (!NeedsPoweredHome(view, volume)) continue;
     for (const RunState& run : volume.observation.state.runs) {
-      if (!HoldsLastRunningHome(view.cluster, run, node.id())) continue;
+      if (!HoldsLastRunningHome(view.cluster, volume, run, node.id())) continue;
       return MakeError(ErrorCode::kTimeout, "it still holds the last powered home of volume {}",
                        volume.record().name);
     }

@@ -21,7 +21,7 @@ constexpr Duration kBlockedRecoveryTimeout = 15s;
 
 // A draining node does not count: an earlier leader may have permitted its power-off.
 bool StaysPowered(const NodeEntry& node) {
-  return node.power_state() == NodePowerState::kOn && !IsRestartPending(node.record());
+  return node.power_state() == NodePowerState::kOn && !IsStopExpected(node.record());
 }
 
 bool IsHomeReadable(const ClusterState& cluster, const HomeRecord& home) {

@@ -57,6 +57,14 @@ struct NodeEntry {
   const NodeRecord& record() const { return observation.record; }
   NodePowerState power_state() const { return observation.power_state; }
   bool is_running() const { return lifecycle.is_running(); }
+  // True while it is down without a stored power-off. Its next boot is then unplanned.
+  bool HasCrashed() const { return !is_running() && record().power_state != NodePowerState::kOff; }
+  bool IsStoppedForMaintenance() const { return record().is_in_maintenance && !is_running(); }
+  // True if the controller cannot rely on booting it, so that its homes pin the logs.
+  bool IsAbsent() const {
+    return power_state() == NodePowerState::kFailed || record().off_state.is_lost ||
+           IsStoppedForMaintenance();
+  }
   bool is_metered() const { return reading && reading->has_watts && !is_bmc_silent; }
   std::optional<BmcPowerState> GetBmcPowerState() const { return lifecycle.GetBmcPowerState(); }
   bool has_standard_bmc() const { return reading && !reading->has_process_state(); }
@@ -76,7 +84,10 @@ struct VolumeEntry {
   EpochRecord epoch;  // Epoch 0 before the first assignment.
   // The report at the end of the previous epoch, to which the current counters are added.
   VolumeReport previous_report;
+  std::optional<TimePoint> loaded_report_time;  // Of the last report with a loaded VolumeState.
 
+  // False until the manager of the current epoch has loaded the volume and reported it.
+  bool has_loaded_report() const { return observation.report.record_revision != 0; }
   VolumeId id() const { return observation.record.id; }
   const VolumeRecord& record() const { return observation.record; }
 };

@@ -102,7 +102,9 @@ void NodeLifecycle::CancelForcedOff() {
 
 void NodeLifecycle::CompleteForcedOff(std::string reason) {
   pending_boot_.reset();
-  if (state() == NodePowerState::kBooting) SetState(NodePowerState::kOff, std::move(reason));
+  if (state() != NodePowerState::kBooting) return;
+  if (node_.record.power_state != NodePowerState::kOff) return MarkFailed(std::move(reason));
+  SetState(NodePowerState::kOff, std::move(reason));
 }
 
 void NodeLifecycle::SetState(NodePowerState state, std::string reason) {

@@ -23,7 +23,7 @@ struct PendingBoot {
 //   kOn <-> kDraining -> kOff                 ApplyRecord
 //   kOn, kDraining, kBooting -> kFailed       MarkFailed, FailBoot
 //   any state -> kBooting                     MarkBooting
-//   kBooting -> kOff                          CompleteForcedOff
+//   kBooting -> kOff, or kFailed if crashed   CompleteForcedOff
 //   kOff, kBooting, kFailed -> running        RecordHeartbeat, and nothing else
 //
 // Each transition records an event and requests a plan. Times are of Runtime::clock.

@@ -8,10 +8,7 @@ namespace {
 
 constexpr Duration kMinReturnTime = 1min;  // Model time.
 
-bool IsAbsent(const NodeEntry& node) {
-  return !node.record().is_removed &&
-         (node.power_state() == NodePowerState::kFailed || node.record().off_state.is_lost);
-}
+bool IsAbsent(const NodeEntry& node) { return !node.record().is_removed && node.IsAbsent(); }
 
 }  // namespace
 

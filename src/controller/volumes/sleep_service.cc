@@ -116,8 +116,9 @@ Task<> SleepService::ReclaimEarlierWrites(VolumeId id) {
 }
 
 Task<> SleepService::CollectManagerReport(const VolumeEntry& volume) {
-  return heartbeats_.CollectReport(cluster_.nodes().at(volume.epoch.manager),
-                                   environment_.GetTime() + kReportTimeout);
+  if (const NodeEntry* const manager = cluster_.FindNode(volume.epoch.manager)) {
+    co_await heartbeats_.CollectReport(*manager, environment_.GetTime() + kReportTimeout);
+  }
 }
 
 Task<Result<>> SleepService::SetCommand(VolumeId id, bool should_sleep) {

@@ -7,6 +7,7 @@
 #include "controller/state/leader_view.h"
 #include "controller/state/planner.h"
 #include "controller/telemetry/event_log.h"
+#include "controller/volumes/loss_consent.h"
 #include "controller/volumes/manager_assigner.h"
 #include "controller/volumes/volume_creator.h"
 
@@ -38,7 +39,7 @@ class VolumeService {
   Task<Result<>> AcceptLoss(VolumeId id);
 
  private:
-  Task<Result<>> AbandonLostCopies(VolumeId id);
+  Task<Result<>> AbandonLostCopies(VolumeId id, LossConsent& consent);
   uint32_t CountCreation();
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
 

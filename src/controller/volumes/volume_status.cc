@@ -84,29 +84,68 @@ std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) 
   return report.blocked_reason;
 }
 
-bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report, DiskId disk) {
-  const auto home_disk = std::ranges::find(report.home_disks, disk, &HomeDiskReport::disk);
-  return home_disk != report.home_disks.end() &&
-         home_disk->verified_boot_id < cluster.nodes().at(disk.node).record().unplanned_boot_id;
+bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report,
+                        const HomeRecord& home) {
+  const BootId boot_id = cluster.nodes().at(home.disk.node).record().unplanned_boot_id;
+  const auto home_disk = std::ranges::find(report.home_disks, home.disk, &HomeDiskReport::disk);
+  if (home_disk != report.home_disks.end()) return home_disk->verified_boot_id < boot_id;
+  // The logs hold every write above the stored watermark.
+  return home.watermark > Version{} && home.verified_boot_id < boot_id;
 }
 
 bool IsLost(const ClusterState& cluster, DiskId disk) {
   const NodeEntry& node = cluster.nodes().at(disk.node);
-  return node.record().is_removed || node.record().off_state.is_lost ||
-         node.power_state() == NodePowerState::kFailed ||
+  return node.record().is_removed || node.IsAbsent() ||
          cluster.GetDiskState(disk) == DiskState::kFailed;
+}
+
+bool CanHoldCopies(const ClusterState& cluster, DiskId disk) {
+  const NodeEntry* const node = cluster.FindNode(disk.node);
+  return node != nullptr && !node->HasCrashed() && !IsLost(cluster, disk);
+}
+
+bool IsLogVerified(const ClusterState& cluster, DiskId disk, BootId verified_boot_id) {
+  return CanHoldCopies(cluster, disk) &&
+         verified_boot_id >= cluster.nodes().at(disk.node).record().boot_id;
 }
 
 uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& stream) {
   uint32_t count = 0;
   for (size_t member = 0; member < stream.disks.size(); ++member) {
-    const auto node = cluster.nodes().find(stream.disks[member].node);
-    if (node != cluster.nodes().end() && !IsLost(cluster, stream.disks[member]) &&
-        stream.verified_boot_ids[member] >= node->second.record().boot_id) {
-      ++count;
-    }
+    if (IsLogVerified(cluster, stream.disks[member], stream.verified_boot_ids[member])) ++count;
   }
   return stream.is_damaged ? std::min(count, 1U) : count;
+}
+
+// Returns the fewest intact members of any stream.
+uint32_t CountLogCopies(const ClusterState& cluster, const VolumeEntry& volume) {
+  uint32_t count = 2;
+  for (const StreamCopies& stream : volume.observation.report.stream_copies) {
+    count = std::min(count, CountIntactMembers(cluster, stream));
+  }
+  if (volume.has_loaded_report()) return count;
+  for (const StreamRecord& stream : volume.observation.state.streams) {
+    const auto [first, second] = stream.members;
+    const StreamCopies copies{{first.disk, second.disk}, {first.boot_id, second.boot_id}};
+    count = std::min(count, CountIntactMembers(cluster, copies));
+  }
+  return count;
+}
+
+// While reports are missing, the volume can have an unknown stream on a node that has crashed
+// since.
+bool IsReportMissingSinceCrash(const LeaderView& view, const VolumeEntry& volume) {
+  const NodeEntry* const manager = view.cluster.FindNode(volume.epoch.manager);
+  if (manager == nullptr || !volume.loaded_report_time) return false;
+  const Duration silence = view.environment.GetTime() - manager->lifecycle.heartbeat_time();
+  const bool is_silent = manager->record().power_state != NodePowerState::kOff &&
+                         silence > 2 * view.environment.config().node.heartbeat_interval;
+  if (volume.has_loaded_report() && !is_silent) return false;
+  return std::ranges::any_of(view.cluster.nodes(), [&](const auto& entry) {
+    const NodeRecord& record = entry.second.record();
+    return record.boot_id > 1 && record.unplanned_boot_id == record.boot_id &&
+           entry.second.lifecycle.running_since() > volume.loaded_report_time;
+  });
 }
 
 // The leader learns of streams only from reports. Since its last one, the manager may have opened a
@@ -123,9 +162,7 @@ bool ReportPredatesLogReset(const ClusterState& cluster, const VolumeEntry& volu
 // If every copy has failed, as before the nodes of a cluster start, it counts those that may
 // return.
 bool IsInSingleRack(const ClusterState& cluster, std::span<const DiskId> copies) {
-  const auto is_working = [&](DiskId disk) {
-    return cluster.nodes().contains(disk.node) && !IsLost(cluster, disk);
-  };
+  const auto is_working = [&](DiskId disk) { return CanHoldCopies(cluster, disk); };
   const bool is_any_working = std::ranges::any_of(copies, is_working);
   absl::InlinedVector<NodeId, 4> nodes;
   for (const DiskId disk : copies) {
@@ -161,7 +198,7 @@ void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume, Volum
     absl::InlinedVector<DiskId, 4> copies;
     for (const HomeRecord& home : runs[index].homes) {
       if (home.is_readable && !home.is_damaged &&
-          !AwaitsVerification(cluster, volume.observation.report, home.disk)) {
+          !AwaitsVerification(cluster, volume.observation.report, home)) {
         copies.push_back(home.disk);
       }
     }
@@ -185,6 +222,26 @@ bool HasConverged(const RunState& actual, const RunPlacement& desired) {
 
 bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
   return home.is_readable && !IsLost(cluster, home.disk);
+}
+
+bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume,
+                    const HomeRecord& home) {
+  return home.is_readable && !home.is_damaged && !home.is_leaving &&
+         CanHoldCopies(cluster, home.disk) &&
+         !AwaitsVerification(cluster, volume.observation.report, home);
+}
+
+bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume,
+                    const StreamRecord& stream, const StreamMember& member) {
+  // A report identifies a stream only by its pair, so the worst stream of that pair decides.
+  std::optional<BootId> boot_id;
+  for (const StreamCopies& copies : volume.observation.report.stream_copies) {
+    if (!stream.IsOnPair(copies.disks)) continue;
+    if (copies.is_damaged) return false;
+    const BootId reported_id = copies.verified_boot_ids[copies.disks[0] == member.disk ? 0 : 1];
+    boot_id = std::min(boot_id.value_or(reported_id), reported_id);
+  }
+  return IsLogVerified(cluster, member.disk, boot_id.value_or(member.boot_id));
 }
 
 bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
@@ -213,21 +270,17 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
     if (index >= state.runs.size()) continue;
     const std::vector<HomeRecord>& homes = state.runs[index].homes;
     for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
-    const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
-      return IsIntact(view.cluster, home) && !home.is_damaged && !home.is_leaving &&
-             !AwaitsVerification(view.cluster, report, home.disk);
-    });
+    const uint32_t intact_count = CountCopies(
+        homes, [&](const HomeRecord& home) { return IsVerifiedCopy(view.cluster, volume, home); });
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
-  for (const StreamCopies& stream : report.stream_copies) {
-    // Two members are all the copies of a logged write, also with three replicas.
-    const uint32_t intact_count = CountIntactMembers(view.cluster, stream);
-    if (intact_count < stream.disks.size()) {
-      status.redundancy = std::min(status.redundancy, intact_count);
-    }
+  // Two members are all the copies of a logged write, also with three replicas.
+  if (const uint32_t log_count = CountLogCopies(view.cluster, volume); log_count < 2) {
+    status.redundancy = std::min(status.redundancy, log_count);
   }
-  if (ReportPredatesLogReset(view.cluster, volume)) {
+  if (!volume.has_loaded_report() && !state.lost_ranges.empty()) status.redundancy = 0;
+  if (ReportPredatesLogReset(view.cluster, volume) || IsReportMissingSinceCrash(view, volume)) {
     status.redundancy = std::min(status.redundancy, 1U);
   }
   status.has_lost_records = !report.lost_streams.empty();

@@ -36,6 +36,11 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume);
 
 // True if `home` is readable and neither its disk nor its node has failed or been removed.
 bool IsIntact(const ClusterState& cluster, const HomeRecord& home);
+// The definition of a copy for `status`, `--destroyed`, restarts and maintenance: it is intact,
+// undamaged, and verified since the last possible crash of its node.
+bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume, const HomeRecord& home);
+bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume,
+                    const StreamRecord& stream, const StreamMember& member);
 // True if `node` has a home of a run that has no intact home elsewhere.
 bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node);
 

@@ -10,8 +10,8 @@ constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kReadTimeout = 5s;
 
 auto RankHome(const Home& home) {
-  return std::tuple(home.is_readable, !home.status->is_removed, !home.status->IsLost(),
-                    !home.is_damaged, home.watermark, home.status->IsAvailable());
+  return std::tuple(home.is_readable, !home.status->is_removed, !home.is_damaged,
+                    !home.status->IsLost(), home.watermark, home.status->IsAvailable());
 }
 
 Task<bool> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, const Home& home) {
@@ -29,19 +29,13 @@ Task<bool> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, con
 }  // namespace
 
 Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run) {
-  const auto is_intact = [](const Home& home) {
-    return home.is_readable && !home.status->is_removed;
+  const auto has_data = [](const Home& home) {
+    return home.is_readable || home.replacement || home.bypassed_watermark;
   };
-  for (Home& home : run.homes()) {
-    if ((home.replacement || home.bypassed_watermark) &&
-        std::ranges::any_of(run.homes(), is_intact)) {
-      runs.InvalidateHome(run, home);
-    }
-  }
   ScopedCount wait;
-  while (std::ranges::count_if(run.homes(), &Home::is_readable) > 1) {
+  while (std::ranges::count_if(run.homes(), has_data) > 1) {
     Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);
-    if (newest.status->is_removed) co_return;  // So is every other home.
+    if (!newest.is_readable || newest.status->is_removed) co_return;  // So is every other home.
     const HomeId newest_id = newest.id;
     if (newest.IsOutdated()) {
       runs.InvalidateHome(run, newest);
@@ -49,7 +43,7 @@ Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run) {
       wait = volume.waits().BeginWait(WaitReason::kReadSource, newest.disk);
     } else if (co_await ConfirmWatermark(volume, runs, run, newest)) {
       for (Home& home : run.homes()) {
-        if (home.is_readable && home.id != newest_id) runs.InvalidateHome(run, home);
+        if (has_data(home) && home.id != newest_id) runs.InvalidateHome(run, home);
       }
       co_return;
     }

@@ -8,8 +8,8 @@ namespace spindown::manager {
 // loss of log records: they may have reached only some homes, and their ranges are unknown.
 //
 // It keeps the home with the highest watermark, once its disk has confirmed that watermark. It
-// waits for a node that is off, and keeps a home that has damaged sectors, or is on a failed node
-// or disk, only as a last resort.
+// waits for a node that is off. It prefers a home on a failed node or disk only to a damaged one. A
+// bypassed home and its replacement stay if no readable home is confirmed.
 Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run);
 
 }  // namespace spindown::manager

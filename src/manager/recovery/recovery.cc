@@ -93,18 +93,19 @@ Task<> Recovery::RecoverStreams() {
   }
   co_await tasks.Join();
 
-  const auto exists = [&](StreamId stream_id) { return streams_.Contains(stream_id); };
-  if (std::ranges::none_of(volume_.record().abandoned_streams, exists)) co_return;
-  // A missing record may belong to a snapshot, or have preserved one of its units.
-  runs_.MarkSnapshotsLostBelow(Version::Make(volume_.epoch(), 0));
-  runs_.SetSnapshotVersions({});
+  if (!has_abandoned_stream_) co_return;
   for (Run& run : runs_) tasks.Spawn(KeepNewestHome(volume_, runs_, run));
   co_await tasks.Join();
+  // A missing record may belong to a snapshot, or have preserved one of its units. This comes last,
+  // because it also tells later recoveries that the loss is applied.
+  runs_.MarkSnapshotsLostBelow(Version::Make(volume_.epoch(), 0));
+  runs_.SetSnapshotVersions({});
 }
 
 Task<> Recovery::RecoverStream(Stream& stream) {
-  StreamRecovery recovery(volume_, streams_, stream);
+  StreamRecovery recovery(volume_, streams_, stream, committer_.stored_state());
   RecoveredStream recovered = co_await recovery.Recover();
+  has_abandoned_stream_ |= recovered.is_newly_abandoned;
   records_[stream.id] = std::move(recovered.committed_records);
   for (const LogRecord& record : recovered.tail) {
     if (!runs_.HasRunAt(record.range.offset) || record.version <= committer_.decided_version()) {

@@ -27,7 +27,9 @@ Task<RecoveredStream> StreamRecovery::Recover() {
       return !IsSettled(member) && stream_.disks[member]->IsAvailable();
     };
     if (is_expected(0) || is_expected(1)) co_await fetched.WaitFor(kSecondIndexTimeout);
-    if (std::optional<RecoveredStream> recovered = co_await TryRecover()) {
+    std::optional<RecoveredStream> recovered = co_await TryRecover();
+    if (!recovered) recovered = TrySalvage();
+    if (recovered) {
       VerifyMembers();
       co_return *std::move(recovered);
     }
@@ -103,6 +105,15 @@ RangeSet StreamRecovery::MergeIndexes() const {
   return record_indexes;
 }
 
+std::optional<RecoveredStream> StreamRecovery::TrySalvage() {
+  if (!stream_.has_lost_records || !IsSettled(0) || !IsSettled(1)) return std::nullopt;
+  const bool is_listed = std::ranges::binary_search(volume_.record().abandoned_streams, stream_.id);
+  const std::array boot_ids{stream_.disks[0]->boot_id, stream_.disks[1]->boot_id};
+  if (std::exchange(loss_boot_ids_, boot_ids) != boot_ids) stream_.has_obsolete_consent = is_listed;
+  if (!is_listed || (stream_.has_obsolete_consent && !precedes_accepted_loss_)) return std::nullopt;
+  return SalvageRecords();
+}
+
 // Every remaining record counts as committed. The Relogger then copies them to another stream.
 RecoveredStream StreamRecovery::SalvageRecords() {
   volume_.RecordProbe("manager.stream_abandoned");
@@ -113,14 +124,11 @@ RecoveredStream StreamRecovery::SalvageRecords() {
   stream_.committed_end_index = std::max(stream_.committed_end_index, record_indexes.end());
   stream_.has_lost_records = false;
   streams_.MarkDamaged(stream_);
-  return {.committed_records = std::move(records_)};
+  return {.committed_records = std::move(records_),
+          .is_newly_abandoned = !stream_.has_obsolete_consent};
 }
 
 Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
-  if (IsSettled(0) && IsSettled(1) &&
-      std::ranges::count(volume_.record().abandoned_streams, stream_.id) > 0) {
-    co_return SalvageRecords();
-  }
   const RangeSet record_indexes = MergeIndexes();
   const uint64_t end_index = ComputeCommittedEndIndex();
   const bool is_complete =

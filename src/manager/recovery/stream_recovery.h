@@ -7,6 +7,7 @@
 
 #include "manager/recovery/member_index.h"
 #include "manager/state/stream_table.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown::manager {
 
@@ -15,6 +16,7 @@ struct RecoveredStream {
   StreamRecords committed_records;
   // The records above those. Some may have been acknowledged, so all of them must be re-logged.
   std::vector<LogRecord> tail;
+  bool is_newly_abandoned = false;  // No earlier recovery has applied its loss.
 };
 
 // Fences and reads one stream of an earlier epoch, and sets its committed end index.
@@ -27,8 +29,12 @@ struct RecoveredStream {
 // operator abandons it.
 class StreamRecovery {
  public:
-  StreamRecovery(VolumeContext& volume, StreamTable& streams, Stream& stream)
-      : volume_(volume), streams_(streams), stream_(stream) {}
+  StreamRecovery(VolumeContext& volume, StreamTable& streams, Stream& stream,
+                 const VolumeState& stored_state)
+      : volume_(volume),
+        streams_(streams),
+        stream_(stream),
+        precedes_accepted_loss_(PrecedesAcceptedLoss(stream, stored_state)) {}
 
   // Retries until it succeeds, and reports what it waits for. Call it once.
   Task<RecoveredStream> Recover();
@@ -43,6 +49,8 @@ class StreamRecovery {
   bool IsKnownUncommitted(uint64_t record_index) const;
   uint64_t ComputeCommittedEndIndex() const;
   RangeSet MergeIndexes() const;
+  // Returns the remaining records if some are lost, and an operator has accepted that loss.
+  std::optional<RecoveredStream> TrySalvage();
   RecoveredStream SalvageRecords();
   Task<std::optional<RecoveredStream>> TryRecover();
   Task<Result<std::vector<LogRecord>>> ReadTail(std::span<const Redirect> entries);
@@ -54,12 +62,14 @@ class StreamRecovery {
   VolumeContext& volume_;
   StreamTable& streams_;
   Stream& stream_;
+  bool precedes_accepted_loss_;
   int read_timeout_factor_ = 1;
   std::array<std::optional<MemberIndex>, 2> indexes_;
   StreamRecords records_;  // A superset of those in `indexes_`.
   // The member's log was emptied or rolled back after the stream opened, so its index does not
   // show where the stream ends.
   std::array<bool, 2> was_reset_{};
+  std::array<BootId, 2> loss_boot_ids_{};  // In which the members last lacked records.
   std::array<ScopedCount, 2> waits_;
   ChangeSignal index_fetched_;
   TaskScope fetches_;

@@ -10,6 +10,7 @@ namespace {
 constexpr double kMaxBacklogFraction = 0.25;
 constexpr uint64_t kMaxPinnedLogDivisor = 8;
 constexpr Duration kMaxPendingAge = 1h;  // Model time.
+constexpr Duration kConfirmTimeout = 5s;
 
 }  // namespace
 
@@ -76,8 +77,13 @@ Task<> HomeBypass::CommitBypass(size_t run_index, HomeId home_id) {
   const auto is_permitted = [&] { return find_node() == node_id; };
   const auto node = co_await GetRecord<NodeRecord>(volume_.host().metadata, node_id);
   Run& run = runs_[run_index];
-  if (!node || node->record.power_state != NodePowerState::kOn || !is_permitted() ||
-      std::exchange(run.FindHome(home_id)->has_writer, true)) {
+  if (!node || node->record.power_state != NodePowerState::kOn || !is_permitted()) co_return;
+  // The view can predate a crash of the remaining home's node.
+  const Home& remaining = *FindRemainingHome(run_index, home_id);
+  const ReadHomeRequest request{.home = run.MakeReference(remaining)};
+  if (!co_await volume_.CallNode(*remaining.status, node->record.boot_id, request,
+                                 kConfirmTimeout) ||
+      !is_permitted() || std::exchange(run.FindHome(home_id)->has_writer, true)) {
     co_return;
   }
   HomeChange change{.run_index = run_index,

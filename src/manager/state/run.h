@@ -41,6 +41,8 @@ struct Home : HomeRecord {
   std::vector<ByteRange> damaged_ranges;  // Failed their checksum and await repair.
   uint64_t scanned_size = 0;  // While is_damaged: the prefix of the run that has been repaired.
   std::optional<BootId> outdated_boot_id;  // In which its disk had a lower watermark.
+  // VolumeRecord::abandoned_homes has listed it since before that was found.
+  bool has_obsolete_consent = false;
 
   bool TakesReclaim() const { return replacement || (is_readable && !IsOutdated()); }
   // True for a readable home whose files are empty or old, but that no other home can replace. It
@@ -48,7 +50,7 @@ struct Home : HomeRecord {
   bool IsOutdated() const { return is_readable && outdated_boot_id == status->boot_id; }
   // True if the home counts as a copy, provided that its disk is not lost.
   bool IsVerified() const {
-    return is_readable && !is_damaged && !IsOutdated() &&
+    return is_readable && !is_damaged && damaged_ranges.empty() && !IsOutdated() &&
            (watermark == Version{} || verified_boot_id >= status->unplanned_boot_id);
   }
 };

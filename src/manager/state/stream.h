@@ -33,6 +33,8 @@ struct Stream : StreamRecord {
   // A member lacks a committed record, or holds it with a wrong checksum.
   bool is_damaged = false;
   bool has_lost_records = false;  // On both members, which blocks the recovery.
+  // VolumeRecord::abandoned_streams has listed it since before that was found.
+  bool has_obsolete_consent = false;
 
   // From the last ReleaseLogRequests.
   uint64_t release_end_index = 0;

@@ -23,6 +23,12 @@ class StreamReconciler {
   Task<> RunLoop();
 
  private:
+  struct Opening {
+    StreamRecord record;
+    std::array<Revision, 2> node_revisions{};
+    bool is_confirmed = false;
+  };
+
   bool ShouldSealAll() const;
   // True if `pair` meets the rack constraint and has no open stream.
   bool CanOpen(const LogPair& pair) const;
@@ -35,7 +41,7 @@ class StreamReconciler {
   std::vector<LogPair> SelectPairsToOpen();
   std::optional<LogPair> SelectFallbackPair();
   Task<> OpenStreams(std::vector<LogPair> pairs);
-  Task<std::optional<StreamId>> AddOpeningStream(LogPair pair);
+  Task<> ConfirmMembers(LogPair pair, Opening& opening);
 
   VolumeContext& volume_;
   StreamTable& streams_;
