@@ -9,7 +9,9 @@ void PrintLosses(const ApiJson& response) {
     if (volume.at("remaining_copies") == 0) {
       fmt::print("Volume {} has lost data: no copy remains.\n", name);
     } else if (working_count == 0) {
-      fmt::print("Volume {} has lost a copy; the others are on failed nodes or disks.\n", name);
+      fmt::print(
+          "Volume {} has lost a copy; the others are unverified or on failed nodes or disks.\n",
+          name);
     } else {
       fmt::print("Volume {} has lost a copy; working copies left: {}.\n", name, working_count);
     }

@@ -163,5 +163,35 @@ TEST_F(LogLossTest, AcceptanceDoesNotCoverALaterLoss) {
   ExpectLoss();
 }
 
+TEST_F(LogLossTest, EarlierConsentMustBeRenewed) {
+  Write(kBlock, 'a');
+  record_.abandoned_streams = {GetStoredState().streams.at(0).id};
+  StoreRecord();
+  EraseLogsAndFailOver();
+  ExpectLoss();
+  record_.abandoned_streams.clear();
+  StoreRecord();
+  world_.RunFor(1s);
+  AcceptLoss();
+}
+
+TEST_F(LogLossTest, AcceptedLossIsAppliedOnce) {
+  Write(kBlock, 'a');
+  TakeSnapshots();
+  Write({512, 512}, 'b');
+  world_.RunFor(61s);
+  KillManager();
+  RollBackMembers();
+  StartManager();
+  ExpectLoss();
+  record_.abandoned_streams = GetReport().lost_streams;
+  StoreRecord();
+  ASSERT_TRUE(world_.RunUntil([&] { return GetReport().phase == ManagerPhase::kServing; }));
+  const Version loss_version = GetStoredState().snapshot_loss_version;
+  FailOver();
+  EXPECT_EQ(GetStoredState().snapshot_loss_version, loss_version);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 }  // namespace
 }  // namespace spindown::manager

@@ -161,5 +161,42 @@ TEST_F(ReplacementTest, EarlierFeatureLevelGetsAPlainCopy) {
   ExpectChanges();
 }
 
+TEST_F(ReplacementTest, CatchUpSkipsAnOutdatedReplacement) {
+  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+  KillManager();
+  // The first replacement is on the machine of the readable home, which is then erased.
+  VolumeState state = GetStoredState();
+  HomeRecord replacement = FindHome(7).value_or(HomeRecord());
+  replacement.id = state.next_home_id++;
+  replacement.disk = {1, 0};
+  state.runs[0].homes.insert(state.runs[0].homes.begin(), replacement);
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
+  KillNode(1);
+  GetStorage(1).EraseAllFiles();
+  StartNode(1);
+  StartNode(2);
+  StartManager();
+  ASSERT_TRUE(WaitUntil([&] { return IsReadable(2); }));
+  ExpectChanges();
+}
+
+TEST_F(ReplacementTest, AcceptedLogLossKeepsTheBypassedCopyOfAnErasedHome) {
+  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+  KillManager();
+  for (const NodeId node : {1, 3, 4}) {
+    KillNode(node);
+    GetStorage(node).EraseAllFiles();
+    StartNode(node);
+  }
+  StartManager();
+  ASSERT_TRUE(WaitUntil([&] { return !GetReport().lost_streams.empty(); }));
+  record_.abandoned_streams = GetReport().lost_streams;
+  StoreRecord();
+  WaitUntilServing();
+  StartNode(2);
+  ASSERT_TRUE(WaitUntil([&] { return IsReadable(2); }));
+  ExpectChanges();
+}
+
 }  // namespace
 }  // namespace spindown::manager

@@ -140,5 +140,23 @@ TEST_F(UnverifiedCopyTest, AcceptedLossShowsNoCopyUntilItIsOverwritten) {
   EXPECT_EQ(GetReport().intact_home_count, 2);
 }
 
+TEST_F(UnverifiedCopyTest, EarlierConsentDoesNotGiveUpHomes) {
+  record_.abandoned_homes = {1, 2};
+  StoreRecord();
+  KillNode(2);
+  const std::array files = {RestartEmpty(1), RestartEmpty(2)};
+  world_.RunFor(5min);
+  RestartOnFiles(1, files[0]);
+  world_.RunFor(1min);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(UnverifiedCopyTest, NoStreamOpensOnAnEndedBoot) {
+  KillNode(7, NodePowerState::kOn);
+  directive_.log_pairs = {{DiskId{3, 0}, DiskId{7, 0}}, {DiskId{1, 0}, DiskId{4, 0}}};
+  ASSERT_TRUE(WaitUntil([&] { return HasStreamOn(1); }, 1s));
+  EXPECT_FALSE(WaitUntil([&] { return HasStreamOn(7); }, 20s));
+}
+
 }  // namespace
 }  // namespace spindown::manager

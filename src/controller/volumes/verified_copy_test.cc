@@ -1,0 +1,178 @@
+// A copy in an unknown state permits no step that relies on it.
+
+#include "controller/membership/restart_preparer.h"
+#include "controller/testing/controller_fixture.h"
+#include "controller/volumes/volume_status.h"
+
+namespace spindown {
+namespace {
+
+// The homes are on the nodes 1 and 2, and have those IDs.
+class VerifiedCopyTest : public ControllerFixture {
+ protected:
+  static constexpr NodeId kManager = 5;
+
+  VerifiedCopyTest() {
+    script.preferred_manager = kManager;
+    volume_ = CreateVolume();
+    world.RunFor(2s);
+  }
+
+  VolumeReport& GetReport() { return GetServer(kManager).reports.at(volume_); }
+  VolumeState GetState() const { return PeekRecord<VolumeState>(metadata, volume_).record; }
+  void StoreState(const VolumeState& state) {
+    GetReport().layout_revision = PutRecord(metadata, state);
+  }
+  uint32_t GetRedundancy() {
+    world.RunFor(2s);
+    const LeaderView& view = GetLeader().view();
+    return GetVolumeStatus(view, view.cluster.volumes().at(volume_)).redundancy;
+  }
+  void RestartUnplanned(NodeId node) {
+    GetServer(node).power().Reset(ResetType::kForceOff);
+    NodeRecord record = PeekRecord<NodeRecord>(metadata, node).record;
+    record.unplanned_boot_id = record.boot_id + 1;
+    PutRecord(metadata, record);
+    GetServer(node).power().PowerOnImmediately();
+    world.RunFor(2s);
+  }
+  [[nodiscard]] bool CrashAndStartBoot(NodeId node) {
+    GetServer(node).power().Reset(ResetType::kForceOff);
+    if (!WaitForNodeState(node, NodePowerState::kFailed, 5s)) return false;
+    GetServer(node).power().Reset(ResetType::kOn);
+    return WaitForNodeState(node, NodePowerState::kBooting, 20s);
+  }
+  [[nodiscard]] bool PowerOffNode(NodeId node) {
+    script.off_nodes = {node};
+    const bool is_off = WaitForNodeState(node, NodePowerState::kOff, 1min);
+    world.RunFor(30s);
+    return is_off;
+  }
+
+  VolumeId volume_ = 0;
+};
+
+TEST_F(VerifiedCopyTest, StoredVerificationDecidesWithoutAReport) {
+  VolumeState state = GetState();
+  state.runs[0].homes[1].watermark = {10};
+  StoreState(state);
+  GetReport().record_revision = 0;
+  RestartUnplanned(2);
+  ReplaceLeader();
+  world.RunFor(2s);
+  StoreState(state);
+  EXPECT_EQ(GetRedundancy(), 1);
+}
+
+TEST_F(VerifiedCopyTest, StoredStreamsAndLossesCountUntilTheManagerHasLoaded) {
+  AddStream(volume_, 3, 4);
+  StoreState(GetState());
+  GetReport().record_revision = 0;
+  EXPECT_EQ(GetRedundancy(), 2);
+  GetServer(3).power().Reset(ResetType::kForceOff);
+  ASSERT_TRUE(WaitForNodeState(3, NodePowerState::kFailed, 5s));
+  EXPECT_EQ(GetRedundancy(), 1);
+  VolumeState state = GetState();
+  state.lost_ranges = {{0, kMiB}};
+  StoreState(state);
+  EXPECT_EQ(GetRedundancy(), 0);
+}
+
+TEST_F(VerifiedCopyTest, CrashWhileReportsAreMissingLeavesOneCopy) {
+  const int64_t record_revision = std::exchange(GetReport().record_revision, 0);
+  EXPECT_EQ(GetRedundancy(), 2);
+  RestartUnplanned(kNodeCount);
+  EXPECT_EQ(GetRedundancy(), 1);
+  GetReport().record_revision = record_revision;
+  EXPECT_EQ(GetRedundancy(), 2);
+}
+
+TEST_F(VerifiedCopyTest, CrashedNodeIsUnverifiedWhileItBoots) {
+  ASSERT_TRUE(CrashAndStartBoot(2));
+  EXPECT_EQ(GetRedundancy(), 1);
+  EXPECT_EQ(GetServer(kManager).views.at(2).unplanned_boot_id, 2);
+}
+
+TEST_F(VerifiedCopyTest, CrashedNodeStaysFailedAfterAnAbortedBoot) {
+  ASSERT_TRUE(CrashAndStartBoot(2));
+  script.off_nodes_under_cap = {2};
+  ASSERT_TRUE(Await(GetLeader().SetCap({.cap = {.max_machine_count = kNodeCount - 1}})));
+  EXPECT_EQ(GetRedundancy(), 1);
+  EXPECT_EQ(CountEvents("node_forced_off"), 1);
+  EXPECT_EQ(GetNodeState(2), NodePowerState::kFailed);
+}
+
+TEST_F(VerifiedCopyTest, DamagedPartnerPermitsNoDestructionOfAServerThatIsOff) {
+  ASSERT_TRUE(PowerOffNode(2));
+  VolumeState state = GetState();
+  state.runs[0].homes[0].is_damaged = true;
+  StoreState(state);
+  EXPECT_TRUE(HasError(Await(GetLeader().DeclareDestroyed({2})), ErrorCode::kConflict));
+}
+
+TEST_F(VerifiedCopyTest, AcceptLossRefusesALossOfALaterBoot) {
+  GetReport().phase = ManagerPhase::kRecovering;
+  world.RunFor(2s);
+  auto accepted = GetLeader().AcceptVolumeLoss(volume_);
+  RestartUnplanned(2);
+  GetReport().outdated_homes = {2};
+  EXPECT_TRUE(HasError(Await(std::move(accepted)), ErrorCode::kConflict));
+  EXPECT_EQ(CountEvents("volume_loss_accepted"), 0);
+}
+
+TEST_F(VerifiedCopyTest, RepeatedAcceptLossRenewsTheConsent) {
+  GetReport().outdated_homes = {2};
+  world.RunFor(2s);
+  for (const size_t event_count : {1, 2}) {
+    EXPECT_TRUE(HasError(Await(GetLeader().AcceptVolumeLoss(volume_)), ErrorCode::kTimeout));
+    EXPECT_EQ(CountEvents("volume_loss_accepted"), event_count);
+  }
+}
+
+TEST_F(VerifiedCopyTest, ServerThatIsOffInMaintenanceIsLostButMayReturn) {
+  ASSERT_TRUE(PowerOffNode(2));
+  EXPECT_EQ(GetRedundancy(), 2);
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kStartMaintenance)));
+  EXPECT_EQ(GetRedundancy(), 1);
+  const DiskView& disk = GetServer(kManager).views.at(2).disks.at(0);
+  EXPECT_TRUE(disk.is_lost && disk.may_return);
+}
+
+TEST_F(VerifiedCopyTest, NodeInMaintenanceIsNoPartner) {
+  const LeaderView& view = GetLeader().view();
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(1, NodeAction::kStartMaintenance)));
+  EXPECT_TRUE(CheckNoDuties(view, view.cluster.nodes().at(1)));
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kStartMaintenance)));
+  EXPECT_FALSE(CheckNoDuties(view, view.cluster.nodes().at(2)));
+}
+
+TEST_F(VerifiedCopyTest, GracefulRestartDoesNotBootAServerInMaintenance) {
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(7, NodeAction::kStartMaintenance)));
+  GetServer(7).power().Reset(ResetType::kForceOff);
+  ASSERT_TRUE(WaitForNodeState(7, NodePowerState::kFailed, 5s));
+  EXPECT_FALSE(Await(GetLeader().ApplyNodeAction(7, NodeAction::kRestartGracefully)));
+  EXPECT_FALSE(GetServer(7).is_powered());
+}
+
+TEST_F(VerifiedCopyTest, LeaderLoadsTheUnknownNodeOfAHome) {
+  constexpr NodeId kNewNode = kNodeCount + 1;
+  PutRecord(metadata,
+            NodeRecord{.id = kNewNode, .address = "n11:1", .disk_count = 2, .boot_id = 1});
+  VolumeState state = GetState();
+  state.runs[0].homes[1].disk.node = kNewNode;
+  StoreState(state);
+  world.RunFor(2s);
+  EXPECT_TRUE(GetLeader().observation().nodes.contains(kNewNode));
+}
+
+TEST_F(VerifiedCopyTest, SleepOfAVolumeWithoutAManagerEnds) {
+  for (FakeServer& server : servers) server.power().SetMainsPower(false);
+  world.RunFor(5s);
+  EXPECT_FALSE(Await(GetLeader().CreateVolume({.name = "unmanaged", .size = kGiB})));
+  ASSERT_EQ(GetEpoch(volume_ + 1).manager, 0);
+  script.ignores_commands = true;
+  EXPECT_TRUE(Await(GetLeader().SetVolumeSleeping(volume_ + 1, /*should_sleep=*/true)));
+}
+
+}  // namespace
+}  // namespace spindown
