@@ -67,6 +67,7 @@ TEST_F(OverloadTest, ReadsOfManyRecordsOnSlowLogsComplete) {
   }
   for (const NodeId node : {3, 4, 5, 6}) SetDiskFault(node, kSlowDisk);
   std::vector<PendingCall<ReadVolumeResponse>> reads;
+  reads.reserve(64);
   for (int count = 0; count < 64; ++count) {
     reads.push_back(Send(ReadVolumeRequest{.range = {0, kSectorCount * 512}}));
   }
@@ -83,6 +84,7 @@ TEST_F(OverloadTest, MissesWaitForTheirMemory) {
   StartCluster();
   FillHomes(kRunSize);
   std::vector<PendingCall<ReadVolumeResponse>> reads;
+  reads.reserve(64);
   for (uint64_t index = 0; index < 64; ++index) {
     reads.push_back(Send(ReadVolumeRequest{.range = {index * kMiB % kRunSize, kMiB}}));
   }
@@ -111,11 +113,11 @@ TEST_F(OverloadTest, ReadOfLoggedDataDoesNotWaitForTheFillOfItsCacheBlock) {
   config_.node.cache_size = 16 * kMiB;
   StartCluster();
   FillHomes(kMiB);
-  Write({4 * kKiB, 512}, 'b');
   FailOver();
   for (const NodeId node : {1, 2}) KillNode(node, NodePowerState::kOff);
   world_.RunFor(1s);
   Send(ReadVolumeRequest{.range = kBlock});
+  Write({4 * kKiB, 512}, 'b');
   const TimePoint start_time = GetTime();
   EXPECT_EQ(Read({4 * kKiB, 512}), "b");
   EXPECT_LT(GetTime() - start_time, 1s);
@@ -184,8 +186,9 @@ TEST_F(OverloadTest, SlowMigrationReleasesTheRecordsThatWritesWaitFor) {
   ASSERT_TRUE(
       WaitUntil([&] { return HasReadableHomeOn(7) && GetReport().offloaded_bytes == 0; }, 1h));
   for (const NodeId node : {1, 2}) KillNode(node);
-  for (uint64_t index = 0; index < kWriteCount; ++index)
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
     ASSERT_EQ(Read(get_range(index)), "b") << index;
+  }
   EXPECT_EQ(Read({kDataSize - 512, 1024}), "a0");
 }
 

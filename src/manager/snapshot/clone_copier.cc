@@ -67,7 +67,6 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
   Network& network = volume_.host().runtime.network;
   request.volume = origin_.volume;
   request.version = origin_.version;
-  Duration timeout = kFirstReadTimeout;
   ScopedCount blocked_count;
   for (ScopedCount wait;; co_await volume_.clock().SleepFor(kRetryDelay)) {
     if (!origin_epoch_) co_await RefreshOriginRoute();
@@ -77,8 +76,9 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
     }
     request.epoch = origin_epoch_->epoch;
     const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
-    const auto call = CallPeer(network, manager, request, timeout);
-    while (!call.is_ready() && origin_epoch_->epoch == request.epoch) {
+    RaisePriority(request);
+    const auto call = CallPeer(network, manager, request, MakeSilenceTimeout(kFirstReadTimeout));
+    while (!call.is_ready() && origin_epoch_->epoch == request.epoch && !RaisePriority(request)) {
       if (!co_await volume_.clock().WaitFor(call.completed(), kOverdueInterval)) {
         StartRouteRefresh();
       }
@@ -86,7 +86,6 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
     if (!call.is_ready()) continue;
     auto response = co_await call;
     if (response || HasError(response, ErrorCode::kIoError)) co_return response;
-    if (HasError(response, ErrorCode::kTimeout)) timeout = 2 * kFirstReadTimeout;
     blocked_count =
         HasError(response, kRecoverableLossError) ? IncrementScoped(blocked_read_count_) : nullptr;
     StartRouteRefresh();
@@ -105,6 +104,19 @@ void CloneCopier::StartRouteRefresh() {
 Task<> CloneCopier::RefreshOriginRoute() {
   auto stored = co_await GetRecord<EpochRecord>(volume_.host().metadata, origin_.volume);
   if (stored) origin_epoch_ = std::move(stored->record);
+}
+
+Task<> CloneCopier::CopyRange(ByteRange range) {
+  const auto awaited = awaited_ranges_.insert(awaited_ranges_.end(), range);
+  co_await FillRange(range, /*is_zero=*/false);
+  awaited_ranges_.erase(awaited);
+}
+
+bool CloneCopier::RaisePriority(ReadSnapshotRequest& request) const {
+  if (request.is_urgent) return false;
+  request.is_urgent = std::ranges::any_of(
+      awaited_ranges_, [&](ByteRange awaited) { return awaited.Overlaps(request.range); });
+  return request.is_urgent;
 }
 
 bool CloneCopier::IsMarked(uint64_t offset) const {
@@ -269,7 +281,7 @@ Task<> CloneCopier::CopyWindow(ByteRange window) {
       offset = part.end();
       Semaphore::Permit permit = co_await slots.Acquire();
       co_await io_.AwaitLowPressure(kThrottleThreshold);
-      copies.Spawn(RunWithPermit(CopyRange(part), std::move(permit)));
+      copies.Spawn(RunWithPermit(FillRange(part, /*is_zero=*/false), std::move(permit)));
     }
   }
   co_await copies.Join();

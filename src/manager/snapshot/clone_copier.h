@@ -8,6 +8,7 @@
 
 #include "manager/snapshot/background_io.h"
 #include "manager/state/state_committer.h"
+#include "rpc/snapshot_messages.h"
 #include "runtime/memory_budget.h"
 
 namespace spindown::manager {
@@ -23,8 +24,9 @@ class CloneCopier {
   // 0 once the whole copy has committed.
   uint64_t GetRemainingSize() const { return origin_.size - copied_prefix_size_; }
   bool IsCopied(ByteRange range) const;
-  // Completes when IsCopied(range). It must not be cancelled before this object is destroyed.
-  Task<> CopyRange(ByteRange range) { return FillRange(range, /*is_zero=*/false); }
+  // For a client. Completes when IsCopied(range). It must not be cancelled before this object is
+  // destroyed.
+  Task<> CopyRange(ByteRange range);
   // True while the bitmap or the snapshot fails with kRecoverableLossError.
   bool is_blocked_by_loss() const { return blocked_read_count_ > 0; }
   // Restores the bitmap from memory, once it is loaded.
@@ -52,6 +54,9 @@ class CloneCopier {
   // Retries until the origin's manager answers, or fails with kIoError.
   template <typename Request>
   Task<Result<typename Request::Response>> CallOrigin(Request request);
+  // Makes `request` urgent if a client waits for it. Returns true if that is a change.
+  bool RaisePriority(ReadSnapshotRequest& request) const;
+  static bool RaisePriority(MapSnapshotRequest& /*request*/) { return false; }
   bool IsMarked(uint64_t offset) const;
   bool IsInProgress(uint64_t offset) const;
 
@@ -66,6 +71,7 @@ class CloneCopier {
   MemoryCharge charge_;
   uint64_t copied_prefix_size_ = 0;
   std::list<ByteRange> active_ranges_;
+  std::list<ByteRange> awaited_ranges_;  // By clients.
   WaitQueue progressed_;
   uint32_t blocked_read_count_ = 0;
   TimePoint next_refresh_time_;

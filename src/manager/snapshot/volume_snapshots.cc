@@ -161,7 +161,8 @@ Task<Result<EmptyResponse>> VolumeSnapshots::Serve(BeginCutRequest request) {
 Task<Result<ReadVolumeResponse>> VolumeSnapshots::Serve(ReadSnapshotRequest request) {
   const Result<> valid = volume_.ValidateRange(request.range, kMaxVolumeRequestSize);
   Result<Payload> data =
-      valid ? co_await reader_.Read(request.version, request.range) : ForwardError(valid);
+      valid ? co_await reader_.Read(request.version, request.range, request.is_urgent)
+            : ForwardError(valid);
   if (data) co_return ReadVolumeResponse{*std::move(data)};
   // Only a later manager may know the snapshot.
   co_await barrier_.Pass();

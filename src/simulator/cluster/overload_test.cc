@@ -36,6 +36,29 @@ TEST_F(ClusterOverloadTest, NoReadOfALimitedVolumeIsOvertakenRepeatedly) {
   EXPECT_LT(ToSeconds(max_read_time_), 300);
 }
 
+TEST_F(ClusterOverloadTest, ClonesServeWhileTheirOriginIsRead) {
+  constexpr uint64_t kSize = 32 * kMiB;
+  Config config = MakeSmallConfig(2 * kGiB);
+  config.node.cache_size = 0;
+  StartCluster(config, {{.name = "share", .size = kSize}});
+  ASSERT_TRUE(Fill("share", {0, kSize}, 'a'));
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  const auto connection = Open("share");
+  TaskScope readers;
+  for (int count = 0; count < 16; ++count) readers.Spawn(ReadRandomly(*connection, 4 * kKiB));
+  Await(Sleep(2min));
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_TRUE(Await(GetLeader().CloneSnapshot({"share", "old"}, fmt::format("clone{}", index))));
+  }
+  Await(Sleep(1min));
+  // Some of these are in the queue of the background copy.
+  for (uint64_t offset = 0; offset < kSize / 2; offset += kMiB) {
+    const TimePoint start_time = world_.clock().GetTime();
+    ASSERT_TRUE(IsFilled("clone15", {offset, 512}, 'a'));
+    ASSERT_LT(ToSeconds(world_.clock().GetTime() - start_time), 15);
+  }
+}
+
 TEST_F(ClusterOverloadTest, ManagerThatWaitsForAJournalReportsItsBrokenLinks) {
   Config config = MakeSmallConfig(kGiB);
   config.policy.name = "always-on";
