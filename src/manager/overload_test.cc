@@ -128,8 +128,9 @@ TEST_F(OverloadTest, WriteThatWouldSplitTooManyLostRangesIsRefusedFinally) {
   StartCluster();
   KillManager();
   VolumeState state = GetStoredState();
-  for (uint64_t index = 0; index < kMaxLostRangeCount; ++index)
+  for (uint64_t index = 0; index < kMaxLostRangeCount; ++index) {
     state.lost_ranges.push_back({index * 2 * kKiB, 1536});
+  }
   ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
   StartManager();
   WaitUntilServing();
@@ -148,8 +149,9 @@ TEST_F(OverloadTest, ReplacementGetsNoZerosForTrimsOfUnwrittenSpace) {
   ReclaimEverything();
   KillNode(2);
   // No trim covers an extent.
-  for (uint64_t offset = 0; offset < kGiB; offset += kMiB)
+  for (uint64_t offset = 0; offset < kGiB; offset += kMiB) {
     Write({offset + (64 * kKiB), 960 * kKiB}, 0);
+  }
   for (uint64_t offset = 0; offset < kGiB; offset += kStride) Write({offset + 512, 512}, 0);
   GetView(1).reclaim_mode = GetView(7).reclaim_mode = ReclaimMode::kEager;
   record_.runs[0].disks = {{1, 0}, {7, 0}};
@@ -159,8 +161,9 @@ TEST_F(OverloadTest, ReplacementGetsNoZerosForTrimsOfUnwrittenSpace) {
       CountAccesses(7, IoPriority::kBackground) + CountAccesses(7, IoPriority::kUrgentReclaim),
       500);
   KillNode(1);
-  for (uint64_t offset = 0; offset < kGiB; offset += kStride)
+  for (uint64_t offset = 0; offset < kGiB; offset += kStride) {
     EXPECT_EQ(Read({offset, 1536}), "a00");
+  }
 }
 
 TEST_F(OverloadTest, SlowMigrationReleasesTheRecordsThatWritesWaitFor) {
