@@ -15,20 +15,41 @@ constexpr Duration kEvictionRetryInterval = 200ms;
 }  // namespace
 
 BufferPool::Lease BufferPool::TryAcquire(VolumeId volume, uint64_t size) {
-  const uint64_t reserve_size = IsBelowGuaranteedShare(volume) ? 0 : capacity_ / kReserveDivisor;
-  if (free_size_ < size + reserve_size) return nullptr;
-  free_size_ -= size;
-  held_sizes_[volume] += size;
-  return {this, {volume, size}};
+  LeaseRequest request{.volume = volume, .size = size};
+  waiters_.push_back(request);
+  GrantLeases();
+  return std::move(request.lease);
 }
 
 Task<BufferPool::Lease> BufferPool::Acquire(VolumeId volume, uint64_t size) {
-  ++waiter_count_;
-  const absl::Cleanup decrement = [this] { --waiter_count_; };
-  while (true) {
-    if (Lease lease = TryAcquire(volume, size)) co_return std::move(lease);
+  // A cancelled request may have blocked later ones.
+  absl::Cleanup unblock = [this] { GrantLeases(); };
+  LeaseRequest request{.volume = volume, .size = size};
+  waiters_.push_back(request);
+  GrantLeases();
+  while (!request.lease) {
     if (IsBelowGuaranteedShare(volume)) EvictOldestRead();
-    co_await clock_.WaitFor(released_, kEvictionRetryInterval);
+    co_await clock_.WaitFor(changed_, kEvictionRetryInterval);
+  }
+  std::move(unblock).Cancel();
+  co_return std::move(request.lease);
+}
+
+void BufferPool::GrantLeases() {
+  bool has_earlier_waiter = false;
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    LeaseRequest& request = *next++;
+    if (IsBelowGuaranteedShare(request.volume)) {
+      if (free_size_ < request.size) return;
+    } else if (has_earlier_waiter || free_size_ < request.size + (capacity_ / kReserveDivisor)) {
+      has_earlier_waiter = true;
+      continue;
+    }
+    free_size_ -= request.size;
+    held_sizes_[request.volume] += request.size;
+    request.lease = {this, {request.volume, request.size}};
+    request.unlink();
+    changed_.NotifyAll();
   }
 }
 
@@ -37,12 +58,16 @@ void BufferPool::Release(VolumeId volume, uint64_t size) {
   const auto entry = held_sizes_.find(volume);
   entry->second -= size;
   if (entry->second == 0) held_sizes_.erase(entry);
-  released_.NotifyAll();
+  GrantLeases();
+  changed_.NotifyAll();
 }
 
+// The sum of all shares excludes the reserve, however many volumes hold memory.
 bool BufferPool::IsBelowGuaranteedShare(VolumeId volume) const {
   const auto entry = held_sizes_.find(volume);
-  return entry == held_sizes_.end() || entry->second < capacity_ / kGuaranteedShareDivisor;
+  if (entry == held_sizes_.end()) return true;
+  const uint64_t equal_share = (capacity_ - (capacity_ / kReserveDivisor)) / held_sizes_.size();
+  return entry->second < std::min(equal_share, capacity_ / kGuaranteedShareDivisor);
 }
 
 void BufferPool::EvictOldestRead() {

@@ -14,7 +14,8 @@ namespace spindown::nbd {
 
 // Divides the memory for request data among the volumes of a gateway. Any volume can use three
 // quarters of it. The rest is reserved for volumes that hold less than their guaranteed share. If
-// such a volume still finds no memory, it evicts reads that have waited long.
+// such a volume still finds no memory, it evicts reads that have waited long. Memory is granted
+// in arrival order, except that a volume below its share precedes the waiting ones above theirs.
 class BufferPool {
  public:
   struct Releaser {
@@ -42,9 +43,17 @@ class BufferPool {
   Task<Lease> Acquire(VolumeId volume, uint64_t size);
   // `read` can be evicted until it is destroyed.
   void AddPendingRead(PendingRead& read) { pending_reads_.push_back(read); }
-  bool has_waiters() const { return waiter_count_ > 0; }
+  bool has_waiters() const { return !waiters_.empty(); }
 
  private:
+  // Leaves `waiters_` when its lease is granted.
+  struct LeaseRequest : AutoUnlinkHook {
+    VolumeId volume = 0;
+    uint64_t size = 0;
+    Lease lease;
+  };
+
+  void GrantLeases();
   void Release(VolumeId volume, uint64_t size);
   bool IsBelowGuaranteedShare(VolumeId volume) const;
   void EvictOldestRead();
@@ -54,8 +63,8 @@ class BufferPool {
   uint64_t free_size_;
   absl::flat_hash_map<VolumeId, uint64_t> held_sizes_;  // Without zeros.
   AutoUnlinkList<PendingRead> pending_reads_;           // Oldest first.
-  uint32_t waiter_count_ = 0;
-  WaitQueue released_;
+  AutoUnlinkList<LeaseRequest> waiters_;                // Oldest first.
+  WaitQueue changed_;
 };
 
 }  // namespace spindown::nbd

@@ -18,6 +18,17 @@ class BufferPoolTest : public testing::Test, public FakeCluster {
     data.SetValue(co_await ReadEvictably(world.clock(), connection, {0, kCapacity}, pool, lease));
   }
 
+  Task<> StoreLease(VolumeId volume, uint64_t size, Promise<BufferPool::Lease> lease) {
+    lease.SetValue(co_await pool.Acquire(volume, size));
+  }
+
+  Task<> HoldLeasesRepeatedly(VolumeId volume, uint64_t size, Duration hold_duration) {
+    while (true) {
+      const BufferPool::Lease lease = co_await pool.Acquire(volume, size);
+      co_await world.clock().SleepFor(hold_duration);
+    }
+  }
+
   BufferPool pool{world.clock(), kCapacity};
 };
 
@@ -28,6 +39,31 @@ TEST_F(BufferPoolTest, OneVolumeLeavesAQuarterForTheOthers) {
   EXPECT_TRUE(pool.TryAcquire(kOtherVolumeId, 8 * kMiB));
   leases.pop_back();
   EXPECT_TRUE(pool.TryAcquire(kVolumeId, kMiB));
+}
+
+TEST_F(BufferPoolTest, SmallRequestsOfManyVolumesDoNotStarveALargeOne) {
+  TaskScope scope;
+  for (uint32_t index = 0; index < 320 * 4; ++index) {
+    scope.Spawn(HoldLeasesRepeatedly(kOtherVolumeId + (index % 320), 32 * kKiB, 1s + index * 1ms));
+  }
+  world.RunFor(1s);
+  const Promise<BufferPool::Lease> lease;
+  scope.Spawn(StoreLease(kVolumeId, 2 * kMiB, lease));
+  world.RunFor(2s);
+  EXPECT_TRUE(lease.is_set());
+}
+
+TEST_F(BufferPoolTest, CancelledRequestUnblocksLaterOnes) {
+  const BufferPool::Lease held = pool.TryAcquire(kVolumeId, kMiB);
+  const Promise<BufferPool::Lease> lease;
+  TaskScope large;
+  TaskScope small;
+  large.Spawn(StoreLease(kOtherVolumeId, kCapacity, {}));
+  small.Spawn(StoreLease(kOtherVolumeId + 1, kMiB, lease));
+  EXPECT_FALSE(lease.is_set());
+  large.CancelAll();
+  world.RunFor(1ms);
+  EXPECT_TRUE(lease.is_set());
 }
 
 TEST_F(BufferPoolTest, WaitingReadReleasesItsMemoryAndCompletesOnlyWithANewLease) {

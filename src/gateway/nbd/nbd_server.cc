@@ -55,9 +55,9 @@ class NbdServer {
     const Promise<Result<>> first_result;
     TaskScope scope;
     if (negotiated->client) scope.Spawn(SetPromise(FailWhenRevoked(*negotiated), first_result));
-    scope.Spawn(
-        SetPromise(nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_, config_}),
-                   first_result));
+    scope.Spawn(SetPromise(
+        nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_, config_, lease_scope_}),
+        first_result));
     co_return co_await first_result.GetFuture();
   }
 
@@ -90,6 +90,7 @@ class NbdServer {
   nbd::ExportDirectory exports_;
   nbd::BufferPool shared_buffer_;
   uint32_t connection_count_ = 0;
+  TaskScope lease_scope_;
   TaskScope scope_;
 };
 

@@ -26,12 +26,21 @@ class NbdServerTest : public testing::Test, public FakeCluster {
     SendBytes(connection, ConcatenateBytes(Request{.type = type, .length = length}).append(data));
   }
 
-  std::shared_ptr<MemoryConnection> OpenExport() {
+  // The requests cover consecutive ranges from offset 0.
+  static std::string EncodeRequests(CommandType type, uint64_t request_count, uint32_t length) {
+    std::string requests;
+    for (uint64_t index = 0; index < request_count; ++index) {
+      requests += ViewBytes(Request{.type = type, .offset = index * length, .length = length});
+    }
+    return requests;
+  }
+
+  std::shared_ptr<MemoryConnection> OpenExport(const std::string& encoded_options = {}) {
     const std::string name = kVolumeName;
     auto connection = listener.Connect();
     SendBytes(*connection,
-              ConcatenateBytes(Uint32(kFixedNewstyleFlag),
-                               OptionHeader{.type = kOptionExportName, .length = name.size()}) +
+              ConcatenateBytes(Uint32(kFixedNewstyleFlag)) + encoded_options +
+                  ConcatenateBytes(OptionHeader{.type = kOptionExportName, .length = name.size()}) +
                   name);
     connection->to_client.clear();
     return connection;
@@ -138,6 +147,104 @@ TEST_F(NbdServerTest, WaitingReadsEndWhenTheirClientExits) {
   received_reads.clear();
   world.RunFor(5min);
   EXPECT_TRUE(received_reads.empty());
+}
+
+TEST_F(NbdServerTest, DisconnectExecutesUnreadWritesAfterAReset) {
+  constexpr uint64_t kRequestCount = 1500;
+  write_delay = 2s;
+  const auto connection = OpenExport();
+  SendBytes(*connection, EncodeRequests(kCommandTrim, kRequestCount, kSectorSize) +
+                             ConcatenateBytes(Request{.type = kCommandFlush, .length = 1},
+                                              Request{.type = kCommandTrim, .length = kSectorSize},
+                                              Request{.type = kCommandDisconnect}));
+  connection->is_closed_by_client = connection->is_reset = true;
+  world.RunFor(1min);
+  EXPECT_EQ(received_writes.size(), kRequestCount + 1);
+  EXPECT_TRUE(connection->is_closed_by_server);
+}
+
+TEST_F(NbdServerTest, ResetAfterDisconnectCancelsWaitingReadsButNoWrite) {
+  read_delay = 1h;
+  for (const uint64_t read_count : {1, 1500}) {
+    const auto connection = OpenExport();
+    SendBytes(*connection, EncodeRequests(kCommandRead, read_count, kSectorSize));
+    SendRequest(*connection, kCommandTrim, kSectorSize);
+    SendRequest(*connection, kCommandDisconnect, 0);
+    connection->is_closed_by_client = true;
+    world.RunFor(1min);
+    EXPECT_FALSE(connection->is_closed_by_server);
+    connection->is_reset = true;
+    world.RunFor(3s);
+    EXPECT_TRUE(connection->is_closed_by_server);
+    EXPECT_EQ(std::exchange(received_writes, {}).size(), 1);
+  }
+}
+
+TEST_F(NbdServerTest, SlowPipeliningReaderIsNotStalled) {
+  constexpr uint64_t kRequestCount = 64;
+  const auto connection = OpenExport();
+  SendBytes(*connection, EncodeRequests(kCommandRead, kRequestCount, kMiB));
+  uint64_t received_size = 0;
+  for (uint64_t step = 0; step < 2 * kRequestCount && !connection->is_closed_by_server; ++step) {
+    received_size += std::min<uint64_t>(connection->to_client.size(), kMiB);
+    connection->to_client.erase(0, kMiB);
+    connection->changed.NotifyAll();
+    world.RunFor(1s);
+  }
+  EXPECT_EQ(received_size, kRequestCount * (sizeof(SimpleReply) + kMiB));
+}
+
+TEST_F(NbdServerTest, SlowWriterIsNotStalled) {
+  const auto reader = OpenExport();
+  const auto writer = OpenExport();
+  SendRequest(*writer, kCommandWrite, kMaxPayloadSize);
+  SendRequest(*reader, kCommandRead, kMiB);
+  for (uint64_t size = 0; size < kMaxPayloadSize; size += kMiB) {
+    SendBytes(*writer, std::string(kMiB, 'a'));
+    world.RunFor(1s);
+  }
+  EXPECT_EQ(writer->to_client, ViewBytes(SimpleReply{}));
+}
+
+TEST_F(NbdServerTest, SentWriteOfAClosedConnectionHoldsItsMemoryUntilItIsResolved) {
+  write_delay = 2s;
+  const auto reader = OpenExport();
+  const auto writer = OpenExport();
+  SendRequest(*writer, kCommandWrite, kMaxPayloadSize, std::string(kMaxPayloadSize, 'a'));
+  writer->is_closed_by_client = true;
+  SendBytes(*writer, {});
+  ASSERT_TRUE(writer->is_closed_by_server);
+  SendBytes(*reader,
+            ViewBytes(Request{.type = kCommandRead, .offset = kMaxPayloadSize, .length = kMiB}));
+  EXPECT_TRUE(received_reads.empty());
+  world.RunFor(3s);
+  EXPECT_EQ(received_reads.size(), 1);
+}
+
+TEST_F(NbdServerTest, SmallRequestsContinueWhileTheSharedBufferIsExhausted) {
+  constexpr uint64_t kRequestCount = 12;
+  const auto stalled = OpenExport();
+  const auto other = OpenExport();
+  SendRequest(*stalled, kCommandWrite, kMaxPayloadSize);
+  SendBytes(*other, EncodeRequests(kCommandRead, kRequestCount, 64 * kKiB));
+  EXPECT_EQ(received_reads.size(), kRequestCount);
+}
+
+TEST_F(NbdServerTest, UnreadBlockStatusRepliesCountAgainstTheSharedBuffer) {
+  const auto encode_string = [](std::string_view text) {
+    return ConcatenateBytes(Uint32(text.size())).append(text);
+  };
+  const std::string query =
+      encode_string(kVolumeName) + ConcatenateBytes(Uint32(1)) + encode_string(kAllocationContext);
+  const auto connection = OpenExport(
+      ConcatenateBytes(OptionHeader{.type = kOptionStructuredReply},
+                       OptionHeader{.type = kOptionSetMetaContext, .length = query.size()}) +
+      query);
+  SendRequest(*connection, kCommandWrite, 2 * kMiB, std::string(2 * kMiB, 'a'));
+  SendRequest(*connection, kCommandRead, 2 * kMiB);  // Fills the socket buffer.
+  SendBytes(*connection, EncodeRequests(kCommandBlockStatus, 900, kSectorSize));
+  world.RunFor(11s);
+  EXPECT_TRUE(connection->is_closed_by_server);
 }
 
 class StalledClientTest : public NbdServerTest, public testing::WithParamInterface<CommandType> {};

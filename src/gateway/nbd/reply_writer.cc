@@ -5,7 +5,6 @@ namespace {
 
 // QEMU rejects an error chunk of more than 1,000 bytes.
 constexpr size_t kMaxMessageSize = 512;
-constexpr size_t kMaxDescriptorCount = 4096;
 
 }  // namespace
 

@@ -11,6 +11,8 @@ namespace spindown::nbd {
 // Encodes the replies of the transmission phase.
 class ReplyWriter {
  public:
+  static constexpr size_t kMaxDescriptorCount = 4096;  // In one block status chunk.
+
   struct Context {
     uint32_t id = 0;
     bool is_dirty_bitmap = false;

@@ -37,8 +37,13 @@ Task<Result<>> RequestInput::CheckConnection() {
       remainder_->append(chunk, 0, *size);
     }
   }
-  if (!EndsWithDisconnect(*remainder_)) co_return MakeClosedError();
-  co_return co_await stream_.Flush(UINT64_MAX);  // Fails if the stream cannot send either.
+  co_return EndsWithDisconnect(*remainder_) ? Result<>() : MakeClosedError();
+}
+
+void RequestInput::Close() {
+  stream_.Close();
+  remainder_.emplace();
+  remainder_offset_ = 0;
 }
 
 Task<Result<>> RequestInput::ReadRemainder(std::span<char> destination) {

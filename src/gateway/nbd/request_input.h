@@ -20,6 +20,8 @@ class RequestInput {
   // For a reader that a buffer limit has paused. Fails if the connection is closed, unless the
   // unread input ends with NBD_CMD_DISC, which obliges the server to execute it.
   Task<Result<>> CheckConnection();
+  // Closes the stream, and discards the unread input.
+  void Close();
 
  private:
   Task<Result<>> ReadRemainder(std::span<char> destination);

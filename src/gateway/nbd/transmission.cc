@@ -1,5 +1,6 @@
 #include "gateway/nbd/transmission.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "gateway/nbd/protocol.h"
 #include "gateway/nbd/reply_writer.h"
 #include "gateway/nbd/request_input.h"
+#include "metadata/snapshot_records.h"
 #include "runtime/semaphore.h"
 
 namespace spindown::nbd {
@@ -19,8 +21,10 @@ namespace {
 constexpr uint64_t kPrivateBufferSize = 256 * kKiB;
 constexpr uint64_t kMaxQueuedReplySize = 256 * kKiB;
 constexpr uint64_t kMaxConcurrentRequestCount = 1024;
-// A client that transfers nothing for this long is disconnected if the shared buffer is exhausted.
+// While the shared buffer is exhausted, a client is disconnected if it neither completes a pending
+// transfer nor transfers kMinProgressSize within this time.
 constexpr Duration kStallTimeout = 5s;
+constexpr uint64_t kMinProgressSize = 64 * kKiB;
 constexpr Duration kConnectionCheckInterval = 1s;
 
 struct Rejection {
@@ -51,6 +55,20 @@ uint64_t GetPayloadSize(const Request& request) {
   return request.type == kCommandRead || request.type == kCommandWrite ? request.length.value() : 0;
 }
 
+bool IsUpdate(const Request& request) {
+  return request.type == kCommandWrite || request.type == kCommandWriteZeroes ||
+         request.type == kCommandTrim;
+}
+
+uint64_t GetMemorySize(const Request& request, const VolumeConnection& volume) {
+  if (request.type != kCommandBlockStatus) return GetPayloadSize(request);
+  constexpr uint64_t kChunkSize = ReplyWriter::kMaxDescriptorCount * 2 * sizeof(Uint32);
+  // The map of a snapshot accumulates over several calls, with up to one range for two units.
+  const uint64_t range_count =
+      volume.is_read_only() ? request.length / (2 * kMaxSnapshotUnitSize) : 0;
+  return kChunkSize + (range_count * sizeof(ByteRange));
+}
+
 // The VolumeConnection checks the remaining constraints on the range.
 std::optional<Rejection> ValidateRequest(const Request& request,
                                          const NegotiatedExport& negotiated) {
@@ -59,9 +77,7 @@ std::optional<Rejection> ValidateRequest(const Request& request,
   if ((request.flags & ~*allowed_flags) != 0) {
     return Rejection{kErrorInvalid, "a flag is invalid for the command"};
   }
-  if (negotiated.volume->is_read_only() &&
-      (request.type == kCommandWrite || request.type == kCommandWriteZeroes ||
-       request.type == kCommandTrim)) {
+  if (negotiated.volume->is_read_only() && IsUpdate(request)) {
     return Rejection{kErrorPermission, "a snapshot is read-only"};
   }
   if (request.type == kCommandFlush && request.range() != ByteRange{}) {
@@ -81,6 +97,11 @@ std::optional<Rejection> ValidateRequest(const Request& request,
 ErrorValue ToErrorValue(ErrorCode code) {
   if (code == ErrorCode::kInvalidArgument) return kErrorInvalid;
   return code == ErrorCode::kNoSpace ? kErrorNoSpace : kErrorIo;
+}
+
+Task<> HoldLease(BufferPool::Lease lease, Future<Result<>> write_outcome) {
+  std::ignore = co_await write_outcome;
+  lease.reset();
 }
 
 class Transmission {
@@ -108,7 +129,9 @@ class Transmission {
       result = co_await (rejection ? RejectRequest(request, *rejection) : StartRequest(request));
       if (!result) co_return result;
     }
-    co_await request_scope_.Join();
+    monitor_scope.Spawn(MonitorOutput());
+    co_await update_scope_.Join();
+    co_await query_scope_.Join();
     co_return co_await WaitForClient(stream_.Flush(0));
   }
 
@@ -128,40 +151,52 @@ class Transmission {
       remaining -= discarded->size();
     }
     replies_.SendError(request, rejection.error, rejection.message);
-    co_return co_await stream_.Flush(kMaxQueuedReplySize);
+    co_await FlushReply();
+    co_return Result<>();
   }
 
   Task<Result<>> StartRequest(Request request) {
-    const uint64_t size = GetPayloadSize(request);
+    const uint64_t size = GetMemorySize(request, volume_);
     const uint64_t cost =
         std::max(size, options_.config.connection_buffer_size / kMaxConcurrentRequestCount);
     const Promise<Reservation> promise;
     const Future<Reservation> reserved = promise.GetFuture();
+    Semaphore::Permit connection_bytes;
     TaskScope scope;
-    scope.Spawn(ReserveMemory(size, cost, promise));
+    scope.Spawn(ReserveMemory(size, cost, connection_bytes, promise));
     while (!reserved.is_ready()) {
       if (co_await options_.clock.WaitFor(reserved.completed(), kConnectionCheckInterval)) break;
       if (Result<> open = co_await input_.CheckConnection(); !open) co_return open;
+      CancelUnanswerableQueries();
     }
+    scope.CancelAll();
     Reservation reservation = co_await reserved;
+    reservation.connection_bytes = std::move(connection_bytes);
 
     Result<Payload> data;
     if (request.type == kCommandWrite) data = co_await WaitForClient(input_.ReadPayload(size));
     if (!data) co_return ForwardError(data);
-    request_scope_.Spawn(ServeRequest(request, *std::move(data), std::move(reservation)));
+    if (IsUpdate(request) || can_reply_) {
+      (IsUpdate(request) ? update_scope_ : query_scope_)
+          .Spawn(ServeRequest(request, *std::move(data), std::move(reservation)));
+    }
     co_return Result<>();
   }
 
-  Task<> ReserveMemory(uint64_t size, uint64_t connection_cost, Promise<Reservation> reserved) {
-    Reservation reservation;
-    reservation.connection_bytes = co_await connection_buffer_.Acquire(connection_cost);
-    if (size <= private_buffer_.available()) {
-      reservation.private_memory = co_await private_buffer_.Acquire(size);
-    } else {
-      reservation.shared_memory =
-          co_await options_.shared_buffer.Acquire(volume_.volume_id(), size);
-    }
-    reserved.SetValue(std::move(reservation));
+  // Takes private memory if it is free, and otherwise whichever memory is granted first.
+  Task<> ReserveMemory(uint64_t size, uint64_t connection_cost, Semaphore::Permit& connection_bytes,
+                       Promise<Reservation> reserved) {
+    connection_bytes = co_await connection_buffer_.Acquire(connection_cost);
+    TaskScope scope;
+    if (size <= kPrivateBufferSize) scope.Spawn(ReservePrivateMemory(size, reserved));
+    if (reserved.is_set()) co_return;
+    BufferPool::Lease lease = co_await options_.shared_buffer.Acquire(volume_.volume_id(), size);
+    reserved.SetValue({.shared_memory = std::move(lease)});
+  }
+
+  Task<> ReservePrivateMemory(uint64_t size, Promise<Reservation> reserved) {
+    Semaphore::Permit permit = co_await private_buffer_.Acquire(size);
+    reserved.SetValue({.private_memory = std::move(permit)});
   }
 
   Task<> ServeRequest(Request request, Payload data, Reservation reservation) {
@@ -171,10 +206,14 @@ class Transmission {
     if (!result) {
       replies_.SendError(request, ToErrorValue(result.error().code), result.error().message);
     }
-    if (stream_.GetQueuedSize() > kMaxQueuedReplySize) {
-      // ServeRequests gets any error of the stream too.
-      std::ignore = co_await WaitForClient(stream_.Flush(kMaxQueuedReplySize));
-    }
+    co_await FlushReply();
+  }
+
+  // Waits until at most kMaxQueuedReplySize of the replies so far are unsent.
+  Task<> FlushReply() {
+    if (stream_.GetQueuedSize() <= kMaxQueuedReplySize) co_return;
+    // ServeRequests gets any error of the stream too, after the remaining input.
+    std::ignore = co_await WaitForClient(stream_.FlushPrefix(kMaxQueuedReplySize));
   }
 
   // Sends the reply only on success.
@@ -191,9 +230,14 @@ class Transmission {
     } else if (request.type == kCommandFlush) {
       replies_.SendSuccess(request);  // Every acknowledged write is already durable.
     } else {
-      const Result<> written =
-          co_await (request.type == kCommandWrite ? volume_.Write(request.offset, std::move(data))
-                                                  : volume_.WriteZeros(request.range()));
+      const Future<Result<>> outcome = request.type == kCommandWrite
+                                           ? volume_.Write(request.offset, std::move(data))
+                                           : volume_.WriteZeros(request.range());
+      const absl::Cleanup retain_lease = [&] {
+        if (outcome.is_ready() || !lease) return;
+        options_.lease_scope.Spawn(HoldLease(std::move(lease), outcome));
+      };
+      const Result<> written = co_await outcome;
       if (!written) co_return written;
       replies_.SendSuccess(request);
     }
@@ -204,6 +248,7 @@ class Transmission {
   Task<Result<>> SendBlockStatus(Request request) {
     const std::vector<std::string>& contexts = options_.negotiated.contexts;
     for (uint32_t id = 1; id <= contexts.size(); ++id) {
+      if (id > 1) co_await FlushReply();  // The reservation covers one chunk.
       const std::string& context = contexts[id - 1];
       const bool is_bitmap = context != kAllocationContext;
       const auto ranges = co_await (
@@ -211,9 +256,6 @@ class Transmission {
                     : volume_.GetAllocation(request.range()));
       if (!ranges) co_return ForwardError(ranges);
       replies_.SendBlockStatus(request, {id, is_bitmap, id == contexts.size()}, *ranges);
-      if (stream_.GetQueuedSize() > kMaxQueuedReplySize) {
-        std::ignore = co_await WaitForClient(stream_.Flush(kMaxQueuedReplySize));
-      }
     }
     co_return Result<>();
   }
@@ -228,16 +270,35 @@ class Transmission {
     co_return result;
   }
 
+  // A query can wait indefinitely, and has no effect but its reply.
+  void CancelUnanswerableQueries() {
+    can_reply_ = stream_.CanSend();
+    if (!can_reply_) query_scope_.CancelAll();
+  }
+
+  Task<> MonitorOutput() {
+    while (can_reply_) {
+      co_await options_.clock.SleepFor(kConnectionCheckInterval);
+      CancelUnanswerableQueries();
+    }
+  }
+
+  // Counts transferred bytes, and kMinProgressSize for each completed transfer.
+  uint64_t GetProgressSize() const {
+    return stream_.GetSentSize() + stream_.GetReceivedSize() +
+           (completed_transfer_count_ * kMinProgressSize);
+  }
+
   Task<> CloseOnStall() {
-    uint64_t previous_count = 0;
+    uint64_t required_size = 0;
     do {
       if (pending_transfer_count_ == 0) co_await transfer_started_.Wait();
-      previous_count = pending_transfer_count_ > 0 ? completed_transfer_count_ : UINT64_MAX;
+      required_size = pending_transfer_count_ > 0 ? GetProgressSize() + kMinProgressSize : 0;
       co_await options_.clock.SleepFor(kStallTimeout);
-    } while (completed_transfer_count_ != previous_count || !options_.shared_buffer.has_waiters());
+    } while (GetProgressSize() >= required_size || !options_.shared_buffer.has_waiters());
     spdlog::warn("disconnected NBD client {}: it is stalled and gateway.buffer_size is exhausted",
                  stream_.GetPeerAddress());
-    stream_.Close();
+    input_.Close();
   }
 
   // A client resends the unanswered requests after it reconnects, but an error would reach its
@@ -246,7 +307,7 @@ class Transmission {
     if (stream_.IsOpen()) {
       spdlog::warn("disconnected NBD client {}: {}", stream_.GetPeerAddress(), error.message);
     }
-    stream_.Close();
+    input_.Close();
   }
 
   TransmissionOptions options_;
@@ -259,7 +320,9 @@ class Transmission {
   uint64_t pending_transfer_count_ = 0;
   uint64_t completed_transfer_count_ = 0;
   WaitQueue transfer_started_;
-  TaskScope request_scope_;
+  bool can_reply_ = true;
+  TaskScope update_scope_;
+  TaskScope query_scope_;
 };
 
 }  // namespace

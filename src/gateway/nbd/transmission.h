@@ -14,10 +14,13 @@ struct TransmissionOptions {
   NegotiatedExport& negotiated;
   BufferPool& shared_buffer;
   const GatewayConfig& config;
+  // Holds the leases of the writes that outlive the connection.
+  TaskScope& lease_scope;
 };
 
-// Serves requests concurrently. Succeeds once every request before NBD_CMD_DISC is answered. Stops
-// reading requests while a buffer limit is reached. After an error the caller closes the stream.
+// Serves requests concurrently. Succeeds once every request before NBD_CMD_DISC is answered, and
+// executes those writes even if the client receives no reply. Stops reading requests while a buffer
+// limit is reached. After an error the caller closes the stream.
 Task<Result<>> RunTransmission(TransmissionOptions options);
 
 }  // namespace spindown::nbd

@@ -17,10 +17,15 @@ class MemoryStream final : public ByteStream {
     if (input.empty() || connection_->is_closed_by_server) co_return MakeClosedError();
     const size_t size = input.copy(destination.data(), destination.size());
     input.erase(0, size);
+    received_size_ += size;
     co_return size;
   }
 
-  void Send(std::string_view bytes) override { connection_->to_client += bytes; }
+  void Send(std::string_view bytes) override {
+    if (!CanSend()) return;
+    connection_->to_client += bytes;
+    accepted_size_ += bytes.size();
+  }
   void Send(const Payload& payload) override { Send(payload.ToString()); }
   uint64_t GetQueuedSize() const override {
     return std::max(connection_->to_client.size(), kSocketBufferSize) - kSocketBufferSize;
@@ -30,8 +35,10 @@ class MemoryStream final : public ByteStream {
       if (!IsOpen()) co_return MakeClosedError();
       co_await connection_->changed.Wait();
     }
-    co_return Result<>();
+    co_return CanSend() ? Result<>() : MakeClosedError();
   }
+  uint64_t GetSentSize() const override { return accepted_size_ - GetQueuedSize(); }
+  uint64_t GetReceivedSize() const override { return received_size_; }
 
   Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication /*authentication*/) override {
     return ConnectTls(std::move(context));
@@ -50,14 +57,22 @@ class MemoryStream final : public ByteStream {
   bool IsOpen() override {
     return !connection_->is_closed_by_client && !connection_->is_closed_by_server;
   }
+  bool CanSend() override { return !connection_->is_reset && !connection_->is_closed_by_server; }
 
  private:
+  Task<Result<>> WaitUntilSent(uint64_t sent_size) override {
+    while (CanSend() && GetSentSize() < sent_size) co_await connection_->changed.Wait();
+    co_return CanSend() ? Result<>() : MakeClosedError();
+  }
+
   static std::unexpected<Error> MakeClosedError() {
     return MakeError(ErrorCode::kUnavailable, "the connection is closed");
   }
 
   std::shared_ptr<MemoryConnection> connection_;
   std::string peer_address_ = "memory:2";
+  uint64_t accepted_size_ = 0;
+  uint64_t received_size_ = 0;
 };
 
 }  // namespace

@@ -12,7 +12,8 @@ namespace spindown {
 struct MemoryConnection {
   std::string to_server;
   std::string to_client;  // The server's Flush waits while it exceeds 1 MiB plus the limit.
-  bool is_closed_by_client = false;
+  bool is_closed_by_client = false;  // Its sending side.
+  bool is_reset = false;             // The client receives nothing.
   bool is_closed_by_server = false;
   WaitQueue changed;
 };

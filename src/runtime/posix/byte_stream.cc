@@ -1,5 +1,7 @@
 #include "runtime/posix/byte_stream.h"
 
+#include <algorithm>
+
 namespace spindown {
 
 Task<Result<>> ByteStream::ReadExactly(std::span<char> destination) {
@@ -17,6 +19,11 @@ Task<Result<Payload>> ByteStream::ReadPayload(uint64_t length) {
   const Result<> filled = co_await ReadExactly(buffer->bytes());
   if (!filled) co_return ForwardError(filled);
   co_return Payload::FromBuffer(std::move(buffer), 0, length);
+}
+
+Task<Result<>> ByteStream::FlushPrefix(uint64_t max_remaining_size) {
+  const uint64_t excess_size = GetQueuedSize() - std::min(GetQueuedSize(), max_remaining_size);
+  co_return co_await WaitUntilSent(GetSentSize() + excess_size);
 }
 
 }  // namespace spindown

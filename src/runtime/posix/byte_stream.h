@@ -13,10 +13,11 @@
 
 namespace spindown {
 
-// A buffered connection. One coroutine at a time reads; any number send and flush. The first error
-// closes the stream, and every pending and later operation fails with it. The end of the input only
-// fails reads, with kUnavailable. The stream must outlive the tasks that it returns. Cancelling a
-// read is memory-safe, but loses the bytes that it has consumed.
+// A buffered connection. One coroutine at a time reads; any number send and flush. Once the stream
+// is closed, every pending and later operation fails. The end of the input only fails reads, with
+// kUnavailable. A send error fails reads too, but only after the input that has already arrived.
+// The stream must outlive the tasks that it returns. Cancelling a read is memory-safe, but loses
+// the bytes that it has consumed.
 class ByteStream {
  public:
   // Closes the connection and drops unsent bytes.
@@ -35,6 +36,11 @@ class ByteStream {
   virtual uint64_t GetQueuedSize() const = 0;
   // Completes when at most `max_queued_size` bytes are queued.
   virtual Task<Result<>> Flush(uint64_t max_queued_size) = 0;
+  // Like Flush, but ignores the bytes that are queued after its start.
+  Task<Result<>> FlushPrefix(uint64_t max_remaining_size);
+  // Both count from the start of the connection, without the overhead of TLS.
+  virtual uint64_t GetSentSize() const = 0;
+  virtual uint64_t GetReceivedSize() const = 0;
 
   // Both flush, then upgrade the connection to TLS. They fail with kPermissionDenied if the
   // handshake fails or unread plaintext is buffered. ConnectTls requires a server certificate that
@@ -52,6 +58,13 @@ class ByteStream {
   virtual void Close() = 0;
   // False once either end is known to have closed the connection.
   virtual bool IsOpen() = 0;
+  // False once the peer is known to receive nothing more. Only a send or a keepalive probe
+  // distinguishes a peer that has closed its socket from one that has shut down its sending side.
+  virtual bool CanSend() = 0;
+
+ private:
+  // Completes when GetSentSize() is at least `sent_size`, or when sending has failed.
+  virtual Task<Result<>> WaitUntilSent(uint64_t sent_size) = 0;
 };
 
 // A listening socket. It must outlive the tasks that it returns.

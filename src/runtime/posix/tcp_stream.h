@@ -31,6 +31,8 @@ class TcpStream final : public ByteStream, private Timer {
   void Send(const Payload& payload) override;
   uint64_t GetQueuedSize() const override { return send_queue_.size(); }
   Task<Result<>> Flush(uint64_t max_queued_size) override;
+  uint64_t GetSentSize() const override { return sent_size_; }
+  uint64_t GetReceivedSize() const override { return received_size_; }
 
   Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication authentication) override;
   Task<Result<>> ConnectTls(TlsContext context) override;
@@ -40,9 +42,12 @@ class TcpStream final : public ByteStream, private Timer {
   void SetDeadline(TimePoint deadline) override;
   void Close() override;
   bool IsOpen() override;
+  bool CanSend() override;
 
  private:
+  Task<Result<>> WaitUntilSent(uint64_t sent_size) override;
   void Fire() override;
+  void StopSending(const Error& error);
   void CloseWithError(const Error& error);
   std::unexpected<Error> AddPeerAddress(const Error& error) const;
 
@@ -61,6 +66,9 @@ class TcpStream final : public ByteStream, private Timer {
   std::string peer_host_;
   std::optional<TlsSession> tls_;
   Result<> status_;
+  Result<> send_status_;  // An error whenever `status_` is one.
+  uint64_t sent_size_ = 0;
+  uint64_t received_size_ = 0;
 
   BufferPtr receive_buffer_;  // Null while no input is buffered: idle connections hold no memory.
   std::span<const char> buffered_input_;

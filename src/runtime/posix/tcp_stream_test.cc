@@ -29,6 +29,17 @@ class TcpStreamTest : public testing::Test {
     return payload->ToString();
   }
 
+  void CheckInputSurvivesSendError() {
+    streams.client->Send("last");
+    ASSERT_TRUE(loop.Run(streams.client->Flush(0)));
+    streams.client.reset();
+    streams.server->Send(Payload::FromZeros(kGiB));
+    EXPECT_TRUE(HasError(loop.Run(streams.server->Flush(0)), ErrorCode::kUnavailable));
+    EXPECT_FALSE(streams.server->CanSend());
+    EXPECT_EQ(ReadAtServer(4).value_or("error"), "last");
+    EXPECT_TRUE(HasError(ReadAtServer(1), ErrorCode::kUnavailable));
+  }
+
   EventLoop loop;
   StreamPair streams{loop};
 };
@@ -43,6 +54,8 @@ TEST_F(TcpStreamTest, BytesBeforeEndOfInputAreDelivered) {
   EXPECT_TRUE(HasError(ReadAtServer(2), ErrorCode::kUnavailable));
   EXPECT_FALSE(streams.server->IsOpen());
 }
+
+TEST_F(TcpStreamTest, InputSurvivesSendError) { CheckInputSurvivesSendError(); }
 
 TEST_F(TcpStreamTest, DeadlineFailsPendingAndLaterReads) {
   streams.server->SetDeadline(loop.clock().GetTime() + 1ms);
@@ -103,6 +116,11 @@ TEST_F(TlsStreamTest, UpgradeAfterPlaintextAuthenticatesBothEnds) {
   CheckLargeTransfer();
   streams.client->Close();
   EXPECT_TRUE(HasError(ReadAtServer(1), ErrorCode::kUnavailable));
+}
+
+TEST_F(TlsStreamTest, InputSurvivesSendError) {
+  RunHandshake(server_files, ClientAuthentication::kNone);
+  CheckInputSurvivesSendError();
 }
 
 TEST_F(TlsStreamTest, UnreadPlaintextPreventsUpgrade) {
