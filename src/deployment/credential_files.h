@@ -23,6 +23,12 @@ inline constexpr std::string_view kClientAuthorityRole = "client-ca";
 inline constexpr std::string_view kMemberRole = "member";
 inline constexpr std::string_view kClientRole = "client";
 
+// Exists in the administrator's directory during the rotation of the secret in `file_name`.
+inline std::filesystem::path GetPreviousSecretPath(const std::filesystem::path& directory,
+                                                   std::string_view file_name) {
+  return directory / fmt::format("{}.previous", file_name);
+}
+
 inline std::filesystem::path GetCertificatePath(const std::filesystem::path& directory,
                                                 std::string_view role) {
   return directory / fmt::format("{}-cert.pem", role);

@@ -93,6 +93,11 @@ std::vector<fs::path> ListHostCopies(const fs::path& directory, const std::strin
   return paths;
 }
 
+Result<> RemoveSecret(const fs::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) return MakeFileError("remove", path);
+  return {};
+}
+
 }  // namespace
 
 Result<> CreateClusterCredentials(const fs::path& directory) {
@@ -126,9 +131,11 @@ Result<fs::path> CreateHostCredentials(const fs::path& directory,
   for (const std::string_view file : kSecretFiles) {
     const fs::path path = host_directory / file;
     if (is_controller || file == kBmcPasswordFile) {
-      SPINDOWN_RETURN_IF_ERROR(ConcatenateFiles({directory / file}, path));
-    } else if (unlink(path.c_str()) != 0 && errno != ENOENT) {
-      return MakeFileError("remove", path);
+      SPINDOWN_ASSIGN_OR_RETURN(const auto secrets, ReadValidSecrets(directory, file));
+      SPINDOWN_RETURN_IF_ERROR(
+          WritePrivateFile(path, fmt::format("{}\n", fmt::join(secrets, "\n"))));
+    } else {
+      SPINDOWN_RETURN_IF_ERROR(RemoveSecret(path));
     }
   }
   return host_directory;
@@ -169,7 +176,10 @@ Result<std::map<std::string, CertificateRenewalRecord>> RenewCredentials(
 Result<> StartSecretRotation(const fs::path& directory, const std::string& file_name) {
   SPINDOWN_ASSIGN_OR_RETURN(const std::string previous, ReadSecret(directory / file_name));
   const std::vector<fs::path> copies = ListHostCopies(directory, file_name);
-  for (const fs::path& path : copies) {
+  const fs::path previous_path = GetPreviousSecretPath(directory, file_name);
+  std::vector<fs::path> checked_paths = copies;
+  if (fs::exists(previous_path)) checked_paths.push_back(previous_path);
+  for (const fs::path& path : checked_paths) {
     if (ReadSecret(path) == previous) continue;
     return MakeError(ErrorCode::kConflict,
                      "{} has an earlier secret; end its rotation with --finish", path.string());
@@ -178,6 +188,7 @@ Result<> StartSecretRotation(const fs::path& directory, const std::string& file_
   for (const fs::path& path : copies) {
     SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(path, fmt::format("{}{}\n", secret, previous)));
   }
+  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(previous_path, previous + "\n"));
   return WritePrivateFile(directory / file_name, secret);
 }
 
@@ -186,7 +197,10 @@ Result<> FinishSecretRotation(const fs::path& directory, const std::string& file
   for (const fs::path& path : ListHostCopies(directory, file_name)) {
     SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(path, secret));
   }
-  return {};
+  // Unlike the removal, the replacement is durable.
+  const fs::path previous_path = GetPreviousSecretPath(directory, file_name);
+  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(previous_path, secret));
+  return RemoveSecret(previous_path);
 }
 
 }  // namespace spindown

@@ -31,9 +31,10 @@ Result<std::filesystem::path> CreateClientCredentials(const std::filesystem::pat
 Result<std::map<std::string, CertificateRenewalRecord>> RenewCredentials(
     const std::filesystem::path& directory);
 
-// Replaces the secret in `file_name`. The hosts' copies keep the previous one on a second line.
+// Replaces the secret in `file_name`. The hosts' copies keep the previous one on a second line,
+// and `directory` keeps it in the file of GetPreviousSecretPath.
 Result<> StartSecretRotation(const std::filesystem::path& directory, const std::string& file_name);
-// Removes that second line.
+// Removes that second line and that file.
 Result<> FinishSecretRotation(const std::filesystem::path& directory, const std::string& file_name);
 
 }  // namespace spindown

@@ -44,6 +44,16 @@ Result<std::string> ReadSecret(const fs::path& path) {
 
 Result<std::vector<std::string>> ReadSecrets(const fs::path& path) { return ReadLines(path, 2); }
 
+// A rotation writes the two files in the opposite order, so the previous secret is never missed.
+Result<std::vector<std::string>> ReadValidSecrets(const fs::path& directory,
+                                                  std::string_view file_name) {
+  SPINDOWN_ASSIGN_OR_RETURN(std::vector<std::string> secrets, ReadSecrets(directory / file_name));
+  const Result<std::string> previous = ReadSecret(GetPreviousSecretPath(directory, file_name));
+  if (!previous && !HasError(previous, ErrorCode::kNotFound)) return ForwardError(previous);
+  if (previous && *previous != secrets.back()) secrets.push_back(*previous);
+  return secrets;
+}
+
 Result<> CheckOriginIsSecure(const std::string& origin) {
   SPINDOWN_ASSIGN_OR_RETURN(const HttpOrigin parsed, ParseHttpOrigin(origin));
   if (parsed.uses_tls || IsLoopbackHost(parsed.address.host)) return {};
@@ -74,7 +84,7 @@ Result<TlsContext> DaemonCredentials::LoadNbdServerContext() const {
 }
 
 Result<std::vector<std::string>> DaemonCredentials::GetSecrets(const char* file_name) const {
-  if (!directory_.empty()) return ReadSecrets(directory_ / file_name);
+  if (!directory_.empty()) return ReadValidSecrets(directory_, file_name);
   return MakeError(ErrorCode::kInvalidArgument,
                    "--credentials is required; `spindown credentials create` creates them");
 }

@@ -17,6 +17,9 @@ namespace spindown {
 Result<std::string> ReadSecret(const std::filesystem::path& path);
 // Returns the current secret and, during its rotation, the previous one.
 Result<std::vector<std::string>> ReadSecrets(const std::filesystem::path& path);
+// Likewise for `file_name` in the directory of a host or of the administrator.
+Result<std::vector<std::string>> ReadValidSecrets(const std::filesystem::path& directory,
+                                                  std::string_view file_name);
 
 // Fails with kInvalidArgument unless `origin` uses https, or http on loopback.
 Result<> CheckOriginIsSecure(const std::string& origin);

@@ -43,6 +43,27 @@ TEST(CredentialsTest, EmptyOrMultilineSecretIsRejected) {
   }
 }
 
+TEST(CredentialsTest, EveryDirectoryKeepsThePreviousSecretUntilTheRotationFinishes) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(CreateClusterCredentials(directory.path()));
+  const auto get_secrets = [](const std::filesystem::path& path) {
+    return DaemonCredentials::Load(path)->GetSecrets(kPowerTokenFile).value();
+  };
+  const std::string previous = ReadSecret(directory.path() / kPowerTokenFile).value();
+  ASSERT_TRUE(StartSecretRotation(directory.path(), kPowerTokenFile));
+  const std::string current = ReadSecret(directory.path() / kPowerTokenFile).value();
+  const auto host_directory =
+      CreateHostCredentials(directory.path(), {"m1"}, /*is_controller=*/true).value();
+  EXPECT_EQ(get_secrets(directory.path()), (std::vector{current, previous}));
+  EXPECT_EQ(get_secrets(host_directory), (std::vector{current, previous}));
+  EXPECT_TRUE(
+      HasError(StartSecretRotation(directory.path(), kPowerTokenFile), ErrorCode::kConflict));
+
+  ASSERT_TRUE(FinishSecretRotation(directory.path(), kPowerTokenFile));
+  EXPECT_EQ(get_secrets(directory.path()), std::vector{current});
+  EXPECT_EQ(get_secrets(host_directory), std::vector{current});
+}
+
 TEST(CredentialsTest, OnlyALaterCertificateOfTheSameKeyAndAuthorityIsARenewal) {
   const KeyPair authority = CreateCertificateAuthority("ca").value();
   const KeyPair other_authority = CreateCertificateAuthority("ca").value();
