@@ -33,6 +33,8 @@ systemctl restart "$unit"
 sed --in-place 's/"--bootstrap" //' "$environment_file"
 # The replacement of a destroyed member may hold the newest log, so later starts must wait for it.
 sed --in-place --regexp-extended 's/"--destroyed-member(=|" ")[^"]*" //' "$environment_file"
+# A later boot must not displace a directory that has become the node's current one.
+sed --in-place --regexp-extended 's/"--take-over(=[^"]*)?" //g' "$environment_file"
 
 invocation_id=$(systemctl show --property=InvocationID --value "$unit")
 # Shorter than RestartSec, so that a daemon that has failed is still inactive.
