@@ -24,13 +24,16 @@ Task<Result<>> SettingsService::Load() {
   std::optional<SettingsRecord> stored;
   if (Result<> loaded = co_await store_.LoadSingleton(stored); !loaded) co_return loaded;
   if (stored) record_ = *std::move(stored);
-  const SettingChanges overrides = ListOverrides();
-  const Result<Config> config = BuildConfig(overrides);
-  if (!config) {
-    spdlog::error("ignoring the values of `config set`: {}", config.error().message);
-    co_return {};
+  // The process's own settings can have changed, and conflict with an override.
+  for (const auto& [key, value] : ListOverrides()) {
+    overrides_[key] = value;
+    if (const Result<Config> config = BuildConfig(overrides_); !config) {
+      overrides_.erase(key);
+      events_.RecordEvent("setting_changed", kClusterSubject,
+                          fmt::format("{} is unset: {}", key, config.error().message));
+    }
   }
-  if (!overrides.empty()) environment_.SetConfig(*config);
+  if (!overrides_.empty()) environment_.SetConfig(BuildConfig(overrides_).value());
   tasks_.Spawn(PublishInitialSettings());
   co_return {};
 }
@@ -38,17 +41,18 @@ Task<Result<>> SettingsService::Load() {
 // The term must start even if the store accepts no write.
 Task<> SettingsService::PublishInitialSettings() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  const Result<> saved = co_await PublishSettings(environment_.config(), ListOverrides());
+  const Result<> saved = co_await PublishSettings(environment_.config(), overrides_);
   if (!saved) spdlog::error("cannot publish the settings: {}", saved.error().message);
 }
 
 Task<Result<>> SettingsService::ApplyChanges(SettingChanges changes) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   SettingChanges overrides = changes;
-  overrides.merge(ListOverrides());
+  overrides.insert(overrides_.begin(), overrides_.end());
   const Result<Config> config = BuildConfig(overrides);
   if (!config) co_return ForwardError(config);
   if (Result<> saved = co_await PublishSettings(*config, overrides); !saved) co_return saved;
+  overrides_ = ListOverrides();
   environment_.SetConfig(*config);
   for (const auto& [key, value] : changes) {
     events_.RecordEvent("setting_changed", kClusterSubject,

@@ -20,7 +20,8 @@ class SettingsService {
                   Planner& planner)
       : environment_(environment), store_(store), events_(events), planner_(planner) {}
 
-  // Precedes Planner::Load.
+  // Follows EventLog::Load, and precedes Planner::Load. Removes each override that is invalid
+  // with the settings of this process.
   Task<Result<>> Load();
   // Applies all changes, or none if one is invalid.
   Task<Result<>> ApplyChanges(SettingChanges changes);
@@ -39,6 +40,7 @@ class SettingsService {
   Planner& planner_;
   const Config& process_config_ = environment_.config();
   SettingsRecord record_;
+  SettingChanges overrides_;  // The applied ones.
   Semaphore mutex_{1};
   TaskScope tasks_;
 };
