@@ -21,13 +21,14 @@ function rejectToken() {
 // Throws unless the request succeeds.
 export async function sendRequest(path) {
   const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
-  if (!/^[ -~]+$/.test(token)) rejectToken();
+  if (!/^[ -~]{1,4096}$/.test(token)) rejectToken();
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${token}` },
     redirect: "manual",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch((cause) => {
-    throw new Error("the controller does not answer", { cause });
+    const isTimeout = cause.name === "TimeoutError";
+    throw new Error(`the controller ${isTimeout ? "or etcd " : ""}does not answer`, { cause });
   });
   if (response.type === "opaqueredirect") throw new Error("another controller is the leader");
   if (response.status === 401) rejectToken();

@@ -1,12 +1,13 @@
 // Polls the controller, and shows its alerts and the state of the connection to it.
 
 import { TokenError, fetchJson, hasToken, storeToken } from "./api.js";
-import { createElement, formatTime, getElement, renderEvents } from "./display.js";
+import { createElement, formatDateTime, formatTime, getElement, renderEvents } from "./display.js";
 import { refreshEnergy } from "./energy.js";
 import { renderOverview } from "./overview.js";
 import { refreshVolumeDetails, renderVolumes } from "./volumes.js";
 
 const POLL_INTERVAL_MS = 3000;
+const MAX_DATA_AGE_MS = 5000;
 const MAX_ALERT_DETAIL_COUNT = 5;
 
 let updateTime = null;
@@ -30,19 +31,23 @@ function createBanner({ severity, summary, details }) {
 }
 
 async function renderDashboard() {
-  const [status, timeline, { events }, { alerts }] = await Promise.all(
-    ["v1/status?cached=true", "v1/timeline", "v1/events", "v1/alerts"].map(fetchJson),
+  const [status, timeline, { events }, { alerts }, health] = await Promise.all(
+    ["v1/status?cached=true", "v1/timeline", "v1/events", "v1/alerts", "v1/health"].map(fetchJson),
   );
-  updateTime = Date.now();
+  // Without etcd, the alerts of an unconfirmed leader are the only information.
+  const isCurrent = health.is_term_confirmed;
+  if (isCurrent) updateTime = Date.now();
   standbyUrls = status.standby_urls;
-  Object.assign(getElement("dashboard"), { hidden: false, className: "" });
-  getElement("summary").textContent = `policy ${status.policy}, updated ${formatTime(updateTime)}`;
-  showNotice();
+  Object.assign(getElement("dashboard"), { hidden: false, className: isCurrent ? "" : "stale" });
+  const age = isCurrent ? `updated ${formatTime(updateTime)}` : "possibly outdated";
+  getElement("summary").textContent = `policy ${status.policy}, ${age}`;
   getElement("alerts").replaceChildren(...alerts.map(createBanner));
   renderOverview(status, timeline);
   renderVolumes(status.volumes);
   renderEvents("events", events);
   refreshEnergy();
+  if (!isCurrent) throw new Error("etcd has not confirmed that this controller is the leader");
+  showNotice();
 }
 
 // Any running controller redirects to the leader.
@@ -50,8 +55,8 @@ async function createLeaderLinks() {
   const health = await fetch("v1/health", { signal: AbortSignal.timeout(1000) })
     .then((response) => response.json())
     .catch(() => null);
-  if (health?.is_leader) return [];
-  const urls = health?.leader_url ? [health.leader_url] : standbyUrls;
+  if (health?.is_term_confirmed) return [];
+  const urls = health?.leader_url && !health.is_leader ? [health.leader_url] : standbyUrls;
   return urls
     .filter((url) => /^https?:\/\//.test(url))
     .flatMap((href, index) => [
@@ -67,8 +72,17 @@ async function showFailure(error) {
     return showNotice(error.message);
   }
   getElement("dashboard").className = "stale";
-  const age = updateTime ? `Not updated since ${formatTime(updateTime)}` : "No data";
+  const age = updateTime ? `Not updated since ${formatDateTime(updateTime)}` : "No data";
   showNotice(`${age}: ${error.message}.`, ...(await createLeaderLinks()));
+}
+
+// A request can be pending for long, and a hidden page sends none.
+function checkDataAge() {
+  const dashboard = getElement("dashboard");
+  if (dashboard.hidden || dashboard.className || Date.now() - updateTime < MAX_DATA_AGE_MS) return;
+  dashboard.className = "stale";
+  getElement("volume-details").classList.add("stale");
+  showNotice(`Waiting for the controller. The values are of ${formatDateTime(updateTime)}.`);
 }
 
 async function refreshPage() {
@@ -89,4 +103,6 @@ getElement("login").addEventListener("submit", (event) => {
   event.target.reset();
   refreshPage();
 });
+document.addEventListener("visibilitychange", checkDataAge);
+setInterval(checkDataAge, 500);
 pollPeriodically();

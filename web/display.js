@@ -18,6 +18,7 @@ export function createSvgElement(tag, attributes, text = "") {
 export const formatNumber = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 3 });
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
 export const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
+export const formatDateTime = (time) => new Date(time).toLocaleString("en-GB");
 export const formatState = (state) => state.replaceAll("_", " ");
 export const formatWatts = (watts) =>
   watts < 1000 ? `${formatNumber(watts)} W` : `${formatNumber(watts / 1000)} kW`;
@@ -43,7 +44,7 @@ export const createName = (name, tag = "span") =>
 
 export function renderEvents(id, events) {
   const rows = events.map(({ time, type, subject, reason }) => [
-    formatTime(time),
+    formatDateTime(time),
     formatState(type),
     createName(subject),
     reason,

@@ -78,6 +78,8 @@ async function downloadCsv() {
 form.addEventListener("change", ({ target: { name, value } }) => {
   if (value) chosenDates.set(name, value);
   else chosenDates.delete(name);
+  getElement("energy-report").hidden = true;
+  showError(null);
   loadReport();
 });
 getElement("energy-csv").addEventListener("click", () => downloadCsv().catch(showError));

@@ -4,6 +4,7 @@ import { fetchJson } from "./api.js";
 import {
   createName,
   formatBytes,
+  formatDateTime,
   formatState,
   formatWatts,
   getElement,
@@ -21,6 +22,8 @@ const describeProgress = ({ blocked_reason, repair_status }) =>
 
 export function renderVolumes(currentVolumes = volumes) {
   volumes = currentVolumes;
+  // A row that is replaced while it is pressed gets no click event.
+  if (getElement("volumes").matches(":active")) return;
   const getUrgency = (volume) =>
     (volume.blocked_reason ? 4 : 0) + volume.replicas - volume.redundancy;
   const filter = getElement("volume-filter").value.trim().toLowerCase();
@@ -52,7 +55,7 @@ function describeConnections(connections) {
   if (connections.length === 0) return [["none"]];
   return connections.map((connection) => [
     `${connection.client_name} ${connection.client_address}`,
-    new Date(connection.open_time).toLocaleString("en-GB"),
+    formatDateTime(connection.open_time),
     connection.is_writer ? "writer" : "reader",
     connection.gateway + (connection.is_gateway_up ? "" : " (down)"),
   ]);

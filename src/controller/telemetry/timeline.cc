@@ -60,6 +60,18 @@ void Timeline::SampleSpinUps() {
   }
 }
 
+void Timeline::UpdateBaseline() {
+  const auto& volumes = cluster_.observation().volumes;
+  if (samples_.empty()) {
+    for (const auto& [id, volume] : volumes) unreported_volumes_.insert(id);
+  }
+  for (const auto& [id, volume] : volumes) {
+    if (volume.report.epoch != 0 && unreported_volumes_.erase(id) > 0) {
+      AddCounters(volume.report, baseline_);
+    }
+  }
+}
+
 void Timeline::Update() {
   const ClusterObservation& cluster = cluster_.observation();
   if (cluster.time < next_sample_time_) return;
@@ -69,8 +81,11 @@ void Timeline::Update() {
     SampleSpinUps();
   }
 
+  UpdateBaseline();
   const VolumeReport sum = cluster_.SumVolumeCounters();
-  const ReadLatencyCounts& totals = sum.read_latency_counts;
+  ReadLatencyCounts totals{};
+  std::ranges::transform(sum.read_latency_counts, baseline_.read_latency_counts, totals.begin(),
+                         GetIncrease);
   ReadLatencyCounts counts{};
   std::ranges::transform(totals, sampled_counts_, counts.begin(), GetIncrease);
   sampled_counts_ = totals;
@@ -81,7 +96,9 @@ void Timeline::Update() {
       .powered_count = cluster_.CountPoweredNodes(),
       .cap = limits_.cap().value_or(PowerCap{}),
       .read_latency = EstimatePercentile(counts, environment_.config().policy.target_percentile),
-      .total_reads = {sum.counters.read_count, sum.counters.slow_read_count}};
+      .total_reads = {
+          GetIncrease(sum.counters.read_count, baseline_.counters.read_count),
+          GetIncrease(sum.counters.slow_read_count, baseline_.counters.slow_read_count)}};
   for (const auto& [id, node] : cluster.nodes) {
     for (const DiskReport& disk : node.disks) {
       sample.max_log_fill_fraction = std::max(sample.max_log_fill_fraction, disk.log_fill_fraction);

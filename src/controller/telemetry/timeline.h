@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "controller/power/power_meter.h"
@@ -50,6 +51,7 @@ class Timeline {
 
  private:
   void SampleSpinUps();
+  void UpdateBaseline();
 
   const LeaderEnvironment& environment_;
   const ClusterState& cluster_;
@@ -60,6 +62,9 @@ class Timeline {
   std::map<DiskId, std::vector<uint64_t>> hourly_spin_up_counts_;  // The oldest comes first.
   TimePoint next_spin_up_sample_time_;
   ReadLatencyCounts sampled_counts_{};
+  // The sum of the first reports of the volumes that predate this term, and the missing ones.
+  VolumeReport baseline_;
+  std::set<VolumeId> unreported_volumes_;
 };
 
 }  // namespace spindown
