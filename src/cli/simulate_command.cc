@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -38,25 +39,42 @@ struct SimulateOptions {
   std::string event_log_path;
 };
 
-// An output that is opened before the simulation, so that a bad path fails at once.
-class OptionalOutputFile {
+// An output that is opened before the simulation, so that a bad path fails at once. The previous
+// contents stay until the first write or Flush.
+class OptionalOutputFile : private std::filebuf {
  public:
   // An empty `path` selects no file.
   Result<> Open(const std::string& path) {
     path_ = path;
-    if (!path_.empty()) stream_.open(path_);
-    return Flush();
+    if (!path_.empty() && open(path_, std::ios::app) == nullptr)
+      return MakeFileError("write", path_);
+    return {};
   }
   // Null without a file.
   std::ostream* GetStream() { return path_.empty() ? nullptr : &stream_; }
   Result<> Flush() {
-    if (!path_.empty() && !stream_.flush()) return MakeFileError("write", path_);
+    if (path_.empty()) return {};
+    TruncateOnce();
+    if (!stream_.flush()) return MakeFileError("write", path_);
     return {};
   }
 
+ protected:
+  std::streamsize xsputn(const char* data, std::streamsize size) override {
+    TruncateOnce();
+    return std::filebuf::xsputn(data, size);
+  }
+
  private:
+  void TruncateOnce() {
+    if (std::exchange(is_truncated_, true)) return;
+    // EINVAL means a pipe or a device.
+    if (truncate(path_.c_str(), 0) != 0 && errno != EINVAL) stream_.setstate(std::ios::badbit);
+  }
+
   std::string path_;
-  std::ofstream stream_;
+  bool is_truncated_ = false;
+  std::ostream stream_{this};
 };
 
 // Prints a line to standard error every few seconds of real time.

@@ -131,6 +131,10 @@ std::vector<std::string> ListNotes(std::span<const SimulationResult> results) {
                         ? fmt::format("{}: every gate holds", policy)
                         : fmt::format("{}: failed gates: {}", policy, fmt::join(gates, ", ")));
   }
+  if (const Json& report = results.front().report;
+      report.contains("cap_windows") || report.contains("fault_windows")) {
+    notes.emplace_back("Latencies leave out cap and fault windows, unless their row names them.");
+  }
   return notes;
 }
 
@@ -143,6 +147,8 @@ Json ConvertToColumns(const std::vector<TimelineRow>& timeline) {
     for (const DiskState state : row.disk_states) {
       states.push_back(static_cast<char>('0' + std::to_underlying(state)));
     }
+    columns["is_fault_window"].push_back(row.is_fault_window);
+    columns["has_reports"].push_back(row.has_reports);
     columns["disk_states"].push_back(std::move(states));
   }
   return columns;

@@ -63,12 +63,19 @@ Json DescribeTarget(const Json& report, bool has_window_gate_failed) {
   }
   const bool is_met_overall = report.at("is_target_met");
   const bool has_held = is_met_overall && !has_window_gate_failed;
+  std::string exclusions;
+  for (const std::string kind : {"cap", "fault"}) {
+    const Json::json_pointer longest_read("/" + kind + "_windows/read_max_ms");
+    if (!report.contains(longest_read)) continue;
+    exclusions += fmt::format(" Windows with a {} are left out; their longest read took {:.1f} s.",
+                              kind, report.at(longest_read).get<double>() / 1000);
+  }
   return MakeItem(
       kLabel, has_held ? "Held" : "Missed",
-      fmt::format(
-          "{} It was {} over the whole run, and missed in {} of {} windows; 1% may miss it.",
-          target, is_met_overall ? "met" : "missed",
-          report.at("violated_window_count").get<uint64_t>(), window_count),
+      fmt::format("{} It was {} over {}, and missed in {} of {} windows; 1% may miss it.{}", target,
+                  is_met_overall ? "met" : "missed",
+                  exclusions.empty() ? "the whole run" : "the undisturbed windows",
+                  report.at("violated_window_count").get<uint64_t>(), window_count, exclusions),
       !has_held);
 }
 

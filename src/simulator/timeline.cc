@@ -87,6 +87,11 @@ TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests, Joules
   row.values["spin_up_count"] = spin_up_count;
   row.values.update(ConvertToJson(requests));
   AddReportedValues(row.values);
+  const Leader* const leader = cluster_.FindLeader();
+  row.has_reports =
+      leader != nullptr && std::ranges::any_of(leader->observation().nodes, [](const auto& entry) {
+        return entry.second.power_state == NodePowerState::kOn;
+      });
   for (const auto& [cause, joules] : causes) {
     row.values[fmt::format("{}_watts", FormatEnum(cause))] =
         RoundForOutput((joules - previous_causes_[cause]) / seconds);

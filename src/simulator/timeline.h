@@ -14,6 +14,8 @@ namespace spindown {
 struct TimelineRow {
   nlohmann::ordered_json values;       // Numbers by column name.
   std::vector<DiskState> disk_states;  // At the end of the interval, server by server.
+  bool is_fault_window = false;
+  bool has_reports = false;  // If false, the values that the nodes report are unknown.
 };
 
 // Writes `row` as a line of CSV and flushes it.

@@ -32,3 +32,10 @@ def test_rack_loss_loses_nothing_and_pins_no_logs():
 def test_more_racks_than_nodes_are_refused():
     arguments = ("--workload", "office-week", "--nodes", 4, "--racks", 5)
     assert "racks=5 exceeds nodes=4" in run_spindown("simulate", *arguments, exit_code=2).stderr
+
+
+def test_morning_surge_fills_logs_across_racks():
+    arguments = ("--workload", "morning-surge", "--nodes", 6, "--racks", 2, "--hours", 0.01)
+    report = json.loads(run_spindown("simulate", *arguments, "--json").stdout)
+    assert report["write_count"] > 0
+    assert report["single_rack_write_count"] == 0
