@@ -20,6 +20,11 @@ Task<Result<>> Attachment::Attach() {
   co_return is_attached() ? Result<>() : ForwardError(*attach_result_);
 }
 
+void Attachment::FailWaiters(const Error& error) {
+  if (!attach_result_) attach_result_ = std::unexpected(error);
+  attach_completed_.NotifyAll();
+}
+
 Task<Result<>> Attachment::SendWrite(ByteRange range, Payload data, TimePoint issue_time) {
   const Semaphore::Permit permit = co_await write_slots_.Acquire();
   const uint64_t write_id = AllocateWriteId();

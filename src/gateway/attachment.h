@@ -26,6 +26,8 @@ class Attachment {
   // Fences the connections with lower numbers. All calls share one request and its result. Fails
   // with kDetached if this connection is fenced itself. Must not be cancelled.
   Task<Result<>> Attach();
+  // Fails the pending calls of Attach with `error`, except the one that has sent the request.
+  void FailWaiters(const Error& error);
   // Requires is_attached. Retries until the outcome is known, and must not be cancelled. Empty
   // `data` writes zeros. `issue_time` is in model time.
   Task<Result<>> SendWrite(ByteRange range, Payload data, TimePoint issue_time);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/byte_ranges.h"
+#include "gateway/metadata_lookup.h"
 #include "gateway/request_parts.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
@@ -97,7 +98,8 @@ class SnapshotConnection final : public VolumeConnection {
 Task<Result<std::unique_ptr<VolumeConnection>>> OpenSnapshot(MetadataStore& metadata,
                                                              std::shared_ptr<VolumeSession> session,
                                                              std::string snapshot_name) {
-  const auto stored = co_await GetRecord<VolumeRecord>(metadata, session->channel.volume());
+  const auto stored = co_await RetryLookup(
+      [&] { return GetRecord<VolumeRecord>(metadata, session->channel.volume()); });
   if (!stored) co_return ForwardError(stored);
   const VolumeRecord& record = stored->record;
   const Snapshot* const snapshot = record.FindSnapshot(snapshot_name);

@@ -4,6 +4,7 @@
 
 #include "base/protobuf.h"
 #include "connectivity/link_monitor.h"
+#include "gateway/metadata_lookup.h"
 #include "gateway/snapshot_connection.h"
 #include "gateway/volume_session.h"
 #include "metadata/export_name.h"
@@ -69,6 +70,13 @@ class SessionClient final : public VolumeClient {
       if (!opened) co_return ForwardError(opened);
     }
     co_return MakeConnection(*opened, std::move(registration));
+  }
+
+  Task<Result<VolumeGrants>> GetManagerGrants(VolumeId volume) override {
+    const auto session = FindSession(sessions_by_id_, volume);
+    SPINDOWN_CHECK(session != nullptr);
+    co_return co_await session->channel.Call(GetGrantsRequest{},
+                                             {.first_attempt_timeout = 5s, .total_timeout = 0s});
   }
 
  private:

@@ -15,8 +15,7 @@
 
 namespace spindown {
 
-// One metadata read can time out while etcd replaces a paused leader.
-inline constexpr int kMaxLookupCount = 3;
+struct VolumeGrants;
 
 // One client's connection to one volume. Requests may be concurrent and of any length, and are
 // retried across manager failovers. A range that is empty, not sector-aligned or outside the volume
@@ -99,6 +98,8 @@ class VolumeClient {
   Task<Result<std::unique_ptr<VolumeConnection>>> Open(std::string export_name) {
     return OpenForClient(std::move(export_name), {});
   }
+  // Asks the manager once, without the metadata store. Requires an open connection to `volume`.
+  virtual Task<Result<VolumeGrants>> GetManagerGrants(VolumeId volume) = 0;
 };
 
 // The referenced objects must outlive the VolumeClient. `gateway_name` is unique in the cluster and

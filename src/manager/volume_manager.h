@@ -120,6 +120,7 @@ class VolumeManager {
   Task<Result<EmptyResponse>> BuildResponse(AttachVolumeRequest request);
   Task<Result<EmptyResponse>> BuildResponse(FenceVolumeRequest request);
   Task<Result<EmptyResponse>> BuildResponse(RetainConnectionRequest request);
+  Task<Result<VolumeGrants>> BuildResponse(GetGrantsRequest request);
   Task<Result<GetAllocationResponse>> BuildResponse(GetAllocationRequest request);
   Task<Result<EmptyResponse>> BuildResponse(ReportHomeDamageRequest request);
   // For rpc/snapshot_messages.h.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "rpc/method.h"
@@ -17,6 +18,20 @@ struct RetainConnectionRequest {
   VolumeId volume = 0;
   Epoch epoch = 0;
   std::string connection;  // An encoded ClientConnection.
+};
+
+struct VolumeGrants {
+  int64_t record_revision = 0;  // Of the VolumeRecord that the manager has applied.
+  std::vector<std::string> allowed_clients;
+};
+
+// From a gateway that cannot read the VolumeRecord to the volume's manager.
+struct GetGrantsRequest {
+  static constexpr Method kMethod = Method::kGetGrants;
+  using Response = VolumeGrants;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
 };
 
 }  // namespace spindown

@@ -61,6 +61,9 @@ enum class Method : uint8_t {
   // rpc/link_messages.h.
   kReportLinks = 56,
   kProbeLinks = 57,
+
+  // To a manager: rpc/connection_messages.h.
+  kGetGrants = 60,
 };
 
 inline constexpr size_t kMethodLimit = 64;

@@ -2,13 +2,22 @@
 
 #include <algorithm>
 
+#include "gateway/metadata_lookup.h"
 #include "gateway/nbd/protocol.h"
 #include "metadata/export_name.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
+#include "rpc/connection_messages.h"
 
 namespace spindown::nbd {
 namespace {
+
+// With one failed metadata read and one call of the manager, a check takes less than 30 s.
+constexpr Duration kGrantCheckInterval = 10s;
+
+std::unexpected<Error> MakeNoGrantError(VolumeId volume) {
+  return MakeError(ErrorCode::kNotFound, "the client has no grant for volume {}", volume);
+}
 
 bool HasGrant(const VolumeRecord& volume, const ClientIdentity& client) {
   return !client || std::ranges::binary_search(volume.allowed_clients, *client);
@@ -17,7 +26,7 @@ bool HasGrant(const VolumeRecord& volume, const ClientIdentity& client) {
 }  // namespace
 
 Task<Result<std::vector<std::string>>> ExportDirectory::ListExports(ClientIdentity client) {
-  const auto volumes = co_await ListRecords<VolumeRecord>(metadata_);
+  const auto volumes = co_await RetryLookup([&] { return ListRecords<VolumeRecord>(metadata_); });
   if (!volumes) co_return ForwardError(volumes);
   std::vector<std::string> names;
   for (const Stored<VolumeRecord>& volume : *volumes) {
@@ -37,9 +46,11 @@ Task<Result<std::vector<std::string>>> ExportDirectory::ListContexts(std::string
   std::vector contexts{std::string(kAllocationContext)};
   const Result<SnapshotName> parsed = SnapshotName::Parse(name);
   if (!parsed) co_return contexts;
-  const auto id = co_await GetRecordOrDefault<VolumeNameRecord>(metadata_, parsed->volume_name);
+  const auto id = co_await RetryLookup(
+      [&] { return GetRecordOrDefault<VolumeNameRecord>(metadata_, parsed->volume_name); });
   if (!id) co_return ForwardError(id);
-  const auto volume = co_await GetRecordOrDefault<VolumeRecord>(metadata_, id->record.id);
+  const auto volume = co_await RetryLookup(
+      [&] { return GetRecordOrDefault<VolumeRecord>(metadata_, id->record.id); });
   if (!volume) co_return ForwardError(volume);
   for (const Snapshot& snapshot : volume->record.snapshots) {
     if (snapshot.name == parsed->snapshot_name && HasGrant(volume->record, client)) {
@@ -68,19 +79,23 @@ Task<Result<std::unique_ptr<VolumeConnection>>> ExportDirectory::OpenExport(
   const Result<VolumeId> granted = co_await FindGrantedVolume(name, *client);
   if (!granted) co_return ForwardError(granted);
   auto connection = co_await volumes_.OpenForClient(name, description);
-  if (!connection || (*connection)->volume_id() == *granted) co_return connection;
-  co_return MakeError(ErrorCode::kNotFound, R"(volume "{}" was deleted)", name);
+  if (!connection) co_return connection;
+  if ((*connection)->volume_id() != *granted) {
+    co_return MakeError(ErrorCode::kNotFound, R"(volume "{}" was deleted)", name);
+  }
+  // The opening can have waited for the manager since before a revocation.
+  const Result<> confirmed = co_await RetryLookup([&] { return CheckGrant(*granted, client); });
+  if (!confirmed) co_return ForwardError(confirmed);
+  co_return connection;
 }
 
 Task<Result<VolumeId>> ExportDirectory::FindGrantedVolume(std::string name, std::string client) {
   const std::string volume_name = ExportName::Parse(name).volume_name;
-  auto stored = co_await GetRecord<VolumeNameRecord>(metadata_, volume_name);
-  for (int count = 1; count < kMaxLookupCount && !stored && !HasError(stored, ErrorCode::kNotFound);
-       ++count) {
-    stored = co_await GetRecord<VolumeNameRecord>(metadata_, volume_name);
-  }
+  auto stored =
+      co_await RetryLookup([&] { return GetRecord<VolumeNameRecord>(metadata_, volume_name); });
   if (stored) {
-    const Result<> granted = co_await CheckGrant(stored->record.id, client);
+    const Result<> granted =
+        co_await RetryLookup([&] { return CheckGrant(stored->record.id, client); });
     if (granted) co_return stored->record.id;
     stored = ForwardError(granted);
   }
@@ -93,8 +108,23 @@ Task<Result<VolumeId>> ExportDirectory::FindGrantedVolume(std::string name, std:
 Task<Result<>> ExportDirectory::CheckGrant(VolumeId volume, ClientIdentity client) {
   const auto stored = co_await GetRecord<VolumeRecord>(metadata_, volume);
   if (!stored) co_return ForwardError(stored);
-  if (HasGrant(stored->record, client)) co_return Result<>();
-  co_return MakeError(ErrorCode::kNotFound, "the client has no grant for volume {}", volume);
+  record_revisions_[volume] = std::max(record_revisions_[volume], stored->revision);
+  co_return HasGrant(stored->record, client) ? Result<>() : MakeNoGrantError(volume);
+}
+
+Task<Result<>> ExportDirectory::FailWhenRevoked(VolumeId volume, std::string client) {
+  while (true) {
+    co_await clock_.SleepFor(kGrantCheckInterval);
+    const Result<> granted = co_await CheckGrant(volume, client);
+    if (granted) continue;
+    if (HasError(granted, ErrorCode::kNotFound)) co_return granted;
+    const Result<VolumeGrants> grants = co_await volumes_.GetManagerGrants(volume);
+    // An older record can predate the grant.
+    if (grants && grants->record_revision >= record_revisions_[volume] &&
+        !std::ranges::binary_search(grants->allowed_clients, client)) {
+      co_return MakeNoGrantError(volume);
+    }
+  }
 }
 
 }  // namespace spindown::nbd

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,8 +17,8 @@ using ClientIdentity = std::optional<std::string>;
 // The volumes as each client sees them. A volume without a grant appears not to exist.
 class ExportDirectory {
  public:
-  ExportDirectory(MetadataStore& metadata, VolumeClient& volumes)
-      : metadata_(metadata), volumes_(volumes) {}
+  ExportDirectory(Clock& clock, MetadataStore& metadata, VolumeClient& volumes)
+      : clock_(clock), metadata_(metadata), volumes_(volumes) {}
 
   Task<Result<std::vector<std::string>>> ListExports(ClientIdentity client);
   // Returns the metadata contexts of an export. It looks up only the name of a snapshot.
@@ -26,14 +27,19 @@ class ExportDirectory {
   Task<Result<std::unique_ptr<VolumeConnection>>> OpenExport(std::string name,
                                                              ClientIdentity client,
                                                              std::string client_address);
-  // Fails with kNotFound if the volume is deleted or `client` has no grant.
-  Task<Result<>> CheckGrant(VolumeId volume, ClientIdentity client);
+  // For an open export. Fails with kNotFound once the metadata store shows that `client` has lost
+  // its grant or, while that store is unreachable, once the volume's manager does.
+  Task<Result<>> FailWhenRevoked(VolumeId volume, std::string client);
 
  private:
+  // Fails with kNotFound if the volume is deleted or `client` has no grant.
+  Task<Result<>> CheckGrant(VolumeId volume, ClientIdentity client);
   Task<Result<VolumeId>> FindGrantedVolume(std::string name, std::string client);
 
+  Clock& clock_;
   MetadataStore& metadata_;
   VolumeClient& volumes_;
+  std::map<VolumeId, Revision> record_revisions_;  // The highest that CheckGrant has read.
 };
 
 }  // namespace spindown::nbd

@@ -8,8 +8,6 @@
 namespace spindown {
 namespace {
 
-constexpr Duration kGrantCheckInterval = 30s;
-
 template <typename T>
 Task<> SetPromise(Task<T> task, Promise<T> promise) {
   promise.SetValue(co_await task);
@@ -22,7 +20,7 @@ class NbdServer {
         clock_(options.runtime.clock),
         config_(options.config.gateway),
         volumes_(MakeVolumeClient(options.runtime, options.metadata, options.gateway_name)),
-        exports_(options.metadata, *volumes_),
+        exports_(clock_, options.metadata, *volumes_),
         shared_buffer_(clock_, config_.buffer_size) {}
 
   Task<> AcceptConnections() {
@@ -54,7 +52,11 @@ class NbdServer {
 
     const Promise<Result<>> first_result;
     TaskScope scope;
-    if (negotiated->client) scope.Spawn(SetPromise(FailWhenRevoked(*negotiated), first_result));
+    if (negotiated->client) {
+      scope.Spawn(
+          SetPromise(exports_.FailWhenRevoked(negotiated->volume->volume_id(), *negotiated->client),
+                     first_result));
+    }
     scope.Spawn(SetPromise(
         nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_, config_, lease_scope_}),
         first_result));
@@ -72,15 +74,6 @@ class NbdServer {
     if (negotiated.is_ready()) co_return co_await negotiated;
     co_return MakeError(ErrorCode::kTimeout, "the handshake took longer than {} s",
                         ToSeconds(config_.handshake_timeout));
-  }
-
-  Task<Result<>> FailWhenRevoked(const nbd::NegotiatedExport& negotiated) {
-    while (true) {
-      co_await clock_.SleepFor(kGrantCheckInterval);
-      const Result<> granted =
-          co_await exports_.CheckGrant(negotiated.volume->volume_id(), negotiated.client);
-      if (HasError(granted, ErrorCode::kNotFound)) co_return granted;
-    }
   }
 
   const NbdServerOptions& options_;

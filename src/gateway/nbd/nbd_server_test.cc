@@ -221,6 +221,24 @@ TEST_F(NbdServerTest, SentWriteOfAClosedConnectionHoldsItsMemoryUntilItIsResolve
   EXPECT_EQ(received_reads.size(), 1);
 }
 
+TEST_F(NbdServerTest, UnsentWriteOfAClosedConnectionReleasesItsDataButKeepsTheOrder) {
+  VirtualProcess other_process(world, "gateway:2");
+  const auto client = MakeVolumeClient(other_process.runtime(), store);
+  auto connection = world.RunToCompletion(client->Open(kVolumeName)).value();
+  write_delay = 2s;
+  const auto sent_write = connection->WriteZeros({0, kSectorSize});
+  const BufferPtr buffer = Buffer::Allocate(kMiB);
+  const auto unsent_write = connection->Write(0, Payload::FromBuffer(buffer, 0, kMiB));
+  world.RunFor(100ms);
+
+  connection = world.RunToCompletion(client->Open(kVolumeName)).value();
+  EXPECT_FALSE(buffer->is_shared());
+  EXPECT_TRUE(unsent_write.is_ready());
+  EXPECT_FALSE(sent_write.is_ready());
+  EXPECT_TRUE(world.RunToCompletion(connection->Read({0, kSectorSize})));
+  EXPECT_TRUE(sent_write.is_ready());
+}
+
 TEST_F(NbdServerTest, SmallRequestsContinueWhileTheSharedBufferIsExhausted) {
   constexpr uint64_t kRequestCount = 12;
   const auto stalled = OpenExport();

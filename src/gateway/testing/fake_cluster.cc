@@ -39,6 +39,10 @@ void FakeCluster::StartManager() {
   RegisterMethod<ReadVolumeRequest>(manager);
   RegisterMethod<WriteVolumeRequest>(manager);
   RegisterMethod<GetAllocationRequest>(manager);
+  manager.server.RegisterCallback<GetGrantsRequest>(
+      [this](GetGrantsRequest /*request*/, Reply<VolumeGrants> reply) {
+        reply.Send(applied_grants);
+      });
   SPINDOWN_CHECK(
       metadata.Commit({.puts = {{MakeKey<EpochRecord>(kVolumeId), EncodeRecord(record)}}}));
 }

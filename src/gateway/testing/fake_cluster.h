@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/memory/memory_metadata_store.h"
+#include "rpc/connection_messages.h"
 #include "rpc/rpc.h"
 #include "rpc/volume_messages.h"
 
@@ -30,6 +31,7 @@ class FakeCluster {
   VirtualWorld world;
   MemoryMetadataServer metadata{world};
   uint64_t fence_token = 0;
+  VolumeGrants applied_grants;
   Duration read_delay{};
   Duration write_delay{};  // Sampled when a write arrives.
   std::optional<ErrorCode> write_error;

@@ -1,0 +1,97 @@
+#include "gateway/nbd/export_directory.h"
+
+#include <gtest/gtest.h>
+
+#include "gateway/testing/fake_cluster.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+
+namespace spindown::nbd {
+namespace {
+
+// Fails one read.
+class FaultyStore final : public MetadataStore {
+ public:
+  FaultyStore(MemoryMetadataServer& server, VirtualProcess& process) : store_(server, process) {}
+
+  Task<Result<KeyValue>> Get(std::string key) override { return CountRead(store_.Get(key)); }
+  Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
+    return CountRead(store_.List(prefix));
+  }
+  Task<Result<Revision>> Commit(Transaction transaction) override {
+    return store_.Commit(std::move(transaction));
+  }
+
+  int read_count_before_failure = -1;
+
+ private:
+  template <typename T>
+  Task<Result<T>> CountRead(Task<Result<T>> read) {
+    if (read_count_before_failure-- == 0) co_return MakeError(ErrorCode::kTimeout, "injected");
+    co_return co_await read;
+  }
+
+  MemoryMetadataStore store_;
+};
+
+class ExportDirectoryTest : public testing::Test, public FakeCluster {
+ protected:
+  VolumeGrants StoreGrants(const std::vector<std::string>& clients) {
+    VolumeRecord record{.id = kVolumeId, .name = kVolumeName, .allowed_clients = clients};
+    record.snapshots.push_back({.name = "base"});
+    const auto revision =
+        metadata.Commit({.puts = {{MakeKey<VolumeRecord>(kVolumeId), EncodeRecord(record)}}});
+    return {revision.value(), clients};
+  }
+
+  Task<> RevokeAndStartManager() {
+    co_await world.clock().SleepFor(5s);
+    StoreGrants({});
+    StartManager();
+  }
+
+  Task<> WatchGrant() { std::ignore = co_await exports.FailWhenRevoked(kVolumeId, "alice"); }
+
+  VirtualProcess process{world, "gateway:1"};
+  FaultyStore store{metadata, process};
+  std::unique_ptr<VolumeClient> client = MakeVolumeClient(process.runtime(), store);
+  ExportDirectory exports{world.clock(), store, *client};
+};
+
+TEST_F(ExportDirectoryTest, HandshakeSurvivesTheFailureOfAnyRead) {
+  StoreGrants({"alice"});
+  for (int read_index = 0; store.read_count_before_failure < 0; ++read_index) {
+    SCOPED_TRACE(read_index);
+    world.RunFor(1s);
+    store.read_count_before_failure = read_index;
+    EXPECT_TRUE(world.RunToCompletion(exports.ListExports("alice")));
+    EXPECT_TRUE(world.RunToCompletion(exports.ListContexts("share@base", "alice")));
+    EXPECT_TRUE(world.RunToCompletion(exports.OpenExport("share@base", "alice", "client:1")));
+  }
+}
+
+TEST_F(ExportDirectoryTest, RevocationFailsAWaitingHandshake) {
+  KillManager();
+  TaskScope scope;
+  scope.Spawn(RevokeAndStartManager());
+  EXPECT_TRUE(HasError(world.RunToCompletion(exports.OpenExport(kVolumeName, "alice", "client:1")),
+                       ErrorCode::kNotFound));
+}
+
+TEST_F(ExportDirectoryTest, WithoutTheMetadataStoreOnlyANewerRecordOfTheManagerRevokes) {
+  applied_grants = StoreGrants({});
+  StoreGrants({"alice"});
+  const auto connection =
+      world.RunToCompletion(exports.OpenExport(kVolumeName, "alice", "client:1")).value();
+  metadata.SetFaults({.is_unavailable = true});
+  TaskScope scope;
+  scope.Spawn(WatchGrant());
+  world.RunFor(5min);
+  EXPECT_FALSE(scope.empty());
+  applied_grants = StoreGrants({});
+  world.RunFor(30s);
+  EXPECT_TRUE(scope.empty());
+}
+
+}  // namespace
+}  // namespace spindown::nbd

@@ -1,0 +1,23 @@
+"""The revocation of a grant around an etcd outage."""
+
+import nbd
+import pytest
+
+from harness.waiting import wait_until
+
+
+def test_revoked_client_is_disconnected_while_etcd_is_down(start_cluster):
+    cluster = start_cluster(nodes=4, tls=True, disk_profile="passthrough", policy="always-on")
+    cluster.create_volume("share")
+    connections = {}
+    for client in ("alice", "bob"):
+        cluster.run("volume", "grant", "share", client)
+        certificates = cluster.create_client_certificates(client)
+        connections[client] = cluster.connect("share", certificates=certificates)
+    cluster.run("volume", "revoke", "share", "alice")
+    for name in ("etcd1", "etcd2", "etcd3"):
+        cluster.kill_process(name)
+
+    with pytest.raises(nbd.Error):
+        wait_until(lambda: not connections["alice"].pread(512, 0), "a read fails")
+    assert connections["bob"].pread(512, 0) == bytes(512)
