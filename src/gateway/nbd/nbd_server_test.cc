@@ -7,6 +7,7 @@
 #include "gateway/nbd/protocol.h"
 #include "gateway/testing/fake_cluster.h"
 #include "gateway/testing/memory_listener.h"
+#include "gateway/volume_client.h"
 
 namespace spindown::nbd {
 namespace {
