@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 
 import pytest
 from harness.api import ApiClient
@@ -83,3 +84,21 @@ def test_new_leader_samples_no_reads_of_earlier_terms(cluster):
     cluster.kill_process(get_leader_process_name(cluster))
     wait_until(lambda: len(list_latencies()) >= 3, "the new leader has three samples")
     assert not any(list_latencies())
+
+
+def test_resumed_leader_stays_stale_and_links_to_its_successor(cluster, browser):
+    (standby_url,) = cluster.get_status()["standby_urls"]
+    leader_name = get_leader_process_name(cluster)
+    cluster.send_signal(leader_name, signal.SIGSTOP)
+    wait_until(lambda: cluster.get_status()["leader_url"] == standby_url, "the standby leads")
+    wait_until(lambda: is_stale(browser), "the page is stale")
+    browser.execute_script(
+        "const dashboard = document.getElementById('dashboard');"
+        "new MutationObserver(() => { window.wasCurrent ||= !dashboard.className; })"
+        "  .observe(dashboard, { attributes: true });"
+    )
+    cluster.send_signal(leader_name, signal.SIGCONT)
+    notice = browser.find_element("id", "notice")
+    wait_until(lambda: "another controller" in notice.text, "the successor is known")
+    assert standby_url in notice.text
+    assert not browser.execute_script("return window.wasCurrent")
