@@ -46,9 +46,8 @@ class OptionalOutputFile : private std::filebuf {
   // An empty `path` selects no file.
   Result<> Open(const std::string& path) {
     path_ = path;
-    if (!path_.empty() && open(path_, std::ios::app) == nullptr)
-      return MakeFileError("write", path_);
-    return {};
+    if (path_.empty() || open(path_, std::ios::app) != nullptr) return {};
+    return MakeFileError("write", path_);
   }
   // Null without a file.
   std::ostream* GetStream() { return path_.empty() ? nullptr : &stream_; }

@@ -233,6 +233,7 @@ TEST_F(NbdServerTest, UnsentWriteOfAClosedConnectionReleasesItsDataButKeepsTheOr
   world.RunFor(100ms);
 
   connection = world.RunToCompletion(client->Open(kVolumeName)).value();
+  world.RunFor(1ms);
   EXPECT_FALSE(buffer->is_shared());
   EXPECT_TRUE(unsent_write.is_ready());
   EXPECT_FALSE(sent_write.is_ready());
