@@ -61,7 +61,10 @@ class MemoryStream final : public ByteStream {
 
  private:
   Task<Result<>> WaitUntilSent(uint64_t sent_size) override {
-    while (CanSend() && GetSentSize() < sent_size) co_await connection_->changed.Wait();
+    while (GetSentSize() < sent_size) {
+      if (!IsOpen()) co_return MakeClosedError();
+      co_await connection_->changed.Wait();
+    }
     co_return CanSend() ? Result<>() : MakeClosedError();
   }
 
