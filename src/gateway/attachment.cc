@@ -26,7 +26,7 @@ void Attachment::FailWaiters(const Error& error) {
 }
 
 Task<Result<>> Attachment::SendWrite(ByteRange range, Payload data, TimePoint issue_time) {
-  const Semaphore::Permit permit = co_await write_slots_.Acquire();
+  const Semaphore::Permit permit = co_await write_slots_.AcquireInOrder(issue_time);
   const uint64_t write_id = AllocateWriteId();
   WriteVolumeRequest request{.connection_number = connection_number_,
                              .write_id = write_id,

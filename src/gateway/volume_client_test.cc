@@ -122,6 +122,18 @@ TEST_F(VolumeClientTest, SlowRequestsToARunningManagerAreSentOnce) {
   EXPECT_TRUE(HasError(Await(connection->ReadWithin(kFirstSector, 1min)), ErrorCode::kTimeout));
 }
 
+TEST_F(VolumeClientTest, WriteThatAwaitedAnOverlappingOnePrecedesLaterWrites) {
+  write_delay = 1min;
+  const auto first = connection->Write(0, MakeData('a'));
+  const auto second = connection->Write(0, MakeData('b'));
+  world.RunFor(1s);
+  for (uint64_t index = 1; index < 40'000; ++index) {
+    connection->WriteZeros({index * kSectorSize, kSectorSize});
+  }
+  world.RunFor(3min);
+  EXPECT_TRUE(first.is_ready() && second.is_ready());
+}
+
 TEST_F(VolumeClientTest, ReadOutlastsALongOutage) {
   KillManager();
   connection->Write(0, MakeData('a'));
