@@ -80,12 +80,18 @@ void ClientWorkload::StartOverwriter(uint32_t client_id) {
 }
 
 Task<> ClientWorkload::VerifyVolumes(bool should_write) {
-  for (VolumeId volume = 1; volume <= context_.scenario.volumes.size();) {
+  for (VolumeId volume = 1; volume <= context_.scenario.volumes.size(); ++volume) {
+    co_await VerifyVolume(volume, should_write);
+  }
+}
+
+Task<> ClientWorkload::VerifyVolume(VolumeId volume, bool should_write) {
+  for (bool is_verified = false; !is_verified;) {
     Client client{.volume = volume, .is_writer = should_write, .timeout = 1h};
     co_await Connect(client);
     if (should_write) co_await SendRequest(client, DrawRequest(client, /*write_fraction=*/1));
     co_await SendRequest(client, {.range = {0, GetVolume(client).size}});
-    if (!client.session->is_closed) ++volume;
+    is_verified = !client.session->is_closed;
     client.session->Close();
   }
 }

@@ -31,6 +31,7 @@ class ClientWorkload {
 
   // Reads all of each volume, after one write if `should_write`. Retries until that succeeds.
   Task<> VerifyVolumes(bool should_write);
+  Task<> VerifyVolume(VolumeId volume, bool should_write);
 
  private:
   struct Client {

@@ -4,6 +4,7 @@
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
 
+#include "fault_simulation/availability_checker.h"
 #include "fault_simulation/cap_checker.h"
 #include "fault_simulation/client_workload.h"
 #include "fault_simulation/convergence.h"
@@ -21,8 +22,9 @@ namespace {
 
 constexpr Duration kPhaseTimeout = 30min;
 constexpr double kMetadataFaultProbability = 0.25;
-constexpr double kOverlappingLossProbability = 0.5;  // Given metadata faults.
-constexpr int kDurabilityCheckCount = 20;            // In the fault phase.
+constexpr double kOverlappingLossProbability = 0.5;    // Given metadata faults.
+constexpr double kAvailabilityCheckProbability = 0.5;  // Without them.
+constexpr int kDurabilityCheckCount = 20;              // In the fault phase.
 // Exceeds the interval between the reports of a node.
 constexpr Duration kConvergenceCheckInterval = 6s;
 
@@ -58,6 +60,8 @@ class FaultSimulation {
     RunPhase("a read of each volume after a power cut", VerifyAfterPowerCut());
     if (has_metadata_faults_) {
       RunPhase("a restore of the metadata", metadata_faults_.InjectFaultAndRestore());
+    } else if (context_.random.DrawBernoulli(kAvailabilityCheckProbability)) {
+      RunPhase("the check of availability", availability_checker_.CheckVolumesDuringFault());
     }
     RunPhase("the last read of each snapshot", VerifySnapshots());
 
@@ -172,6 +176,7 @@ class FaultSimulation {
   RackChecker rack_checker_{context_};
   CapChecker cap_checker_{context_};
   ClientWorkload workload_{context_, durability_};
+  AvailabilityChecker availability_checker_{context_, workload_};
   FaultInjector faults_{context_, workload_};
   bool has_metadata_faults_ = context_.random.DrawBernoulli(kMetadataFaultProbability);
   MetadataFaultInjector metadata_faults_{context_, workload_};
