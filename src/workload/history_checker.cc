@@ -10,6 +10,8 @@
 #include <optional>
 #include <set>
 
+#include "workload/zero_schedule.h"
+
 namespace spindown {
 namespace {
 
@@ -70,6 +72,7 @@ class RegisterChecker {
     }
     if (Violation violation = FindCycle()) return violation;
     if (Violation violation = FindStaleZeros()) return violation;
+    if (Violation violation = FindReusedZeroingWrite()) return violation;
     return FindReplayedWrite();
   }
 
@@ -120,6 +123,27 @@ class RegisterChecker {
     return std::nullopt;
   }
 
+  // Returns the first write to take effect of those that the client of `abandoned` started after
+  // abandoning it. Returns null unless that took effect before `time`.
+  const Cluster* FindSuccessor(const HistoryOperation& abandoned, Duration time) const {
+    const size_t end_index = CountHeldBefore(time);
+    for (size_t index = CountHeldBefore(abandoned.end_time); index < end_index; ++index) {
+      const std::optional<Access>& write = clusters_[index].write;
+      if (write && write->operation->client == abandoned.client &&
+          write->start_time() > abandoned.end_time) {
+        return &clusters_[index];
+      }
+    }
+    return nullptr;
+  }
+
+  // Returns the last time at which `write` may take effect; see FindReplayedWrite.
+  Duration GetZeroingDeadline(const Access& write) const {
+    if (write.operation->has_succeeded) return write.effect_deadline();
+    const Cluster* const successor = FindSuccessor(*write.operation, Duration::max());
+    return successor == nullptr ? Duration::max() : successor->held_by();
+  }
+
   // Finds a read of zeros that follows a nonzero value which no zeroing write can have replaced.
   Violation FindStaleZeros() const {
     std::vector<Access> zeroing_writes;
@@ -135,8 +159,13 @@ class RegisterChecker {
     }
     std::ranges::sort(zeroing_writes, {}, &Access::start_time);
     std::vector<Duration> zeroing_deadlines{Duration::min()};  // Among the first n zeroing writes.
+    std::vector<Duration> acknowledged_deadlines{Duration::min()};  // Omits the abandoned ones.
     for (const Access& write : zeroing_writes) {
-      zeroing_deadlines.push_back(std::max(zeroing_deadlines.back(), write.effect_deadline()));
+      const Duration deadline = GetZeroingDeadline(write);
+      zeroing_deadlines.push_back(std::max(zeroing_deadlines.back(), deadline));
+      acknowledged_deadlines.push_back(
+          std::max(acknowledged_deadlines.back(),
+                   write.operation->has_succeeded ? deadline : Duration::min()));
     }
 
     for (const Cluster& read : clusters_) {
@@ -145,11 +174,37 @@ class RegisterChecker {
       const size_t zeroing_count =
           std::ranges::upper_bound(zeroing_writes, read.held_by(), {}, &Access::start_time) -
           zeroing_writes.begin();
-      if (previous != nullptr && zeroing_deadlines[zeroing_count] < previous->held_until()) {
+      // After the deadline of an abandoned write, its successor has replaced it.
+      if (previous != nullptr && acknowledged_deadlines[zeroing_count] < previous->held_until() &&
+          zeroing_deadlines[zeroing_count] < std::max(previous->held_until(), read.held_until())) {
         return "lost write: " + DescribeOrder(previous->earliest_ending, read.latest_starting);
       }
     }
     return std::nullopt;
+  }
+
+  // Each zeroing write takes effect only once, so it cannot explain reads on both sides of a
+  // nonzero value. Requires that FindCycle has found nothing.
+  Violation FindReusedZeroingWrite() const {
+    ZeroConstraints constraints;
+    std::vector<Access> reads;
+    for (const Cluster& cluster : clusters_) {
+      if (cluster.held_by() < cluster.held_until()) {
+        constraints.nonzero_zones.push_back({cluster.held_by(), cluster.held_until()});
+      } else if (cluster.value() != kZeroValue) {
+        constraints.nonzero_writes.push_back({cluster.held_until(), cluster.held_by()});
+      } else if (cluster.write) {
+        constraints.zeroing_writes.push_back(
+            {cluster.held_until(), GetZeroingDeadline(*cluster.write)});
+      } else {
+        constraints.zero_reads.push_back({cluster.held_until(), cluster.held_by()});
+        reads.push_back(cluster.latest_starting);
+      }
+    }
+    const std::optional<size_t> index = FindUnexplainedZeroRead(constraints);
+    if (!index) return std::nullopt;
+    return fmt::format("lost write: no zeroing write remains for {}",
+                       DescribeAccess(reads[*index]));
   }
 
   // Linearizability lets an abandoned write take effect at any later time. A client relies on more:
@@ -157,17 +212,12 @@ class RegisterChecker {
   Violation FindReplayedWrite() const {
     for (const Cluster& abandoned : clusters_) {
       if (!abandoned.write || abandoned.write->operation->has_succeeded) continue;
-      const HistoryOperation& operation = *abandoned.write->operation;
-      const size_t end_index = CountHeldBefore(abandoned.held_until());
-      for (size_t index = CountHeldBefore(operation.end_time); index < end_index; ++index) {
-        const std::optional<Access>& successor = clusters_[index].write;
-        if (successor && successor->operation->client == operation.client &&
-            successor->start_time() > operation.end_time) {
-          return fmt::format("replayed write: {}, which took effect before {}",
-                             DescribeOrder(*abandoned.write, *successor),
-                             DescribeAccess(abandoned.latest_starting));
-        }
-      }
+      const Cluster* const successor =
+          FindSuccessor(*abandoned.write->operation, abandoned.held_until());
+      if (successor == nullptr) continue;
+      return fmt::format("replayed write: {}, which took effect before {}",
+                         DescribeOrder(*abandoned.write, *successor->write),
+                         DescribeAccess(abandoned.latest_starting));
     }
     return std::nullopt;
   }

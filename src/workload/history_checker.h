@@ -29,8 +29,7 @@ struct HistoryOperation {
 
 // Checks that each sector, initially zero, is a linearizable register, and that no abandoned write
 // took effect after a later write of the same client. Returns a description of each violation, up
-// to `max_violation_count`. The check is exact for unique values. Zeros are not unique, so a read
-// of zeros passes if any one zeroing write can explain it.
+// to `max_violation_count`. The check of linearizability is exact, also for zeros.
 std::vector<std::string> CheckHistory(std::span<const HistoryOperation> history,
                                       size_t max_violation_count = 10);
 

@@ -48,6 +48,21 @@ TEST(HistoryCheckerTest, ZerosAfterAcknowledgedWriteNeedZeroingWrite) {
               IsEmpty());
 }
 
+TEST(HistoryCheckerTest, ZeroingWriteTakesEffectOnlyOnce) {
+  std::vector history = {MakeWrite(0, 0, 9), MakeWrite(1, 1, 2), MakeRead(0, 3, 4),
+                         MakeWrite(2, 5, 6), MakeRead(0, 7, 8)};
+  EXPECT_THAT(FindViolations(history), ElementsAre(HasSubstr("lost write")));
+  history.push_back(MakeWrite(0, 0, 4));
+  EXPECT_THAT(FindViolations(history), IsEmpty());
+}
+
+TEST(HistoryCheckerTest, AbandonedZeroingWriteMustNotReplaceLaterWriteOfItsClient) {
+  std::vector history = {MakeAbandonedWrite(0, 0, 1), MakeWrite(1, 2, 3), MakeRead(0, 4, 5)};
+  EXPECT_THAT(FindViolations(history), ElementsAre(HasSubstr("lost write")));
+  history.front().client = 1;
+  EXPECT_THAT(FindViolations(history), IsEmpty());
+}
+
 TEST(HistoryCheckerTest, ValueFromAnotherVolumeIsCorrupt) {
   HistoryOperation read = MakeRead(1, 2, 3);
   read.volume = 1;
@@ -82,6 +97,9 @@ bool SearchLinearization(const std::vector<HistoryOperation>& remaining, WriteVa
     if (has_predecessor || (!next.is_write && next.values[0].value != value)) continue;
     std::vector<HistoryOperation> rest = remaining;
     rest.erase(rest.begin() + index);
+    std::erase_if(rest, [&](const HistoryOperation& other) {
+      return next.is_write && other.client == next.client && other.end_time < next.start_time;
+    });
     if (SearchLinearization(rest, next.values[0].value)) return true;
   }
   return false;
@@ -117,6 +135,47 @@ TEST(HistoryCheckerTest, ZeroingWritesCauseNoFalsePositive) {
   Random random(2);
   for (int iteration = 0; iteration < 20000; ++iteration) {
     const auto history = DrawHistory(random, 0.3);
+    if (SearchLinearization(history, kZeroValue)) ASSERT_THAT(FindViolations(history), IsEmpty());
+  }
+}
+
+// Without `has_shared_clients`, each write has its own client, so none counts as replayed.
+std::vector<HistoryOperation> DrawHistoryWithManyZeros(Random& random, bool has_shared_clients) {
+  std::vector<HistoryOperation> history;
+  for (uint32_t value = 1; value <= 10; ++value) {
+    const int start = random.DrawBelow(20);
+    const int end = start + random.DrawBelow(random.DrawBernoulli(0.3) ? 16 : 3);
+    if (value <= 4) {
+      history.push_back(MakeRead(kZeroValue, start, end));
+      continue;
+    }
+    const bool is_zeroing = random.DrawBernoulli(0.4);
+    history.push_back(MakeWrite(is_zeroing ? kZeroValue : value, start, end));
+    history.back().client = has_shared_clients ? value % 2 : value;
+    history.back().has_succeeded = random.DrawBernoulli(0.7);
+    if (is_zeroing || random.DrawBernoulli(0.7)) continue;
+    const int read_start = start + random.DrawBelow(6);
+    history.push_back(MakeRead(value, read_start, read_start + 1));
+  }
+  return history;
+}
+
+TEST(HistoryCheckerTest, AgreesWithExhaustiveSearchForZeros) {
+  Random random(3);
+  int reuse_count = 0;
+  for (int iteration = 0; iteration < 20000; ++iteration) {
+    const auto history = DrawHistoryWithManyZeros(random, /*has_shared_clients=*/false);
+    const std::vector<std::string> violations = FindViolations(history);
+    ASSERT_EQ(violations.empty(), SearchLinearization(history, kZeroValue)) << iteration;
+    reuse_count += !violations.empty() && violations.front().contains("no zeroing write remains");
+  }
+  EXPECT_GT(reuse_count, 100);
+}
+
+TEST(HistoryCheckerTest, ReplayRuleForZerosCausesNoFalsePositive) {
+  Random random(4);
+  for (int iteration = 0; iteration < 20000; ++iteration) {
+    const auto history = DrawHistoryWithManyZeros(random, /*has_shared_clients=*/true);
     if (SearchLinearization(history, kZeroValue)) ASSERT_THAT(FindViolations(history), IsEmpty());
   }
 }
