@@ -210,7 +210,7 @@ Task<> ClientWorkload::OvertakeDelayedWrite(Client& client) {
   const absl::Cleanup closer = [&] {
     if (older_session) older_session->Close();
   };
-  if (context_.cluster.config().manager.fences_newer_connections && random_.DrawBernoulli(0.5)) {
+  if (random_.DrawBernoulli(0.5)) {
     context_.world.probes().RecordHit("client.resend_on_older_connection");
     older_session = client.session;
     co_await OpenSession(client);
@@ -228,6 +228,8 @@ Task<> ClientWorkload::OvertakeDelayedWrite(Client& client) {
   Client abandoning_client = client;
   abandoning_client.timeout = 1ms;
   co_await SendRequest(abandoning_client, make_write());
+  // The history checker orders the resend after the abandonment only if their times differ.
+  co_await context_.clock.SleepFor(1us);
   if (older_session) client.session = std::move(older_session);
   co_await Connect(client);
   co_await SendRequest(client, make_write());

@@ -87,15 +87,31 @@ void DurabilityChecker::CheckFullyReclaimed() {
   }
 }
 
+void DurabilityChecker::CheckReportedCopies(const ReportedCopies& reported) {
+  NodeSet counted_nodes = NodeSet().set();
+  for (const NodeId node : reported.down_nodes) counted_nodes.reset(node);
+  for (const Sector* sector : LocateCopies(!reported.is_damage_detectable)) {
+    const auto entry = reported.copy_counts.find(sector->volume_index + 1);
+    if (entry == reported.copy_counts.end() || (sector->log_nodes & counted_nodes).count() >= 2 ||
+        ((sector->log_nodes | sector->home_nodes) & counted_nodes).count() >= entry->second) {
+      continue;
+    }
+    return ReportSector(*sector, fmt::format("P1: status shows {} copies with down_nodes=[{}]",
+                                             entry->second, fmt::join(reported.down_nodes, ",")));
+  }
+}
+
 std::span<DurabilityChecker::Sector> DurabilityChecker::GetSectors(const HistoryOperation& write) {
   return std::span(volumes_[write.volume - 1])
       .subspan(write.offset / kSectorSize, write.values.front().length / kSectorSize);
 }
 
-std::vector<const DurabilityChecker::Sector*> DurabilityChecker::LocateCopies() {
+std::vector<const DurabilityChecker::Sector*> DurabilityChecker::LocateCopies(
+    bool counts_damaged_machine) {
   NodeSet initial_nodes;
   if (context_.damaged_node != 0) initial_nodes.set(context_.damaged_node);
   for (const NodeId node : context_.destroyed_rack_nodes) initial_nodes.set(node);
+  if (!counts_damaged_machine) initial_nodes.reset();
   std::vector<const Sector*> nonzero_sectors;
   absl::flat_hash_map<uint64_t, Sector*> sectors_by_fingerprint;
   for (std::vector<Sector>& sectors : volumes_) {

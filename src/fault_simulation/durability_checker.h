@@ -3,12 +3,22 @@
 #include <absl/container/inlined_vector.h>
 
 #include <bitset>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "fault_simulation/simulation_context.h"
 #include "workload/history_checker.h"
 
 namespace spindown::fault_simulation {
+
+// What `status` shows, and what the leader can know about the nodes.
+struct ReportedCopies {
+  std::map<VolumeId, uint32_t> copy_counts;
+  std::set<NodeId> down_nodes;        // These hold no copy.
+  bool is_damage_detectable = false;  // The damaged machine then holds only what its files have.
+  bool operator==(const ReportedCopies&) const = default;
+};
 
 // Checks promises P1 and P3 against the bytes on the simulated disks, independently of any record
 // that the cluster keeps. The damaged machine counts as holding every sector.
@@ -27,6 +37,8 @@ class DurabilityChecker {
   void CheckLogsAreUnneeded(NodeId node);
   // Each acknowledged sector is in as many homes as its volume has replicas.
   void CheckFullyReclaimed();
+  // Each acknowledged sector is on as many machines as `reported` says, or in two logs.
+  void CheckReportedCopies(const ReportedCopies& reported);
 
  private:
   using NodeSet = std::bitset<32>;
@@ -50,7 +62,7 @@ class DurabilityChecker {
 
   std::span<Sector> GetSectors(const HistoryOperation& write);
   // Scans the disks. Returns the sectors that cannot be zero, with the locations of their copies.
-  std::vector<const Sector*> LocateCopies();
+  std::vector<const Sector*> LocateCopies(bool counts_damaged_machine = true);
   static std::vector<NodeId> ListNodes(NodeSet nodes);
   void ReportSector(const Sector& sector, std::string_view problem);
 

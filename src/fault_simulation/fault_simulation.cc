@@ -16,6 +16,7 @@
 #include "fault_simulation/rack_checker.h"
 #include "fault_simulation/revert_workload.h"
 #include "fault_simulation/snapshot_workload.h"
+#include "fault_simulation/status_checker.h"
 
 namespace spindown::fault_simulation {
 namespace {
@@ -87,6 +88,7 @@ class FaultSimulation {
       metadata_checker_.CheckChanges();
       rack_checker_.CheckChanges();
       power_off_checker_.ObservePlan();
+      status_checker_.CheckCopyCounts();
       if (is_tracing_) TraceProbes();
       return phase.empty() || !context_.violation.empty();
     };
@@ -173,6 +175,7 @@ class FaultSimulation {
   DurabilityChecker durability_{context_};
   MetadataChecker metadata_checker_{context_};
   PowerOffChecker power_off_checker_{context_, durability_};
+  StatusChecker status_checker_{context_, durability_};
   RackChecker rack_checker_{context_};
   CapChecker cap_checker_{context_};
   ClientWorkload workload_{context_, durability_};

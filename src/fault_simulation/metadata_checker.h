@@ -20,6 +20,9 @@ class MetadataChecker {
  private:
   void CheckEpoch(const EpochRecord& previous, const EpochRecord& current);
   void CheckVolumeState(const VolumeState& previous, const VolumeState& current);
+  // Maintains `erased_homes` and `bypassed_homes` of the context.
+  void RecordHomeStates(VolumeId volume, const RunState& run);
+  void CheckRun(const VolumeState& previous_state, size_t run_index, const RunState& run);
   void CheckStream(const VolumeState& previous_state, const StreamRecord& stream);
   void Require(bool condition, VolumeId volume, std::string_view invariant);
 
@@ -30,6 +33,8 @@ class MetadataChecker {
   std::map<VolumeId, VolumeState> states_;
   // Outlasts a restore, which brings streams back without opening them.
   std::set<std::tuple<VolumeId, Epoch, StreamId>> opened_streams_;
+  // The volume and index of each run that has lost its last readable home to `volume accept-loss`.
+  std::set<std::pair<VolumeId, size_t>> abandoned_runs_;
 };
 
 }  // namespace spindown::fault_simulation

@@ -99,10 +99,12 @@ Task<> StartEmergency(SimulationContext& context) {
   std::ignore = co_await RunPowerEmergency(session, DrawPowerOrigin(context), deadline_seconds);
 }
 
-// Without lost records, it must change nothing.
+// It may give up only outdated homes of the damaged machine, in its current boot.
 Task<> AcceptLoss(SimulationContext& context) {
-  return SendRequest(
-      context, MakeLossAcceptanceRequest(DrawVolume(context).name, /*allows_stale_reads=*/true));
+  const VolumeRecord volume = DrawVolume(context);
+  const auto node = context.GetMetadata<NodeRecord>(context.damaged_node);
+  context.loss_acceptances.insert({volume.id, node.id, node.boot_id});
+  return SendRequest(context, MakeLossAcceptanceRequest(volume.name, /*allows_stale_reads=*/true));
 }
 
 Task<> Quiesce(SimulationContext& context) { return SendRequest(context, MakeQuiesceRequest()); }

@@ -29,6 +29,21 @@ struct RunExemption {
   auto operator<=>(const RunExemption&) const = default;
 };
 
+struct VolumeHome {
+  VolumeId volume = 0;
+  HomeId id = 0;
+  NodeId node = 0;
+  auto operator<=>(const VolumeHome&) const = default;
+};
+
+// A `volume accept-loss` that started during `boot_id` of the damaged `node`.
+struct LossAcceptance {
+  VolumeId volume = 0;
+  NodeId node = 0;
+  BootId boot_id = 0;
+  auto operator<=>(const LossAcceptance&) const = default;
+};
+
 // What the workload, the fault injectors and the checkers of one seed share.
 struct SimulationContext {
   explicit SimulationContext(uint64_t seed) : world(seed) {}
@@ -82,6 +97,13 @@ struct SimulationContext {
   std::set<NodeId> destroyed_rack_nodes;  // Set if its whole rack was destroyed with it.
   // Earlier damaged machines. Each counts as a copy in its rack until no data is in one rack.
   std::set<NodeId> recovered_nodes;
+  bool has_latent_damage = false;  // Set by a fault that a boot need not detect.
+  // For each server: its start count when its files were last erased or replaced.
+  std::map<NodeId, uint32_t> storage_change_process_ids;
+  // Erased with their data, and stored as readable ever since.
+  std::set<VolumeHome> erased_homes;
+  std::set<VolumeHome> bypassed_homes;  // In the last VolumeState that listed them.
+  std::set<LossAcceptance> loss_acceptances;
   // The racks that have ever been allowed to hold all copies of some data. RackChecker maintains
   // it.
   std::set<std::string> relaxed_racks;

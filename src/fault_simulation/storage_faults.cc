@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "controller/volumes/volume_status.h"
+#include "fault_simulation/disk_contents.h"
 
 namespace spindown::fault_simulation {
 namespace {
@@ -55,10 +56,12 @@ void ChangeStorage(FaultState& state, const std::function<void(VirtualStorage&)>
   const bool was_powered = server.IsPowered();
   if (was_powered) server.power().Reset(ResetType::kForceOff);
   change(server.storage());
+  RecordStorageChange(state.context, server);
   if (was_powered) state.PowerOn(server);
 }
 
 Task<> FlipBits(FaultState& state) {
+  state.context.has_latent_damage = true;
   VirtualStorage& storage = state.GetDamagedServer().storage();
   const std::vector<std::string> names = storage.ListFiles();
   for (int count = DrawChoice(state.random, {1, 10, 100}); count > 0 && !names.empty(); --count) {
@@ -68,6 +71,7 @@ Task<> FlipBits(FaultState& state) {
 }
 
 Task<> ZeroFileRange(FaultState& state) {
+  state.context.has_latent_damage = true;
   VirtualStorage& storage = state.GetDamagedServer().storage();
   VirtualStorage::Snapshot snapshot = storage.TakeSnapshot();
   for (auto& [name, contents] : snapshot) {
@@ -96,6 +100,7 @@ Task<> RollBackSectors(FaultState& state) {
   co_await state.WaitForFaultEnd();
   co_await state.WaitForFaultEnd();
   spdlog::info("roll back sectors");
+  state.context.has_latent_damage = true;
   const auto roll_back = [&](VirtualStorage& storage) {
     for (const auto& [name, old_contents] : snapshot) {
       SparseContents& contents = storage.GetContents(name);
@@ -107,7 +112,9 @@ Task<> RollBackSectors(FaultState& state) {
   if (state.random.DrawBernoulli(0.5)) {
     ChangeStorage(state, roll_back);
   } else {
-    roll_back(state.GetDamagedServer().storage());
+    SimulatedServer& server = state.GetDamagedServer();
+    roll_back(server.storage());
+    RecordStorageChange(state.context, server);
   }
 }
 
@@ -184,6 +191,7 @@ Task<> InjectMediumErrors(FaultState& state) {
 }
 
 Task<> FailHostStorage(FaultState& state) {
+  state.context.has_latent_damage = true;
   VirtualStorage& storage = state.GetDamagedServer().storage();
   storage.SetFull(state.random.DrawBernoulli(0.3));
   for (const std::string& name : storage.ListFiles()) {
