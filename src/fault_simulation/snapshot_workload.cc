@@ -1,15 +1,19 @@
 #include "fault_simulation/snapshot_workload.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 
 #include "deployment/api_requests.h"
 #include "fault_simulation/simulated_session.h"
+#include "metadata/leader_record.h"
 
 namespace spindown::fault_simulation {
 namespace {
 
 constexpr size_t kMaxKeptSnapshotCount = 3;  // Of one volume.
+constexpr int kDelayedCutBurstCount = 100;
 
 }  // namespace
 
@@ -45,10 +49,30 @@ Task<> SnapshotWorkload::CreateCut() {
   co_await context_.cluster.WaitForLeader();
   workload_.TriggerBursts();
   co_await context_.clock.SleepFor(DrawDuration(context_.random, 100us, 50ms));
+  TaskScope delay;
+  if (names.size() > 1 && context_.random.DrawBernoulli(0.5)) {
+    delay.Spawn(DelayCut(cut.members[context_.random.DrawBelow(names.size())].volume));
+  }
   cut.start_time = context_.GetElapsedTime();
   cut.must_exist = (co_await CallApi(context_, MakeSnapshotCreationRequest(names))).has_value();
   cut.end_time = context_.GetElapsedTime();
   if (cut.must_exist) context_.world.probes().RecordHit("operator.snapshot");
+}
+
+Task<> SnapshotWorkload::DelayCut(VolumeId volume) {
+  const std::vector<LeaderRecord> leaders = context_.ListMetadata<LeaderRecord>();
+  if (leaders.empty()) co_return;
+  const std::string manager_address = context_.GetMetadata<EpochRecord>(volume).manager_address;
+  const auto set_delay = [&](Duration delay) {
+    context_.world.fabric().SetLinkDelay(leaders.front().address, manager_address, delay);
+  };
+  const Duration delay = DrawDuration(context_.random, 30ms, 600ms);
+  set_delay(delay);
+  const absl::Cleanup delay_remover = [&] { set_delay({}); };
+  for (int count = 0; count < kDelayedCutBurstCount; ++count) {
+    workload_.TriggerBursts();
+    co_await context_.clock.SleepFor(delay / 3);
+  }
 }
 
 Task<> SnapshotWorkload::DeleteSnapshots() {

@@ -39,6 +39,9 @@ class SnapshotWorkload {
 
   ExportName GetExportName(const Cut& cut, const Member& member) const;
   Task<> CreateCut();
+  // Delays the leader's messages to the manager of `volume` while the clients write, so that
+  // consecutive writes fit between the cuts of two volumes.
+  Task<> DelayCut(VolumeId volume);
   // Deletes one snapshot of each volume that has many.
   Task<> DeleteSnapshots();
   Task<> VerifyCut(Cut& cut);

@@ -46,6 +46,11 @@ void VirtualFabric::SetSendDelay(std::string_view address, Duration delay) {
   GetHost(ResolveHost(address)).send_delay = delay;
 }
 
+void VirtualFabric::SetLinkDelay(std::string_view source, std::string_view destination,
+                                 Duration delay) {
+  link_delays_[{ResolveHost(source), ResolveHost(destination)}] = delay;
+}
+
 PeerId VirtualFabric::ResolveHost(std::string_view address) {
   if (const auto found = host_ids_.find(address); found != host_ids_.end()) return found->second;
   const auto host = static_cast<PeerId>(hosts_.size());
@@ -65,8 +70,11 @@ std::optional<TimePoint> VirtualFabric::Transmit(PeerId source, PeerId destinati
       static_cast<double>(size + kMessageOverhead) * nanoseconds_per_byte_));
   sender.egress_free_time = std::max(sender.egress_free_time, now) + transfer_time;
   receiver.ingress_free_time = std::max(receiver.ingress_free_time, now) + transfer_time;
-  const TimePoint arrival_time = std::max(sender.egress_free_time, receiver.ingress_free_time) +
-                                 propagation_delay_ + sender.send_delay;
+  TimePoint arrival_time = std::max(sender.egress_free_time, receiver.ingress_free_time) +
+                           propagation_delay_ + sender.send_delay;
+  if (const auto link = link_delays_.find({source, destination}); link != link_delays_.end()) {
+    arrival_time += link->second;
+  }
   return DrawFault(faults_.delay_probability) ? arrival_time + DrawDelay() : arrival_time;
 }
 

@@ -64,6 +64,8 @@ class VirtualFabric {
   void SetPowered(std::string_view address, bool is_powered);
   // Adds `delay` to each message that `address` sends to another host.
   void SetSendDelay(std::string_view address, Duration delay);
+  // Likewise, but only for the messages from `source` to `destination`.
+  void SetLinkDelay(std::string_view source, std::string_view destination, Duration delay);
   void SetFaults(const NetworkFaults& faults) { faults_ = faults; }
 
   // The remaining methods are for transports.
@@ -92,6 +94,7 @@ class VirtualFabric {
   std::vector<Host> hosts_;
   std::map<std::string, PeerId, std::less<>> host_ids_;
   std::set<std::pair<PeerId, PeerId>> partitions_;  // Source and destination.
+  std::map<std::pair<PeerId, PeerId>, Duration> link_delays_;
 };
 
 }  // namespace spindown
