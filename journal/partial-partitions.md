@@ -45,7 +45,7 @@ were marked for draining. The leader also counted nodes with failed or full logs
 The checker's own condition was wrong twice before it was committed: it counted failed or full logs as writable,
 and a home with damaged sectors as a copy (2 of 20,000 seeds).
 
-The checker is not active: `73d49b0` reverted it until [its failing seed](rare-seed-failures.md#open-failures) is analysed.
+`73d49b0` reverted the checker because of one failing seed. That was a bug of the product, and the checker [is active again](checker-corrections.md).
 
 ## Repair under a full cap
 

@@ -53,9 +53,6 @@ its manager has not seen the deletion. Its reads then fail, and it can be delete
 
 Powering that server off with its streams was rejected: its disk can return, and P3 would need an exception.
 
-The mutation `spare-newer-connections` survives 3,000 seeds. The client resends in the nanosecond in which it
-abandons a write, so the history checker sees no order between them. The workload must delay that resend, and does not yet.
-
 ## Leaving homes as verified copies
 
 `Run::HasVerifiedHome` counts a leaving home, and so permits the rebuild of an outdated one. That is necessary: the
@@ -63,29 +60,27 @@ drop waits for that rebuild, and keeps its mark meanwhile. The rebuilt home is u
 Only a drop whose commit is already in flight completes, and it has confirmed the other homes in their current boots.
 So harm needs damage to every remaining home during that commit, which no verification could prevent.
 
+## Failures at `f01bd3f` and `d4f34c0`
+
+Of 555,000 seeds between 80,000,000 and 81,450,000, eleven failed at `f01bd3f`. A model analysed them, five seeds of `d4f34c0` and
+three older ones, and confirmed each cause with a trial patch at the failing commit. None lost acknowledged data.
+The final fixes were not replayed on these seeds, whose executions have changed.
+
+| Seeds | Cause |
+| --- | --- |
+| 80503953 | [An old `accept-loss` gives up a home](bug-unapplied-accept-loss.md) |
+| 81321941, 1500100447 | [A catch-up selects an outdated replacement](bug-catch-up-selects-outdated-replacement.md) |
+| 1500040035, 1500222040; 67027462 at `94021d3` | [A stream opens on an ended boot](bug-stream-opens-on-ended-boot.md) |
+| 80842789 | [A false loss during a recovery](bug-false-loss-during-recovery.md) |
+| 81342936 | [A deposed leader aborts](bug-deposed-leader-aborts.md) |
+| 1500218099 | Reads of a slow disk time out and are resent forever |
+| 16106066 at `5c1d3ff` | Journal replication bypasses the link monitor |
+| 65617763 at `fbfddc2` | Its lost logs are those of the revived volume above. No replay confirms that fix. |
+| 81433243, 80125778, 80748770, 81330478, 1500006531, 80049083, 81436333, 80418021 | [A checker or the simulated operator](checker-corrections.md) |
+
 ## Open failures
 
-Of 555,000 seeds between 80,000,000 and 81,450,000, eleven fail at `f01bd3f`. None is analysed.
-
-| Seeds | Failed check |
-| --- | --- |
-| 81433243 | P1: a bypassed home is dropped in favour of an erased one. Possible data loss. |
-| 80842789 | A range is declared lost. Possible data loss. |
-| 81321941 | No convergence: no home is intact. Possible data loss. |
-| 80418021 | No convergence: a home stays unreadable. |
-| 80125778, 80503953, 80748770, 81330478 | A run loses its last readable home without a declared destruction. `f854fdb` tightened this check. |
-| 80049083, 81436333 | P3: a live node is forced off. |
-| 81342936 | The process aborts in `.at(0)` on an empty vector. |
-
-Replacement homes (`e2686c0`) and snapshots (`b3145e6`) are unconfirmed suspects for the first three.
-These failures at earlier commits are also open:
-
-| Commit | Seed | Failure |
-| --- | --- | --- |
-| `94021d3` | 67027462 | Both logs are reported lost after a restore with one erased machine. |
-| `fbfddc2` | 65617763 | Besides the revived volume above, both logs are reported lost. No analysis of that is recorded. |
-| Not recorded | 63200787 | No convergence. No fix is confirmed. |
-
-None of these seeds is in `regression_seeds.txt`.
-
-A checker for availability during link faults fails seed 16106066 on top of `dc9c8a6`. It is in `5c1d3ff`, which the next commit reverts.
+- The cause of 80842789 is only partly fixed: a recovery still stores a lost range that an unapplied record then ends.
+  The metadata checker still rejects that, which happened in one of those 555,000 seeds.
+- Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.
+- `status` can [miss a stream that no report has named](bug-status-counts-missing-copy.md). No seed has shown that yet.

@@ -1,0 +1,54 @@
+# Corrections and additions to the simulation's checkers
+
+A model's analysis of [the rare failures](rare-seed-failures.md) attributed eight seeds to the simulation. Their executions have
+changed since, and the corrections below were not replayed on them, so each rests on its argument.
+
+## Replaced checks
+
+**The last readable home (80125778, 80748770, 81330478, 1500006531).** Only `--destroyed` was allowed to take it, but
+`volume accept-loss` is documented to do so too. Accepting any home in `abandoned_homes` was rejected: that trusts the product's
+own record, and hides 80503953, where an old consent gave up a home ten boots later. The simulated operator now records the
+volume, the damaged machine and its boot ID when it starts the command. Each home that was readable must be on that machine, in
+that same boot. A bypassed home with its replacement must still remain, and no range may be lost. So the only newly accepted
+step is the one that the operator asked for. A command that gives up a loss of a later boot still fails.
+
+**A dropped source (81433243).** The check fired when a bypassed home was removed in favour of its complete replacement, a
+step that does not rely on the erased home. Skipping it for every repair was rejected, because that also skips the ordinary drop
+at the end of a repair. It is now skipped only if the last stored state of the source was bypassed, and both remaining homes are
+readable. Every drop of a readable home is checked as before.
+
+**The reset of a live node (80049083, 81436333).** The serving time added up the boots of one process, so a node that had
+ended its boot and refused every request counted as live. The time now restarts while the node has no request handler, as it
+does for a new process. A paused or partitioned node keeps its handler, and the limit of 1 s is unchanged.
+
+**A blocking cap (80418021).** The operator ended a cap of two machines only for volumes that preceded it. It now also does
+so for a later volume whose only powered home is on the damaged machine. A later volume without any powered home still fails.
+
+## Unchanged on purpose
+
+- **A slow disk that outlasts its cancelled task (1500218099).** Clearing that delay would hide a livelock of the product.
+  A disk below the failure threshold must cost only time, so it stays slow.
+- **No range is declared lost (80842789).** Accepting a lost range during a recovery would hide
+  [what remains of that bug](bug-false-loss-during-recovery.md).
+
+## Added checks
+
+**Availability.** The checker of `5c1d3ff` is restored unchanged.
+
+**`status`.** It only reads, so it changes no execution. Before the fixes of `status` it failed a third of 300 seeds,
+and afterwards it found [three more cases](bug-status-counts-missing-copy.md). It has two parts, because a scan of the disks also
+finds truncated records, which hide an erased home. It does not check damage to single sectors, failed disks or the rack counts.
+
+**Zeros.** One zeroing write could explain any number of reads, and an abandoned one excused every later loss of its sectors.
+Now each takes effect once, and an abandoned one only before the next write of its client. All earlier conditions remain. A greedy
+order takes O(n log n) time, and agrees with exhaustive search on 20,000 random histories; there is no proof. The rule for
+abandoned zeroing writes has no false positive in another 20,000, but can miss a replay among several concurrent ones.
+
+## Mutations
+
+| Mutation | Why it survived | Change | Seeds that catch it |
+| --- | --- | --- | --- |
+| `spare-newer-connections` | The resend started in the nanosecond of the abandonment, so the two had no order. | It follows after 1 µs, and uses an older connection under the default settings too. | 24 of 60 |
+| `cut-without-hold` | The cuts began within microseconds, and a write after a cut first preserves its unit. | Half of the cuts of several volumes reach one manager 30 to 600 ms late, under load. | CUTRESULT |
+
+Delays of 10 to 100 ms caught `cut-without-hold` in none of 300 seeds.
