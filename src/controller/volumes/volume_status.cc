@@ -159,6 +159,24 @@ bool ReportPredatesLogReset(const ClusterState& cluster, const VolumeEntry& volu
              cluster.log_reset_time();
 }
 
+// True if the manager may have dropped `home` since the leader read the VolumeState, in favour of a
+// home that is no copy now.
+bool MayBeDropped(const ClusterState& cluster, const VolumeEntry& volume, size_t run_index,
+                  const HomeRecord& home) {
+  const VolumeReport& report = volume.observation.report;
+  if (report.layout_revision > volume.state_revision &&
+      std::ranges::count(report.home_disks, home.disk, &HomeDiskReport::disk) == 0) {
+    return true;
+  }
+  const auto has_stopped_since_report = [&](DiskId disk) {
+    return !CanHoldCopies(cluster, disk) &&
+           volume.loaded_report_time <= cluster.nodes().at(disk.node).lifecycle.state_change_time();
+  };
+  const std::vector<DiskId>& desired_disks = volume.record().runs[run_index].disks;
+  return std::ranges::count(desired_disks, home.disk) == 0 &&
+         std::ranges::any_of(desired_disks, has_stopped_since_report);
+}
+
 // If every copy has failed, as before the nodes of a cluster start, it counts those that may
 // return.
 bool IsInSingleRack(const ClusterState& cluster, std::span<const DiskId> copies) {
@@ -270,8 +288,10 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
     if (index >= state.runs.size()) continue;
     const std::vector<HomeRecord>& homes = state.runs[index].homes;
     for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
-    const uint32_t intact_count = CountCopies(
-        homes, [&](const HomeRecord& home) { return IsVerifiedCopy(view.cluster, volume, home); });
+    const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
+      return IsVerifiedCopy(view.cluster, volume, home) &&
+             !MayBeDropped(view.cluster, volume, index, home);
+    });
     status.redundancy = std::min(status.redundancy, intact_count);
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
