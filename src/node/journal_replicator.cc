@@ -107,6 +107,7 @@ Task<Result<>> JournalReplicator::ReplicateToAnyPeer(MetadataSnapshot records,
   const ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(records), awaited_key};
   const Promise<bool> confirmation;
   const Future<bool> confirmed = confirmation.GetFuture();
+  const auto first_peer_index = first_peer_index_;
   TaskScope calls;
   for (const PeerId peer : SelectConfirmingPeers()) {
     calls.Spawn(ForwardSuccess(CallPeer(runtime_.network, peer, request, kReplicationTimeout),
@@ -114,7 +115,8 @@ Task<Result<>> JournalReplicator::ReplicateToAnyPeer(MetadataSnapshot records,
   }
   if (!calls.empty()) co_await runtime_.clock.WaitFor(confirmed.completed(), kReplicationTimeout);
   if (confirmation.is_set()) co_return {};
-  first_peer_index_ += kMaxConfirmingPeerCount;
+  // Concurrent attempts on the same peers advance only once, or they could always skip the others.
+  if (first_peer_index_ == first_peer_index) first_peer_index_ += kMaxConfirmingPeerCount;
   co_return MakeError(ErrorCode::kUnavailable, "no other node has journaled key {}", awaited_key);
 }
 

@@ -66,6 +66,28 @@ TEST_F(JournalReplicatorTest, CommitReachesTheMembersOfEveryNewStream) {
   EXPECT_TRUE(peer.store.snapshot().FindRecord<VolumeState>(1));
 }
 
+TEST_F(JournalReplicatorTest, ConcurrentFailuresSkipNoPeer) {
+  HeartbeatResponse response;
+  for (NodeId id = 3; id <= 7; ++id) {
+    response.changed_nodes.push_back(
+        {.id = id, .address = FormatNodeName(id) + ":1", .power_state = NodePowerState::kOn});
+  }
+  manager.replicator.ApplyResponse(response);
+  world.fabric().Isolate("n02:1");
+  const JournalingNode reachable_peer(world, server, 7);
+  ASSERT_TRUE(
+      server.Commit({.puts = {{MakeKey<VolumeRecord>(1), EncodeRecord(VolumeRecord{.id = 1})}}}));
+  ASSERT_TRUE(world.RunToCompletion(GetRecord<VolumeRecord>(manager.store, 1)));
+  const auto expect_failure = [](JournalReplicator& replicator) -> Task<> {
+    const Result<> replicated = co_await replicator.ReplicateVolumeRecord(1);
+    EXPECT_FALSE(replicated);
+  };
+  TaskScope attempts;
+  for (int count = 0; count < 2; ++count) attempts.Spawn(expect_failure(manager.replicator));
+  world.RunFor(3s);
+  EXPECT_TRUE(world.RunToCompletion(manager.replicator.ReplicateVolumeRecord(1)));
+}
+
 TEST_F(JournalReplicatorTest, FenceReachesASecondJournalWithoutACommitOfTheManager) {
   ASSERT_TRUE(server.Commit({.puts = {{MakeKey<VolumeRecord>(1),
                                        EncodeRecord(VolumeRecord{.id = 1, .fence_token = 7})}}}));
