@@ -33,7 +33,7 @@ so for a later volume whose only powered home is on the damaged machine. A later
 
 ## Added checks
 
-**Availability.** The checker of `5c1d3ff` is restored unchanged.
+**Availability.** The checker of `5c1d3ff` is restored unchanged. It found [another bug](bug-journal-replication-skips-peers.md).
 
 **`status`.** It only reads, so it changes no execution. Before the fixes of `status` it failed a third of 300 seeds,
 and afterwards it found [three more cases](bug-status-counts-missing-copy.md). It has two parts, because a scan of the disks also
@@ -48,7 +48,7 @@ abandoned zeroing writes has no false positive in another 20,000, but can miss a
 
 | Mutation | Why it survived | Change | Seeds that catch it |
 | --- | --- | --- | --- |
-| `spare-newer-connections` | The resend started in the nanosecond of the abandonment, so the two had no order. | It follows after 1 µs, and uses an older connection under the default settings too. | 24 of 60 |
-| `cut-without-hold` | The cuts began within microseconds, and a write after a cut first preserves its unit. | Half of the cuts of several volumes reach one manager 30 to 600 ms late, under load. | CUTRESULT |
+| `spare-newer-connections` | The resend started in the nanosecond of the abandonment, so the two had no order. | It follows after 1 µs, and uses an older connection under the default settings too. | Over 20 of 60 |
+| `cut-without-hold` | The cuts began within microseconds, and a write after a cut first preserves its unit. | Half of the cuts of several volumes reach one manager 30 to 600 ms late, under load. | 1 of 300 |
 
 Delays of 10 to 100 ms caught `cut-without-hold` in none of 300 seeds.

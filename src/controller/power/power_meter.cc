@@ -1,5 +1,7 @@
 #include "controller/power/power_meter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -110,8 +112,10 @@ Task<> PowerMeter::PollNode(NodeEntry& node) {
   if (!pending_nodes_.insert(record.id).second) co_return;
   histories_.try_emplace(record.id, BmcHistory{.power_on_time = start_time});
   const std::string url = record.bmc_url;
+  // The caller of ReadNode can be cancelled during the request.
+  absl::Cleanup end_poll = [this, id = record.id] { pending_nodes_.erase(id); };
   Result<BmcReading> reading = co_await bmc_.GetReading(url);
-  pending_nodes_.erase(record.id);
+  std::move(end_poll).Invoke();
   completed_.NotifyAll();
   if (url != record.bmc_url) co_return;
   // A BMC that serves several systems no longer lists one that was taken out.
