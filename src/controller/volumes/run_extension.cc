@@ -4,9 +4,23 @@
 
 #include "base/text.h"
 #include "controller/volumes/volume_creator.h"
+#include "controller/volumes/volume_status.h"
 #include "metadata/copy_rule.h"
 
 namespace spindown {
+namespace {
+
+bool HasFailureInAnotherDomain(const ClusterState& cluster, NodeId node) {
+  for (const auto& [id, other] : cluster.nodes()) {
+    if (other.record().is_removed || !cluster.domains().AreSeparate(node, id)) continue;
+    for (uint32_t index = 0; index < other.record().disk_count; ++index) {
+      if (!IsIntact(cluster, {.disk = {id, index}})) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 Result<> ExtendRuns(VolumeRecord& record, uint64_t base_offset, uint64_t size,
                     const RunPlacer& place_runs) {
@@ -35,9 +49,18 @@ bool ExtendStoreInPlace(VolumeRecord& record, uint64_t length, const ClusterStat
            node.occupancy.at(disk.index).placed_bytes + length <=
                node.record().home_capacity / 8 * 7;
   };
-  const auto run = std::ranges::find_if(record.runs, [&](const RunPlacement& candidate) {
+  const auto fits = [&](const RunPlacement& candidate) {
     return candidate.disks.size() >= 2 && std::ranges::all_of(candidate.disks, has_room);
+  };
+  auto run = std::ranges::find_if(record.runs, [&](const RunPlacement& candidate) {
+    return fits(candidate) && cluster.domains().SpansTwoDomains(candidate.disks, &DiskId::node);
   });
+  if (run == record.runs.end()) {
+    run = std::ranges::find_if(record.runs, fits);
+    if (run != record.runs.end() && !HasFailureInAnotherDomain(cluster, run->disks[0].node)) {
+      return false;
+    }
+  }
   if (run == record.runs.end() || record.runs.size() >= kMaxVolumeRunCount) return false;
   const uint64_t offset = kSnapshotStoreOffset + record.GetPlacedSize(kSnapshotStoreOffset);
   record.runs.push_back({{offset, length}, run->disks});
