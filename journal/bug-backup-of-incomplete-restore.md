@@ -13,7 +13,6 @@ snapshot.
 **Rejected or failed.** A marker in the backup directory would need write access to it, and would not protect other
 directories.
 
-**Cost.** A new field of `VolumeRecord` and of the API, so `backup restore` needs an upgraded controller. A backup that
-names the volume fails as a whole, as with an unfinished clone. Clients can still connect to it.
+**Cost.** A new field of `VolumeRecord` and of the API, so `backup restore` needs an upgraded controller. Clients can still connect to it.
 
 **Test.** `tests/nbd/test_backup_faults.py`: `test_incomplete_restore_is_not_backed_up`.

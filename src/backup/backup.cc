@@ -24,11 +24,10 @@ constexpr Duration kProgressInterval = 5s;
 class Backup {
  public:
   Backup(ApiClient& api, const BackupOptions& options, std::string snapshot_prefix)
-      : api_(api), options_(options), snapshot_prefix_(std::move(snapshot_prefix)) {
-    for (const std::string& name : options.volume_names) volumes_.emplace_back(directory_, name);
-  }
+      : api_(api), options_(options), snapshot_prefix_(std::move(snapshot_prefix)) {}
 
   Result<ApiJson> Run() {
+    SPINDOWN_RETURN_IF_ERROR(SelectVolumes());
     SPINDOWN_ASSIGN_OR_RETURN(const bool is_resumed, FindUnfinishedBackup());
     if (!is_resumed) SPINDOWN_RETURN_IF_ERROR(CreateSnapshots());
     fmt::print(stderr, "{} the copy of snapshot {}\n", is_resumed ? "resuming" : "starting",
@@ -39,21 +38,35 @@ class Backup {
     SPINDOWN_RETURN_IF_ERROR(RunJobs());
     ApiJson files = ApiJson::array();
     for (VolumeBackup& volume : volumes_) {
-      if (read_errors_.contains(volume.volume_name())) continue;
+      if (volume_errors_.contains(volume.volume_name())) continue;
       SPINDOWN_ASSIGN_OR_RETURN(files.emplace_back(), volume.Finish());
     }
     SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(unfinished_path_, ""));
     SPINDOWN_RETURN_IF_ERROR(DeleteUnusedSnapshots());
-    if (read_errors_.empty()) return ApiJson{{"backups", std::move(files)}};
+    if (volume_errors_.empty()) return ApiJson{{"backups", std::move(files)}};
     std::string causes;
-    for (const auto& [name, message] : read_errors_) {
-      causes +=
-          fmt::format("volume {} has unreadable data and got no backup ({}); ", name, message);
+    for (const auto& [name, message] : volume_errors_) {
+      causes += fmt::format("volume {} {}; ", name, message);
     }
     return MakeError(ErrorCode::kIoError, "{}{} other volume(s) got one", causes, files.size());
   }
 
  private:
+  Result<> SelectVolumes() {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, api_.Call({.target = "/v1/volumes"}));
+    for (const ApiJson& volume : response.at("volumes")) {
+      const std::string name = volume.at("name");
+      if (volume.value("is_restoring", false) &&
+          std::ranges::count(options_.volume_names, name) > 0) {
+        volume_errors_[name] = "got no backup, because its restore is incomplete";
+      }
+    }
+    for (const std::string& name : options_.volume_names) {
+      if (!volume_errors_.contains(name)) volumes_.emplace_back(directory_, name);
+    }
+    return {};
+  }
+
   Result<ApiJson> GetList(const VolumeBackup& volume, const std::string& name) {
     SPINDOWN_ASSIGN_OR_RETURN(
         const ApiJson response,
@@ -86,9 +99,14 @@ class Backup {
                                  fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
                                  now.time_since_epoch() % 1s / 1ms);
     std::vector<std::string> names;
-    for (const VolumeBackup& volume : volumes_) {
-      names.push_back(SnapshotName{volume.volume_name(), snapshot_name_}.Format());
-      if (names.size() < kMaxCutVolumeCount && &volume != &volumes_.back()) continue;
+    // An omitted volume keeps its position, so that the others stay in their cuts.
+    for (size_t count = 0; const std::string& name : options_.volume_names) {
+      if (!volume_errors_.contains(name))
+        names.push_back(SnapshotName{name, snapshot_name_}.Format());
+      ++count;
+      const bool is_cut_end =
+          count % kMaxCutVolumeCount == 0 || count == options_.volume_names.size();
+      if (!is_cut_end || names.empty()) continue;
       SPINDOWN_RETURN_IF_ERROR(api_.Call(MakeSnapshotCreationRequest(std::exchange(names, {}))));
     }
     return WritePrivateFile(unfinished_path_, FormatUnfinishedBackup());
@@ -154,7 +172,9 @@ class Backup {
         if (copied) continue;
         if (!HasError(copied, ErrorCode::kCorrupt)) return copied;
         const std::scoped_lock error_lock(plan_mutex_);
-        read_errors_.emplace(volumes_[index].volume_name(), copied.error().message);
+        volume_errors_.emplace(
+            volumes_[index].volume_name(),
+            fmt::format("has unreadable data and got no backup ({})", copied.error().message));
       }
     }
     return {};
@@ -200,7 +220,7 @@ class Backup {
   std::deque<VolumeBackup> volumes_;
   std::mutex plan_mutex_;  // Guards the next two fields while the jobs run.
   CopyPlan plan_;
-  std::map<std::string, std::string> read_errors_;  // By volume name.
+  std::map<std::string, std::string> volume_errors_;  // By volume name.
   std::atomic<uint64_t> scanned_size_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/icl/interval_set.hpp>
+#include <thread>
 
 #include "backup/backup_chain.h"
 #include "backup/backup_directory.h"
@@ -42,9 +43,15 @@ class Restore {
     return target.Flush();
   }
 
+  // Outlasts an outage of the controllers, because only this process knows that the copy has ended.
   Result<ApiJson> MarkComplete() {
-    SPINDOWN_RETURN_IF_ERROR(GetVolume());
-    return api_.Call({"PATCH", GetVolumeTarget(name_), {{"is_restoring", false}}});
+    for (;; std::this_thread::sleep_for(5s)) {
+      Result<ApiJson> volume = GetVolume();
+      if (volume) volume = api_.Call({"PATCH", GetVolumeTarget(name_), {{"is_restoring", false}}});
+      if (!IsTransportError(volume) && !HasError(volume, ErrorCode::kNotLeader)) return volume;
+      fmt::print(stderr, "all data is copied; waiting to mark volume {} as complete: {}\n", name_,
+                 volume.error().message);
+    }
   }
 
   Result<> DeleteVolume() {

@@ -55,12 +55,13 @@ def start_with_blocked_qemu_nbd(cluster, directory, *arguments):
     wrapper.chmod(0o700)
     environment = os.environ | {"PATH": f"{directory}:{os.environ['PATH']}"}
     command = [BINARY, *arguments, "--dir", cluster.directory]
-    with subprocess.Popen(command, env=environment) as process:
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE) as process:
         try:
             text = wait_until(lambda: pid_path.exists() and pid_path.read_text(), "qemu-nbd starts")
             yield process, int(text)
         finally:
             marker.touch()
+            print(process.communicate()[1].decode())
 
 
 @pytest.mark.parametrize(
@@ -188,6 +189,20 @@ def test_restore_deletes_its_volume_if_the_gateway_dies(start_cluster, tmp_path)
     assert [volume["name"] for volume in cluster.get_status()["volumes"]] == ["data"]
 
 
+def test_restore_outlasts_an_outage_of_the_controllers(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disk_profile="passthrough", policy="always-on")
+    contents = create_random_volume(cluster, "data")
+    create_backup(cluster, "data", tmp_path)
+    restore = ["backup", "restore", "data", "--from", tmp_path, "--name=restored"]
+    with start_with_blocked_qemu_nbd(cluster, tmp_path, *restore) as (process, _):
+        with pause_processes(cluster, "controller1", "controller2"):
+            (tmp_path / "continue").touch()
+            assert any(b"waiting to mark" in line for line in process.stderr)
+    assert process.returncode == 0
+    cluster.run("snapshot", "create", "restored@complete")
+    assert read_export(cluster, "restored@complete") == contents
+
+
 def test_incomplete_restore_is_not_backed_up(cluster, tmp_path):
     contents = create_random_volume(cluster, "incomplete")
     create_backup(cluster, "incomplete", tmp_path)
@@ -195,7 +210,11 @@ def test_incomplete_restore_is_not_backed_up(cluster, tmp_path):
     restore = ["backup", "restore", "incomplete", "--from", tmp_path]
     with start_with_blocked_qemu_nbd(cluster, tmp_path, *restore) as (process, _):
         process.kill()
-    result = cluster.run("backup", "create", "incomplete", "--to", tmp_path, exit_code=1)
+    other_contents = create_random_volume(cluster, "complete")
+    result = cluster.run(
+        "backup", "create", "incomplete", "complete", "--to", tmp_path, exit_code=1
+    )
+    assert restore_backup(cluster, "complete", tmp_path) == other_contents
     assert "is incomplete" in result.stderr
 
     cluster.run("volume", "delete", "incomplete", "--force")
