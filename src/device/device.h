@@ -13,7 +13,8 @@ namespace spindown {
 // One access to consecutive 512-byte sectors.
 struct DeviceCommand {
   ByteRange range;
-  Payload data;  // A write consumes it, and a successful read sets it.
+  Payload data;                  // A write consumes it, and a successful read sets it.
+  bool is_verification = false;  // The host's page cache must not serve this read.
 
   // The device sets the fields below.
 

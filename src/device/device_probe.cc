@@ -29,7 +29,7 @@ Task<bool> ExecuteCommand(Device& device, CommandKind kind, DeviceCommand& comma
 // The file of `region` can have been replaced since its mount.
 Task<bool> CanMountRegion(Device& device, const DiskRegion& region) {
   for (const ByteRange range : region.superblock_ranges()) {
-    DeviceCommand command{.range = range};
+    DeviceCommand command{.range = range, .is_verification = true};
     if (!co_await ExecuteCommand(device, CommandKind::kRead, command)) co_return false;
     const Result<Superblock> copy = DecodeOwnSuperblock(command.data, region.GetIdentity());
     if (!copy && !HasError(copy, ErrorCode::kCorrupt)) co_return false;
@@ -44,7 +44,7 @@ Task<bool> ProbeDevice(Device& device, std::array<const DiskRegion*, 2> regions,
   for (const DiskRegion* region : regions) {
     if (!co_await CanMountRegion(device, *region)) co_return false;
   }
-  DeviceCommand command{.range = failed.range};
+  DeviceCommand command{.range = failed.range, .is_verification = true};
   if (failed.kind != CommandKind::kWrite) {
     co_return co_await ExecuteCommand(device, failed.kind, command);
   }
@@ -52,7 +52,7 @@ Task<bool> ProbeDevice(Device& device, std::array<const DiskRegion*, 2> regions,
   const Payload data = Payload::FromBytes(std::string(failed.range.length, '?'));
   command.data = data;
   if (!co_await ExecuteCommand(device, CommandKind::kWrite, command)) co_return false;
-  command = {.range = failed.range};
+  command = {.range = failed.range, .is_verification = true};
   if (!co_await ExecuteCommand(device, CommandKind::kRead, command)) co_return false;
   co_return ComputeDataChecksum(command.data) == ComputeDataChecksum(data);
 }

@@ -122,8 +122,10 @@ void FileDevice::Execute(DeviceCommand& command, CommandObserver& observer, Star
 }
 
 void FileDevice::Read(DeviceCommand& command, CommandObserver& observer) {
-  Execute(command, observer,
-          [](File& file, ByteRange range, RegionKind /*kind*/) { return file.Read({&range, 1}); });
+  Execute(command, observer, [&](File& file, ByteRange range, RegionKind /*kind*/) {
+    if (command.is_verification) file.EvictCache(range);
+    return file.Read({&range, 1});
+  });
 }
 
 void FileDevice::WriteDurably(DeviceCommand& command, CommandObserver& observer) {

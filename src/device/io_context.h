@@ -18,7 +18,8 @@ struct IoContext {
   TimePoint deadline = TimePoint::max();
   // False for work that must not postpone a spin-down. It still spins up a disk in standby.
   bool extends_idle_timeout = true;
-  bool has_priority = false;  // Over the client reads of other volumes.
+  bool has_priority = false;     // Over the client reads of other volumes.
+  bool is_verification = false;  // Its reads must reach the medium.
 };
 
 // Returns the context of a manager's read request that arrives at `now`.

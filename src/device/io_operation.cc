@@ -16,6 +16,7 @@ IoOperation::IoOperation(Kind kind, IoContext context) : kind_(kind), context_(c
 void IoOperation::FillCommand(DeviceCommand& command, uint64_t max_size) {
   ++command_count_;
   command.range = {GetNextOffset(), 0};
+  command.is_verification = context_.is_verification;
   const uint64_t max_end = AlignDown(command.range.offset + max_size, kMaxPhysicalSectorSize);
   do {
     const uint64_t length = ExtendCommand(command, max_end - command.range.end());

@@ -6,7 +6,8 @@
 namespace spindown {
 namespace {
 
-constexpr IoContext kContext{.priority = IoPriority::kLogAppend, .extends_idle_timeout = false};
+constexpr IoContext kContext{
+    .priority = IoPriority::kLogAppend, .extends_idle_timeout = false, .is_verification = true};
 
 bool IsUnreadable(const Payload& data) {
   return data.ToString().find_first_not_of(kUnreadableByte) == std::string::npos;

@@ -7,7 +7,7 @@
 namespace spindown {
 namespace {
 
-constexpr IoContext kContext{.extends_idle_timeout = false};
+constexpr IoContext kContext{.extends_idle_timeout = false, .is_verification = true};
 // In model time.
 constexpr Duration kProgressInterval = 3s;
 constexpr uint64_t kSearchSize = 32 * kMiB;

@@ -8,7 +8,7 @@
 namespace spindown {
 namespace {
 
-constexpr IoContext kContext{.extends_idle_timeout = false};
+constexpr IoContext kContext{.extends_idle_timeout = false, .is_verification = true};
 
 }  // namespace
 

@@ -32,6 +32,8 @@ class File {
   virtual Future<Result<>> Discard(ByteRange range) = 0;
   // A hint that the contents of `range` are no longer needed, although it will be written again.
   virtual void AdviseUnneeded(ByteRange /*range*/) {}
+  // Makes the next read of `range` reach the medium instead of the host's page cache.
+  virtual void EvictCache(ByteRange /*range*/) {}
 
   // True only if `range` is unallocated, and thus reads as zeros.
   virtual bool IsHole(ByteRange /*range*/) const { return false; }

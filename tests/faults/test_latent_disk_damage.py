@@ -4,12 +4,16 @@ import os
 import time
 from datetime import datetime
 
+import pytest
+
+from harness.commands import run_program
 from harness.faults import (
     get_data_directory,
     inject_fault,
     list_data_extents,
     wait_for_redundancy,
 )
+from harness.old_release import has_live_log_records
 from harness.waiting import wait_until
 
 SETTINGS = {"disk.capacity": "1G", "node.scrub_period_seconds": 1000, "node.cache_size": 0}
@@ -48,6 +52,34 @@ def assert_data_survives_erasure(cluster, erased_node):
         for path in directory.glob("disk*"):
             path.unlink()
     assert cluster.connect("data").pread(len(SECTOR), 0) == SECTOR
+
+
+@pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs a loop device")
+def test_scrub_reads_the_medium_below_the_page_cache(start_cluster, tmp_path):
+    cluster = start_cluster(
+        nodes=2, disks_per_node=1, time_scale=100, policy="always-on", settings=SETTINGS
+    )
+    directory, image_path = get_data_directory(cluster, "n01"), tmp_path / "medium"
+    cluster.stop()
+    run_program("mkfs.ext4", "-q", "-d", directory, image_path, "2G")
+    run_program("mount", "-o", "loop", image_path, directory)
+    try:
+        cluster.start()
+        cluster.create_volume("data", "4M")
+        cluster.connect("data").pwrite(SECTOR, 0)
+        wait_until(
+            lambda: find_sector(next(directory.glob("disk*.homes"))), "the write is reclaimed"
+        )
+        wait_until(lambda: not has_live_log_records(cluster), "the logs are empty")
+        wait_for_scrub(cluster)
+        with image_path.open("r+b", buffering=0) as image:
+            while offset := find_sector(image_path):
+                os.pwrite(image.fileno(), b"b" * len(SECTOR), offset)
+        wait_until(lambda: find_sector(image_path), "the sector is rewritten")
+    finally:
+        cluster.stop()
+        run_program("umount", "--lazy", directory)
+        image_path.unlink()
 
 
 def test_scrub_replaces_a_damaged_log_record(start_cluster):
