@@ -101,8 +101,9 @@ class Backup {
     std::vector<std::string> names;
     // An omitted volume keeps its position, so that the others stay in their cuts.
     for (size_t count = 0; const std::string& name : options_.volume_names) {
-      if (!volume_errors_.contains(name))
+      if (!volume_errors_.contains(name)) {
         names.push_back(SnapshotName{name, snapshot_name_}.Format());
+      }
       ++count;
       const bool is_cut_end =
           count % kMaxCutVolumeCount == 0 || count == options_.volume_names.size();
