@@ -1,0 +1,233 @@
+"""Expected failures: each test asserts a promise that an open bug in journal/ violates."""
+
+import subprocess
+import time
+from collections import Counter
+from contextlib import suppress
+
+import nbd
+import pytest
+
+from harness.api import ApiClient
+from harness.cluster import KIB, MIB
+from harness.commands import BINARY
+from harness.waiting import wait_until
+
+SECTOR_DATA = b"x" * 512
+# A failover on a stalled host could cause an unexpected pass.
+NO_FAILOVER_SETTINGS = {"controller.failure_timeout_ms": 30000}
+
+
+class PromiseViolation(Exception):
+    """Distinguishes the expected failure from a failed assertion in a test's setup."""
+
+
+def mark_open_bug(name):
+    """Return the xfail mark for the bug in journal/bug-NAME.md."""
+    return pytest.mark.xfail(strict=True, raises=PromiseViolation, reason=name)
+
+
+def check_promise(condition, message):
+    if not condition:
+        raise PromiseViolation(message)
+
+
+def catch_nbd_error(request):
+    """Call request, and return the nbd.Error that it raises, or None."""
+    try:
+        request()
+    except nbd.Error as error:
+        return error
+    return None
+
+
+def count_volumes_by_manager(cluster):
+    volumes = cluster.get_status()["volumes"]
+    return Counter(volume["manager"] for volume in volumes if volume["manager"])
+
+
+@mark_open_bug("all-managers-on-one-node")
+def test_managers_spread_over_the_core_after_an_emergency(start_cluster):
+    volume_count = 64  # The planner tolerates an imbalance of under 50 idle volumes.
+    late_nodes = ("n02", "n03")
+    cluster = start_cluster(
+        nodes=3, disk_profile="passthrough", time_scale=60, settings=NO_FAILOVER_SETTINGS
+    )
+    for index in range(volume_count):
+        cluster.create_volume(f"v{index}", "4M", "--no-wait")
+    wait_until(lambda: len(count_volumes_by_manager(cluster)) == 3, "3 nodes have managers")
+
+    # Maintenance makes the boot order independent of the host's speed.
+    cluster.run("power", "emergency", "--deadline", 600)
+    for node in late_nodes:
+        cluster.run("node", "start-maintenance", node)
+    cluster.run("power", "restore")
+    wait_until(
+        lambda: count_volumes_by_manager(cluster) == {"n01": volume_count},
+        "n01 manages all volumes",
+    )
+    for node in late_nodes:
+        cluster.run("node", "end-maintenance", node)
+    wait_until(
+        lambda: all(node["power_state"] == "on" for node in cluster.get_nodes().values()),
+        "all nodes are on",
+    )
+
+    with suppress(TimeoutError):  # 15 s are 7 rebalancing intervals at time_scale=60.
+        wait_until(lambda: len(count_volumes_by_manager(cluster)) > 1, "a manager moves", 15)
+    volume_counts = count_volumes_by_manager(cluster)
+    check_promise(len(volume_counts) > 1, f"volume counts by manager: {dict(volume_counts)}")
+
+
+@mark_open_bug("default-cluster-open-to-local-users")
+def test_default_cluster_refuses_an_nbd_client_without_credentials(shared_cluster):
+    shared_cluster.create_volume("private")
+    error = catch_nbd_error(lambda: shared_cluster.connect("private").pwrite(SECTOR_DATA, 0))
+    check_promise(error, "a client without credentials wrote to the volume")
+
+
+@mark_open_bug("home-list-overflow")
+def test_every_accepted_resize_is_writable(start_cluster):
+    extent_size = 64 * KIB
+    settings = {
+        "disk.capacity": "256M",
+        "disk.log_capacity": "8M",
+        "disk.extent_size": extent_size,
+        "manager.lazy_reclaim_age_seconds": 1,
+        "manager.commit_interval_seconds": 1,
+        "manager.request_timeout_seconds": 10,
+    }
+    cluster = start_cluster(
+        nodes=2, disks_per_node=1, disk_profile="passthrough", policy="always-on", settings=settings
+    )
+    cluster.create_volume("resized", extent_size)
+    api = ApiClient(cluster)
+    # Each resize adds a home. A disk lists about 580; the other 20M exceed disk.log_capacity.
+    for extent_count in range(2, 901):
+        body = {"size_bytes": extent_count * extent_size}
+        response = api.send_request("PATCH", "/v1/volumes/resized", body)
+        assert response.status in (200, 409, 503, 504), response.text
+
+    connection = cluster.connect("resized")
+    assert connection.get_size() > extent_size
+    for offset in range(0, connection.get_size(), extent_size):
+        if error := catch_nbd_error(lambda: connection.pwrite(b"x" * extent_size, offset)):
+            assert error.errno == "ENOSPC"
+            raise PromiseViolation(f"ENOSPC in extent {offset // extent_size}")
+
+
+@mark_open_bug("small-deviations")
+def test_flush_fails_on_a_deleted_volume(shared_cluster):
+    shared_cluster.create_volume("deleted")
+    connection = shared_cluster.connect("deleted")
+    shared_cluster.run("volume", "delete", "deleted", "--force")
+    wait_until(lambda: catch_nbd_error(lambda: connection.pread(512, 0)), "reads fail")
+    error = catch_nbd_error(connection.flush)
+    check_promise(error, "FLUSH succeeded on a deleted volume")
+    assert error.errno == "EIO"
+
+
+@mark_open_bug("small-deviations")
+def test_flush_fails_on_a_fenced_connection(shared_cluster):
+    shared_cluster.create_volume("fenced")
+    connection = shared_cluster.connect("fenced")
+    shared_cluster.run("volume", "fence", "fenced")
+    check_promise(catch_nbd_error(connection.flush), "FLUSH succeeded on a fenced connection")
+
+
+@mark_open_bug("small-deviations")
+def test_deleted_snapshot_is_unreadable_despite_another_of_the_same_version(start_cluster):
+    cluster = start_cluster(
+        nodes=2, disk_profile="passthrough", policy="always-on", settings=NO_FAILOVER_SETTINGS
+    )
+    cluster.create_volume("unchanged")
+    cluster.connect("unchanged").pwrite(SECTOR_DATA, 0)
+    for name in ("unchanged@deleted", "unchanged@retained"):
+        cluster.run("snapshot", "create", name)
+    connection = cluster.connect("unchanged@deleted")
+    cluster.run("snapshot", "delete", "unchanged@deleted")
+    error = catch_nbd_error(lambda: connection.pread(512, 0))
+    check_promise(error, "READ succeeded on a deleted snapshot")
+    assert error.errno == "EIO"
+
+
+@mark_open_bug("small-deviations")
+def test_bandwidth_limit_applies_to_snapshot_exports(shared_cluster):
+    size, request_size = 8 * MIB, 256 * KIB
+    shared_cluster.create_volume("limited", size)
+    shared_cluster.connect("limited").pwrite(b"x" * size, 0)
+    shared_cluster.run("snapshot", "create", "limited@monday")
+    shared_cluster.run("volume", "set-limit", "limited", "--bandwidth=128K")
+    connection = shared_cluster.connect("limited@monday")
+    start_time = time.monotonic()
+    for offset in range(0, size, request_size):
+        connection.pread(request_size, offset)
+    elapsed_seconds = time.monotonic() - start_time
+    check_promise(elapsed_seconds > 50, f"8M at 128K/s took {elapsed_seconds:.2f} s, expected 64 s")
+
+
+@mark_open_bug("small-deviations")
+def test_write_gets_a_reply_during_a_revert_without_snapshot_space(start_cluster):
+    size = 8 * MIB
+    settings = {
+        "disk.capacity": "256M",
+        "disk.log_capacity": "64M",
+        "manager.request_timeout_seconds": 5,
+    }
+    cluster = start_cluster(
+        nodes=2, disks_per_node=1, disk_profile="passthrough", policy="always-on", settings=settings
+    )
+    uri = cluster.create_volume("reverted", size)
+    cluster.connect("reverted").pwrite(b"a" * size, 0)
+    cluster.run("snapshot", "create", "reverted@old")
+    cluster.create_volume("filler", cluster.get_status()["capacity"]["max_volume_bytes"])
+    cluster.connect("reverted").pwrite(b"b" * (size * 3 // 4), 0)
+    cluster.run("snapshot", "create", "reverted@new")
+    cluster.wait_for_volume("reverted", connections=[])
+
+    command = [BINARY, "snapshot", "revert", "reverted@old", "--dir", cluster.directory]
+    with subprocess.Popen(command) as revert:
+        try:
+            wait_until(
+                lambda: cluster.get_volume("reverted")["is_reverting"] or revert.poll() is not None,
+                "the revert has started or is refused",
+            )
+            write_command = ["qemu-io", "--format=raw", "--cmd=write 0 512", uri]
+            subprocess.run(write_command, timeout=20)
+        except subprocess.TimeoutExpired:
+            raise PromiseViolation("no reply within 4 times manager.request_timeout_seconds")
+        finally:
+            revert.kill()
+
+
+@mark_open_bug("small-deviations")
+def test_status_413_has_a_json_body(shared_cluster):
+    response = ApiClient(shared_cluster).send_request("GET", "/v1/volumes/" + "x" * 17 * KIB)
+    assert response.status == 413
+    content_type = response.content_type
+    check_promise(content_type == "application/json", f"the content type is {content_type}")
+
+
+@mark_open_bug("small-deviations")
+def test_route_without_a_body_rejects_an_unknown_field(shared_cluster):
+    shared_cluster.create_volume("unfenced")
+    api = ApiClient(shared_cluster)
+    response = api.send_request("POST", "/v1/volumes/unfenced/fence", {"dry_run": True})
+    check_promise(response.status == 400, f"the status is {response.status}, expected 400")
+
+
+@mark_open_bug("restart-boots-maintenance-node")
+def test_restart_does_not_boot_a_server_in_maintenance(start_cluster):
+    cluster = start_cluster(nodes=3, disk_profile="passthrough", policy="always-on")
+    cluster.run("node", "start-maintenance", "n03")
+    wait_until(
+        lambda: cluster.get_nodes()["n03"]["reason"] == "maintenance; it can be stopped",
+        "n03 can be stopped",
+    )
+    cluster.run("node", "power-cut", "n03")
+    wait_until(lambda: cluster.get_nodes()["n03"]["power_state"] != "on", "n03 has stopped")
+    cluster.run("node", "restart", "n03", exit_code=None)
+    node = cluster.get_nodes()["n03"]
+    assert node["is_in_maintenance"]
+    power_state = node["power_state"]
+    check_promise(power_state in ("off", "failed"), f"n03 has power_state={power_state}")
