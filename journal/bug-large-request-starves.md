@@ -11,7 +11,7 @@ covered the reserve.
 unreserved memory. A small request that waits for the shared buffer now also takes its connection's own memory when that
 becomes free.
 
-**Cost.** A waiting large request delays later requests for shared memory.
+**Cost.** A waiting large request delays later requests for shared memory, [by up to 5 s](bug-large-waiter-blocks-gateway.md).
 
 **Test.** `BufferPoolTest.SmallRequestsOfManyVolumesDoNotStarveALargeOne`;
 `NbdServerTest.SmallRequestsContinueWhileTheSharedBufferIsExhausted`.

@@ -11,11 +11,13 @@ namespace {
 constexpr uint64_t kReserveDivisor = 4;
 constexpr uint64_t kGuaranteedShareDivisor = 256;
 constexpr Duration kEvictionRetryInterval = 200ms;
+// A request that does not fit alternately blocks later ones and lets them pass, for this long.
+constexpr Duration kBlockingDuration = 5s;
 
 }  // namespace
 
 BufferPool::Lease BufferPool::TryAcquire(VolumeId volume, uint64_t size) {
-  LeaseRequest request{.volume = volume, .size = size};
+  LeaseRequest request{.volume = volume, .size = size, .arrival_time = clock_.GetTime()};
   waiters_.push_back(request);
   GrantLeases();
   return std::move(request.lease);
@@ -24,12 +26,13 @@ BufferPool::Lease BufferPool::TryAcquire(VolumeId volume, uint64_t size) {
 Task<BufferPool::Lease> BufferPool::Acquire(VolumeId volume, uint64_t size) {
   // A cancelled request may have blocked later ones.
   absl::Cleanup unblock = [this] { GrantLeases(); };
-  LeaseRequest request{.volume = volume, .size = size};
+  LeaseRequest request{.volume = volume, .size = size, .arrival_time = clock_.GetTime()};
   waiters_.push_back(request);
   GrantLeases();
   while (!request.lease) {
     if (IsBelowGuaranteedShare(volume)) EvictOldestRead();
     co_await clock_.WaitFor(changed_, kEvictionRetryInterval);
+    if (!request.lease && &request == &waiters_.front()) GrantLeases();
   }
   std::move(unblock).Cancel();
   co_return std::move(request.lease);
@@ -37,10 +40,16 @@ Task<BufferPool::Lease> BufferPool::Acquire(VolumeId volume, uint64_t size) {
 
 void BufferPool::GrantLeases() {
   bool has_earlier_waiter = false;
+  bool is_bypassing = false;
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     LeaseRequest& request = *next++;
     if (IsBelowGuaranteedShare(request.volume)) {
-      if (free_size_ < request.size) return;
+      if (free_size_ < request.size) {
+        const Duration age = clock_.GetTime() - request.arrival_time;
+        if (!is_bypassing && age % (2 * kBlockingDuration) < kBlockingDuration) return;
+        is_bypassing = has_earlier_waiter = true;
+        continue;
+      }
     } else if (has_earlier_waiter || free_size_ < request.size + (capacity_ / kReserveDivisor)) {
       has_earlier_waiter = true;
       continue;

@@ -15,7 +15,8 @@ namespace spindown::nbd {
 // Divides the memory for request data among the volumes of a gateway. Any volume can use three
 // quarters of it. The rest is reserved for volumes that hold less than their guaranteed share. If
 // such a volume still finds no memory, it evicts reads that have waited long. Memory is granted
-// in arrival order, except that a volume below its share precedes the waiting ones above theirs.
+// in arrival order, except that a volume below its share precedes the waiting ones above theirs,
+// and that a request that does not fit blocks later ones for only half of the time.
 class BufferPool {
  public:
   struct Releaser {
@@ -50,6 +51,7 @@ class BufferPool {
   struct LeaseRequest : AutoUnlinkHook {
     VolumeId volume = 0;
     uint64_t size = 0;
+    TimePoint arrival_time;
     Lease lease;
   };
 

@@ -53,6 +53,19 @@ TEST_F(BufferPoolTest, SmallRequestsOfManyVolumesDoNotStarveALargeOne) {
   EXPECT_TRUE(lease.is_set());
 }
 
+TEST_F(BufferPoolTest, LargeRequestsWithoutMemoryDoNotBlockOtherVolumes) {
+  const BufferPool::Lease held = pool.TryAcquire(kVolumeId, kMiB);
+  const Promise<BufferPool::Lease> lease;
+  TaskScope scope;
+  for (uint32_t index = 1; index <= 10; ++index) {
+    scope.Spawn(StoreLease(kOtherVolumeId + index, kCapacity, {}));
+    world.RunFor(1s);
+  }
+  scope.Spawn(StoreLease(kOtherVolumeId, kMiB, lease));
+  world.RunFor(6s);
+  EXPECT_TRUE(lease.is_set());
+}
+
 TEST_F(BufferPoolTest, CancelledRequestUnblocksLaterOnes) {
   const BufferPool::Lease held = pool.TryAcquire(kVolumeId, kMiB);
   const Promise<BufferPool::Lease> lease;
