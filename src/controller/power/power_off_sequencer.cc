@@ -20,8 +20,12 @@ constexpr Duration kHeartbeatMargin = 250ms;
 constexpr Duration kBlockedRecoveryTimeout = 15s;
 
 // A draining node does not count: an earlier leader may have permitted its power-off.
-bool StaysPowered(const NodeEntry& node) {
-  return node.power_state() == NodePowerState::kOn && !IsStopExpected(node.record());
+bool StaysPowered(const NodeEntry& node, const NodeEntry& stopping_node) {
+  if (node.power_state() != NodePowerState::kOn) return false;
+  // Of two homes in maintenance, a cap may take one. The other then cannot be stopped.
+  const bool accepts_maintenance = stopping_node.record().is_in_maintenance &&
+                                   stopping_node.power_state() == NodePowerState::kDraining;
+  return accepts_maintenance ? !IsRestartPending(node.record()) : !IsStopExpected(node.record());
 }
 
 bool IsHomeReadable(const ClusterState& cluster, const HomeRecord& home) {
@@ -31,7 +35,7 @@ bool IsHomeReadable(const ClusterState& cluster, const HomeRecord& home) {
 // True if `home` can serve its run after `node` has powered off.
 bool IsPartnerHome(const ClusterState& cluster, const HomeRecord& home, NodeId node) {
   return home.disk.node != node && !home.is_leaving && IsHomeReadable(cluster, home) &&
-         StaysPowered(cluster.nodes().at(home.disk.node));
+         StaysPowered(cluster.nodes().at(home.disk.node), cluster.nodes().at(node));
 }
 
 bool HasPartner(const ClusterState& cluster, const RunState& run, NodeId node) {
@@ -211,7 +215,7 @@ Task<> PowerOffSequencer::PermitAfterHeartbeats(Candidate candidate, PartnerGrou
     return std::ranges::any_of(group, [&](NodeId id) {
       const NodeEntry& partner = cluster_.nodes().at(id);
       return partner.lifecycle.heartbeat_time() > verification_time &&
-             partner.record().boot_id == boot_ids.at(id) && StaysPowered(partner);
+             partner.record().boot_id == boot_ids.at(id) && StaysPowered(partner, *candidate.node);
     });
   };
   while (environment_.GetTime() < deadline) {

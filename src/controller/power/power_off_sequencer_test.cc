@@ -75,6 +75,15 @@ TEST_F(PowerOffTest, FailureOfThePartnerRevokesThePermission) {
   EXPECT_TRUE(GetServer(2).is_powered());
 }
 
+TEST_F(PowerOffTest, PartnerInMaintenancePermitsOnlyThePowerOffOfANodeInMaintenance) {
+  CreateVolume();
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(1, NodeAction::kStartMaintenance)));
+  script.off_nodes = {2};
+  EXPECT_FALSE(WaitForNodeState(2, NodePowerState::kOff, 1min));
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kStartMaintenance)));
+  EXPECT_TRUE(WaitForNodeState(2, NodePowerState::kOff, 1min));
+}
+
 TEST_F(PowerOffTest, SilentPartnerPermitsNoPowerOffAndDelaysNoOtherNode) {
   config.controller.failure_timeout = 1min;
   ReplaceLeader();
