@@ -1,9 +1,11 @@
 """Expected failures: each test asserts a promise that an open bug in journal/ violates."""
 
+import mmap
 import subprocess
 import time
 from collections import Counter
 from contextlib import suppress
+from pathlib import Path
 
 import nbd
 import pytest
@@ -11,6 +13,7 @@ import pytest
 from harness.api import ApiClient
 from harness.cluster import KIB, MIB
 from harness.commands import BINARY
+from harness.faults import pause_processes
 from harness.waiting import wait_until
 
 SECTOR_DATA = b"x" * 512
@@ -231,3 +234,33 @@ def test_restart_does_not_boot_a_server_in_maintenance(start_cluster):
     assert node["is_in_maintenance"]
     power_state = node["power_state"]
     check_promise(power_state in ("off", "failed"), f"n03 has power_state={power_state}")
+
+
+@mark_open_bug("dropped-writes-grow-gateway")
+def test_small_writes_of_closed_connections_do_not_grow_the_gateway(start_cluster):
+    cluster = start_cluster(
+        nodes=2,
+        policy="always-on",
+        disk_profile="passthrough",
+        time_scale=1,
+        settings={"gateway.buffer_size": "32M"},
+    )
+    cluster.create_volume("share")
+    cluster.connect("share").pwrite(SECTOR_DATA, 0)
+    (other_node,) = set(cluster.get_nodes()) - {cluster.get_volume("share")["manager"]}
+    statistics_path = Path(f"/proc/{cluster.get_process_id('gateway1')}/statm")
+
+    def get_resident_size():
+        return int(statistics_path.read_text().split()[1]) * mmap.PAGESIZE
+
+    initial_size = get_resident_size()
+    with pause_processes(cluster, other_node):
+        for _ in range(1500):
+            connection = cluster.connect("share")
+            connection.set_strict_mode(0)
+            for index in range(200):
+                connection.aio_pwrite(SECTOR_DATA, index * len(SECTOR_DATA))
+            # The reply to an invalid read shows that the gateway has received the writes.
+            assert catch_nbd_error(lambda: connection.pread(512, connection.get_size()))
+        growth = get_resident_size() - initial_size
+    check_promise(growth < 100 * MIB, f"the gateway grew by {growth // MIB} MiB")
