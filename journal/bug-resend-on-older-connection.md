@@ -11,7 +11,8 @@
   because the other one has not seen it. Exempting a connection that has read first was rejected: a proxy can delay the
   read and the write together.
 - **Cost:** A migration without TLS, or with one common name, needs `reconnect-delay`. A client that reconnects while
-  its old writing connection is still listed is closed once more if a failover precedes its first write. Gateways of
+  its old writing connection is still listed is closed once more if [a delayed write](bug-reconnected-client-closed.md)
+  precedes its first write; [a failover alone](bug-sole-client-closed-after-failover.md) no longer does that. Gateways of
   `d4f34c0` are unprotected until they are upgraded.
 - **Test:** `NewerConnectionTest` with the default setting, three `ClusterConnectionTest`s, and
   `test_delayed_first_write_does_not_replace_a_write_on_an_older_connection`. Two tests in `test_takeover.py` required

@@ -10,10 +10,7 @@ constexpr RetryPolicy kUpdateRetryPolicy{.first_attempt_timeout = 2500ms};
 
 Task<Result<>> Attachment::Attach() {
   if (!std::exchange(has_sent_attach_, true)) {
-    const AttachVolumeRequest request{.connection_number = connection_number_,
-                                      .fence_token = fence_token_,
-                                      .min_sibling_number = min_sibling_number_};
-    attach_result_ = co_await channel_.Call(request, kUpdateRetryPolicy);
+    attach_result_ = co_await channel_.Call(attach_request_, kUpdateRetryPolicy);
     attach_completed_.NotifyAll();
   }
   while (!attach_result_) co_await attach_completed_.Wait();
@@ -28,12 +25,12 @@ void Attachment::FailWaiters(const Error& error) {
 Task<Result<>> Attachment::SendWrite(ByteRange range, Payload data, TimePoint issue_time) {
   const Semaphore::Permit permit = co_await write_slots_.AcquireInOrder(issue_time);
   const uint64_t write_id = AllocateWriteId();
-  WriteVolumeRequest request{.connection_number = connection_number_,
+  WriteVolumeRequest request{.connection_number = attach_request_.connection_number,
                              .write_id = write_id,
                              .resolved_below = resolved_below_,
                              .range = range,
                              .data = std::move(data),
-                             .fence_token = fence_token_};
+                             .fence_token = attach_request_.fence_token};
   const auto response = co_await channel_.Call(std::move(request), kUpdateRetryPolicy, issue_time);
   ResolveWriteId(write_id);
   co_return response ? Result<>() : ForwardError(response);

@@ -13,13 +13,8 @@ namespace spindown {
 // One connection's right to write its volume, and the IDs of its writes.
 class Attachment {
  public:
-  // See AttachVolumeRequest for the parameters.
-  Attachment(ManagerChannel& channel, uint64_t connection_number, uint64_t fence_token,
-             std::optional<uint64_t> min_sibling_number)
-      : channel_(channel),
-        connection_number_(connection_number),
-        fence_token_(fence_token),
-        min_sibling_number_(min_sibling_number) {}
+  Attachment(ManagerChannel& channel, const AttachVolumeRequest& attach_request)
+      : channel_(channel), attach_request_(attach_request) {}
 
   bool is_attached() const { return attach_result_ && attach_result_->has_value(); }
 
@@ -37,9 +32,7 @@ class Attachment {
   void ResolveWriteId(uint64_t write_id);
 
   ManagerChannel& channel_;
-  uint64_t connection_number_;
-  uint64_t fence_token_;
-  std::optional<uint64_t> min_sibling_number_;
+  AttachVolumeRequest attach_request_;
   bool has_sent_attach_ = false;
   std::optional<Result<AttachVolumeRequest::Response>> attach_result_;
   WaitQueue attach_completed_;

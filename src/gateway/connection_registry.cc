@@ -26,12 +26,23 @@ bool MayHaveSameClient(const ClientConnection& first, const ClientConnection& se
 
 void AddSiblings(const ClientConnection& connection, const std::vector<ClientConnection>& entries,
                  ConnectionRegistry::CommitView& view) {
+  // A gateway of an earlier release omits connections without setting `min_omitted_number`.
   if (entries.size() >= ConnectionListRecord::kMaxDetailedCount) view.min_sibling_number = 0;
   for (const ClientConnection& entry : entries) {
-    if (entry.number == connection.number || !MayHaveSameClient(connection, entry)) continue;
-    view.min_sibling_number = std::min(entry.number, view.min_sibling_number.value_or(UINT64_MAX));
+    const bool is_sibling =
+        entry.number != connection.number && MayHaveSameClient(connection, entry);
+    if (!is_sibling && !entry.min_omitted_number) continue;
+    view.min_sibling_number = std::min(entry.min_omitted_number.value_or(entry.number),
+                                       view.min_sibling_number.value_or(UINT64_MAX));
     view.has_newer_sibling |= entry.number > connection.number;
   }
+}
+
+// `oldest_entry` is the listed one of `connections` with the lowest number.
+void MarkOmittedConnections(const std::map<uint64_t, ClientConnection>& connections,
+                            ClientConnection& oldest_entry) {
+  const uint64_t min_number = connections.begin()->first;
+  if (min_number < oldest_entry.number) oldest_entry.min_omitted_number = min_number;
 }
 
 }  // namespace
@@ -136,7 +147,10 @@ Task<> ConnectionRegistry::RetainConnections() {
   co_await runtime_.clock.SleepFor(kOptionalUpdateTimeout);
   for (;; co_await runtime_.clock.SleepFor(GatewayRestartRecord::kPollInterval)) {
     for (const auto& [volume, local] : volumes_) {
-      if (!local.by_number.empty()) send_retention_(volume, local.by_number.rbegin()->second);
+      if (local.by_number.empty()) continue;
+      ClientConnection entry = local.by_number.rbegin()->second;
+      MarkOmittedConnections(local.by_number, entry);
+      send_retention_(volume, entry);
     }
   }
 }
@@ -222,6 +236,7 @@ Result<> ConnectionRegistry::MergeEntries(const VolumeConnections& local,
     entries.back().is_gateway_name_shared = is_name_shared_;
   } while (++connection != local.by_number.rend() &&
            entries.size() < ConnectionListRecord::kMaxDetailedCount);
+  MarkOmittedConnections(local.by_number, entries.back());
   return {};
 }
 

@@ -100,8 +100,12 @@ class SessionClient final : public VolumeClient {
                                                   OpenVolumeRequest request) {
     const auto opened = co_await session->channel.Call(request, kQueryRetryPolicy);
     if (!opened) co_return ForwardError(opened);
-    co_return OpenedVolume{session, opened->size, opened->connection_number, request.fence_token,
-                           opened->record_revision};
+    co_return OpenedVolume{session,
+                           opened->size,
+                           opened->connection_number,
+                           request.fence_token,
+                           opened->record_revision,
+                           opened->handshake_version};
   }
 
   // One commit replaces the entry of an existing `registration`.

@@ -29,6 +29,7 @@ struct OpenedVolume {
   uint64_t connection_number = 0;
   uint64_t fence_token = 0;
   Revision record_revision = 0;
+  Version handshake_version;
 };
 
 // The connection holds `registration` until it is closed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,9 @@ struct ClientConnection {
   uint64_t gateway_instance_id = 0;  // Random, for each gateway process.
   // Another running gateway has `gateway_name`, so no restart proves that this entry is stale.
   bool is_gateway_name_shared = false;
+  // If set, this entry also represents the unlisted connections of its gateway, of any client,
+  // whose numbers lie between this value and `number`.
+  std::optional<uint64_t> min_omitted_number;
 };
 
 // Keyed by volume ID. Gateways write it by compare-and-swap, and it is deleted with its volume.

@@ -33,6 +33,8 @@ struct OpenVolumeResponse {
   uint64_t connection_number = 0;
   // Of the applied VolumeRecord. No revert up to this revision fences `connection_number`.
   int64_t record_revision = 0;
+  // Below the version of every write that is accepted after `connection_number` was issued.
+  Version handshake_version;
 };
 
 // Sent for each new client connection. Wakes no disk.
@@ -61,6 +63,7 @@ struct AttachVolumeRequest {
   // A lower bound on the numbers of the other connections that the same client may have had during
   // the handshake. Unset if it had none.
   std::optional<uint64_t> min_sibling_number;
+  Version handshake_version;  // From the OpenVolumeResponse.
 };
 
 // From the controller, after it has stored `fence_token`. Answered once every write with an earlier

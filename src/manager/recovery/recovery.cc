@@ -106,11 +106,23 @@ Task<> Recovery::RecoverStream(Stream& stream) {
   StreamRecovery recovery(volume_, streams_, stream, committer_.stored_state());
   RecoveredStream recovered = co_await recovery.Recover();
   has_abandoned_stream_ |= recovered.is_newly_abandoned;
+  if (recovered.is_newly_abandoned) {
+    committer_.RaiseLastWriteVersion(Version::Make(volume_.epoch(), 0));
+  }
+  const auto track_write = [&](Version version, uint64_t offset) {
+    if (version > committer_.decided_version() && offset < volume_.size()) {
+      committer_.RaiseLastWriteVersion(version);
+    }
+  };
+  for (const Redirect& record : recovered.committed_records) {
+    track_write(record.version, record.offset);
+  }
   records_[stream.id] = std::move(recovered.committed_records);
   for (const LogRecord& record : recovered.tail) {
     if (!runs_.HasRunAt(record.range.offset) || record.version <= committer_.decided_version()) {
       continue;
     }
+    track_write(record.version, record.range.offset);
     tail_records_[{record.version, record.range}] = record;
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -46,6 +47,11 @@ class StateCommitter {
   void set_fenced_revert_id(uint64_t id) { fenced_revert_id_ = id; }
   Version decided_version() const { return decided_version_; }
   void set_decided_version(Version version) { decided_version_ = version; }
+  // After recovery, an upper bound on the versions of the client writes of all epochs.
+  Version last_write_version() const { return last_write_version_; }
+  void RaiseLastWriteVersion(Version version) {
+    last_write_version_ = std::max(last_write_version_, version);
+  }
 
   // Must complete before any commit.
   Task<> LoadVolume();
@@ -94,6 +100,7 @@ class StateCommitter {
   uint64_t attachment_generation_ = 0;
   uint64_t fenced_revert_id_ = 0;
   Version decided_version_;
+  Version last_write_version_;
   VolumeState stored_state_;
   Revision state_revision_ = 0;
   Revision epoch_revision_ = 0;

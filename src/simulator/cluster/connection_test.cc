@@ -197,6 +197,40 @@ TEST_F(ClusterConnectionTest, FirstWriteAfterAFailoverSucceedsWithoutAnOlderWrit
   }
 }
 
+TEST_F(ClusterConnectionTest, FirstWriteAfterFailoversSucceedsBesideAStaleEntry) {
+  SimulatedGateway second_gateway(cluster_, "gateway:2");
+  Connect();
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  KillGateway();
+  for (const Duration idle_time : {0min, 10min}) {
+    const auto connection = Await(second_gateway.client->Open("share")).value();
+    for (int failover_count = 0; failover_count < 2; ++failover_count) {
+      world_.RunFor(idle_time);
+      cluster_.SetMainsPower(false);
+      cluster_.SetMainsPower(true);
+      ASSERT_TRUE(Await(connection->Read(kFirstSector)));
+    }
+    EXPECT_TRUE(Await(connection->WriteZeros(kFirstSector)));
+  }
+}
+
+TEST_F(ClusterConnectionTest, OmittedWriterIsASiblingAfterTheListHasShrunk) {
+  SimulatedGateway second_gateway(cluster_, "gateway:2");
+  const auto open_connection = [&](SimulatedGateway& gateway, const std::string& client_name) {
+    return Await(gateway.client->OpenForClient("share", {.name = client_name})).value();
+  };
+  const auto older = open_connection(*gateway_, "writer");
+  std::vector<std::unique_ptr<VolumeConnection>> others(ConnectionListRecord::kMaxDetailedCount);
+  for (auto& other : others) other = open_connection(second_gateway, "reader");
+  const auto reader = open_connection(*gateway_, "reader");
+  others.clear();
+  world_.RunFor(5s);
+
+  const auto newer = open_connection(second_gateway, "writer");
+  ASSERT_TRUE(Await(older->WriteZeros(kFirstSector)));
+  EXPECT_TRUE(HasError(Await(newer->WriteZeros(kFirstSector)), ErrorCode::kDetached));
+}
+
 TEST_F(ClusterConnectionTest, OnlyAnotherCertificateTakesOverAfterAWriteSinceItsHandshake) {
   for (const std::string name : {"source", "target"}) {
     const auto older = Await(gateway_->client->OpenForClient("share", {.name = "source"})).value();
@@ -253,6 +287,16 @@ TEST_P(NewerConnectionTest, WriteOfAnOlderConnectionFencesItAlsoAfterAPowerCut) 
   EXPECT_TRUE(HasError(Await(newer_connection_->WriteZeros(kFirstSector)), ErrorCode::kDetached));
   Connect();
   EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+}
+
+TEST_P(NewerConnectionTest, ReclaimedWriteOfAnOlderConnectionFencesItAfterFailovers) {
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  for (int failover_count = 0; failover_count < 2; ++failover_count) {
+    world_.RunFor(1h);
+    cluster_.SetMainsPower(false);
+    cluster_.SetMainsPower(true);
+  }
+  EXPECT_TRUE(HasError(Await(newer_connection_->WriteZeros(kFirstSector)), ErrorCode::kDetached));
 }
 
 TEST_P(NewerConnectionTest, OlderConnectionCannotOvertakeAFirstWriteThatWaitsForTheStore) {
