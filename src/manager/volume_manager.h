@@ -149,12 +149,13 @@ class VolumeManager {
                         metrics_, limiter_, committer_, append_queue_};
   ReadBarrier barrier_{volume_, committer_, append_queue_};
   ReadPath read_path_{copies_, cache_, metrics_, limiter_, barrier_};
+  // Null until the volume has an internal run. It outlives the tasks that write homes.
+  std::unique_ptr<VolumeSnapshots> snapshots_;
   Reclaimer reclaimer_{copies_, cache_.write_buffer(), pressure_, committer_, append_queue_};
   Relogger relogger_{copies_, pressure_, committer_, append_queue_};
   HomeReconciler home_reconciler_{copies_, pressure_, committer_, reclaimer_};
   CopyVerifier verifier_{volume_, runs_, streams_, committer_};
 
-  std::unique_ptr<VolumeSnapshots> snapshots_;  // Null until the volume has an internal run.
   Revision requested_record_revision_ = 0;
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
   // Of the requests that await the recovery.

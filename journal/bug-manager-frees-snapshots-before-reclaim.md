@@ -1,0 +1,14 @@
+# A stopping manager wrote to freed memory
+
+**Finder.** The fault simulation under AddressSanitizer: seed 48 at `5c7f0a8`.
+
+**Symptom.** When a manager ended while a reclaim waited for a unit to be preserved, the cancelled task decremented
+counters of the freed `Preserver`.
+
+**Cause.** `VolumeManager` destroyed `snapshots_` before the members whose tasks call it.
+
+**Fix.** `snapshots_` is declared before those members. With only this change, the seed passes at `5c7f0a8`.
+
+**Cost.** None.
+
+**Test.** That seed, in `test_summary_is_reproducible` of the sanitized build. There is no direct test yet.
