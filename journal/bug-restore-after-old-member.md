@@ -22,3 +22,6 @@ repeated commit in each process after an election. It was not measured. Reads ar
 
 **Tests.** `RunningNodesJournalNothingFromBeforeARestore` and three cases of `HistoryGuardTest` fail with the checks
 disabled.
+
+The finding's script opens 200 connections and then writes through each in turn, which the fix of
+`resend-on-older-connection` refuses. A model tester's copy that opens each connection on demand passes.
