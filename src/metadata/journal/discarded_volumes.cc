@@ -9,6 +9,19 @@
 namespace spindown {
 namespace {
 
+// Returns each disk that can hold a home or a log record of `volume`.
+std::set<DiskId> ListDataDisks(const VolumeRecord& volume, const VolumeState& state) {
+  std::set<DiskId> disks;
+  for (const RunPlacement& run : volume.runs) disks.insert(run.disks.begin(), run.disks.end());
+  for (const RunState& run : state.runs) {
+    for (const HomeRecord& home : run.homes) disks.insert(home.disk);
+  }
+  for (const StreamRecord& stream : state.streams) {
+    for (const StreamMember& member : stream.members) disks.insert(member.disk);
+  }
+  return disks;
+}
+
 // True if the unlisted data of `volume` was discarded after the restore with `generation`.
 bool IsDiscarded(const MetadataSnapshot& merged, const std::vector<UnlistedDataRecord>& records,
                  const VolumeRecord& volume, uint64_t generation) {
@@ -29,9 +42,8 @@ bool IsDiscarded(const MetadataSnapshot& merged, const std::vector<UnlistedDataR
     return scanned_nodes.contains(disk.node) ||
            merged.FindRecord<NodeRecord>(disk.node).value_or(NodeRecord()).is_removed;
   };
-  return std::ranges::all_of(volume.runs, [&](const RunPlacement& run) {
-    return std::ranges::all_of(run.disks, is_searched);
-  });
+  const auto state = merged.FindRecord<VolumeState>(volume.id).value_or(VolumeState());
+  return std::ranges::all_of(ListDataDisks(volume, state), is_searched);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/device_info.h"
 #include "metadata/cluster_record.h"
+#include "metadata/connection_list.h"
 #include "metadata/journal/journaled_store.h"
 #include "metadata/journal/metadata_restore.h"
 #include "metadata/memory/memory_metadata_store.h"
@@ -231,6 +232,22 @@ TEST_F(MetadataJournalTest, ValueOlderThanTheJournaledOneEndsTheUseOfTheStore) {
   EXPECT_FALSE(world.RunToCompletion(store.Get("key")));
   EXPECT_TRUE(store.GetRollbackEvidence().is_ready());
   EXPECT_FALSE(world.RunToCompletion(store.Commit({.puts = {{"other", ""}}})));
+}
+
+TEST_F(MetadataJournalTest, MissingKeyIsARollbackOnlyIfItIsNeverDeleted) {
+  JournaledStore store(metadata, OpenJournal());
+  Result<> outcome;
+  TaskScope tasks;
+  tasks.Spawn(RunStore(store, outcome));
+  for (const bool is_permanent : {false, true}) {
+    const std::string key =
+        is_permanent ? MakeKey<NodeRecord>(1) : MakeKey<ConnectionListRecord>(1);
+    ASSERT_TRUE(server.Commit({.puts = {{key, "value"}}}));
+    ASSERT_TRUE(world.RunToCompletion(store.Get(key)));
+    ASSERT_TRUE(server.Commit({.deletes = {key}}));
+    EXPECT_EQ(world.RunToCompletion(store.Get(key)).has_value(), !is_permanent);
+    ASSERT_EQ(store.GetRollbackEvidence().is_ready(), is_permanent);
+  }
 }
 
 // The third physical sector of each file is unreadable unless it holds zeros.

@@ -279,5 +279,20 @@ TEST_F(MetadataRestoreTest, VolumeThatThePreviousRestoreLackedIsOmittedOnlyIfItW
   EXPECT_THAT(warnings, testing::ElementsAre(HasSubstr("volume discarded is omitted")));
 }
 
+TEST_F(MetadataRestoreTest, VolumeWithALogOrAHomeOnAnUnsearchedNodeIsNotOmitted) {
+  for (const VolumeId id : {1, 2}) {
+    AddRecord(1, id,
+              VolumeRecord{.id = id, .name = std::to_string(id), .runs = {{{0, kMiB}, {{1, 0}}}}});
+  }
+  VolumeState logged{.id = 1};
+  logged.streams.emplace_back().members = {{{{1, 0}, 1}, {{2, 0}, 1}}};
+  AddRecord(1, 1, logged);
+  AddRecord(1, 2, VolumeState{.id = 2, .runs = {{.homes = {{1, {2, 0}}}}}});
+  AddRecord(1, "", RestoredVolumesRecord{1}, 1, 1);
+  AddRecord(1, 1, UnlistedDataRecord{1, 1}, 1, 1);
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(CountRestored<VolumeRecord>(), 2);
+}
+
 }  // namespace
 }  // namespace spindown

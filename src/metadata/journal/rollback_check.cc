@@ -1,5 +1,7 @@
 #include "metadata/journal/rollback_check.h"
 
+#include <algorithm>
+#include <array>
 #include <set>
 
 #include "metadata/leader_record.h"
@@ -11,6 +13,14 @@ namespace {
 
 // Each check below returns what the store lacks, or an empty string.
 using Evidence = Result<std::string>;
+
+// True only for a `key` that no transaction deletes.
+bool IsPermanentKey(std::string_view key) {
+  return std::ranges::any_of(
+      std::array{NodeRecord::kKeyPrefix, DiskGenerationRecord::kKeyPrefix,
+                 UnlistedDataRecord::kKeyPrefix, DeletedVolumesRecord::kKeyPrefix},
+      [&](std::string_view prefix) { return key.starts_with(prefix); });
+}
 
 // A store that has the newest commit has all earlier ones. Other nodes can have rewritten the
 // newest key since a rollback, so there is one key for each type of record.
@@ -81,7 +91,9 @@ Task<Evidence> CheckJournal(MetadataStore& store, const MetadataSnapshot& journa
 
 Task<Evidence> FindLostRevision(MetadataStore& store, KeyValue entry, Revision journaled_revision) {
   if (entry.revision >= journaled_revision) co_return "";
-  if (const VolumeId volume = ParseVolumeKey(entry.key); volume != 0 && entry.revision == 0) {
+  if (entry.revision == 0 && !IsPermanentKey(entry.key)) {
+    const VolumeId volume = ParseVolumeKey(entry.key);
+    if (volume == 0) co_return "";
     // A store that has issued the ID has deleted the volume since.
     const auto counter = co_await GetRecordOrDefault<VolumeCounterRecord>(store, std::string());
     if (!counter) co_return ForwardError(counter);
