@@ -14,6 +14,7 @@ from harness.api import ApiClient
 from harness.cluster import KIB, MIB
 from harness.commands import BINARY
 from harness.faults import pause_processes
+from harness.metadata import restore_without_volume
 from harness.waiting import wait_until
 
 SECTOR_DATA = b"x" * 512
@@ -264,3 +265,16 @@ def test_small_writes_of_closed_connections_do_not_grow_the_gateway(start_cluste
             assert catch_nbd_error(lambda: connection.pread(512, connection.get_size()))
         growth = get_resident_size() - initial_size
     check_promise(growth < 100 * MIB, f"the gateway grew by {growth // MIB} MiB")
+
+
+@mark_open_bug("adopt-ignores-failed-disk")
+def test_adoption_waits_for_the_search_of_a_failed_disk(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks_per_node=1, policy="always-on", time_scale=100)
+    restore_without_volume(cluster, SECTOR_DATA)
+    (home_path,) = cluster.directory.glob("nodes/n01/disk*.homes")
+    home_path.unlink()
+    home_path.symlink_to(tmp_path / "unmounted/file")
+    cluster.run("cluster", "up", exit_code=None)
+    (unlisted,) = wait_until(lambda: cluster.run_json("unlisted", "list")["unlisted"], "a search")
+    result = cluster.run("unlisted", "adopt", unlisted["id"], "adopted", exit_code=None)
+    check_promise(result.returncode != 0, "the adoption ignored the disk of n01")

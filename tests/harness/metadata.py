@@ -13,8 +13,8 @@ def destroy_etcd(cluster: Cluster) -> None:
     shutil.rmtree(cluster.directory / "etcd")
 
 
-def create_unlisted_volume(cluster: Cluster, data: bytes) -> str:
-    """Write data to a new volume, and lose all records of it. Return its ID in `unlisted list`."""
+def restore_without_volume(cluster: Cluster, data: bytes) -> None:
+    """Write data to a new volume, and lose all records of it. The cluster stays stopped."""
     backup_path = cluster.directory / "backup.metadata"
     cluster.run("metadata", "backup", backup_path)
     cluster.create_volume("omitted")
@@ -26,6 +26,11 @@ def create_unlisted_volume(cluster: Cluster, data: bytes) -> str:
     for path in cluster.directory.glob("nodes/*/*.journal"):
         path.unlink()
     cluster.run("metadata", "restore", backup_path, *flags)
+
+
+def create_unlisted_volume(cluster: Cluster, data: bytes) -> str:
+    """Call restore_without_volume, start the cluster, and return the ID in `unlisted list`."""
+    restore_without_volume(cluster, data)
     cluster.start()
     wait_until(
         lambda: int(cluster.get_status()["capacity"]["unlisted_bytes"]) == 2 * 2**26,
