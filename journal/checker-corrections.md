@@ -52,3 +52,9 @@ abandoned zeroing writes has no false positive in another 20,000, but can miss a
 | `cut-without-hold` | The cuts began within microseconds, and a write after a cut first preserves its unit. | Half of the cuts of several volumes reach one manager 30 to 600 ms late, under load. | 1 of 300 |
 
 Delays of 10 to 100 ms caught `cut-without-hold` in none of 300 seeds.
+
+## Independent review
+
+A model tester found two of these corrections less strict than argued, and both now have the conditions that it specified.
+The last readable home must also be in `abandoned_homes`, and a consent ends with its command's success or the next damage.
+The operator ends a cap for a later volume only if its home on the damaged machine is in fact defective.

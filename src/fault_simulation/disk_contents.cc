@@ -36,6 +36,7 @@ void VisitStoredSectors(const VirtualStorage& storage,
 
 void RecordStorageChange(SimulationContext& context, SimulatedServer& server) {
   context.storage_change_process_ids[server.id()] = server.start_count();
+  context.loss_acceptances.clear();
   std::erase_if(context.erased_homes,
                 [&](const VolumeHome& home) { return home.node == server.id(); });
   for (const VolumeState& state : context.ListMetadata<VolumeState>()) {

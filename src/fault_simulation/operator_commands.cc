@@ -99,12 +99,16 @@ Task<> StartEmergency(SimulationContext& context) {
   std::ignore = co_await RunPowerEmergency(session, DrawPowerOrigin(context), deadline_seconds);
 }
 
-// It may give up only outdated homes of the damaged machine, in its current boot.
+// It may give up only outdated homes of the damaged machine, in its current boot. The consent
+// ends with its success, or with the next change of the storage.
 Task<> AcceptLoss(SimulationContext& context) {
   const VolumeRecord volume = DrawVolume(context);
   const auto node = context.GetMetadata<NodeRecord>(context.damaged_node);
-  context.loss_acceptances.insert({volume.id, node.id, node.boot_id});
-  return SendRequest(context, MakeLossAcceptanceRequest(volume.name, /*allows_stale_reads=*/true));
+  const LossAcceptance acceptance{volume.id, node.id, node.boot_id};
+  context.loss_acceptances.insert(acceptance);
+  const Result<ApiJson> response = co_await CallApi(
+      context, MakeLossAcceptanceRequest(volume.name, /*allows_stale_reads=*/true));
+  if (response) context.loss_acceptances.erase(acceptance);
 }
 
 Task<> Quiesce(SimulationContext& context) { return SendRequest(context, MakeQuiesceRequest()); }

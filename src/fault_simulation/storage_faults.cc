@@ -61,6 +61,7 @@ void ChangeStorage(FaultState& state, const std::function<void(VirtualStorage&)>
 }
 
 Task<> FlipBits(FaultState& state) {
+  state.context.loss_acceptances.clear();
   state.context.has_latent_damage = true;
   VirtualStorage& storage = state.GetDamagedServer().storage();
   const std::vector<std::string> names = storage.ListFiles();
@@ -71,6 +72,7 @@ Task<> FlipBits(FaultState& state) {
 }
 
 Task<> ZeroFileRange(FaultState& state) {
+  state.context.loss_acceptances.clear();
   state.context.has_latent_damage = true;
   VirtualStorage& storage = state.GetDamagedServer().storage();
   VirtualStorage::Snapshot snapshot = storage.TakeSnapshot();

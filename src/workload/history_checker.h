@@ -29,7 +29,8 @@ struct HistoryOperation {
 
 // Checks that each sector, initially zero, is a linearizable register, and that no abandoned write
 // took effect after a later write of the same client. Returns a description of each violation, up
-// to `max_violation_count`. The check of linearizability is exact, also for zeros.
+// to `max_violation_count`. Zeroing writes are ordered greedily, which agrees with exhaustive
+// search in tests but is not proven exact.
 std::vector<std::string> CheckHistory(std::span<const HistoryOperation> history,
                                       size_t max_violation_count = 10);
 
