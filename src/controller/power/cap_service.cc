@@ -86,22 +86,24 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
 }
 
 // Includes the servers that are off only because of an emergency or a failure. Otherwise a shed
-// during a power outage would hold the cluster at 0 machines after it. Failed servers count only
-// if they are the majority. After a smaller failure the shed applies to the remaining servers.
+// during a power outage would hold the cluster at 0 machines after it. Servers that have been
+// replaced count only if they are the majority, which indicates a long outage.
 uint32_t CountShedBase(const LeaderView& view) {
   const bool includes_planned_nodes = view.limits.IsAffectedByShutdown(view.environment.GetTime());
   uint32_t base_count = 0;
-  uint32_t failed_count = 0;
+  uint32_t replaced_count = 0;
   for (const auto& [id, node] : view.cluster.nodes()) {
     const NodeRecord& record = node.record();
     if (view.cluster.IsPowered(node) ||
         (includes_planned_nodes && !record.is_removed && view.planner.ShouldBePowered(id))) {
       ++base_count;
     } else if (node.power_state() == NodePowerState::kFailed && !record.is_in_maintenance) {
-      ++failed_count;
+      const bool is_replaced =
+          node.has_repair_delay_passed || record.power_state == NodePowerState::kOff;
+      ++(is_replaced ? replaced_count : base_count);
     }
   }
-  return failed_count > base_count ? base_count + failed_count : base_count;
+  return replaced_count > base_count ? base_count + replaced_count : base_count;
 }
 
 // A watt cap reserves power for only one spin-up on each server.

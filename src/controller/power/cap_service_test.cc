@@ -298,13 +298,6 @@ TEST_F(CapTest, ShedDuringAnOutageCountsTheServersThatLostPower) {
   }
 }
 
-TEST_F(CapTest, ShedAfterAPartialOutageCountsThePoweredServers) {
-  for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
-  world.RunFor(15s);
-  ASSERT_TRUE(WaitForPoweredCount(7));
-  EXPECT_EQ(SetCap({.shed_percent = 30, .is_dry_run = true}).cap.max_machine_count, 4);
-}
-
 TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
   for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
   world.RunFor(2 * config.controller.repair_delay);
