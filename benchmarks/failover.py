@@ -79,7 +79,12 @@ def measure_failover(cluster: Cluster, role: str, fault: str) -> JsonObject:
 def main() -> None:
     arguments = parse_arguments()
     with reserve_ports() as port, run_cluster(
-        port, {"node.cache_size": 0}, nodes=8, disks_per_node=2, policy="always-on"
+        port,
+        {"node.cache_size": 0},
+        nodes=8,
+        disks_per_node=2,
+        policy="always-on",
+        allow_local_users=True,
     ) as cluster:
         cluster.create_volume("share", "1G", "--preallocate")
         print_header(["Failed node", "Fault", "Slowest read, ms", "Slowest write, ms"])

@@ -93,7 +93,9 @@ def main() -> None:
         measure_scenario = measure_power_cut
     print_header(titles)
     for _ in range(arguments.repeats):
-        with run_cluster(arguments.base_port, {}, BINARY, **options) as cluster:
+        with run_cluster(
+            arguments.base_port, {}, BINARY, allow_local_users=True, **options
+        ) as cluster:
             print_row(measure_scenario(cluster, arguments))
 
 

@@ -34,6 +34,7 @@ struct UpOptions : ClusterOptions {
   std::optional<uint32_t> base_port;
   std::optional<uint32_t> internal_base_port;
   bool uses_tls = false;
+  bool allows_local_users = false;
   ConfigOptions config;
 
   ClusterTopology OverrideTopology(const ClusterTopology& topology) const {
@@ -41,6 +42,7 @@ struct UpOptions : ClusterOptions {
             .base_port = base_port.value_or(topology.base_port),
             .internal_base_port = internal_base_port.value_or(topology.internal_base_port),
             .uses_tls = uses_tls || topology.uses_tls,
+            .allows_local_users = allows_local_users || topology.allows_local_users,
             .racks = topology.racks};
   }
 };
@@ -127,6 +129,12 @@ Result<> CheckConfigChange(const ClusterDirectory& directory, const Config& save
 Result<> RestartCluster(const UpOptions& options, const ClusterDirectory& directory) {
   SPINDOWN_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, ListDefinedNodes(directory));
   const ClusterTopology& topology = directory.topology();
+  if (options.allows_local_users && !topology.allows_local_users) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} holds a cluster that was created without --allow-local-users; restart it "
+                     "without that option",
+                     options.directory);
+  }
   if (options.OverrideTopology(topology) != topology ||
       options.node_count.value_or(nodes.size()) != nodes.size()) {
     return MakeError(ErrorCode::kConflict,
@@ -226,6 +234,9 @@ void AddClusterCommand(Command root) {
                            topology.internal_base_port))
       .RequireRange(1, kMaxPort - (2 * kMaxNodeCount));
   up.AddFlag("--tls", options.uses_tls, "Require TLS on every connection, as between hosts.");
+  up.AddFlag("--allow-local-users", options.allows_local_users,
+             "Without --tls, open the volumes and etcd to every user of this host.")
+      .SetEnvironmentVariable("SPINDOWN_ALLOW_LOCAL_USERS");
   options.config.AddShorthand(up, "--disks-per-node", "node.disk_count",
                               MakeSingleHostDefaults(kDefaultNodeCount));
   options.config.AddShorthand(up, "--disk-profile", "disk.profile");

@@ -37,7 +37,9 @@ std::unexpected<Error> MakeNoLeaderError(const std::string& etcd_error, const Er
 }  // namespace
 
 ApiClient::ApiClient(ApiClientOptions options)
-    : options_(std::move(options)), http_(HttpClient::Create(loop_, options_.tls)) {}
+    : options_(std::move(options)), http_(HttpClient::Create(loop_, options_.tls)) {
+  loop_.set_cluster_owner(options_.cluster_owner);
+}
 
 Task<Result<HttpResponse>> ApiClient::Send(std::string origin, HttpRequest request,
                                            Duration timeout) {

@@ -18,6 +18,7 @@ struct ApiClientOptions {
   std::vector<std::string> endpoints;  // The origins of one or more controllers.
   std::string token;
   std::optional<TlsContext> tls;
+  std::optional<uid_t> cluster_owner;  // See EventLoop::set_cluster_owner.
   // How long a request is retried while the reachable controllers have no leader.
   Duration retry_timeout = 30s;
   // An operation can wait for servers to boot and for data to migrate.

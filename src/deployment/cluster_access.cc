@@ -14,7 +14,7 @@ Result<std::unique_ptr<MetadataStore>> ConnectToEtcd(EventLoop& loop,
                                                      const std::vector<std::string>& urls) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
                             DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
-  return CreateEtcdStore(loop, {.endpoints = urls, .tls = credentials.tls()});
+  return CreateEtcdStore(loop, {.endpoints = urls, .tls = credentials.etcd_tls()});
 }
 
 Result<NodeId> FindUnusedNodeId(const ClusterDirectory& directory) {
@@ -36,7 +36,8 @@ bool HasEtcdQuorumData(const ClusterDirectory& directory) {
 Result<ApiClientOptions> LoadApiClientOptions(const ClusterDirectory& directory) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto credentials,
                             DaemonCredentials::Load(directory.GetDaemonCredentialsDirectory()));
-  ApiClientOptions options = {.tls = credentials.tls()};
+  ApiClientOptions options = {.tls = credentials.tls(),
+                              .cluster_owner = credentials.cluster_owner()};
   SPINDOWN_ASSIGN_OR_RETURN(
       options.token, ReadSecret(directory.GetCredentialsDirectory() / kAdministratorTokenFile));
   for (uint32_t index = 0; index < kControllerCount; ++index) {

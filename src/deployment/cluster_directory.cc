@@ -11,19 +11,20 @@
 #include "base/config/settings.h"
 #include "base/files.h"
 #include "base/result_macros.h"
+#include "deployment/credential_files.h"
 #include "deployment/credential_issuer.h"
 
 namespace spindown {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterTopology, gateway_count, base_port, internal_base_port,
-                                   uses_tls, racks)
+                                   uses_tls, allows_local_users, racks)
 
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr const char* kTopologyFile = "cluster.json";
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 constexpr int kFirstFormatVersion = 1;  // Its settings include the defaults of release 0.1.0.
 
 // Offsets from ClusterTopology::internal_base_port. An etcd member has two consecutive ports.
@@ -69,6 +70,7 @@ Result<ClusterDirectory> ClusterDirectory::Open(const fs::path& path) {
                        topology_path.string(), kFormatVersion);
     }
     document.emplace("racks", nlohmann::json::array());  // Release 0.1.0 did not store it.
+    document.emplace("allows_local_users", true);        // Versions 1 and 2 always did.
     ClusterDirectory directory(path, document.get<ClusterTopology>());
     directory.has_saved_defaults_ = version == kFirstFormatVersion;
     return directory;
@@ -99,6 +101,10 @@ Result<> ClusterDirectory::CreateFiles() const {
     SPINDOWN_RETURN_IF_ERROR(CreateHostCredentials(GetCredentialsDirectory(),
                                                    {"localhost", "127.0.0.1", GetInternalHost()},
                                                    /*is_controller=*/true));
+  } else if (topology_.IsPrivate()) {
+    SPINDOWN_RETURN_IF_ERROR(CreateHostCredentials(
+        GetCredentialsDirectory(), {kPrivateEtcdHost, "127.0.0.1", GetInternalHost()},
+        /*is_controller=*/false));
   }
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(GetBootstrapMarkerPath().parent_path()));
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(GetBootstrapMarkerPath(), ""));
@@ -135,8 +141,13 @@ std::vector<fs::path> ClusterDirectory::ListStatePaths() const {
 }
 
 fs::path ClusterDirectory::GetDaemonCredentialsDirectory() const {
-  return topology_.uses_tls ? GetCredentialsDirectory() / "hosts" / "localhost"
+  return topology_.uses_tls ? GetHostDirectory(GetCredentialsDirectory(), "localhost")
                             : GetCredentialsDirectory();
+}
+
+fs::path ClusterDirectory::GetEtcdCredentialsDirectory() const {
+  return topology_.IsPrivate() ? GetHostDirectory(GetCredentialsDirectory(), kPrivateEtcdHost)
+                               : GetDaemonCredentialsDirectory();
 }
 
 fs::path ClusterDirectory::GetEtcdDirectory(uint32_t index) const {
@@ -195,7 +206,8 @@ std::string ClusterDirectory::MakeUrl(const std::string& address) const {
 
 std::vector<std::string> ClusterDirectory::GetEtcdUrls() const {
   std::vector<std::string> urls = GetEtcdAddresses();
-  for (std::string& url : urls) url = MakeUrl(url);
+  for (std::string& url : urls)
+    url = topology_.IsPrivate() ? fmt::format("https://{}", url) : MakeUrl(url);
   return urls;
 }
 

@@ -21,8 +21,11 @@ struct ClusterTopology {
   // Below Linux's range of ephemeral ports, so that no outgoing connection takes one of them.
   uint32_t internal_base_port = 24000;
   bool uses_tls = false;
-  std::vector<std::string> racks;  // The label of each initial node. Empty without labels.
+  bool allows_local_users = false;  // Has no effect with `uses_tls`.
+  std::vector<std::string> racks;   // The label of each initial node. Empty without labels.
 
+  // True if etcd requires a certificate, and NBD and RPC check the user of their peers.
+  bool IsPrivate() const { return !uses_tls && !allows_local_users; }
   size_t CountRacks() const;
   // Added nodes join the racks in turn.
   std::string GetRack(NodeId node) const;
@@ -53,6 +56,7 @@ class ClusterDirectory {
   std::filesystem::path GetConfigPath() const { return path_ / "cluster-settings.toml"; }
   std::filesystem::path GetCredentialsDirectory() const { return path_ / "credentials"; }
   std::filesystem::path GetDaemonCredentialsDirectory() const;
+  std::filesystem::path GetEtcdCredentialsDirectory() const;
   std::filesystem::path GetBmcDirectory() const { return path_ / "bmc"; }
   std::filesystem::path GetEtcdDirectory(uint32_t index) const;
   std::filesystem::path GetNodeDirectory(NodeId node) const;

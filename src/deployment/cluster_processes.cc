@@ -22,7 +22,8 @@ ClusterProcess MakeDaemon(const ClusterDirectory& directory, const std::string& 
                                         "--listen",
                                         listen_address,
                                         "--credentials",
-                                        directory.GetDaemonCredentialsDirectory()};
+                                        role == "etcd" ? directory.GetEtcdCredentialsDirectory()
+                                                       : directory.GetDaemonCredentialsDirectory()};
   arguments.insert(arguments.end(), role_arguments.begin(), role_arguments.end());
   return {.name = name,
           .listen_address = listen_address,

@@ -23,6 +23,14 @@ inline constexpr std::string_view kClientAuthorityRole = "client-ca";
 inline constexpr std::string_view kMemberRole = "member";
 inline constexpr std::string_view kClientRole = "client";
 
+// The host whose certificate secures the etcd of a private single-host cluster.
+inline constexpr const char* kPrivateEtcdHost = "private-etcd.spindown.invalid";
+
+inline std::filesystem::path GetHostDirectory(const std::filesystem::path& directory,
+                                              std::string_view host_name) {
+  return directory / "hosts" / host_name;
+}
+
 // Exists in the administrator's directory during the rotation of the secret in `file_name`.
 inline std::filesystem::path GetPreviousSecretPath(const std::filesystem::path& directory,
                                                    std::string_view file_name) {

@@ -121,7 +121,7 @@ Result<fs::path> CreateHostCredentials(const fs::path& directory,
   for (const std::string& name : host_names) {
     SPINDOWN_RETURN_IF_ERROR(CheckName("host", name, "._-:"));
   }
-  fs::path host_directory = directory / "hosts" / host_names.at(0);
+  fs::path host_directory = GetHostDirectory(directory, host_names.at(0));
   host_names.emplace_back(kMemberDnsName);
   SPINDOWN_ASSIGN_OR_RETURN(const KeyPair authority, LoadAuthority(directory, kAuthorityRole));
   SPINDOWN_ASSIGN_OR_RETURN(const KeyPair member,

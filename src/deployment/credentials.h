@@ -2,6 +2,8 @@
 
 // The use of credentials by daemons and clients; see docs/security.md.
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -32,8 +34,11 @@ class DaemonCredentials {
 
   const std::filesystem::path& directory() const { return directory_; }
   const std::optional<TlsContext>& tls() const { return tls_; }
-  // Differs from tls() if the directory has credentials from the authority of an external etcd.
+  // Differs from tls() if the directory has credentials from the authority of an external etcd,
+  // or belongs to a private single-host cluster.
   const std::optional<TlsContext>& etcd_tls() const { return etcd_tls_ ? etcd_tls_ : tls_; }
+  // The owner of the directory, if it belongs to a private single-host cluster.
+  std::optional<uid_t> cluster_owner() const { return cluster_owner_; }
   TlsFiles GetTlsFiles() const;
   // Returns a context that trusts NBD clients instead of cluster members.
   Result<TlsContext> LoadNbdServerContext() const;
@@ -47,6 +52,7 @@ class DaemonCredentials {
   std::filesystem::path directory_;
   std::optional<TlsContext> tls_;
   std::optional<TlsContext> etcd_tls_;
+  std::optional<uid_t> cluster_owner_;
 };
 
 }  // namespace spindown

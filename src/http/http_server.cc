@@ -79,7 +79,8 @@ class TcpHttpServer final : public HttpServer {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, HttpServerOptions options,
                                                       HttpHandler handler) {
-  SPINDOWN_ASSIGN_OR_RETURN(auto listener, ListenTcp(loop, options.listen_address));
+  SPINDOWN_ASSIGN_OR_RETURN(auto listener,
+                            ListenTcp(loop, options.listen_address, ClientUsers::kAll));
   return std::make_unique<TcpHttpServer>(loop.clock(), std::move(listener), std::move(options),
                                          std::move(handler));
 }

@@ -13,7 +13,7 @@ def call_etcd(url, method, **body):
 
 
 def test_cluster_restarts_with_the_alarm_and_shrinks_the_databases(start_cluster):
-    cluster = start_cluster(nodes=3)
+    cluster = start_cluster(nodes=3, allow_local_users=True)
     urls = [member["url"] for member in cluster.get_status()["etcd_members"]]
     for _ in range(20):
         call_etcd(urls[0], "kv/put", key="eA==", value=base64.b64encode(bytes(MIB)).decode())

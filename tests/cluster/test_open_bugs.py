@@ -83,13 +83,6 @@ def test_managers_spread_over_the_core_after_an_emergency(start_cluster):
     check_promise(len(volume_counts) > 1, f"volume counts by manager: {dict(volume_counts)}")
 
 
-@mark_open_bug("default-cluster-open-to-local-users")
-def test_default_cluster_refuses_an_nbd_client_without_credentials(shared_cluster):
-    shared_cluster.create_volume("private")
-    error = catch_nbd_error(lambda: shared_cluster.connect("private").pwrite(SECTOR_DATA, 0))
-    check_promise(error, "a client without credentials wrote to the volume")
-
-
 @mark_open_bug("home-list-overflow")
 def test_every_accepted_resize_is_writable(start_cluster):
     extent_size = 64 * KIB

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <memory>
 #include <optional>
 #include <utility>
@@ -37,6 +39,11 @@ class EventLoop {
   // descriptor has at most one waiter.
   Task<> WaitUntilReadable(int descriptor);
 
+  // If set, this loop's TCP connections on loopback require a peer of that user, of root or of
+  // this process's user.
+  void set_cluster_owner(std::optional<uid_t> owner) { cluster_owner_ = owner; }
+  std::optional<uid_t> cluster_owner() const { return cluster_owner_; }
+
   Clock& clock();
   PollingPolicy& polling_policy();
   boost::asio::io_context& io_context();
@@ -51,6 +58,7 @@ class EventLoop {
 
   std::unique_ptr<Reactor> reactor_;
   WaitQueue end_of_iteration_;
+  std::optional<uid_t> cluster_owner_;
 };
 
 }  // namespace spindown

@@ -7,6 +7,7 @@
 
 #include "runtime/posix/asio_completion.h"
 #include "runtime/posix/socket_error.h"
+#include "runtime/posix/socket_user.h"
 #include "runtime/posix/tcp_stream.h"
 
 namespace spindown {
@@ -44,8 +45,9 @@ HostPort ToHostPort(const tcp::endpoint& endpoint) {
 class TcpListener final : public Listener {
  public:
   // Throws boost::system::system_error.
-  TcpListener(EventLoop& loop, const HostPort& address)
+  TcpListener(EventLoop& loop, const HostPort& address, ClientUsers users)
       : loop_(loop),
+        owner_(users == ClientUsers::kAll ? std::nullopt : loop.cluster_owner()),
         acceptor_(loop.io_context(), *tcp::resolver(loop.io_context())
                                           .resolve(address.host, std::to_string(address.port))
                                           .begin()),
@@ -60,11 +62,11 @@ class TcpListener final : public Listener {
       tcp::endpoint peer;
       error_code error;
       std::ignore = acceptor_.accept(socket, peer, error);
-      if (!error) {
+      if (!error && IsPermitted(socket, peer)) {
         fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
         co_return std::make_unique<TcpStream>(loop_, std::move(socket), ToHostPort(peer));
       }
-      if (error != boost::asio::error::would_block) {
+      if (error && error != boost::asio::error::would_block) {
         spdlog::warn("cannot accept a connection on {}: {}", local_address_, error.message());
         co_await loop_.clock().SleepFor(kAcceptRetryDelay);
       }
@@ -75,7 +77,18 @@ class TcpListener final : public Listener {
   const std::string& GetLocalAddress() const override { return local_address_; }
 
  private:
+  bool IsPermitted(const TcpSocket& socket, const tcp::endpoint& peer) const {
+    if (!owner_) return true;
+    error_code ignored_error;  // The check then finds no socket.
+    const Result<> checked = CheckClientUser(peer, socket.local_endpoint(ignored_error), *owner_);
+    if (!checked) {
+      spdlog::warn("refusing a connection on {}: {}", local_address_, checked.error().message);
+    }
+    return checked.has_value();
+  }
+
   EventLoop& loop_;
+  std::optional<uid_t> owner_;
   tcp::acceptor acceptor_;
   std::string local_address_;
 };
@@ -106,11 +119,13 @@ class Connector {
     co_return error;
   }
 
+  const tcp::endpoint& endpoint() const { return endpoint_; }
   TcpSocket TakeSocket() { return std::move(socket_); }
 
  private:
   Task<error_code> ConnectToEndpoint(tcp::endpoint endpoint) {
     error_code error;
+    endpoint_ = endpoint;
     socket_ = TcpSocket(loop_.io_context());
     std::ignore = socket_.open(endpoint.protocol(), error);
     if (error) co_return error;
@@ -131,6 +146,7 @@ class Connector {
 
   EventLoop& loop_;
   TimePoint deadline_;
+  tcp::endpoint endpoint_;
   TcpSocket socket_;
 };
 
@@ -143,11 +159,12 @@ void EnableKeepalive(int socket) {
   SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 10);
 }
 
-Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address) {
+Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address,
+                                            ClientUsers users) {
   const Result<HostPort> local = ParseHostPort(address);
   if (!local) return ForwardError(local);
   try {
-    return std::make_unique<TcpListener>(loop, *local);
+    return std::make_unique<TcpListener>(loop, *local, users);
   } catch (const boost::system::system_error& error) {
     return MakeError(ErrorCode::kUnavailable, "cannot listen on {}: {}", address,
                      error.code().message());
@@ -162,6 +179,14 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::strin
   if (const error_code error = co_await connector.ConnectToHost(*peer)) {
     co_return MakeError(ClassifySocketError(error.value()), "cannot connect to {}: {}", address,
                         error.message());
+  }
+  if (const auto owner = loop.cluster_owner();
+      owner && connector.endpoint().address().is_loopback()) {
+    // Any user can bind the port of a process that is down.
+    if (const Result<> checked = CheckListenerUser(connector.endpoint(), *owner); !checked) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot connect to {}: {}", address,
+                          checked.error().message);
+    }
   }
   TcpSocket socket = connector.TakeSocket();
   SetOption(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, stall_timeout / 1ms);
