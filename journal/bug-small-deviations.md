@@ -1,7 +1,9 @@
 # Small deviations from the documents
 
 - **Found by:** Model testers, on real processes.
-- **Status:** Open; no fix attempted. Each test is expected to fail.
+- **Status:** The rows on snapshots are open, and their tests are expected to fail.
+- **Fixes:** `FLUSH` asks the manager, which costs a round trip and waits during a failover. The API formats the HTTP server's
+  rejections. A route declares that it reads a body; any other rejects a body with a field.
 
 | Symptom | Cause | Test |
 | --- | --- | --- |

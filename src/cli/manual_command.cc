@@ -12,8 +12,9 @@ constexpr std::string_view kConventions =
     "Exit codes are 0 for success, 1 for failure and 2 for invalid usage. Errors and progress go\n"
     "to standard error. The size suffixes K, M, G and T are powers of 1,024.";
 constexpr std::string_view kClientOptionScope =
-    "The commands status, volume, power, node, disk, events and replay call the HTTP API, and\n"
-    "accept these options.";
+    "The commands status, volume, snapshot, backup, power, node, disk, unlisted, config, events "
+    "and\n"
+    "replay call the HTTP API, and accept these options.";
 
 // Returns `command` and its descendants in depth-first order.
 std::vector<CommandDescription> FlattenCommands(const CommandDescription& command) {

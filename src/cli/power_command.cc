@@ -192,14 +192,16 @@ void AddPowerCommand(Command root) {
   auto restore =
       AddClientCommand(group, "restore", RestorePower,
                        "End the cap and the emergency of one source, or by default of all.");
-  restore.options.AddSourceOption(restore.command);
+  restore.options.AddSourceOption(restore.command,
+                                  "every source, or the host name and $UPSNAME if that is set");
   restore.command
       .AddOption("--only", restore.options.only_limit, "End this limit, and keep the other.")
       .SetValueName("LIMIT")
       .RequireChoice({"cap", "emergency"});
 
-  auto emergency = AddClientCommand(group, "emergency", DeclareEmergency,
-                                    "Stop writes, seal the logs and power off every server.");
+  auto emergency = AddClientCommand(
+      group, "emergency", DeclareEmergency,
+      "Stop writes, seal the logs and power off every server that has a usable BMC.");
   emergency.options.AddSourceOption(emergency.command);
   emergency.command
       .AddOption("--deadline", emergency.options.deadline_seconds, "Time until power is lost.")

@@ -17,10 +17,10 @@ std::string GetUpsName() {
 
 }  // namespace
 
-void PowerRequestOptions::AddSourceOption(Command command) {
+void PowerRequestOptions::AddSourceOption(Command command, std::string_view default_description) {
   command
       .AddOption("--source", source,
-                 "Owner of the request. Default: the host name, and $UPSNAME if set.")
+                 fmt::format("Owner of the request. Default: {}.", default_description))
       .SetValueName("NAME");
 }
 

@@ -12,7 +12,8 @@ namespace spindown {
 struct PowerRequestOptions : ClientOptions {
   std::string source;
 
-  void AddSourceOption(Command command);
+  void AddSourceOption(Command command,
+                       std::string_view default_description = "the host name, and $UPSNAME if set");
   // True with --source or $UPSNAME.
   bool HasNamedSource() const;
   // Names the source, this host and the current time.

@@ -190,7 +190,7 @@ void AddClientArgument(ClientCommand<VolumeOptions> added) {
 void AddVolumeCommand(Command root) {
   const Command group = root.AddSubcommand("volume", "Manage volumes.");
   auto create = AddNamedCommand(group, "create", CreateVolume,
-                                "Create a thin-provisioned volume and print its NBD URI.");
+                                "Create a volume, reserve its size and print its NBD URI.");
   AddSizeOption(create);
   AddClassOption(create, "--class").SetValueName("CLASS");
   create.command.AddOption("--replicas", create.options.replica_count, "Homes of each extent.")
@@ -221,7 +221,8 @@ void AddVolumeCommand(Command root) {
       AddNamedCommand(group, "delete", DeleteVolume,
                       "Delete a volume and its data, unless it has a client or a snapshot.");
   deletion.command.AddFlag("--force", deletion.options.is_forced,
-                           "Delete it with its snapshots, even if clients are connected.");
+                           "Delete it with its snapshots, even if clients are connected. The "
+                           "origin of an unfinished clone is still refused.");
   AddNamedCommand(group, "fence", FenceVolume,
                   "Lock out every earlier client of a volume, and print its new NBD URI.");
   AddNamedCommand(group, "sleep", SleepVolume, "Put a volume to sleep.");

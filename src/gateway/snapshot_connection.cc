@@ -48,6 +48,12 @@ class SnapshotConnection final : public VolumeConnection {
         MakeError(ErrorCode::kPermissionDenied, "a snapshot is read-only"));
   }
 
+  Task<Result<>> Flush() override {
+    const auto ranges = co_await GetAllocation({0, kSectorSize});
+    if (!ranges) co_return ForwardError(ranges);
+    co_return Result<>();
+  }
+
   Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) override {
     return MapRange(range, std::nullopt);
   }

@@ -48,6 +48,8 @@ class VolumeConnection {
   virtual Future<Result<>> Write(uint64_t offset, Payload data) = 0;
   // Like Write, and deallocates `range`.
   virtual Future<Result<>> WriteZeros(ByteRange range) = 0;
+  // Every acknowledged write is already durable, so this only reports a deletion or a fence.
+  virtual Task<Result<>> Flush() = 0;
   // Returns the sorted, disjoint parts of `range` that may hold nonzero data. Wakes no disk.
   virtual Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) = 0;
 

@@ -53,9 +53,8 @@ class TcpHttpServer final : public HttpServer {
 
   Task<> RejectRequest(HttpConnection& connection, const Error& error) {
     if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kLimitExceeded) co_return;
-    connection.SendResponse({.status = error.code == ErrorCode::kCorrupt ? 400U : 413U,
-                             .headers = {{"Content-Type", "text/plain"}},
-                             .body = error.message + "\n"});
+    connection.SendResponse(
+        options_.make_rejection(error.code == ErrorCode::kCorrupt ? 400 : 413, error.message));
     // Closing with unread input would reset the connection before the client reads the response.
     connection.stream().SetDeadline(clock_.GetTime() + kLingerTimeout);
     std::array<char, 4 * kKiB> discarded;
@@ -76,6 +75,10 @@ class TcpHttpServer final : public HttpServer {
 };
 
 }  // namespace
+
+HttpResponse MakePlainTextRejection(unsigned status, const std::string& message) {
+  return {.status = status, .headers = {{"Content-Type", "text/plain"}}, .body = message + "\n"};
+}
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, HttpServerOptions options,
                                                       HttpHandler handler) {

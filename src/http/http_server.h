@@ -11,6 +11,8 @@
 
 namespace spindown {
 
+HttpResponse MakePlainTextRejection(unsigned status, const std::string& message);
+
 struct HttpServerOptions {
   std::string listen_address;  // "host:port"
   std::optional<TlsContext> tls;
@@ -20,6 +22,9 @@ struct HttpServerOptions {
   uint64_t max_body_size = kMiB;
   // Bounds the wait for each complete request, and the sending of each response.
   Duration io_timeout = 60s;
+  // Builds the response to a malformed or oversized request.
+  HttpResponse (*make_rejection)(unsigned status,
+                                 const std::string& message) = MakePlainTextRejection;
 };
 
 using HttpHandler = std::function<Task<HttpResponse>(HttpRequest)>;

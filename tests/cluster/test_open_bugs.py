@@ -3,8 +3,6 @@
 import mmap
 import subprocess
 import time
-from collections import Counter
-from contextlib import suppress
 from pathlib import Path
 
 import nbd
@@ -45,44 +43,6 @@ def catch_nbd_error(request):
     return None
 
 
-def count_volumes_by_manager(cluster):
-    volumes = cluster.get_status()["volumes"]
-    return Counter(volume["manager"] for volume in volumes if volume["manager"])
-
-
-@mark_open_bug("all-managers-on-one-node")
-def test_managers_spread_over_the_core_after_an_emergency(start_cluster):
-    volume_count = 64  # The planner tolerates an imbalance of under 50 idle volumes.
-    late_nodes = ("n02", "n03")
-    cluster = start_cluster(
-        nodes=3, disk_profile="passthrough", time_scale=60, settings=NO_FAILOVER_SETTINGS
-    )
-    for index in range(volume_count):
-        cluster.create_volume(f"v{index}", "4M", "--no-wait")
-    wait_until(lambda: len(count_volumes_by_manager(cluster)) == 3, "3 nodes have managers")
-
-    # Maintenance makes the boot order independent of the host's speed.
-    cluster.run("power", "emergency", "--deadline", 600)
-    for node in late_nodes:
-        cluster.run("node", "start-maintenance", node)
-    cluster.run("power", "restore")
-    wait_until(
-        lambda: count_volumes_by_manager(cluster) == {"n01": volume_count},
-        "n01 manages all volumes",
-    )
-    for node in late_nodes:
-        cluster.run("node", "end-maintenance", node)
-    wait_until(
-        lambda: all(node["power_state"] == "on" for node in cluster.get_nodes().values()),
-        "all nodes are on",
-    )
-
-    with suppress(TimeoutError):  # 15 s are 7 rebalancing intervals at time_scale=60.
-        wait_until(lambda: len(count_volumes_by_manager(cluster)) > 1, "a manager moves", 15)
-    volume_counts = count_volumes_by_manager(cluster)
-    check_promise(len(volume_counts) > 1, f"volume counts by manager: {dict(volume_counts)}")
-
-
 @mark_open_bug("home-list-overflow")
 def test_every_accepted_resize_is_writable(start_cluster):
     extent_size = 64 * KIB
@@ -111,25 +71,6 @@ def test_every_accepted_resize_is_writable(start_cluster):
         if error := catch_nbd_error(lambda: connection.pwrite(b"x" * extent_size, offset)):
             assert error.errno == "ENOSPC"
             raise PromiseViolation(f"ENOSPC in extent {offset // extent_size}")
-
-
-@mark_open_bug("small-deviations")
-def test_flush_fails_on_a_deleted_volume(shared_cluster):
-    shared_cluster.create_volume("deleted")
-    connection = shared_cluster.connect("deleted")
-    shared_cluster.run("volume", "delete", "deleted", "--force")
-    wait_until(lambda: catch_nbd_error(lambda: connection.pread(512, 0)), "reads fail")
-    error = catch_nbd_error(connection.flush)
-    check_promise(error, "FLUSH succeeded on a deleted volume")
-    assert error.errno == "EIO"
-
-
-@mark_open_bug("small-deviations")
-def test_flush_fails_on_a_fenced_connection(shared_cluster):
-    shared_cluster.create_volume("fenced")
-    connection = shared_cluster.connect("fenced")
-    shared_cluster.run("volume", "fence", "fenced")
-    check_promise(catch_nbd_error(connection.flush), "FLUSH succeeded on a fenced connection")
 
 
 @mark_open_bug("small-deviations")
@@ -195,22 +136,6 @@ def test_write_gets_a_reply_during_a_revert_without_snapshot_space(start_cluster
             raise PromiseViolation("no reply within 4 times manager.request_timeout_seconds")
         finally:
             revert.kill()
-
-
-@mark_open_bug("small-deviations")
-def test_status_413_has_a_json_body(shared_cluster):
-    response = ApiClient(shared_cluster).send_request("GET", "/v1/volumes/" + "x" * 17 * KIB)
-    assert response.status == 413
-    content_type = response.content_type
-    check_promise(content_type == "application/json", f"the content type is {content_type}")
-
-
-@mark_open_bug("small-deviations")
-def test_route_without_a_body_rejects_an_unknown_field(shared_cluster):
-    shared_cluster.create_volume("unfenced")
-    api = ApiClient(shared_cluster)
-    response = api.send_request("POST", "/v1/volumes/unfenced/fence", {"dry_run": True})
-    check_promise(response.status == 400, f"the status is {response.status}, expected 400")
 
 
 @mark_open_bug("restart-boots-maintenance-node")

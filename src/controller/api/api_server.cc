@@ -8,6 +8,7 @@
 #include <optional>
 #include <ranges>
 
+#include "controller/api/request_reader.h"
 #include "controller/api/route.h"
 
 namespace spindown {
@@ -119,6 +120,10 @@ HttpResponse RejectRole(ApiRole role, const Route& route) {
 
 }  // namespace
 
+HttpResponse MakeApiRejection(unsigned status, const std::string& message) {
+  return MakeErrorResponse({status, ClassifyError(ErrorCode::kInvalidArgument).code}, message);
+}
+
 Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
   Result<HttpTarget> target = ParseHttpTarget(request.target);
   if (!target) co_return MakeErrorResponse(target.error());
@@ -129,6 +134,10 @@ Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
   if (route == routes.end()) co_return RejectUnroutedRequest(request.method, target->path);
   if (const ApiRole role = Authenticate(tokens_, request.headers); role < route->role) {
     co_return RejectRole(role, *route);
+  }
+  if (!route->reads_body && !request.body.empty()) {
+    const Result<> checked = BodyReader(request.body).Finish();
+    if (!checked) co_return MakeErrorResponse(checked.error());
   }
 
   if (Leader* const leader = controller_.leader();

@@ -18,6 +18,9 @@ struct ApiTokens {
   std::vector<std::string> read_only;
 };
 
+// The API's HttpServerOptions::make_rejection.
+HttpResponse MakeApiRejection(unsigned status, const std::string& message);
+
 // Serves the API, the metrics and the dashboard of one controller; see docs/api.md.
 class ApiHandler {
  public:

@@ -225,7 +225,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/events", kReadOnly, ServeView<ViewEvents>},
     {"GET", "/v1/timeline", kReadOnly, ServeView<ViewTimeline>},
     {"GET", "/v1/policy", kReadOnly, ServeView<ViewPolicy>},
-    {"PUT", "/v1/policy", kAdministrator, ServeCommand<SetPolicy, ViewPolicy>},
+    AcceptBody({"PUT", "/v1/policy", kAdministrator, ServeCommand<SetPolicy, ViewPolicy>}),
 });
 
 }  // namespace

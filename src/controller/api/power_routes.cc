@@ -255,9 +255,9 @@ using enum ApiRole;
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/power", kReadOnly, ServeCommand<RefreshReports, ViewPower>},
-    {"PUT", "/v1/power/cap", kPower, SetCap},
+    AcceptBody({"PUT", "/v1/power/cap", kPower, SetCap}),
     {"DELETE", "/v1/power/cap", kPower, ServeCommand<ClearCap, ViewPower>},
-    {"POST", "/v1/power/emergency", kPower, StartEmergency},
+    AcceptBody({"POST", "/v1/power/emergency", kPower, StartEmergency}),
     {"DELETE", "/v1/power/emergency", kPower, ServeCommand<EndEmergency, ViewPower>},
     {"GET", "/v1/power/report", kReadOnly, GetReport},
     {"POST", "/v1/cluster/quiesce", kAdministrator, QuiesceCluster},

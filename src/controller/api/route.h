@@ -41,7 +41,13 @@ struct Route {
   // Unless `is_served_by_standby`, the controller is the leader until the first suspension.
   Task<Result<HttpResponse>> (*handler)(const ApiCall&) = nullptr;
   bool is_served_by_standby = false;
+  bool reads_body = false;  // Otherwise a body with a field is an error.
 };
+
+constexpr Route AcceptBody(Route route) {
+  route.reads_body = true;
+  return route;
+}
 
 std::span<const Route> GetClusterRoutes();
 std::span<const Route> GetNodeRoutes();

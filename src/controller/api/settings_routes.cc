@@ -37,7 +37,8 @@ Result<Future<Result<>>> ChangeSettings(Leader& leader, const ApiCall& call) {
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/settings", ApiRole::kReadOnly, ServeView<ViewSettings>},
-    {"PATCH", "/v1/settings", ApiRole::kAdministrator, ServeCommand<ChangeSettings, ViewSettings>},
+    AcceptBody({"PATCH", "/v1/settings", ApiRole::kAdministrator,
+                ServeCommand<ChangeSettings, ViewSettings>}),
 });
 
 }  // namespace

@@ -112,14 +112,16 @@ using enum ApiRole;
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/snapshots", kReadOnly, ServeView<ViewSnapshots>},
-    {"POST", "/v1/snapshots", kAdministrator, ServeCommand<CreateSnapshots, ViewCreatedSnapshots>},
+    AcceptBody({"POST", "/v1/snapshots", kAdministrator,
+                ServeCommand<CreateSnapshots, ViewCreatedSnapshots>}),
     {"GET", "/v1/volumes/{name}/runs", kReadOnly, ServeView<ViewRuns>},
     {"GET", "/v1/volumes/{name}/snapshots", kReadOnly, ServeView<ViewSnapshots>},
     {"DELETE", "/v1/volumes/{name}/snapshots/{snapshot}", kAdministrator,
      ServeCommand<DeleteSnapshot>},
     {"POST", "/v1/volumes/{name}/snapshots/{snapshot}/revert", kAdministrator,
      ServeCommand<StartRevert>},
-    {"POST", "/v1/volumes/{name}/snapshots/{snapshot}/clone", kAdministrator, CloneSnapshot},
+    AcceptBody(
+        {"POST", "/v1/volumes/{name}/snapshots/{snapshot}/clone", kAdministrator, CloneSnapshot}),
 });
 
 }  // namespace

@@ -47,7 +47,7 @@ using enum ApiRole;
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/unlisted", kReadOnly, ServeCommand<RefreshReports, ViewUnlisted>},
-    {"POST", "/v1/unlisted/{id}/adopt", kAdministrator, ServeCommand<AdoptVolume>},
+    AcceptBody({"POST", "/v1/unlisted/{id}/adopt", kAdministrator, ServeCommand<AdoptVolume>}),
     {"DELETE", "/v1/unlisted/{id}", kAdministrator, ServeCommand<DiscardVolume>},
 });
 

@@ -228,17 +228,18 @@ using enum ApiRole;
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/volumes", kReadOnly, ServeCommand<RefreshReports, ViewVolumes>},
-    {"POST", "/v1/volumes", kAdministrator, CreateVolume},
+    AcceptBody({"POST", "/v1/volumes", kAdministrator, CreateVolume}),
     {"GET", "/v1/volumes/{name}", kReadOnly, ShowVolume},
-    {"PATCH", "/v1/volumes/{name}", kAdministrator, ServeCommand<PatchVolume, ViewVolume>},
+    AcceptBody(
+        {"PATCH", "/v1/volumes/{name}", kAdministrator, ServeCommand<PatchVolume, ViewVolume>}),
     {"DELETE", "/v1/volumes/{name}", kAdministrator, ServeCommand<DeleteVolume>},
     {"POST", "/v1/volumes/{name}/fence", kAdministrator, ServeCommand<FenceVolume, ViewVolume>},
     {"POST", "/v1/volumes/{name}/sleep", kAdministrator,
      ServeCommand<SetSleeping<true>, ViewVolume>},
     {"POST", "/v1/volumes/{name}/wake", kAdministrator,
      ServeCommand<SetSleeping<false>, ViewVolume>},
-    {"POST", "/v1/volumes/{name}/accept-loss", kAdministrator,
-     ServeCommand<AcceptLoss, ViewVolume>},
+    AcceptBody({"POST", "/v1/volumes/{name}/accept-loss", kAdministrator,
+                ServeCommand<AcceptLoss, ViewVolume>}),
     {"GET", "/v1/volumes/{name}/explanation", kReadOnly,
      ServeCommand<RefreshReports, ViewExplanation>},
     {"PUT", "/v1/volumes/{name}/clients/{client}", kAdministrator,

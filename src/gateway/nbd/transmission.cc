@@ -228,7 +228,8 @@ class Transmission {
     } else if (request.type == kCommandBlockStatus) {
       co_return co_await SendBlockStatus(request);
     } else if (request.type == kCommandFlush) {
-      replies_.SendSuccess(request);  // Every acknowledged write is already durable.
+      if (Result<> flushed = co_await volume_.Flush(); !flushed) co_return flushed;
+      replies_.SendSuccess(request);
     } else {
       const Future<Result<>> outcome = request.type == kCommandWrite
                                            ? volume_.Write(request.offset, std::move(data))

@@ -66,7 +66,9 @@ class TcpListener final : public Listener {
         fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
         co_return std::make_unique<TcpStream>(loop_, std::move(socket), ToHostPort(peer));
       }
-      if (error && error != boost::asio::error::would_block) {
+      if (!error) {
+        std::ignore = socket.close(error);
+      } else if (error != boost::asio::error::would_block) {
         spdlog::warn("cannot accept a connection on {}: {}", local_address_, error.message());
         co_await loop_.clock().SleepFor(kAcceptRetryDelay);
       }
