@@ -182,6 +182,20 @@ TEST_F(PowerPolicyTest, ManagersUseEveryServingNodeOnlyWhileTheClusterIsBusy) {
   EXPECT_EQ(count_hosts(), 3);
 }
 
+TEST_F(PowerPolicyTest, ManyLightVolumesOfOneManagerSpreadOverTheCore) {
+  StartCluster(6, 2);
+  for (int count = 0; count < 300; ++count) CreateVolume(kGiB);
+  RunFor(1min);
+  const NodeId first_host = plan_.volumes.at(1).manager;
+  for (auto& [id, volume] : cluster_.volumes) volume.manager = first_host;
+  policy_ = MakePowerPolicy(config_);
+  RunFor(5min);
+  std::map<NodeId, int> volume_counts;
+  for (const auto& [id, volume] : plan_.volumes) ++volume_counts[volume.manager];
+  EXPECT_EQ(volume_counts.size(), 3);
+  EXPECT_LT(volume_counts[first_host], 150);
+}
+
 TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
   StartCluster(6, 2);
   const VolumeId volume = CreateVolume(kGiB);

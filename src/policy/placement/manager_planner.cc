@@ -15,6 +15,9 @@ constexpr double kBaseLoad = 1;
 // A node hands over a volume if its load exceeds that of another by this factor and this rate.
 constexpr double kImbalanceFactor = 1.5;
 constexpr double kMinImbalance = 50;
+// A volume with a smaller share of the imbalance is light. It moves only if the light volumes of
+// its node are an imbalance by themselves.
+constexpr double kMaxLightShare = 1.0 / 20;
 constexpr double kMinBusyShare = 0.25;
 constexpr double kMaxIgnoredReadRate = 300;
 
@@ -72,17 +75,32 @@ std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeMod
   return node.id;
 }
 
+bool IsImbalanced(double load, double lightest_load) {
+  return load - lightest_load >= kMinImbalance && load >= kImbalanceFactor * lightest_load;
+}
+
 void RebalanceVolumes(const ClusterModel& model, std::span<const VolumeId> volumes,
                       NodeLoads& hosts, PowerPlan& plan) {
   auto lightest = FindLightestHost(hosts);
+  const auto is_light = [&](double load, NodeId host) {
+    return load < kMaxLightShare * (hosts[host] - lightest->second);
+  };
+  NodeLoads light_loads;
+  for (const VolumeId id : volumes) {
+    const NodeId manager = plan.volumes[id].manager;
+    const double load = GetLoad(model.volumes.at(id));
+    if (is_light(load, manager)) light_loads[manager] += load;
+  }
   for (const VolumeId id : volumes) {
     NodeId& manager = plan.volumes[id].manager;
     double& host_load = hosts[manager];
-    const double imbalance = host_load - lightest->second;
     const double load = GetLoad(model.volumes.at(id));
-    if (imbalance < kMinImbalance || host_load < kImbalanceFactor * lightest->second ||
-        load > imbalance / 2 || load < imbalance / 20) {
+    if (!IsImbalanced(host_load, lightest->second) || 2 * load > host_load - lightest->second) {
       continue;
+    }
+    if (is_light(load, manager)) {
+      if (!IsImbalanced(light_loads[manager], lightest->second)) continue;
+      light_loads[manager] -= load;
     }
     host_load -= load;
     lightest->second += load;
