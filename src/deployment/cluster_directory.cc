@@ -206,8 +206,9 @@ std::string ClusterDirectory::MakeUrl(const std::string& address) const {
 
 std::vector<std::string> ClusterDirectory::GetEtcdUrls() const {
   std::vector<std::string> urls = GetEtcdAddresses();
-  for (std::string& url : urls)
+  for (std::string& url : urls) {
     url = topology_.IsPrivate() ? fmt::format("https://{}", url) : MakeUrl(url);
+  }
   return urls;
 }
 
