@@ -23,8 +23,10 @@ constexpr Duration kMaxAttemptTimeout = 40s;
 }  // namespace
 
 Task<Result<>> ManagerChannel::LoadRoute() {
+  // A new volume has no EpochRecord until its first manager is assigned.
+  const bool had_route = epoch_ != 0;
   const auto stored = co_await GetRecord<EpochRecord>(metadata_, volume_);
-  if (HasError(stored, ErrorCode::kNotFound)) {
+  if (had_route && HasError(stored, ErrorCode::kNotFound)) {
     is_deleted_ = true;
     InterruptCalls();
   }

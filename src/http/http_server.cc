@@ -1,7 +1,5 @@
 #include "http/http_server.h"
 
-#include <array>
-
 #include "base/result_macros.h"
 #include "http/http_connection.h"
 #include "runtime/posix/tcp.h"
@@ -9,8 +7,6 @@
 
 namespace spindown {
 namespace {
-
-constexpr Duration kLingerTimeout = 1s;
 
 class TcpHttpServer final : public HttpServer {
  public:
@@ -55,11 +51,8 @@ class TcpHttpServer final : public HttpServer {
     if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kLimitExceeded) co_return;
     connection.SendResponse(
         options_.make_rejection(error.code == ErrorCode::kCorrupt ? 400 : 413, error.message));
-    // Closing with unread input would reset the connection before the client reads the response.
-    connection.stream().SetDeadline(clock_.GetTime() + kLingerTimeout);
-    std::array<char, 4 * kKiB> discarded;
-    while (co_await connection.stream().ReadSome(discarded)) {
-    }
+    RestartTimeout(connection.stream());
+    if (co_await connection.stream().Flush(0)) co_await connection.stream().CloseGracefully();
   }
 
   void RestartTimeout(ByteStream& stream) const {

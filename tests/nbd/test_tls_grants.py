@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import nbd
 import pytest
@@ -24,6 +25,19 @@ def cluster(start_module_cluster):
 @pytest.fixture(scope="module")
 def alice_certificates(cluster):
     return cluster.create_client_certificates("alice")
+
+
+def test_replies_before_disc_survive_the_close_notify_of_the_client(cluster, alice_certificates):
+    # The gateway must read DISC before the close_notify arrives, which is a race.
+    for _ in range(100):
+        connection = cluster.connect("share", certificates=alice_certificates)
+        cookies = [connection.aio_pread(nbd.Buffer(256 << 10), 0) for _ in range(4)]
+        time.sleep(0.02)
+        connection.aio_disconnect()
+        time.sleep(0.02)
+        for cookie in cookies:
+            while not connection.aio_command_completed(cookie):
+                connection.poll(-1)
 
 
 def test_libnbd_reads_what_qemu_wrote(cluster, alice_certificates):

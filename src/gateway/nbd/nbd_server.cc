@@ -43,6 +43,7 @@ class NbdServer {
       spdlog::warn("disconnected NBD client {}: {:?}", stream->GetPeerAddress(),
                    result.error().message);
     }
+    if (result) co_await stream->CloseGracefully();
     --connection_count_;
   }
 

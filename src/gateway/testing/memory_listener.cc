@@ -54,6 +54,7 @@ class MemoryStream final : public ByteStream {
     connection_->is_closed_by_server = true;
     connection_->changed.NotifyAll();
   }
+  Task<> CloseGracefully() override { co_return Close(); }
   bool IsOpen() override {
     return !connection_->is_closed_by_client && !connection_->is_closed_by_server;
   }

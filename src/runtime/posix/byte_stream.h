@@ -56,6 +56,9 @@ class ByteStream {
   virtual void SetDeadline(TimePoint deadline) = 0;
   // Drops unsent bytes, and fails operations with kUnavailable.
   virtual void Close() = 0;
+  // Like Close, but first ends the output and discards input for a few seconds or until its end.
+  // Unread input would reset the connection, and so drop flushed bytes that the peer still lacks.
+  virtual Task<> CloseGracefully() = 0;
   // False once either end is known to have closed the connection.
   virtual bool IsOpen() = 0;
   // False once the peer is known to receive nothing more. Only a send or a keepalive probe

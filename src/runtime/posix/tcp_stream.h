@@ -41,6 +41,7 @@ class TcpStream final : public ByteStream, private Timer {
 
   void SetDeadline(TimePoint deadline) override;
   void Close() override;
+  Task<> CloseGracefully() override;
   bool IsOpen() override;
   bool CanSend() override;
 

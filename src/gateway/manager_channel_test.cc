@@ -1,0 +1,29 @@
+#include "gateway/manager_channel.h"
+
+#include <gtest/gtest.h>
+
+#include "gateway/testing/fake_cluster.h"
+#include "metadata/records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+TEST(ManagerChannelTest, VolumeWithoutAFirstManagerIsNotDeleted) {
+  FakeCluster cluster;
+  ASSERT_TRUE(cluster.metadata.Commit({.deletes = {MakeKey<EpochRecord>(FakeCluster::kVolumeId)}}));
+  VirtualProcess process(cluster.world, "gateway:1");
+  MemoryMetadataStore store(cluster.metadata, process);
+  FailoverWatchdog watchdog(process.runtime().clock);
+  ManagerChannel channel(process.runtime(), store, watchdog, FakeCluster::kVolumeId);
+  EXPECT_TRUE(
+      HasError(cluster.world.RunToCompletion(channel.LoadRoute(), 1h), ErrorCode::kNotFound));
+
+  cluster.StartManager();
+  ASSERT_TRUE(cluster.world.RunToCompletion(channel.LoadRoute(), 1h));
+  EXPECT_TRUE(cluster.world.RunToCompletion(
+      channel.Call(OpenVolumeRequest{}, {.first_attempt_timeout = 1s}), 1h));
+}
+
+}  // namespace
+}  // namespace spindown
