@@ -3,6 +3,7 @@
 import json
 import os
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -11,6 +12,7 @@ from harness.commands import REPOSITORY_ROOT, run_spindown
 FIXED_SEED_COUNT = 4000
 # Fits in the timeout of one command on two cores.
 SEED_BATCH_SIZE = 500
+JOB_COUNT = min(len(os.sched_getaffinity(0)), 12)
 # The seeds above FIXED_SEED_COUNT that have failed. Add each new one.
 REGRESSION_SEEDS = (REPOSITORY_ROOT / "tests/faults/regression_seeds.txt").read_text().split()
 # Branches that are outside the fault model, or too rare for the fixed seeds to reach reliably.
@@ -29,8 +31,7 @@ RARE_PROBES = {
 
 
 def simulate_seeds(first_seed, seed_count):
-    job_count = min(len(os.sched_getaffinity(0)), 12)
-    arguments = [f"--seed={first_seed}", f"--count={seed_count}", f"--jobs={job_count}"]
+    arguments = [f"--seed={first_seed}", f"--count={seed_count}", f"--jobs={JOB_COUNT}"]
     summary = json.loads(run_spindown("simulate-faults", *arguments, "--json").stdout)
     assert (summary["seed_count"], summary["failed_seeds"]) == (seed_count, [])
     return summary
@@ -50,8 +51,8 @@ def test_fixed_seeds_pass_and_reach_the_rare_branches():
 
 @pytest.mark.sanitize
 def test_seeds_that_have_failed_pass():
-    for seed in REGRESSION_SEEDS:
-        simulate_seeds(seed, 1)
+    with ThreadPoolExecutor(JOB_COUNT) as executor:
+        list(executor.map(lambda seed: simulate_seeds(seed, 1), REGRESSION_SEEDS))
 
 
 @pytest.mark.sanitize
