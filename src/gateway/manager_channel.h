@@ -31,6 +31,10 @@ class ManagerChannel : public AutoUnlinkHook {
 
   // Reads the EpochRecord. It must succeed once before the first call.
   Task<Result<>> LoadRoute();
+  // Rereads the EpochRecord if `epoch` is newer than that of the route.
+  void ReportEpoch(Epoch epoch) {
+    if (epoch > epoch_ && !is_deleted_) StartRouteRefresh();
+  }
 
   // Fills in the volume and the epoch, and resends `request` until it has a final result.
   template <typename Request>

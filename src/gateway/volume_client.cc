@@ -1,6 +1,7 @@
 #include "gateway/volume_client.h"
 
 #include <map>
+#include <set>
 
 #include "base/protobuf.h"
 #include "connectivity/link_monitor.h"
@@ -15,6 +16,8 @@
 
 namespace spindown {
 namespace {
+
+constexpr Duration kEpochPollInterval = 2s;
 
 class SessionClient final : public VolumeClient {
  public:
@@ -176,7 +179,41 @@ class SessionClient final : public VolumeClient {
                           .write_scope = write_scope_,
                           .channel = {runtime_, metadata_, watchdog_, volume}});
     sessions_by_id_[volume] = session;
+    if (poll_scope_.empty()) poll_scope_.Spawn(PollEpochs());
     return session;
+  }
+
+  // Keeps the routes of idle volumes current, so that they also serve in an outage of the metadata
+  // store. Ends with the last session.
+  Task<> PollEpochs() {
+    while (true) {
+      co_await runtime_.clock.SleepFor(kEpochPollInterval);
+      std::set<uint32_t> page_ids;
+      for (const auto& [id, session] : sessions_by_id_) {
+        if (!session.expired()) page_ids.insert(id / EpochPageRecord::kVolumeCount);
+      }
+      if (page_ids.empty()) co_return;
+      std::vector<std::string> keys;
+      for (const uint32_t page_id : page_ids) {
+        keys.push_back(MakeKey<EpochPageRecord>(page_id));
+        if (keys.size() < Transaction::kMaxOperationCount && page_id != *page_ids.rbegin())
+          continue;
+        const auto entries = co_await metadata_.GetBatch(std::exchange(keys, {}));
+        if (!entries) break;
+        for (const KeyValue& entry : *entries) {
+          if (const auto page = DecodeRecord<EpochPageRecord>(entry)) ReportEpochs(page->record);
+        }
+      }
+    }
+  }
+
+  void ReportEpochs(const EpochPageRecord& page) {
+    VolumeId id = page.id * EpochPageRecord::kVolumeCount;
+    for (const Epoch epoch : page.epochs) {
+      if (const auto session = FindSession(sessions_by_id_, id++)) {
+        session->channel.ReportEpoch(epoch);
+      }
+    }
   }
 
   LinkMonitor links_;
@@ -188,6 +225,7 @@ class SessionClient final : public VolumeClient {
   SessionIndex<std::string> sessions_by_name_;  // Only sessions that have a route.
   TaskScope write_scope_;
   TaskScope retention_scope_;
+  TaskScope poll_scope_;
 };
 
 }  // namespace

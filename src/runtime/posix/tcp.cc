@@ -58,6 +58,8 @@ class TcpListener final : public Listener {
 
   Task<std::unique_ptr<ByteStream>> Accept() override {
     while (true) {
+      // Waiting before each accept keeps a full backlog from starving the accepted connections.
+      co_await acceptor_.async_wait(tcp::acceptor::wait_read, kUseFuture);
       TcpSocket socket(loop_.io_context());
       tcp::endpoint peer;
       error_code error;
@@ -66,13 +68,10 @@ class TcpListener final : public Listener {
         fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
         co_return std::make_unique<TcpStream>(loop_, std::move(socket), ToHostPort(peer));
       }
-      if (!error) {
-        std::ignore = socket.close(error);
-      } else if (error != boost::asio::error::would_block) {
+      if (error && error != boost::asio::error::would_block) {
         spdlog::warn("cannot accept a connection on {}: {}", local_address_, error.message());
         co_await loop_.clock().SleepFor(kAcceptRetryDelay);
       }
-      co_await acceptor_.async_wait(tcp::acceptor::wait_read, kUseFuture);
     }
   }
 

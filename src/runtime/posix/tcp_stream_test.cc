@@ -82,6 +82,24 @@ TEST_F(TcpStreamTest, BoundPortIsReported) {
   EXPECT_TRUE(HasError(ListenTcp(loop, listener->GetLocalAddress()), ErrorCode::kUnavailable));
 }
 
+TEST_F(TcpStreamTest, BacklogDoesNotStarveAnAcceptedConnection) {
+  const auto listener = ListenTcp(loop, "127.0.0.1:0").value();
+  std::vector<std::unique_ptr<ByteStream>> clients(100);
+  for (auto& client : clients) {
+    client = loop.Run(ConnectTcp(loop, listener->GetLocalAddress(), 1min)).value();
+  }
+  streams.client->Send("data");
+  ASSERT_TRUE(loop.Run(streams.client->Flush(0)));
+  size_t accepted_count = 0;
+  const auto accept_connections = [&]() -> Task<> {
+    for (;; ++accepted_count) co_await listener->Accept();
+  };
+  TaskScope scope;
+  scope.Spawn(accept_connections());
+  EXPECT_EQ(ReadAtServer(4).value(), "data");
+  EXPECT_LT(accepted_count, clients.size());
+}
+
 TEST_F(TcpStreamTest, HostNameIsResolved) {
   const auto listener = ListenTcp(loop, "localhost:0").value();
   EXPECT_TRUE(loop.Run(ConnectTcp(loop, listener->GetLocalAddress(), 1min)));
