@@ -32,22 +32,37 @@ bool IsHomeReadable(const ClusterState& cluster, const HomeRecord& home) {
   return home.is_readable && cluster.GetDiskState(home.disk) != DiskState::kFailed;
 }
 
-// True if `home` can serve its run after `node` has powered off.
-bool IsPartnerHome(const ClusterState& cluster, const HomeRecord& home, NodeId node) {
+// An outdated home serves nothing, and a damaged one only its intact sectors.
+auto RankContents(const VolumeReport& report, const HomeRecord& home) {
+  return std::pair(!std::ranges::binary_search(report.outdated_homes, home.id), !home.is_damaged);
+}
+
+// True if `home` can serve `run` as well as `node` does, after `node` has powered off.
+bool IsPartnerHome(const ClusterState& cluster, const VolumeReport& report, const RunState& run,
+                   const HomeRecord& home, NodeId node) {
+  const auto is_better_on_node = [&](const HomeRecord& local) {
+    return local.disk.node == node && IsHomeReadable(cluster, local) &&
+           RankContents(report, local) > RankContents(report, home);
+  };
   return home.disk.node != node && !home.is_leaving && IsHomeReadable(cluster, home) &&
-         StaysPowered(cluster.nodes().at(home.disk.node), cluster.nodes().at(node));
+         StaysPowered(cluster.nodes().at(home.disk.node), cluster.nodes().at(node)) &&
+         std::ranges::none_of(run.homes, is_better_on_node);
 }
 
-bool HasPartner(const ClusterState& cluster, const RunState& run, NodeId node) {
-  return std::ranges::any_of(
-      run.homes, [&](const HomeRecord& home) { return IsPartnerHome(cluster, home, node); });
+bool HasPartner(const ClusterState& cluster, const VolumeReport& report, const RunState& run,
+                NodeId node) {
+  return std::ranges::any_of(run.homes, [&](const HomeRecord& home) {
+    return IsPartnerHome(cluster, report, run, home, node);
+  });
 }
 
-bool HoldsLastPoweredHome(const ClusterState& cluster, const RunState& run, NodeId node) {
+bool HoldsLastPoweredHome(const ClusterState& cluster, const VolumeReport& report,
+                          const RunState& run, NodeId node) {
   const auto is_readable_on_node = [&](const HomeRecord& home) {
     return home.disk.node == node && IsHomeReadable(cluster, home);
   };
-  return std::ranges::any_of(run.homes, is_readable_on_node) && !HasPartner(cluster, run, node);
+  return std::ranges::any_of(run.homes, is_readable_on_node) &&
+         !HasPartner(cluster, report, run, node);
 }
 
 bool HasHomeOn(const RunState& run, NodeId node) {
@@ -84,11 +99,14 @@ std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderView& view, const No
         view.environment.GetTime() - node.lifecycle.state_change_time() >= kBlockedRecoveryTimeout;
     const bool requires_check = IsVolumeAwake(view, id) && !is_blocked;
     for (const RunState& run : volume.state.runs) {
-      if (!HasHomeOn(run, node.id()) || !HasPartner(cluster, run, node.id())) continue;
+      if (!HasHomeOn(run, node.id()) || !HasPartner(cluster, volume.report, run, node.id()))
+        continue;
       std::vector<NodeId> partners;
       for (const HomeRecord& home : run.homes) {
         if (requires_check && IsHomeUnchecked(cluster, volume.report, home)) continue;
-        if (IsPartnerHome(cluster, home, node.id())) partners.push_back(home.disk.node);
+        if (IsPartnerHome(cluster, volume.report, run, home, node.id())) {
+          partners.push_back(home.disk.node);
+        }
       }
       groups.insert(std::move(partners));
     }
@@ -114,7 +132,8 @@ std::string FindPowerOffObstacle(const LeaderView& view, const NodeEntry& node) 
     const VolumeEntry& volume = view.cluster.volumes().at(id);
     for (const RunState& run : volume.observation.state.runs) {
       if (!HasHomeOn(run, node.id())) continue;
-      if (IsVolumeAwake(view, id) && HoldsLastPoweredHome(view.cluster, run, node.id())) {
+      if (IsVolumeAwake(view, id) &&
+          HoldsLastPoweredHome(view.cluster, volume.observation.report, run, node.id())) {
         return fmt::format("{} holds the last powered home of awake volume {}", name,
                            volume.record().name);
       }

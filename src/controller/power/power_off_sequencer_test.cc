@@ -52,6 +52,24 @@ TEST_F(PowerOffTest, LeavingHomePermitsNoPowerOff) {
   EXPECT_TRUE(GetServer(2).is_powered());
 }
 
+TEST_F(PowerOffTest, DamagedHomePermitsNoPowerOff) {
+  GetServer(1).damaged_home_node = 1;
+  CreateVolume();
+  script.off_nodes = {2};
+  world.RunFor(1min);
+  EXPECT_TRUE(GetServer(2).is_powered());
+}
+
+TEST_F(PowerOffTest, OutdatedHomePermitsOnlyThePowerOffOfAnotherOutdatedOne) {
+  const VolumeId volume = CreateVolume();
+  GetServer(1).reports.at(volume).outdated_homes = {1};
+  script.off_nodes = {2};
+  world.RunFor(1min);
+  EXPECT_TRUE(GetServer(2).is_powered());
+  GetServer(1).reports.at(volume).outdated_homes = {1, 2};
+  EXPECT_TRUE(WaitForNodeState(2, NodePowerState::kOff, 1min));
+}
+
 TEST_F(PowerOffTest, CancelledDrainInvalidatesThePermission) {
   GetServer(5).should_obey_power_off = false;
   script.off_nodes = {5};

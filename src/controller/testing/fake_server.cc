@@ -122,7 +122,10 @@ NodeReport FakeServer::BuildReport() const {
     if (!directive.disks[index].idle_timeout) report.disks[index].state = DiskState::kIdle;
   }
   if (has_failed_disk) report.disks[0].state = DiskState::kFailed;
-  for (const auto& [id, volume] : reports) report.volumes.push_back(volume);
+  for (const auto& [id, volume] : reports) {
+    report.volumes.push_back(
+        omits_loaded_reports ? VolumeReport{id, volume.epoch, ManagerPhase::kRecovering} : volume);
+  }
   return report;
 }
 
@@ -149,8 +152,10 @@ Revision FakeServer::ConvergeState(const VolumeDirective& volume) {
   for (const RunPlacement& run : record.runs) {
     RunState& homes = state.runs.emplace_back();
     for (const DiskId disk : run.disks) {
-      homes.homes.push_back(
-          {.id = disk.node, .disk = disk, .is_leaving = disk.node == leaving_home_node});
+      homes.homes.push_back({.id = disk.node,
+                             .disk = disk,
+                             .is_leaving = disk.node == leaving_home_node,
+                             .is_damaged = disk.node == damaged_home_node});
     }
   }
   for (StreamRecord& stream : state.streams) {

@@ -52,6 +52,8 @@ class FakeServer final : public ServerProcess {
   bool has_standard_bmc = false;  // The host then stays on when its node exits.
   bool should_obey_power_off = true;
   bool fails_tls_handshakes = false;  // Of heartbeats and of requests for them.
+  bool omits_loaded_reports = false;  // As managers that have not loaded their volumes.
+  NodeId damaged_home_node = 0;
   bool has_failed_disk = false;
   bool is_unknown_to_peers = false;
   bool has_damaged_homes = false;

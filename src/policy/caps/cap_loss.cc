@@ -82,7 +82,9 @@ void CapLossEstimator::MarkCappedVolumes(const NodeModel& node) {
 }
 
 bool CapLossEstimator::IsLastHome(const NodeModel& node, const HomeGroup& group) const {
+  const bool is_damaged = std::ranges::count(group.damaged_disks, node.id, &DiskId::node) > 0;
   return std::ranges::none_of(group.readable_disks, [&](DiskId disk) {
+    if (!is_damaged && std::ranges::count(group.damaged_disks, disk) > 0) return false;
     const NodeModel& other = model_.nodes[disk.node];
     // A running home is never exchanged for one that would have to boot.
     return other.id != node.id && model_.GetDisk(disk).is_usable && model_.IsDemanded(other) &&

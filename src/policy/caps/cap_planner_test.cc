@@ -66,6 +66,28 @@ TEST_F(PeakPowerTest, WattCapReservesUnusedDisksAndPendingRestarts) {
 
 using CapSelectionTest = PolicyFixture;
 
+TEST_F(CapSelectionTest, CapKeepsThePartnerOfADamagedHome) {
+  config_.policy.name = "always-on";
+  StartCluster(6, 1);
+  CreateVolume(kGiB);
+  RunFor(1min);
+  VolumeObservation& volume = cluster_.volumes.begin()->second;
+  std::vector<HomeRecord>& homes = volume.state.runs.emplace_back().homes;
+  for (const DiskId disk : volume.record.runs.at(0).disks) homes.push_back({.disk = disk});
+  for (const size_t damaged_index : {0, 1}) {
+    homes[damaged_index].is_damaged = true;
+    homes[1 - damaged_index].is_damaged = false;
+    ++volume.change_count;
+    // Only the servers of the homes can be powered off.
+    for (auto& [id, node] : cluster_.nodes) {
+      if (id != homes[0].disk.node && id != homes[1].disk.node) node.record.bmc_url.clear();
+    }
+    plan_ = policy_->PreviewCap(cluster_, {.max_machine_count = 5});
+    EXPECT_TRUE(plan_.nodes.at(homes[1 - damaged_index].disk.node).should_be_powered);
+    EXPECT_EQ(CountPoweredNodes(), 5);
+  }
+}
+
 TEST_F(CapSelectionTest, DrainOfANewNodeInACatchUpIsNotCancelled) {
   StartCluster(8, 1);
   for (int index = 0; index < 4; ++index) CreateVolume(700 * kGiB);

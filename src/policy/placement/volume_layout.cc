@@ -31,6 +31,9 @@ HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> ho
   group.readable_disks.insert(group.readable_disks.end(), departing, departing_disks.end());
   // The repair of a damaged home needs the other homes as its sources.
   if (std::ranges::any_of(homes, &HomeRecord::is_damaged)) group.copy_targets = run.disks;
+  for (const HomeRecord& home : homes) {
+    if (home.is_readable && home.is_damaged) group.damaged_disks.push_back(home.disk);
+  }
   // A home is dropped only after the others are verified.
   if (std::ranges::any_of(homes, &HomeRecord::is_leaving)) group.copy_targets = run.disks;
   // A bypassed home catches up from its replacement.
@@ -71,7 +74,7 @@ VolumeLayout BuildVolumeLayout(const VolumeObservation& volume,
     HomeGroup group = BuildHomeGroup(runs[index], homes);
     auto merged = std::ranges::find_if(layout.groups, [&](const HomeGroup& other) {
       return other.readable_disks == group.readable_disks &&
-             other.copy_targets == group.copy_targets;
+             other.copy_targets == group.copy_targets && other.damaged_disks == group.damaged_disks;
     });
     if (merged == layout.groups.end()) merged = layout.groups.insert(merged, std::move(group));
     merged->read_share += layout.run_read_shares[index];

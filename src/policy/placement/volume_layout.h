@@ -15,6 +15,7 @@ struct HomeGroup {
   std::vector<DiskId> copy_targets;               // Desired homes that a copy or a repair needs.
   double share = 0;                               // Of the volume's bytes.
   double read_share = 0;                          // Of the volume's home reads.
+  std::vector<DiskId> damaged_disks;  // The readable ones that cannot serve all of a run.
 };
 
 // The space that one volume occupies or has reserved on one disk.
