@@ -8,8 +8,6 @@
   A new command removes old IDs and adds them again. A complete stream is recovered normally, and a loss is applied
   once. Stored boot IDs were not used, because this rule needs no new field and also disarms the IDs that `d4f34c0`
   stored.
-- **Cost:** One more commit for a repeated command. An applied stream loss is inferred from `snapshot_loss_version`, so
-  a listed stream that is older than another loss of all snapshots counts as applied; an exact answer needs a field in
-  `StreamRecord`.
+- **Cost:** One more commit for a repeated command.
 - **Tests:** `UnverifiedCopyTest.EarlierConsentDoesNotGiveUpHomes`, `LogLossTest.EarlierConsentMustBeRenewed`,
   `LogLossTest.AcceptedLossIsAppliedOnce`, `VerifiedCopyTest.RepeatedAcceptLossRenewsTheConsent`.

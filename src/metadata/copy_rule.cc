@@ -57,10 +57,6 @@ bool AcceptsStreams(const NodeRecord& node, uint32_t disk_index) {
          !IsRestartPending(node);
 }
 
-bool PrecedesAcceptedLoss(const StreamRecord& stream, const VolumeState& state) {
-  return state.snapshot_loss_version >= Version::Make(stream.epoch + 1, 0);
-}
-
 Result<> CheckHomeDrop(const HomeDrop& drop) {
   FailureDomainMap domains;
   domains.SetNode(drop.source_node);

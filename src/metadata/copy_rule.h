@@ -43,9 +43,6 @@ bool IsStopExpected(const NodeRecord& node);
 // True if a stream may open on the disk.
 bool AcceptsStreams(const NodeRecord& node, uint32_t disk_index);
 
-// True if a recovery after the epoch of `stream` may have applied `volume accept-loss`.
-bool PrecedesAcceptedLoss(const StreamRecord& stream, const VolumeState& state);
-
 // A home that stays in its run.
 struct RemainingHome {
   HomeRecord home;

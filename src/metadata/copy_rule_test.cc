@@ -74,6 +74,17 @@ TEST(UnlistedDataTest, RunWithoutAnotherHomeHasNoOtherCopy) {
   EXPECT_EQ(CountOtherUnlistedCopies(records, {2}, is_counted).at({7, 9, 0}), 1);
 }
 
+TEST(UnlistedDataTest, UnfinishedHomeIsNoOtherCopy) {
+  const UnlistedData unfinished{.key = {7, 9, 1}, .run = {0, kMiB}};
+  UnlistedData finished = unfinished;
+  finished.watermark = {5};
+  const std::vector<Stored<UnlistedDataRecord>> records = {{{.id = 1, .entries = {finished}}},
+                                                           {{.id = 2, .entries = {unfinished}}}};
+  EXPECT_EQ(
+      CountOtherUnlistedCopies(records, {1}, [](DiskId /*disk*/) { return true; }).at({7, 9, 0}),
+      0);
+}
+
 TEST(CountOtherCopiesTest, ReturnsTheMinimumOverRunsAndStreams) {
   const VolumeState state{.streams = {{.members = {{{{1, 1}}, {{4, 0}}}}}},
                           .runs = {{{{1, {1, 0}}, {2, {2, 0}}, {3, {3, 0}}}}}};

@@ -47,13 +47,8 @@ Result<bool> LossConsent::UpdateRecord(const VolumeEntry& volume, VolumeRecord& 
   SPINDOWN_RETURN_IF_ERROR(CheckCoversLosses(volume));
   const VolumeReport& report = volume.observation.report;
   if (std::exchange(updated_epoch_, volume.epoch.epoch) != volume.epoch.epoch) {
-    // A stream that a recovery has already abandoned has gaps, so its ID must stay.
-    const size_t stream_count = std::erase_if(record.abandoned_streams, [&](StreamId id) {
-      const std::vector<StreamRecord>& streams = volume.observation.state.streams;
-      const auto stream = std::ranges::find(streams, id, &StreamRecord::id);
-      return stream != streams.end() && !PrecedesAcceptedLoss(*stream, volume.observation.state);
-    });
-    if (!std::exchange(record.abandoned_homes, {}).empty() || stream_count > 0) return false;
+    const bool has_obsolete_streams = !std::exchange(record.abandoned_streams, {}).empty();
+    if (!std::exchange(record.abandoned_homes, {}).empty() || has_obsolete_streams) return false;
   }
   std::ranges::set_union(std::exchange(record.abandoned_streams, {}), report.lost_streams,
                          std::back_inserter(record.abandoned_streams));

@@ -10,8 +10,10 @@ constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kReadTimeout = 5s;
 
 auto RankHome(const Home& home) {
-  return std::tuple(home.is_readable, !home.status->is_removed, !home.is_damaged,
-                    !home.status->IsLost(), home.watermark, home.status->IsAvailable());
+  const DiskStatus& disk = *home.status;
+  return std::tuple(home.is_readable, !disk.is_removed, !home.is_damaged,
+                    !disk.IsLost() || disk.view.may_return, home.watermark, !disk.IsLost(),
+                    disk.IsAvailable());
 }
 
 Task<bool> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, const Home& home) {

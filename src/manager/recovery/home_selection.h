@@ -8,8 +8,9 @@ namespace spindown::manager {
 // loss of log records: they may have reached only some homes, and their ranges are unknown.
 //
 // It keeps the home with the highest watermark, once its disk has confirmed that watermark. It
-// waits for a node that is off. It prefers a home on a failed node or disk only to a damaged one. A
-// bypassed home and its replacement stay if no readable home is confirmed.
+// waits for a node that is off, or that may return with a higher watermark. It prefers a home on
+// any other failed node or disk only to a damaged one. A bypassed home and its replacement stay if
+// no readable home is confirmed.
 Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run);
 
 }  // namespace spindown::manager

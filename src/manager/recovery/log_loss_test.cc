@@ -44,6 +44,15 @@ class LogLossTest : public ManagerFixture {
     WaitUntilServing();
   }
 
+  // Ends the manager before it has copied the remaining records to another stream.
+  void AcceptLossAndKillManager() {
+    ExpectLoss();
+    record_.abandoned_streams = GetReport().lost_streams;
+    StoreRecord();
+    ASSERT_TRUE(world_.RunUntil([&] { return GetReport().phase == ManagerPhase::kServing; }));
+    KillManager();
+  }
+
   std::map<NodeId, VirtualStorage::Snapshot> snapshots_;
 };
 
@@ -183,14 +192,57 @@ TEST_F(LogLossTest, AcceptedLossIsAppliedOnce) {
   KillManager();
   RollBackMembers();
   StartManager();
-  ExpectLoss();
-  record_.abandoned_streams = GetReport().lost_streams;
-  StoreRecord();
-  ASSERT_TRUE(world_.RunUntil([&] { return GetReport().phase == ManagerPhase::kServing; }));
+  AcceptLossAndKillManager();
   const Version loss_version = GetStoredState().snapshot_loss_version;
   FailOver();
   EXPECT_EQ(GetStoredState().snapshot_loss_version, loss_version);
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(LogLossTest, AppliedConsentDoesNotCoverTheRemainingRecords) {
+  Write(kBlock, 'a');
+  TakeSnapshots();
+  Write({kMiB, 512}, 'b');
+  world_.RunFor(61s);
+  KillManager();
+  RollBackMembers();
+  StartManager();
+  AcceptLossAndKillManager();
+  EraseLogsAndFailOver();
+  ExpectLoss();
+}
+
+TEST_F(LogLossTest, AcceptedLossWaitsForANewerHomeThatMayReturn) {
+  Write(kBlock, 'a');
+  ReclaimEverything();
+  Write(kBlock, 'b');
+  GetView(2).reclaim_mode = ReclaimMode::kEager;
+  world_.RunFor(1min);
+  KillNode(2, NodePowerState::kOff);
+  GetView(2).is_lost = GetView(2).may_return = true;
+  EraseLogsAndFailOver();
+  ExpectLoss();
+  record_.abandoned_streams = GetReport().lost_streams;
+  StoreRecord();
+  world_.RunFor(5min);
+  EXPECT_THAT(GetReport().blocked_reason, HasSubstr("n02"));
+  StartNode(2);
+  GetView(2).is_lost = GetView(2).may_return = false;
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
+TEST_F(LogLossTest, DestructionOfTheLastLogIsNotRecommended) {
+  Write(kBlock, 'a');
+  KillManager();
+  KillNode(3);
+  KillNode(4);
+  GetStorage(4).EraseAllFiles();
+  StartNode(4);
+  StartManager();
+  world_.RunFor(1min);
+  EXPECT_THAT(GetReport().blocked_reason, HasSubstr("last copy"));
+  EXPECT_THAT(GetReport().blocked_reason, testing::Not(HasSubstr("--destroyed")));
+  EXPECT_THAT(GetReport().needed_nodes, testing::ElementsAre(3));
 }
 
 }  // namespace

@@ -21,6 +21,8 @@ constexpr Duration kMaxCopyStall = 1s;
 // A record is freed as it enters a map, whose leaves can be half empty.
 constexpr uint64_t kRecordMemorySize = 2 * sizeof(Redirect);
 constexpr Duration kMemoryPollInterval = 100ms;
+// Bounds the VolumeState. With more gaps, each recovery of the stream needs a new consent.
+constexpr size_t kMaxAbandonedRangeCount = 1024;
 
 }  // namespace
 
@@ -93,20 +95,28 @@ Task<> Recovery::RecoverStreams() {
   }
   co_await tasks.Join();
 
-  if (!has_abandoned_stream_) co_return;
+  if (abandoned_indexes_.empty()) co_return;
   for (Run& run : runs_) tasks.Spawn(KeepNewestHome(volume_, runs_, run));
   co_await tasks.Join();
-  // A missing record may belong to a snapshot, or have preserved one of its units. This comes last,
-  // because it also tells later recoveries that the loss is applied.
+  // A missing record may belong to a snapshot, or have preserved one of its units.
   runs_.MarkSnapshotsLostBelow(Version::Make(volume_.epoch(), 0));
   runs_.SetSnapshotVersions({});
+  // This comes last, because it tells later recoveries that the loss is applied.
+  for (const auto& [stream_id, indexes] : abandoned_indexes_) {
+    Stream* const stream = streams_.FindStream(stream_id);
+    if (stream == nullptr) continue;
+    stream->end_index = stream->committed_end_index;
+    if (indexes.ranges().size() <= kMaxAbandonedRangeCount) {
+      stream->abandoned_indexes = indexes.ranges();
+    }
+  }
 }
 
 Task<> Recovery::RecoverStream(Stream& stream) {
-  StreamRecovery recovery(volume_, streams_, stream, committer_.stored_state());
+  StreamRecovery recovery(volume_, streams_, stream);
   RecoveredStream recovered = co_await recovery.Recover();
-  has_abandoned_stream_ |= recovered.is_newly_abandoned;
-  if (recovered.is_newly_abandoned) {
+  if (recovered.newly_abandoned_indexes) {
+    abandoned_indexes_[stream.id] = *std::move(recovered.newly_abandoned_indexes);
     committer_.RaiseLastWriteVersion(Version::Make(volume_.epoch(), 0));
   }
   const auto track_write = [&](Version version, uint64_t offset) {
@@ -197,11 +207,17 @@ Task<> Recovery::ApplyRecords(Version version) {
     }
   }
   runs_.set_committed_version(version);
+  std::vector<ByteRange> unapplied_ranges;
   for (auto& [stream_id, stream] : streams_) {
     const Records& records = records_[stream_id];
     stream.first_unapplied_index =
         records.empty() ? UINT64_MAX : std::ranges::min(records, {}, &Redirect::index).index;
+    for (const Redirect& record : records) unapplied_ranges.push_back(record.range());
   }
+  for (const auto& [key, record] : tail_records_) {
+    if (record.version > version) unapplied_ranges.push_back(record.range);
+  }
+  runs_.SetUnappliedRanges(std::move(unapplied_ranges));
 }
 
 Task<std::vector<Recovery::Records>> Recovery::TakeRecords(Version version) {

@@ -68,7 +68,7 @@ class Recovery final : private CommitListener {
   std::function<void()> start_reclaim_;
   MemoryCharge charge_;
   bool has_started_reclaim_ = false;
-  bool has_abandoned_stream_ = false;
+  std::map<StreamId, RangeSet> abandoned_indexes_;  // Of the losses that this recovery applies.
   uint64_t processed_count_ = 0;
   std::map<StreamId, Records> records_;  // Committed and unapplied.
   // The records whose copies have not committed yet. Hedging and interrupted recoveries leave

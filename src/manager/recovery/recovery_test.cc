@@ -10,6 +10,9 @@ using testing::HasSubstr;
 
 class RecoveryTest : public ManagerFixture {
  protected:
+  static constexpr uint64_t kRecordCount = 64;
+  static constexpr uint64_t kRecordSize = 2 * kKiB;
+
   // The write reaches only the log of node 3, and so does not commit.
   void SendWriteToOneMember(char value) {
     for (const NodeId node : {4, 5, 6}) {
@@ -17,6 +20,45 @@ class RecoveryTest : public ManagerFixture {
     }
     Send(MakeWrite(kBlock, value));
     world_.RunFor(50ms);
+  }
+  // Leaves the volume without a manager.
+  void StoreTailInFullLogs() {
+    constexpr VolumeId kOtherVolume = kVolume + 1;
+    config_.disk.log_capacity = 256 * kKiB;
+    directive_.log_pairs.pop_back();
+    StartCluster();
+    KillManager();
+    for (const NodeId node : {4, 5, 6, 7}) KillNode(node);
+
+    VirtualProcess client(world_, "client:1");
+    const auto append = [&](NodeId node, VolumeId volume, uint64_t index) {
+      const LogRecord record{Version::Make(1, index + 1),
+                             {index * kRecordSize, kRecordSize},
+                             Payload::FromBytes(std::string(kRecordSize, 'a'))};
+      const AppendLogRequest request{
+          .header = {.volume = volume, .epoch = 1, .boot_id = 1, .node = node},
+          .stream = 1,
+          .first_index = index,
+          .append_class = AppendClass::kRelocation,
+          .records = {record}};
+      Network& network = client.network();
+      return world_
+          .RunToCompletion(
+              CallPeer(network, network.ResolvePeer(GetNodeAddress(node)), request, 1min))
+          .has_value();
+    };
+    for (uint64_t index = 0; index < kRecordCount; ++index) ASSERT_TRUE(append(3, kVolume, index));
+    ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kOtherVolume),
+                                            EncodeRecord(EpochRecord{kOtherVolume, 1})}}}));
+    for (const NodeId node : {1, 2, 3}) {
+      for (uint64_t index = 0; append(node, kOtherVolume, index);) ++index;
+    }
+  }
+  void StoreLostRange(ByteRange range, bool is_provisional) {
+    VolumeState state = GetStoredState();
+    state.lost_ranges = {range};
+    state.is_loss_provisional = is_provisional;
+    ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
   }
 };
 
@@ -144,39 +186,7 @@ TEST_F(RecoveryTest, InterruptedRecoveriesDoNotAccumulateStreams) {
 }
 
 TEST_F(RecoveryTest, TailLargerThanAllFreeLogSpaceIsRecovered) {
-  constexpr uint64_t kRecordCount = 64;
-  constexpr uint64_t kRecordSize = 2 * kKiB;
-  constexpr VolumeId kOtherVolume = kVolume + 1;
-  config_.disk.log_capacity = 256 * kKiB;
-  directive_.log_pairs.pop_back();
-  StartCluster();
-  KillManager();
-  for (const NodeId node : {4, 5, 6, 7}) KillNode(node);
-
-  VirtualProcess client(world_, "client:1");
-  const auto append = [&](NodeId node, VolumeId volume, uint64_t index) {
-    const LogRecord record{Version::Make(1, index + 1),
-                           {index * kRecordSize, kRecordSize},
-                           Payload::FromBytes(std::string(kRecordSize, 'a'))};
-    const AppendLogRequest request{
-        .header = {.volume = volume, .epoch = 1, .boot_id = 1, .node = node},
-        .stream = 1,
-        .first_index = index,
-        .append_class = AppendClass::kRelocation,
-        .records = {record}};
-    Network& network = client.network();
-    return world_
-        .RunToCompletion(
-            CallPeer(network, network.ResolvePeer(GetNodeAddress(node)), request, 1min))
-        .has_value();
-  };
-  for (uint64_t index = 0; index < kRecordCount; ++index) ASSERT_TRUE(append(3, kVolume, index));
-  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kOtherVolume),
-                                          EncodeRecord(EpochRecord{kOtherVolume, 1})}}}));
-  for (const NodeId node : {1, 2, 3}) {
-    for (uint64_t index = 0; append(node, kOtherVolume, index);) ++index;
-  }
-
+  ASSERT_NO_FATAL_FAILURE(StoreTailInFullLogs());
   StartManager();
   ASSERT_TRUE(WaitUntil([&] { return GetStoredState().runs[0].homes[0].watermark > Version(); }));
   ASSERT_EQ(GetReport().phase, ManagerPhase::kRecovering);
@@ -252,6 +262,46 @@ TEST_F(RecoveryTest, RecordBeyondTheRestoredSizeIsIgnored) {
   WaitUntilServing();
   ReclaimEverything();
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, RangeOfAnUnappliedRecordIsNotReportedAsLost) {
+  ASSERT_NO_FATAL_FAILURE(StoreTailInFullLogs());
+  const ByteRange last_record{(kRecordCount - 1) * kRecordSize, kRecordSize};
+  StoreLostRange(last_record, /*is_provisional=*/false);
+  StartManager();
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredState().runs[0].homes[0].watermark > Version(); }));
+  ASSERT_EQ(GetReport().phase, ManagerPhase::kRecovering);
+  EXPECT_THAT(GetReport().blocked_reason, testing::Not(HasSubstr("lost ranges")));
+  KillManager();
+  StartManager();
+  EXPECT_FALSE(WaitUntil([&] { return GetReport().intact_home_count == 0; }));
+  EXPECT_EQ(Read(last_record), "aaaa");
+  EXPECT_FALSE(GetStoredState().is_loss_provisional);
+}
+
+TEST_F(RecoveryTest, ProvisionalLossBecomesFinalWithoutItsRecord) {
+  StartCluster();
+  KillManager();
+  StoreLostRange(kBlock, /*is_provisional=*/true);
+  FailOver();
+  EXPECT_EQ(GetReport().intact_home_count, 0);
+  EXPECT_FALSE(GetStoredState().is_loss_provisional);
+}
+
+TEST_F(RecoveryTest, ErasedMemberIsNoCopyOfTheTail) {
+  StartCluster();
+  Write(kBlock, 'a');
+  KillManager();
+  KillNode(3);
+  GetStorage(3).EraseAllFiles();
+  StartNode(3);
+  GetDisk(3).Wake();
+  world_.RunFor(20s);
+  StartManager();
+  ASSERT_TRUE(world_.RunUntil([&] { return CountProbeHits("manager.recovery_relogged") > 0; }));
+  const StreamCopies stream = GetReport().stream_copies.at(0);
+  ASSERT_EQ(stream.disks[0].node, 3);
+  EXPECT_EQ(stream.verified_boot_ids[0], 1);
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ Task<RecoveredStream> StreamRecovery::Recover() {
     std::optional<RecoveredStream> recovered = co_await TryRecover();
     if (!recovered) recovered = TrySalvage();
     if (recovered) {
-      VerifyMembers();
+      VerifyMembers(!recovered->tail.empty());
       co_return *std::move(recovered);
     }
     ReportWaits();
@@ -105,13 +105,30 @@ RangeSet StreamRecovery::MergeIndexes() const {
   return record_indexes;
 }
 
+RangeSet StreamRecovery::FindMissingIndexes() const {
+  if (stream_.committed_end_index <= stream_.start_index) return {};
+  const RangeSet::Ranges gaps = MergeIndexes().FindAbsent(
+      {stream_.start_index, stream_.committed_end_index - stream_.start_index});
+  return RangeSet({gaps.begin(), gaps.end()});
+}
+
+bool StreamRecovery::IsLossApplied() const {
+  if (!stream_.end_index || stream_.abandoned_indexes.empty()) return false;
+  RangeSet missing_indexes = FindMissingIndexes();
+  for (const ByteRange range : stream_.abandoned_indexes) missing_indexes.Erase(range);
+  return missing_indexes.ranges().empty();
+}
+
 std::optional<RecoveredStream> StreamRecovery::TrySalvage() {
   if (!stream_.has_lost_records || !IsSettled(0) || !IsSettled(1)) return std::nullopt;
+  if (IsLossApplied()) return SalvageRecords();
   const bool is_listed = std::ranges::binary_search(volume_.record().abandoned_streams, stream_.id);
   const std::array boot_ids{stream_.disks[0]->boot_id, stream_.disks[1]->boot_id};
   if (std::exchange(loss_boot_ids_, boot_ids) != boot_ids) stream_.has_obsolete_consent = is_listed;
-  if (!is_listed || (stream_.has_obsolete_consent && !precedes_accepted_loss_)) return std::nullopt;
-  return SalvageRecords();
+  if (!is_listed || stream_.has_obsolete_consent) return std::nullopt;
+  RecoveredStream recovered = SalvageRecords();
+  recovered.newly_abandoned_indexes = FindMissingIndexes();
+  return recovered;
 }
 
 // Every remaining record counts as committed. The Relogger then copies them to another stream.
@@ -124,8 +141,7 @@ RecoveredStream StreamRecovery::SalvageRecords() {
   stream_.committed_end_index = std::max(stream_.committed_end_index, record_indexes.end());
   stream_.has_lost_records = false;
   streams_.MarkDamaged(stream_);
-  return {.committed_records = std::move(records_),
-          .is_newly_abandoned = !stream_.has_obsolete_consent};
+  return {.committed_records = std::move(records_)};
 }
 
 Task<std::optional<RecoveredStream>> StreamRecovery::TryRecover() {
@@ -202,7 +218,9 @@ Task<> StreamRecovery::ReadTailRecord(Redirect entry, Result<Payload>& result) {
   stream_.has_lost_records |= may_be_lost;
 }
 
-void StreamRecovery::VerifyMembers() {
+// A restarted member may lack acknowledged records of the tail. The CopyVerifier checks it once the
+// tail is re-logged and the seal is stored.
+void StreamRecovery::VerifyMembers(bool has_tail) {
   for (size_t member = 0; member < indexes_.size(); ++member) {
     const std::optional<MemberIndex>& index = indexes_[member];
     if (!index) {
@@ -210,7 +228,7 @@ void StreamRecovery::VerifyMembers() {
     } else if (index->record_indexes.FindFirstAbsent(stream_.start_index) <
                stream_.committed_end_index) {
       streams_.MarkDamaged(stream_);
-    } else {
+    } else if (!has_tail) {
       stream_.verified_boot_ids[member] = index->boot_id;
     }
   }
@@ -219,10 +237,16 @@ void StreamRecovery::VerifyMembers() {
 void StreamRecovery::ReportWaits() {
   volume_.RecordProbe("manager.recovery_blocked");
   if (stream_.has_lost_records) volume_.recovery_ended().NotifyAll();
+  const auto has_lost_records = [&](size_t member) {
+    return IsDestroyed(member) || was_reset_[member] ||
+           (IsSettled(member) && !FindMissingIndexes().ranges().empty());
+  };
   for (size_t member = 0; member < waits_.size(); ++member) {
     const DiskStatus& disk = *stream_.disks[member];
     if (stream_.has_lost_records) {
       waits_[member] = volume_.waits().BeginWait(WaitReason::kLostRecords, disk.id);
+    } else if (!disk.IsAvailable() && !disk.is_removed && has_lost_records(1 - member)) {
+      waits_[member] = volume_.waits().BeginWait(WaitReason::kLastLog, disk.id);
     } else if (!disk.IsNodeRunning() && !disk.is_removed) {
       waits_[member] = volume_.waits().BeginWait(WaitReason::kLogNode, disk.id);
     } else if (!IsSettled(member) && disk.HasFailed()) {

@@ -7,7 +7,6 @@
 
 #include "manager/recovery/member_index.h"
 #include "manager/state/stream_table.h"
-#include "metadata/copy_rule.h"
 
 namespace spindown::manager {
 
@@ -16,7 +15,8 @@ struct RecoveredStream {
   StreamRecords committed_records;
   // The records above those. Some may have been acknowledged, so all of them must be re-logged.
   std::vector<LogRecord> tail;
-  bool is_newly_abandoned = false;  // No earlier recovery has applied its loss.
+  // Set for an accepted loss that no earlier recovery has applied: the missing committed records.
+  std::optional<RangeSet> newly_abandoned_indexes;
 };
 
 // Fences and reads one stream of an earlier epoch, and sets its committed end index.
@@ -29,12 +29,8 @@ struct RecoveredStream {
 // operator abandons it.
 class StreamRecovery {
  public:
-  StreamRecovery(VolumeContext& volume, StreamTable& streams, Stream& stream,
-                 const VolumeState& stored_state)
-      : volume_(volume),
-        streams_(streams),
-        stream_(stream),
-        precedes_accepted_loss_(PrecedesAcceptedLoss(stream, stored_state)) {}
+  StreamRecovery(VolumeContext& volume, StreamTable& streams, Stream& stream)
+      : volume_(volume), streams_(streams), stream_(stream) {}
 
   // Retries until it succeeds, and reports what it waits for. Call it once.
   Task<RecoveredStream> Recover();
@@ -49,6 +45,10 @@ class StreamRecovery {
   bool IsKnownUncommitted(uint64_t record_index) const;
   uint64_t ComputeCommittedEndIndex() const;
   RangeSet MergeIndexes() const;
+  // Returns the committed indexes that neither member lists.
+  RangeSet FindMissingIndexes() const;
+  // True if an earlier recovery has given up every record that is missing now.
+  bool IsLossApplied() const;
   // Returns the remaining records if some are lost, and an operator has accepted that loss.
   std::optional<RecoveredStream> TrySalvage();
   RecoveredStream SalvageRecords();
@@ -56,13 +56,12 @@ class StreamRecovery {
   Task<Result<std::vector<LogRecord>>> ReadTail(std::span<const Redirect> entries);
   // `result` is kNotFound if neither member has an intact copy, and kUnavailable if one may have.
   Task<> ReadTailRecord(Redirect entry, Result<Payload>& result);
-  void VerifyMembers();
+  void VerifyMembers(bool has_tail);
   void ReportWaits();
 
   VolumeContext& volume_;
   StreamTable& streams_;
   Stream& stream_;
-  bool precedes_accepted_loss_;
   int read_timeout_factor_ = 1;
   std::array<std::optional<MemberIndex>, 2> indexes_;
   StreamRecords records_;  // A superset of those in `indexes_`.

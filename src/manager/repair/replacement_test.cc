@@ -198,5 +198,15 @@ TEST_F(ReplacementTest, AcceptedLogLossKeepsTheBypassedCopyOfAnErasedHome) {
   ExpectChanges();
 }
 
+TEST_F(ReplacementTest, UnnoticedCrashOfTheReadableHomePermitsNoBypass) {
+  SetSecondHome(7);
+  WriteChanges();
+  world_.RunFor(5min);
+  KillNode(1, NodePowerState::kOn);
+  config_.manager.max_map_entry_count = 8;
+  world_.RunFor(5min);
+  EXPECT_TRUE(IsReadable(2));
+}
+
 }  // namespace
 }  // namespace spindown::manager

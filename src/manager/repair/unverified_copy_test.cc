@@ -158,5 +158,12 @@ TEST_F(UnverifiedCopyTest, NoStreamOpensOnAnEndedBoot) {
   EXPECT_FALSE(WaitUntil([&] { return HasStreamOn(7); }, 20s));
 }
 
+TEST_F(UnverifiedCopyTest, FailedChecksumCountsBeforeItsRepairStarts) {
+  CorruptSector(1, 'a');
+  const auto read = Send(ReadVolumeRequest{.range = kBlock});
+  ASSERT_TRUE(world_.RunUntil([&] { return CountProbeHits("manager.corrupt_home") > 0; }));
+  EXPECT_EQ(GetReport().intact_home_count, 1);
+}
+
 }  // namespace
 }  // namespace spindown::manager

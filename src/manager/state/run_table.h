@@ -51,10 +51,10 @@ class RunTable {
   const Backlog& backlog() const { return backlog_; }
 
   const RangeSet& lost_ranges() const { return lost_ranges_; }
-  // True while only this recovery has marked ranges as lost. Its unapplied records may hold them.
-  bool IsLossProvisional() const {
-    return volume_.phase() == ManagerPhase::kRecovering && !has_loaded_lost_ranges_;
-  }
+  // True if records that the recovery has yet to merge overwrite all of the nonempty lost_ranges().
+  bool IsLossProvisional() const;
+  // Sets the ranges of those records.
+  void SetUnappliedRanges(std::vector<ByteRange> ranges);
   // Gives up `range`, whose latest version has no intact copy, so that reclaim and repair of the
   // rest of its run can complete. Returns false if too many ranges are lost.
   bool MarkLost(ByteRange range);
@@ -108,7 +108,7 @@ class RunTable {
   Backlog backlog_{.memory{volume_.host().runtime.memory, MemoryUse::kRedirectMaps}};
   AllocationMap allocation_;
   RangeSet lost_ranges_;
-  bool has_loaded_lost_ranges_ = false;
+  RangeSet unapplied_ranges_;
   Version loss_version_;
   std::set<DiskId> home_disks_;
   HomeId next_home_id_ = 1;

@@ -26,6 +26,11 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
           "recovery waits for failed disk {0} of {1} to return, or for `disk replace {1} {0} "
           "--destroyed`",
           disk.index, node);
+    case WaitReason::kLastLog:
+      return fmt::format(
+          "recovery waits for {} to return with disk {}, which may hold the last copy of records "
+          "that its partner has lost",
+          node, disk.index);
     case WaitReason::kLostRecords:
       return fmt::format(
           "the log on disk {} of {} and its partner have both lost records; see `volume "
@@ -84,7 +89,8 @@ void WaitRegistry::AddToReport(VolumeReport& report) const {
       if (!report.blocked_reason.empty()) report.blocked_reason += "; ";
       report.blocked_reason += DescribeWait(reason, disk);
     }
-    if (reason == WaitReason::kReadSource || reason == WaitReason::kLogNode) {
+    if (reason == WaitReason::kReadSource || reason == WaitReason::kLogNode ||
+        reason == WaitReason::kLastLog) {
       report.needed_nodes.push_back(disk.node);
     }
     if (reason == WaitReason::kReadSource || reason == WaitReason::kSpinUp) {

@@ -25,6 +25,7 @@ enum class WaitReason : uint8_t {
   kLogIndex,     // The recovery waits for the log on a disk.
   kLogNode,      // The recovery waits for the node of a disk.
   kLogDisk,      // The recovery waits for a disk that has failed.
+  kLastLog,      // Like the last two, but the other member of the stream has lost records.
   kLostRecords,  // Neither member of a stream has some of its committed records.
   kLogPair,
   kLogSpace,

@@ -1,0 +1,30 @@
+#include <gtest/gtest.h>
+
+#include "simulator/cluster/snapshot_fixture.h"
+
+namespace spindown {
+namespace {
+
+using ManagerStopTest = SnapshotTest;
+
+// A sanitizer detects a cancelled reclaim that outlives the Preserver.
+TEST_F(ManagerStopTest, ReclaimThatAwaitsAPreservationIsCancelled) {
+  constexpr ByteRange kUnit{0, kUnitSize};
+  Config config = MakeSmallConfig(kGiB);
+  config.policy.name = "always-on";
+  config.manager.lazy_reclaim_age = 10s;
+  StartCluster(config, {{.name = "share", .size = 64 * kMiB}});
+  ASSERT_TRUE(Fill("share", kUnit, 'a'));
+  Await(Sleep(2min));
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  ASSERT_TRUE(Fill("share", kUnit, 'b'));
+  // Only the reclaim of that write starts a preservation. It resumes in a later event.
+  ASSERT_TRUE(world_.RunUntil(
+      [&] { return world_.probes().hit_counts().contains("snapshot.unit_preserved"); }, 10min));
+  CutPower();
+  EXPECT_TRUE(IsFilled("share@old", kUnit, 'a'));
+  EXPECT_TRUE(IsFilled("share", kUnit, 'b'));
+}
+
+}  // namespace
+}  // namespace spindown
