@@ -1,4 +1,4 @@
-# A serviced server counts as a copy before it boots
+# A serviced server counted as a copy before it booted
 
 **Finder.** A model tester.
 
@@ -7,6 +7,11 @@ although one existed.
 
 **Cause.** Only the maintenance flag excluded the server.
 
-**Fix.** Open. Setting `unplanned_boot_id` when the maintenance of such a server ends was drafted, but not verified.
+**Fix.** The end of the maintenance marks the next boot of such a server as unplanned. The policy then boots it, and its
+homes count once they are verified. The registration of a moved node ignores that mark when it tests for an outdated
+directory.
 
-**Test.** None yet.
+**Cost.** One boot.
+
+**Test.** `tests/faults/test_serviced_server.py`, `VerifiedCopyTest.ServicedServerThatIsOffCountsOnlyOnceItIsVerified`
+and `NodeTest.IntactDirectoryMovesAfterAMaintenance`.

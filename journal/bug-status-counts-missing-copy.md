@@ -11,6 +11,4 @@
 - **Fix:** Only a complete member is verified, as in a recovery. A home does not count if a report that is newer than the
   leader's `VolumeState` omits it. An undesired home does not count if a desired disk's node has stopped since the last report.
 - **Cost:** After the failure of a migration's target, the volume shows one copy less until its next report.
-- **Open, from the code:** The leader learns of streams only from reports. If a manager opens a stream, cannot report it, and a
-  member then fails, `status` counts that member until a report arrives or the leader reads the state.
 - **Tests:** `ErasedLogTest` and both cases of `DroppedHomeTest`. Each failed without the fix.

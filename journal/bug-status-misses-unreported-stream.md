@@ -1,13 +1,17 @@
-# `status` misses a stream that no report has named
+# `status` missed a stream that no report had named
 
 **Finder.** The fault simulation: seed 3849 at `b4034f0`.
 
 **Symptom.** The leader was isolated, and a manager then opened a stream. The leader declared both members failed, but
-still showed one copy. In this seed the members were in fact running.
+still showed one copy.
 
 **Cause.** `CountLogCopies` knows only the streams of the last report.
 
-**Fix.** Open; none was attempted. The count could fall by the number of nodes that have stopped since that report. The
-seed passes without `b4034f0` only because its execution differs.
+**Fix.** While a manager is down, silent or has not loaded its volume, every node or disk that has failed since the last
+report may hold a member of an unknown stream. One limits the count to 1, and two that can form a log pair to 0. With
+the controller of `b4034f0`, the seed fails without the change to `volume_status.cc` and passes with it.
 
-**Test.** None but that seed at that commit.
+**Cost.** During a failover, a volume shows fewer copies than it has. A manager counts as silent only after two
+heartbeat intervals.
+
+**Test.** `VerifiedCopyTest.NodesThatFailWhileReportsAreMissingMayHoldAStream`.

@@ -94,8 +94,10 @@ class Leader {
   Future<Result<>> FenceVolume(VolumeId volume);
   // Fails within a second if the metadata store is unreachable.
   Future<Result<VolumeConnectionList>> ListConnections(VolumeId volume);
-  // Lets the volume recover without its lost log records, and completes when it serves.
-  Future<Result<>> AcceptVolumeLoss(VolumeId volume);
+  // Lets the volume recover without its lost log records, and completes when it serves. After a
+  // cancellation it gives up nothing more.
+  Future<Result<>> AcceptVolumeLoss(VolumeId volume,
+                                    CancellationCheck is_cancelled = IsNeverCancelled);
   // Completes when the volume's disks have followed the resulting plan.
   Future<Result<>> SetVolumeSleeping(VolumeId volume, bool should_sleep);
   // The snapshots form one cut. Each has every write that was acknowledged before the call.
@@ -111,7 +113,9 @@ class Leader {
   Future<Result<>> AdoptUnlistedVolume(AdoptionRequest request);
   Future<Result<>> DiscardUnlistedVolume(std::string unlisted_id, bool is_forced = false);
 
-  Future<Result<>> ApplyNodeAction(NodeId node, NodeAction action);
+  // A cancellation ends only a graceful restart or its preparation, before the reset.
+  Future<Result<>> ApplyNodeAction(NodeId node, NodeAction action,
+                                   CancellationCheck is_cancelled = IsNeverCancelled);
 
   // The four operations on evacuations are idempotent. This one stores the intent, which every
   // later leader continues. It fails with kNoSpace if the data fits nowhere else.

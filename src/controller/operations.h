@@ -2,6 +2,7 @@
 
 // Parameters and results of the operations of a Leader.
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,10 @@
 #include "policy/observation.h"
 
 namespace spindown {
+
+// Returns true once the client of an operation no longer waits for it.
+using CancellationCheck = std::function<bool()>;
+inline bool IsNeverCancelled() { return false; }
 
 struct VolumeSpecification {
   std::string name;

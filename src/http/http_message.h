@@ -18,6 +18,8 @@ struct HttpRequest {
   std::string target;  // The percent-encoded path and query, such as "/v1/events?limit=10".
   HttpHeaders headers;
   std::string body;
+  // Set by the server. True once the client has closed its connection. It may outlive the server.
+  std::function<bool()> is_cancelled = [] { return false; };
 };
 
 struct HttpResponse {

@@ -33,6 +33,7 @@ class TcpHttpServer final : public HttpServer {
 
   Task<> ServeConnection(HttpConnection connection, [[maybe_unused]] Semaphore::Permit permit) {
     ByteStream& stream = connection.stream();
+    const auto shared_stream = std::make_shared<ByteStream*>(&stream);
     RestartTimeout(stream);
     if (options_.tls) {
       if (!co_await stream.AcceptTls(*options_.tls, options_.client_authentication)) co_return;
@@ -42,6 +43,10 @@ class TcpHttpServer final : public HttpServer {
       Result<HttpRequest> request = co_await connection.ReadRequest(options_.max_body_size);
       if (!request) co_return co_await RejectRequest(connection, request.error());
       stream.SetDeadline(TimePoint::max());
+      request->is_cancelled = [weak_stream = std::weak_ptr(shared_stream)] {
+        const std::shared_ptr<ByteStream*> locked_stream = weak_stream.lock();
+        return !locked_stream || !(*locked_stream)->IsOpen();
+      };
       connection.SendResponse(co_await handler_(*std::move(request)));
       RestartTimeout(stream);
     } while (co_await stream.Flush(0) && connection.is_persistent());

@@ -25,6 +25,7 @@ class HttpTest : public testing::Test {
   }
 
   Task<HttpResponse> EchoRequest(HttpRequest request) {
+    is_last_request_cancelled = request.is_cancelled;
     if (request.target == "/slow") co_await loop.clock().SleepFor(1h);
     co_return HttpResponse{.status = 201,
                            .headers = {{"X-Echo", request.method + request.headers["x-name"]}},
@@ -52,6 +53,7 @@ class HttpTest : public testing::Test {
     return loop.Run(HttpConnection(std::move(streams.client)).ReadResponse(kKiB));
   }
 
+  std::function<bool()> is_last_request_cancelled;
   EventLoop loop;
   std::unique_ptr<HttpServer> server;
   std::string origin;
@@ -96,6 +98,22 @@ TEST_F(HttpTest, CancelledRequestKeepsItsConnection) {
   connection.SendResponse({});
   RunLoopFor(loop, 10ms);
   EXPECT_TRUE(connection.stream().IsOpen());
+}
+
+TEST_F(HttpTest, ClosedConnectionCancelsItsRequest) {
+  auto stream = loop.Run(ConnectTcp(loop, server->GetLocalAddress(), 1min)).value();
+  stream->Send("GET /slow HTTP/1.1\r\n\r\n");
+  const auto wait_until = [&](const std::function<bool()>& condition) -> Task<bool> {
+    const TimePoint deadline = loop.clock().GetTime() + 1min;
+    while (!condition() && loop.clock().GetTime() < deadline) co_await loop.clock().SleepFor(1ms);
+    co_return condition();
+  };
+  ASSERT_TRUE(loop.Run(wait_until([&] { return is_last_request_cancelled != nullptr; })));
+  EXPECT_FALSE(is_last_request_cancelled());
+  stream.reset();
+  EXPECT_TRUE(loop.Run(wait_until(is_last_request_cancelled)));
+  server.reset();
+  EXPECT_TRUE(is_last_request_cancelled());
 }
 
 TEST_F(HttpTest, InvalidRequestsGetErrorStatus) {

@@ -26,8 +26,8 @@ constexpr ByteRange kSector{0, kSectorSize};
 
 struct NodeProcess {
   NodeProcess(VirtualWorld& world, VirtualStorage& storage, MemoryMetadataServer& server,
-              const Config& config, NodeId id)
-      : process(world, "node:1", &storage),
+              const Config& config, NodeId id, const std::string& address = "node:1")
+      : process(world, address, &storage),
         metadata(server, process),
         disks(std::make_unique<SimulatedDisks>(process.runtime(), config)),
         node(MakeNode({process.runtime(), metadata, config, *disks, id})) {
@@ -196,6 +196,19 @@ TEST_F(NodeTest, PowerOffNeedsNoSpinUpToExposeALaterRollback) {
   storage_.EraseFile("disk01.log");
   StartNode();
   EXPECT_THAT(GetNodeRecord().log_reset_boot_ids, testing::ElementsAre(0, 4));
+}
+
+TEST_F(NodeTest, IntactDirectoryMovesAfterAMaintenance) {
+  StartNode();
+  node_.reset();
+  NodeRecord record = GetNodeRecord();
+  record.power_state = NodePowerState::kOff;
+  record.unplanned_boot_id = record.boot_id + 1;
+  PutRecord(record.id, record);
+  node_.emplace(world_, storage_, metadata_, config_, 0, "moved:1");
+  world_.RunFor(1s);
+  EXPECT_EQ(GetNodeRecord().address, "moved:1");
+  EXPECT_EQ(GetNodeRecord().unplanned_boot_id, record.unplanned_boot_id);
 }
 
 TEST_F(NodeTest, RemovedNodeRefusesToStart) {

@@ -104,6 +104,7 @@ Task<Result<>> CheckDirectory(const NodeOptions& options, const NodeRecord& prev
   if (has_moved) {
     const Result<> ended = co_await CheckPreviousProcessEnded(options, previous);
     if (!ended) co_return ended;
+    record.unplanned_boot_id = 0;  // `node end-maintenance` marks a boot with intact disks too.
   }
   const Result<> checked = co_await CheckDiskGenerations(options, record);
   if (!checked || !has_moved) co_return checked;

@@ -150,7 +150,8 @@ Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
                      .certificates = certificates_,
                      .target = *target,
                      .parameters = *MatchPath(route->path, target->path),
-                     .body = std::move(request.body)};
+                     .body = std::move(request.body),
+                     .is_cancelled = std::move(request.is_cancelled)};
   if (const Result<Leader*> leader = call.GetLeader(); !leader && !route->is_served_by_standby) {
     const std::string& url = controller_.leader_api_url();
     if (url.empty() || url == controller_.api_url()) co_return MakeErrorResponse(leader.error());

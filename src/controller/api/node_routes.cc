@@ -68,7 +68,7 @@ Result<ApiJson> ViewDisk(const Leader& leader, const ApiCall& call) {
 template <NodeAction kAction>
 Result<Future<Result<>>> ApplyAction(Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const NodeEntry* const node, GetNode(leader, call));
-  return leader.ApplyNodeAction(node->id(), kAction);
+  return leader.ApplyNodeAction(node->id(), kAction, call.is_cancelled);
 }
 
 Result<Future<Result<>>> RemoveNode(Leader& leader, const ApiCall& call) {

@@ -26,6 +26,7 @@ struct ApiCall {
   HttpTarget target;
   std::vector<std::string> parameters;  // The path segments that match placeholders, in order.
   std::string body;
+  CancellationCheck is_cancelled;
 
   // Fails with kNotLeader. The pointer is valid until the next suspension.
   Result<Leader*> GetLeader() const {

@@ -215,7 +215,7 @@ Result<Future<Result<>>> AcceptLoss(Leader& leader, const ApiCall& call) {
                      "allow_stale_reads must be true: the ranges of the lost writes are unknown");
   }
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
-  return leader.AcceptVolumeLoss(volume->id());
+  return leader.AcceptVolumeLoss(volume->id(), call.is_cancelled);
 }
 
 template <bool kShouldSleep>

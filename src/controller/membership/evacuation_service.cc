@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
+#include <utility>
 
 #include "controller/membership/evacuation_fit.h"
 #include "controller/volumes/unlisted_volume.h"
@@ -18,6 +20,8 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kShutdownTimeout = 10min;
 constexpr Duration kShutdownPollInterval = 1s;
 constexpr size_t kMaxNamedVolumeCount = 20;
+constexpr size_t kMaxComparedStateCount = Transaction::kMaxOperationCount - 8;
+constexpr int kMaxDestructionAttemptCount = 20;
 // Never written. Its deletion sends the comparisons of a transaction through etcd's log.
 constexpr const char* kBarrierKey = "evacuation-barrier";
 
@@ -91,6 +95,51 @@ bool IsWorking(const ClusterState& cluster, DiskId disk) {
          !cluster.nodes().at(disk.node).HasCrashed();
 }
 
+// True if the log of `member` was emptied or rolled back after `stream` opened, unless its manager
+// has verified it since, or is about to.
+bool HasLostRecords(const ClusterState& cluster, const VolumeEntry& volume,
+                    const StreamRecord& stream, const StreamMember& member) {
+  const auto& boot_ids = cluster.nodes().at(member.disk.node).record().log_reset_boot_ids;
+  if (member.disk.index >= boot_ids.size() || boot_ids[member.disk.index] <= member.boot_id ||
+      IsVerifiedCopy(cluster, volume, stream, member)) {
+    return false;
+  }
+  return !cluster.IsServing(volume) ||
+         std::ranges::any_of(volume.observation.report.stream_copies, [&](const auto& copies) {
+           return copies.is_damaged && stream.IsOnPair(copies.disks);
+         });
+}
+
+// Compares the states of the volumes with a copy on `unit`, those with the fewest others first.
+std::vector<Transaction::Comparison> CompareVolumeStates(const ClusterState& cluster,
+                                                         StorageUnit unit) {
+  std::multimap<uint32_t, Transaction::Comparison> by_copy_count;
+  for (const auto& [id, volume] : cluster.volumes()) {
+    if (const auto count = CountOtherCopies(volume.observation.state, unit,
+                                            std::bind_front(IsWorking, std::cref(cluster)))) {
+      by_copy_count.insert({*count, {MakeKey<VolumeState>(id), volume.state_revision}});
+    }
+  }
+  std::vector<Transaction::Comparison> comparisons;
+  for (const auto& [count, comparison] : by_copy_count) {
+    if (comparisons.size() < kMaxComparedStateCount) comparisons.push_back(comparison);
+  }
+  return comparisons;
+}
+
+// A manager drops a destroyed copy promptly, so `later_losses` can lack a volume.
+void MergeLosses(std::vector<VolumeLoss>& losses, const std::vector<VolumeLoss>& later_losses) {
+  for (const VolumeLoss& later : later_losses) {
+    const auto loss = std::ranges::find(losses, later.volume_name, &VolumeLoss::volume_name);
+    if (loss == losses.end()) {
+      losses.push_back(later);
+    } else {
+      loss->remaining_copy_count = std::min(loss->remaining_copy_count, later.remaining_copy_count);
+      loss->working_copy_count = std::min(loss->working_copy_count, later.working_copy_count);
+    }
+  }
+}
+
 // Returns the names of the volumes that would have no working copy of some data.
 std::string FormatLastCopies(const std::vector<VolumeLoss>& losses) {
   std::vector<std::string> names;
@@ -102,6 +151,16 @@ std::string FormatLastCopies(const std::vector<VolumeLoss>& losses) {
     names.push_back(fmt::format("and {} more", count - kMaxNamedVolumeCount));
   }
   return fmt::format("{}", fmt::join(names, ", "));
+}
+
+Result<> CheckNoLastCopy(StorageUnit unit, const std::vector<VolumeLoss>& losses) {
+  const std::string last_copies = FormatLastCopies(losses);
+  if (last_copies.empty()) return {};
+  return MakeError(
+      ErrorCode::kConflict,
+      "{} still works and holds the last working copy of data of these volumes: "
+      "{}; omit --destroyed to move that data first, or test the server with `node restart`",
+      FormatStorageUnit(unit), last_copies);
 }
 
 std::unexpected<Error> MakeMissingNodeError(NodeId id) {
@@ -238,35 +297,46 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
 
   const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   std::vector<VolumeLoss> unlisted_losses;
-  Result<> refreshed = co_await AddUnlistedLosses(unit, unlisted_losses);
-  if (refreshed) refreshed = co_await cluster_.RefreshVolumeStates();
-  if (!refreshed) co_return ForwardError(refreshed);
-  std::vector<VolumeLoss> losses = FindLosses(unit);
-  std::ranges::move(unlisted_losses, std::back_inserter(losses));
-  if (IsGivenUp(node.record(), unit)) co_return losses;
-  const std::string last_copies = FormatLastCopies(losses);
-  if (!is_down() && !last_copies.empty()) {
-    co_return MakeError(
-        ErrorCode::kConflict,
-        "{} still works and holds the last working copy of data of these volumes: "
-        "{}; omit --destroyed to move that data first, or test the server with `node restart`",
-        FormatStorageUnit(unit), last_copies);
+  if (Result<> listed = co_await AddUnlistedLosses(unit, unlisted_losses); !listed) {
+    co_return ForwardError(listed);
   }
-  // The BMC of a destroyed machine never confirms a shutdown.
-  const bool needs_shutdown =
-      node.is_running() || (cluster_.IsPowered(node) && !node.is_bmc_silent);
-  const BootId checked_boot_id = node.record().boot_id;
-  Result<> stored;
-  do {
+  std::vector<VolumeLoss> losses;
+  std::optional<BootId> checked_boot_id;
+  for (int attempt = 1;; ++attempt) {
+    if (Result<> refreshed = co_await cluster_.RefreshVolumeStates(); !refreshed) {
+      co_return ForwardError(refreshed);
+    }
+    losses = FindLosses(unit);
+    std::ranges::copy(unlisted_losses, std::back_inserter(losses));
+    if (attempt == 1 && IsGivenUp(node.record(), unit)) co_return losses;
     NodeRecord record = node.record();
-    if (record.boot_id != checked_boot_id) {
+    if (std::exchange(checked_boot_id, record.boot_id).value_or(record.boot_id) != record.boot_id) {
       co_return MakeError(ErrorCode::kConflict, "node {} has started again during the command",
                           FormatNodeName(unit.node));
     }
-    MarkGivenUp(record, unit, needs_shutdown);
-    stored = co_await cluster_.SwapNodeRecord(std::move(record));
-  } while (HasError(stored, ErrorCode::kConflict));
-  if (!stored) co_return ForwardError(stored);
+    std::vector<Transaction::Comparison> comparisons;
+    if (!is_down()) {
+      if (Result<> checked = CheckNoLastCopy(unit, losses); !checked) {
+        co_return ForwardError(checked);
+      }
+      comparisons = CompareVolumeStates(cluster_, unit);
+    }
+    // The BMC of a destroyed machine never confirms a shutdown.
+    MarkGivenUp(record, unit,
+                node.is_running() || (cluster_.IsPowered(node) && !node.is_bmc_silent));
+    const Result<> stored =
+        co_await cluster_.SwapNodeRecord(std::move(record), std::move(comparisons));
+    if (stored || IsGivenUp(node.record(), unit)) break;
+    if (!HasError(stored, ErrorCode::kConflict)) co_return ForwardError(stored);
+    if (attempt == kMaxDestructionAttemptCount) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "{} still works, and its volumes keep changing; stop it first",
+                          FormatStorageUnit(unit));
+    }
+  }
+  // The states that the commit has not compared may have lost a copy before it.
+  if (co_await cluster_.RefreshVolumeStates()) MergeLosses(losses, FindLosses(unit));
+  const std::string last_copies = FormatLastCopies(losses);
   events_.RecordEvent("declared_destroyed", FormatNodeName(unit.node),
                       fmt::format("{} held copies of {} volumes; without another working copy: {}",
                                   FormatStorageUnit(unit), losses.size(),
@@ -306,7 +376,11 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
     const auto is_verified = [&](const auto&... copy) {
       return IsVerifiedCopy(cluster, volume, copy...);
     };
-    if (const auto count = CountOtherCopies(state, unit, is_remaining, {may_be_complete})) {
+    const auto may_have_records = [&](const StreamRecord& stream, const StreamMember& member) {
+      return !HasLostRecords(cluster, volume, stream, member);
+    };
+    if (const auto count =
+            CountOtherCopies(state, unit, is_remaining, {may_be_complete, may_have_records})) {
       const auto working_count =
           CountOtherCopies(state, unit, is_working, {is_verified, is_verified});
       losses.push_back({volume.record().name, *count, working_count.value_or(0)});

@@ -26,11 +26,13 @@ class NodeService {
         evacuations_(evacuations),
         restarts_(restarts) {}
 
-  Task<Result<>> ApplyAction(NodeId id, NodeAction action);
+  Task<Result<>> ApplyAction(NodeId id, NodeAction action, CancellationCheck is_cancelled);
 
  private:
-  Task<Result<>> RestartNode(NodeEntry& node, bool is_graceful);
-  Task<Result<>> PrepareExternalRestart(const NodeEntry& node);
+  Task<Result<>> RestartNode(NodeEntry& node, bool is_graceful,
+                             const CancellationCheck& is_cancelled);
+  Task<Result<>> PrepareExternalRestart(const NodeEntry& node,
+                                        const CancellationCheck& is_cancelled);
   Task<Result<>> SetMaintenance(const NodeEntry& node, bool is_in_maintenance);
   Task<Result<>> CutPower(NodeEntry& node);
 

@@ -15,6 +15,10 @@ constexpr Duration kSupervisionInterval = 5s;
 
 bool IsOff(const NodeEntry& node) { return node.power_state() == NodePowerState::kOff; }
 
+std::unexpected<Error> MakeCancellationError() {
+  return MakeError(ErrorCode::kConflict, "the client has closed its connection");
+}
+
 // A volume without a report is recovering.
 Result<> CheckRedundancy(const LeaderView& view) {
   for (const auto& [id, volume] : view.cluster.volumes()) {
@@ -83,6 +87,12 @@ Result<> CheckUnneeded(const LeaderView& view, const NodeEntry& node) {
   return status ? CheckRedundancy(view) : status;
 }
 
+Task<Result<>> RemoveMark(ClusterState& cluster, const NodeEntry& node) {
+  if (!IsRestartPending(node.record())) co_return {};
+  co_return co_await cluster.UpdateNodeRecord(
+      node, [](NodeRecord& record) { record.restart_boot_id = 0; });
+}
+
 }  // namespace
 
 Result<> CheckNoDuties(const LeaderView& view, const NodeEntry& node) {
@@ -112,17 +122,23 @@ Task<> RestartPreparer::SuperviseMark() {
   }
 }
 
-Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node) {
+Task<Result<>> RestartPreparer::PrepareRestart(const NodeEntry& node,
+                                               const CancellationCheck& is_cancelled) {
   Result<> status = CheckRedundancy(view_);
-  co_await planner_.WaitUntil([&] { return IsOff(node) || (status = CheckRedundancy(view_)); },
-                              kStepTimeout);
+  co_await planner_.WaitUntil(
+      [&] { return IsOff(node) || is_cancelled() || (status = CheckRedundancy(view_)); },
+      kStepTimeout);
   if (IsOff(node)) co_return {};
+  if (is_cancelled()) status = MakeCancellationError();
   if (status) status = co_await AddMark(node);
-  co_return co_await (status ? ConfirmRestart(node) : FailRestart(node, status.error()));
+  co_return co_await (status ? ConfirmRestart(node, is_cancelled)
+                             : FailRestart(node, status.error()));
 }
 
-Task<Result<>> RestartPreparer::ConfirmRestart(const NodeEntry& node) {
-  const Result<> status = co_await WaitUntilUnneeded(node, environment_.GetTime() + kStepTimeout);
+Task<Result<>> RestartPreparer::ConfirmRestart(const NodeEntry& node,
+                                               const CancellationCheck& is_cancelled) {
+  const Result<> status =
+      co_await WaitUntilUnneeded(node, environment_.GetTime() + kStepTimeout, is_cancelled);
   if (status) co_return {};
   co_return co_await FailRestart(node, status.error());
 }
@@ -135,9 +151,7 @@ Task<Result<>> RestartPreparer::FailRestart(const NodeEntry& node, Error error) 
 
 Task<Result<>> RestartPreparer::CancelRestart(const NodeEntry& node) {
   const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
-  if (!IsRestartPending(node.record())) co_return {};
-  co_return co_await cluster_.UpdateNodeRecord(
-      node, [](NodeRecord& record) { record.restart_boot_id = 0; });
+  co_return co_await RemoveMark(cluster_, node);
 }
 
 Task<Result<>> RestartPreparer::AddMark(const NodeEntry& node) {
@@ -155,13 +169,19 @@ Task<Result<>> RestartPreparer::AddMark(const NodeEntry& node) {
       node, [](NodeRecord& record) { record.restart_boot_id = record.boot_id; });
 }
 
-Task<Result<>> RestartPreparer::WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline) {
+Task<Result<>> RestartPreparer::WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline,
+                                                  const CancellationCheck& is_cancelled) {
   const auto has_ended = [&] { return !IsRestartPending(node.record()); };
   while (true) {
-    const bool is_in_time =
-        co_await planner_.WaitUntil([&] { return has_ended() || CheckUnneeded(view_, node); },
-                                    deadline - environment_.GetTime());
+    const bool is_in_time = co_await planner_.WaitUntil(
+        [&] { return has_ended() || is_cancelled() || CheckUnneeded(view_, node); },
+        deadline - environment_.GetTime());
     const Semaphore::Permit permit = co_await mark_mutex_.Acquire();
+    if (is_cancelled()) {
+      // Under this permit, so that the mark of a repeated request stays.
+      std::ignore = co_await RemoveMark(cluster_, node);
+      co_return MakeCancellationError();
+    }
     // The cache can lack a stream that opened before the mark.
     Result<> status = co_await cluster_.RefreshVolumeStates();
     if (!status || IsOff(node)) co_return status;

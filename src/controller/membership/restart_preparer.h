@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/operations.h"
 #include "controller/state/cluster_state.h"
 #include "controller/state/leader_environment.h"
 #include "controller/state/leader_view.h"
@@ -22,10 +23,10 @@ class RestartPreparer {
   }
 
   // Completes when `node` is off, or holds no needed copy while every volume has all its copies.
-  // After a timeout it removes the mark and names the cause.
-  Task<Result<>> PrepareRestart(const NodeEntry& node);
+  // After a timeout or a cancellation it removes the mark and names the cause.
+  Task<Result<>> PrepareRestart(const NodeEntry& node, const CancellationCheck& is_cancelled);
   // Repeats the wait of a successful PrepareRestart. Fails if the restart was cancelled since.
-  Task<Result<>> ConfirmRestart(const NodeEntry& node);
+  Task<Result<>> ConfirmRestart(const NodeEntry& node, const CancellationCheck& is_cancelled);
   Task<Result<>> CancelRestart(const NodeEntry& node);
 
  private:
@@ -33,7 +34,8 @@ class RestartPreparer {
   Task<> SuperviseMark();
   Task<Result<>> FailRestart(const NodeEntry& node, Error error);
   Task<Result<>> AddMark(const NodeEntry& node);
-  Task<Result<>> WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline);
+  Task<Result<>> WaitUntilUnneeded(const NodeEntry& node, TimePoint deadline,
+                                   const CancellationCheck& is_cancelled);
 
   const LeaderEnvironment& environment_;
   ClusterState& cluster_;

@@ -52,6 +52,8 @@ struct NodeEntry {
   std::set<VolumeId> home_volumes;  // Those whose state lists a home on this node.
   uint32_t manager_count = 0;
   bool has_repair_delay_passed = false;  // False unless it has failed or is lost.
+  // When a report last showed a newly failed disk.
+  std::optional<TimePoint> disk_failure_time;
 
   NodeId id() const { return observation.record.id; }
   const NodeRecord& record() const { return observation.record; }
@@ -138,7 +140,8 @@ class ClusterState {
 
   Task<Result<>> RefreshNode(NodeId id);
   // Replaces the cached record by compare-and-swap. Refreshes the cache after kConflict.
-  Task<Result<>> SwapNodeRecord(NodeRecord record);
+  Task<Result<>> SwapNodeRecord(NodeRecord record,
+                                std::vector<Transaction::Comparison> comparisons = {});
   // Repeats SwapNodeRecord with an idempotent `update` until there is no conflict.
   Task<Result<>> UpdateNodeRecord(const NodeEntry& node, std::function<void(NodeRecord&)> update);
 

@@ -49,6 +49,22 @@ class VerifiedCopyTest : public ControllerFixture {
     return is_off;
   }
 
+  void CrashNode(NodeId node) {
+    GetServer(node).power().SetMainsPower(false);
+    EXPECT_TRUE(WaitForNodeState(node, NodePowerState::kFailed, 5s));
+  }
+  // Damages the home on node 1 after the leader has read the state, and before its commit.
+  Result<std::vector<VolumeLoss>> DestroyNodeWhileItsPartnerIsDamaged(NodeId node) {
+    const VolumeEntry& volume = GetLeader().cluster().volumes().at(volume_);
+    VolumeState state = GetState();
+    const Revision revision = PutRecord(metadata, state);
+    auto losses = GetLeader().DeclareDestroyed({node});
+    EXPECT_TRUE(world.RunUntil([&] { return volume.state_revision >= revision; }));
+    state.runs[0].homes[0].is_damaged = true;
+    PutRecord(metadata, state);
+    return Await(std::move(losses));
+  }
+
   VolumeId volume_ = 0;
 };
 
@@ -172,6 +188,115 @@ TEST_F(VerifiedCopyTest, SleepOfAVolumeWithoutAManagerEnds) {
   ASSERT_EQ(GetEpoch(volume_ + 1).manager, 0);
   script.ignores_commands = true;
   EXPECT_TRUE(Await(GetLeader().SetVolumeSleeping(volume_ + 1, /*should_sleep=*/true)));
+}
+
+TEST_F(VerifiedCopyTest, NodesThatFailWhileReportsAreMissingMayHoldAStream) {
+  CrashNode(kNodeCount);
+  ASSERT_EQ(GetRedundancy(), 2);
+  GetServer(kManager).omits_loaded_reports = true;
+  EXPECT_EQ(GetRedundancy(), 2);
+  AddStream(volume_, 3, 4);
+  CrashNode(3);
+  EXPECT_EQ(GetRedundancy(), 1);
+  GetServer(4).has_failed_disk = true;
+  EXPECT_EQ(GetRedundancy(), 0);
+  RemoveStreams(volume_);
+  GetServer(kManager).omits_loaded_reports = false;
+  EXPECT_EQ(GetRedundancy(), 2);
+}
+
+TEST_F(VerifiedCopyTest, ServicedServerThatIsOffCountsOnlyOnceItIsVerified) {
+  GetReport().home_disks = {{.disk = GetState().runs[0].homes[1].disk, .verified_boot_id = 1}};
+  ASSERT_TRUE(PowerOffNode(2));
+  ASSERT_EQ(GetRedundancy(), 2);
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kStartMaintenance)));
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kEndMaintenance)));
+  EXPECT_EQ(GetRedundancy(), 1);
+  EXPECT_EQ(GetServer(kManager).views.at(2).unplanned_boot_id, 2);
+}
+
+TEST_F(VerifiedCopyTest, DestructionBesideAnErasedLogReportsLostData) {
+  AddStream(volume_, 3, 4);
+  GetServer(kManager).omits_loaded_reports = true;
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, 3).record;
+  record.log_reset_boot_ids.assign(record.disk_count, record.boot_id + 1);
+  PutRecord(metadata, record);
+  RestartUnplanned(3);
+  CrashNode(4);
+  EXPECT_EQ(Await(GetLeader().DeclareDestroyed({4})).value().at(0).remaining_copy_count, 0);
+}
+
+TEST_F(VerifiedCopyTest, DestructionOfAWorkingServerComparesTheStateOfItsPartner) {
+  EXPECT_TRUE(HasError(DestroyNodeWhileItsPartnerIsDamaged(2), ErrorCode::kConflict));
+  EXPECT_FALSE(PeekRecord<NodeRecord>(metadata, 2).record.is_removed);
+}
+
+TEST_F(VerifiedCopyTest, DestructionOfAFailedServerCountsTheCopiesAtItsCommit) {
+  CrashNode(2);
+  world.RunFor(2s);
+  EXPECT_EQ(DestroyNodeWhileItsPartnerIsDamaged(2).value().at(0).working_copy_count, 0);
+}
+
+TEST_F(VerifiedCopyTest, DestructionFailsIfTheNodeRegistersMeanwhile) {
+  CrashNode(2);
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, 2).record;
+  ++record.boot_id;
+  PutRecord(metadata, record);
+  EXPECT_TRUE(HasError(Await(GetLeader().DeclareDestroyed({2})), ErrorCode::kConflict));
+  EXPECT_FALSE(PeekRecord<NodeRecord>(metadata, 2).record.is_removed);
+}
+
+TEST_F(VerifiedCopyTest, BootingPartnerPermitsNoDestruction) {
+  ASSERT_TRUE(CrashAndStartBoot(1));
+  EXPECT_TRUE(HasError(Await(GetLeader().DeclareDestroyed({2})), ErrorCode::kConflict));
+}
+
+TEST_F(VerifiedCopyTest, CancelledAcceptLossGivesUpNothing) {
+  GetReport().phase = ManagerPhase::kRecovering;
+  bool is_cancelled = false;
+  world.RunFor(2s);
+  auto accepted = GetLeader().AcceptVolumeLoss(volume_, [&] { return is_cancelled; });
+  world.RunFor(2s);
+  is_cancelled = true;
+  GetReport().outdated_homes = {2};
+  EXPECT_FALSE(Await(std::move(accepted)));
+  EXPECT_EQ(CountEvents("volume_loss_accepted"), 0);
+}
+
+TEST_F(VerifiedCopyTest, CancelledGracefulRestartResetsNoServer) {
+  AddStream(volume_, 3, 4);
+  bool is_cancelled = false;
+  auto restarted =
+      GetLeader().ApplyNodeAction(3, NodeAction::kRestartGracefully, [&] { return is_cancelled; });
+  world.RunFor(10s);
+  ASSERT_EQ(PeekRecord<NodeRecord>(metadata, 3).record.restart_boot_id, 1);
+  is_cancelled = true;
+  RemoveStreams(volume_);
+  EXPECT_FALSE(Await(std::move(restarted)));
+  const NodeRecord record = PeekRecord<NodeRecord>(metadata, 3).record;
+  EXPECT_EQ(record.boot_id, 1);
+  EXPECT_EQ(record.restart_boot_id, 0);
+}
+
+TEST_F(VerifiedCopyTest, CancelledRestartDoesNotEndItsRepetition) {
+  AddStream(volume_, 3, 4);
+  bool is_cancelled = false;
+  GetLeader().ApplyNodeAction(3, NodeAction::kRestartGracefully, [&] { return is_cancelled; });
+  world.RunFor(10s);
+  is_cancelled = true;
+  auto repeated = GetLeader().ApplyNodeAction(3, NodeAction::kRestartGracefully);
+  world.RunFor(10s);
+  RemoveStreams(volume_);
+  EXPECT_TRUE(Await(std::move(repeated)));
+}
+
+TEST_F(VerifiedCopyTest, MaintenanceThatStartsDuringTheCommitOfABootCancelsIt) {
+  ASSERT_TRUE(PowerOffNode(7));
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, 7).record;
+  record.is_in_maintenance = true;
+  PutRecord(metadata, record);
+  script.off_nodes = {};
+  EXPECT_FALSE(world.RunUntil([&] { return GetServer(7).is_powered(); }, 1min));
 }
 
 }  // namespace

@@ -36,10 +36,11 @@ class VolumeService {
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
   // With `is_unused`, it fails with kConflict unless that holds and the volume has no snapshot.
   Task<Result<>> DeleteVolume(VolumeId id, std::optional<Transaction::Comparison> is_unused);
-  Task<Result<>> AcceptLoss(VolumeId id);
+  Task<Result<>> AcceptLoss(VolumeId id, CancellationCheck is_cancelled);
 
  private:
-  Task<Result<>> AbandonLostCopies(VolumeId id, LossConsent& consent);
+  Task<Result<>> AbandonLostCopies(VolumeId id, LossConsent& consent,
+                                   const CancellationCheck& is_cancelled);
   uint32_t CountCreation();
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
 

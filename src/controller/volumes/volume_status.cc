@@ -132,20 +132,43 @@ uint32_t CountLogCopies(const ClusterState& cluster, const VolumeEntry& volume) 
   return count;
 }
 
-// While reports are missing, the volume can have an unknown stream on a node that has crashed
-// since.
-bool IsReportMissingSinceCrash(const LeaderView& view, const VolumeEntry& volume) {
+// A manager reports each new stream immediately, unless it cannot reach the leader.
+bool MayHaveUnreportedStream(const LeaderView& view, const VolumeEntry& volume) {
   const NodeEntry* const manager = view.cluster.FindNode(volume.epoch.manager);
-  if (manager == nullptr || !volume.loaded_report_time) return false;
+  if (manager == nullptr) return false;
+  if (!volume.has_loaded_report() || manager->HasCrashed() || manager->record().is_removed) {
+    return true;
+  }
   const Duration silence = view.environment.GetTime() - manager->lifecycle.heartbeat_time();
-  const bool is_silent = manager->record().power_state != NodePowerState::kOff &&
-                         silence > 2 * view.environment.config().node.heartbeat_interval;
-  if (volume.has_loaded_report() && !is_silent) return false;
-  return std::ranges::any_of(view.cluster.nodes(), [&](const auto& entry) {
-    const NodeRecord& record = entry.second.record();
-    return record.boot_id > 1 && record.unplanned_boot_id == record.boot_id &&
-           entry.second.lifecycle.running_since() > volume.loaded_report_time;
-  });
+  return manager->is_running() && silence > 2 * view.environment.config().node.heartbeat_interval;
+}
+
+// True if a stream that opened on `node` after `report_time` could have no verified member there.
+bool HasLogFailedSince(const NodeEntry& node, std::optional<TimePoint> report_time) {
+  const NodeRecord& record = node.record();
+  if (node.HasCrashed() || record.is_removed) {
+    return node.lifecycle.state_change_time() >= report_time &&
+           (!record.is_removed || node.lifecycle.heartbeat_boot_id() != 0);
+  }
+  const bool is_unplanned_boot = record.boot_id > 1 && record.unplanned_boot_id == record.boot_id;
+  return report_time && (node.disk_failure_time > report_time ||
+                         (is_unplanned_boot && node.lifecycle.running_since() > report_time));
+}
+
+// Returns the fewest intact members of any stream that may have opened since the last report.
+uint32_t CountUnreportedLogCopies(const LeaderView& view, const VolumeEntry& volume) {
+  if (!MayHaveUnreportedStream(view, volume)) return 2;
+  std::vector<NodeId> failed_nodes;
+  uint32_t same_rack_logger_count = 0;
+  for (const auto& [id, node] : view.cluster.nodes()) {
+    if (!HasLogFailedSince(node, volume.loaded_report_time)) continue;
+    failed_nodes.push_back(id);
+    if (node.record().allows_same_rack_logs) ++same_rack_logger_count;
+  }
+  if (failed_nodes.empty()) return 2;
+  const bool may_form_pair =
+      same_rack_logger_count >= 2 || view.cluster.domains().SpansTwoDomains(failed_nodes);
+  return may_form_pair ? 0 : 1;
 }
 
 // The leader learns of streams only from reports. Since its last one, the manager may have opened a
@@ -296,11 +319,13 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
     if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
   // Two members are all the copies of a logged write, also with three replicas.
-  if (const uint32_t log_count = CountLogCopies(view.cluster, volume); log_count < 2) {
-    status.redundancy = std::min(status.redundancy, log_count);
+  const uint32_t log_count =
+      std::min(CountLogCopies(view.cluster, volume), CountUnreportedLogCopies(view, volume));
+  if (log_count < 2) status.redundancy = std::min(status.redundancy, log_count);
+  if (!volume.has_loaded_report() && !state.lost_ranges.empty() && !state.is_loss_provisional) {
+    status.redundancy = 0;
   }
-  if (!volume.has_loaded_report() && !state.lost_ranges.empty()) status.redundancy = 0;
-  if (ReportPredatesLogReset(view.cluster, volume) || IsReportMissingSinceCrash(view, volume)) {
+  if (ReportPredatesLogReset(view.cluster, volume)) {
     status.redundancy = std::min(status.redundancy, 1U);
   }
   status.has_lost_records = !report.lost_streams.empty();
