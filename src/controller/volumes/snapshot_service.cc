@@ -148,9 +148,13 @@ Result<> SnapshotService::EnlargeStore(VolumeRecord& record, uint64_t store_size
                           planner_.policy().MakeRunPlacer(cluster_.observation()));
     if (extended) return {};
   }
-  const DiskConfig& disk = environment_.config().disk;
-  const uint64_t length = AlignUp(
-      std::min(store_size - placed_size, disk.capacity / kMaxGrowthDivisor), disk.extent_size);
+  uint64_t home_capacity = 0;
+  for (const auto& [id, node] : cluster_.nodes()) {
+    home_capacity = std::max(home_capacity, node.record().home_capacity);
+  }
+  const uint64_t length =
+      AlignUp(std::min(store_size - placed_size, (home_capacity / kMaxGrowthDivisor) + 1),
+              environment_.config().disk.extent_size);
   return placed_size > 0 && ExtendStoreInPlace(record, length, cluster_) ? Result<>() : extended;
 }
 
