@@ -196,8 +196,9 @@ class SessionClient final : public VolumeClient {
       std::vector<std::string> keys;
       for (const uint32_t page_id : page_ids) {
         keys.push_back(MakeKey<EpochPageRecord>(page_id));
-        if (keys.size() < Transaction::kMaxOperationCount && page_id != *page_ids.rbegin())
+        if (keys.size() < Transaction::kMaxOperationCount && page_id != *page_ids.rbegin()) {
           continue;
+        }
         const auto entries = co_await metadata_.GetBatch(std::exchange(keys, {}));
         if (!entries) break;
         for (const KeyValue& entry : *entries) {
