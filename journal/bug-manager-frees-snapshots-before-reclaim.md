@@ -11,4 +11,5 @@ counters of the freed `Preserver`.
 
 **Cost.** None.
 
-**Test.** That seed, in `test_summary_is_reproducible` of the sanitized build. There is no direct test yet.
+**Test.** `ManagerStopTest.ReclaimThatAwaitsAPreservationIsCancelled`, which needs a memory checker. With the earlier order
+of the members, Valgrind reports the invalid access.

@@ -153,9 +153,23 @@ std::string FormatLastCopies(const std::vector<VolumeLoss>& losses) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-Result<> CheckNoLastCopy(StorageUnit unit, const std::vector<VolumeLoss>& losses) {
+bool IsDown(const ClusterState& cluster, StorageUnit unit) {
+  const NodeEntry& node = cluster.nodes().at(unit.node);
+  return HasFailed(cluster, unit) || IsGivenUp(node.record(), unit) ||
+         (!node.is_running() && (node.is_bmc_silent || !node.reading));
+}
+
+// The BMC of a destroyed machine never confirms a shutdown.
+bool NeedsShutdown(const ClusterState& cluster, const NodeEntry& node) {
+  return node.is_running() || (cluster.IsPowered(node) && !node.is_bmc_silent);
+}
+
+// Fails if `unit` works and holds a last copy. Otherwise returns the conditions of the commit.
+Result<std::vector<Transaction::Comparison>> CheckDestruction(
+    const ClusterState& cluster, StorageUnit unit, const std::vector<VolumeLoss>& losses) {
+  if (IsDown(cluster, unit)) return {};
   const std::string last_copies = FormatLastCopies(losses);
-  if (last_copies.empty()) return {};
+  if (last_copies.empty()) return CompareVolumeStates(cluster, unit);
   return MakeError(
       ErrorCode::kConflict,
       "{} still works and holds the last working copy of data of these volumes: "
@@ -286,10 +300,7 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   if (!node.is_running() && !node.reading && node.observation.has_power_control()) {
     co_await meter_.ReadNode(node);
   }
-  const auto is_down = [&] {
-    return HasFailed(cluster_, unit) || IsGivenUp(node.record(), unit) ||
-           (!node.is_running() && (node.is_bmc_silent || !node.reading));
-  };
+  const auto is_down = [&] { return IsDown(cluster_, unit); };
   if (!is_down()) {
     // The failure may be too recent to have been detected.
     co_await planner_.WaitUntil(is_down, 2 * environment_.config().controller.failure_timeout);
@@ -314,18 +325,11 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
       co_return MakeError(ErrorCode::kConflict, "node {} has started again during the command",
                           FormatNodeName(unit.node));
     }
-    std::vector<Transaction::Comparison> comparisons;
-    if (!is_down()) {
-      if (Result<> checked = CheckNoLastCopy(unit, losses); !checked) {
-        co_return ForwardError(checked);
-      }
-      comparisons = CompareVolumeStates(cluster_, unit);
-    }
-    // The BMC of a destroyed machine never confirms a shutdown.
-    MarkGivenUp(record, unit,
-                node.is_running() || (cluster_.IsPowered(node) && !node.is_bmc_silent));
+    auto comparisons = CheckDestruction(cluster_, unit, losses);
+    if (!comparisons) co_return ForwardError(comparisons);
+    MarkGivenUp(record, unit, NeedsShutdown(cluster_, node));
     const Result<> stored =
-        co_await cluster_.SwapNodeRecord(std::move(record), std::move(comparisons));
+        co_await cluster_.SwapNodeRecord(std::move(record), *std::move(comparisons));
     if (stored || IsGivenUp(node.record(), unit)) break;
     if (!HasError(stored, ErrorCode::kConflict)) co_return ForwardError(stored);
     if (attempt == kMaxDestructionAttemptCount) {

@@ -99,8 +99,9 @@ std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderView& view, const No
         view.environment.GetTime() - node.lifecycle.state_change_time() >= kBlockedRecoveryTimeout;
     const bool requires_check = IsVolumeAwake(view, id) && !is_blocked;
     for (const RunState& run : volume.state.runs) {
-      if (!HasHomeOn(run, node.id()) || !HasPartner(cluster, volume.report, run, node.id()))
+      if (!HasHomeOn(run, node.id()) || !HasPartner(cluster, volume.report, run, node.id())) {
         continue;
+      }
       std::vector<NodeId> partners;
       for (const HomeRecord& home : run.homes) {
         if (requires_check && IsHomeUnchecked(cluster, volume.report, home)) continue;

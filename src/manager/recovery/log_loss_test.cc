@@ -206,6 +206,7 @@ TEST_F(LogLossTest, AppliedConsentDoesNotCoverTheRemainingRecords) {
   world_.RunFor(61s);
   KillManager();
   RollBackMembers();
+  directive_.log_pairs = {{DiskId{5, 0}, DiskId{6, 0}}};  // No other stream is lost below.
   StartManager();
   AcceptLossAndKillManager();
   EraseLogsAndFailOver();
