@@ -1,11 +1,17 @@
-# An adoption ignores a disk that failed during the search
+# An adoption ignored a disk that failed during the search
 
 **Finder.** A model tester, after the fix of `adopt-takes-older-home`.
 
-**Symptom.** `unlisted adopt` exited with 0 and served an older home. `discard` still protects the newer one.
+**Symptom.** `unlisted adopt` exited with 0 and served an older home.
 
-**Cause.** The garbage collector sets `scanned_generation` although a disk did not mount.
+**Cause.** The garbage collector set `scanned_generation` although a disk did not mount.
 
-**Fix.** Open; none was attempted. The record must list the unsearched disks.
+**Fix.** The record lists the unsearched disks, and each boot retries them. `adopt` refuses until such a disk is
+searched or declared destroyed, and a later restore does not take its volumes for discarded. A plain `disk replace` of
+that failed disk is still not refused.
 
-**Test.** `test_adoption_waits_for_the_search_of_a_failed_disk` is expected to fail.
+**Cost.** One appended field, which a process of `d4f34c0` drops. A failed disk blocks every adoption until an operator
+acts. The operator of the fault simulation therefore declares an unsearched disk destroyed, but only on the damaged
+machine; its checks and timeouts are unchanged.
+
+**Test.** `test_adoption_waits_for_the_search_of_a_failed_disk`.

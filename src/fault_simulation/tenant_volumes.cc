@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "deployment/api_requests.h"
+#include "fault_simulation/node_commands.h"
 #include "fault_simulation/simulated_session.h"
 #include "metadata/retention_records.h"
 
@@ -14,6 +15,17 @@ constexpr uint64_t kNameCount = 2;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kUnlistedTimeout = 5min;
 constexpr Duration kDiscardTimeout = 20min;
+
+// An adoption waits for each unsearched disk. The operator gives up only those of a damaged
+// machine.
+Task<> DeclareUnsearchedDisksDestroyed(SimulationContext& context) {
+  for (const UnlistedDataRecord& record : context.ListMetadata<UnlistedDataRecord>()) {
+    if (!context.IsDamaged(record.id)) continue;
+    for (const uint32_t index : record.unsearched_disks) {
+      std::ignore = co_await DeclareDestroyed(context, {record.id, index});
+    }
+  }
+}
 
 }  // namespace
 
@@ -60,6 +72,7 @@ Task<> TenantVolumes::RecoverUnlisted(Tenant tenant) {
   const AdoptionRequest request{.unlisted_id = id, .name = "adopted-" + id};
   const TimePoint deadline = context_.clock.GetTime() + kUnlistedTimeout;
   for (;; co_await context_.clock.SleepFor(kPollInterval)) {
+    co_await DeclareUnsearchedDisksDestroyed(context_);
     std::ignore = co_await CallApi(
         context_, MakeAdoptionRequest(id, request.name, /*should_accept_gaps=*/false));
     tenant.record = FindVolume(request.name);

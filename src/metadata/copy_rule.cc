@@ -94,6 +94,19 @@ void UnitReferences::AddVolume(const VolumeRecord& record, const VolumeState& st
   }
 }
 
+Result<> CheckDisksSearched(const UnlistedDataRecord& record, const NodeRecord& node,
+                            StorageUnit unit) {
+  for (const uint32_t index : record.unsearched_disks) {
+    if (!unit.Contains({node.id, index}) || IsDestroyed(node, index)) continue;
+    return MakeError(ErrorCode::kConflict,
+                     "disk {} of {} failed before the search for unlisted data, and can hold the "
+                     "newest home of a volume; restart the node once the disk works, or give it up "
+                     "with `disk replace --destroyed`",
+                     index, FormatNodeName(node.id));
+  }
+  return {};
+}
+
 Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_generation,
                              StorageUnit unit) {
   if (record.scanned_generation < restore_generation) {

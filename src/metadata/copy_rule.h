@@ -77,6 +77,10 @@ struct UnitReferences {
   bool operator==(const UnitReferences&) const = default;
 };
 
+// Fails with kConflict if `unit` has one of the `unsearched_disks` of `node` that is not destroyed.
+Result<> CheckDisksSearched(const UnlistedDataRecord& record, const NodeRecord& node,
+                            StorageUnit unit);
+
 // Fails with kConflict if `unit` holds unlisted data, which no drain moves, or if its node has not
 // searched for such data since the restore of the metadata with `restore_generation`.
 Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_generation,

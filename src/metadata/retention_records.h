@@ -44,8 +44,10 @@ struct UnlistedDataRecord {
   static constexpr size_t kMaxEntryCount = 8192;
 
   NodeId id = 0;
-  uint64_t scanned_generation = 0;  // The last restore after which the node read all its disks.
+  uint64_t scanned_generation = 0;  // The last restore after which the node searched its disks.
   std::vector<UnlistedData> entries;
+  // Sorted indexes of the disks that did not mount for that search. Each boot retries them.
+  std::vector<uint32_t> unsearched_disks;
 };
 
 }  // namespace spindown

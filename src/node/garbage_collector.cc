@@ -26,9 +26,11 @@ void AddStoredVolumes(const CollectedStorage& storage, std::set<VolumeId>& volum
   }
 }
 
-Task<> MountDisk(ExtentStore& extent_store, uint32_t disk_index) {
+Task<> MountDisk(ExtentStore& extent_store, uint32_t disk_index, std::set<uint32_t>& failed_disks) {
   const Result<> mounted = co_await extent_store.MountDisk(disk_index);
-  if (!mounted) spdlog::warn("cannot list disk {}: {}", disk_index, mounted.error().message);
+  if (mounted) co_return;
+  spdlog::warn("cannot list disk {}: {}", disk_index, mounted.error().message);
+  failed_disks.insert(disk_index);
 }
 
 }  // namespace
@@ -67,11 +69,13 @@ Task<> GarbageCollector::ScanDisksAfterRestore(CollectedStorage storage) {
     const Result<uint64_t> generation = co_await GetRestoreGeneration(metadata_);
     if (generation == 0) co_return;
     if (!generation || !unlisted_.is_loaded()) continue;
-    if (*generation <= unlisted_.scanned_generation()) co_return;
+    const bool is_retry = *generation <= unlisted_.scanned_generation();
+    if (is_retry && unlisted_.unsearched_disks().empty()) co_return;
     if (!co_await metadata_.Get(MakeKey<RestoredVolumesRecord>(""))) continue;  // Journals it.
     TaskScope mounts;
     for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
-      mounts.Spawn(MountDisk(storage.extent_store, index));
+      if (is_retry && std::ranges::count(unlisted_.unsearched_disks(), index) == 0) continue;
+      mounts.Spawn(MountDisk(storage.extent_store, index, unsearched_disks_));
     }
     co_await mounts.Join();
     scanned_generation_ = *generation;
@@ -103,7 +107,7 @@ Task<Result<>> GarbageCollector::RunRound(const CollectedStorage& storage,
     }
   }
   const bool is_scan_complete = pending_volumes_.empty() && !should_check_all_;
-  co_return co_await unlisted_.Store(is_scan_complete ? scanned_generation_ : 0);
+  co_return co_await unlisted_.Store(is_scan_complete ? scanned_generation_ : 0, unsearched_disks_);
 }
 
 Task<Result<VolumeRetention>> GarbageCollector::ReadRetention(VolumeId volume) {

@@ -57,8 +57,9 @@ class GarbageCollector {
   Runtime& runtime_;
   MetadataStore& metadata_;
   UnlistedDataTable unlisted_;
-  IdRanges deleted_volumes_;  // A subset of the DeletedVolumesRecord.
-  uint64_t scanned_generation_ = 0;
+  IdRanges deleted_volumes_;         // A subset of the DeletedVolumesRecord.
+  uint64_t scanned_generation_ = 0;  // 0 until a search in this boot has ended.
+  std::set<uint32_t> unsearched_disks_;
   std::set<VolumeId> pending_volumes_;
   bool should_check_all_ = false;
   WaitQueue requested_;

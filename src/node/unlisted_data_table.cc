@@ -16,11 +16,19 @@ Task<Result<>> UnlistedDataTable::Load() {
   co_return {};
 }
 
-Task<Result<>> UnlistedDataTable::Store(uint64_t scanned_generation) {
+Task<Result<>> UnlistedDataTable::Store(uint64_t scanned_generation,
+                                        std::set<uint32_t> unsearched_disks) {
   Stored<UnlistedDataRecord> updated{
-      {node_, std::max(scanned_generation, stored_.record.scanned_generation)}, stored_.revision};
+      {.id = node_,
+       .scanned_generation = std::max(scanned_generation, stored_.record.scanned_generation),
+       .unsearched_disks = stored_.record.unsearched_disks},
+      stored_.revision};
+  if (scanned_generation != 0) {
+    updated.record.unsearched_disks.assign(unsearched_disks.begin(), unsearched_disks.end());
+  }
   for (const auto& [key, data] : entries_) updated.record.entries.push_back(data);
   if (updated.record.entries == stored_.record.entries &&
+      updated.record.unsearched_disks == stored_.record.unsearched_disks &&
       scanned_generation <= stored_.record.scanned_generation) {
     co_return {};
   }

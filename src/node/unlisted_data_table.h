@@ -18,13 +18,14 @@ class UnlistedDataTable {
   // Replaces the working copy. It reads nothing if the record is known to have no entries, because
   // the leader only marks existing ones.
   Task<Result<>> Load();
-  // Writes the record if it has changed, and raises its `scanned_generation`. Fails with kConflict
-  // if the leader has changed it since Load.
-  Task<Result<>> Store(uint64_t scanned_generation);
+  // Writes the record if it has changed. The arguments are the result of a search, unless
+  // `scanned_generation` is 0. Fails with kConflict if the leader has changed it since Load.
+  Task<Result<>> Store(uint64_t scanned_generation, std::set<uint32_t> unsearched_disks);
 
   bool is_loaded() const { return is_loaded_; }
   Revision revision() const { return stored_.revision; }
   uint64_t scanned_generation() const { return stored_.record.scanned_generation; }
+  const std::vector<uint32_t>& unsearched_disks() const { return stored_.record.unsearched_disks; }
   bool Contains(const UnlistedData& data) const { return entries_.contains(GetKey(data)); }
   std::set<VolumeId> ListVolumes() const;
 

@@ -141,22 +141,29 @@ Result<> UnlistedService::CheckIsReplaced(const std::string& unlisted_id,
 // A node that has not searched its disks can hold the only intact home of a run, or further runs.
 Task<Result<>> UnlistedService::WaitForDiskSearches() {
   std::vector<std::string> names;
+  Result<> disk_check;
   const auto request_searches = [&] {
     names.clear();
+    disk_check = {};
+    bool awaits_boot = false;
     for (auto& [id, node] : cluster_.nodes()) {
-      if (records_[id].record.scanned_generation >= restore_generation_ ||
-          node.record().is_removed) {
-        continue;
+      if (node.record().is_removed) continue;
+      const UnlistedDataRecord& record = records_[id].record;
+      if (record.scanned_generation < restore_generation_) {
+        node.observation.is_check_due = true;
+        names.push_back(FormatNodeName(id));
+      } else if (Result<> checked = CheckDisksSearched(record, node.record(), {id}); !checked) {
+        disk_check = std::move(checked);
+        // Only a boot repeats the search.
+        if (node.is_running()) continue;
+        node.observation.is_check_due = awaits_boot = true;
       }
-      node.observation.is_check_due = true;
-      names.push_back(FormatNodeName(id));
     }
-    return names.empty();
+    return names.empty() && !awaits_boot;
   };
-  if (request_searches() ||
-      co_await planner_.WaitUntil(request_searches, GetWakeTimeout(environment_))) {
-    co_return {};
-  }
+  if (!request_searches())
+    co_await planner_.WaitUntil(request_searches, GetWakeTimeout(environment_));
+  if (names.empty()) co_return disk_check;
   co_return MakeError(ErrorCode::kTimeout,
                       "{} must run to search for unlisted data; end any power cap, start a failed "
                       "node or remove it with --destroyed, and repeat the command",

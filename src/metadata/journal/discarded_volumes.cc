@@ -26,10 +26,14 @@ std::set<DiskId> ListDataDisks(const VolumeRecord& volume, const VolumeState& st
 bool IsDiscarded(const MetadataSnapshot& merged, const std::vector<UnlistedDataRecord>& records,
                  const VolumeRecord& volume, uint64_t generation) {
   std::set<NodeId> scanned_nodes;
+  std::set<DiskId> unsearched_disks;
   bool has_discarded_entry = false;
   bool has_log_records = false;
   for (const UnlistedDataRecord& record : records) {
     if (record.scanned_generation >= generation) scanned_nodes.insert(record.id);
+    for (const uint32_t index : record.unsearched_disks) {
+      unsearched_disks.insert({record.id, index});
+    }
     for (const UnlistedData& data : record.entries) {
       if (data.key.volume != volume.id) continue;
       if (data.is_home() && !data.is_discarded) return false;
@@ -39,7 +43,7 @@ bool IsDiscarded(const MetadataSnapshot& merged, const std::vector<UnlistedDataR
   if (has_discarded_entry || has_log_records) return has_discarded_entry;
   // A later boot removes the discarded entries.
   const auto is_searched = [&](DiskId disk) {
-    return scanned_nodes.contains(disk.node) ||
+    return (scanned_nodes.contains(disk.node) && !unsearched_disks.contains(disk)) ||
            merged.FindRecord<NodeRecord>(disk.node).value_or(NodeRecord()).is_removed;
   };
   const auto state = merged.FindRecord<VolumeState>(volume.id).value_or(VolumeState());

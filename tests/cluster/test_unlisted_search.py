@@ -1,0 +1,30 @@
+"""The search for unlisted data after a restore, with a disk that does not mount."""
+
+import pytest
+
+from harness.metadata import restore_without_volume
+from harness.waiting import wait_until
+
+SECTOR_DATA = b"x" * 512
+
+
+@pytest.mark.parametrize("is_destroyed", [False, True])
+def test_adoption_waits_for_the_search_of_a_failed_disk(start_cluster, tmp_path, is_destroyed):
+    cluster = start_cluster(nodes=3, disks_per_node=1, policy="always-on", time_scale=100)
+    restore_without_volume(cluster, SECTOR_DATA)
+    (home_path,) = cluster.directory.glob("nodes/n01/disk*.homes")
+    saved_path = home_path.rename(home_path.with_suffix(".saved"))
+    home_path.symlink_to(tmp_path / "unmounted/file")
+    cluster.run("cluster", "up", exit_code=None)
+    (unlisted,) = wait_until(lambda: cluster.run_json("unlisted", "list")["unlisted"], "a search")
+    arguments = ("unlisted", "adopt", unlisted["id"], "adopted")
+    result = cluster.run(*arguments, exit_code=1)
+    assert "disk 0 of n01 failed before the search" in result.stderr
+
+    if is_destroyed:
+        cluster.run("disk", "replace", "n01", "0", "--destroyed")
+    else:
+        saved_path.replace(home_path)
+        cluster.run("node", "restart", "n01")
+    wait_until(lambda: cluster.run(*arguments, exit_code=None).returncode == 0, "an adoption")
+    assert cluster.connect("adopted").pread(len(SECTOR_DATA), 0) == SECTOR_DATA
