@@ -3,6 +3,7 @@
 import nbd
 import pytest
 
+from harness.faults import pause_processes
 from harness.waiting import wait_until
 
 
@@ -21,3 +22,14 @@ def test_revoked_client_is_disconnected_while_etcd_is_down(start_cluster):
     with pytest.raises(nbd.Error):
         wait_until(lambda: not connections["alice"].pread(512, 0), "a read fails")
     assert connections["bob"].pread(512, 0) == bytes(512)
+
+
+def test_revocation_fails_until_a_manager_has_applied_it(start_cluster):
+    settings = {"controller.failure_timeout_ms": 600_000}
+    cluster = start_cluster(nodes=4, policy="always-on", settings=settings)
+    cluster.create_volume("share")
+    cluster.run("volume", "grant", "share", "alice")
+    with pause_processes(cluster, cluster.get_volume("share")["manager"]):
+        result = cluster.run("volume", "revoke", "share", "alice", exit_code=1)
+    assert "alice may keep its open connections" in result.stderr
+    cluster.run("volume", "revoke", "share", "alice")
