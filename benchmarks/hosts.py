@@ -100,7 +100,12 @@ class Host:
         address = self._options.address
         if address == self._options.control:
             members = f"--members={self._etcd_address}"
-            yield "etcd", [f"--dir={self._directory}/etcd", members, "--bootstrap"]
+            yield "etcd", [
+                f"--dir={self._directory}/etcd",
+                members,
+                "--bootstrap",
+                "--allow-single-member",
+            ]
             yield "controller", [
                 f"--api-listen={address}:{self._ports['api']}",
                 *self._member_arguments,

@@ -105,6 +105,8 @@ void AddEtcdDaemon(Command group) {
       .SetValueName("HOST:PORT");
   command.AddFlag("--allow-unlocked-memory", options.allows_unlocked_memory,
                   "Start under a low RLIMIT_MEMLOCK. Damage to this member can then spread.");
+  command.AddFlag("--allow-single-member", options.allows_single_member,
+                  "Bootstrap with one member. A rollback of its disk can then cause stale reads.");
 }
 
 }  // namespace

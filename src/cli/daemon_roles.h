@@ -49,6 +49,7 @@ struct EtcdDaemonOptions : DaemonOptions {
   bool should_bootstrap = false;
   std::string destroyed_member_address;
   bool allows_unlocked_memory = false;
+  bool allows_single_member = false;
 };
 
 // Each assembles one cluster process, and runs it until it fails or is told to exit.

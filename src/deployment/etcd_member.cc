@@ -115,16 +115,24 @@ std::string GetEtcdPeerAddress(const std::string& address) {
   return FormatHostPort(peer);
 }
 
+Result<> CheckEtcdDamageTolerance(const EtcdMemberOptions& options, bool is_new_cluster) {
+  // Members on loopback addresses share one machine, so they cannot tolerate damage to it anyway.
+  if (IsLoopbackHost(ParseHostPort(options.address)->host)) return {};
+  if (is_new_cluster && options.member_addresses.size() == 1 && !options.allows_single_member) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--members has one address, so a rollback of one disk can cause stale reads; "
+                     "list three members in separate racks, or pass --allow-single-member");
+  }
+  return options.allows_unlocked_memory ? Result<>() : CheckEtcdMemoryLockLimit();
+}
+
 Result<> ExecuteEtcdMember(const EtcdMemberOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(ValidateOptions(options));
   SPINDOWN_RETURN_IF_ERROR(CheckEtcdVersion());
-  // Members on loopback addresses share one machine, so they cannot tolerate damage to it anyway.
-  if (!options.allows_unlocked_memory && !IsLoopbackHost(ParseHostPort(options.address)->host)) {
-    SPINDOWN_RETURN_IF_ERROR(CheckEtcdMemoryLockLimit());
-  }
-  SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory));
   // The admission can empty the data directory, after which the member must not bootstrap.
   const bool is_new_cluster = options.should_bootstrap && !HasEtcdData(options.data_directory);
+  SPINDOWN_RETURN_IF_ERROR(CheckEtcdDamageTolerance(options, is_new_cluster));
+  SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory));
   SPINDOWN_RETURN_IF_ERROR(StartEtcdMemoryLock(options.data_directory));
   if (!is_new_cluster) SPINDOWN_RETURN_IF_ERROR(AdmitAndVerifyMember(options));
   return ExecuteEtcd(BuildArguments(options, options.listen_address, is_new_cluster));

@@ -22,12 +22,17 @@ struct EtcdMemberOptions {
   // A member whose data the operator declares lost, so that this one does not wait for its answer.
   std::string destroyed_member_address;
   bool allows_unlocked_memory = false;  // See CheckEtcdMemoryLockLimit.
+  bool allows_single_member = false;
   DaemonCredentials credentials;
 
   std::string GetPeerUrl(const std::string& member_address) const {
     return credentials.MakeUrl(GetEtcdPeerAddress(member_address));
   }
 };
+
+// Fails if damage to this member's disk alone could roll back or corrupt the store, unless
+// `options` allow that or the member is on a loopback address.
+Result<> CheckEtcdDamageTolerance(const EtcdMemberOptions& options, bool is_new_cluster);
 
 // Replaces the calling process with etcd 3.4 or 3.5, and returns only on failure. Unless the member
 // bootstraps, it first waits until it can vote safely; see deployment/etcd_admission.h.
