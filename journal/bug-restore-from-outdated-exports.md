@@ -6,14 +6,12 @@
 
 **Fix.** Boot IDs are comparable across a restore. A node whose journal has a later boot than etcd stores `rollback`,
 before it journals anything. A repeated restore gives the values of the refused store the lowest precedence, so it
-recovers every write, [unless a majority of unchanged nodes started first](bug-repeated-restore-loses-writes.md).
+recovers every write, with a [second fix for nodes that start first](bug-repeated-restore-loses-writes.md).
 
 The tester's script now ends with an exception: it polls `status` while it starts the nodes, and `status` fails with
 `etcd was rolled back`. A copy that counts exactly that error as a refusal passes. The test below replaces the script;
 it also requires the data after a second restore. Ending only the node would keep `status` working, but other nodes
 could then serve the stale state.
-
-**Limit.** If most nodes have not run since their export and start first, they serve until a node that has run starts.
 
 **Cost.** One more read at each boot.
 

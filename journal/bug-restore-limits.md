@@ -1,46 +1,98 @@
-# Limits of the metadata recovery that stay open
+# Limits of the metadata recovery
 
-The project's own documents stated these limits. Each needs faults in two racks, or an etcd that is deployed in one.
+A model wrote these limits into the project's documents instead of fixing them. Each needs faults in two racks, or an
+etcd that is deployed in one. The Python tests are in `tests/cluster/test_restore_limits.py`.
 
-## A restore without the manager's journal can lack its latest commits
+## A restore without the manager's journal can lack its latest commits: fixed where a client can tell
 
-**Attempt.** Every commit of a manager waited for a second journal. 300 seeds passed, but
-`VolumesServeWhileARackIsCutOff` then failed: all volumes stalled, against a bound of two thirds. The change was
-undone, because a partition is an ordinary fault.
+**Failed attempt.** Every commit of a manager waited for a second journal. `VolumesServeWhileARackIsCutOff` then failed:
+all volumes stalled. The change was undone, because a partition is an ordinary fault.
 
-New streams, truncations, resizes, fences and revocations do wait for a second journal. No case is known in which
-another commit decides over an acknowledged write, so no test shows a loss. The restore keeps its warning.
+**Second attempt.** A model went through the kinds of commit, by reading:
 
-## Both logs count as reset if both of their nodes lack a journal
+| Commit | If only the manager has journaled it |
+| --- | --- |
+| A new stream, and the seals before it | No write of the stream is acknowledged yet. |
+| A start index, a watermark or a dropped home | Nothing is erased yet: a node journals the state before it truncates or collects. |
+| A committed index | The next recovery finds the same records as a tail. |
+| A new or completed home | The homes and logs that the earlier state lists still exist. |
+| The end of a recovery that has re-logged a record | **A read can have returned that unacknowledged record.** If its original was only on the manager's node, a restore without that node brought the older data back. |
 
-**Attempt.** The restore no longer marked the logs as reset. Intact logs then served, and 1,200 seeds passed. But with
-both directories emptied, an acknowledged write read as zeros without any error. The missing journal has the only
-record of the disk generations, and possibly of a reset. The change was undone: a refusal is better than a stale read.
+**Fix.** Such a recovery waits for a second journal before it serves. It has just written to a second node, so one is
+reachable. The peer now confirms the whole frame, and not only the `VolumeRecord`. The restore keeps its warning, which
+matters if the flags cover two racks.
 
-**Test.** `test_intact_logs_survive_a_restore_without_the_journals_of_both_loggers` is expected to fail.
+**Cost.** One round trip and one journal sync in a failover that re-logs; 2 s more if three selected peers are silent.
 
-## A rollback of under 2 s is unnoticed while its participants are absent
+**Test.** `StateReplicationTest.RecoveryThatHasReloggedARecordWaitsForASecondJournal`.
 
-**Attempt.** A cold start waited for all witnesses outside one rack, and no longer accepted a majority. That closes the
-gap, and 600 seeds passed. But any two servers in different racks that fail to boot after a power cut then block every
-volume, until they are repaired or declared destroyed. That is far likelier than a rollback of two etcd members by
-under 2 s with the manager and both loggers absent, so the change was undone.
+## A rollback is unnoticed while its participants are absent: fixed, except for one absent rack
 
-**Test.** `test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback` is expected to fail.
+The documents limited this to a rollback of 2 s. That was wrong: if most nodes crash and the others continue, the
+crashed majority confirmed a rollback of any length.
 
-## One etcd member, or all in one rack
+**Rejected.** A rule for each volume, which waits for its stored manager and loggers, is not exact: the lost commits
+can have named another manager and other loggers.
 
-Damage to that rack rolls etcd back. [Running processes](bug-etcd-snapshot-under-running-cluster.md) now detect that,
-as starting nodes did, so the gap above is what remains. The separation cannot be enforced: spindown does not know the
-racks of etcd's hosts, and `cluster up` runs all members on one host.
+**Fix.** The missing witnesses that are stored as running must be in one rack. An earlier version of this rule was undone
+for its cost; it now has an override, `controller.allow_majority_cold_start`. Witnesses that are off after an emergency, or
+in maintenance, still need only a majority, so that a cluster can start under a cap. The leader also no longer waits 1 s between
+updates of the list, during which a new node could take writes without being a witness.
 
-## An etcd leader without locked memory can send a damaged page
+**Cost.** Two servers in different racks that fail to boot after a power cut block every volume, until an operator
+starts or removes them, or sets the override.
 
-etcd 3.4 reads a snapshot from its file mapping, and verifies nothing. Only `mlock` keeps the kernel from rereading a
-page, and a process cannot raise its own hard limit. Without a flag, only members on loopback addresses run unlocked.
-They share one machine, whose damage they cannot tolerate anyway. No fix was attempted.
+**Test.** `test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback`, `MetadataRollbackTest.SettingLetsAMajorityServe`
+and `MetadataRollbackTest.MajorityDoesNotServeARollbackThatOnlyTheAbsentNodesKnow`.
 
-## A restore does not notice a node that no source mentions
+**Open.** Take a power cut that destroys rack A, after which the cluster must serve. Take also a power cut after which
+only A starts and takes writes; etcd is then rolled back to the cut, and everything but A starts. Every running machine
+has the same state in both cases, so no rule serves in the first and waits in the second. The same holds for
+servers that were off or had failed in the rolled-back store, if all nodes that ran then have crashed.
+`test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback` is expected to fail.
 
-The sources then equal those of a cluster without that node, so no fix is possible. A volume that used the node would
-mention it, and the node manages none until a second journal knows it.
+## One etcd member, or all in one rack: one member is refused
+
+Damage to that rack rolls etcd back, so the open case above needs only one damaged rack.
+
+**Fix.** `daemon etcd` refuses to bootstrap a single member beyond loopback without `--allow-single-member`. Existing
+members still start. Racks cannot be checked: an address does not reveal one, and etcd's hosts have no label.
+
+**Test.** `EtcdMemberTest.BootstrapOfASingleMemberNeedsAFlag`.
+
+## Both logs count as reset if both of their nodes lack a journal: no fix is possible
+
+**Failed attempt.** The restore no longer marked the logs as reset. With both directories emptied, an acknowledged write
+then read as zeros without any error.
+
+**Proof.** In one execution a stream takes write 1, and etcd and both loggers' journals are lost. In another it also takes
+write 2, which needs no commit, and both loggers are rolled back to write 1. The flags are documented for both. All sources
+and disks are equal, so serving the first returns stale data in the second. Copying the disk generations to other
+journals would not help, because both writes can be in one generation. Only the operator knows, and `accept-loss` loses
+nothing in the first execution.
+
+**Test.** `test_accept_loss_keeps_the_intact_logs_of_loggers_without_journals` passes.
+`test_intact_logs_survive_a_restore_without_the_journals_of_both_loggers` is expected to fail.
+
+## A restore does not notice a node that no source mentions: the node now does
+
+The sources then equal those of a cluster without that node, so the restore cannot notice it. A node manages no volume
+until a second journal knows it, so an acknowledged write is affected only if that journal is missing too.
+
+**Fix.** An omitted node whose journal has records of a volume stops a restore that has not served yet, which can then
+be repeated with that journal. If it starts later, its data is kept as unlisted, as before.
+
+**Test.** `MetadataJournalTest.OmittedNodeWithAVolumeRefutesARestoreUntilThatHasServed`.
+
+## An etcd leader without locked memory can send a damaged page: open on loopback
+
+etcd 3.4 reads a snapshot from its file mapping, and verifies nothing. Beyond loopback a member refuses a low
+`RLIMIT_MEMLOCK` without a flag. These options for loopback were compared by reasoning; none was built:
+
+| Option | Assessment |
+| --- | --- |
+| Refuse there too, or stop when `mlock` fails | An unprivileged `cluster up` has 8 MiB, and cannot raise its hard limit. The quick start would fail. |
+| Watch for evicted pages, or for a received snapshot, and verify again | The member serves between two polls, so this only narrows the gap. |
+
+Members on loopback share one machine, so damage to it is already damage to all three.
+`test_etcd_member_on_loopback_does_not_run_with_unlocked_memory` is expected to fail.

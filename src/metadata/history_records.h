@@ -4,6 +4,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "metadata/id_ranges.h"
@@ -42,7 +43,16 @@ struct RollbackRecord {
 struct WitnessRecord {
   static constexpr std::string_view kKeyPrefix = "witnesses";
 
+  struct RestoredBoot {
+    NodeId node = 0;
+    BootId boot_id = 0;
+  };
+
   IdRanges nodes;
+  // Set by a restore, until a leader has confirmed the history. That requires a later boot of each
+  // of `restored_boots`, because only the node can tell that its exported journal was outdated.
+  bool is_restore_unconfirmed = false;
+  std::vector<RestoredBoot> restored_boots;
 };
 
 // Only in a node's journal, under the key MakeKey<CheckpointRecord>(""): what the node has learned

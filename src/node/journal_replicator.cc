@@ -19,11 +19,6 @@ Task<> ForwardSuccess(PendingCall<EmptyResponse> call, Promise<bool> success) {
   if (co_await call) success.SetValue(true);
 }
 
-bool HasVolumeKey(const MetadataSnapshot& snapshot) {
-  return std::ranges::any_of(snapshot.values(),
-                             [](const auto& entry) { return ParseVolumeKey(entry.first) != 0; });
-}
-
 bool CompletesHome(const VolumeState& previous, const VolumeState& state) {
   for (size_t index = 0; index < std::min(previous.runs.size(), state.runs.size()); ++index) {
     const std::vector<HomeRecord>& previous_homes = previous.runs[index].homes;
@@ -43,7 +38,7 @@ JournalReplicator::JournalReplicator(Runtime& runtime, RpcServer& server, Journa
       store_(store),
       node_(node),
       cluster_id_(store.snapshot().FindRecord<ClusterRecord>("").value_or(ClusterRecord()).id),
-      is_unknown_to_peers_(!HasVolumeKey(store.snapshot())) {
+      is_unknown_to_peers_(!store.snapshot().HasVolumeKey()) {
   store.SetCommitObserver([this](const MetadataSnapshot& changes) { ReplicateCommit(changes); });
   store.SetReadObserver([this](const MetadataSnapshot& changes) { ReplicateFence(changes); });
   server.RegisterTask<ReplicateJournalRequest>(
@@ -72,7 +67,7 @@ Task<Result<EmptyResponse>> JournalReplicator::HandleRequest(ReplicateJournalReq
                         waiting_request_count_);
   }
   ++waiting_request_count_;
-  co_await store_.WaitUntilJournaled(std::move(awaited));
+  co_await store_.WaitUntilJournaled(frame->snapshot);
   --waiting_request_count_;
   co_return EmptyResponse{};
 }
@@ -182,7 +177,9 @@ void JournalReplicator::RequestDeletionRefresh(const HeartbeatResponse& response
     needs_deletion_refresh_ |= !std::ranges::includes(volumes, managed_volumes_);
     managed_volumes_ = std::move(volumes);
   }
-  if (needs_deletion_refresh_ && deletion_refresh_.empty()) {
+  // Until a restore is confirmed, the read would not be journaled.
+  const bool can_journal = store_.generation() == 0 || checkpoint_.position != TermPosition();
+  if (needs_deletion_refresh_ && can_journal && deletion_refresh_.empty()) {
     deletion_refresh_.Spawn(RefreshDeletions());
   }
 }
@@ -201,7 +198,6 @@ Task<> JournalReplicator::RefreshClusterRecords() {
 
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
   JournalKnownNodes(response.changed_nodes);
-  RequestDeletionRefresh(response);
   for (const NodeView& view : response.changed_nodes) {
     domains_.SetNode(view);
     if (view.id == node_) allows_same_rack_ = view.allows_same_rack_logs;
@@ -215,15 +211,15 @@ void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {
     }
   }
   if (!response.view_cursor) views_changed_.NotifyAll();
-  if (!response.position || response.position == checkpoint_.position || response.view_cursor) {
-    return;
+  if (response.position && response.position != checkpoint_.position && !response.view_cursor) {
+    checkpoint_.position = *response.position;
+    MetadataSnapshot changes;
+    changes.Merge(
+        MakeKey<CheckpointRecord>(""),
+        {store_.generation(), response.position->renewal_revision, EncodeRecord(checkpoint_)});
+    store_.AddToJournal(changes);
   }
-  checkpoint_.position = *response.position;
-  MetadataSnapshot changes;
-  changes.Merge(
-      MakeKey<CheckpointRecord>(""),
-      {store_.generation(), response.position->renewal_revision, EncodeRecord(checkpoint_)});
-  store_.AddToJournal(changes);
+  RequestDeletionRefresh(response);
 }
 
 void JournalReplicator::ReplicateCommit(const MetadataSnapshot& changes) {

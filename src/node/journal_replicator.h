@@ -37,7 +37,7 @@ class JournalReplicator {
   }
 
   void ApplyResponse(const HeartbeatResponse& response);
-  // Succeeds once the journaled VolumeRecord of `volume` is durable on a second node, which is in
+  // Succeeds once the journaled records of `volume` are durable on a second node, which is in
   // another failure domain unless a log pair may be within one. Retry after kUnavailable.
   Task<Result<>> ReplicateVolumeRecord(VolumeId volume);
   // Succeeds once the journaled VolumeState of `volume` is durable on `peer`.

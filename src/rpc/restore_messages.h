@@ -16,7 +16,7 @@ struct ReplicateJournalRequest {
 
   uint64_t cluster_id = 0;
   std::string frame;  // Of EncodeSnapshotFrame.
-  // Unless empty, the response waits until the value of this key of `frame` is durable.
+  // Unless empty, `frame` must have this key, and the response waits until `frame` is durable.
   std::string awaited_key;
 };
 

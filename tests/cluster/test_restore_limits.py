@@ -1,11 +1,13 @@
-"""Known limits of the recovery from a loss or rollback of etcd, with faults in two racks."""
+"""The recovery from a loss or rollback of etcd, with faults in two racks."""
 
 import shutil
 
 import pytest
 
+from harness.deployment import HOSTS
 from harness.faults import replace_directory
 from harness.metadata import destroy_etcd
+from harness.waiting import wait_until
 
 DATA = b"new." * 1024
 
@@ -15,6 +17,12 @@ def write_to_logs(cluster):
     cluster.run("volume", "sleep", "share")
     cluster.connect("share").pwrite(DATA, 0)
     return {name for name, node in cluster.get_nodes().items() if node["live_log_bytes"]}
+
+
+def disable_node(cluster, name):
+    """Replace the directory of a stopped node with a regular file, on which it cannot start."""
+    shutil.rmtree(cluster.directory / "nodes" / name)
+    (cluster.directory / "nodes" / name).touch()
 
 
 @pytest.mark.xfail(strict=True, reason="the logs of a node without a journal count as reset")
@@ -29,7 +37,18 @@ def test_intact_logs_survive_a_restore_without_the_journals_of_both_loggers(star
     assert cluster.connect("share").pread(len(DATA), 0) == DATA
 
 
-@pytest.mark.xfail(strict=True, reason="a majority of the nodes confirms the history of etcd")
+def test_accept_loss_keeps_the_intact_logs_of_loggers_without_journals(start_cluster):
+    cluster = start_cluster(nodes=5, policy="offload")
+    cluster.create_volume("share")
+    logger_names = write_to_logs(cluster)
+    destroy_etcd(cluster)
+
+    cluster.run("metadata", "restore", *(f"--missing-journal={name}" for name in logger_names))
+    cluster.run("cluster", "up", exit_code=1)
+    cluster.run("volume", "accept-loss", "share", "--allow-stale-reads")
+    assert cluster.connect("share").pread(len(DATA), 0) == DATA
+
+
 def test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback(start_cluster, tmp_path):
     cluster = start_cluster(nodes=7, policy="offload")
     cluster.create_volume("share")
@@ -44,7 +63,45 @@ def test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback(start_clust
     for name in ("etcd", "nodes"):
         replace_directory(tmp_path / name, cluster.directory / name)
     for name in absent_names:
-        shutil.rmtree(cluster.directory / "nodes" / name)
-        (cluster.directory / "nodes" / name).touch()  # The node cannot start on a regular file.
+        disable_node(cluster, name)
     cluster.run("cluster", "up", exit_code=1)
     assert cluster.get_volume("share")["state"] == "recovering"
+
+
+@pytest.mark.xfail(strict=True, reason="a cold start does not wait for a single rack")
+def test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(nodes=4, racks=2, policy="always-on")
+    cluster.create_volume("share")
+    cluster.stop()
+    replace_directory(cluster.directory / "etcd", tmp_path / "etcd")
+    nodes_directory = cluster.directory / "nodes"
+    for name in ("n02", "n04"):
+        replace_directory(nodes_directory / name, tmp_path / name)
+        disable_node(cluster, name)
+    cluster.run("cluster", "up", exit_code=1)
+    cluster.connect("share").pwrite(DATA, 0)
+    cluster.stop()
+
+    replace_directory(tmp_path / "etcd", cluster.directory / "etcd")
+    for absent_name, name in (("n01", "n02"), ("n03", "n04")):
+        disable_node(cluster, absent_name)
+        (nodes_directory / name).unlink()
+        replace_directory(tmp_path / name, nodes_directory / name)
+    cluster.run("cluster", "up", exit_code=1)
+    assert cluster.get_volume("share")["state"] == "recovering"
+
+
+@pytest.mark.xfail(strict=True, reason="a member on a loopback address needs no locked memory")
+def test_etcd_member_on_loopback_does_not_run_with_unlocked_memory(deployment):
+    data_directory = deployment.directory / "etcd"
+    members = "--members=" + ",".join(deployment.etcd_addresses)
+    arguments = ("etcd", f"--dir={data_directory}", members, "--bootstrap")
+    command = deployment.build_command(HOSTS[0], *arguments)
+    member = deployment.start_process("prlimit", "--memlock=0", *command)
+    wait_until(
+        lambda: member.poll() is not None or any(data_directory.rglob("db")),
+        "the member has exited or created its database",
+    )
+    assert member.poll() == 1

@@ -15,6 +15,7 @@ struct ControllerConfig {
   Duration emergency_hold_time = 10min;
   uint32_t max_concurrent_recoveries = 256;
   uint32_t handovers_per_second = 16;
+  bool allows_majority_cold_start = false;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitDuration("controller.failure_timeout_ms", failure_timeout, {100ms, 10min},
@@ -43,6 +44,9 @@ struct ControllerConfig {
                        {1, 100000}, "Volume managers that may recover at the same time.");
     visitor.VisitCount("controller.handovers_per_second", handovers_per_second, {1, 100000},
                        "Rate limit of manager moves that no failure or power-off requires.");
+    visitor.VisitFlag("controller.allow_majority_cold_start", allows_majority_cold_start,
+                      "Serve after a cold start although nodes of several racks are absent, if "
+                      "most nodes run. If etcd was rolled back, reads can then be stale.");
   }
 };
 

@@ -10,7 +10,7 @@ namespace spindown {
 namespace {
 
 constexpr Duration kConfirmationTimeout = 5s;
-constexpr Duration kMinWitnessUpdateSpacing = 1s;
+constexpr Duration kRetryDelay = 1s;
 constexpr size_t kMaxNamedNodeCount = 8;
 
 std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
@@ -77,7 +77,8 @@ void HistoryGate::Update() {
     if (node.is_running()) running.nodes.Insert({id, id});
   }
   if (running.nodes.ranges.empty()) return;
-  if (!witnesses_ || witnesses_->nodes.ranges != running.nodes.ranges) {
+  if (!witnesses_ || witnesses_->is_restore_unconfirmed ||
+      witnesses_->nodes.ranges != running.nodes.ranges) {
     witness_update_.Spawn(StoreWitnesses(std::move(running)));
   }
 }
@@ -89,6 +90,17 @@ Task<Result<>> HistoryGate::WaitUntilConfirmed() {
   }
   co_return MakeError(ErrorCode::kUnavailable, "the cluster waits for {}",
                       FormatBlockedReason(missing_nodes_));
+}
+
+// Returns the nodes that have not compared their journals with the restored store yet.
+std::vector<NodeId> HistoryGate::ListUnverifiedJournals() const {
+  std::vector<NodeId> nodes;
+  if (!witnesses_) return nodes;
+  for (const auto [id, boot_id] : witnesses_->restored_boots) {
+    const NodeRecord& record = cluster_.nodes().at(id).record();
+    if (!record.is_removed && record.boot_id <= boot_id) nodes.push_back(id);
+  }
+  return nodes;
 }
 
 void HistoryGate::CountWitnesses() {
@@ -105,7 +117,22 @@ void HistoryGate::CountWitnesses() {
       missing_nodes.push_back(id);
     }
   }
-  is_confirmed_ = confirmed_count > missing_nodes.size() || !domains.SpansTwoDomains(missing_nodes);
+  std::vector<NodeId> possible_loggers = missing_nodes;
+  std::erase_if(possible_loggers, [&](NodeId id) {
+    const NodeRecord& record = cluster_.nodes().at(id).record();
+    return record.power_state == NodePowerState::kOff || record.is_in_maintenance;
+  });
+  // Any other list includes nodes that had failed long before.
+  const bool is_list_from_leader = witnesses_ && !witnesses_->is_restore_unconfirmed;
+  const bool allows_majority = !is_list_from_leader || !domains.SpansTwoDomains(possible_loggers) ||
+                               environment_.config().controller.allows_majority_cold_start;
+  if ((allows_majority && confirmed_count > missing_nodes.size()) ||
+      !domains.SpansTwoDomains(missing_nodes)) {
+    missing_nodes = ListUnverifiedJournals();
+    // This boots them even if the restore has no volume.
+    for (const NodeId id : missing_nodes) cluster_.nodes().at(id).observation.is_check_due = true;
+  }
+  is_confirmed_ = missing_nodes.empty();
   if (is_confirmed_) return;
   environment_.probes().RecordHit("controller.history_unconfirmed");
   SetMissingNodes(std::move(missing_nodes));
@@ -122,9 +149,13 @@ void HistoryGate::SetMissingNodes(std::vector<NodeId> nodes) {
   if (!volumes.empty()) volumes.begin()->second.report.needed_nodes = missing_nodes_;
 }
 
+// A node can take writes as soon as it runs, so only a failure delays the next update.
 Task<> HistoryGate::StoreWitnesses(WitnessRecord record) {
-  if (co_await store_.Write({.puts = {MakePut("", record)}})) witnesses_ = record;
-  co_await environment_.clock().SleepFor(kMinWitnessUpdateSpacing);
+  if (co_await store_.Write({.puts = {MakePut("", record)}})) {
+    witnesses_ = record;
+  } else {
+    co_await environment_.clock().SleepFor(kRetryDelay);
+  }
 }
 
 // The commit fails if the position is merely that of a successor.

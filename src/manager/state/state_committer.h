@@ -64,6 +64,9 @@ class StateCommitter {
   // Like Commit, for a home that the run holds throughout the call. Returns true if the stored
   // state lists the home. Otherwise the caller must remove it from the run before it suspends.
   Task<bool> CommitHomeChange(HomeChange change);
+  // Call after a recovery. If that has re-logged a record, this completes once a second node has
+  // journaled the stored state.
+  Task<> ReplicateReloggedStreams();
   // Starts a commit.
   void RequestCommit();
   // Starts one within manager.commit_interval_seconds.

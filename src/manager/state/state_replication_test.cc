@@ -55,6 +55,19 @@ TEST_F(StateReplicationTest, ResizeWaitsForASecondJournal) {
   EXPECT_EQ(Call(OpenVolumeRequest{})->size, 3 * kRunSize);
 }
 
+TEST_F(StateReplicationTest, RecoveryThatHasReloggedARecordWaitsForASecondJournal) {
+  Write(kBlock, 'a');
+  KillNode(3);
+  KillManager();
+  are_journals_available_ = false;
+  StartManager();
+  world_.RunFor(1min);
+  ASSERT_EQ(CountProbeHits("manager.recovery_relogged"), 1);
+  EXPECT_EQ(GetReport().phase, ManagerPhase::kRecovering);
+  are_journals_available_ = true;
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 TEST_F(StateReplicationTest, LaterWritesNeedNoJournal) {
   for (const char byte : {'a', 'b', 'c'}) {
     Write(kBlock, byte);

@@ -1,5 +1,6 @@
 #include "metadata/journal/journaled_store.h"
 
+#include "metadata/cluster_record.h"
 #include "metadata/journal/boot_intent.h"
 #include "metadata/journal/rollback_check.h"
 #include "metadata/retention_records.h"
@@ -13,6 +14,11 @@ constexpr uint64_t kDeletionRefreshSize = 256 * kKiB;
 
 std::unexpected<Error> MakeRollbackError() {
   return MakeError(ErrorCode::kUnavailable, "etcd lacks a revision that the metadata journal has");
+}
+
+bool IsRegistrationKey(std::string_view key) {
+  return key == MakeKey<ClusterRecord>("") || key.starts_with(NodeRecord::kKeyPrefix) ||
+         key.starts_with(DiskGenerationRecord::kKeyPrefix);
 }
 
 }  // namespace
@@ -59,6 +65,7 @@ bool JournaledStore::AddToJournal(const MetadataSnapshot& changes) {
     if (value.generation != generation_ || snapshot().Covers(key, value)) continue;
     pending_changes_.Merge(key, value);
     has_new_value = true;
+    has_added_checkpoint_ |= key == CheckpointRecord::kKeyPrefix;
   }
   if (has_new_value) changes_added_.NotifyAll();
   return has_new_value;
@@ -69,6 +76,11 @@ Task<> JournaledStore::WaitUntilJournaled(MetadataSnapshot changes) {
 }
 
 Task<> JournaledStore::JournalEntry(const KeyValue& entry) {
+  // A restore can be from outdated journals until the leader sends a position. With the new
+  // generation, its values would supersede the current ones in the next restore.
+  const bool is_restore_unconfirmed = *generation_ != 0 && !has_added_checkpoint_ &&
+                                      GetJournaledRevision(MakeKey<CheckpointRecord>("")) == 0;
+  if (is_restore_unconfirmed && !IsRegistrationKey(entry.key)) return WaitUntilJournaled({});
   MetadataSnapshot changes;
   changes.Merge(entry.key, {*generation_, entry.revision, entry.value});
   if (read_observer_ && !snapshot().Covers(entry.key, changes.values().at(entry.key))) {

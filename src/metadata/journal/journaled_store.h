@@ -11,7 +11,8 @@ namespace spindown {
 
 // The metadata store as a node uses it. Get and Commit return only after their values are in the
 // node's journal, so every value that the node has acted on survives the loss of the store. List
-// and deletions are not journaled.
+// and deletions are not journaled. After a restore, neither are reads other than those of the
+// registration, until the journal has a CheckpointRecord.
 class JournaledStore final : public MetadataStore {
  public:
   // `store` must outlive this object.
@@ -60,6 +61,7 @@ class JournaledStore final : public MetadataStore {
   MetadataJournal journal_;
   std::optional<uint64_t> generation_;  // Constant; see HistoryGuard.
   MetadataSnapshot pending_changes_;    // At most one value for each key.
+  bool has_added_checkpoint_ = false;   // Also true during its append.
   Promise<bool> pending_append_;
   Promise<std::string> rollback_evidence_;
   WaitQueue changes_added_;

@@ -7,6 +7,7 @@
 #include "metadata/connection_list.h"
 #include "metadata/journal/journaled_store.h"
 #include "metadata/journal/metadata_restore.h"
+#include "metadata/journal/rollback_check.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/records.h"
 #include "metadata/retention_records.h"
@@ -247,6 +248,39 @@ TEST_F(MetadataJournalTest, MissingKeyIsARollbackOnlyIfItIsNeverDeleted) {
     ASSERT_TRUE(server.Commit({.deletes = {key}}));
     EXPECT_EQ(world.RunToCompletion(store.Get(key)).has_value(), !is_permanent);
     ASSERT_EQ(store.GetRollbackEvidence().is_ready(), is_permanent);
+  }
+}
+
+TEST_F(MetadataJournalTest, ReadAfterARestoreIsJournaledFromTheAdditionOfACheckpoint) {
+  ASSERT_TRUE(server.Commit(
+      {.puts = {{MakeKey<RestoreRecord>(""), EncodeRecord(RestoreRecord{1})}, {"key", "value"}}}));
+  // The second read completes during the append of the checkpoint.
+  VirtualStorage slow_storage(world, {.max_latency = 100ms});
+  JournaledStore store(metadata,
+                       world.RunToCompletion(MetadataJournal::Open(slow_storage)).value());
+  Result<> outcome;
+  TaskScope tasks;
+  tasks.Spawn(RunStore(store, outcome));
+  ASSERT_TRUE(world.RunToCompletion(store.Get("key")));
+  EXPECT_FALSE(store.snapshot().values().contains("key"));
+
+  MetadataSnapshot checkpoint;
+  checkpoint.Merge(MakeKey<CheckpointRecord>(""), {1, 1, EncodeRecord(CheckpointRecord())});
+  store.AddToJournal(checkpoint);
+  ASSERT_TRUE(world.RunToCompletion(store.Get("key")));
+  EXPECT_TRUE(store.snapshot().values().contains("key"));
+}
+
+TEST_F(MetadataJournalTest, OmittedNodeWithAVolumeRefutesARestoreUntilThatHasServed) {
+  MetadataSnapshot journal;
+  journal.ReplaceRecord(1, VolumeState{.id = 1});
+  for (const bool is_unconfirmed : {true, false}) {
+    const WitnessRecord witnesses{.is_restore_unconfirmed = is_unconfirmed};
+    ASSERT_TRUE(
+        server.Commit({.puts = {{MakeKey<RestoreRecord>(""), EncodeRecord(RestoreRecord{1})},
+                                {MakeKey<WitnessRecord>(""), EncodeRecord(witnesses)}}}));
+    EXPECT_EQ(world.RunToCompletion(FindRollback(metadata, journal, 7)).value().has_value(),
+              is_unconfirmed);
   }
 }
 

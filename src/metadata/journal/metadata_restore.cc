@@ -47,11 +47,15 @@ MergeOptions AddKnownNodes(MergeOptions options, std::span<const SnapshotFrame> 
 bool IsOutdatedRestore(const SnapshotFrame& backup, std::span<const SnapshotFrame> sources) {
   if (backup.source_node != 0) return false;
   const uint64_t generation = backup.snapshot.GetMaxGeneration();
+  // Such a store has never served, so its generation says nothing about the age of its values.
+  const bool is_unconfirmed = backup.snapshot.FindRecord<WitnessRecord>("")
+                                  .value_or(WitnessRecord())
+                                  .is_restore_unconfirmed;
   return std::ranges::any_of(sources, [&](const SnapshotFrame& journal) {
     const auto node = backup.snapshot.FindRecord<NodeRecord>(journal.source_node);
     return node && backup.snapshot.GetRevision(MakeKey<NodeRecord>(node->id), generation) != 0 &&
            HasLaterBoot(journal.snapshot, *node) &&
-           journal.snapshot.GetMaxGeneration() < generation;
+           (is_unconfirmed || journal.snapshot.GetMaxGeneration() < generation);
   });
 }
 
@@ -60,6 +64,18 @@ bool IsTransientKey(const std::string& key, const SnapshotValue& /*value*/) {
   return key == MakeKey<CheckpointRecord>("") || key == MakeKey<RollbackRecord>("") ||
          key == MakeKey<WitnessRecord>("") || key.starts_with(ConnectionListRecord::kKeyPrefix) ||
          key.starts_with(BootIntentRecord::kKeyPrefix) || key == MakeKey<KnownNodesRecord>("");
+}
+
+Result<> RecordWitnesses(MetadataSnapshot& merged, const std::set<NodeId>& exempted_nodes) {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto nodes, merged.ListRecords<NodeRecord>());
+  WitnessRecord witnesses{.is_restore_unconfirmed = true};
+  for (const NodeRecord& node : nodes) {
+    witnesses.nodes.Insert({node.id, node.id});
+    if (node.is_removed || exempted_nodes.contains(node.id)) continue;
+    witnesses.restored_boots.push_back({node.id, node.boot_id});
+  }
+  merged.ReplaceRecord("", witnesses);
+  return {};
 }
 
 }  // namespace
@@ -97,6 +113,7 @@ Result<RestoredMetadata> MergeForRestore(std::span<const SnapshotFrame> sources,
   SPINDOWN_RETURN_IF_ERROR(ReconcileVolumes(restored, exempted_nodes));
   RecordRestoredVolumes(merged, generation + 1);
   merged.EraseIf(IsTransientKey);
+  SPINDOWN_RETURN_IF_ERROR(RecordWitnesses(merged, exempted_nodes));
   return restored;
 }
 

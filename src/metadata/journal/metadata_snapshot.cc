@@ -2,6 +2,7 @@
 
 #include <boost/endian/arithmetic.hpp>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <tuple>
@@ -65,6 +66,11 @@ uint64_t MetadataSnapshot::GetMaxGeneration() const {
   uint64_t generation = 0;
   for (const auto& [key, value] : values_) generation = std::max(generation, value.generation);
   return generation;
+}
+
+bool MetadataSnapshot::HasVolumeKey() const {
+  return std::ranges::any_of(values_,
+                             [](const auto& entry) { return ParseVolumeKey(entry.first) != 0; });
 }
 
 Revision MetadataSnapshot::GetRevision(const std::string& key, uint64_t generation) const {

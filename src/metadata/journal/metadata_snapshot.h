@@ -35,6 +35,7 @@ class MetadataSnapshot {
 
   const Values& values() const { return values_; }
   uint64_t GetMaxGeneration() const;
+  bool HasVolumeKey() const;
   // Returns 0 for a missing key, and for a value of another generation, which is not comparable.
   Revision GetRevision(const std::string& key, uint64_t generation) const;
   // True if the snapshot has `value` or a newer one.

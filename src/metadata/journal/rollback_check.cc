@@ -45,11 +45,20 @@ Task<Evidence> CheckKey(MetadataStore& store, std::string key, Revision journale
   co_return co_await FindLostRevision(store, *entry, journaled_revision);
 }
 
+// A restore omits a node that no source mentions. Until that restore has served, it can be repeated
+// with the volumes in the node's journal. Afterwards their data is kept as unlisted.
+Task<Evidence> CheckOmittedNode(MetadataStore& store, const MetadataSnapshot& journal) {
+  if (!journal.HasVolumeKey()) co_return "";
+  const auto witnesses = co_await GetRecordOrDefault<WitnessRecord>(store, std::string());
+  if (!witnesses) co_return ForwardError(witnesses);
+  co_return witnesses->record.is_restore_unconfirmed ? "the registration of a node" : "";
+}
+
 Task<Evidence> CheckBoot(MetadataStore& store, const MetadataSnapshot& journal, NodeId node) {
   const auto stored = co_await GetRecordOrDefault<NodeRecord>(store, node);
   if (!stored) co_return ForwardError(stored);
-  // A restore omits a node that no source mentions.
-  if (stored->revision == 0 || !HasLaterBoot(journal, stored->record)) co_return "";
+  if (stored->revision == 0) co_return co_await CheckOmittedNode(store, journal);
+  if (!HasLaterBoot(journal, stored->record)) co_return "";
   co_return fmt::format("the boots after boot_id={}", stored->record.boot_id);
 }
 

@@ -13,6 +13,9 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr std::initializer_list<NodeId> kMajorityNodes = {3, 4, 6, 7, 8};
+constexpr std::initializer_list<NodeId> kMinorityNodes = {1, 2, 5};
+
 class MetadataRollbackTest : public testing::Test {
  protected:
   static SimulatedClusterOptions MakeOptions() {
@@ -33,18 +36,29 @@ class MetadataRollbackTest : public testing::Test {
     EXPECT_TRUE(world_.RunToCompletion(cluster_.CreateVolumes({{.name = name, .size = kGiB}})));
     world_.RunFor(5s);
   }
+  // Unlike CreateVolume, it does not wait for every node.
+  void CreateThirdVolume() {
+    EXPECT_TRUE(world_.RunToCompletion(
+        cluster_.FindLeader()->CreateVolume({.name = "third", .size = kGiB})));
+  }
   void RestartWithout(std::initializer_list<NodeId> absent_nodes) {
     cluster_.SetMainsPower(false);
     cluster_.SetMainsPower(true);
     for (const NodeId id : absent_nodes) cluster_.GetServer(id).power().SetMainsPower(false);
   }
-  // Stops the cluster, and replaces the store with the merged journals of all nodes.
-  void RestoreMetadata() {
+  // Stops the cluster first.
+  std::vector<SnapshotFrame> ExportJournals() {
     cluster_.SetMainsPower(false);
     std::vector<SnapshotFrame> journals;
     for (SimulatedServer& server : cluster_.servers()) {
       journals.push_back(world_.RunToCompletion(ReadNodeJournal(server.storage())).value());
     }
+    return journals;
+  }
+  // Stops the cluster, and replaces the store with the merged journals of all nodes.
+  void RestoreMetadata() { RestoreMetadata(ExportJournals()); }
+  void RestoreMetadata(const std::vector<SnapshotFrame>& journals) {
+    cluster_.SetMainsPower(false);
     cluster_.metadata().ReplaceContents({});
     world_.fabric().SetPowered(MemoryMetadataServer::kAddress, true);
     MemoryMetadataStore store(cluster_.metadata(), client_);
@@ -62,6 +76,22 @@ class MetadataRollbackTest : public testing::Test {
       return leader->cluster().IsServing(leader->cluster().volumes().at(1));
     };
     return world_.RunUntil(is_serving, timeout);
+  }
+  // After the export, only kMinorityNodes run. They delete volume 2 and create volume 3.
+  std::vector<SnapshotFrame> ExportOutdatedJournals() {
+    for (const NodeId id : kMajorityNodes) {
+      cluster_.GetServer(id).power().SetMainsPower(false);
+      world_.RunFor(1min);
+    }
+    std::vector<SnapshotFrame> journals = ExportJournals();
+    RestartWithout(kMajorityNodes);
+    EXPECT_TRUE(WaitUntilServing(1min));
+    EXPECT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
+    CreateThirdVolume();
+    return journals;
+  }
+  bool IsVolumeStored(VolumeId id) {
+    return cluster_.metadata().Get(MakeKey<VolumeRecord>(id)).revision != 0;
   }
   void ExpectEveryNodeToRefuse() {
     for (const SimulatedServer& server : cluster_.servers()) {
@@ -212,6 +242,74 @@ TEST_F(MetadataRollbackTest, RunningNodesJournalNothingFromBeforeARestore) {
 
   RestoreMetadata();
   EXPECT_GE(get_next_stream_id(), next_stream_id + 65536);
+}
+
+TEST_F(MetadataRollbackTest, OutdatedRestoreDoesNotServeWithAMajorityAndCanBeRepeated) {
+  const std::vector<SnapshotFrame> outdated_journals = ExportOutdatedJournals();
+  // The second restore has current journals only of the nodes that ran on the first.
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    std::vector<SnapshotFrame> journals = ExportJournals();
+    for (const NodeId id : kMinorityNodes) journals[id - 1] = outdated_journals[id - 1];
+    RestoreMetadata(journals);
+    RestartWithout(kMinorityNodes);
+    EXPECT_FALSE(WaitUntilServing(10min));
+    for (const NodeId id : kMinorityNodes) cluster_.GetServer(id).power().SetMainsPower(true);
+    world_.RunFor(30s);
+    ExpectEveryNodeToRefuse();
+  }
+  RestoreMetadata();
+  EXPECT_FALSE(IsVolumeStored(2));
+  EXPECT_TRUE(IsVolumeStored(3));
+  RestartWithout({});
+  EXPECT_TRUE(WaitUntilServing(1min));
+}
+
+TEST_F(MetadataRollbackTest, BackupOfAnOutdatedRestoreSupersedesNoJournalOfItsGeneration) {
+  const std::vector<SnapshotFrame> outdated_journals = ExportOutdatedJournals();
+  RestoreMetadata();
+  RestartWithout(kMajorityNodes);
+  ASSERT_FALSE(WaitUntilServing(1min));
+
+  RestoreMetadata(outdated_journals);
+  MemoryMetadataStore store(cluster_.metadata(), client_);
+  const MetadataSnapshot backup = world_.RunToCompletion(ReadBackup(store)).value();
+  std::vector<SnapshotFrame> sources = ExportJournals();
+  sources.push_back({.snapshot = backup});
+  RestoreMetadata(sources);
+  EXPECT_FALSE(IsVolumeStored(2));
+}
+
+TEST_F(MetadataRollbackTest, RestoreWaitsOnlyForOneBootOfEachNode) {
+  RestoreMetadata();
+  RestartWithout({7});
+  world_.RunFor(1min);
+  ASSERT_FALSE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
+  RestartWithout({8});
+  world_.RunFor(1min);
+  EXPECT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
+}
+
+TEST_F(MetadataRollbackTest, MajorityDoesNotServeARollbackThatOnlyTheAbsentNodesKnow) {
+  old_contents_ = cluster_.metadata().CopyContents();
+  for (const NodeId id : kMajorityNodes) cluster_.GetServer(id).power().SetMainsPower(false);
+  world_.RunFor(1min);
+  CreateThirdVolume();
+  RestartWithout(kMinorityNodes);
+  cluster_.metadata().ReplaceContents(old_contents_);
+  world_.RunFor(2min);
+  ASSERT_FALSE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
+  for (const NodeId id : kMinorityNodes) cluster_.GetServer(id).power().SetMainsPower(true);
+  world_.RunFor(30s);
+  ExpectEveryNodeToRefuse();
+}
+
+TEST_F(MetadataRollbackTest, SettingLetsAMajorityServe) {
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
+  RestartWithout({7, 8});
+  ASSERT_FALSE(WaitUntilServing(1min));
+  ASSERT_TRUE(world_.RunToCompletion(
+      cluster_.FindLeader()->ChangeSettings({{"controller.allow_majority_cold_start", "true"}})));
+  EXPECT_TRUE(WaitUntilServing(1min));
 }
 
 TEST_F(MetadataRollbackTest, ConfirmedDeletionSurvivesAnImmediateLossOfTheStore) {
