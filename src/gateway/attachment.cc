@@ -9,15 +9,18 @@ constexpr RetryPolicy kUpdateRetryPolicy{.first_attempt_timeout = 2500ms};
 }  // namespace
 
 Task<Result<>> Attachment::Attach() {
-  if (!std::exchange(has_sent_attach_, true)) {
-    attach_result_ = co_await channel_.Call(attach_request_, kUpdateRetryPolicy);
-    attach_completed_.NotifyAll();
-  }
+  if (!attach_result_ && attach_call_.empty()) attach_call_.Spawn(SendAttachRequest());
   while (!attach_result_) co_await attach_completed_.Wait();
   co_return is_attached() ? Result<>() : ForwardError(*attach_result_);
 }
 
+Task<> Attachment::SendAttachRequest() {
+  attach_result_ = co_await channel_.Call(attach_request_, kUpdateRetryPolicy);
+  attach_completed_.NotifyAll();
+}
+
 void Attachment::FailWaiters(const Error& error) {
+  attach_call_.CancelAll();
   if (!attach_result_) attach_result_ = std::unexpected(error);
   attach_completed_.NotifyAll();
 }

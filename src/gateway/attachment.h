@@ -19,27 +19,28 @@ class Attachment {
   bool is_attached() const { return attach_result_ && attach_result_->has_value(); }
 
   // Fences the connections with lower numbers. All calls share one request and its result. Fails
-  // with kDetached if this connection is fenced itself. Must not be cancelled.
+  // with kDetached if this connection is fenced itself.
   Task<Result<>> Attach();
-  // Fails the pending calls of Attach with `error`, except the one that has sent the request.
+  // Fails the pending calls of Attach with `error`, and stops the resends of their request.
   void FailWaiters(const Error& error);
   // Requires is_attached. Retries until the outcome is known, and must not be cancelled. Empty
   // `data` writes zeros. `issue_time` is in model time.
   Task<Result<>> SendWrite(ByteRange range, Payload data, TimePoint issue_time);
 
  private:
+  Task<> SendAttachRequest();
   uint64_t AllocateWriteId();
   void ResolveWriteId(uint64_t write_id);
 
   ManagerChannel& channel_;
   AttachVolumeRequest attach_request_;
-  bool has_sent_attach_ = false;
   std::optional<Result<AttachVolumeRequest::Response>> attach_result_;
   WaitQueue attach_completed_;
   // Further writes wait here, because a manager that paces the volume would only get their retries.
   Semaphore write_slots_{4096};
   uint64_t resolved_below_ = 0;
   std::deque<bool> is_resolved_;  // For each write ID from `resolved_below_` on.
+  TaskScope attach_call_;
 };
 
 }  // namespace spindown

@@ -1,11 +1,13 @@
 #include "gateway/unresolved_writes.h"
 
+#include <utility>
+
 namespace spindown {
 
-UnresolvedWrites::Entry::Entry(UnresolvedWrites& writes, ByteRange range)
-    : writes_(writes), range_(range), conflicts_(writes.ListConflicts(range)) {
-  if (!conflicts_.empty()) writes_.EraseRange(range);
-  writes_.parts_.emplace(range.end(), Part{range.offset, this});
+UnresolvedWrites::Entry::Entry(UnresolvedWrites& writes, ByteRange range, Access access)
+    : writes_(writes), range_(range), access_(access) {
+  writes_.entries_.push_back(*this);
+  writes_.RegisterEntry(*this);
 }
 
 UnresolvedWrites::Entry::~Entry() {
@@ -17,6 +19,11 @@ UnresolvedWrites::Entry::~Entry() {
   resolved_.SetValue({});
 }
 
+bool UnresolvedWrites::Entry::HasConflict() {
+  while (!conflicts_.empty() && conflicts_.back().is_ready()) conflicts_.pop_back();
+  return !conflicts_.empty();
+}
+
 std::vector<UnresolvedWrites::Resolution> UnresolvedWrites::ListConflicts(ByteRange range) const {
   std::vector<Resolution> conflicts;
   for (auto part = parts_.upper_bound(range.offset);
@@ -24,6 +31,23 @@ std::vector<UnresolvedWrites::Resolution> UnresolvedWrites::ListConflicts(ByteRa
     conflicts.push_back(part->second.write->resolved_.GetFuture());
   }
   return conflicts;
+}
+
+void UnresolvedWrites::RemoveDroppedWrites() {
+  if (!std::exchange(has_dropped_writes_, false)) return;
+  parts_.clear();
+  for (Entry& entry : entries_) {
+    if (entry.waiter_.is_linked()) MakeReady(entry.waiter_);
+    entry.conflicts_.clear();
+    if (!entry.is_dropped_) RegisterEntry(entry);
+  }
+}
+
+void UnresolvedWrites::RegisterEntry(Entry& entry) {
+  entry.conflicts_ = ListConflicts(entry.range_);
+  if (entry.access_ == Access::kRead) return;
+  if (!entry.conflicts_.empty()) EraseRange(entry.range_);
+  parts_.emplace(entry.range_.end(), Part{entry.range_.offset, &entry});
 }
 
 // Requires a part that overlaps `range`.

@@ -2,11 +2,13 @@
 
 #include <absl/container/btree_map.h>
 
+#include <coroutine>
 #include <cstdint>
 #include <variant>
 #include <vector>
 
 #include "base/units.h"
+#include "gateway/auto_unlink_list.h"
 #include "runtime/future.h"
 
 namespace spindown {
@@ -17,29 +19,49 @@ namespace spindown {
 class UnresolvedWrites {
  public:
   using Resolution = Future<std::monostate>;
+  enum class Access : uint8_t { kRead, kWrite };
 
-  // Registers a write for the lifetime of this object.
-  class Entry {
+  // Registers a request for the lifetime of this object. Nothing waits for a read.
+  class Entry : public AutoUnlinkHook {
    public:
-    Entry(UnresolvedWrites& writes, ByteRange range);
+    Entry(UnresolvedWrites& writes, ByteRange range, Access access = Access::kWrite);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
 
-    // The result of ListConflicts before this write was registered.
+    // Once all of these are ready, so is every earlier write that overlaps the request.
     const std::vector<Resolution>& conflicts() const { return conflicts_; }
+    bool HasConflict();
+    // Requires HasConflict(), which the caller must then check again.
+    auto WaitForConflict() {
+      struct Awaiter : std::suspend_always {
+        Entry* entry;
+        void await_suspend(std::coroutine_handle<> coroutine) const {
+          entry->waiter_.coroutine = coroutine;
+          entry->conflicts_.back().completed().AddWaiter(entry->waiter_);
+        }
+      };
+      return Awaiter{{}, this};
+    }
+    // Declares that the write will never be sent; see RemoveDroppedWrites.
+    void MarkDropped() { writes_.has_dropped_writes_ = is_dropped_ = true; }
 
    private:
     friend class UnresolvedWrites;
 
     UnresolvedWrites& writes_;
     ByteRange range_;
+    Access access_;
+    bool is_dropped_ = false;
     std::vector<Resolution> conflicts_;
     Promise<std::monostate> resolved_;
+    Waiter waiter_;
   };
 
   // Once all of the results are ready, so is every registered write that overlaps `range`.
   std::vector<Resolution> ListConflicts(ByteRange range) const;
+  // Recomputes all conflicts without the dropped writes, which then have none. Takes linear time.
+  void RemoveDroppedWrites();
 
  private:
   struct Part {
@@ -47,9 +69,12 @@ class UnresolvedWrites {
     const Entry* write = nullptr;
   };
 
+  void RegisterEntry(Entry& entry);
   void EraseRange(ByteRange range);
 
   absl::btree_map<uint64_t, Part> parts_;  // Disjoint, and keyed by their exclusive end.
+  AutoUnlinkList<Entry> entries_;          // Oldest first.
+  bool has_dropped_writes_ = false;
 };
 
 }  // namespace spindown

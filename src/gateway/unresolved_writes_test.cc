@@ -47,5 +47,28 @@ TEST(UnresolvedWritesTest, BacklogOnOneRangeIsOneConflict) {
   EXPECT_EQ(writes.ListConflicts({0, 512}).size(), 1);
 }
 
+TEST(UnresolvedWritesTest, RemovalOfDroppedWritesKeepsTheOrderOfTheOthers) {
+  Random random(1);
+  UnresolvedWrites writes;
+  std::list<TestWrite> pending;
+  for (int step = 0; step < 3000; ++step) {
+    pending.emplace_back(writes, ByteRange{random.DrawBelow(100), 1 + random.DrawBelow(20)});
+    if (random.DrawBernoulli(0.5)) {
+      const auto dropped = std::next(pending.begin(), random.DrawBelow(pending.size()));
+      dropped->entry.MarkDropped();
+      writes.RemoveDroppedWrites();
+      ASSERT_FALSE(dropped->entry.HasConflict());
+      pending.erase(dropped);
+    }
+    for (auto write = pending.begin(); write != pending.end();) {
+      const bool has_conflict = std::any_of(pending.begin(), write, [&](const TestWrite& earlier) {
+        return earlier.range.Overlaps(write->range);
+      });
+      ASSERT_EQ(write->entry.HasConflict(), has_conflict);
+      write = !has_conflict && random.DrawBernoulli(0.2) ? pending.erase(write) : std::next(write);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace spindown

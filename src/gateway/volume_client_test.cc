@@ -328,5 +328,26 @@ TEST_F(VolumeClientTest, ClientCanBeDestroyedWithRequestsInFlight) {
   EXPECT_FALSE(write.is_ready());
 }
 
+TEST_F(VolumeClientTest, ReadBehindADroppedWriteStillWaitsForTheSentOne) {
+  const auto reader = OpenVolume(gateway);
+  write_delay = 2s;
+  connection->Write(0, MakeData('a'));
+  connection->Write(0, MakeData('b'));
+  world.RunFor(100ms);
+  connection.reset();
+  EXPECT_EQ(ReadFirstByte(*reader), 'a');
+}
+
+TEST_F(VolumeClientTest, DroppedWriteEndsBeforeItsConflict) {
+  const auto reader = OpenVolume(gateway);
+  write_delay = 1min;
+  const auto sent_write = connection->Write(0, MakeData('a'));
+  connection->Write(0, MakeData('b', 2 * kSectorSize));
+  world.RunFor(100ms);
+  connection.reset();
+  EXPECT_TRUE(Await(reader->Read({kSectorSize, kSectorSize})).value().IsAllZeros());
+  EXPECT_FALSE(sent_write.is_ready());
+}
+
 }  // namespace
 }  // namespace spindown
