@@ -4,17 +4,14 @@
 
 #include "base/device_info.h"
 #include "extent_store/format2_layout.h"
+#include "metadata/home_checkpoint_limits.h"
 
 namespace spindown {
 namespace {
 
 constexpr uint64_t kMinPageUnitCount = 8192;
-constexpr uint64_t kMaxChangeCount = 8192;
-// Upper bounds of encoded sizes. That of a reference includes its share of the format 2 roots.
+// An upper bound of the encoded size, which includes its share of the format 2 roots.
 constexpr uint64_t kReferenceSize = 32;
-constexpr uint64_t kChangeSize = 16;
-constexpr uint64_t kInvalidSectorsSize = 40;
-constexpr uint64_t kFixedCheckpointSize = kKiB;
 
 }  // namespace
 
@@ -54,16 +51,15 @@ Result<HomeLayout> HomeGeometry::PlanLayout(uint64_t unit_size) const {
 }
 
 uint64_t HomeGeometry::GetHomeListCapacity() const {
-  return GetBaseCheckpointSize() - kFixedCheckpointSize - (kMaxChangeCount * kChangeSize) -
-         (GetMaxPartlyValidUnitCount() * kInvalidSectorsSize);
+  return spindown::GetHomeListCapacity(covered_size_);
 }
 
 uint64_t HomeGeometry::GetMaxChangeCount(uint64_t unit_size) const {
-  return std::min(covered_size_ / unit_size / 32, kMaxChangeCount);
+  return std::min(covered_size_ / unit_size / 32, kMaxCheckpointChangeCount);
 }
 
 uint64_t HomeGeometry::GetMaxPartlyValidUnitCount() const {
-  return GetBaseCheckpointSize() / 4 / kInvalidSectorsSize;
+  return spindown::GetMaxPartlyValidUnitCount(covered_size_);
 }
 
 uint64_t HomeGeometry::GetPageCacheSize() const {
@@ -74,13 +70,9 @@ uint64_t HomeGeometry::GetJournalSize() const {
   return std::clamp(AlignDown(covered_size_ / 4096, kMaxPhysicalSectorSize), 128 * kKiB, 2 * kMiB);
 }
 
-uint64_t HomeGeometry::GetBaseCheckpointSize() const {
-  return (256 * kKiB) + std::min(covered_size_ / 8192, 3 * kMiB);
-}
-
 uint64_t HomeGeometry::GetCheckpointSize() const {
   const uint64_t max_page_count = DivideRoundingUp(covered_size_, kMinUnitSize * kMinPageUnitCount);
-  return AlignUp(GetBaseCheckpointSize() + (max_page_count * kReferenceSize),
+  return AlignUp(GetBaseCheckpointSize(covered_size_) + (max_page_count * kReferenceSize),
                  kMaxPhysicalSectorSize);
 }
 

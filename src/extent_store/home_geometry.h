@@ -36,8 +36,6 @@ class HomeGeometry {
 
  private:
   uint64_t GetJournalSize() const;
-  // Without the page references.
-  uint64_t GetBaseCheckpointSize() const;
   uint64_t GetCheckpointSize() const;
   uint64_t GetPageUnitCount(uint64_t unit_size) const;
   // The size of one slot of all pages.

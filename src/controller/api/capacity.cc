@@ -4,6 +4,7 @@
 #include <map>
 
 #include "controller/volumes/volume_creator.h"
+#include "metadata/home_checkpoint_limits.h"
 
 namespace spindown {
 namespace {
@@ -24,6 +25,7 @@ struct FreeSpace {
         const bool is_absent = node.record().off_state.is_lost ||
                                (node.record().is_in_maintenance && !node.is_running());
         if (is_absent || !IsInService(node, index)) continue;
+        if (node.occupancy[index].home_count >= GetMaxHomeCount(capacity)) continue;
         const uint64_t used_size =
             node.occupancy[index].placed_bytes + node.observation.GetUnlistedBytes(index);
         size += (capacity - std::min(capacity, used_size)) / run_size * run_size;

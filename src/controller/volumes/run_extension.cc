@@ -6,6 +6,7 @@
 #include "controller/volumes/volume_creator.h"
 #include "controller/volumes/volume_status.h"
 #include "metadata/copy_rule.h"
+#include "metadata/home_checkpoint_limits.h"
 
 namespace spindown {
 namespace {
@@ -46,6 +47,8 @@ bool ExtendStoreInPlace(VolumeRecord& record, uint64_t length, const ClusterStat
   const auto has_room = [&](DiskId disk) {
     const NodeEntry& node = cluster.nodes().at(disk.node);
     return !IsLeaving(node.record(), disk.index) &&
+           node.occupancy.at(disk.index).home_count <
+               GetMaxHomeCount(node.record().home_capacity) &&
            node.occupancy.at(disk.index).placed_bytes + length <=
                node.record().home_capacity / 8 * 7;
   };

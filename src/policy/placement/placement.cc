@@ -75,10 +75,12 @@ Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
       run = PlaceRun(model, volume, range, /*needs_powered_home=*/false, space);
     }
     if (!run) {
-      return MakeError(ErrorCode::kNoSpace,
-                       "size={} exceeds the {} that fit with {} replicas on separate nodes{}",
-                       FormatSize(volume.size), FormatSize(offset), volume.replica_count,
-                       model.domains.has_racks() ? " in at least two racks" : "");
+      return MakeError(
+          ErrorCode::kNoSpace,
+          "size={} exceeds the {} that fit with {} replicas on separate nodes{}{}",
+          FormatSize(volume.size), FormatSize(offset), volume.replica_count,
+          model.domains.has_racks() ? " in at least two racks" : "",
+          space.has_full_home_list() ? "; a disk has reached its maximum count of homes" : "");
     }
     runs.push_back(*std::move(run));
   }

@@ -1,3 +1,4 @@
+#include "metadata/home_checkpoint_limits.h"
 #include "policy/policy_test_fixture.h"
 
 namespace spindown {
@@ -209,6 +210,16 @@ TEST_F(PlacementTest, NewVolumeSkipsAGapThatWouldSplitIt) {
   cluster_.volumes.erase(deleted);
   const auto runs = policy_->MakeRunPlacer(cluster_)({.id = 3, .size = 400 * kGiB});
   for (const RunPlacement& run : runs.value()) EXPECT_EQ(run.disks[0].node, 3);
+}
+
+TEST_F(PlacementTest, VolumeIsRefusedOnceTheHomeListsAreFull) {
+  StartCluster(2, 1);
+  const RunPlacer place_runs = policy_->MakeRunPlacer(cluster_);
+  VolumeRecord record{.id = 1, .size = kMiB};
+  for (; record.id <= GetMaxHomeCount(kHomeCapacity); ++record.id) ASSERT_TRUE(place_runs(record));
+  const auto runs = place_runs(record);
+  ASSERT_TRUE(HasError(runs, ErrorCode::kNoSpace));
+  EXPECT_TRUE(runs.error().message.contains("count of homes"));
 }
 
 }  // namespace

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
+
+#include "metadata/home_checkpoint_limits.h"
 
 namespace spindown {
 namespace {
@@ -29,7 +32,8 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
                                  !absl::c_linear_search(lost_disks, disk.id);
       const uint64_t capacity = accepts_homes ? observed.record.home_capacity : 0;
       const uint64_t unlisted_bytes = std::min(capacity, observed.GetUnlistedBytes(disk.id.index));
-      node.disks.push_back({accepts_homes, capacity - unlisted_bytes});
+      node.disks.push_back({accepts_homes, capacity - unlisted_bytes,
+                            GetMaxHomeCount(observed.record.home_capacity)});
       node.capacity += node.disks.back().free_size;
     }
     const FailureDomain domain =
@@ -50,6 +54,7 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
                disk, footprint.first_gear_bytes);
       AddUsage({id, is_archive, false}, disk,
                footprint.other_gear_bytes + footprint.departing_bytes);
+      AddHomes(disk, footprint.home_count);
     }
     for (const HomeGroup& group : volume.layout.groups) {
       const auto size =
@@ -106,6 +111,7 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
 
 void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
   AddUsage(request, disk, size);
+  AddHomes(disk, 1);
   for (const DiskId other : request.other_homes) {
     nodes_[other.node].mirrored_sizes[disk.node] += size;
     nodes_[disk.node].mirrored_sizes[other.node] += size;
@@ -128,6 +134,15 @@ void SpaceMap::AddUsage(const HomeRequest& request, DiskId disk, uint64_t size) 
   node.used_size += size;
   if (request.is_first_gear) node.first_gear_size += size;
   if (request.is_archive) node.archive_size += size;
+}
+
+void SpaceMap::AddHomes(DiskId disk, uint64_t home_count) {
+  NodeSpace& node = nodes_[disk.node];
+  DiskSpace& space = node.disks[disk.index];
+  space.free_home_count -= std::min(space.free_home_count, home_count);
+  if (space.free_home_count > 0) return;
+  has_full_home_list_ = true;
+  racks_[node.rack_index].free_size -= std::exchange(space.free_size, 0);
 }
 
 bool SpaceMap::IsSmall(const HomeRequest& request) const {

@@ -38,7 +38,8 @@ class SpaceMap {
   // The largest run. Each disk keeps this much free for moves, while the cluster has other space.
   uint64_t max_run_size() const { return max_run_size_; }
   bool AcceptsHomes(DiskId disk) const { return nodes_[disk.node].disks[disk.index].accepts_homes; }
-  // 0 for a disk that accepts no homes.
+  bool has_full_home_list() const { return has_full_home_list_; }
+  // 0 for a disk that accepts no homes, or whose home list is full.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
 
   // True if `node` shares a failure domain with none of `homes`.
@@ -53,6 +54,7 @@ class SpaceMap {
   struct DiskSpace {
     bool accepts_homes = false;
     uint64_t free_size = 0;
+    uint64_t free_home_count = 0;
     std::map<VolumeId, uint64_t> volume_sizes;
     uint64_t first_gear_size = 0;
     uint64_t small_volume_size = 0;
@@ -81,6 +83,7 @@ class SpaceMap {
   using LocalityRank = std::tuple<bool, bool, size_t, bool, uint64_t>;
 
   void AddUsage(const HomeRequest& request, DiskId disk, uint64_t size);
+  void AddHomes(DiskId disk, uint64_t home_count);
   Fit GetFit(const DiskSpace& disk, const HomeRequest& request) const;
   int GetRoleMismatch(const NodeSpace& node, const HomeRequest& request, bool has_partner) const;
   std::optional<size_t> FindRequiredRack(const HomeRequest& request) const;
@@ -94,6 +97,7 @@ class SpaceMap {
 
   const ClusterModel& model_;
   uint64_t max_run_size_;
+  bool has_full_home_list_ = false;
   std::vector<NodeSpace> nodes_;  // Indexed by node ID.
   std::vector<RackSpace> racks_;  // A cluster without racks has one.
 };

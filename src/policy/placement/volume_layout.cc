@@ -52,10 +52,12 @@ void AddFootprints(const RunPlacement& run, std::span<const HomeRecord> homes,
     DiskFootprint& footprint = layout.footprints[disk];
     (disk == run.disks.front() ? footprint.first_gear_bytes : footprint.other_gear_bytes) +=
         run.range.length;
+    ++footprint.home_count;
   }
   for (const HomeRecord& home : homes) {
     if (!absl::c_linear_search(run.disks, home.disk)) {
       layout.footprints[home.disk].departing_bytes += run.range.length;
+      ++layout.footprints[home.disk].home_count;
     }
   }
 }
