@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -30,6 +31,13 @@ class RepairScheduler {
   void ApplyPlan();
 
  private:
+  struct Partition {
+    TimePoint start_time;  // Model time.
+    // Stays set while the partition lasts, or the relief of the logs would revert the repair.
+    bool has_pinned_logs = false;
+  };
+
+  void UpdatePartitions();
   bool IsNodeLost(const NodeEntry& node) const;
   std::vector<DiskId> FindLostDisks() const;
   Task<> PlanMoves();
@@ -43,6 +51,7 @@ class RepairScheduler {
   Planner& planner_;
   const PowerLimits& limits_;
   RepairDelay delay_{environment_};
+  std::map<NodeId, Partition> partitions_;  // See NodeObservation::is_partitioned.
   std::vector<DiskId> lost_disks_;
   uint64_t home_change_count_ = 0;
   size_t evacuating_count_ = 0;

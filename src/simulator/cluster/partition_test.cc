@@ -113,6 +113,28 @@ TEST_P(PartitionTest, VolumesServeWhileARackIsCutOff) {
   EXPECT_LE(GetStalledVolumeShare(), 2.0 / GetParam().rack_count);
 }
 
+using LastingPartitionTest = SiteTest;
+
+TEST_P(LastingPartitionTest, HomesBehindABrokenLinkAreRebuiltBeforeWritesFail) {
+  config_.policy.name = "always-on";
+  config_.manager.max_map_entry_count = 2000;
+  StartSite(GetParam(), {VolumeClass::kStandard}, 10s);
+  const auto get_disks = [&] {
+    return GetLeader().cluster().volumes().begin()->second.record().runs[0].disks;
+  };
+  const NodeId isolated_node = get_disks()[1].node;
+  const std::string address = cluster_->GetServer(isolated_node).address();
+  for (const SimulatedServer& server : cluster_->servers()) {
+    if (server.address() != address) world_.fabric().Partition(server.address(), address);
+  }
+  for (uint64_t index = 0; index < 4000; ++index) {
+    ASSERT_TRUE(Await(clients_.front().volume->Write(2 * index * kBlockSize, block_))) << index;
+  }
+  EXPECT_EQ(std::ranges::count(get_disks(), isolated_node, &DiskId::node), 0);
+  EXPECT_EQ(CountEvents("node_failed"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, LastingPartitionTest, testing::Values(SiteSize{6, 3, 1}));
 INSTANTIATE_TEST_SUITE_P(Small, PartitionTest, testing::Values(SiteSize{12, 3, 48}));
 // Each takes minutes. docs/availability.md has the command and the results.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, PartitionTest, testing::Values(SiteSize{600, 20, 2400}));
