@@ -9,6 +9,22 @@
 namespace spindown {
 namespace {
 
+TEST(LinkMonitorTest, UnansweredCallDirectlyAfterAnAnsweredOneMakesItsPeerASuspect) {
+  VirtualWorld world;
+  VirtualProcess node(world, "node:1");
+  RpcServer server(node.network());
+  server.RegisterCallback<WriteVolumeRequest>(
+      [](const WriteVolumeRequest& /*request*/, auto reply) { reply.Send(EmptyResponse()); });
+  VirtualProcess gateway(world, "gateway:1");
+  SamplingNetwork network(gateway.network());
+  const PeerId peer = network.ResolvePeer("node:1");
+  ASSERT_TRUE(world.RunToCompletion(CallPeer(network, peer, WriteVolumeRequest(), 1min)));
+  world.fabric().Partition("gateway:1", "node:1");
+  CallPeer(network, peer, WriteVolumeRequest(), 1min);
+  EXPECT_TRUE(network.TakeSuspectedAddresses().empty());
+  EXPECT_EQ(network.TakeSuspectedAddresses(), std::vector<std::string>{"node:1"});
+}
+
 TEST(LinkMonitorTest, PeerBehindALongSendQueueIsReportedOnlyOnceItIsSilent) {
   VirtualWorld world;
   MemoryMetadataServer metadata(world);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -35,9 +36,11 @@ class SamplingNetwork final : public Network {
   };
 
   Network& network_;
-  // Both are indexed by PeerId.
+  // These three are indexed by PeerId.
   std::vector<std::string> addresses_;
   std::vector<bool> is_sampled_;
+  // The last call since the sample. The link can have broken between the two.
+  std::vector<std::optional<Future<Result<MessagePtr>>>> next_samples_;
   std::vector<Sample> samples_;
   WaitQueue sample_added_;
 };
