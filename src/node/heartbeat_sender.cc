@@ -18,6 +18,7 @@ constexpr Duration kMinCallTimeout = 500ms;
 Task<> HeartbeatSender::SendHeartbeats() {
   Clock& clock = options_.runtime.clock;
   TaskScope leader_lookup;
+  bool has_report_timed_out = false;
   for (;;) {
     const TimePoint start_time = clock.GetTime();
     Result<HeartbeatResponse> response = std::unexpected(Error{});
@@ -30,8 +31,12 @@ Task<> HeartbeatSender::SendHeartbeats() {
                                    std::max(options_.interval, kMinCallTimeout));
     }
     if (response) {
+      if (std::exchange(has_report_timed_out, false) && !has_report) RequestReport();
       // A successor can have announced itself during the call.
       if (leader_term_ <= std::max(called_term, response->version.term)) HandleResponse(*response);
+    } else if (has_report && HasError(response, ErrorCode::kTimeout)) {
+      // An overloaded leader may still process it, so it is repeated only after a timely response.
+      has_report_timed_out = true;
     } else if (has_report) {
       next_report_time_ = TimePoint::min();
     }

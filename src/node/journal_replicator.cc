@@ -118,8 +118,9 @@ Task<Result<>> JournalReplicator::ReplicateToAnyPeer(MetadataSnapshot records,
 Task<Result<>> JournalReplicator::ReplicateVolumeState(VolumeId volume, PeerId peer) {
   ReplicateJournalRequest request{cluster_id_, EncodeSnapshotFrame(CopyVolumeRecords(volume)),
                                   MakeKey<VolumeState>(volume)};
-  const Result<EmptyResponse> response =
-      co_await CallPeer(runtime_.network, peer, std::move(request), kReplicationTimeout);
+  // The request queues behind the appends of its stream, which a timeout would send again.
+  const Result<EmptyResponse> response = co_await CallPeer(
+      runtime_.network, peer, std::move(request), MakeSilenceTimeout(kReplicationTimeout));
   if (!response) co_return ForwardError(response);
   co_return {};
 }

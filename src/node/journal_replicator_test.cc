@@ -10,8 +10,9 @@ namespace spindown {
 namespace {
 
 struct JournalingNode {
-  JournalingNode(VirtualWorld& world, MemoryMetadataServer& metadata_server, NodeId id)
-      : storage(world),
+  JournalingNode(VirtualWorld& world, MemoryMetadataServer& metadata_server, NodeId id,
+                 VirtualStorageOptions storage_options = {})
+      : storage(world, storage_options),
         process(world, FormatNodeName(id) + ":1", &storage),
         metadata(metadata_server, process),
         store(metadata, world.RunToCompletion(MetadataJournal::Open(storage)).value()),
@@ -64,6 +65,16 @@ TEST_F(JournalReplicatorTest, CommitReachesTheMembersOfEveryNewStream) {
       manager.store.Commit({.puts = {{MakeKey<VolumeState>(1), EncodeRecord(state)}}})));
   world.RunFor(1s);
   EXPECT_TRUE(peer.store.snapshot().FindRecord<VolumeState>(1));
+}
+
+TEST_F(JournalReplicatorTest, ReplicationOfAStateOutlastsTheQueueOfABusyPeer) {
+  const JournalingNode busy_peer(world, server, 3, {.max_latency = 30s});
+  ASSERT_TRUE(world.RunToCompletion(manager.store.Commit(
+      {.puts = {{MakeKey<VolumeState>(1), EncodeRecord(VolumeState{.id = 1})}}})));
+  const TimePoint start_time = world.clock().GetTime();
+  EXPECT_TRUE(world.RunToCompletion(
+      manager.replicator.ReplicateVolumeState(1, manager.process.network().ResolvePeer("n03:1"))));
+  EXPECT_GT(world.clock().GetTime() - start_time, 2s);
 }
 
 TEST_F(JournalReplicatorTest, ConcurrentFailuresSkipNoPeer) {

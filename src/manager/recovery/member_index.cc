@@ -9,7 +9,8 @@
 namespace spindown::manager {
 namespace {
 
-constexpr Duration kFetchTimeout = 3s;
+// A timeout discards the earlier pages, so a busy link must not cause one.
+constexpr CallTimeout kFetchTimeout = MakeSilenceTimeout(3s);
 // A request to a silent node releases its slot, so that it does not delay those to other nodes.
 constexpr Duration kMaxSlotTime = 100ms;
 
@@ -44,7 +45,7 @@ Task<Result<MemberIndex>> FetchMemberIndex(VolumeContext& volume, StreamRecord s
     }
     Result<FetchLogIndexResponse> page = co_await call;
     if (!page) {
-      // The first request after a boot times out while the disk spins up.
+      // The logger may only be parsing its summaries after a boot.
       if (!HasError(page, ErrorCode::kTimeout)) volume.HandleDiskError(disk, page.error());
       co_return ForwardError(page);
     }
