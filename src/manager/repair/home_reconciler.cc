@@ -127,6 +127,14 @@ bool HomeReconciler::HasLostHome(size_t run_index) const {
 bool HomeReconciler::AwaitsReturn(size_t run_index) const {
   // With a snapshot no home is bypassed, so only the copy can unpin the logs.
   if (!runs_.snapshot_versions().empty()) return false;
+  // Nor is a replacement.
+  const auto is_lost_replacement = [&](const Home& home) {
+    return runs_[run_index].HoldsTruncatedWrites(home) && home.status->IsLost();
+  };
+  if (std::ranges::any_of(runs_[run_index].homes(), is_lost_replacement) &&
+      pressure_.AreWritesDelayed()) {
+    return false;
+  }
   const auto may_return = [&](const Home& home) {
     return (home.is_readable || home.bypassed_watermark) && home.status->view.may_return &&
            !runs_.IsDesired(run_index, home);

@@ -9,6 +9,7 @@ namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kCopyStepSize = 4 * kMiB;
+constexpr Duration kMaxPassDelay = 10s;  // Of a replacement, in model time.
 constexpr Duration kWriterPollInterval = 20ms;
 // Longer than the retry delay of a run, so that a home that keeps failing does not prevent the
 // copy.
@@ -27,9 +28,9 @@ Task<Result<>> RunCopier::FillHome(size_t run_index, HomeWriter& writer) {
   run.BeginPass(writer.GetHome(), runs_.committed_version(), volume_.model_clock().GetTime());
   writer.GetHome().copied_size = 0;
   for (uint64_t offset = run.range().offset; offset < run.range().end();) {
-    const ByteRange window = GetListWindow(run, offset);
-    offset = window.end();
+    ByteRange window = MakeRange(offset, GetListWindow(run, offset).end());
     Result<> status = co_await CopyWindow(run_index, writer, window);
+    offset = window.end();
     if (status && is_replacement &&
         (offset == run.range().end() || reclaimer_.IsPassDue(run, writer.GetHome()))) {
       status = co_await reclaimer_.RunPass(run, writer);
@@ -53,36 +54,43 @@ Task<Result<>> RunCopier::FillReplacement(size_t run_index, HomeId home_id) {
   co_return co_await FillHome(run_index, writer);
 }
 
-Task<Result<>> RunCopier::CopyWindow(size_t run_index, HomeWriter& writer, ByteRange window) {
+Task<Result<>> RunCopier::CopyWindow(size_t run_index, HomeWriter& writer, ByteRange& window) {
   if (!runs_.IsDesired(run_index, writer.GetHome()) ||
       FindHomeToCatchUp(runs_[run_index]) != nullptr) {
     co_return MakeChangedHomesError();
   }
-  const bool is_replacement = writer.is_replacement();
   std::vector<ByteRange> ranges = co_await writer.FindRangesToCopy(window);
   if (writer.GetHome().replacement && !ranges.empty()) {
     const Result<ValidRanges> valid = co_await writer.ListValidRanges(window);
     if (!valid) co_return ForwardError(valid);
     ranges = valid->FindMissingUnits(ranges);
   }
-  const Result<> sent =
-      co_await (is_replacement ? writer.WriteRanges(ranges, {})
-                               : CopyInSteps(runs_[run_index], writer, window, ranges));
+  const Result<> sent = co_await CopyInSteps(runs_[run_index], writer, window, ranges);
   if (sent) writer.CountCopiedRange(window);
   co_return sent;
 }
 
-Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange window,
+Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange& window,
                                       std::span<const ByteRange> ranges) {
   const RangeSet all_ranges({ranges.begin(), ranges.end()});
   // `ranges` lacks the later writes to unwritten space, also in the rest of `window`.
   const ByteRange listed_range = MakeRange(run.range().offset, window.end());
   TimePoint next_advance_time;
+  const TimePoint pass_time = volume_.model_clock().GetTime() + kMaxPassDelay;
   for (uint64_t offset = ranges.empty() ? 0 : ranges.front().offset; offset < all_ranges.end();) {
     const ByteRange step = GetAlignedPrefix(MakeRange(offset, all_ranges.end()), kCopyStepSize);
     offset = step.end();
     const RangeSet::Ranges parts = all_ranges.FindPresent(step);
     Result<> status = co_await writer.WriteRanges({parts.data(), parts.size()}, {});
+    if (status && writer.is_replacement()) {
+      if (volume_.model_clock().GetTime() < pass_time ||
+          !reclaimer_.IsPassDue(run, writer.GetHome())) {
+        continue;
+      }
+      // The pass makes further units valid. A torn copy over those would invalidate them again.
+      window = MakeRange(window.offset, offset);
+      break;
+    }
     if (const TimePoint start_time = volume_.clock().GetTime();
         status && start_time >= next_advance_time) {
       status = co_await reclaimer_.AdvanceNewHome(run, writer, listed_range);

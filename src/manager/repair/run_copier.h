@@ -25,9 +25,10 @@ class RunCopier {
   // Returns null if the home has been removed. Otherwise it has no writer until the caller
   // suspends.
   Task<Home*> AwaitIdleHome(Run& run, HomeId home_id);
-  Task<Result<>> CopyWindow(size_t run_index, HomeWriter& writer, ByteRange window);
-  // For a home that is no replacement. Between its steps, it releases the records that it pins.
-  Task<Result<>> CopyInSteps(Run& run, HomeWriter& writer, ByteRange window,
+  // Shortens `window` if it stops early, because a replacement has waited too long for its pass.
+  Task<Result<>> CopyWindow(size_t run_index, HomeWriter& writer, ByteRange& window);
+  // Between its steps, a home that is no replacement releases the records that it pins.
+  Task<Result<>> CopyInSteps(Run& run, HomeWriter& writer, ByteRange& window,
                              std::span<const ByteRange> ranges);
   static Task<Result<>> CopyChangedRanges(const Run& run, HomeWriter& writer,
                                           HomeWriter& replacement);
