@@ -23,7 +23,8 @@ Task<bool> ExecuteCommand(Device& device, CommandKind kind, DeviceCommand& comma
   } else {
     device.Discard(command, waiter);
   }
-  co_return co_await completed;
+  co_return co_await completed &&
+      !IsSlowCommand(command.service_time, command.range.length, device.GetInfo().access);
 }
 
 // The file of `region` can have been replaced since its mount.

@@ -10,6 +10,13 @@ constexpr Duration kSlowServiceTime = 500ms;
 
 }  // namespace
 
+bool IsSlowCommand(Duration service_time, uint64_t size, const AccessCosts& costs) {
+  if (service_time < kSlowServiceTime) return false;
+  const double rate = costs.transfer_bytes_per_second;
+  return rate == 0 ||
+         ToSeconds(service_time - kSlowServiceTime) >= static_cast<double>(size) / rate;
+}
+
 Task<> DiskHealth::WaitForFailure() {
   while (!failure_) co_await failed_.Wait();
 }
@@ -25,11 +32,12 @@ void DiskHealth::Fail(std::string_view reason, std::optional<FailedCommand> comm
   failed_.NotifyAll();
 }
 
-void DiskHealth::RecordServiceTime(Duration service_time) {
-  slow_command_count_ = service_time >= kSlowServiceTime ? slow_command_count_ + 1 : 0;
+void DiskHealth::RecordCommand(bool is_slow) {
+  slow_command_count_ = is_slow ? slow_command_count_ + 1 : 0;
   if (slow_command_count_ < kMaxSlowCommandCount) return;
   Fail(fmt::format("{} consecutive accesses took at least {} ms", kMaxSlowCommandCount,
-                   kSlowServiceTime / 1ms));
+                   kSlowServiceTime / 1ms),
+       kSuperblockRead);
 }
 
 }  // namespace spindown

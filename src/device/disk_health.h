@@ -28,6 +28,9 @@ struct FailedCommand {
 // Probes a disk whose failure had another cause than a transfer.
 inline constexpr FailedCommand kSuperblockRead{CommandKind::kRead, {0, kMaxPhysicalSectorSize}};
 
+// True if a command for `size` bytes took 500 ms longer than its transfer at the device's rate.
+bool IsSlowCommand(Duration service_time, uint64_t size, const AccessCosts& costs);
+
 // Records the failure of one disk, which lasts for the rest of the node's boot.
 class DiskHealth {
  public:
@@ -44,7 +47,7 @@ class DiskHealth {
   // Only the first call has an effect.
   void Fail(std::string_view reason, std::optional<FailedCommand> command = std::nullopt);
   // Fails a persistently slow disk.
-  void RecordServiceTime(Duration service_time);
+  void RecordCommand(bool is_slow);
 
  private:
   std::optional<Error> failure_;

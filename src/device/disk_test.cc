@@ -469,6 +469,22 @@ TEST_F(DiskTest, PersistentlySlowDiskFails) {
   ExpectFailure("consecutive accesses");
 }
 
+TEST_F(DiskTest, SlowDiskReturnsOnlyOnceItIsFastAgain) {
+  ReadGeneration();
+  disks_->InjectFault(0, {.access_delay = 1s});
+  for (int count = 0; count < 15; ++count) ASSERT_TRUE(Read());
+  ExpectFailure("consecutive accesses");
+  EXPECT_FALSE(WaitForRecovery(10min));
+  disks_->InjectFault(0, {});
+  EXPECT_TRUE(WaitForRecovery(2h));
+}
+
+TEST_F(DiskTest, LongTransfersAtTheRateOfTheProfileDoNotFailTheDisk) {
+  config_.disk.transfer_mib_per_second = 1;
+  Restart();
+  EXPECT_TRUE(world_.RunToCompletion(StartRead({0, 32 * kMiB})));
+}
+
 TEST_F(DiskTest, QueueingInTheDeviceDoesNotFailTheDisk) {
   config_.disk.failure_timeout = 2s;
   Restart();

@@ -20,6 +20,8 @@ struct IoContext {
   bool extends_idle_timeout = true;
   bool has_priority = false;     // Over the client reads of other volumes.
   bool is_verification = false;  // Its reads must reach the medium.
+  // The arrival of a request that takes several operations, in model time.
+  TimePoint request_time = TimePoint::max();
 };
 
 // Returns the context of a manager's read request that arrives at `now`.

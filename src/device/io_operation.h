@@ -49,6 +49,7 @@ class IoOperation : public Pooled,
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
       owner_hook;
   TimePoint target_time = TimePoint::max();  // A client read that finishes later is slow.
+  TimePoint overdue_time;  // From then on, background work shares a saturated disk.
 
  protected:
   IoOperation(Kind kind, IoContext context);

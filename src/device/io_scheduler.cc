@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "device/read_batch.h"
+
 namespace spindown {
 namespace {
 
@@ -11,8 +13,6 @@ using Kind = IoOperation::Kind;
 // journal/device-layer.md has the measurements behind these values.
 
 constexpr uint64_t kMaxCommandSize = kMiB;
-// Reading through a gap of this size takes a tenth of the rotational delay of another command.
-constexpr uint64_t kMaxReadGapSize = 64 * kKiB;
 constexpr uint64_t kMaxDiscardSize = 1024 * kTiB;
 constexpr uint32_t kMaxDiscardCount = 8;
 
@@ -29,6 +29,12 @@ constexpr uint32_t kBackgroundQuantum = 32;
 // The longest time in which a background priority submits nothing.
 constexpr Duration kUrgentStarvationTime = 100ms;
 constexpr Duration kBackgroundStarvationTime = 500ms;
+// Once client reads are ahead by this many commands, they saturate the disk. Urgent and overdue
+// work then gets one command for each of theirs, because writes wait for the log space that it
+// frees.
+constexpr uint32_t kSaturationDeficit = 256;
+// A background request of this age is overdue. Urgent work on its home may be waiting for it.
+constexpr Duration kOverdueAge = 30s;
 
 // After this time without client I/O, background commands fill the device's queue, up to a size.
 constexpr Duration kIdleTime = 10s;
@@ -107,6 +113,7 @@ void IoScheduler::StartOperation(std::unique_ptr<IoOperation> started) {
   IoOperation& operation = *started.release();
   operations_.push_back(operation);
   const TimePoint now = clock_.GetTime();
+  operation.overdue_time = std::min(now, operation.context().request_time) + kOverdueAge;
   if (options_.spin.is_ready()) operation.target_time = now + options_.target_read_latency;
   if (operation.kind() != Kind::kDiscard) options_.spin.BeginOperation(operation.context());
   Enqueue(operation, now);
@@ -157,7 +164,7 @@ bool IoScheduler::TrySubmitAny(TimePoint now) {
   for (const IoPriority priority : {IoPriority::kBackground, IoPriority::kUrgentReclaim}) {
     if (IsStarved(priority, now) && TrySubmitBackground(priority, now)) return true;
   }
-  return TrySubmitForeground(IoPriority::kLogAppend, now) ||
+  return TrySubmitForeground(IoPriority::kLogAppend, now) || TrySubmitReclaimShare(now) ||
          TrySubmitForeground(IoPriority::kClientRead, now) ||
          TrySubmitBackground(IoPriority::kUrgentReclaim, now) ||
          TrySubmitBackground(IoPriority::kBackground, now);
@@ -229,6 +236,29 @@ bool IoScheduler::TrySubmitBackground(IoPriority priority, TimePoint now) {
   return true;
 }
 
+bool IoScheduler::TrySubmitReclaimShare(TimePoint now) {
+  if (background_deficit_ <= kSaturationDeficit || background_size_ >= kMaxIdleQueueSize) {
+    return false;
+  }
+  size_t first_index = std::to_underlying(IoPriority::kUrgentReclaim);
+  size_t second_index = std::to_underlying(IoPriority::kBackground);
+  if (wait_start_times_[second_index] < wait_start_times_[first_index]) {
+    std::swap(first_index, second_index);
+  }
+  for (const size_t queue_index : {first_index, second_index}) {
+    FairQueue& queue = queues_[queue_index];
+    for (size_t index = 0; index < queue.GetVolumeCount(); ++index) {
+      const IoOperation& operation = queue.GetFirst(index);
+      if (operation.context().priority == IoPriority::kBackground && now < operation.overdue_time) {
+        continue;
+      }
+      SubmitCommand(queue, index, kMaxCommandSize, now);
+      return true;
+    }
+  }
+  return false;
+}
+
 bool IoScheduler::TrySubmitBurst(IoPriority priority, TimePoint now) {
   if (background_count_ > 0) return false;
   const size_t index = std::to_underlying(priority);
@@ -274,7 +304,13 @@ void IoScheduler::SubmitCommand(FairQueue& queue, size_t volume_index, uint64_t 
   if (IsForeground(context.priority)) {
     ++foreground_count_;
     RecordClientUse(operation, now);
+    if (IsClientRead(operation) && background_deficit_ < kSaturationDeficit + queue_depth_ &&
+        (!queues_[std::to_underlying(IoPriority::kUrgentReclaim)].empty() ||
+         !queues_[std::to_underlying(IoPriority::kBackground)].empty())) {
+      ++background_deficit_;
+    }
   } else {
+    if (background_deficit_ > 0) --background_deficit_;
     ++background_count_;
     background_size_ += command.range.length;
     background_end_offset_ = command.range.end();
@@ -301,7 +337,8 @@ void IoScheduler::HandleCompletion(DeviceCommand& completed) {
       background_size_ -= command->range.length;
     }
     statistics_.busy_times[std::to_underlying(priority)] += command->service_time;
-    options_.health.RecordServiceTime(command->service_time);
+    options_.health.RecordCommand(IsSlowCommand(command->service_time, command->range.length,
+                                                options_.device.GetInfo().access));
   }
   if (command->unreadable_range.length > 0) options_.runtime.probes.RecordHit("disk.medium_error");
   if (command->error) {

@@ -69,6 +69,7 @@ class IoScheduler final : private CommandObserver, private Timer {
   bool TrySubmitAny(TimePoint now);
   bool TrySubmitForeground(IoPriority priority, TimePoint now);
   bool TrySubmitBackground(IoPriority priority, TimePoint now);
+  bool TrySubmitReclaimShare(TimePoint now);
   bool TrySubmitBurst(IoPriority priority, TimePoint now);
   bool IsWithinShare(const IoContext& own, TimePoint now) const;
   bool IsStarved(IoPriority priority, TimePoint now) const;
@@ -93,6 +94,8 @@ class IoScheduler final : private CommandObserver, private Timer {
   uint32_t background_count_ = 0;
   uint64_t background_size_ = 0;
 
+  // How many more commands the client reads have got than the background work that waited for them.
+  uint32_t background_deficit_ = 0;
   uint64_t background_end_offset_ = 0;  // Of the last background command.
   TimePoint last_append_time_ = TimePoint::min();
   TimePoint last_priority_read_time_ = TimePoint::min();

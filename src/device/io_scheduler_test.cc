@@ -238,5 +238,34 @@ TEST_F(IoSchedulerTest, CommandsMayCompleteAfterTheFailureOfTheirDisk) {
   EXPECT_EQ(CountCommands(), 31);
 }
 
+class SaturatedDiskTest : public IoSchedulerTest {
+ protected:
+  SaturatedDiskTest() { StartScatteredRead(20'000, kClientRead); }
+
+  // Returns how many of the 2,000 commands of the next 10 s have `priority`.
+  uint64_t CountNextCommands(IoPriority priority) {
+    const uint64_t& count = scheduler_.statistics().access_counts[std::to_underlying(priority)];
+    const uint64_t start_count = count;
+    for (int index = 0; index < 2000; ++index) {
+      world_.RunFor(5ms);
+      device_.CompleteCommand();
+    }
+    return count - start_count;
+  }
+};
+
+TEST_F(SaturatedDiskTest, UrgentReclaimGetsHalfOfTheCommands) {
+  StartScatteredRead(10'000, {2, IoPriority::kUrgentReclaim});
+  CountNextCommands(IoPriority::kUrgentReclaim);
+  EXPECT_NEAR(CountNextCommands(IoPriority::kUrgentReclaim), 1000, 50);
+}
+
+TEST_F(SaturatedDiskTest, BackgroundWorkGetsHalfOfTheCommandsOnceItIsOverdue) {
+  StartScatteredRead(10'000, {2, IoPriority::kBackground});
+  for (int count = 0; count < 3; ++count)
+    EXPECT_LT(CountNextCommands(IoPriority::kBackground), 100);
+  EXPECT_NEAR(CountNextCommands(IoPriority::kBackground), 1000, 50);
+}
+
 }  // namespace
 }  // namespace spindown

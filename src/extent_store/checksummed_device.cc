@@ -6,7 +6,9 @@
 
 #include "base/byte_ranges.h"
 #include "base/checksum.h"
+#include "base/payload_compaction.h"
 #include "base/payload_cursor.h"
+#include "device/read_batch.h"
 
 namespace spindown {
 namespace {
@@ -42,6 +44,26 @@ void AppendOrExtendRange(ByteRanges& ranges, ByteRange range) {
 }  // namespace
 
 Task<Result<Payload>> ChecksummedDevice::Read(ByteRanges ranges, DataAccess access) {
+  return ranges.size() == 1 ? ReadAtOnce(std::move(ranges), access)
+                            : ReadInBatches(std::move(ranges), access);
+}
+
+Task<Result<Payload>> ChecksummedDevice::ReadInBatches(ByteRanges ranges, DataAccess access) {
+  Payload data;
+  for (size_t index = 0; index < ranges.size();) {
+    ByteRanges batch_ranges;
+    for (ReadBatch batch; index < ranges.size() && !batch.IsFull(); ++index) {
+      batch.AddRange(AlignOutward(ranges[index], GetUnitSize()), ranges[index].length);
+      batch_ranges.push_back(ranges[index]);
+    }
+    Result<Payload> part = co_await ReadAtOnce(std::move(batch_ranges), access);
+    if (!part) co_return part;
+    data.Append(index < ranges.size() ? CompactPayload(*std::move(part)) : *std::move(part));
+  }
+  co_return data;
+}
+
+Task<Result<Payload>> ChecksummedDevice::ReadAtOnce(ByteRanges ranges, DataAccess access) {
   UnitReads units = ListUnits(ranges);
   Result<> status = co_await ReadUnits(units, access);
   if (status && std::ranges::any_of(units, &UnitRead::HasFailed)) {
@@ -107,18 +129,25 @@ uint64_t ChecksummedDevice::GetWriteBufferSize(uint64_t piece_count) {
   return std::min(2 * piece_count * GetUnitSize(), kMaxWriteBufferSize);
 }
 
+ByteRange ChecksummedDevice::SplitZeroRange(ByteRange range, std::vector<WritePiece>& pieces) {
+  const uint64_t begin = std::min(AlignUp(range.offset, GetUnitSize()), range.end());
+  const uint64_t end = std::max(AlignDown(range.end(), GetUnitSize()), begin);
+  for (const ByteRange part : {MakeRange(range.offset, begin), MakeRange(end, range.end())}) {
+    if (part.length > 0) pieces.push_back({part.offset, Payload::FromZeros(part.length)});
+  }
+  return MakeRange(begin, end);
+}
+
 Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
   const uint64_t unit_size = GetUnitSize();
-  const uint64_t begin = std::min(AlignUp(range.offset, unit_size), range.end());
-  const uint64_t end = std::max(AlignDown(range.end(), unit_size), begin);
-  Result<> status = co_await Write({{range.offset, Payload::FromZeros(begin - range.offset)},
-                                    {end, Payload::FromZeros(range.end() - end)}},
-                                   access);
+  std::vector<WritePiece> pieces;
+  const ByteRange units = SplitZeroRange(range, pieces);
+  Result<> status = co_await Write(std::move(pieces), access);
   // Most of a replacement is unwritten, and its repair would wait for each discard.
   bool needs_discard = !access.is_replacement;
-  for (uint64_t offset = begin; status && offset < end;) {
+  for (uint64_t offset = units.offset; status && offset < units.end();) {
     const ByteRange part =
-        GetAlignedPrefix(MakeRange(offset, end), kMaxZeroedUnitCount * unit_size);
+        GetAlignedPrefix(MakeRange(offset, units.end()), kMaxZeroedUnitCount * unit_size);
     offset = part.end();
     const auto written_ranges = co_await table_.units().FindWrittenRanges(part, access.context);
     if (!written_ranges) co_return ForwardError(written_ranges);
@@ -131,8 +160,8 @@ Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
     }
     if (table_.NeedsCommit()) status = co_await table_.Commit(access.context);
   }
-  if (!status || begin == end || !needs_discard) co_return status;
-  co_return co_await device_.Discard(MakeRange(begin, end), access.context);
+  if (!status || units.length == 0 || !needs_discard) co_return status;
+  co_return co_await device_.Discard(units, access.context);
 }
 
 ByteRanges ChecksummedDevice::TakeUnrepairedUnits(ByteRange range) {

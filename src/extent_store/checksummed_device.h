@@ -40,6 +40,8 @@ class ChecksummedDevice {
   uint64_t GetWriteBufferSize(uint64_t piece_count);
   // Makes `range` read as zeros. Its whole units become unwritten.
   Task<Result<>> Zero(ByteRange range, DataAccess access);
+  // Returns the whole units of `range`, and appends zeros for the rest of it to `pieces`.
+  ByteRange SplitZeroRange(ByteRange range, std::vector<WritePiece>& pieces);
   // Returns the units that overlap `range`, in which a write has found damage since the last call,
   // and that still have some. Reclaim by itself heals the units that a crash has torn.
   ByteRanges TakeUnrepairedUnits(ByteRange range);
@@ -66,6 +68,9 @@ class ChecksummedDevice {
     std::span<const UnitUpdate> updates;
   };
 
+  // Like Read, with the buffers of all `ranges` in memory at once.
+  Task<Result<Payload>> ReadAtOnce(ByteRanges ranges, DataAccess access);
+  Task<Result<Payload>> ReadInBatches(ByteRanges ranges, DataAccess access);
   UnitReads ListUnits(std::span<const ByteRange> ranges);
   // Sets the states and the data of those `units` that have needed sectors.
   Task<Result<>> ReadUnits(std::span<UnitRead> units, DataAccess access);

@@ -320,5 +320,19 @@ TEST_F(ChecksummedDeviceTest, TableWithTheLayoutOfAnotherCapacityIsMoved) {
   }
 }
 
+TEST_F(ChecksummedDeviceTest, ReadOfScatteredSectorsDoesNotKeepAllTheirUnitsInMemory) {
+  ByteRanges ranges;
+  std::string expected;
+  for (uint64_t index = 0; index < 200; ++index) {
+    const char fill = static_cast<char>('a' + (index % 26));
+    ranges.push_back({kOffset + (index * kUnitSize), kSectorSize});
+    ASSERT_TRUE(Write(ranges.back().offset, MakeSectors(fill)));
+    expected.append(kSectorSize, fill);
+  }
+  disk_.reads.clear();
+  EXPECT_TRUE(world_.RunToCompletion(device_->Read(ranges, {})).value().ToString() == expected);
+  EXPECT_LT(std::ranges::max(disk_.reads, {}, &ByteRange::length).length, 5 * kMiB);
+}
+
 }  // namespace
 }  // namespace spindown

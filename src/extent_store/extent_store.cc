@@ -7,8 +7,10 @@
 
 #include "base/byte_ranges.h"
 #include "device/disk_profile.h"
+#include "device/read_batch.h"
 #include "extent_store/home_disk.h"
 #include "extent_store/scrubber.h"
+#include "rpc/read_admission.h"
 
 namespace spindown {
 namespace {
@@ -58,7 +60,11 @@ Task<Result<>> TrackWrite(LocalHome& home, Epoch epoch, ByteRange range, Task<Re
 class DiskExtentStore final : public ExtentStore {
  public:
   explicit DiskExtentStore(const ExtentStoreOptions& options)
-      : fence_(options.fence), clock_(options.runtime.clock), probes_(options.runtime.probes) {
+      : fence_(options.fence),
+        clock_(options.runtime.clock),
+        model_clock_(options.runtime.model_clock),
+        probes_(options.runtime.probes),
+        read_admission_(options.runtime.memory) {
     for (VersionedDevice* device : options.devices) {
       disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size,
                                                   options.runtime,
@@ -68,8 +74,8 @@ class DiskExtentStore final : public ExtentStore {
           ScrubSchedule(options.config.node.scrub_period, options.config.time_scale),
           options.report_damage}));
     }
-    options.server.RegisterTask<ReadHomeRequest>(
-        requests_, [this](ReadHomeRequest request) { return ReadHome(std::move(request)); });
+    options.server.RegisterCallback<ReadHomeRequest>(
+        std::bind_front(&DiskExtentStore::StartRead, this));
     options.server.RegisterTask<FindHomeDamageRequest>(
         requests_, [this](FindHomeDamageRequest request) { return FindDamage(request); });
     options.server.RegisterTask<ListHomeDataRequest>(
@@ -162,6 +168,17 @@ class DiskExtentStore final : public ExtentStore {
     co_return co_await fence_.Admit(header);
   }
 
+  void StartRead(ReadHomeRequest&& request, Reply<DataResponse> reply) {
+    uint64_t data_size = 0;
+    for (const ByteRange range : request.ranges) data_size += range.length;
+    const ReadAdmission::QueueKey key(request.header.volume, request.home.disk_index,
+                                      request.priority);
+    const uint64_t memory_size =
+        EstimateReadMemorySize(std::min(data_size, kMaxMessageSize), request.ranges.size());
+    requests_.Spawn(read_admission_.ServeRead(key, memory_size, ReadHome(std::move(request)),
+                                              std::move(reply)));
+  }
+
   Task<Result<DataResponse>> ReadHome(ReadHomeRequest request) {
     Result<> status = ValidateReference(request.home);
     if (status) status = ValidateRanges(request.ranges, request.home.run);
@@ -200,7 +217,8 @@ class DiskExtentStore final : public ExtentStore {
     }
     const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
     if (!valid) co_return ForwardError(valid);
-    const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
+    DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
+    access.context.request_time = model_clock_.GetTime();
     const bool is_reserved = home.stage == LocalHome::Stage::kReserved;
     Result<Payload> data;
     if (!is_reserved) {
@@ -262,7 +280,9 @@ class DiskExtentStore final : public ExtentStore {
     HomeDisk& disk = *disks_[request.home.disk_index];
     const uint64_t memory_size =
         request.GetDataSize() +
-        (disk.is_mounted() ? disk.data().GetWriteBufferSize(request.pieces.size()) : 0);
+        (disk.is_mounted()
+             ? disk.data().GetWriteBufferSize(request.pieces.size() + request.zero_ranges.size())
+             : 0);
     if (!disk.write_charge().CanAddSize(memory_size)) {
       probes_.RecordHit("extent_store.write_queue_full");
       co_return MakeError(ErrorCode::kLimitExceeded, "the write queue of disk {} is full",
@@ -303,10 +323,13 @@ class DiskExtentStore final : public ExtentStore {
     if (home.stage == LocalHome::Stage::kReserved) {
       status = co_await disk.ZeroHome(home, request.priority);
     }
-    const DataAccess access{{request.header.volume, request.priority},
+    const DataAccess access{{.volume = request.header.volume,
+                             .priority = request.priority,
+                             .request_time = model_clock_.GetTime()},
                             home.entry.is_preallocated,
                             request.home.is_replacement};
-    if (status) status = co_await WritePieces(disk.data(), home, request, access);
+    if (status)
+      status = co_await WritePieces(disk.data(), home, request.header, request.pieces, access);
     if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
     if (status && (request.new_watermark || home.stage != LocalHome::Stage::kStored)) {
@@ -316,19 +339,19 @@ class DiskExtentStore final : public ExtentStore {
     co_return status;
   }
 
-  Task<Result<>> WritePieces(ChecksummedDevice& device, LocalHome& home, WriteHomeRequest& request,
-                             DataAccess access) {
-    if (!std::ranges::is_sorted(request.pieces, {}, &WritePiece::offset)) {
-      std::ranges::sort(request.pieces, {}, &WritePiece::offset);
+  Task<Result<>> WritePieces(ChecksummedDevice& device, LocalHome& home, ManagerHeader header,
+                             std::span<WritePiece> pieces, DataAccess access) {
+    if (!std::ranges::is_sorted(pieces, {}, &WritePiece::offset)) {
+      std::ranges::sort(pieces, {}, &WritePiece::offset);
     }
-    for (std::span<const WritePiece> remaining = request.pieces; !remaining.empty();) {
+    for (std::span<const WritePiece> remaining = pieces; !remaining.empty();) {
       const auto batch = remaining.first(std::min(remaining.size(), kBatchPieceCount));
       remaining = remaining.subspan(batch.size());
       const ByteRange range{batch.front().offset,
                             GetRange(batch.back()).end() - batch.front().offset};
-      Result<> status = co_await fence_.Admit(request.header);
+      Result<> status = co_await fence_.Admit(header);
       if (!status) co_return status;
-      status = co_await TrackWrite(home, request.header.epoch, range,
+      status = co_await TrackWrite(home, header.epoch, range,
                                    device.Write(MapPieces(home, batch), access));
       if (!status) co_return status;
     }
@@ -351,7 +374,16 @@ class DiskExtentStore final : public ExtentStore {
 
   Task<Result<>> ZeroRanges(ChecksummedDevice& device, LocalHome& home,
                             const WriteHomeRequest& request, DataAccess access) {
+    // Each write of partial units takes a journal record, so those of all ranges share one write.
+    std::vector<WritePiece> partial_units;
+    std::vector<ByteRange> whole_units;
     for (const ByteRange range : request.zero_ranges) {
+      whole_units.push_back(device.SplitZeroRange(range, partial_units));
+    }
+    const Result<> written =
+        co_await WritePieces(device, home, request.header, partial_units, access);
+    if (!written) co_return written;
+    for (const ByteRange range : whole_units) {
       ByteRanges parts;
       home.MapRange(range, [&](ByteRange part) { parts.push_back(part); });
       for (const ByteRange part : parts) {
@@ -366,7 +398,9 @@ class DiskExtentStore final : public ExtentStore {
 
   EpochFence& fence_;
   const Clock& clock_;
+  const Clock& model_clock_;
   Probes& probes_;
+  ReadAdmission read_admission_;
   std::vector<std::unique_ptr<HomeDisk>> disks_;
   std::vector<std::unique_ptr<Scrubber>> scrubbers_;
   bool is_maintenance_requested_ = false;

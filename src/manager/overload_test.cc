@@ -57,6 +57,79 @@ TEST_F(OverloadTest, PassesOfASlowHomeShrinkToFreeSpaceBeforeWritesTimeOut) {
   EXPECT_EQ(refused_count, 0);
 }
 
+TEST_F(OverloadTest, LongPassIsInterruptedForWaitingWritesAndKeepsItsProgress) {
+  constexpr uint64_t kWriteCount = 4000;
+  UseOneRun(kGiB);
+  config_.disk.log_capacity = 256 * kMiB;
+  config_.manager.max_map_entry_count = 3400;
+  config_.manager.request_timeout = 2min;
+  StartCluster();
+  SetDiskFault(1, {.access_delay = 100ms});
+  const auto get_range = [](uint64_t index) {
+    return ByteRange{index * 1237 % 4096 * 256 * kKiB, 16 * kKiB};
+  };
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    if (index == 3000) {  // Starts a pass of five minutes.
+      GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kEager;
+      world_.RunFor(1min);
+    }
+    ASSERT_TRUE(Call(MakeWrite(get_range(index), 'a'))) << index;
+  }
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 1h));
+  EXPECT_LT(
+      CountAccesses(1, IoPriority::kBackground) + CountAccesses(1, IoPriority::kUrgentReclaim),
+      kWriteCount + 400);
+  KillNode(2);
+  FailOver();
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_EQ(Read(get_range(index)), std::string(32, 'a')) << index;
+  }
+}
+
+TEST_F(OverloadTest, SmallTrimsShareTheirReadsAndJournalRecords) {
+  constexpr uint64_t kTrimCount = kRunSize / (16 * kKiB);
+  StartCluster();
+  FillHomes(kRunSize);
+  const auto count_accesses = [&] {
+    return CountAccesses(1, IoPriority::kBackground) + CountAccesses(1, IoPriority::kUrgentReclaim);
+  };
+  const uint64_t start_count = count_accesses();
+  for (uint64_t index = 0; index < kTrimCount; ++index) Write({index * 16 * kKiB, 4 * kKiB}, 0);
+  Write({kRunSize - 512, 512}, 'b');
+  ReclaimEverything();
+  EXPECT_LT(count_accesses() - start_count, kTrimCount * 3 / 2);
+  EXPECT_EQ(Read({19 * kKiB, 2 * kKiB}), "00aa");
+}
+
+TEST_F(OverloadTest, ReadsOfScatteredRecordsStayWithinTheMemoryOfTheirLoggers) {
+  constexpr uint64_t kSectorCount = 256;
+  config_.node.memory_size = 256 * kMiB;
+  StartCluster();
+  std::string expected(kSectorCount, '0');
+  for (uint64_t index = 0; index < kSectorCount; ++index) {
+    const uint64_t sector_index = index * 37 % kSectorCount;
+    expected[sector_index] = static_cast<char>('a' + (index % 26));
+    Write({sector_index * 512, 512}, expected[sector_index]);
+    Write({kMiB + (index * 48 * kKiB), 48 * kKiB}, 'b');
+  }
+  std::vector<PendingCall<ReadVolumeResponse>> reads;
+  while (reads.size() < 32)
+    reads.push_back(Send(ReadVolumeRequest{.range = {0, kSectorCount * 512}}));
+  for (const auto& read : reads) {
+    const std::string data = world_.RunToCompletion(read, 1h).value().data.ToString();
+    for (uint64_t index = 0; index < kSectorCount; ++index)
+      ASSERT_EQ(data[index * 512], expected[index]);
+  }
+  uint64_t peak_size = 0;
+  for (const NodeId node : {3, 4, 5, 6}) {
+    const MemoryBudget& memory = GetProcess(node).runtime().memory;
+    peak_size = std::max(peak_size, memory.peak_sizes()[std::to_underlying(MemoryUse::kDiskReads)]);
+    EXPECT_EQ(memory.GetSize(MemoryUse::kDiskReads), 0);
+  }
+  EXPECT_GT(peak_size, 4 * kMiB);
+  EXPECT_LT(peak_size, GetProcess(3).runtime().memory.GetLimit(MemoryUse::kDiskReads) + (5 * kMiB));
+}
+
 TEST_F(OverloadTest, ReadsOfManyRecordsOnSlowLogsComplete) {
   StartCluster();
   // Neighbouring sectors are far apart in the log, so each needs an access.
@@ -163,6 +236,49 @@ TEST_F(OverloadTest, ReplacementGetsNoZerosForTrimsOfUnwrittenSpace) {
   KillNode(1);
   for (uint64_t offset = 0; offset < kGiB; offset += kStride) {
     EXPECT_EQ(Read({offset, 1536}), "a00");
+  }
+}
+
+TEST_F(OverloadTest, SlowCopyToAReplacementDoesNotDelayItsPasses) {
+  constexpr uint64_t kDataSize = 192 * kMiB;
+  UseOneRun(256 * kMiB);
+  config_.manager.max_map_entry_count = 100;
+  config_.manager.request_timeout = 1min;
+  StartCluster();
+  FillHomes(kDataSize);
+  KillNode(2);
+  GetView(1).reclaim_mode = GetView(7).reclaim_mode = ReclaimMode::kEager;
+  SetDiskFault(7, kSlowDisk);
+  record_.runs[0].disks = {{1, 0}, {7, 0}};
+  StoreRecord();
+  world_.RunFor(20s);
+  for (uint64_t index = 0; index < 150; ++index) Write({(100 * kMiB) + (index * 512), 512}, 'b');
+  EXPECT_FALSE(HasReadableHomeOn(7)) << "the writes have waited for the end of the copy";
+
+  ASSERT_TRUE(
+      WaitUntil([&] { return HasReadableHomeOn(7) && GetReport().offloaded_bytes == 0; }, 1h));
+  KillNode(1);
+  for (uint64_t offset = 0; offset < kDataSize; offset += kMiB) {
+    std::string expected(offset == 100 * kMiB ? 150 : 0, 'b');
+    expected.resize(2048, 'a');
+    ASSERT_EQ(Read({offset, kMiB}), expected) << offset;
+  }
+}
+
+TEST_F(OverloadTest, SuccessorOfAFailedReplacementIsFilledOnceWritesWait) {
+  UseOneRun(kRunSize);
+  config_.manager.max_map_entry_count = 100;
+  StartCluster();
+  FillHomes(kRunSize);
+  for (const NodeId node : {1, 6, 7}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+  for (const auto& [failed_node, new_node] : {std::pair<NodeId, NodeId>(2, 7), {7, 6}}) {
+    KillNode(failed_node);
+    GetView(failed_node).may_return = true;
+    record_.runs[0].disks[1] = {new_node, 0};
+    StoreRecord();
+    for (uint64_t index = 0; index < 200; ++index) {
+      ASSERT_TRUE(Call(MakeWrite({index * kKiB, 512}, 'b'))) << new_node << " " << index;
+    }
   }
 }
 

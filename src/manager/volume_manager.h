@@ -47,12 +47,15 @@ class VolumeManager {
   Task<> FollowVolumeRecord();
   Task<Result<>> AwaitRecovery(uint64_t memory_size);
 
+  static uint64_t GetMemorySize(const auto& request) {
+    if constexpr (requires { request.data; }) return kRequestMemorySize + request.data.size();
+    return kRequestMemorySize;
+  }
+
   template <typename Request>
   Task<> ServeAfterRecovery(Request request, Reply<typename Request::Response> reply) {
     const TimePoint arrival_time = volume_.model_clock().GetTime();
-    uint64_t memory_size = kRequestMemorySize;
-    if constexpr (requires { request.data; }) memory_size += request.data.size();
-    Result<> recovered = co_await AwaitRecovery(memory_size);
+    Result<> recovered = co_await AwaitRecovery(GetMemorySize(request));
     if constexpr (requires { request.record_revision; }) {  // A request for a snapshot.
       if (HasError(recovered, ErrorCode::kIoError)) recovered.error().code = kRecoverableLossError;
     }
@@ -89,7 +92,12 @@ class VolumeManager {
   static ByteRange GetAccessedRange(const GetAllocationRequest& /*request*/) { return {}; }
   template <typename Request>
   Task<> ServeWhenReady(Request request, Reply<typename Request::Response> reply) {
-    if (const Result<> prepared = co_await snapshots_->PrepareRange(GetAccessedRange(request))) {
+    const uint64_t memory_size = GetMemorySize(request);
+    if (!unprepared_charge_.CanAddSize(memory_size)) co_return;  // The gateway retries.
+    unprepared_charge_.AddSize(memory_size);
+    const Result<> prepared = co_await snapshots_->PrepareRange(GetAccessedRange(request));
+    unprepared_charge_.SubtractSize(memory_size);
+    if (prepared) {
       ServeUnlessFenced(std::move(request), std::move(reply));
     } else {
       reply.Send(ForwardError(prepared));
@@ -107,14 +115,19 @@ class VolumeManager {
   // Dropping `reply` fails a request above the bound with kUnavailable.
   template <typename Request>
   void ServeRequest(Request&& request, Reply<typename Request::Response> reply) {
-    if (request_count_ >= kMaxQueuedRequestCount) return;
+    if (request_count_ >= kMaxQueuedRequestCount ||
+        !request_charge_.CanAddSize(kRequestMemorySize)) {
+      return;
+    }
     tasks_.Spawn(SendResponse(BuildResponse(request), std::move(reply)));
   }
 
   template <typename Response>
   Task<> SendResponse(Task<Result<Response>> response, Reply<Response> reply) {
     const ScopedCount count = IncrementScoped(request_count_);
+    request_charge_.AddSize(kRequestMemorySize);
     reply.Send(co_await response);
+    request_charge_.SubtractSize(kRequestMemorySize);
   }
   Task<Result<OpenVolumeResponse>> BuildResponse(OpenVolumeRequest request);
   Task<Result<EmptyResponse>> BuildResponse(AttachVolumeRequest request);
@@ -158,7 +171,8 @@ class VolumeManager {
 
   Revision requested_record_revision_ = 0;
   uint32_t request_count_ = 0;  // Of the requests in `tasks_`.
-  // Of the requests that await the recovery.
+  // Of the requests that await the recovery or their response, and of those in ServeWhenReady.
+  MemoryCharge unprepared_charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};
   MemoryCharge request_charge_{volume_.host().runtime.memory, MemoryUse::kClientRequests};
   TaskScope tasks_;
 };

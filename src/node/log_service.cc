@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "device/read_batch.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
 #include "node/damage_report.h"
@@ -52,7 +53,7 @@ LogService::LogService(LogServiceOptions options) : options_(std::move(options))
         (*logger)->AppendRecords(std::move(request), std::move(reply));
       });
   RegisterMethod(&Logger::FetchIndex);
-  RegisterMethod(&Logger::ReadRecords);
+  options_.server.RegisterCallback<ReadLogRequest>(std::bind_front(&LogService::StartRead, this));
   RegisterMethod(&Logger::TruncateRecords);
   tasks_.Spawn(RelieveFullLogs());
 }
@@ -65,6 +66,18 @@ void LogService::RegisterMethod(
     if (!logger) return MakeFailedTask<typename Request::Response>(logger.error());
     return ((*logger)->*method)(std::move(request));
   });
+}
+
+void LogService::StartRead(ReadLogRequest&& request, Reply<DataResponse> reply) {
+  const Result<Logger*> logger = FindLogger(request.disk_index);
+  if (!logger) return reply.Send(ForwardError(logger));
+  uint64_t data_size = 0;
+  for (const LogPiece& piece : request.pieces) data_size += piece.range.length;
+  const ReadAdmission::QueueKey key(request.header.volume, request.disk_index, request.priority);
+  const uint64_t memory_size =
+      EstimateReadMemorySize(std::min(data_size, kMaxMessageSize), request.pieces.size());
+  tasks_.Spawn(read_admission_.ServeRead(
+      key, memory_size, (*logger)->ReadRecords(std::move(request)), std::move(reply)));
 }
 
 Result<Logger*> LogService::FindLogger(uint32_t disk_index) const {

@@ -9,6 +9,7 @@
 #include "logger/log_scrubber.h"
 #include "logger/logger.h"
 #include "node/node.h"
+#include "rpc/read_admission.h"
 
 namespace spindown {
 
@@ -37,6 +38,7 @@ class LogService {
   Result<Logger*> FindLogger(uint32_t disk_index) const;
   void HandleStateChange(uint32_t disk_index);
   Task<> RelieveFullLogs();
+  void StartRead(ReadLogRequest&& request, Reply<DataResponse> reply);
   Task<> SendReleaseRequests(std::vector<ReleaseLogRequest> requests);
   Task<Result<>> ReportDamage(ReleaseLogRequest request);
 
@@ -45,6 +47,7 @@ class LogService {
   std::vector<std::unique_ptr<Logger>> loggers_;
   std::vector<std::unique_ptr<LogScrubber>> scrubbers_;
   std::map<VolumeId, PeerId> managers_;  // A cache of EpochRecords.
+  ReadAdmission read_admission_{options_.node.runtime.memory};
   TaskScope tasks_;
 };
 

@@ -43,6 +43,7 @@ void MemoryBudget::SetTotalSize(uint64_t total_size, uint64_t checksum_size) {
     limits_[std::to_underlying(use)] = (total_size - process_size - granted_size) / 100 * percent;
   }
   limits_[std::to_underlying(MemoryUse::kClientReads)] = GetLimit(MemoryUse::kClientRequests);
+  limits_[std::to_underlying(MemoryUse::kDiskReads)] = GetLimit(MemoryUse::kClientRequests);
   AddSize(MemoryUse::kProcess, process_size - GetSize(MemoryUse::kProcess));
   AddSize(MemoryUse::kChecksums, granted_size - GetSize(MemoryUse::kChecksums));
   ResizeCache();

@@ -2,9 +2,9 @@
 
 #include <bit>
 
+#include "base/payload_compaction.h"
 #include "base/payload_cursor.h"
 #include "base/prefetch.h"
-#include "manager/cache/payload_compaction.h"
 #include "manager/state/byte_ranges.h"
 
 namespace spindown::manager {

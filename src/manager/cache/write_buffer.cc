@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "manager/cache/payload_compaction.h"
+#include "base/payload_compaction.h"
 
 namespace spindown::manager {
 

@@ -72,6 +72,7 @@ class HomeWriter {
   Home& GetHome() const { return *run_.FindHome(home_id_); }
 
   // As of the construction.
+  BootId boot_id() const { return boot_id_; }
   bool is_replacement() const { return reference_.is_replacement; }
   bool has_failed_write() const { return has_failed_write_; }
   void set_priority(IoPriority priority) { priority_ = priority; }

@@ -28,9 +28,13 @@ constexpr double kPartialPassShare = 1.0 / 32;
 constexpr uint64_t kMinPassEntryCount = 2048;
 constexpr uint64_t kMinPassSize = 64 * kMiB;
 constexpr uint64_t kMinPassesPerLog = 16;
-// A pass frees space only at its end. On an overloaded disk it shrinks to this model time.
+// A pass frees space only at its end, and only once the other runs have had theirs. On an
+// overloaded disk it shrinks so that the passes of all runs take kMaxSweepTime. In model time.
+constexpr Duration kMaxSweepTime = 2min;
+constexpr Duration kMinPartialPassTime = 5s;
 constexpr Duration kMaxPartialPassTime = 1min;
-constexpr uint64_t kMinSlowPassSize = 32 * kKiB;
+constexpr uint64_t kMinSlowPassEntryCount = 8;
+constexpr int kPassOverrunFactor = 2;  // A pass may take this multiple of its planned time.
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
 // golden ratio spread consecutive volume IDs evenly.
@@ -212,29 +216,37 @@ size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
 
 Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
   if (!IsSpaceNeeded()) return runs_.committed_version();
-  uint64_t min_size =
+  const uint64_t min_size =
       std::min(kMinPassSize, volume_.host().cluster.min_log_capacity() / kMinPassesPerLog);
-  double share = kPartialPassShare;
-  if (const auto limit = max_pass_sizes_.find(home.disk); limit != max_pass_sizes_.end()) {
-    min_size = std::min(min_size, limit->second);
-    share = std::min(
-        share, static_cast<double>(limit->second) / static_cast<double>(home.pending_size + 1));
-  }
-  const Version version = run.FindOldestPart(home, share, kMinPassEntryCount, min_size);
+  const auto limit = max_pass_entry_counts_.find(home.disk);
+  const Version version =
+      run.FindOldestPart(home, kPartialPassShare, kMinPassEntryCount, min_size,
+                         limit == max_pass_entry_counts_.end() ? UINT64_MAX : limit->second);
   if (version == run.last_version()) return runs_.committed_version();
   volume_.RecordProbe("manager.partial_pass");
   return version;
 }
 
-void Reclaimer::AdjustPassSize(const Home& home, uint64_t size, Duration duration) {
-  if (duration > kMaxPartialPassTime) {
-    const double fraction = ToSeconds(kMaxPartialPassTime) / ToSeconds(duration);
-    max_pass_sizes_[home.disk] =
-        std::max(kMinSlowPassSize, static_cast<uint64_t>(static_cast<double>(size) * fraction));
-  } else if (const auto limit = max_pass_sizes_.find(home.disk);
-             limit != max_pass_sizes_.end() && duration < kMaxPartialPassTime / 2) {
+Duration Reclaimer::GetMaxPassTime(const Home& home) const {
+  const int64_t pass_count = std::ranges::count_if(runs_, [&](const Run& run) {
+    const Home* const other = run.FindReadableHome(home.disk);
+    return other != nullptr && run.HasPendingData(*other);
+  });
+  const Duration sweep_time = std::min(kMaxSweepTime, volume_.config().request_timeout / 5);
+  return std::clamp(sweep_time / std::max<int64_t>(pass_count / kMaxWorkersPerDisk, 1),
+                    kMinPartialPassTime, kMaxPartialPassTime);
+}
+
+void Reclaimer::AdjustPassSize(const Home& home, uint64_t entry_count, Duration duration) {
+  const Duration max_time = GetMaxPassTime(home);
+  if (duration > max_time) {
+    const double fraction = ToSeconds(max_time) / ToSeconds(duration);
+    max_pass_entry_counts_[home.disk] = std::max(
+        kMinSlowPassEntryCount, static_cast<uint64_t>(static_cast<double>(entry_count) * fraction));
+  } else if (const auto limit = max_pass_entry_counts_.find(home.disk);
+             limit != max_pass_entry_counts_.end() && duration < max_time / 2) {
     limit->second *= 2;
-    if (limit->second > volume_.config().max_offloaded_size) max_pass_sizes_.erase(limit);
+    if (limit->second > volume_.config().max_map_entry_count) max_pass_entry_counts_.erase(limit);
   }
 }
 
@@ -272,20 +284,50 @@ void Reclaimer::CommitProgress(const DiskStatus& disk) {
   }
 }
 
+std::vector<Reclaimer::WrittenPrefix> Reclaimer::TakeWrittenPrefixes(const Home& home) {
+  const auto entry = interrupted_passes_.extract(home.id);
+  if (!entry || entry.mapped().boot_id != home.status->boot_id ||
+      entry.mapped().watermark != home.watermark) {
+    return {};
+  }
+  return std::move(entry.mapped().prefixes);
+}
+
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
-  const Version new_watermark = SelectPassVersion(run, writer.GetHome());
   const TimePoint start_time = volume_.model_clock().GetTime();
-  run.BeginPass(writer.GetHome(), new_watermark, start_time);
-  const uint64_t pass_size = writer.GetHome().pass_size;
+  Pass pass{.remaining_range = run.range(),
+            .watermark = writer.GetHome().watermark,
+            .new_watermark = SelectPassVersion(run, writer.GetHome()),
+            .skipped_prefixes = TakeWrittenPrefixes(writer.GetHome()),
+            .deadline = start_time + (kPassOverrunFactor * GetMaxPassTime(writer.GetHome()))};
+  run.BeginPass(writer.GetHome(), pass.new_watermark, start_time);
   if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
-  const Result<> written = co_await (
-      writer.GetHome().replacement
-          ? WriteReplacementPass(copies_, run, writer, new_watermark)
-          : WritePass(run, writer, run.range(), writer.GetHome().watermark, new_watermark));
+  Result<> written;
+  if (writer.GetHome().replacement) {
+    run.redirects().VisitRange(run.range(), [&](const Redirect& entry) {
+      if (pass.CoversEntry(entry)) ++pass.written_entry_count;
+      return true;
+    });
+    written = co_await WriteReplacementPass(copies_, run, writer, pass.new_watermark);
+  } else {
+    written = co_await WritePass(run, writer, pass);
+  }
   Home& home = writer.GetHome();
   if (!written || (!home.is_readable && !home.replacement)) co_return written;
-  AdjustPassSize(home, pass_size, volume_.model_clock().GetTime() - start_time);
-  run.CompletePass(home);
+  AdjustPassSize(home, pass.written_entry_count, volume_.model_clock().GetTime() - start_time);
+  std::vector<WrittenPrefix>& prefixes = pass.skipped_prefixes;
+  const uint64_t end_offset = pass.is_interrupted ? pass.remaining_range.offset : run.range().end();
+  std::erase_if(prefixes, [&](WrittenPrefix prefix) {
+    return prefix.end_offset <= end_offset && prefix.version <= pass.new_watermark;
+  });
+  if (pass.is_interrupted) {
+    prefixes.push_back({end_offset, pass.new_watermark});
+  } else {
+    run.CompletePass(home);
+  }
+  if (!prefixes.empty()) {
+    interrupted_passes_[home.id] = {writer.boot_id(), home.watermark, std::move(prefixes)};
+  }
   volume_.relog_requested().Notify();
   committer_.ScheduleCommit();
   co_return {};
@@ -297,7 +339,8 @@ Task<Result<>> Reclaimer::AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange
   if (version <= writer.GetHome().watermark || !IsUrgent(run, writer.GetHome())) co_return {};
   const Version copied_version = writer.GetHome().pass_version;
   if (version > copied_version) {
-    const Result<> written = co_await WritePass(run, writer, copied_range, copied_version, version);
+    Pass pass{copied_range, copied_version, version};
+    const Result<> written = co_await WritePass(run, writer, pass);
     if (!written) co_return written;
   }
   Home& home = writer.GetHome();
@@ -310,11 +353,17 @@ Task<Result<>> Reclaimer::AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange
   co_return {};
 }
 
-Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, ByteRange range,
-                                    Version watermark, Version new_watermark) {
+bool Reclaimer::Pass::CoversEntry(const Redirect& entry) const {
+  return entry.version > watermark && entry.version <= new_watermark &&
+         std::ranges::none_of(skipped_prefixes, [&](WrittenPrefix prefix) {
+           return entry.end() <= prefix.end_offset && entry.version <= prefix.version;
+         });
+}
+
+Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Pass& pass) {
   // The disk must not list an incomplete home with a watermark.
-  const Version durable_watermark = writer.GetHome().is_readable ? new_watermark : Version{};
-  ByteRange remaining = range;
+  const Version durable_watermark = writer.GetHome().is_readable ? pass.new_watermark : Version{};
+  ByteRange& remaining = pass.remaining_range;
   const auto collect_batch = [&] {
     if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
     BatchLimits limits = SelectReclaimBatch(volume_.host().GetTuning(*writer.GetHome().status),
@@ -322,7 +371,8 @@ Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, ByteRang
     limits.data_size = volume_.host().FitBatchInMemory(limits.data_size);
     HomeBatch batch(limits);
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
-      if (entry.version <= watermark || entry.version > new_watermark) return true;
+      if (!pass.CoversEntry(entry)) return true;
+      ++pass.written_entry_count;
       batch.AddEntry(entry);
       remaining = MakeRange(entry.end(), remaining.end());
       return !batch.IsFull();
@@ -333,6 +383,10 @@ Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, ByteRang
   HomeBatch batch = collect_batch();
   for (; batch.IsFull(); batch = collect_batch()) {
     if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
+    if (volume_.model_clock().GetTime() >= pass.deadline && pressure_.AreWritesDelayed()) {
+      pass.is_interrupted = true;
+      co_return co_await writer.WriteLastBatch(HomeBatch(), Version{});
+    }
     co_await volume_.host().reclaim_rate.WaitUntilReady();
   }
   co_return co_await writer.WriteLastBatch(std::move(batch), durable_watermark);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "manager/reclaim/home_writer.h"
 #include "manager/state/state_committer.h"
@@ -18,7 +19,8 @@ namespace spindown::manager {
 // only if WritePressure::IsReclaimForced.
 //
 // Only the oldest records of a log can be freed. While writes need space, passes therefore cover
-// only the oldest part of the pending data, and the homes with the oldest data come first.
+// only the oldest part of the pending data, and the homes with the oldest data come first. A long
+// pass is then interrupted, and the later ones skip what it has written.
 class Reclaimer {
  public:
   Reclaimer(const VolumeCopies& copies, WriteBuffer& write_buffer, WritePressure& pressure,
@@ -35,6 +37,31 @@ class Reclaimer {
   Task<Result<>> AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange copied_range);
 
  private:
+  // A home has all entries below `end_offset` that have a version up to `version`.
+  struct WrittenPrefix {
+    uint64_t end_offset = 0;
+    Version version;
+  };
+  // The work of a home's interrupted passes. It is valid for this boot and this watermark.
+  struct PassProgress {
+    BootId boot_id = 0;
+    Version watermark;
+    std::vector<WrittenPrefix> prefixes;
+  };
+  // Covers the entries of `remaining_range` with a version in (`watermark`, `new_watermark`].
+  struct Pass {
+    ByteRange remaining_range;
+    Version watermark;
+    Version new_watermark;
+    std::vector<WrittenPrefix> skipped_prefixes;
+    // From this model time, the pass is interrupted if writes are delayed.
+    TimePoint deadline = TimePoint::max();
+    uint64_t written_entry_count = 0;
+    bool is_interrupted = false;
+
+    bool CoversEntry(const Redirect& entry) const;
+  };
+
   void AdvanceLazyVersion();
   // Returns true if more work can become due without a notification.
   bool StartDueWorkers();
@@ -52,11 +79,11 @@ class Reclaimer {
   size_t FindOldestDueRun(const DiskStatus* disk) const;
   Version SelectPassVersion(const Run& run, const Home& home) const;
   Task<> UpdateHome(Run& run, Home& home);
-  void AdjustPassSize(const Home& home, uint64_t size, Duration duration);
+  Duration GetMaxPassTime(const Home& home) const;
+  void AdjustPassSize(const Home& home, uint64_t entry_count, Duration duration);
+  std::vector<WrittenPrefix> TakeWrittenPrefixes(const Home& home);
   void CommitProgress(const DiskStatus& disk);
-  // Writes the entries of `range` with a version in (`watermark`, `new_watermark`].
-  Task<Result<>> WritePass(const Run& run, HomeWriter& writer, ByteRange range, Version watermark,
-                           Version new_watermark);
+  Task<Result<>> WritePass(const Run& run, HomeWriter& writer, Pass& pass);
 
   const VolumeCopies& copies_;
   VolumeContext& volume_;
@@ -68,10 +95,11 @@ class Reclaimer {
   Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.
   // The kLazy homes are due if they lack a version up to this one.
   Version lazy_version_;
-  TimePoint next_lazy_time_ = TimePoint::max();  // Model time.
-  TimePoint backlog_since_;                      // Model time.
-  TimePoint prompt_commit_time_;                 // Model time.
-  std::map<DiskId, uint64_t> max_pass_sizes_;    // Of the disks on which a pass was slow.
+  TimePoint next_lazy_time_ = TimePoint::max();       // Model time.
+  TimePoint backlog_since_;                           // Model time.
+  TimePoint prompt_commit_time_;                      // Model time.
+  std::map<DiskId, uint64_t> max_pass_entry_counts_;  // Of the disks on which a pass was slow.
+  std::map<HomeId, PassProgress> interrupted_passes_;
   std::map<DiskId, uint32_t> worker_counts_;
   TaskScope workers_;
 };

@@ -21,6 +21,7 @@ constexpr uint64_t kTruncationStepCount = 16;
 // Above this ratio, the older half of each stream is released. That re-logs at most one range for
 // every four records that it frees.
 constexpr uint64_t kMinRecordsPerLiveRange = 8;
+constexpr size_t kMinSweepEntryCount = 1U << 14U;
 constexpr size_t kMaxSweepEntryCount = 1U << 18U;
 constexpr size_t kMaxBatchEntryCount = 1024;
 constexpr uint64_t kMaxBatchSize = kMiB;
@@ -200,11 +201,12 @@ bool Relogger::MustRelog(const Redirect& entry, const Releases& releases) {
          entry.index < release->second.end_index;
 }
 
-std::vector<Redirect> Relogger::ListEntries(std::span<Run* const> runs, const Releases& releases) {
+std::vector<Redirect> Relogger::ListEntries(std::span<Run* const> runs, const Releases& releases,
+                                            size_t max_count) {
   std::vector<Redirect> entries;
   for (const Run* const run : runs) {
     run->VisitLiveEntries(run->range(), [&](const Redirect& entry) {
-      if (entries.size() == kMaxSweepEntryCount) return false;
+      if (entries.size() == max_count) return false;
       if (MustRelog(entry, releases)) entries.push_back(entry);
       return true;
     });
@@ -216,7 +218,15 @@ std::vector<Redirect> Relogger::ListEntries(std::span<Run* const> runs, const Re
 }
 
 Task<> Relogger::RelogRuns(std::vector<Run*> runs) {
-  const std::vector<Redirect> entries = ListEntries(runs, PlanReleases());
+  // The lists leave half of the memory to the batches.
+  MemoryBudget& memory = volume_.host().runtime.memory;
+  const bool has_memory =
+      memory.GetFreeSize(MemoryUse::kBackgroundReads) >=
+      (memory.GetLimit(MemoryUse::kBackgroundReads) / 2) + (kMaxSweepEntryCount * sizeof(Redirect));
+  const std::vector<Redirect> entries =
+      ListEntries(runs, PlanReleases(), has_memory ? kMaxSweepEntryCount : kMinSweepEntryCount);
+  const MemoryCharge charge(memory, MemoryUse::kBackgroundReads,
+                            entries.capacity() * sizeof(Redirect));
   for (std::span remaining(entries); !remaining.empty();) {
     const StreamId stream = remaining.front().stream;
     const Batch batch = TakeBatch(remaining);

@@ -59,8 +59,9 @@ class Relogger final : private CommitListener {
   void RequestTruncation(const Releases& releases);
 
   static bool MustRelog(const Redirect& entry, const Releases& releases);
-  // Returns a bounded number of the entries to re-log, in the order of their logs.
-  static std::vector<Redirect> ListEntries(std::span<Run* const> runs, const Releases& releases);
+  // Returns at most `max_count` of the entries to re-log, in the order of their logs.
+  static std::vector<Redirect> ListEntries(std::span<Run* const> runs, const Releases& releases,
+                                           size_t max_count);
   Task<> RelogRuns(std::vector<Run*> runs);
   // Removes a prefix from `entries`, and returns its parts that must still be re-logged.
   Batch TakeBatch(std::span<const Redirect>& entries);

@@ -131,8 +131,9 @@ class Run {
   void CompletePass(Home& home);
   // Returns a version up to which `home` lacks about `share` of its pending entries, but at least
   // `min_count` entries or `min_size` bytes. It is last_version() if those are all of them.
-  Version FindOldestPart(const Home& home, double share, uint64_t min_count,
-                         uint64_t min_size) const;
+  // `max_count` entries is the upper bound, and overrides both minimums.
+  Version FindOldestPart(const Home& home, double share, uint64_t min_count, uint64_t min_size,
+                         uint64_t max_count) const;
 
   // The records up to this version pin log space that is needed, and should be reclaimed now.
   Version urgent_version;

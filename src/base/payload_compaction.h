@@ -5,7 +5,7 @@
 
 #include "base/payload.h"
 
-namespace spindown::manager {
+namespace spindown {
 
 // Returns `data` for long-term storage: a copy, if it keeps much more memory alive than its size,
 // as a slice of a receive buffer does.
@@ -34,4 +34,4 @@ inline Payload CompactBlock(Payload data) {
   return Payload::FromBuffer(std::move(buffer), 0, data.size());
 }
 
-}  // namespace spindown::manager
+}  // namespace spindown
