@@ -7,10 +7,9 @@
 **Cause.** The buffer lease ended with the connection, but the data of a write lived until its conflicts and the
 attachment were resolved.
 
-**Fix.** Closing a connection frees the data of its unsent writes. They stay in `UnresolvedWrites`, because later
-requests wait only for them. A sent write keeps its lease until it is resolved.
+**Fix.** Closing a connection frees the data of its unsent writes. A sent write keeps its lease until it is resolved.
 
-**Cost.** A dropped write keeps its uncharged coroutine frame until the earlier overlapping write is resolved.
+**Cost.** This fix was incomplete; see bug-dropped-writes-grow-gateway.md.
 
 **Test.** `NbdServerTest.UnsentWriteOfAClosedConnectionReleasesItsDataButKeepsTheOrder` and
-`SentWriteOfAClosedConnectionHoldsItsMemoryUntilItIsResolved`.
+`SentWriteOfAClosedConnectionHoldsItsMemoryUntilItIsResolved`. The tester's script passes with 400 reconnections.

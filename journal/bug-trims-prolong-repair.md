@@ -16,4 +16,5 @@ trim, while a bypassed one has the old data. With the discards, the script's rep
 **Cost.** A `VolumeState` can have 4,096 zeroed ranges instead of 2,048. Beyond that, or if the other home cannot be
 read, zeros are still written.
 
-**Test.** `OverloadTest.ReplacementGetsNoZerosForTrimsOfUnwrittenSpace`. The tester's script passes.
+**Test.** `OverloadTest.ReplacementGetsNoZerosForTrimsOfUnwrittenSpace`. The tester's script passes. With ten times the
+volume and its trims, and a repair delay of an hour to send them, the repair takes 143 s.

@@ -12,3 +12,4 @@ oldest read first. The refusal remains, because it discards the reads of disconn
 **Cost.** An appended field. Reads of a `d4f34c0` gateway stay in arrival order.
 
 **Test.** `ClusterOverloadTest.NoReadOfALimitedVolumeIsOvertakenRepeatedly`, with 240 reads. The tester's script passes.
+At depth 240 the longest read takes 246 s.
