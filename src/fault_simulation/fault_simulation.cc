@@ -12,6 +12,7 @@
 #include "fault_simulation/metadata_checker.h"
 #include "fault_simulation/metadata_faults.h"
 #include "fault_simulation/operator_commands.h"
+#include "fault_simulation/power_command_checker.h"
 #include "fault_simulation/power_off_checker.h"
 #include "fault_simulation/rack_checker.h"
 #include "fault_simulation/revert_workload.h"
@@ -26,6 +27,7 @@ constexpr double kMetadataFaultProbability = 0.25;
 constexpr double kOverlappingLossProbability = 0.5;    // Given metadata faults.
 constexpr double kAvailabilityCheckProbability = 0.5;  // Without them.
 constexpr int kDurabilityCheckCount = 20;              // In the fault phase.
+constexpr int kPowerCommandCount = 3;
 // Exceeds the interval between the reports of a node.
 constexpr Duration kConvergenceCheckInterval = 6s;
 
@@ -63,6 +65,13 @@ class FaultSimulation {
       RunPhase("a restore of the metadata", metadata_faults_.InjectFaultAndRestore());
     } else if (context_.random.DrawBernoulli(kAvailabilityCheckProbability)) {
       RunPhase("the check of availability", availability_checker_.CheckVolumesDuringFault());
+    }
+    if (context_.scenario.cluster.bmc_state_lag) {
+      for (int count = 0; count < kPowerCommandCount; ++count) {
+        RunPhase("the check of a power command", CheckPowerCommand(context_));
+      }
+      RunPhase("a read of each volume after the power commands",
+               workload_.VerifyVolumes(/*should_write=*/false));
     }
     RunPhase("the last read of each snapshot", VerifySnapshots());
 

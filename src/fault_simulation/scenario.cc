@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kHomeRegionSize = 8 * kMiB;
 constexpr double kSnapshotProbability = 0.25;
+constexpr double kStandardBmcProbability = 0.125;
 
 Config DrawConfig(Random& random) {
   Config config;
@@ -97,6 +98,9 @@ Scenario DrawScenario(Random& random) {
   scenario.cluster.config.node.memory_size =
       DrawChoice(memory_random, {256 * kKiB, 8 * kMiB, 4 * kGiB, 4 * kGiB});
   scenario.has_snapshots = Random(Random(random)() + 25).DrawBernoulli(kSnapshotProbability);
+  if (Random bmc_random(Random(random)() + 31); bmc_random.DrawBernoulli(kStandardBmcProbability)) {
+    scenario.cluster.bmc_state_lag = DrawChoice<Duration>(bmc_random, {0s, 20s, kMaxBmcStateDelay});
+  }
   // Without room for their stores, writes would rightly be refused for good.
   if (scenario.has_snapshots) scenario.cluster.config.disk.capacity += 3 * kHomeRegionSize;
   return scenario;
@@ -117,6 +121,9 @@ std::string DescribeScenario(const Scenario& scenario) {
   }
   if (config.disk.has_slot_power_control) text += " slot_power_control";
   for (const std::string& rack : scenario.cluster.racks) text += " rack=" + rack;
+  if (const auto lag = scenario.cluster.bmc_state_lag) {
+    text += fmt::format(" bmc_lag={}s", ToSeconds(*lag));
+  }
   if (scenario.has_snapshots) text += " snapshots";
   return text;
 }

@@ -21,7 +21,7 @@ class SimulatedBmcClient final : public BmcClient {
   Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
     const Result<SimulatedServer*> server = co_await ReachServer(std::move(bmc_url));
     if (!server) co_return ForwardError(server);
-    BmcReading reading = (*server)->power().ReadSensors();
+    BmcReading reading = (*server)->ReadBmc();
     co_await clock_.SleepFor(kOneWayLatency);
     co_return reading;
   }
@@ -96,6 +96,7 @@ SimulatedServer& SimulatedCluster::AddServer() {
       .id = static_cast<NodeId>(servers_.size() + 1),
       .rack = options_.racks.empty() ? "" : options_.racks[servers_.size() % options_.racks.size()],
       .storage = options_.storage,
+      .bmc_state_lag = options_.bmc_state_lag,
       .observe_process_end = [this](SimulatedServer& ending_server, ProcessEndCause cause) {
         for (const auto& observer : process_end_observers_) observer(ending_server, cause);
       }});

@@ -20,6 +20,7 @@ struct SimulatedClusterOptions {
   std::function<std::unique_ptr<PowerPolicy>(const Config&)> make_policy = MakePowerPolicy;
   // The rack label of each server. The list repeats for further servers.
   std::vector<std::string> racks;
+  std::optional<Duration> bmc_state_lag;  // See SimulatedServerOptions.
 };
 
 // Servers, controllers and a metadata store in one VirtualWorld, which must outlive the cluster.

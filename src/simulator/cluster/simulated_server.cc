@@ -76,7 +76,22 @@ void SimulatedServer::SetDiskFault(uint32_t disk_index, const DiskFault& fault) 
   if (is_running()) GetDisks().InjectFault(disk_index, fault);
 }
 
+BmcReading SimulatedServer::ReadBmc() {
+  BmcReading reading = power_.ReadSensors();
+  if (!options_.bmc_state_lag) return reading;
+  const bool is_lagging = options_.world.clock().GetTime() < off_report_end_time_;
+  return {.power_state = is_lagging ? BmcPowerState::kOff : reading.power_state,
+          .watts = reading.watts,
+          .has_watts = reading.has_watts,
+          .has_joules = false,
+          .system_uuid = reading.system_uuid};
+}
+
 void SimulatedServer::ApplyBmcReset(ResetType type) {
+  if (options_.bmc_state_lag && type == ResetType::kOn &&
+      power_.power_state() == BmcPowerState::kOff) {
+    off_report_end_time_ = options_.world.clock().GetTime() + *options_.bmc_state_lag;
+  }
   reset_cause_ = ProcessEndCause::kBmcReset;
   const uint64_t power_on_count = power_.power_on_count();
   power_.Reset(type);
@@ -115,7 +130,11 @@ Task<> SimulatedServer::SuperviseNode() {
   co_await Yield();
   const Result<> outcome = co_await instance_->node->Run();
   if (outcome) {
-    power_.HandleShutdown();
+    if (options_.bmc_state_lag) {
+      power_.HandleCrash();
+    } else {
+      power_.HandleShutdown();
+    }
     DestroyProcess(ProcessEndCause::kPowerOff);
   } else {
     spdlog::error("{} exits: {}", address_, outcome.error().message);

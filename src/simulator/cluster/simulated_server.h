@@ -34,6 +34,9 @@ struct SimulatedServerOptions {
   NodeId id = 0;
   std::string rack;
   VirtualStorageOptions storage;
+  // Set for a standard BMC: it reports a commanded power-on only after this time, and the host
+  // stays on when its node exits.
+  std::optional<Duration> bmc_state_lag;
   ProcessEndObserver observe_process_end;
 };
 
@@ -71,6 +74,7 @@ class SimulatedServer final : private ServerProcess {
 
   void SetBmcResponsive(bool is_responsive) { is_bmc_responsive_ = is_responsive; }
   bool is_bmc_responsive() const { return is_bmc_responsive_; }
+  BmcReading ReadBmc();
   // Applies a reset on behalf of the controller.
   void ApplyBmcReset(ResetType type);
   // How often something other than ApplyBmcReset has powered the server on.
@@ -92,6 +96,7 @@ class SimulatedServer final : private ServerProcess {
   VirtualStorage storage_;
   std::map<uint32_t, DiskFault> disk_faults_;
   bool is_bmc_responsive_ = true;
+  TimePoint off_report_end_time_ = TimePoint::min();
   ProcessEndCause reset_cause_ = ProcessEndCause::kInjectedFault;
   uint64_t commanded_boot_count_ = 0;
   uint32_t start_count_ = 0;
