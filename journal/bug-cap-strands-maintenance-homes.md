@@ -1,12 +1,14 @@
-# A cap can leave both homes in maintenance off
+# A cap powered off both homes in maintenance
 
 **Finder.** A model tester.
 
-**Symptom.** A cap powered off both homes of a sleeping volume while they were in maintenance. Reads hung after `power
-restore`.
+**Symptom.** After `power restore` the volume had no copy, and reads hung.
 
-**Cause.** The plan sheds such a server as if it could boot it again.
+**Cause.** The plan shed a node in maintenance as if it could boot it again.
 
-**Fix.** Open. None was attempted.
+**Fix.** No cap takes a node in maintenance that holds the last usable home of a run. Such a node also does not count as
+one of the two log hosts.
 
-**Test.** None yet.
+**Cost.** A cap can fail, and then names `node end-maintenance`.
+
+**Test.** `CapSelectionTest.LastUsableHomeInMaintenanceStaysPowered`.

@@ -1,13 +1,21 @@
-# An emergency can miss the return of power
+# An emergency missed the return of power
 
 **Finder.** A model tester; mostly a regression of the fix of `lagging-bmc-off-trusted`.
 
-**Symptom.** Servers that regain power within 150 s of a leader change, or whose BMC never reported `Off`, are forced
+**Symptom.** Servers that regained power within 150 s of a leader change, or whose BMC never reported `Off`, were forced
 off until `power restore` or the hold time.
 
-**Cause.** Only a server that this leader has confirmed as off is evidence of returned power.
+**Cause.** Only a server that this leader had confirmed as off was evidence of returned power.
 
-**Fix.** Open. Storing the confirmations was drafted, but not completed. The earlier fix stays, because a boot on
-battery is worse.
+**Fix.** The record `confirmed-off` hands the confirmations, and the boots that a BMC has not reported yet, to the next
+leader. That leader therefore also distrusts a lagging `Off`. An uncommanded boot after an outage of both a node and its
+BMC is evidence too. A server whose BMC was silent at the deadline gets one boot timeout before it is powered off.
 
-**Test.** None yet.
+**Rejected or failed.** A boot timeout after every silence of a BMC could miss a deadline that can be met.
+
+**Cost.** One etcd write for each change. After a BMC outage that has already missed the deadline, a host without a node
+can stay on for about 110 s more; repeating `power emergency` ends that. A server that lost its power before it was
+reported off, and is still booting 5 s before the deadline, is forced off, because it cannot be told from a hung one.
+
+**Test.** `FaultyBmcTest.ReturnOfPower*`, `LaggingOffStateDoesNotCompleteTheEmergencyOfTheNextLeader` and
+`test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc`. `BmcOutage*` guard the opposite errors.

@@ -1,11 +1,16 @@
-# A new leader forgets a powered host with a silent BMC
+# A new leader exceeded a hard cap beside a silent BMC
 
 **Finder.** A model tester.
 
-**Symptom.** After a leader change, 5 hosts were on under a hard cap of 4, and `status` showed 4.
+**Symptom.** A BMC fell silent after its node had exited, and the leader changed. Five hosts were then on under a cap of
+four.
 
-**Cause.** `is_shutdown_pending` exists only in memory.
+**Cause.** The pending shutdown was only in the leader's memory.
 
-**Fix.** Open. Storing it was drafted, but not completed.
+**Fix.** A host with a silent standard BMC counts as powered unless the record `confirmed-off` lists its last boot.
 
-**Test.** None yet.
+**Cost.** A server that an older release powered off counts while its BMC has been silent since the upgrade, until it is
+declared unpowered.
+
+**Test.** `FaultyBmcTest.NextLeaderCountsAHostWhoseBmcFellSilentInItsShutdown`. `NextLeaderDoesNotCount*` guards the
+opposite error.

@@ -1,13 +1,16 @@
-# A shed after a partial outage powers nothing off
+# A shed after a partial outage powered nothing off
 
-**Finder.** A model tester; a regression of the fix of `shed-during-outage-caps-at-zero`.
+**Finder.** A model tester, in the fix of `shed-during-outage-caps-at-zero`.
 
 **Symptom.** With 2 of 6 servers unpowered, `power shed 30%` exited with 0 and saved no power.
 
-**Cause.** Every recently failed server counts in the base of the shed.
+**Cause.** Every recently failed server counted in the base of the shed.
 
-**Fix.** Open. `b4034f0` fixes it, and both findings' scripts pass there. It is reverted only because its execution of
-seed 3849 exposes [another open bug](bug-status-misses-unreported-stream.md). Restore it together with the fix of that
-one.
+**Fix.** Failed servers count only if they are the majority. The cap then stores their number, and while their boots
+fail, the plan applies the percentage to the others. The command waits for that, or for the return of a failed server.
 
-**Test.** `CapTest.ShedAfterAPartialOutageCountsThePoweredServers`, in `b4034f0`.
+**Cost.** A shed during a smaller outage sets a lower cap, which stays when the servers return. `CapRecord` has one more
+field, which an older leader may drop.
+
+**Test.** `CapTest.ShedAfterAPartialOutageCountsThePoweredServers` and
+`ShedWithoutMostServersAppliesToTheOthersUntilPowerReturns`.

@@ -12,6 +12,7 @@ install(TARGETS spindown)
 install(PROGRAMS spindown-enable.sh TYPE SBIN RENAME spindown-enable)
 install(PROGRAMS ../scripts/demo.py TYPE BIN RENAME spindown-demo)
 install(FILES spindown@.service DESTINATION lib/systemd/system)
+install(DIRECTORY spindown@bmc.service.d spindown@node.service.d DESTINATION lib/systemd/system)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spindown.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spindown.bash RENAME spindown
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

@@ -20,6 +20,7 @@
 #include "controller/power/boot_sequencer.h"
 #include "controller/power/cap_service.h"
 #include "controller/power/host_shutdown.h"
+#include "controller/power/off_confirmation_store.h"
 #include "controller/power/power_meter.h"
 #include "controller/power/power_off_sequencer.h"
 #include "controller/power/shutdown_service.h"
@@ -215,6 +216,7 @@ class Leader {
   StandbyRegistry standbys_{environment_};
   EnergyLedger ledger_{environment_, store_, cluster_, planner_};
   PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_, term_verifier_};
+  OffConfirmationStore off_confirmations_{store_, cluster_};
   Timeline timeline_{environment_, cluster_, limits_, meter_};
   ManagerAssigner assigner_{environment_, store_, events_, cluster_, planner_, limits_, links_};
   PowerOffSequencer power_offs_{environment_, cluster_, view_, prober_};

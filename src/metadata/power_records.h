@@ -41,12 +41,22 @@ struct CapRecord {
   uint32_t shed_base_count = 0;  // Powered servers before the first shed under this cap.
   std::optional<WallTime> expiry_time;
   std::vector<SourceCap> sources;  // Empty in a record of release 0.1.0.
+  uint32_t shed_failed_count = 0;  // The servers of `shed_base_count` that had lost power.
   bool operator==(const CapRecord&) const = default;
 };
 
 struct NodeBoot {
   NodeId node = 0;
   BootId boot_id = 0;
+};
+
+// The servers that their BMCs have confirmed as off, each with its last boot.
+struct ConfirmedOffRecord {
+  static constexpr std::string_view kKeyPrefix = "confirmed-off";
+
+  std::vector<NodeBoot> boots;
+  // The boots during which a lagging BMC may still report that the server is off.
+  std::vector<NodeBoot> unreported_boots;
 };
 
 struct SourceDeadline {

@@ -45,6 +45,10 @@ TEST(RecordsTest, PowerRecordsDecodeFromGoldenBytes) {
                                       .boots = {{.node = 2, .boot_id = 3}},
                                       .sources = {"ups"}},
                                      "0208808cee891a1080b4c4c3211a04080210032203757073");
+  ExpectGoldenBytes<ConfirmedOffRecord>(
+      "confirmed-off",
+      {.boots = {{.node = 2, .boot_id = 3}}, .unreported_boots = {{.node = 4, .boot_id = 5}}},
+      "020a0408021003120408041005");
   ExpectGoldenBytes<PolicyRecord>("policy", {.name = "offload", .configured_name = "adaptive"},
                                   "020a076f66666c6f616412086164617074697665");
   ExpectGoldenBytes<HistoryRecord>("histories/", {.id = 4, .history = "abc"}, "0208041203616263");

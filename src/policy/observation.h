@@ -20,7 +20,7 @@ struct NodeObservation {
   bool is_bmc_rejected = false;  // Its BMC URL may lead to another server.
   bool is_check_due = false;     // It has been off for so long that it must boot and report once.
   bool is_partitioned = false;   // It runs, but is the suspected end of a broken link.
-  // Its host would stay powered after a drain, because the BMC does not accept requests.
+  // Its host stays powered after its node has exited, because the BMC does not accept requests.
   bool is_shutdown_blocked = false;
 
   bool has_power_control() const { return !record.bmc_url.empty() && !is_bmc_rejected; }

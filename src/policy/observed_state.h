@@ -60,6 +60,7 @@ struct ObservedNode {
   bool can_power_off = false;
   bool is_shutdown_blocked = false;  // It runs; see NodeObservation.
   bool is_evacuating = false;
+  bool is_in_maintenance = false;
   bool is_avoided = false;    // It stays powered, but its duties move elsewhere.
   bool is_check_due = false;  // See NodeObservation.
   bool allows_same_rack_logs = false;

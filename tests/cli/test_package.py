@@ -12,6 +12,9 @@ def test_unpacked_package_runs_the_demo(tmp_path):
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     prefix = tmp_path / "root" / "usr"
     assert (prefix / "lib/systemd/system/spindown@.service").exists()
+    for role, directive in {"bmc": "KillMode=process", "node": "After=systemd-udev-settle"}.items():
+        (drop_in,) = prefix.glob(f"lib/systemd/system/spindown@{role}.service.d/*.conf")
+        assert directive in drop_in.read_text()
     assert (prefix / "share/bash-completion/completions/spindown").exists()
     man_page = gzip.decompress((prefix / "share/man/man1/spindown.1.gz").read_bytes())
     assert b"spindown volume create" in man_page

@@ -103,15 +103,51 @@ void BootSequencer::ApplyPlan() {
 std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   if (!limits_.cap()) return std::nullopt;
   PowerCap cap = *limits_.cap();
+  uint32_t substitute_limit = GetSubstituteLimit();
   for (const auto& [id, node] : cluster_.nodes()) {
     if (cap.max_watts && node.is_running() && restarting_nodes_.contains(id)) {
       *cap.max_watts -= meter_.GetReservedBootWatts(node) - meter_.GetReservedWatts(node);
     }
     if (!NeedsUnplannedPower(node)) continue;
+    if (meter_.HasFailedPowerOff(node) && !restarting_nodes_.contains(id)) {
+      if (substitute_limit == 0) continue;
+      --substitute_limit;
+    }
     if (cap.max_machine_count > 0) --*cap.max_machine_count;
     if (cap.max_watts) *cap.max_watts -= meter_.GetReservedBootWatts(node);
   }
+  if (const std::optional<OutageShed>& shed = limits_.outage_shed()) {
+    cap.max_machine_count =
+        std::min(*cap.max_machine_count, shed->GetMachineLimit(CountUnbootableNodes()));
+  }
   return cap;
+}
+
+// If all BMCs fail, each substitute stops a node that cannot boot again, and saves no power. So
+// beyond a single failure, each one requires a shutdown that has succeeded since the first failure.
+uint32_t BootSequencer::GetSubstituteLimit() const {
+  uint32_t failure_count = 0;
+  TimePoint first_exit_time = TimePoint::max();
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (!meter_.HasFailedPowerOff(node)) continue;
+    ++failure_count;
+    first_exit_time = std::min(first_exit_time, node.lifecycle.heartbeat_time());
+  }
+  if (failure_count <= 1) return failure_count;
+  return std::ranges::count_if(cluster_.nodes(), [&](const auto& entry) {
+    const NodeLifecycle& lifecycle = entry.second.lifecycle;
+    return entry.second.WasConfirmedOff() && lifecycle.heartbeat_boot_id() != 0 &&
+           lifecycle.heartbeat_time() >= first_exit_time - environment_.GetShutdownTimeout();
+  });
+}
+
+// One failed boot shows that the outage continues, so all failed servers count from then on.
+uint32_t BootSequencer::CountUnbootableNodes() const {
+  const auto has_failed_boot = [](const auto& entry) { return entry.second.failed_boot_count > 0; };
+  if (std::ranges::none_of(backoffs_, has_failed_boot)) return 0;
+  return std::ranges::count_if(cluster_.nodes(), [](const auto& entry) {
+    return entry.second.power_state() == NodePowerState::kFailed;
+  });
 }
 
 Task<Result<>> BootSequencer::RestartNode(NodeEntry& node,
@@ -120,6 +156,7 @@ Task<Result<>> BootSequencer::RestartNode(NodeEntry& node,
   if (restarting_nodes_.contains(node.id())) {
     co_return MakeError(ErrorCode::kConflict, "node {} is already restarting", name);
   }
+  if (Result<> allowed = CheckBootAllowed(node); !allowed) co_return allowed;
   const auto restart = InsertScoped(restarting_nodes_, node.id());
   if (Result<> verified = co_await meter_.VerifyBmc(node); !verified) co_return verified;
   const auto can_start = [&] {
@@ -415,7 +452,11 @@ Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
   // The node may have started during a pause of this process.
   const TimePoint oldest_time = environment_.GetTime() - kMaxEvidenceAge;
   if (node.reading_time >= std::max(start_time, oldest_time)) {
-    if (node.reading->power_state != BmcPowerState::kOn) co_return true;
+    // The state of a standard BMC can predate the start of a node that is only paused.
+    const bool may_predate_node =
+        node.record().power_state != NodePowerState::kOff &&
+        node.reading_time - node.GetBmcStateDelay() < node.lifecycle.heartbeat_time();
+    if (node.reading->power_state != BmcPowerState::kOn && !may_predate_node) co_return true;
     if (node.reading->has_process_state()) co_return node.reading->process_id == 0;
   }
   co_return IsConnectionRefused(response.error()) && start_time >= oldest_time;
@@ -446,8 +487,10 @@ Result<> BootSequencer::CheckBootAllowed(const NodeEntry& node) const {
     return MakeError(ErrorCode::kConflict, "cannot boot node {}: the cluster is shutting down",
                      name);
   }
-  if (node.record().is_in_maintenance && !restarting_nodes_.contains(node.id())) {
-    return MakeError(ErrorCode::kConflict, "cannot boot node {}: it is in maintenance", name);
+  if (node.IsStoppedForMaintenance()) {
+    return MakeError(ErrorCode::kConflict,
+                     "node {0} is stopped for maintenance; run `node end-maintenance {0}` first",
+                     name);
   }
   return {};
 }

@@ -37,7 +37,8 @@ class BootSequencer {
   // Returns the cap less the share of servers that need power although the policy does not plan
   // them: those of RestartNode, and failed ones that a volume needs or that may still be running.
   std::optional<PowerCap> GetPolicyCap() const;
-  // Power-cycles `node` in any state, once a hard cap has room, and waits until it has rejoined.
+  // Power-cycles `node` once a hard cap has room, and waits until it has rejoined. Fails if it is
+  // stopped for maintenance.
   // A graceful restart passes `confirm_restart`, which is called after the wait for the cap.
   Task<Result<>> RestartNode(NodeEntry& node, std::function<Task<Result<>>()> confirm_restart = {});
   // True if a hard watt cap has no room for the pending restart of `node`.
@@ -45,6 +46,9 @@ class BootSequencer {
   Task<Result<>> WaitForRestartWatts(const NodeEntry& node);
 
  private:
+  // Returns how many servers may power off instead of hosts whose power-off has failed.
+  uint32_t GetSubstituteLimit() const;
+  uint32_t CountUnbootableNodes() const;
   void SuperviseBoot(NodeEntry& node);
   void SuperviseStoppedNode(NodeEntry& node);
   void FailBoot(NodeEntry& node, const std::string& reason);

@@ -50,8 +50,17 @@ bool IsLowerLimit(const std::optional<T>& limit, const std::optional<T>& other) 
   return limit && (!other || *limit < *other);
 }
 
+struct ShedBase {
+  uint32_t server_count = 0;
+  uint32_t failed_count = 0;  // Of `server_count`.
+};
+
+ShedBase GetShedBase(const std::optional<CapRecord>& record) {
+  return record ? ShedBase{record->shed_base_count, record->shed_failed_count} : ShedBase();
+}
+
 // Takes the lowest of each limit. The result is hard if any cap is, and expires with the last one.
-std::optional<CapRecord> CombineCaps(std::vector<SourceCap> sources, uint32_t shed_base_count) {
+std::optional<CapRecord> CombineCaps(std::vector<SourceCap> sources, ShedBase base) {
   if (sources.empty()) return std::nullopt;
   CapRecord record{.cap = {.is_soft = true}, .expiry_time = sources.front().expiry_time};
   for (const auto& [source, cap, shed_percent, expiry_time] : sources) {
@@ -61,7 +70,10 @@ std::optional<CapRecord> CombineCaps(std::vector<SourceCap> sources, uint32_t sh
     }
     if (IsLowerLimit(cap.max_watts, record.cap.max_watts)) record.cap.max_watts = cap.max_watts;
     if (!cap.is_soft) record.cap.is_soft = false;
-    if (shed_percent) record.shed_base_count = shed_base_count;
+    if (shed_percent) {
+      record.shed_base_count = base.server_count;
+      record.shed_failed_count = base.failed_count;
+    }
     if (IsLowerLimit(record.expiry_time, expiry_time)) record.expiry_time = expiry_time;
   }
   record.sources = std::move(sources);
@@ -86,24 +98,58 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
 }
 
 // Includes the servers that are off only because of an emergency or a failure. Otherwise a shed
-// during a power outage would hold the cluster at 0 machines after it. Servers that have been
-// replaced count only if they are the majority, which indicates a long outage.
-uint32_t CountShedBase(const LeaderView& view) {
+// during a power outage would hold the cluster at 0 machines after it. Failed servers count only
+// if they are the majority. After a smaller failure the shed applies to the remaining servers.
+ShedBase CountShedBase(const LeaderView& view) {
   const bool includes_planned_nodes = view.limits.IsAffectedByShutdown(view.environment.GetTime());
   uint32_t base_count = 0;
-  uint32_t replaced_count = 0;
+  uint32_t failed_count = 0;
   for (const auto& [id, node] : view.cluster.nodes()) {
     const NodeRecord& record = node.record();
     if (view.cluster.IsPowered(node) ||
         (includes_planned_nodes && !record.is_removed && view.planner.ShouldBePowered(id))) {
       ++base_count;
     } else if (node.power_state() == NodePowerState::kFailed && !record.is_in_maintenance) {
-      const bool is_replaced =
-          node.has_repair_delay_passed || record.power_state == NodePowerState::kOff;
-      ++(is_replaced ? replaced_count : base_count);
+      ++failed_count;
     }
   }
-  return replaced_count > base_count ? base_count + replaced_count : base_count;
+  if (failed_count <= base_count) return {.server_count = base_count};
+  return {.server_count = base_count + failed_count, .failed_count = failed_count};
+}
+
+// True while a shed during an outage has yet to be applied to the servers that kept their power.
+bool IsOutageShedPending(const LeaderView& view) {
+  const std::optional<OutageShed>& shed = view.limits.outage_shed();
+  if (!shed) return false;
+  uint32_t failed_count = 0;
+  uint32_t powered_count = 0;
+  for (const auto& [id, node] : view.cluster.nodes()) {
+    if (node.power_state() == NodePowerState::kFailed) {
+      ++failed_count;
+    } else if (view.cluster.IsPowered(node)) {
+      ++powered_count;
+    }
+  }
+  return failed_count >= shed->failed_count && powered_count > shed->GetMachineLimit(failed_count);
+}
+
+// Returns a powered host whose node has exited and whose BMC accepts no power-off, or null.
+const NodeEntry* FindBlockedHost(const ClusterState& cluster) {
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (node.IsStoredAsOff() && node.observation.is_shutdown_blocked && cluster.IsPowered(node)) {
+      return &node;
+    }
+  }
+  return nullptr;
+}
+
+bool AreAllPowerOffsBlocked(const LeaderView& view) {
+  return FindBlockedHost(view.cluster) != nullptr &&
+         std::ranges::none_of(view.cluster.nodes(), [&](const auto& entry) {
+           return view.cluster.IsPowered(entry.second) &&
+                  !view.planner.ShouldBePowered(entry.first) &&
+                  !entry.second.observation.is_shutdown_blocked;
+         });
 }
 
 // A watt cap reserves power for only one spin-up on each server.
@@ -170,7 +216,7 @@ Task<Result<>> CapService::ClearCap(RestoreRequest request) {
   if (Result<> admitted = order_.AdmitRequest(request.origin); !admitted) co_return admitted;
   std::vector<SourceCap> sources = GetSourceCaps();
   std::erase_if(sources, [&](const SourceCap& cap) { return request.EndsSource(cap.source); });
-  co_return co_await CommitRecord(CombineCaps(sources, record_ ? record_->shed_base_count : 0),
+  co_return co_await CommitRecord(CombineCaps(sources, GetShedBase(record_)),
                                   "restored by request" + DescribeSource(request.origin.source));
 }
 
@@ -203,19 +249,19 @@ CapRecord CapService::MakeRecord(const CapRequest& request) const {
   std::vector<SourceCap> sources = GetSourceCaps();
   const bool has_shed = std::ranges::any_of(
       sources, [](const SourceCap& cap) { return cap.shed_percent.has_value(); });
-  const uint32_t base_count = has_shed ? record_->shed_base_count : CountShedBase(view_);
+  const ShedBase base = has_shed ? GetShedBase(record_) : CountShedBase(view_);
   SourceCap requested{request.origin.source, request.cap, request.shed_percent};
   if (request.expires_after) {
     requested.expiry_time = environment_.clock().GetWallTime() + *request.expires_after;
   }
   if (request.shed_percent) {
-    const double shed_count = std::ceil(base_count * *request.shed_percent / 100);
-    requested.cap.max_machine_count = base_count - static_cast<uint32_t>(shed_count);
+    requested.cap.max_machine_count =
+        CountRemainingMachines(base.server_count, *request.shed_percent);
   }
   std::erase_if(sources, [&](const SourceCap& cap) { return cap.source == requested.source; });
   sources.push_back(std::move(requested));
   std::ranges::sort(sources, {}, &SourceCap::source);
-  return *CombineCaps(std::move(sources), base_count);
+  return *CombineCaps(std::move(sources), base);
 }
 
 Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::string reason) {
@@ -231,6 +277,12 @@ Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::st
 void CapService::ApplyRecord(std::optional<CapRecord> record) {
   limits_.SetCap(record ? std::optional(record->cap) : std::nullopt);
   record_ = std::move(record);
+  const ShedBase base = GetShedBase(record_);
+  OutageShed shed{.base_count = base.server_count, .failed_count = base.failed_count};
+  for (const SourceCap& cap : GetSourceCaps()) {
+    shed.shed_percent = std::max(shed.shed_percent, cap.shed_percent.value_or(0));
+  }
+  limits_.SetOutageShed(base.failed_count > 0 ? std::optional(shed) : std::nullopt);
   std::erase_if(expiry_times_, [&](const auto& entry) {
     return !record_ || !FindSourceCap(*record_, entry.first);
   });
@@ -263,8 +315,13 @@ Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
     bmc_delay = std::max(bmc_delay, node.GetBmcStateDelay());
     if (cluster.IsPowered(node)) outcome.powered_off_nodes.push_back(id);
   }
+  const bool is_shed = std::ranges::any_of(GetSourceCaps(), [&](const SourceCap& cap) {
+    return cap.source == source && cap.shed_percent;
+  });
+  const TimePoint deadline = environment_.GetTime() + environment_.ToClockDuration(kCapTimeout);
   const auto is_met = [&] {
-    return outcome.cap.Allows(cluster.CountPoweredNodes(), meter_.GetClusterWatts());
+    return outcome.cap.Allows(cluster.CountPoweredNodes(), meter_.GetClusterWatts()) &&
+           !(is_shed && IsOutageShedPending(view_));
   };
   const auto is_replaced = [&] {
     return !record_ || FindSourceCap(*record_, source) != outcome.cap;
@@ -273,6 +330,7 @@ Task<> CapService::WaitForCap(std::string source, CapOutcome& outcome) {
       [&] {
         // A watt cap is met durably only once the plan has been executed.
         if (is_replaced() || (!outcome.cap.max_watts && is_met())) return true;
+        if (environment_.GetTime() >= deadline && AreAllPowerOffsBlocked(view_)) return true;
         if (outcome.cap.max_watts && HasConcurrentSpinUps(cluster)) return false;
         return FindExcessNode() == nullptr && (is_met() || !planner_.plan().cap_obstacle.empty());
       },
@@ -297,6 +355,10 @@ const NodeEntry* CapService::FindExcessNode() const {
 }
 
 std::string CapService::FindObstacle() const {
+  if (AreAllPowerOffsBlocked(view_)) {
+    return FormatNodeName(FindBlockedHost(cluster_)->id()) +
+           " has not powered off, because its BMC does not accept the request";
+  }
   if (const NodeEntry* const node = FindExcessNode()) {
     const std::string obstacle = FindPowerOffObstacle(view_, *node);
     return obstacle.empty() ? FormatNodeName(node->id()) + " has not powered off" : obstacle;
@@ -325,7 +387,7 @@ Task<> CapService::ExpireCaps() {
     std::vector<SourceCap> sources = GetSourceCaps();
     if (std::erase_if(sources, has_expired) == 0) continue;
     const Result<> cleared =
-        co_await CommitRecord(CombineCaps(sources, record_->shed_base_count), "the cap expired");
+        co_await CommitRecord(CombineCaps(sources, GetShedBase(record_)), "the cap expired");
     if (!cleared) spdlog::error("cannot clear the expired cap: {}", cleared.error().message);
   }
 }

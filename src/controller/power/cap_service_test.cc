@@ -298,11 +298,34 @@ TEST_F(CapTest, ShedDuringAnOutageCountsTheServersThatLostPower) {
   }
 }
 
+TEST_F(CapTest, ShedAfterAPartialOutageCountsThePoweredServers) {
+  for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
+  world.RunFor(15s);
+  ASSERT_TRUE(WaitForPoweredCount(7));
+  EXPECT_EQ(SetCap({.shed_percent = 30, .is_dry_run = true}).cap.max_machine_count, 4);
+}
+
 TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
   for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
   world.RunFor(2 * config.controller.repair_delay);
   ASSERT_TRUE(WaitForPoweredCount(7));
   EXPECT_EQ(SetCap({.shed_percent = 30}).cap.max_machine_count, 4);
+}
+
+TEST_F(CapTest, ShedWithoutMostServersAppliesToTheOthersUntilPowerReturns) {
+  script.off_nodes_under_cap.clear();
+  for (NodeId id = 3; id <= kNodeCount; ++id) script.off_nodes_by_machine_cap[id] = id - 1;
+  for (NodeId id = 5; id <= kNodeCount; ++id) GetServer(id).power().SetMainsPower(false);
+  world.RunFor(15s);
+  const CapOutcome outcome = SetCap({.shed_percent = 30});
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_LT(outcome.elapsed, 2min);
+  EXPECT_FALSE(ExceedsMachineCount(2, 30min));
+
+  for (FakeServer& server : servers) server.power().SetMainsPower(true);
+  world.RunFor(15min);
+  EXPECT_EQ(CountPoweredServers(), 7);
+  EXPECT_EQ(GetNodeState(3), NodePowerState::kOn);
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ constexpr Duration kRetryDelay = 2s;
 constexpr Duration kPowerOffTimeout = 2s;
 // What a forced power-off leaves before the deadline.
 constexpr Duration kForceOffMargin = 5s;
+// A BMC that loses its power is silent for at least this time.
+constexpr Duration kMinOutageDuration = 5s;
 
 }  // namespace
 
@@ -21,14 +23,23 @@ void EmergencyPowerOff::StartRequests(TimePoint deadline) {
   force_time_ = std::min(force_time_, std::max(deadline - kForceOffMargin,
                                                start_time_ + environment_.GetShutdownTimeout()));
   tasks_.CancelAll();
-  for (auto& [id, node] : cluster_.nodes()) tasks_.Spawn(PowerOffServer(node));
+  deadline_ = std::min(deadline_, deadline);
+  for (auto& [id, node] : cluster_.nodes()) {
+    node.boot_grace_deadline = TimePoint::min();
+    tasks_.Spawn(PowerOffServer(node));
+  }
+  tasks_.Spawn(MonitorBmcs());
 }
 
 bool EmergencyPowerOff::DetectPowerReturn() {
   for (const auto& [id, node] : cluster_.nodes()) {
     if (node.record().is_in_maintenance || node.record().is_removed) {
       unpowered_nodes_.erase(id);
-    } else if (meter_.IsConfirmedOff(node)) {
+      outages_.erase(id);
+      continue;
+    }
+    if (HasBootedAfterOutage(node)) return true;
+    if (meter_.IsConfirmedOff(node)) {
       unpowered_nodes_.insert(id);
     } else if (unpowered_nodes_.contains(id) &&
                (node.power_state() == NodePowerState::kOn ||
@@ -37,6 +48,47 @@ bool EmergencyPowerOff::DetectPowerReturn() {
     }
   }
   return false;
+}
+
+Task<> EmergencyPowerOff::MonitorBmcs() {
+  for (;; co_await environment_.clock().SleepFor(kPollInterval)) {
+    for (auto& [id, node] : cluster_.nodes()) TrackBmcOutage(node);
+  }
+}
+
+void EmergencyPowerOff::TrackBmcOutage(NodeEntry& node) {
+  const TimePoint now = environment_.GetTime();
+  const Duration boot_timeout = environment_.GetBootTimeout();
+  if (node.lifecycle.pending_boot()) booting_nodes_.insert(node.id());
+  if (node.is_running()) booting_nodes_.erase(node.id());
+  const bool has_timed_out =
+      node.lifecycle.IsSilent() && node.lifecycle.heartbeat_boot_id() == node.record().boot_id;
+  if (!node.is_bmc_silent || booting_nodes_.contains(node.id()) ||
+      (!node.IsStoredAsOff() && !has_timed_out)) {
+    const auto found = outages_.find(node.id());
+    if (found != outages_.end() && now - found->second.end_time > boot_timeout) {
+      outages_.erase(found);
+    }
+    return;
+  }
+  BmcOutage& outage =
+      outages_.try_emplace(node.id(), BmcOutage{node.record().boot_id, now, now}).first->second;
+  if (now - std::exchange(outage.end_time, now) > kRetryDelay) outage.start_time = now;
+  if (now - outage.start_time < kMinOutageDuration || now < force_time_ + kForceOffMargin) return;
+  // A deadline that can still be met takes precedence.
+  node.boot_grace_deadline = now < deadline_
+                                 ? std::min(now + boot_timeout, deadline_ - kForceOffMargin)
+                                 : now + boot_timeout;
+}
+
+bool EmergencyPowerOff::HasBootedAfterOutage(const NodeEntry& node) const {
+  const auto found = outages_.find(node.id());
+  if (found == outages_.end() || node.is_bmc_silent || !node.reading) return false;
+  if (node.record().boot_id > found->second.boot_id) return true;
+  return node.reading->has_process_state() &&
+         (node.reading->power_state == BmcPowerState::kPoweringOn ||
+          (node.reading->process_id != 0 && node.process_id != 0 &&
+           node.reading->process_id != node.process_id));
 }
 
 std::optional<ResetType> EmergencyPowerOff::SelectReset(const NodeEntry& node) const {

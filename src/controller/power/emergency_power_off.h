@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "controller/power/power_meter.h"
 
@@ -12,16 +14,33 @@ namespace spindown {
 // requests that have not been sent.
 class EmergencyPowerOff {
  public:
+  // `unpowered_nodes` were confirmed to be off by an earlier leader of this emergency.
   EmergencyPowerOff(const LeaderEnvironment& environment, const LeaderStore& store,
-                    ClusterState& cluster, PowerMeter& meter)
-      : environment_(environment), store_(store), cluster_(cluster), meter_(meter) {}
+                    ClusterState& cluster, PowerMeter& meter, std::set<NodeId> unpowered_nodes)
+      : environment_(environment),
+        store_(store),
+        cluster_(cluster),
+        meter_(meter),
+        unpowered_nodes_(std::move(unpowered_nodes)) {}
 
   // A further call repeats the requests, and can only bring `deadline` forward.
   void StartRequests(TimePoint deadline);
-  // True if a server that was confirmed to be off has powered on. Call it after each plan.
+  // True if a server has booted without a command after it was confirmed to be off, or after an
+  // outage of its BMC. Call it after each plan.
   bool DetectPowerReturn();
 
  private:
+  // A period in which both a node and its BMC were down. A BMC that loses its power together with
+  // the server never reports kOff.
+  struct BmcOutage {
+    BootId boot_id = 0;  // The last one before the outage.
+    TimePoint start_time;
+    TimePoint end_time;  // The last time at which the BMC was known to be silent.
+  };
+
+  Task<> MonitorBmcs();
+  void TrackBmcOutage(NodeEntry& node);
+  bool HasBootedAfterOutage(const NodeEntry& node) const;
   // Returns the request that `node` needs now, if any.
   std::optional<ResetType> SelectReset(const NodeEntry& node) const;
   Task<> PowerOffServer(NodeEntry& node);
@@ -32,7 +51,10 @@ class EmergencyPowerOff {
   PowerMeter& meter_;
   TimePoint start_time_ = environment_.GetTime();
   TimePoint force_time_ = start_time_ + environment_.GetShutdownTimeout() + kMaxBmcStateDelay;
+  TimePoint deadline_ = TimePoint::max();
   std::set<NodeId> unpowered_nodes_;
+  std::set<NodeId> booting_nodes_;  // Their next boot may have begun before the emergency.
+  std::map<NodeId, BmcOutage> outages_;
   TaskScope tasks_;
 };
 

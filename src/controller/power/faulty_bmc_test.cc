@@ -17,10 +17,12 @@ class FaultyBmcTest : public ControllerFixture {
     if (reading->power_state != BmcPowerState::kOff) reading->power_state = BmcPowerState::kOn;
     if (bmc_url != server_.bmc_url) co_return reading;
     if (is_system_missing_) co_return MakeError(ErrorCode::kNotFound, "HTTP status 404");
-    if (world.clock().GetTime() < off_report_end_time_) reading->power_state = BmcPowerState::kOff;
+    if (world.clock().GetTime() < off_report_end_time_) reading->power_state = lagging_state_;
     co_return reading;
   }
   Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
+    if (failing_nodes_.contains(std::stoi(bmc_url)))
+      co_return MakeError(reset_error_code_, "HTTP error");
     if (bmc_url == server_.bmc_url) {
       if (reset_error_count_ > 0) {
         --reset_error_count_;
@@ -75,11 +77,37 @@ class FaultyBmcTest : public ControllerFixture {
     EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
     EXPECT_TRUE(GetLeader().is_emergency());
   }
+  // A machine cap of N then takes the servers above N, down to n03.
+  void ShedInDescendingOrder() {
+    script.off_nodes_under_cap.clear();
+    for (NodeId id = 3; id <= kNodeCount; ++id) script.off_nodes_by_machine_cap[id] = id - 1;
+  }
+  size_t CountRunningNodes() {
+    return std::ranges::count_if(
+        servers, [](FakeServer& server) { return server.power().GetReading().process_id != 0; });
+  }
+  // The BMCs have the same supply as their servers.
+  void SetMainsPower(bool has_mains_power) {
+    for (FakeServer& server : servers) {
+      server.is_bmc_silent = !has_mains_power;
+      server.power().SetMainsPower(has_mains_power);
+    }
+  }
+  void ExpectResumptionAfterPowerReturn() {
+    ASSERT_TRUE(GetLeader().is_emergency());
+    SetMainsPower(true);
+    EXPECT_TRUE(world.RunUntil([&leader = GetLeader()] { return !leader.is_emergency(); }, 90s));
+    world.RunFor(2min);
+    EXPECT_EQ(CountRunningNodes(), kNodeCount);
+  }
 
   FakeServer& server_ = GetServer(kFaultyNode);
+  std::set<NodeId> failing_nodes_;  // Their resets fail with `reset_error_code_`.
+  ErrorCode reset_error_code_ = ErrorCode::kUnavailable;
   Duration power_on_delay_{};
   Duration report_delay_{};
   TimePoint off_report_end_time_;
+  BmcPowerState lagging_state_ = BmcPowerState::kOff;  // Reported until `off_report_end_time_`.
   int reset_error_count_ = 0;
   bool should_hang_in_shutdown_ = false;
   bool is_system_missing_ = false;
@@ -122,6 +150,13 @@ TEST_F(FaultyBmcTest, HostThatHangsWithoutItsNetworkIsForcedOff) {
   script.off_nodes = {kFaultyNode};
   world.RunFor(200s);
   EXPECT_FALSE(server_.is_powered());
+}
+
+TEST_F(FaultyBmcTest, HardCapForcesAHungHostOffWithinTwoMinutes) {
+  should_hang_in_shutdown_ = true;
+  const CapOutcome outcome = SetMachineCap(9);
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_LT(outcome.elapsed, 2min);
 }
 
 TEST_F(FaultyBmcTest, EmergencyForcesAHungHostOffBeforeTheDeadline) {
@@ -208,6 +243,144 @@ TEST_F(FaultyBmcTest, BootCommandIsNotRetriedInMaintenance) {
   ASSERT_TRUE(world.RunUntil([&] { return reset_error_count_ == 0; }, 10s));
   ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(kFaultyNode, NodeAction::kStartMaintenance)));
   EXPECT_FALSE(world.RunUntil([&] { return server_.is_powered(); }, 5min));
+}
+
+TEST_F(FaultyBmcTest, CapTriesOneSubstituteIfAllBmcsFailEveryReset) {
+  ShedInDescendingOrder();
+  for (NodeId id = 1; id <= kNodeCount; ++id) failing_nodes_.insert(id);
+  const CapOutcome outcome = SetMachineCap(9);
+  EXPECT_THAT(outcome.obstacle, HasSubstr("its BMC does not accept"));
+  EXPECT_LE(outcome.elapsed, 2min);
+  EXPECT_FALSE(world.RunUntil([&] { return CountRunningNodes() < 8; }, 1h));
+  ReplaceLeader();
+  EXPECT_FALSE(world.RunUntil([&] { return CountRunningNodes() < 8; }, 1h));
+
+  failing_nodes_.clear();
+  world.RunFor(20min);
+  EXPECT_EQ(CountRunningNodes(), 9);
+  EXPECT_EQ(CountPoweredServers(), 9);
+}
+
+TEST_F(FaultyBmcTest, CapTriesOneSubstituteIfAllBmcsStayBusy) {
+  ShedInDescendingOrder();
+  reset_error_code_ = ErrorCode::kConflict;
+  for (NodeId id = 1; id <= kNodeCount; ++id) failing_nodes_.insert(id);
+  EXPECT_NE(SetMachineCap(9).obstacle, "");
+  EXPECT_FALSE(world.RunUntil([&] { return CountRunningNodes() < 8; }, 2h));
+}
+
+TEST_F(FaultyBmcTest, CapReplacesSeveralFailingBmcsWhileOtherShutdownsSucceed) {
+  ShedInDescendingOrder();
+  failing_nodes_ = {9, 10};
+  const CapOutcome outcome = SetMachineCap(7);
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_LT(outcome.elapsed, 2min);
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() != 7; }, 30min));
+}
+
+TEST_F(FaultyBmcTest, NextLeaderCountsAHostWhoseBmcFellSilentInItsShutdown) {
+  script.off_nodes_by_machine_cap = {{6, 8}};
+  const auto cap = GetLeader().SetCap({.cap = {.max_machine_count = 9}});
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOff, 10s));
+  server_.is_bmc_silent = true;
+  ASSERT_EQ(Await(cap).value().obstacle, "");
+  ReplaceLeader();
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 9; }, 30min));
+  EXPECT_EQ(GetLeader().cluster().CountPoweredNodes(), 9);
+}
+
+TEST_F(FaultyBmcTest, NextLeaderDoesNotCountAHostWhoseBmcFellSilentAfterItsShutdown) {
+  script.off_nodes_by_machine_cap = {{6, 8}};
+  ASSERT_EQ(SetMachineCap(9).obstacle, "");
+  world.RunFor(1s);
+  server_.is_bmc_silent = true;
+  ReplaceLeader();
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() != 9; }, 5min));
+  EXPECT_EQ(GetLeader().cluster().CountPoweredNodes(), 9);
+}
+
+TEST_F(FaultyBmcTest, LaggingOffStateDoesNotCompleteTheEmergencyOfTheNextLeader) {
+  BootWithLaggingState();
+  GetLeader().StartEmergency(4min);
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOff, 10s));
+  ReplaceLeader();
+  ExpectCompleteEmergency(4min);
+}
+
+TEST_F(FaultyBmcTest, ReturnOfPowerEndsTheEmergencyOfANewLeader) {
+  ASSERT_EQ(Await(GetLeader().StartEmergency(40s)).value().obstacle, "");
+  ReplaceLeader();
+  world.RunFor(30s);
+  SetMainsPower(false);
+  ExpectResumptionAfterPowerReturn();
+}
+
+TEST_F(FaultyBmcTest, ReturnOfPowerDuringAFailoverEndsTheEmergency) {
+  ASSERT_EQ(Await(GetLeader().StartEmergency(40s)).value().obstacle, "");
+  world.RunFor(1s);
+  GetLeaderProcess().process.Pause();
+  SetMainsPower(false);
+  SetMainsPower(true);
+  world.RunFor(2min);
+  EXPECT_EQ(CountRunningNodes(), kNodeCount);
+}
+
+TEST_F(FaultyBmcTest, ReturnOfPowerEndsAnEmergencyWhoseBatteryRanOutInTheShutdown) {
+  GetLeader().StartEmergency(30s);
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOff, 10s));
+  world.RunFor(3s);
+  SetMainsPower(false);
+  world.RunFor(5min);
+  ExpectResumptionAfterPowerReturn();
+}
+
+TEST_F(FaultyBmcTest, ReturnOfPowerEndsAnEmergencyWhoseBatteryRanOutBeforeTheShutdown) {
+  SetMainsPower(false);
+  EXPECT_NE(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
+  world.RunFor(1min);
+  ExpectResumptionAfterPowerReturn();
+}
+
+TEST_F(FaultyBmcTest, BmcOutageBeforeTheDeadlineDoesNotDelayAForcedPowerOff) {
+  should_hang_in_shutdown_ = true;
+  const auto emergency = GetLeader().StartEmergency(5min);
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOff, 10s));
+  server_.is_bmc_silent = true;
+  world.RunFor(280s);
+  server_.is_bmc_silent = false;
+  EXPECT_EQ(Await(emergency).value().obstacle, "");
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
+}
+
+TEST_F(FaultyBmcTest, BmcOutageBeyondTheDeadlineDoesNotEndAnEmergency) {
+  server_.is_bmc_silent = true;
+  EXPECT_NE(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
+  world.RunFor(30s);
+  server_.is_bmc_silent = false;
+  world.RunFor(3min);
+  EXPECT_EQ(CountPoweredServers(), 0);
+  EXPECT_TRUE(GetLeader().is_emergency());
+}
+
+TEST_F(FaultyBmcTest, PausedNodeWhoseBmcStillReportsABootIsNotReset) {
+  lagging_state_ = BmcPowerState::kPoweringOn;
+  report_delay_ = kMaxBmcStateDelay;
+  StartSecondBoot();
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOn, 70s));
+  server_.process().Pause();
+  ReplaceLeader();
+  world.RunFor(10min);
+  EXPECT_EQ(server_.power_cut_count, 0);
+}
+
+TEST_F(FaultyBmcTest, LateReportOfARestartDoesNotResetAPausedNode) {
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(kFaultyNode, NodeAction::kRestart)));
+  world.RunFor(15s);
+  lagging_state_ = BmcPowerState::kPoweringOn;
+  off_report_end_time_ = world.clock().GetTime() + config.node.boot_time;
+  server_.process().Pause();
+  world.RunFor(10min);
+  EXPECT_EQ(server_.start_count, 2);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "controller/power/host_shutdown.h"
 
+#include <algorithm>
+
 #include "rpc/connection_refusal.h"
 
 namespace spindown {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRetryDelay = 3s;
+// Lets a shed take under two minutes although a host hangs in its shutdown.
+constexpr Duration kHardCapShutdownTimeout = 90s;
 
 }  // namespace
 
@@ -25,12 +29,20 @@ Task<> HostShutdown::ShutDownHost(NodeEntry& node) {
     return node.lifecycle.is_shutdown_pending() && node.lifecycle.state_change_time() == start_time;
   };
   const Duration timeout = environment_.GetShutdownTimeout() + kMaxBmcStateDelay;
+  const auto delays_hard_cap = [&] {
+    const std::optional<PowerCap>& cap = cluster_.observation().cap;
+    return cap && !cap->is_soft && !node.record().is_in_maintenance &&
+           node.reading_time - start_time >=
+               std::max(kHardCapShutdownTimeout, environment_.GetShutdownTimeout()) &&
+           meter_.WouldExceedCap(node);
+  };
   Result<> sent;
   for (const ResetType type : {ResetType::kGracefulShutdown, ResetType::kForceOff}) {
     TimePoint deadline = environment_.GetTime() + timeout;
     bool is_accepted = false;
     // Only a reading from after the deadline shows that the command had no effect.
     while (is_pending() && node.reading && node.reading_time < deadline) {
+      if (type == ResetType::kGracefulShutdown && is_accepted && delays_hard_cap()) break;
       co_await environment_.clock().SleepFor(kPollInterval);
       if (is_accepted || !is_pending()) continue;
       sent = co_await SendCommand(node, type);

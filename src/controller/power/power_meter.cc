@@ -55,16 +55,24 @@ Task<Result<>> PowerMeter::ResetServer(NodeEntry& node, ResetType type,
   }
   if (conditions.check_state) status = conditions.check_state();
   if (!status) co_return status;
+  if (is_power_off && limits_.is_powering_off() && !node.is_running() &&
+      environment_.GetTime() < node.boot_grace_deadline) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "its BMC was silent, so the server may be booting after a power outage");
+  }
   // The machine can have joined as another node meanwhile.
   if (!node.reading || !CheckBmcIdentity(cluster_, node, *node.reading)) {
     co_return MakeError(ErrorCode::kConflict, "the BMC of node {} is no longer verified",
                         FormatNodeName(node.id()));
   }
 
+  const BootId next_boot_id = node.record().boot_id + 1;
   status = co_await bmc_.ResetSystem(node.record().bmc_url, type);
   if (is_power_off) {
-    histories_[node.id()].has_failed_power_off = !status && !HasError(status, ErrorCode::kConflict);
+    histories_[node.id()].power_off_status = status;
   } else {
+    node.confirmed_off_boot_id.reset();
+    if (node.has_standard_bmc()) node.unreported_boot_id = next_boot_id;
     histories_[node.id()].power_on_time =
         environment_.GetTime();  // A failed one can take effect too.
   }
@@ -72,25 +80,42 @@ Task<Result<>> PowerMeter::ResetServer(NodeEntry& node, ResetType type,
 }
 
 bool PowerMeter::IsConfirmedOff(const NodeEntry& node) const {
+  if (!node.reading) return node.is_bmc_silent && node.WasConfirmedOff();
   if (cluster_.IsPowered(node) || node.GetBmcPowerState() != BmcPowerState::kOff) return false;
   return histories_.at(node.id()).power_on_time <= node.reading_time - node.GetBmcStateDelay();
 }
 
-BmcPowerState PowerMeter::CorrectLaggingState(const NodeEntry& node, BmcPowerState state,
-                                              TimePoint reading_time) {
-  const bool may_lag =
-      histories_[node.id()].reported_boot_id != node.lifecycle.heartbeat_boot_id() &&
-      reading_time < node.lifecycle.running_since() + kMaxBmcStateDelay;
-  return may_lag ? BmcPowerState::kOn : state;
+bool PowerMeter::HasFailedPowerOff(const NodeEntry& node) const {
+  if (node.record().power_state != NodePowerState::kOff || !node.has_standard_bmc()) return false;
+  return !histories_.at(node.id()).power_off_status ||
+         (node.power_state() == NodePowerState::kFailed &&
+          node.reading->power_state == BmcPowerState::kOn);
+}
+
+void PowerMeter::UpdateOffConfirmation(NodeEntry& node) {
+  if (!node.GetBmcPowerState()) return;
+  std::optional<BootId> boot_id;
+  if (node.IsStoredAsOff() && IsConfirmedOff(node)) boot_id = node.record().boot_id;
+  if (std::exchange(node.confirmed_off_boot_id, boot_id) != boot_id) cluster_.changed().Set();
+}
+
+bool PowerMeter::MayStateLag(const NodeEntry& node, TimePoint reading_time) const {
+  const bool is_unreported =
+      histories_.at(node.id()).reported_boot_id != node.lifecycle.heartbeat_boot_id() ||
+      node.unreported_boot_id == node.record().boot_id;
+  return is_unreported && reading_time < node.lifecycle.running_since() + kMaxBmcStateDelay;
 }
 
 // The BMC simulator shuts a server down when its node exits, even while it is silent. Only it has
 // an energy counter, which earlier terms have stored.
 void PowerMeter::UpdateShutdownBlock(NodeEntry& node) {
   BmcHistory& history = histories_[node.id()];
-  if (node.is_running()) history.has_failed_power_off = false;
+  const bool is_off = node.GetBmcPowerState() == BmcPowerState::kOff || node.WasConfirmedOff();
+  if (node.is_running() || is_off) history.power_off_status = {};
+  const bool has_failed =
+      !history.power_off_status && !HasError(history.power_off_status, ErrorCode::kConflict);
   const bool is_blocked =
-      (node.is_bmc_silent || history.has_failed_power_off) &&
+      !is_off && (node.is_bmc_silent || has_failed) &&
       (node.reading ? node.has_standard_bmc() : !ledger_.HasEnergyCounter(node.id()));
   if (std::exchange(node.observation.is_shutdown_blocked, is_blocked) != is_blocked) {
     cluster_.changed().Set();
@@ -110,7 +135,10 @@ Task<> PowerMeter::PollNode(NodeEntry& node) {
     co_return;
   }
   if (!pending_nodes_.insert(record.id).second) co_return;
-  histories_.try_emplace(record.id, BmcHistory{.power_on_time = start_time});
+  if (histories_.try_emplace(record.id).second &&
+      (node.unreported_boot_id || !node.IsStoredAsOff())) {
+    histories_.at(record.id).power_on_time = start_time;
+  }
   const std::string url = record.bmc_url;
   // The caller of ReadNode can be cancelled during the request.
   absl::Cleanup end_poll = [this, id = record.id] { pending_nodes_.erase(id); };
@@ -124,6 +152,7 @@ Task<> PowerMeter::PollNode(NodeEntry& node) {
   } else {
     StoreReading(node, std::move(reading), start_time);
   }
+  UpdateOffConfirmation(node);
   UpdateShutdownBlock(node);
 }
 
@@ -156,12 +185,18 @@ void PowerMeter::StoreReading(NodeEntry& node, Result<BmcReading> reading, TimeP
   } else if (reading->has_watts) {
     node.metered_joules = node.metered_joules.value_or(0) + joules;
   }
+  BmcHistory& history = histories_.at(node.id());
   if (reading->power_state == BmcPowerState::kOn) {
-    BmcHistory& history = histories_[node.id()];
     history.reported_boot_id = node.lifecycle.heartbeat_boot_id();
-    if (history.power_on_time <= reading_time) history.power_on_time.reset();
-  } else if (!reading->has_process_state()) {
-    reading->power_state = CorrectLaggingState(node, reading->power_state, reading_time);
+    if (history.power_on_time <= reading_time) {
+      history.power_on_time.reset();
+      node.unreported_boot_id.reset();
+    }
+  } else if (!reading->has_process_state() && MayStateLag(node, reading_time)) {
+    reading->power_state = BmcPowerState::kOn;
+    node.unreported_boot_id = node.record().boot_id;
+  } else if (history.power_on_time <= reading_time - kMaxBmcStateDelay) {
+    node.unreported_boot_id.reset();
   }
   node.SetReading(*std::move(reading), reading_time);
 }

@@ -53,6 +53,8 @@ class PowerMeter {
   Task<Result<>> ResetServer(NodeEntry& node, ResetType type, ResetConditions conditions = {});
   // True if the BMC reports kOff, and no commanded power-on can take effect or be reported later.
   bool IsConfirmedOff(const NodeEntry& node) const;
+  // True if `node` has exited, and its host has rejected or outlasted its power-off.
+  bool HasFailedPowerOff(const NodeEntry& node) const;
 
   // The powered servers whose watts are unknown, and therefore estimated.
   std::vector<NodeId> FindUnmeteredNodes() const;
@@ -71,15 +73,15 @@ class PowerMeter {
  private:
   struct BmcHistory {
     // Of a power-on command that the BMC has not reported yet, or of the first reading of this
-    // term.
+    // term if an earlier leader may have sent one.
     std::optional<TimePoint> power_on_time;
     BootId reported_boot_id = 0;  // The last boot during which the BMC reported kOn.
-    bool has_failed_power_off = false;
+    Result<> power_off_status;    // Of the last request, until the node runs or the server is off.
   };
 
-  // Returns `state`, or kOn if it can predate a boot from which a heartbeat has arrived.
-  BmcPowerState CorrectLaggingState(const NodeEntry& node, BmcPowerState state,
-                                    TimePoint reading_time);
+  // True if a state that was read at `reading_time` can predate the last start of the node.
+  bool MayStateLag(const NodeEntry& node, TimePoint reading_time) const;
+  void UpdateOffConfirmation(NodeEntry& node);
   void UpdateShutdownBlock(NodeEntry& node);
   Duration GetPollInterval(const NodeEntry& node) const;
   Task<> PollNode(NodeEntry& node);

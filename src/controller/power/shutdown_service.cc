@@ -36,6 +36,11 @@ Task<Result<>> ShutdownService::Load() {
   for (const std::string& source : GetEmergencySources()) {
     AddSource(source, GetSourceDeadline(*emergency_, source));
   }
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (emergency_ && node.WasConfirmedOff() && !node.record().is_in_maintenance) {
+      inherited_off_nodes_.insert(id);
+    }
+  }
   stored_emergency_ = EncodeEmergency(emergency_);
   co_return co_await order_.Load();
 }
@@ -181,6 +186,7 @@ Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
   procedure_.CancelAll();
   SetPhase(ShutdownPhase::kNone);
   source_deadlines_.clear();
+  inherited_off_nodes_.clear();
   has_restarted_ = false;
   // A restore that ends nothing must still supersede an emergency that arrives late.
   if (!std::exchange(emergency_, std::nullopt)) co_return co_await SaveEmergency();
@@ -196,7 +202,9 @@ Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
 void ShutdownService::SetPhase(ShutdownPhase phase) {
   limits_.SetShutdownPhase(phase);
   power_off_.reset();
-  if (limits_.is_powering_off()) power_off_.emplace(environment_, store_, cluster_, meter_);
+  if (limits_.is_powering_off()) {
+    power_off_.emplace(environment_, store_, cluster_, meter_, inherited_off_nodes_);
+  }
   cluster_.changed().Set();
 }
 

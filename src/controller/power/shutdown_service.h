@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -85,6 +86,8 @@ class ShutdownService {
   std::map<std::string, TimePoint> source_deadlines_;
   std::string stored_emergency_;                // Encoded. Empty if the store has none.
   std::optional<EmergencyPowerOff> power_off_;  // Set in the phase kPoweringOff.
+  std::set<NodeId>
+      inherited_off_nodes_;  // Confirmed to be off by the last leader of the emergency.
   // This process is newer than the emergency, and has found no node from before it.
   bool has_restarted_ = false;
   Semaphore save_mutex_{1};

@@ -43,6 +43,12 @@ struct NodeEntry {
   std::optional<BmcReading> reading;  // Set only while the BMC's identity is accepted.
   TimePoint reading_time;             // When `reading` was requested.
   bool is_bmc_silent = false;
+  // The boot after which the BMC confirmed, in any term, that the server is off.
+  std::optional<BootId> confirmed_off_boot_id;
+  // A recent boot, of any term, for which a standard BMC has not reported kOn yet.
+  std::optional<BootId> unreported_boot_id;
+  // Until then an emergency does not power the server off, because it may be booting.
+  TimePoint boot_grace_deadline = TimePoint::min();
   std::string bmc_error;          // Why the last poll yielded no watts.
   double last_powered_watts = 0;  // Of the last reading in the state kOn.
   // The BMC's energy counter, or else the integral of its watts in this term.
@@ -61,6 +67,14 @@ struct NodeEntry {
   bool is_running() const { return lifecycle.is_running(); }
   // True while it is down without a stored power-off. Its next boot is then unplanned.
   bool HasCrashed() const { return !is_running() && record().power_state != NodePowerState::kOff; }
+  // True if its record says kOff, and no leader has commanded a boot since.
+  bool IsStoredAsOff() const {
+    return record().power_state == NodePowerState::kOff &&
+           record().commanded_boot_id <= record().boot_id;
+  }
+  bool WasConfirmedOff() const {
+    return IsStoredAsOff() && confirmed_off_boot_id == record().boot_id;
+  }
   bool IsStoppedForMaintenance() const { return record().is_in_maintenance && !is_running(); }
   // True if the controller cannot rely on booting it, so that its homes pin the logs.
   bool IsAbsent() const {

@@ -92,7 +92,26 @@ bool CapLossEstimator::IsLastHome(const NodeModel& node, const HomeGroup& group)
   });
 }
 
+// A node in maintenance is never booted, so its homes are usable only while it stays powered.
+bool CapLossEstimator::HoldsLastUsableHome(const NodeModel& node) const {
+  const auto is_local = [&](DiskId disk) {
+    return disk.node == node.id && model_.GetDisk(disk).is_usable;
+  };
+  const auto stays_usable = [&](DiskId disk) {
+    const NodeModel& other = model_.nodes[disk.node];
+    return other.id != node.id && model_.GetDisk(disk).is_usable &&
+           (!other.is_in_maintenance || (other.is_running() && !result_.is_capped[other.id]));
+  };
+  return std::ranges::any_of(model_.volumes, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.layout.groups, [&](const HomeGroup& group) {
+      return std::ranges::any_of(group.readable_disks, is_local) &&
+             std::ranges::none_of(group.readable_disks, stays_usable);
+    });
+  });
+}
+
 CapLoss CapLossEstimator::GetHomeLoss(const NodeModel& node) const {
+  if (node.is_in_maintenance && HoldsLastUsableHome(node)) return kUnbootableHome;
   const CapLoss request_loss = node.is_starting_or_running() ? kBusyVolume : kBootForRequest;
   const NodeDemand demand = model_.GetDemand(node);
   CapLoss loss = demand == NodeDemand::kRequest ? request_loss : GetReclaimLoss(node, demand);

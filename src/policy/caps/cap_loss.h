@@ -18,6 +18,7 @@ enum class CapLoss : uint8_t {
   kHotVolume,       // A busy node with more reads than that exchange may displace.
   kSlowDrain,       // A node whose logs cannot be drained in time.
   kLatencyVolume,
+  kUnbootableHome,  // The last usable home of a run, on a node in maintenance.
   kUndrainableLog,  // A stream of a volume whose recovery is blocked.
 };
 
@@ -39,6 +40,7 @@ class CapLossEstimator {
   };
 
   bool IsLastHome(const NodeModel& node, const HomeGroup& group) const;
+  bool HoldsLastUsableHome(const NodeModel& node) const;
   CapLoss GetHomeLoss(const NodeModel& node) const;
   CapLoss GetLogLoss(const NodeModel& node, CapLoss home_loss) const;
   bool CanDrainForExchange(const NodeModel& node, CapLoss home_loss) const;

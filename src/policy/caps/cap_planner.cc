@@ -80,7 +80,7 @@ class CapPlanner {
     for (const NodeModel& node : model.nodes) {
       if (NeedsPower(node)) planned_racks_.AddNode(node);
       if (NeedsPower(node) && node.is_running_or_draining()) {
-        ++running_count_;
+        ++(node.is_in_maintenance ? maintenance_count_ : running_count_);
         running_racks_.AddNode(node);
       }
       if (node.power_state == NodePowerState::kFailed && node.has_streams) ++failed_logger_count_;
@@ -159,8 +159,10 @@ class CapPlanner {
 
   // A drain needs two other nodes that run, in separate racks. A failed logger counts as one of the
   // two machines, since a replacement would take the slot that a recovery needs for its reset.
+  // A node in maintenance takes no logs.
   bool IsNeededForLogPair(const NodeModel& node) const {
-    return use_.machine_count + failed_logger_count_ <= kMinLoggerCount ||
+    if (node.is_in_maintenance) return node.has_streams && running_count_ < kMinLoggerCount;
+    return use_.machine_count - maintenance_count_ + failed_logger_count_ <= kMinLoggerCount ||
            (use_.machine_count > kMinLoggerCount && planned_racks_.IsNeededForTwoRacks(node)) ||
            (node.has_streams && node.is_running_or_draining() &&
             (running_count_ <= kMinLoggerCount || running_racks_.IsNeededForTwoRacks(node)));
@@ -171,7 +173,7 @@ class CapPlanner {
     --use_.machine_count;
     planned_racks_.RemoveNode(node);
     if (node.is_running_or_draining()) {
-      --running_count_;
+      --(node.is_in_maintenance ? maintenance_count_ : running_count_);
       running_racks_.RemoveNode(node);
     }
     result_.is_capped[node.id] = true;
@@ -188,6 +190,12 @@ class CapPlanner {
       if (loss == CapLoss::kUndrainableLog) {
         return fmt::format("{} holds log records of a volume that cannot recover yet", name);
       }
+      if (loss == CapLoss::kUnbootableHome) {
+        return fmt::format(
+            "{0} holds the last usable home of a volume, and cannot boot again until `node "
+            "end-maintenance {0}`",
+            name);
+      }
       if (loss == CapLoss::kLatencyVolume) {
         return fmt::format("{} holds the last powered home of a volume of class latency", name);
       }
@@ -203,7 +211,9 @@ class CapPlanner {
   CapResult& result_;
   CapLossEstimator losses_;
   PowerUse use_;
-  size_t running_count_ = 0;  // Of the nodes in `use_`.
+  // The running nodes of `use_`, outside and in maintenance.
+  size_t running_count_ = 0;
+  size_t maintenance_count_ = 0;
   size_t failed_logger_count_ = 0;
   LogRackCounter planned_racks_{model_.domains};
   LogRackCounter running_racks_{model_.domains};

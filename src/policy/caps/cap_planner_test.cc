@@ -176,5 +176,22 @@ TEST_F(CapSelectionTest, ExchangeForReadsLastsWhileTheySaturateADisk) {
   EXPECT_TRUE(IsPowered(report.needed_nodes.front()));
 }
 
+TEST_F(CapSelectionTest, LastUsableHomeInMaintenanceStaysPowered) {
+  StartCluster(6, 1);
+  const VolumeId volume = CreateVolume(kGiB);
+  RunFor(kStep);
+  const std::array homes = {GetHome(volume, 0).node, GetHome(volume, 1).node};
+  for (const NodeId id : homes) cluster_.nodes.at(id).record.is_in_maintenance = true;
+  cluster_.volumes.at(volume).command = {true, cluster_.time};
+  RunFor(1min);
+  for (const uint32_t machine_count : {3, 2}) {
+    cluster_.cap = {.max_machine_count = machine_count};
+    RunFor(5min);
+    EXPECT_NE(IsPowered(homes[0]), IsPowered(homes[1]));
+    EXPECT_EQ(CountPoweredNodes(), 3);
+  }
+  EXPECT_THAT(plan_.cap_obstacle, testing::HasSubstr("node end-maintenance"));
+}
+
 }  // namespace
 }  // namespace spindown

@@ -1,0 +1,11 @@
+# Limits of power control
+
+**Finder.** A model's reading of the documented limits. Each has an expected failure in
+`tests/faults/test_server_resets.py`. None loses data.
+
+| Limit | Attempt | Why it remains |
+| --- | --- | --- |
+| A reset hits a node that started after the controller's last probe | The term and the probe are checked directly before each request | The request can still be delayed in a paused leader, the network or the BMC. `ComputerSystem.Reset` takes only a `ResetType`, so it has no condition and no expiry, and a standard BMC does not know the node's process |
+| A silent node is reset behind a firewall that answers with a TCP reset | [ICMP rejections](bug-firewall-resets-live-server.md) no longer count | The segment equals that of a host without the process. Asking other nodes was not tried; it would help only if the firewall lets them pass |
+| The last running home of a volume powers off, and reads wait for a boot | The partner must [answer a heartbeat](partner-confirmation.md) after the verification | It can fail after any such check. Only keeping two homes powered avoids that. A blocked recovery is not awaited beyond 15 s, because it serves no reads and may need the slot |
+| A shed takes over two minutes | A host that hangs in its shutdown under a hard cap now gets `ForceOff` after 90 s instead of 170 s (`FaultyBmcTest.HardCapForcesAHungHostOffWithinTwoMinutes`) | A BMC may execute a command 150 s late, `node.shutdown_seconds` may be longer, and a deep shed must first move log records. Powering off before that would break the promise about needed copies |

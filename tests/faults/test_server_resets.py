@@ -1,0 +1,130 @@
+"""When the controller resets, boots and powers off servers, and the limits of that."""
+
+import ctypes
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from harness.commands import run_program
+from harness.standard_bmc import add_standard_server
+from harness.waiting import wait_until
+
+CLONE_NEWNET = 0x40000000
+OPTIONS = {"disks_per_node": 1, "disk_profile": "passthrough", "policy": "always-on"}
+
+
+class PromiseViolation(Exception):
+    """Distinguishes the expected failure from a failed assertion in a test's setup."""
+
+
+KNOWN_LIMIT = pytest.mark.xfail(strict=True, raises=PromiseViolation, reason="power-limits")
+
+
+@pytest.fixture
+def network_namespace():
+    """Run the test's thread, and what it starts, in a new network namespace."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original_namespace:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip("creating a network namespace requires CAP_SYS_ADMIN")
+        try:
+            run_program("ip", "link", "set", "lo", "up")
+            yield
+        finally:
+            assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
+
+
+def test_restart_does_not_boot_a_server_in_maintenance(start_cluster):
+    cluster = start_cluster(nodes=3, disk_profile="passthrough", policy="always-on")
+    cluster.run("node", "start-maintenance", "n03")
+    wait_until(
+        lambda: cluster.get_nodes()["n03"]["reason"] == "maintenance; it can be stopped",
+        "n03 can be stopped",
+    )
+    cluster.run("node", "power-cut", "n03")
+    wait_until(lambda: cluster.get_nodes()["n03"]["power_state"] != "on", "n03 has stopped")
+    assert "end-maintenance" in cluster.run("node", "restart", "n03", exit_code=1).stderr
+    node = cluster.get_nodes()["n03"]
+    assert node["is_in_maintenance"]
+    assert node["power_state"] in ("off", "failed")
+
+
+def test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc(start_cluster):
+    # The servers are still shutting down when the BMC dies.
+    settings = {"node.shutdown_seconds": 100, "node.boot_seconds": 1}
+    cluster = start_cluster(nodes=3, time_scale=1, settings=settings, **OPTIONS)
+    process_ids = {node["pid"] for node in cluster.get_nodes().values()}
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run, "power", "emergency", "--deadline=5", exit_code=None)
+        wait_until(lambda: not process_ids & cluster.list_process_ids(), "all nodes have exited")
+        cluster.kill_process("bmc")
+    cluster.run("power", "emergency", "--deadline=3", exit_code=1)  # The BMC does not answer.
+    cluster.start()
+    assert not cluster.get_status()["power"]["is_emergency"]
+
+
+@pytest.mark.parametrize(
+    "verdict", ["reject", pytest.param("reject with tcp reset", marks=KNOWN_LIMIT)]
+)
+def test_paused_node_behind_a_firewall_is_not_reset(network_namespace, start_cluster, verdict):
+    cluster = start_cluster(nodes=2, settings={"controller.reset_delay_seconds": 1}, **OPTIONS)
+    with add_standard_server(cluster, "n03") as server:
+        chain = f"type filter hook input priority 0; tcp dport {server.node_port} {verdict};"
+        run_program("nft", f"table inet firewall {{ chain input {{ {chain} }}; }}")
+        server.process.send_signal(signal.SIGSTOP)
+        # The next leader has no established connection to the node.
+        for name in ("controller1", "controller2"):
+            cluster.kill_process(name)
+        cluster.run("cluster", "up", exit_code=None)
+        wait_until(lambda: cluster.get_nodes()["n03"]["power_state"] == "failed", "n03 has failed")
+        with suppress(TimeoutError):
+            wait_until(lambda: server.reset_types, "a reset", 8)
+            raise PromiseViolation(f"the live server got {server.reset_types}")
+
+        run_program("nft", "delete table inet firewall")
+        server.kill_node()
+        wait_until(lambda: server.reset_types, "the server without a node is reset")
+
+
+@KNOWN_LIMIT
+def test_delayed_reset_spares_a_node_that_has_started_meanwhile(start_cluster):
+    cluster = start_cluster(nodes=2, settings={"controller.reset_delay_seconds": 1}, **OPTIONS)
+    with add_standard_server(cluster, "n03") as server:
+        with server.reset_lock:
+            server.kill_node()
+            wait_until(lambda: server.reset_types, "the controller has sent a reset")
+            server.restart_node()
+            process = server.process
+            wait_until(lambda: cluster.get_nodes()["n03"]["power_state"] == "on", "n03 runs")
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(timeout=30)
+            raise PromiseViolation("the reset has ended the new process of n03")
+
+
+@KNOWN_LIMIT
+def test_volume_keeps_a_home_if_its_partner_fails_during_a_shutdown(start_cluster):
+    settings = {"node.shutdown_seconds": 100}
+    cluster = start_cluster(nodes=3, time_scale=1, settings=settings, **OPTIONS)
+    cluster.create_volume("share", "16M", "--class=latency")
+    first, second = cluster.get_volume("share")["homes"]
+    cluster.run("node", "start-maintenance", first)  # The cap therefore takes this server.
+    process_id = cluster.get_process_id(first)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run, "power", "cap", "--machines=2", exit_code=None)
+        wait_until(lambda: process_id not in cluster.list_process_ids(), f"{first} has exited")
+        cluster.run("node", "power-cut", second)
+        cluster.run("power", "restore")
+    if all(cluster.get_nodes()[name]["power_state"] != "on" for name in (first, second)):
+        raise PromiseViolation("no home of the volume runs")
+
+
+@KNOWN_LIMIT
+def test_shed_takes_two_minutes_although_hosts_shut_down_slowly(start_cluster):
+    settings = {"node.shutdown_seconds": 150}
+    cluster = start_cluster(nodes=4, time_scale=60, settings=settings, **OPTIONS)
+    seconds = cluster.run_json("power", "shed", "30%", exit_code=None)["seconds"]
+    if seconds > 120:
+        raise PromiseViolation(f"the shed took {seconds} s")
