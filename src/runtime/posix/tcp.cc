@@ -38,6 +38,15 @@ void ConfigureSocket(int socket) {
   EnableKeepalive(socket);
 }
 
+// While it is enabled, ICMP errors are queued, and each one ends an established connection.
+void SetErrorQueueEnabled(int socket, const tcp::endpoint& peer, bool is_enabled) {
+  const bool is_ipv6 = peer.address().is_v6();
+  SetOption(socket, is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP, is_ipv6 ? IPV6_RECVERR : IP_RECVERR,
+            is_enabled ? 1 : 0);
+}
+
+bool HasIcmpError(int socket) { return recv(socket, nullptr, 0, MSG_ERRQUEUE) >= 0; }
+
 HostPort ToHostPort(const tcp::endpoint& endpoint) {
   return {endpoint.address().to_string(), endpoint.port()};
 }
@@ -133,11 +142,18 @@ class Connector {
     ConfigureSocket(socket_.native_handle());
     // Lets a restarting server bind its port even if this socket got it as its ephemeral port.
     SetOption(socket_.native_handle(), SOL_SOCKET, SO_REUSEADDR, 1);
+    SetErrorQueueEnabled(socket_.native_handle(), endpoint, true);
 
     const auto connection = socket_.async_connect(endpoint, kUseFuture);
     co_await loop_.clock().WaitUntil(connection.completed(), deadline_);
     if (!connection.is_ready()) co_return boost::asio::error::timed_out;
     std::tie(error) = co_await connection;
+    // A host without a listener answers with a TCP reset. ICMP "port unreachable" has the same
+    // errno, but comes from a firewall, and says nothing about the peer's process.
+    if (error == boost::asio::error::connection_refused && HasIcmpError(socket_.native_handle())) {
+      co_return boost::asio::error::host_unreachable;
+    }
+    SetErrorQueueEnabled(socket_.native_handle(), endpoint, false);
     // Without a listener, a socket whose ephemeral port equals the target's connects to itself.
     if (!error && socket_.local_endpoint(error) == endpoint) {
       co_return boost::asio::error::connection_refused;
