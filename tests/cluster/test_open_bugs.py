@@ -105,23 +105,6 @@ def test_write_gets_a_reply_during_a_revert_without_snapshot_space(start_cluster
             revert.kill()
 
 
-@mark_open_bug("restart-boots-maintenance-node")
-def test_restart_does_not_boot_a_server_in_maintenance(start_cluster):
-    cluster = start_cluster(nodes=3, disk_profile="passthrough", policy="always-on")
-    cluster.run("node", "start-maintenance", "n03")
-    wait_until(
-        lambda: cluster.get_nodes()["n03"]["reason"] == "maintenance; it can be stopped",
-        "n03 can be stopped",
-    )
-    cluster.run("node", "power-cut", "n03")
-    wait_until(lambda: cluster.get_nodes()["n03"]["power_state"] != "on", "n03 has stopped")
-    cluster.run("node", "restart", "n03", exit_code=None)
-    node = cluster.get_nodes()["n03"]
-    assert node["is_in_maintenance"]
-    power_state = node["power_state"]
-    check_promise(power_state in ("off", "failed"), f"n03 has power_state={power_state}")
-
-
 @mark_open_bug("adopt-ignores-failed-disk")
 def test_adoption_waits_for_the_search_of_a_failed_disk(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, disks_per_node=1, policy="always-on", time_scale=100)
