@@ -307,6 +307,32 @@ TEST_F(FaultyBmcTest, LaggingOffStateDoesNotCompleteTheEmergencyOfTheNextLeader)
   ExpectCompleteEmergency(4min);
 }
 
+TEST_F(FaultyBmcTest, NextLeaderDistrustsALaggingOffStateAfterAFurtherBoot) {
+  BootWithLaggingState();
+  controllers.clear();
+  server_.Crash();
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, kFaultyNode).record;
+  record.boot_id = ++server_.start_count;
+  record.power_state = kOff;
+  PutRecord(metadata, record);
+  StartController();
+  ExpectCompleteEmergency(4min);
+}
+
+TEST_F(FaultyBmcTest, NextLeaderDistrustsALaggingOffStateAfterAnUncommandedBoot) {
+  ASSERT_EQ(SetMachineCap(9).obstacle, "");
+  report_delay_ = kMaxBmcStateDelay;
+  tasks_.Spawn(PowerOnServer());
+  world.RunFor(config.node.boot_time - 1s);
+  server_.is_bmc_silent = true;  // This leader gets no reading after the heartbeat.
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kDraining, 10s));
+  ASSERT_TRUE(world.RunUntil([&] { return CountRunningNodes() == 9; }, 10s));
+  controllers.clear();
+  server_.is_bmc_silent = false;
+  StartController();
+  ExpectCompleteEmergency(4min);
+}
+
 TEST_F(FaultyBmcTest, ReturnOfPowerEndsTheEmergencyOfANewLeader) {
   ASSERT_EQ(Await(GetLeader().StartEmergency(40s)).value().obstacle, "");
   ReplaceLeader();

@@ -29,6 +29,10 @@ Task<> OffConfirmationStore::SaveChanges() {
       if (node.WasConfirmedOff()) record->boots.push_back({id, node.record().boot_id});
       if (node.unreported_boot_id) {
         record->unreported_boots.push_back({id, *node.unreported_boot_id});
+      } else if (node.is_running() && node.has_standard_bmc() &&
+                 node.reading->power_state != BmcPowerState::kOn) {
+        // Its last reading precedes its first heartbeat.
+        record->unreported_boots.push_back({id, node.record().boot_id});
       }
     }
     std::string encoded = EncodeRecord(*record);

@@ -102,7 +102,7 @@ void PowerMeter::UpdateOffConfirmation(NodeEntry& node) {
 bool PowerMeter::MayStateLag(const NodeEntry& node, TimePoint reading_time) const {
   const bool is_unreported =
       histories_.at(node.id()).reported_boot_id != node.lifecycle.heartbeat_boot_id() ||
-      node.unreported_boot_id == node.record().boot_id;
+      (node.unreported_boot_id && *node.unreported_boot_id <= node.record().boot_id);
   return is_unreported && reading_time < node.lifecycle.running_since() + kMaxBmcStateDelay;
 }
 
