@@ -6,9 +6,10 @@
 
 **Cause.** The plan shed a node in maintenance as if it could boot it again.
 
-**Fix.** No cap takes a node in maintenance that holds the last usable home of a run. Such a node also does not count as
-one of the two log hosts.
+**Fix.** No cap takes a node in maintenance that holds the last usable home of a run, and `node list` does not clear it
+for a stop, even if the volume sleeps. A node in maintenance also does not count as one of the two log hosts.
 
 **Cost.** A cap can fail, and then names `node end-maintenance`.
 
-**Test.** `CapSelectionTest.LastUsableHomeInMaintenanceStaysPowered`.
+**Test.** `CapSelectionTest.LastUsableHomeInMaintenanceStaysPowered` and
+`test_cap_keeps_one_of_two_homes_in_maintenance`.

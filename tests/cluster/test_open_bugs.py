@@ -2,7 +2,6 @@
 
 import subprocess
 import time
-from pathlib import Path
 
 import nbd
 import pytest

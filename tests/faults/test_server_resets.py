@@ -52,6 +52,21 @@ def test_restart_does_not_boot_a_server_in_maintenance(start_cluster):
     assert node["power_state"] in ("off", "failed")
 
 
+def test_cap_keeps_one_of_two_homes_in_maintenance(start_cluster):
+    cluster = start_cluster(nodes=5, disks_per_node=1, time_scale=30)
+    cluster.create_volume("share", "16M")
+    cluster.connect("share").pwrite(b"x" * 512, 0)
+    cluster.wait_for_volume("share", offloaded_bytes=0)
+    homes = cluster.get_volume("share")["homes"]
+    for name in homes:
+        cluster.run("node", "start-maintenance", name)
+    cluster.run("volume", "sleep", "share", exit_code=None)
+    cluster.run("power", "cap", "--machines=3")
+    (node,) = [node for node in map(cluster.get_nodes().get, homes) if node["power_state"] == "on"]
+    assert "can be stopped" not in node["reason"]
+    assert cluster.connect("share").pread(512, 0) == b"x" * 512
+
+
 def test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc(start_cluster):
     # The servers are still shutting down when the BMC dies.
     settings = {"node.shutdown_seconds": 100, "node.boot_seconds": 1}

@@ -103,8 +103,11 @@ Result<> CheckNoDuties(const LeaderView& view, const NodeEntry& node) {
   }
   for (const VolumeId id : node.home_volumes) {
     const VolumeEntry& volume = view.cluster.volumes().at(id);
-    if (!NeedsPoweredHome(view, volume)) continue;
     for (const RunState& run : volume.observation.state.runs) {
+      const bool has_bootable_home = std::ranges::any_of(run.homes, [&](const HomeRecord& home) {
+        return !view.cluster.nodes().at(home.disk.node).record().is_in_maintenance;
+      });
+      if (has_bootable_home && !NeedsPoweredHome(view, volume)) continue;
       if (!HoldsLastRunningHome(view.cluster, volume, run, node.id())) continue;
       return MakeError(ErrorCode::kTimeout, "it still holds the last powered home of volume {}",
                        volume.record().name);
