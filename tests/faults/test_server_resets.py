@@ -53,11 +53,13 @@ def test_restart_does_not_boot_a_server_in_maintenance(start_cluster):
 
 
 def test_cap_keeps_one_of_two_homes_in_maintenance(start_cluster):
-    cluster = start_cluster(nodes=5, disks_per_node=1, time_scale=30)
+    settings = {"manager.lazy_reclaim_age_seconds": 1, "policy.shed_reserve_percent": 0}
+    cluster = start_cluster(nodes=5, time_scale=30, settings=settings, **OPTIONS)
     cluster.create_volume("share", "16M")
     cluster.connect("share").pwrite(b"x" * 512, 0)
     cluster.wait_for_volume("share", offloaded_bytes=0)
     homes = cluster.get_volume("share")["homes"]
+    cluster.run("power", "policy", "adaptive")
     for name in homes:
         cluster.run("node", "start-maintenance", name)
     cluster.run("volume", "sleep", "share", exit_code=None)
