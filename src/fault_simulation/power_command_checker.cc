@@ -49,6 +49,12 @@ class PowerCommandChecker {
   }
 
   Task<> CheckEmergency() {
+    // Until its removal completes, a destroyed server with a silent BMC rightly fails an emergency.
+    while (std::ranges::any_of(context_.ListMetadata<NodeRecord>(), [](const NodeRecord& node) {
+      return node.is_removed && node.is_removal_pending;
+    })) {
+      co_await context_.clock.SleepFor(1s);
+    }
     context_.is_emergency_possible = true;
     const auto send_command = [](Leader& leader) {
       return leader.StartEmergency(kEmergencyDeadline);
