@@ -6,11 +6,13 @@
 rewritten units. The logs stayed full, and the writes of other volumes stopped until that snapshot was deleted. One run
 with 32M passed.
 
-**Cause.** Probable, from reading the code: eight ranges of 1 MiB pass `AwaitLowPressure` together. `AllowReserves`
-then opens the relocation reserve to every background write of the volume, including those of the revert. No space
-remains to preserve the unit that reclaim waits for.
+**Cause.** While a reclaim waited for a unit, every background write of the volume could use the relocation reserve,
+including those of the revert. Eight batches of 1/16 of a log each could too. No space remained for that unit.
 
-**Status.** Open; no fix attempted.
+**Fix.** Only the snapshot store writes into the reserve. A batch starts above 98% fill only if a reclaim waits for its
+units, and the concurrent batches of a volume take at most 1/64 of a log.
 
-**Test.** `tests/nbd/test_open_snapshot_bugs.py`: `test_revert_completes_with_small_logs`. The bug is a race, so the
-test reverts up to eight times, and its expected failure is not strict.
+**Cost.** Logs below 512 MiB preserve with smaller or fewer concurrent batches.
+
+**Test.** `tests/nbd/test_snapshot_stalls.py`: `test_revert_completes_with_small_logs`.
+`src/simulator/cluster/preservation_test.cc`: `RevertLeavesTheReserveToThePreservation`.

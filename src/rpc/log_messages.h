@@ -131,6 +131,8 @@ struct ReleaseLogRequest {
   // manager that ignores this field still releases the records, and the request is repeated until
   // then.
   bool is_damaged = false;
+  // The records below it are in the oldest segments, which fit into the relocation reserve.
+  uint64_t tail_end_index = 0;
 };
 
 }  // namespace spindown

@@ -68,6 +68,7 @@ struct ReadSnapshotRequest {
   Version version;
   ByteRange range;
   bool is_urgent = false;  // A client of a clone waits, so the read has the priority of a client's.
+  Duration age{};          // Since the first attempt, in model time.
 };
 
 struct MapSnapshotResponse {

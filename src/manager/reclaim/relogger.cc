@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/payload_cursor.h"
+#include "manager/snapshot/preserver.h"
 #include "manager/state/byte_ranges.h"
 
 namespace spindown::manager {
@@ -59,6 +60,12 @@ void Relogger::ReleaseLog(const ReleaseLogRequest& request) {
         (stream->committed_end_index - stream->start_index) / kMaxReleaseStepCount;
     stream->release_end_index = std::max(request.end_index, stream->start_index + min_count);
   }
+  // The tail of a log with space must not move into the reserve of a full one.
+  const StreamAppender* const target = append_queue_.SelectStream(now);
+  if (request.fill_fraction >= kFullThreshold ||
+      (target != nullptr && target->fill_fraction() < kFullThreshold)) {
+    stream->tail_end_index = std::max(stream->tail_end_index, request.tail_end_index);
+  }
   if (request.fill_fraction >= stream->release_fill_fraction || now >= stream->release_expiry) {
     stream->release_fill_fraction = request.fill_fraction;
     stream->release_expiry = now + kReleaseValidity;
@@ -101,6 +108,9 @@ Relogger::Releases Relogger::PlanReleases() {
     } else if (now < stream.release_expiry && stream.start_index < stream.release_end_index) {
       releases[stream_id] = {stream.release_end_index, CanRelog(stream, false),
                              stream.release_fill_fraction >= kThrottleThreshold};
+      if (copies_.preserver != nullptr) {
+        releases[stream_id].rotation_end_index = copies_.preserver->GetRotationEndIndex(stream);
+      }
     } else if (stream.start_index < stream.compaction_end_index) {
       releases[stream_id] = {stream.compaction_end_index, CanRelog(stream, false), false};
     }
@@ -168,6 +178,7 @@ std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
     for (const LogLocation& pin : run.pins()) {
       const auto release = releases.find(pin.stream);
       if (release == releases.end() || pin.index >= release->second.end_index) continue;
+      should_relog |= !run.is_internal() && pin.index < release->second.rotation_end_index;
       if (runs_.CanReclaim(run)) {
         request_reclaim(run.urgent_version);
         if (!DelaysPowerOff(streams_.GetStream(pin.stream))) continue;
@@ -197,8 +208,9 @@ void Relogger::RequestTruncation(const Releases& releases) {
 
 bool Relogger::MustRelog(const Redirect& entry, const Releases& releases) {
   const auto release = releases.find(entry.stream);
-  return release != releases.end() && release->second.can_relog &&
-         entry.index < release->second.end_index;
+  if (release == releases.end()) return false;
+  return (release->second.can_relog && entry.index < release->second.end_index) ||
+         (entry.offset < kSnapshotStoreOffset && entry.index < release->second.rotation_end_index);
 }
 
 std::vector<Redirect> Relogger::ListEntries(std::span<Run* const> runs, const Releases& releases,

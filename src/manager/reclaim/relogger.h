@@ -39,6 +39,7 @@ class Relogger final : private CommitListener {
     uint64_t end_index = 0;
     bool can_relog = false;
     bool is_forced = false;
+    uint64_t rotation_end_index = 0;  // See Preserver::GetRotationEndIndex.
   };
   using Releases = std::map<StreamId, Release>;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "manager/read/range_reader.h"
@@ -17,12 +18,59 @@ uint64_t GetQueuedSize(const Payload& data) { return std::max(data.size(), kSect
 
 }  // namespace
 
+TimePoint BackgroundIo::GetReadDeadline() const {
+  return volume_.model_clock().GetTime() + volume_.config().request_timeout;
+}
+
 Task<Result<Payload>> BackgroundIo::Read(std::vector<VersionedRange> ranges, IoPriority priority) {
-  Result<Payload> data = co_await ReadOnce(ranges, priority);
+  return ReadUntil(std::move(ranges), priority, GetReadDeadline());
+}
+
+Task<Result<Payload>> BackgroundIo::ReadWithinBudget(std::vector<VersionedRange> ranges,
+                                                     IoPriority priority, Semaphore& budget,
+                                                     Semaphore::Permit& permit) {
+  uint64_t size = 0;
+  for (const VersionedRange& part : ranges) size += part.range.length;
+  const TimePoint deadline = GetReadDeadline();
+  permit = {};
+  Result<Payload> data = co_await ReadUntil(ListWakeSectors(ranges, priority), priority, deadline);
+  if (HasError(data, ErrorCode::kTimeout)) co_return data;
+  permit = co_await budget.Acquire(size);
+  const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, size);
+  data = co_await ReadUntil(ranges, priority, TimePoint::min());
+  if (!HasError(data, ErrorCode::kTimeout)) co_return data;
+  // A source has become unreachable. Under a cap, the sources may never be powered together.
+  permit = {};
+  data = co_await ReadUntil(ranges, priority, deadline);
+  permit = co_await budget.Acquire(size);
+  co_return data;
+}
+
+std::vector<VersionedRange> BackgroundIo::ListWakeSectors(const std::vector<VersionedRange>& ranges,
+                                                          IoPriority priority) const {
+  const ReadPlanner planner(copies_, priority);
+  ReadPlan plan;
+  for (const auto [range, version] : ranges) planner.PlanRange(range, plan, version);
+  std::vector<VersionedRange> sectors;
+  std::set<DiskId> disks;
+  for (const ReadPiece& piece : plan) {
+    if (!piece.data.empty()) continue;
+    const SourceRank rank = planner.RankSource(piece.source);
+    if (rank == SourceRank::kDestroyed) return {};
+    if (rank >= SourceRank::kSpinningUp && disks.insert(piece.source.disk->id).second) {
+      sectors.push_back({{piece.range.offset, kSectorSize}, piece.max_version});
+    }
+  }
+  return sectors;
+}
+
+Task<Result<Payload>> BackgroundIo::ReadUntil(std::vector<VersionedRange> ranges,
+                                              IoPriority priority, TimePoint deadline) {
+  Result<Payload> data = co_await ReadOnce(ranges, priority, deadline);
   if (data) co_return data;
   // A checksum failure can be due to a concurrent repair, and only a client read waits for a boot.
   co_await volume_.clock().SleepFor(kPollInterval);
-  data = co_await ReadOnce(ranges, IoPriority::kClientRead);
+  data = co_await ReadOnce(ranges, IoPriority::kClientRead, deadline);
   const auto has_outdated_home = [&](const VersionedRange& part) {
     return std::ranges::any_of(copies_.runs.FindRun(part.range.offset).homes(), &Home::IsOutdated);
   };
@@ -33,11 +81,10 @@ Task<Result<Payload>> BackgroundIo::Read(std::vector<VersionedRange> ranges, IoP
 }
 
 Task<Result<Payload>> BackgroundIo::ReadOnce(const std::vector<VersionedRange>& ranges,
-                                             IoPriority priority) {
+                                             IoPriority priority, TimePoint deadline) {
   RangeReader reader(copies_, priority);
   for (const auto [range, version] : ranges) reader.AddRange(range, version);
-  const Result<> read =
-      co_await reader.Read(volume_.model_clock().GetTime() + volume_.config().request_timeout);
+  const Result<> read = co_await reader.Read(deadline);
   if (!read) co_return ForwardError(read);
   co_return reader.TakeData();
 }
@@ -56,14 +103,17 @@ Task<> BackgroundIo::AwaitLowPressure(double max_fraction) {
   }
 }
 
-Task<> BackgroundIo::AwaitRecordSpace() {
+uint64_t BackgroundIo::GetMaxRecordSize() const {
+  return std::min(kMaxUncommittedSize, append_queue_.GetMaxRecordSize());
+}
+
+Task<> BackgroundIo::AwaitRecordSpace(bool may_use_reserve) {
   for (ScopedCount wait;;) {
-    if (GetLogFillFraction() >= (reserve_user_count_ > 0 ? INFINITY : kFullThreshold)) {
+    if (GetLogFillFraction() >= (may_use_reserve ? INFINITY : kFullThreshold)) {
       if (!wait) volume_.conditions_changed().Notify();
       wait = volume_.waits().BeginWait(WaitReason::kSnapshotLogSpace);
       co_await volume_.clock().SleepFor(kPollInterval);
-    } else if (uncommitted_size_ >=
-               std::min(kMaxUncommittedSize, append_queue_.GetMaxRecordSize())) {
+    } else if (uncommitted_size_ >= GetMaxRecordSize()) {
       wait.reset();
       co_await append_queue_.committed().Wait();
     } else {
@@ -72,12 +122,10 @@ Task<> BackgroundIo::AwaitRecordSpace() {
   }
 }
 
-Task<> BackgroundIo::QueueWrite(ByteRange range, Payload data) {
+Task<> BackgroundIo::QueueWrite(ByteRange range, Payload data, bool may_use_reserve) {
   for (uint64_t offset = range.offset; offset < range.end();) {
-    co_await AwaitRecordSpace();
-    const uint64_t max_length =
-        data.empty() ? kMaxRecordLength
-                     : std::min(kMaxUncommittedSize, append_queue_.GetMaxRecordSize());
+    co_await AwaitRecordSpace(may_use_reserve);
+    const uint64_t max_length = data.empty() ? kMaxRecordLength : GetMaxRecordSize();
     const uint64_t length = std::min(
         {range.end() - offset, copies_.runs.FindRun(offset).range().end() - offset, max_length});
     QueueRecord({offset, length},

@@ -37,24 +37,37 @@ class BackgroundIo final : private CommitListener {
   // kTimeout after manager.request_timeout_seconds. kIoError means that a sector is destroyed,
   // unlike kRecoverableLossError.
   Task<Result<Payload>> Read(std::vector<VersionedRange> ranges, IoPriority priority);
+  // Likewise, but acquires the size of the result from `budget` into `permit`. Other volumes share
+  // the budget, so nothing is held while a source boots or spins up. The caller charges the
+  // memory of the result.
+  Task<Result<Payload>> ReadWithinBudget(std::vector<VersionedRange> ranges, IoPriority priority,
+                                         Semaphore& budget, Semaphore::Permit& permit);
 
   // Completes when the records are queued. Empty `data` zeroes `range`. It waits for log space, but
-  // may exceed the backlog bounds.
-  Task<> QueueWrite(ByteRange range, Payload data);
+  // may exceed the backlog bounds. With `may_use_reserve`, it uses the relocation reserve of a full
+  // log instead.
+  Task<> QueueWrite(ByteRange range, Payload data, bool may_use_reserve = false);
   // Completes when one record may be queued. The caller must not suspend before QueueRecord.
-  Task<> AwaitRecordSpace();
+  Task<> AwaitRecordSpace(bool may_use_reserve = false);
+  uint64_t GetMaxRecordSize() const;
   void QueueRecord(ByteRange range, Payload data);
   Task<> AwaitCommits() { return append_queue_.AwaitCommits(); }
   // Completes when the backlog and the best log are below `max_fraction` of their bounds.
   Task<> AwaitLowPressure(double max_fraction);
 
-  // Writes do not wait for full logs, but use their relocation reserves, while the result exists.
-  ScopedCount AllowReserves() { return IncrementScoped(reserve_user_count_); }
   // Of the best log, or infinity if none accepts writes.
   double GetLogFillFraction() const;
 
  private:
-  Task<Result<Payload>> ReadOnce(const std::vector<VersionedRange>& ranges, IoPriority priority);
+  TimePoint GetReadDeadline() const;
+  // `deadline` is in model time, and bounds only the wait for a reachable copy.
+  Task<Result<Payload>> ReadUntil(std::vector<VersionedRange> ranges, IoPriority priority,
+                                  TimePoint deadline);
+  Task<Result<Payload>> ReadOnce(const std::vector<VersionedRange>& ranges, IoPriority priority,
+                                 TimePoint deadline);
+  // Returns one sector of `ranges` for each disk that their read would have to wait for.
+  std::vector<VersionedRange> ListWakeSectors(const std::vector<VersionedRange>& ranges,
+                                              IoPriority priority) const;
   void HandleCommit(const LogRecord& record, LogLocation location) override;
 
   const VolumeCopies& copies_;
@@ -63,7 +76,6 @@ class BackgroundIo final : private CommitListener {
   AppendQueue& append_queue_;
   WritePath& write_path_;
   uint64_t uncommitted_size_ = 0;
-  uint32_t reserve_user_count_ = 0;
 };
 
 }  // namespace spindown::manager

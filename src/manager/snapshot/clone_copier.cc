@@ -67,6 +67,7 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
   Network& network = volume_.host().runtime.network;
   request.volume = origin_.volume;
   request.version = origin_.version;
+  const TimePoint issue_time = volume_.model_clock().GetTime();
   ScopedCount blocked_count;
   for (ScopedCount wait;; co_await volume_.clock().SleepFor(kRetryDelay)) {
     if (!origin_epoch_) co_await RefreshOriginRoute();
@@ -76,6 +77,8 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
     }
     request.epoch = origin_epoch_->epoch;
     const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
+    if constexpr (requires { request.age; })
+      request.age = volume_.model_clock().GetTime() - issue_time;
     RaisePriority(request);
     const auto call = CallPeer(network, manager, request, MakeSilenceTimeout(kFirstReadTimeout));
     while (!call.is_ready() && origin_epoch_->epoch == request.epoch && !RaisePriority(request)) {
@@ -108,7 +111,17 @@ Task<> CloneCopier::RefreshOriginRoute() {
 
 Task<> CloneCopier::CopyRange(ByteRange range) {
   const auto awaited = awaited_ranges_.insert(awaited_ranges_.end(), range);
-  co_await FillRange(range, /*is_zero=*/false);
+  if (range.length <= kMaxVolumeRequestSize) {
+    co_await FillRange(range, /*is_zero=*/false);
+  } else {  // A trim, which usually covers unallocated space.
+    const uint64_t end_offset = std::min(AlignUp(range.end(), unit_size_), origin_.size);
+    for (uint64_t offset = AlignDown(range.offset, unit_size_); offset < end_offset;) {
+      const ByteRange window =
+          GetAlignedPrefix(MakeRange(offset, end_offset), MapSnapshotRequest::kMaxLength);
+      co_await CopyWindow(window, kFullThreshold);
+      offset = window.end();
+    }
+  }
   awaited_ranges_.erase(awaited);
 }
 
@@ -144,7 +157,7 @@ Task<> CloneCopier::CopyVolume() {
   while (copied_prefix_size_ < origin_.size) {
     const ByteRange window = GetAlignedPrefix(MakeRange(copied_prefix_size_, origin_.size),
                                               MapSnapshotRequest::kMaxLength);
-    co_await CopyWindow(window);
+    co_await CopyWindow(window, kThrottleThreshold);
     copied_prefix_size_ = window.end();
     if (window.end() % kScanSizePerTimeSlice == 0) co_await volume_.clock().SleepFor(kTimeSliceGap);
   }
@@ -266,7 +279,7 @@ Task<RangeSet> CloneCopier::MapOrigin(ByteRange window) {
   co_return allocated;
 }
 
-Task<> CloneCopier::CopyWindow(ByteRange window) {
+Task<> CloneCopier::CopyWindow(ByteRange window, double max_pressure) {
   if (IsCopied(window)) co_return;
   const RangeSet allocated = co_await MapOrigin(window);
   for (const ByteRange range : allocated.FindAbsent(window)) {
@@ -280,7 +293,7 @@ Task<> CloneCopier::CopyWindow(ByteRange window) {
           GetAlignedPrefix(MakeRange(offset, range.end()), kMaxVolumeRequestSize);
       offset = part.end();
       Semaphore::Permit permit = co_await slots.Acquire();
-      co_await io_.AwaitLowPressure(kThrottleThreshold);
+      co_await io_.AwaitLowPressure(max_pressure);
       copies.Spawn(RunWithPermit(FillRange(part, /*is_zero=*/false), std::move(permit)));
     }
   }

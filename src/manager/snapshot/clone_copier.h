@@ -47,7 +47,8 @@ class CloneCopier {
   Task<> StoreLoss(std::vector<ByteRange> ranges);
   void StartRouteRefresh();
   Task<> RefreshOriginRoute();
-  Task<> CopyWindow(ByteRange window);
+  // See BackgroundIo::AwaitLowPressure for `max_pressure`.
+  Task<> CopyWindow(ByteRange window, double max_pressure);
   Task<> FillRange(ByteRange range, bool is_zero);
   Task<> CopyUnits(ByteRange range);
   Task<> MarkUnits(ByteRange range);

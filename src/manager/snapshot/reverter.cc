@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kAdmissionInterval = 20ms;
 constexpr uint64_t kMaxConcurrentRangeCount = 8;
+// A window without changes does not suspend, and the event loop must serve heartbeats.
+constexpr uint64_t kScanSizePerTimeSlice = 8 * MapSnapshotRequest::kMaxLength;
+constexpr Duration kTimeSliceGap = 100us;
 
 Task<> StoreFailure(Task<Result<>> task, [[maybe_unused]] Semaphore::Permit permit,
                     Result<>& status) {
@@ -58,6 +61,7 @@ Task<Result<>> Reverter::RevertVolume(RevertIntent intent) {
     const ByteRange window =
         GetAlignedPrefix(MakeRange(offset, volume_.size()), MapSnapshotRequest::kMaxLength);
     offset = window.end();
+    if (offset % kScanSizePerTimeSlice == 0) co_await volume_.clock().SleepFor(kTimeSliceGap);
     const auto changes = co_await reader_.FindChanges(window, intent.version, kLatestVersion);
     if (!changes) status = ForwardError(changes);
     std::vector<ByteRange> parts;
@@ -78,7 +82,8 @@ Task<Result<>> Reverter::RevertVolume(RevertIntent intent) {
 }
 
 Task<Result<>> Reverter::RevertRange(Version version, ByteRange range) {
-  const Result<Payload> data = co_await reader_.Read(version, range);
+  // Every client of the volume waits for the revert.
+  const Result<Payload> data = co_await reader_.Read(version, range, /*is_urgent=*/true);
   if (!data && (!HasError(data, ErrorCode::kIoError) || !runs_.HasSnapshot(version))) {
     co_return ForwardError(data);
   }
@@ -89,7 +94,7 @@ Task<Result<>> Reverter::RevertRange(Version version, ByteRange range) {
   }
   const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
   co_await io_.AwaitLowPressure(kFullThreshold);
-  for (ScopedCount wait; const std::optional<WaitReason> reason = preserver_.AdmitWrite(range);) {
+  for (ScopedCount wait; const auto reason = preserver_.AdmitWrite(range, /*is_trim=*/false);) {
     wait = volume_.waits().BeginWait(*reason);
     co_await volume_.clock().SleepFor(kAdmissionInterval);
   }

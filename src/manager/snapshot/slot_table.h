@@ -12,6 +12,8 @@
 
 #include "base/identifiers.h"
 #include "base/units.h"
+#include "manager/snapshot/pending_units.h"
+#include "manager/state/allocation_map.h"
 
 namespace spindown::manager {
 
@@ -38,14 +40,6 @@ class StoreLayout {
   uint64_t unit_size_;
 };
 
-// One unit of a volume at the version of a snapshot.
-struct UnitVersion {
-  uint64_t unit_index = 0;
-  Version version;
-
-  auto operator<=>(const UnitVersion&) const = default;
-};
-
 // Part of the format.
 enum class SlotContents : uint8_t { kData, kZeros, kLost };
 
@@ -60,25 +54,34 @@ class SlotTable {
  public:
   explicit SlotTable(uint64_t unit_size) : unit_size_(unit_size) {}
 
-  uint64_t pending_count() const { return pending_.size(); }
+  uint64_t pending_count() const { return pending_.unit_count(); }
+  // Omits the units that were unallocated when they became pending.
+  uint64_t pending_data_count() const { return pending_.data_unit_count(); }
   uint64_t preserved_count() const { return preserved_.size(); }
   uint64_t GetMemorySize() const;
 
-  // `versions` is sorted, and a new one is not below any entry. Frees the slots that no snapshot
-  // needs, without a write: their stored entries can never be needed again.
+  // `versions` is sorted, and a new one is not below any entry. Calls CollectGarbage once.
   void SetSnapshotVersions(const std::vector<Version>& versions);
+  // Frees the slots that no snapshot needs among a bounded number of entries, without a write:
+  // their stored entries can never be needed again. No lookup returns such an entry meanwhile.
+  void CollectGarbage();
+  bool has_garbage() const { return collection_cursor_.has_value(); }
   // Adds the stored entries from `first_slot_index`, which ascends. Requires that no slot has been
   // allocated.
   void LoadEntries(uint64_t first_slot_index, std::string_view entries);
 
   // Counts the units that AddWrite would make pending for a write after all snapshots.
   uint64_t CountNewUnits(ByteRange range) const;
-  void AddWrite(ByteRange range, Version version);
+  // Without `allocation`, every unit counts as allocated.
+  void AddWrite(ByteRange range, Version version, const AllocationMap* allocation = nullptr);
 
-  // Returns the pending entries in `range`, by unit and then by version.
-  std::vector<UnitVersion> ListPending(ByteRange range, size_t max_count = SIZE_MAX) const;
-  // True if the unit has a pending entry up to that version.
-  bool IsPending(UnitVersion unit) const;
+  // Calls `visit` with the oldest pending entry from `min_version` of each unit in `range`, in
+  // index order, until it returns false.
+  void VisitPending(ByteRange range, absl::FunctionRef<bool(UnitVersion)> visit,
+                    Version min_version = {}) const;
+  bool HasPending(ByteRange range) const;
+  // Counts the units of `range` that are pending for the newest snapshot.
+  uint64_t CountPending(ByteRange range) const;
 
   // The steps that preserve the oldest pending entry of a unit. Call SetEntry once the slot's data
   // has committed, and IndexSlot once its encoded sector has.
@@ -105,16 +108,27 @@ class SlotTable {
     Version version;  // 0 for an unused slot.
   };
 
+  using SlotIndex = absl::btree_map<UnitVersion, uint64_t>;
+
   // Replaces the version by that of the newest snapshot up to it, if there is one.
   std::optional<UnitVersion> FindKey(UnitVersion unit) const;
+  // Calls `visit(word_index, units)` with the units of `range` that have no entry for the snapshot
+  // `version`; see PendingUnits::Word.
+  void VisitNewUnits(ByteRange range, Version version,
+                     absl::FunctionRef<void(uint64_t, uint64_t)> visit) const;
+  // `entry` is the first one of its unit. Returns the first one of the next unit.
+  SlotIndex::iterator EraseUnusedEntries(SlotIndex::iterator entry);
+  void MovePendingUnits(Version deleted_version);
   void FreeSlot(uint64_t slot_index);
 
   uint64_t unit_size_;
   std::vector<Version> versions_;
-  // The keys have versions of `versions_`. A unit's pending entries follow its preserved ones.
-  absl::btree_map<UnitVersion, uint64_t> preserved_;
-  absl::btree_set<UnitVersion> pending_;
-  std::deque<Entry> entries_;  // By slot.
+  // The keys have the stored versions, so the deletion of a snapshot changes none.
+  SlotIndex preserved_;
+  // Has versions of `versions_`. A unit's pending entries follow its preserved ones.
+  PendingUnits pending_;
+  std::optional<uint64_t> collection_cursor_;  // The next unit index for CollectGarbage.
+  std::deque<Entry> entries_;                  // By slot.
   absl::btree_set<uint64_t> free_slots_;
 };
 

@@ -7,6 +7,10 @@
 namespace spindown::manager {
 namespace {
 
+// A read that has queued for longer is refused, because its client may have disconnected. Otherwise
+// it is resent, and its age puts it at the head of the queue.
+constexpr Duration kMaxQueueTime = 2s;
+
 // `data` holds the parts of `range` outside of `zero_ranges`.
 Payload InsertZeros(ByteRange range, const Payload& data, std::span<const ByteRange> zero_ranges) {
   PayloadCursor cursor(data);
@@ -58,18 +62,28 @@ Result<SnapshotReader::Plan> SnapshotReader::PlanRead(Version version, ByteRange
   return plan;
 }
 
-Task<Result<Payload>> SnapshotReader::Read(Version version, ByteRange range, bool is_urgent) {
+Task<Result<Payload>> SnapshotReader::Read(Version version, ByteRange range, bool is_urgent,
+                                           Duration age) {
+  const TimePoint issue_time = volume_.model_clock().GetTime() - age;
   if (const Result<> loaded = co_await store_.LoadTable(); !loaded) co_return ForwardError(loaded);
-  const Semaphore::Permit permit =
-      co_await (is_urgent ? urgent_read_bytes_ : read_bytes_).Acquire(range.length);
+  const TimePoint queue_deadline = volume_.clock().GetTime() + kMaxQueueTime;
+  const Semaphore::Permit permit = co_await Semaphore::Awaiter(
+      is_urgent ? urgent_read_bytes_ : read_bytes_, range.length, issue_time);
+  if (!is_urgent && volume_.clock().GetTime() > queue_deadline) {
+    co_return MakeError(ErrorCode::kTimeout,
+                        "the snapshot read at offset={} has queued for too long", range.offset);
+  }
   Semaphore::Permit node_permit;
-  if (!is_urgent) node_permit = co_await volume_.host().snapshot_read_bytes.Acquire(range.length);
-  const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
+  MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots);
   Result<Plan> plan = PlanRead(version, range);
   while (plan) {
     const size_t preserved_count = plan->preserved_count;
-    const Result<Payload> data = co_await io_.Read(
-        plan->sources, is_urgent ? IoPriority::kClientRead : IoPriority::kBackground);
+    charge.SetSize(is_urgent ? range.length : 0);
+    const Result<Payload> data = co_await (
+        is_urgent ? io_.Read(plan->sources, IoPriority::kClientRead)
+                  : io_.ReadWithinBudget(plan->sources, IoPriority::kBackground,
+                                         volume_.host().snapshot_read_bytes, node_permit));
+    charge.SetSize(range.length);
     // A later manager may have overwritten a home during the read.
     co_await barrier_.Pass();
     // So may this one, if it has preserved a unit meanwhile.

@@ -17,8 +17,9 @@ class SnapshotReader {
       : volume_(volume), runs_(runs), barrier_(barrier), io_(io), store_(store) {}
 
   Result<> CheckSnapshot(Version version) const;
-  // See ReadSnapshotRequest for `is_urgent`.
-  Task<Result<Payload>> Read(Version version, ByteRange range, bool is_urgent = false);
+  // See ReadSnapshotRequest for `is_urgent` and `age`. Fails with kTimeout after a long time in the
+  // queue, unless `is_urgent`.
+  Task<Result<Payload>> Read(Version version, ByteRange range, bool is_urgent, Duration age = {});
   // See SlotTable::FindChanges. `version` may be kLatestVersion.
   Task<Result<std::vector<ByteRange>>> FindChanges(ByteRange range, Version base_version,
                                                    Version version);

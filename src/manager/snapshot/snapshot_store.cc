@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/byte_ranges.h"
@@ -14,15 +13,20 @@ namespace {
 // The tables of a node take their memory from its cache, and leave it this share of the total.
 constexpr uint64_t kMinCacheDivisor = 8;
 constexpr uint64_t kGuaranteedMemorySize = 128 * kKiB;
+// The event loop serves heartbeats and other volumes between the time slices of work on a table.
+constexpr Duration kTimeSliceGap = 100us;
 
 // A watermark passes a write only after its units are preserved.
-void AddLoggedWrites(const Run& run, SlotTable& table) {
+void AddLoggedWrites(const Run& run, const AllocationMap& allocation, SlotTable& table) {
+  if (run.is_internal()) return;
   Version preserved_version;
   for (const Home& home : run.homes()) {
     if (home.is_readable) preserved_version = std::max(preserved_version, home.watermark);
   }
   run.VisitLiveEntries(run.range(), [&](const Redirect& entry) {
-    if (entry.version > preserved_version) table.AddWrite(entry.range(), entry.version);
+    if (entry.version > preserved_version) {
+      table.AddWrite(entry.range(), entry.version, &allocation);
+    }
     return true;
   });
 }
@@ -51,6 +55,15 @@ void SnapshotStore::ApplySnapshotVersions() {
     refused_slot_count_ = 0;
   }
   UpdateUsage();
+  if (table_.has_garbage() && collection_.empty()) collection_.Spawn(CollectGarbage());
+}
+
+Task<> SnapshotStore::CollectGarbage() {
+  while (table_.has_garbage()) {
+    co_await volume_.clock().SleepFor(kTimeSliceGap);
+    table_.CollectGarbage();
+    UpdateUsage();
+  }
 }
 
 void SnapshotStore::UpdateUsage() {
@@ -58,7 +71,8 @@ void SnapshotStore::UpdateUsage() {
     runs_.set_preserved_unit_count(table_.preserved_count());
     committer_.ScheduleProgressCommit();
   }
-  charge_.SetSize(table_.GetMemorySize());
+  charge_.SetSize(table_.GetMemorySize() +
+                  (recovery_table_ ? recovery_table_->table.GetMemorySize() : 0));
   const bool needs_growth = 3 * (CountUsedSlots() + refused_slot_count_) > 2 * slot_count_;
   if (std::exchange(needs_growth_, needs_growth) != needs_growth) volume_.host().request_report();
 }
@@ -72,67 +86,76 @@ void SnapshotStore::AddToReport(SnapshotReport& report) const {
 }
 
 void SnapshotStore::AddRecoveredWrites() {
-  for (const Run& run : runs_) {
-    if (!run.is_internal()) AddLoggedWrites(run, table_);
-  }
+  recovery_table_.reset();
+  for (const Run& run : runs_) AddLoggedWrites(run, runs_.allocation(), table_);
   ApplySnapshotVersions();
 }
 
-// The recovery may have applied only a part of the table's records, so the result is not kept.
 Task<bool> SnapshotStore::IsRunPreserved(const Run& run) {
-  SlotTable table(layout_.unit_size());
-  table.SetSnapshotVersions(runs_.snapshot_versions());
-  AddLoggedWrites(run, table);
-  if (table.pending_count() == 0) co_return true;
-  const Result<std::vector<Payload>> groups = co_await ReadTable();
-  if (groups) LoadGroups(*groups, table);
-  co_return table.pending_count() == 0;
-}
-
-Task<Result<std::vector<Payload>>> SnapshotStore::ReadTable() {
-  MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots);
-  std::vector<Payload> groups;
-  for (uint64_t index = 0; index < slot_count_; index += layout_.slots_per_group()) {
-    const ByteRange range{layout_.GetEntryOffset(index), layout_.unit_size()};
-    Result<Payload> entries = co_await io_.Read({{range}}, IoPriority::kUrgentReclaim);
-    if (!entries) co_return ForwardError(entries);
-    groups.push_back(entries->IsAllZeros() ? Payload() : *std::move(entries));
-    charge.AddSize(groups.back().size());
+  const auto is_current = [&] {
+    return recovery_table_ && recovery_table_->committed_version == runs_.committed_version() &&
+           recovery_table_->snapshot_versions == runs_.snapshot_versions();
+  };
+  if (!is_current()) {
+    recovery_table_ = std::make_shared<RecoveryTable>(
+        SlotTable(layout_.unit_size()), runs_.committed_version(), runs_.snapshot_versions());
+    SlotTable& table = recovery_table_->table;
+    table.SetSnapshotVersions(runs_.snapshot_versions());
+    for (const Run& other : runs_) AddLoggedWrites(other, runs_.allocation(), table);
+    UpdateUsage();
   }
-  co_return groups;
-}
-
-void SnapshotStore::LoadGroups(const std::vector<Payload>& groups, SlotTable& table) const {
-  for (size_t index = 0; index < groups.size(); ++index) {
-    table.LoadEntries(index * layout_.slots_per_group(), groups[index].ToString());
+  const std::shared_ptr<RecoveryTable> recovery = recovery_table_;
+  while (recovery->table.HasPending(run.range())) {
+    const Semaphore::Permit permit = co_await load_mutex_.Acquire();
+    if (recovery != recovery_table_ || recovery->loaded_slot_count >= slot_count_) break;
+    const Result<std::string> entries = co_await ReadGroup(recovery->loaded_slot_count);
+    if (!entries) break;
+    recovery->table.LoadEntries(recovery->loaded_slot_count, *entries);
+    recovery->loaded_slot_count += layout_.slots_per_group();
+    UpdateUsage();
   }
+  co_return !recovery->table.HasPending(run.range());
 }
 
+Task<Result<std::string>> SnapshotStore::ReadGroup(uint64_t first_slot_index) {
+  // The read of a buffered or unallocated group does not suspend.
+  if (first_slot_index > 0) co_await volume_.clock().SleepFor(kTimeSliceGap);
+  const ByteRange range{layout_.GetEntryOffset(first_slot_index), layout_.unit_size()};
+  const Result<Payload> entries = co_await io_.Read({{range}}, IoPriority::kUrgentReclaim);
+  if (!entries) co_return ForwardError(entries);
+  co_return entries->IsAllZeros() ? std::string() : entries->ToString();
+}
+
+// No slot is allocated before the table counts as loaded, so the stored entries do not change.
 Task<Result<>> SnapshotStore::LoadTable() {
   if (is_loaded_) co_return {};
   const Semaphore::Permit permit = co_await load_mutex_.Acquire();
   if (is_loaded_) co_return {};
-  const Result<std::vector<Payload>> groups = co_await ReadTable();
-  if (is_loaded_) co_return {};
-  if (groups) {
-    volume_.RecordProbe("snapshot.table_loaded");
-    LoadGroups(*groups, table_);
-    is_loaded_ = true;
+  for (; loaded_slot_count_ < slot_count_; loaded_slot_count_ += layout_.slots_per_group()) {
+    const Result<std::string> entries = co_await ReadGroup(loaded_slot_count_);
+    if (is_loaded_) co_return {};
+    if (HasError(entries, ErrorCode::kIoError)) {
+      spdlog::error("volume {}: its snapshots are lost: {}", volume_.id(), entries.error().message);
+      co_await MarkSnapshotsLost();
+    }
+    if (!entries) co_return ForwardError(entries);
+    table_.LoadEntries(loaded_slot_count_, *entries);
     UpdateUsage();
-    co_return {};
   }
-  if (HasError(groups, ErrorCode::kIoError)) {
-    spdlog::error("volume {}: its snapshots are lost: {}", volume_.id(), groups.error().message);
-    // The loss is stored before anything is overwritten.
-    const Version loss_version{runs_.snapshot_versions().back().value + 1};
-    runs_.MarkSnapshotsLostBelow(loss_version);
-    co_await committer_.Commit();
-    co_await io_.QueueWrite({kSnapshotStoreOffset, layout_.GetStoreSize(slot_count_)}, {});
-    co_await io_.AwaitCommits();
-    runs_.SetSnapshotVersions(runs_.snapshot_versions());
-    ApplySnapshotVersions();
-  }
-  co_return ForwardError(groups);
+  volume_.RecordProbe("snapshot.table_loaded");
+  is_loaded_ = true;
+  UpdateUsage();
+  co_return {};
+}
+
+// The loss is stored before anything is overwritten.
+Task<> SnapshotStore::MarkSnapshotsLost() {
+  runs_.MarkSnapshotsLostBelow({runs_.snapshot_versions().back().value + 1});
+  co_await committer_.Commit();
+  co_await io_.QueueWrite({kSnapshotStoreOffset, layout_.GetStoreSize(slot_count_)}, {});
+  co_await io_.AwaitCommits();
+  runs_.SetSnapshotVersions(runs_.snapshot_versions());
+  ApplySnapshotVersions();
 }
 
 bool SnapshotStore::MayHaveLostEntries() const {
@@ -168,7 +191,7 @@ bool SnapshotStore::ReserveUnits(ByteRange range) {
                            (charge_.size() < kGuaranteedMemorySize ||
                             memory.cache_capacity() >= memory.total_size() / kMinCacheDivisor);
   refused_slot_count_ = is_reserved ? 0 : count;
-  if (is_reserved) table_.AddWrite(range, kLatestVersion);
+  if (is_reserved) table_.AddWrite(range, kLatestVersion, &runs_.allocation());
   UpdateUsage();
   return is_reserved;
 }
@@ -190,24 +213,36 @@ Task<bool> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies) {
     pieces.back().data.Append(copies[index].data);
   }
   for (const WritePiece& piece : pieces) {
-    co_await io_.QueueWrite({piece.offset, piece.data.size()}, piece.data);
+    co_await io_.QueueWrite({piece.offset, piece.data.size()}, piece.data,
+                            /*may_use_reserve=*/true);
   }
   // A recovery can keep any subset of the uncommitted records.
   co_await io_.AwaitCommits();
-  std::set<uint64_t> first_slots;
   for (size_t index = 0; index < slots.size(); ++index) {
     table_.SetEntry(slots[index], copies[index].unit, copies[index].contents);
-    first_slots.insert(AlignDown(slots[index], StoreLayout::kEntriesPerSector));
   }
-  for (const uint64_t first_slot : first_slots) {
-    co_await io_.AwaitRecordSpace();
-    io_.QueueRecord({layout_.GetEntryOffset(first_slot), kSectorSize},
-                    Payload::FromBytes(table_.EncodeSector(first_slot)));
-  }
-  co_await io_.AwaitCommits();
+  std::ranges::sort(slots);
+  co_await WriteEntries(slots);
   for (const uint64_t slot : slots) table_.IndexSlot(slot);
   UpdateUsage();
   co_return slots.size() == copies.size();
+}
+
+Task<> SnapshotStore::WriteEntries(const std::vector<uint64_t>& slots) {
+  for (auto slot = slots.begin(); slot != slots.end();) {
+    // A sector is encoded and queued without a suspension, because other batches share it.
+    co_await io_.AwaitRecordSpace(/*may_use_reserve=*/true);
+    const auto get_first_slot = [&] { return AlignDown(*slot, StoreLayout::kEntriesPerSector); };
+    const uint64_t offset = layout_.GetEntryOffset(get_first_slot());
+    std::string sectors;
+    while (slot != slots.end() && sectors.size() < io_.GetMaxRecordSize() &&
+           layout_.GetEntryOffset(get_first_slot()) == offset + sectors.size()) {
+      sectors += table_.EncodeSector(get_first_slot());
+      slot = std::ranges::lower_bound(slots, get_first_slot() + StoreLayout::kEntriesPerSector);
+    }
+    io_.QueueRecord({offset, sectors.size()}, Payload::FromBytes(sectors));
+  }
+  co_await io_.AwaitCommits();
 }
 
 }  // namespace spindown::manager

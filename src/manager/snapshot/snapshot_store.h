@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "manager/snapshot/background_io.h"
@@ -19,8 +21,8 @@ struct UnitCopy {
 };
 
 // The preserved units of one volume, in its internal runs; see docs/formats/snapshots.md. The table
-// is loaded on first use, so that a recovery wakes no home. Until then it has only pending
-// entries, some of which may be preserved already.
+// is loaded on first use, so that a recovery wakes no home. Until then some of its pending
+// entries may be preserved already.
 class SnapshotStore {
  public:
   SnapshotStore(VolumeContext& volume, RunTable& runs, StateCommitter& committer, BackgroundIo& io);
@@ -43,7 +45,7 @@ class SnapshotStore {
   // Makes the units of a new write pending. Returns false if their slots or memory are lacking.
   bool ReserveUnits(ByteRange range);
   // Preserves the oldest pending entries of different units. Requires a loaded table. Returns false
-  // if a slot was lacking.
+  // if a slot was lacking. It may use the relocation reserve, so the caller awaits log space.
   Task<bool> StoreUnits(std::vector<UnitCopy> copies);
 
   // True if a later load of the table could fail because of a loss that has already happened.
@@ -54,8 +56,21 @@ class SnapshotStore {
   void AddToReport(SnapshotReport& report) const;
 
  private:
-  Task<Result<std::vector<Payload>>> ReadTable();
-  void LoadGroups(const std::vector<Payload>& groups, SlotTable& table) const;
+  // The recovery may have applied only a part of the table's records, so this is valid for one
+  // committed version.
+  struct RecoveryTable {
+    SlotTable table;
+    Version committed_version;
+    std::vector<Version> snapshot_versions;
+    uint64_t loaded_slot_count = 0;
+  };
+
+  // Returns the entries of the group that starts at `first_slot_index`.
+  Task<Result<std::string>> ReadGroup(uint64_t first_slot_index);
+  Task<> MarkSnapshotsLost();
+  Task<> CollectGarbage();
+  // Logs the table sectors of the sorted `slots`.
+  Task<> WriteEntries(const std::vector<uint64_t>& slots);
   uint64_t CountUsedSlots() const { return runs_.preserved_unit_count() + table_.pending_count(); }
   void UpdateUsage();
 
@@ -65,12 +80,15 @@ class SnapshotStore {
   BackgroundIo& io_;
   StoreLayout layout_;
   SlotTable table_;
+  std::shared_ptr<RecoveryTable> recovery_table_;
   MemoryCharge charge_;
   Semaphore load_mutex_{1};
   bool is_loaded_ = false;
   bool needs_growth_ = false;
   uint64_t slot_count_ = 0;
+  uint64_t loaded_slot_count_ = 0;   // A load continues here after a failure.
   uint64_t refused_slot_count_ = 0;  // Of the last call of ReserveUnits.
+  TaskScope collection_;
 };
 
 }  // namespace spindown::manager

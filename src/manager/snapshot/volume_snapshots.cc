@@ -50,12 +50,13 @@ VolumeSnapshots::VolumeSnapshots(VolumeCopies& copies, const WritePressure& pres
       waiting_charge_(volume_.host().runtime.memory, MemoryUse::kClientRequests),
       io_(copies, pressure, append_queue, write_path),
       store_(volume_, runs_, committer, io_),
+      preserver_(volume_, runs_, pressure, io_, store_),
       cuts_(volume_, runs_, committer, append_queue, write_path, [this] { ApplyVersions(); }),
       reverter_(volume_, runs_, committer, write_path, io_, preserver_, reader_),
       committer_(committer) {
   copies.preserver = &preserver_;
-  write_path.set_admission_check([this](ByteRange range) {
-    return cuts_.is_holding_writes() ? WaitReason::kCut : preserver_.AdmitWrite(range);
+  write_path.set_admission_check([this](ByteRange range, bool is_trim) {
+    return cuts_.is_holding_writes() ? WaitReason::kCut : preserver_.AdmitWrite(range, is_trim);
   });
 }
 
@@ -80,6 +81,7 @@ void VolumeSnapshots::ApplyVersions() {
 
 void VolumeSnapshots::StartServing() {
   store_.AddRecoveredWrites();
+  preserver_.TrackRecoveredExcess();
   reverter_.SetIntent(revert_intent_);
   if (const std::optional<CloneOrigin> origin = volume_.record().clone_origin) {
     clone_.emplace(volume_, runs_, committer_, io_, *origin);
@@ -161,7 +163,7 @@ Task<Result<EmptyResponse>> VolumeSnapshots::Serve(BeginCutRequest request) {
 Task<Result<ReadVolumeResponse>> VolumeSnapshots::Serve(ReadSnapshotRequest request) {
   const Result<> valid = volume_.ValidateRange(request.range, kMaxVolumeRequestSize);
   Result<Payload> data =
-      valid ? co_await reader_.Read(request.version, request.range, request.is_urgent)
+      valid ? co_await reader_.Read(request.version, request.range, request.is_urgent, request.age)
             : ForwardError(valid);
   if (data) co_return ReadVolumeResponse{*std::move(data)};
   // Only a later manager may know the snapshot.

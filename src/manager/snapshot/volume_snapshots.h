@@ -57,7 +57,7 @@ class VolumeSnapshots {
   MemoryCharge waiting_charge_;  // Of the requests in PrepareRange.
   BackgroundIo io_;
   SnapshotStore store_;
-  Preserver preserver_{volume_, runs_, io_, store_};
+  Preserver preserver_;
   SnapshotReader reader_{volume_, runs_, barrier_, io_, store_};
   CutTable cuts_;
   Reverter reverter_;

@@ -38,6 +38,7 @@ struct Stream : StreamRecord {
 
   // From the last ReleaseLogRequests.
   uint64_t release_end_index = 0;
+  uint64_t tail_end_index = 0;
   double release_fill_fraction = 0;  // Of the fuller member.
   TimePoint release_expiry;
   // The records below it are mostly superseded, and are released to shorten a recovery.

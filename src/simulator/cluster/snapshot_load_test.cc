@@ -1,0 +1,85 @@
+// Snapshot reads, reverts and clones beside other requests.
+
+#include <gtest/gtest.h>
+
+#include "simulator/cluster/snapshot_fixture.h"
+
+namespace spindown {
+namespace {
+
+class SnapshotLoadTest : public SnapshotTest {
+ protected:
+  static constexpr ByteRange kAll{0, 128 * kMiB};
+
+  // "share@old" has 'a' in kAll, and another volume on the same disks is read without a pause.
+  void StartClusterBesideReads() {
+    Config config{.node = {.disk_count = 1}};
+    config.policy.name = "always-on";
+    config.node.cache_size = 0;
+    cluster_.emplace(world_, SimulatedClusterOptions{.config = config, .node_count = 2});
+    gateway_.emplace(*cluster_, "gateway:1");
+    ASSERT_TRUE(Await(cluster_->CreateVolumes(
+        {{.name = "share", .size = kAll.length}, {.name = "busy", .size = kAll.length}})));
+    ASSERT_TRUE(Fill("share", kAll, 'a'));
+    ASSERT_TRUE(Fill("busy", kAll, 'c'));
+    ASSERT_TRUE(CreateSnapshot("share@old"));
+    ASSERT_TRUE(Fill("share", kAll, 'b'));
+    GetLeader().SetReclaimAll(true);
+    Await(Sleep(5min));
+    busy_connection_ = Open("busy");
+    for (uint64_t seed = 1; seed <= 16; ++seed) readers_.Spawn(ReadRandomly(Random(seed)));
+  }
+  Task<> ReadRandomly(Random random) {
+    while (true) {
+      const ByteRange range{random.DrawBelow(kAll.length / kUnitSize) * kUnitSize, 4 * kKiB};
+      EXPECT_TRUE(co_await busy_connection_->Read(range));
+    }
+  }
+  static Task<> ReadRange(VolumeConnection& connection, ByteRange range) {
+    EXPECT_TRUE(co_await connection.Read(range));
+  }
+  double GetSecondsSince(TimePoint time) { return ToSeconds(world_.clock().GetTime() - time); }
+
+  std::unique_ptr<VolumeConnection> busy_connection_;
+  TaskScope readers_;
+};
+
+TEST_F(SnapshotLoadTest, RevertSharesTheDisksWithClientReads) {
+  StartClusterBesideReads();
+  const TimePoint start_time = world_.clock().GetTime();
+  ASSERT_TRUE(Await(GetLeader().StartRevert({"share", "old"})));
+  EXPECT_TRUE(IsFilled("share", {0, kUnitSize}, 'a'));
+  EXPECT_LT(GetSecondsSince(start_time), 30);
+}
+
+TEST_F(SnapshotLoadTest, CancelledReadsDoNotBlockALaterOne) {
+  StartClusterBesideReads();
+  const auto connection = Open("share@old");
+  TaskScope reads;
+  for (uint64_t offset = 0; offset < kAll.end(); offset += kMiB) {
+    reads.Spawn(ReadRange(*connection, {offset, kMiB}));
+  }
+  Await(Sleep(2s));
+  reads.CancelAll();
+  const TimePoint start_time = world_.clock().GetTime();
+  EXPECT_TRUE(IsFilled("share@old", {0, 4 * kKiB}, 'a'));
+  EXPECT_LT(GetSecondsSince(start_time), 30);
+  EXPECT_TRUE(IsFilled("share@old", {0, 48 * kMiB}, 'a'));  // Its refused parts are resent.
+}
+
+TEST_F(SnapshotLoadTest, TrimOfACloneCopiesOnlyAllocatedUnits) {
+  constexpr ByteRange kTrimmed{kTiB - (3 * kGiB) + kSectorSize, 2 * kGiB};
+  constexpr ByteRange kKept{kTrimmed.offset - kSectorSize, kSectorSize};
+  StartCluster({}, {{.name = "share", .size = kTiB}});
+  ASSERT_TRUE(Fill("share", {kKept.offset, kMiB}, 'a'));
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  ASSERT_TRUE(Await(GetLeader().CloneSnapshot({"share", "old"}, "clone")));
+  const TimePoint start_time = world_.clock().GetTime();
+  ASSERT_TRUE(Await(Open("clone")->WriteZeros(kTrimmed)));
+  EXPECT_LT(GetSecondsSince(start_time), 2);
+  EXPECT_TRUE(IsFilled("clone", kKept, 'a'));
+  EXPECT_TRUE(IsFilled("clone", {kTrimmed.offset, kMiB}, '\0'));
+}
+
+}  // namespace
+}  // namespace spindown
