@@ -37,7 +37,8 @@ can have named another manager and other loggers.
 **Fix.** The missing witnesses that are stored as running must be in one rack. An earlier version of this rule was undone
 for its cost; it now has an override, `controller.allow_majority_cold_start`. Witnesses that are off after an emergency, or
 in maintenance, still need only a majority, so that a cluster can start under a cap. The leader also no longer waits 1 s between
-updates of the list, during which a new node could take writes without being a witness.
+updates of the list, during which a new node could take writes without being a witness. `status` now names the missing
+nodes, as documented; it had only said that the volume waits for a manager.
 
 **Cost.** Two servers in different racks that fail to boot after a power cut block every volume, until an operator
 starts or removes them, or sets the override.

@@ -68,7 +68,9 @@ def test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback(start_clust
     assert cluster.get_volume("share")["state"] == "recovering"
 
 
-@pytest.mark.xfail(strict=True, reason="a cold start does not wait for a single rack")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cold start does not wait for a single rack"
+)
 def test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback(
     start_cluster, tmp_path
 ):
@@ -77,7 +79,7 @@ def test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback(
     cluster.stop()
     replace_directory(cluster.directory / "etcd", tmp_path / "etcd")
     nodes_directory = cluster.directory / "nodes"
-    for name in ("n02", "n04"):
+    for name in ("n03", "n04"):
         replace_directory(nodes_directory / name, tmp_path / name)
         disable_node(cluster, name)
     cluster.run("cluster", "up", exit_code=1)
@@ -85,7 +87,7 @@ def test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback(
     cluster.stop()
 
     replace_directory(tmp_path / "etcd", cluster.directory / "etcd")
-    for absent_name, name in (("n01", "n02"), ("n03", "n04")):
+    for absent_name, name in (("n01", "n03"), ("n02", "n04")):
         disable_node(cluster, absent_name)
         (nodes_directory / name).unlink()
         replace_directory(tmp_path / name, nodes_directory / name)

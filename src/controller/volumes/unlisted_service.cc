@@ -161,8 +161,9 @@ Task<Result<>> UnlistedService::WaitForDiskSearches() {
     }
     return names.empty() && !awaits_boot;
   };
-  if (!request_searches())
+  if (!request_searches()) {
     co_await planner_.WaitUntil(request_searches, GetWakeTimeout(environment_));
+  }
   if (names.empty()) co_return disk_check;
   co_return MakeError(ErrorCode::kTimeout,
                       "{} must run to search for unlisted data; end any power cap, start a failed "

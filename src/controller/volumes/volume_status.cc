@@ -65,8 +65,12 @@ size_t CountWorkingNodes(const ClusterState& cluster) {
 // The manager cannot tell a lost server from one that the cap keeps off.
 std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) {
   const ClusterState& cluster = view.cluster;
-  if (!cluster.HasRunningManager(volume)) return "waiting for a running node to manage the volume";
   const VolumeReport& report = volume.observation.report;
+  if (!cluster.HasRunningManager(volume)) {
+    // Without a manager's report, the reason is the leader's own for assigning no manager.
+    if (!volume.has_loaded_report() && !report.blocked_reason.empty()) return report.blocked_reason;
+    return "waiting for a running node to manage the volume";
+  }
   if (!view.limits.cap() || view.limits.cap()->is_soft) return report.blocked_reason;
   if (report.phase == ManagerPhase::kServing && !report.blocked_reason.empty() &&
       CountWorkingNodes(cluster) < 2) {

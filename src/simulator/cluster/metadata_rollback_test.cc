@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "controller/volumes/volume_status.h"
 #include "metadata/history_records.h"
 #include "metadata/journal/metadata_restore.h"
 #include "node/journaled_node.h"
@@ -307,6 +308,9 @@ TEST_F(MetadataRollbackTest, SettingLetsAMajorityServe) {
   ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
   RestartWithout({7, 8});
   ASSERT_FALSE(WaitUntilServing(1min));
+  const LeaderView& view = cluster_.FindLeader()->view();
+  EXPECT_THAT(GetVolumeStatus(view, view.cluster.volumes().at(2)).blocked_reason,
+              HasSubstr("n07, n08"));
   ASSERT_TRUE(world_.RunToCompletion(
       cluster_.FindLeader()->ChangeSettings({{"controller.allow_majority_cold_start", "true"}})));
   EXPECT_TRUE(WaitUntilServing(1min));
