@@ -21,8 +21,9 @@ class FaultyBmcTest : public ControllerFixture {
     co_return reading;
   }
   Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
-    if (failing_nodes_.contains(std::stoi(bmc_url)))
+    if (failing_nodes_.contains(std::stoi(bmc_url))) {
       co_return MakeError(reset_error_code_, "HTTP error");
+    }
     if (bmc_url == server_.bmc_url) {
       if (reset_error_count_ > 0) {
         --reset_error_count_;
