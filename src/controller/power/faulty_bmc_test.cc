@@ -83,6 +83,14 @@ class FaultyBmcTest : public ControllerFixture {
     script.off_nodes_under_cap.clear();
     for (NodeId id = 3; id <= kNodeCount; ++id) script.off_nodes_by_machine_cap[id] = id - 1;
   }
+  // Each query reads the BMCs, so that a reading falls into every probe of a silent node.
+  void PollStatusUnderCap() {
+    GetLeader().SetCap({.cap = {.max_machine_count = 9}});
+    for (Duration elapsed{}; elapsed < 5min; elapsed += 500ms) {
+      GetLeader().RefreshReports();
+      world.RunFor(500ms);
+    }
+  }
   size_t CountRunningNodes() {
     return std::ranges::count_if(
         servers, [](FakeServer& server) { return server.power().GetReading().process_id != 0; });
@@ -396,7 +404,7 @@ TEST_F(FaultyBmcTest, PausedNodeWhoseBmcStillReportsABootIsNotReset) {
   ASSERT_TRUE(WaitForNodeState(kFaultyNode, kOn, 70s));
   server_.process().Pause();
   ReplaceLeader();
-  world.RunFor(10min);
+  PollStatusUnderCap();
   EXPECT_EQ(server_.power_cut_count, 0);
 }
 
@@ -406,8 +414,8 @@ TEST_F(FaultyBmcTest, LateReportOfARestartDoesNotResetAPausedNode) {
   lagging_state_ = BmcPowerState::kPoweringOn;
   off_report_end_time_ = world.clock().GetTime() + config.node.boot_time;
   server_.process().Pause();
-  world.RunFor(10min);
-  EXPECT_EQ(server_.start_count, 2);
+  PollStatusUnderCap();
+  EXPECT_EQ(server_.power_cut_count, 1);  // That of the restart.
 }
 
 }  // namespace
