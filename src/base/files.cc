@@ -55,6 +55,14 @@ Result<> WritePrivateFile(const std::filesystem::path& path, std::string_view co
   if (descriptor < 0) return MakeFileError("create", path);
   const absl::Cleanup closer = [descriptor] { close(descriptor); };
   absl::Cleanup remover = [&temporary_path] { unlink(temporary_path.c_str()); };
+  // Root must not lock a user out of a file that it replaces in that user's own directory.
+  struct stat file{};
+  struct stat directory{};
+  if (geteuid() == 0 && lstat(path.c_str(), &file) == 0 && file.st_uid != 0 &&
+      stat((path.parent_path() / ".").c_str(), &directory) == 0 &&
+      directory.st_uid == file.st_uid && fchown(descriptor, file.st_uid, file.st_gid) != 0) {
+    return MakeFileError("keep the owner of", path);
+  }
   while (!contents.empty()) {
     const ssize_t size = write(descriptor, contents.data(), contents.size());
     if (size < 0) return MakeFileError("write", path);

@@ -62,6 +62,7 @@ bool IsDamage(const Result<>& outcome) {
 
 Result<> LaunchCluster(const ClusterDirectory& directory, const Config& config,
                        const std::vector<NodeId>& nodes) {
+  SPINDOWN_RETURN_IF_ERROR(directory.IssueMissingCertificate());
   SPINDOWN_RETURN_IF_ERROR(directory.SaveSettings(config));
   // Existing definitions are rewritten, because the directory or the binary may have moved.
   for (const NodeId node : nodes) SPINDOWN_RETURN_IF_ERROR(DefineNode(directory, node));

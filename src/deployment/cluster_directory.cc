@@ -97,18 +97,18 @@ Result<ClusterDirectory> ClusterDirectory::Create(const fs::path& path,
 
 Result<> ClusterDirectory::CreateFiles() const {
   SPINDOWN_RETURN_IF_ERROR(CreateClusterCredentials(GetCredentialsDirectory()));
-  if (topology_.uses_tls) {
-    SPINDOWN_RETURN_IF_ERROR(CreateHostCredentials(GetCredentialsDirectory(),
-                                                   {"localhost", "127.0.0.1", GetInternalHost()},
-                                                   /*is_controller=*/true));
-  } else if (topology_.IsPrivate()) {
-    SPINDOWN_RETURN_IF_ERROR(CreateHostCredentials(
-        GetCredentialsDirectory(), {kPrivateEtcdHost, "127.0.0.1", GetInternalHost()},
-        /*is_controller=*/false));
-  }
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(GetBootstrapMarkerPath().parent_path()));
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(GetBootstrapMarkerPath(), ""));
   return WriteTopology();
+}
+
+Result<> ClusterDirectory::IssueMissingCertificate() const {
+  const fs::path host_directory = GetEtcdCredentialsDirectory();
+  if ((!topology_.uses_tls && !topology_.IsPrivate()) || fs::exists(host_directory)) return {};
+  SPINDOWN_RETURN_IF_ERROR(CreateHostCredentials(
+      GetCredentialsDirectory(), {host_directory.filename(), "127.0.0.1", GetInternalHost()},
+      /*is_controller=*/topology_.uses_tls));
+  return {};
 }
 
 Result<Config> ClusterDirectory::LoadSettings() const {

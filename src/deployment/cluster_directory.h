@@ -46,6 +46,8 @@ class ClusterDirectory {
   // Undoes Create, and deletes all data. Keeps the logs.
   void Delete() const;
 
+  // Creates the credentials of this host if the cluster needs them and has none.
+  Result<> IssueMissingCertificate() const;
   Result<Config> LoadSettings() const;
   // Also converts the directory to the current format version.
   Result<> SaveSettings(const Config& config) const;

@@ -68,11 +68,13 @@ Result<DaemonCredentials> DaemonCredentials::Load(const fs::path& directory) {
   if (access(directory.c_str(), X_OK) != 0) return MakeFileError("open", directory);
   if (const TlsFiles files = credentials.GetTlsFiles(); fs::exists(files.certificate)) {
     SPINDOWN_ASSIGN_OR_RETURN(credentials.tls_, TlsContext::Load(files));
+    credentials.certificate_directory_ = directory;
   } else if (const fs::path host = GetHostDirectory(directory, kPrivateEtcdHost);
              fs::exists(host)) {
     struct stat status{};
     if (stat(directory.c_str(), &status) != 0) return MakeFileError("open", directory);
     credentials.cluster_owner_ = status.st_uid;
+    credentials.certificate_directory_ = host;
     SPINDOWN_ASSIGN_OR_RETURN(credentials.etcd_tls_,
                               TlsContext::Load(GetRoleFiles(host, kMemberRole)));
   }

@@ -37,6 +37,8 @@ class DaemonCredentials {
   // Differs from tls() if the directory has credentials from the authority of an external etcd,
   // or belongs to a private single-host cluster.
   const std::optional<TlsContext>& etcd_tls() const { return etcd_tls_ ? etcd_tls_ : tls_; }
+  // Holds the certificate of tls(), or else that of a private cluster's etcd. Empty without either.
+  const std::filesystem::path& certificate_directory() const { return certificate_directory_; }
   // The owner of the directory, if it belongs to a private single-host cluster.
   std::optional<uid_t> cluster_owner() const { return cluster_owner_; }
   TlsFiles GetTlsFiles() const;
@@ -50,6 +52,7 @@ class DaemonCredentials {
 
  private:
   std::filesystem::path directory_;
+  std::filesystem::path certificate_directory_;
   std::optional<TlsContext> tls_;
   std::optional<TlsContext> etcd_tls_;
   std::optional<uid_t> cluster_owner_;

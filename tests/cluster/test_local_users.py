@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import ssl
 import urllib.request
@@ -11,6 +12,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from harness.commands import run_spindown
 from harness.faults import pause_processes
 from harness.waiting import wait_until
 
@@ -118,3 +120,25 @@ def test_allow_local_users_opens_the_gateway_and_etcd_also_after_a_restart(start
 def test_private_cluster_refuses_allow_local_users(shared_cluster):
     result = shared_cluster.run("cluster", "up", "--allow-local-users", exit_code=1)
     assert "created without --allow-local-users" in result.stderr
+
+
+def test_cluster_starts_and_stays_private_with_new_credentials(start_cluster):
+    cluster = start_cluster(nodes=2)
+    cluster.stop()
+    shutil.rmtree(cluster.credentials_directory)
+    run_spindown("credentials", "create", "--dir", cluster.credentials_directory)
+    cluster.start()
+    assert receive_as_other_user(get_listen_address(cluster, "gateway1")) == b""
+
+
+def test_status_shows_the_expiry_of_the_etcd_certificate(shared_cluster):
+    certificate = wait_until(lambda: shared_cluster.get_status()["certificate"], "a report")
+    assert certificate["host"] == "private-etcd.spindown.invalid"
+
+
+def test_renewal_by_root_keeps_the_owner_of_the_files(tmp_path):
+    run_spindown("credentials", "create", "--dir", tmp_path, "--host", "s1")
+    for path in tmp_path.rglob("*"):
+        os.chown(path, OTHER_USER_ID, -1)
+    run_spindown("credentials", "renew", "--dir", tmp_path)
+    assert {path.stat().st_uid for path in tmp_path.rglob("*")} == {OTHER_USER_ID}
