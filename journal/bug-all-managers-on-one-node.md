@@ -17,4 +17,4 @@ node.
 idle volumes stay on one node until they are read.
 
 **Test.** `PowerPolicyTest.ManyLightVolumesOfOneManagerSpreadOverTheCore`; `test_manager_placement.py`, which was the
-expected failure, and now waits for the usual timeout instead of 15 s.
+expected failure.

@@ -142,3 +142,10 @@ def test_renewal_by_root_keeps_the_owner_of_the_files(tmp_path):
         os.chown(path, OTHER_USER_ID, -1)
     run_spindown("credentials", "renew", "--dir", tmp_path)
     assert {path.stat().st_uid for path in tmp_path.rglob("*")} == {OTHER_USER_ID}
+
+
+def test_client_that_is_bound_to_the_loopback_device_is_admitted(shared_cluster):
+    with socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        client.connect(get_listen_address(shared_cluster, "gateway1"))
+        assert client.recv(8) == b"NBDMAGIC"

@@ -39,4 +39,5 @@ def test_managers_spread_over_the_core_after_an_emergency(start_cluster):
         "all nodes are on",
     )
 
-    wait_until(lambda: len(count_volumes_by_manager(cluster)) > 1, "a manager moves")
+    # 15 s are 7 rebalancing intervals at time_scale=60.
+    wait_until(lambda: len(count_volumes_by_manager(cluster)) > 1, "a manager moves", 15)

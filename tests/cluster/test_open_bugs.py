@@ -9,6 +9,7 @@ import pytest
 from harness.cluster import KIB, MIB
 from harness.commands import BINARY
 from harness.metadata import restore_without_volume
+from harness.faults import pause_processes
 from harness.waiting import wait_until
 
 SECTOR_DATA = b"x" * 512
@@ -115,3 +116,14 @@ def test_adoption_waits_for_the_search_of_a_failed_disk(start_cluster, tmp_path)
     (unlisted,) = wait_until(lambda: cluster.run_json("unlisted", "list")["unlisted"], "a search")
     result = cluster.run("unlisted", "adopt", unlisted["id"], "adopted", exit_code=None)
     check_promise(result.returncode != 0, "the adoption ignored the disk of n01")
+
+
+@mark_open_bug("first-write-needs-etcd")
+def test_first_write_of_an_open_connection_succeeds_without_etcd(start_cluster):
+    cluster = start_cluster(nodes=2, disk_profile="passthrough", policy="always-on")
+    cluster.create_volume("share")
+    connection = cluster.connect("share")
+    with pause_processes(cluster, "etcd1", "etcd2", "etcd3"):
+        cookie = connection.aio_pwrite(SECTOR_DATA, 0)
+        connection.poll(20_000)
+        check_promise(connection.aio_command_completed(cookie), "no reply within 20 s")

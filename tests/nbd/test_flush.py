@@ -6,9 +6,9 @@ import pytest
 from harness.waiting import wait_until
 
 
-def get_flush_error(connection):
+def get_read_error(connection):
     try:
-        connection.flush()
+        connection.pread(512, 0)
     except nbd.Error as error:
         return error
     return None
@@ -19,7 +19,10 @@ def test_flush_fails_on_a_deleted_volume(shared_cluster):
     connection = shared_cluster.connect("deleted")
     connection.flush()
     shared_cluster.run("volume", "delete", "deleted", "--force")
-    assert wait_until(lambda: get_flush_error(connection), "FLUSH fails").errno == "EIO"
+    wait_until(lambda: get_read_error(connection), "reads fail")
+    with pytest.raises(nbd.Error) as raised:
+        connection.flush()
+    assert raised.value.errno == "EIO"
 
 
 def test_flush_closes_a_fenced_connection(shared_cluster):

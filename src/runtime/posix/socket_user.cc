@@ -16,6 +16,8 @@ namespace {
 
 using boost::asio::ip::tcp;
 
+constexpr uint32_t kLoopbackInterfaceIndex = 1;  // In every network namespace.
+
 void CopyAddress(const boost::asio::ip::address& address, void* destination) {
   const auto copy_bytes = [&](const auto& bytes) {
     std::memcpy(destination, bytes.data(), bytes.size());
@@ -44,6 +46,7 @@ std::expected<uid_t, int> FindSocketUser(const tcp::endpoint& local, const tcp::
   id.idiag_dport = htons(remote.port());
   CopyAddress(local.address(), &id.idiag_src);
   CopyAddress(remote.address(), &id.idiag_dst);
+  id.idiag_if = kLoopbackInterfaceIndex;  // Also matches a socket that is bound to no device.
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
 
   struct {
