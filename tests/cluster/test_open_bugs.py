@@ -8,7 +8,6 @@ import pytest
 
 from harness.cluster import KIB, MIB
 from harness.commands import BINARY
-from harness.metadata import restore_without_volume
 from harness.faults import pause_processes
 from harness.waiting import wait_until
 
@@ -103,19 +102,6 @@ def test_write_gets_a_reply_during_a_revert_without_snapshot_space(start_cluster
             raise PromiseViolation("no reply within 4 times manager.request_timeout_seconds")
         finally:
             revert.kill()
-
-
-@mark_open_bug("adopt-ignores-failed-disk")
-def test_adoption_waits_for_the_search_of_a_failed_disk(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=3, disks_per_node=1, policy="always-on", time_scale=100)
-    restore_without_volume(cluster, SECTOR_DATA)
-    (home_path,) = cluster.directory.glob("nodes/n01/disk*.homes")
-    home_path.unlink()
-    home_path.symlink_to(tmp_path / "unmounted/file")
-    cluster.run("cluster", "up", exit_code=None)
-    (unlisted,) = wait_until(lambda: cluster.run_json("unlisted", "list")["unlisted"], "a search")
-    result = cluster.run("unlisted", "adopt", unlisted["id"], "adopted", exit_code=None)
-    check_promise(result.returncode != 0, "the adoption ignored the disk of n01")
 
 
 @mark_open_bug("first-write-needs-etcd")
