@@ -16,4 +16,4 @@ watermark only at the end.
 refusal is 260 s after the cap instead of 410 s; the analysis had 130 s without any migration.
 
 **Test.** `OverloadTest.SlowMigrationReleasesTheRecordsThatWritesWaitFor`. On real processes, writes resume within 26 s
-and continue during the copy.
+and continue during the copy. With ten times the backlog and the queue depth, they resume within 42 s.

@@ -29,4 +29,4 @@ real failure.
 `TcpNetworkTest.SilenceTimeoutDoesNotExpireWhileThePeerAnswersPings`. The tester's script passes at time scale 5. With
 ten times its queue depths it had `ENOSPC` after 7,736 writes, and now completes 96,348 without an error.
 `SaturatedDiskTest` and `OverloadTest.LongPassIsInterruptedForWaitingWritesAndKeepsItsProgress` cover that part. Every
-case of `OverloadTest` fails with its own fix disabled.
+case of `OverloadTest` fails with its own fix disabled. The script also passes with 240 volumes.
