@@ -262,8 +262,9 @@ TEST_F(SaturatedDiskTest, UrgentReclaimGetsHalfOfTheCommands) {
 
 TEST_F(SaturatedDiskTest, BackgroundWorkGetsHalfOfTheCommandsOnceItIsOverdue) {
   StartScatteredRead(10'000, {2, IoPriority::kBackground});
-  for (int count = 0; count < 3; ++count)
+  for (int count = 0; count < 3; ++count) {
     EXPECT_LT(CountNextCommands(IoPriority::kBackground), 100);
+  }
   EXPECT_NEAR(CountNextCommands(IoPriority::kBackground), 1000, 50);
 }
 

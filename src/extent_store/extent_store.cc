@@ -328,8 +328,9 @@ class DiskExtentStore final : public ExtentStore {
                              .request_time = model_clock_.GetTime()},
                             home.entry.is_preallocated,
                             request.home.is_replacement};
-    if (status)
+    if (status) {
       status = co_await WritePieces(disk.data(), home, request.header, request.pieces, access);
+    }
     if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
     if (status && (request.new_watermark || home.stage != LocalHome::Stage::kStored)) {
@@ -377,6 +378,7 @@ class DiskExtentStore final : public ExtentStore {
     // Each write of partial units takes a journal record, so those of all ranges share one write.
     std::vector<WritePiece> partial_units;
     std::vector<ByteRange> whole_units;
+    whole_units.reserve(request.zero_ranges.size());
     for (const ByteRange range : request.zero_ranges) {
       whole_units.push_back(device.SplitZeroRange(range, partial_units));
     }

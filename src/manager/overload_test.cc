@@ -113,12 +113,14 @@ TEST_F(OverloadTest, ReadsOfScatteredRecordsStayWithinTheMemoryOfTheirLoggers) {
     Write({kMiB + (index * 48 * kKiB), 48 * kKiB}, 'b');
   }
   std::vector<PendingCall<ReadVolumeResponse>> reads;
-  while (reads.size() < 32)
+  while (reads.size() < 32) {
     reads.push_back(Send(ReadVolumeRequest{.range = {0, kSectorCount * 512}}));
+  }
   for (const auto& read : reads) {
     const std::string data = world_.RunToCompletion(read, 1h).value().data.ToString();
-    for (uint64_t index = 0; index < kSectorCount; ++index)
+    for (uint64_t index = 0; index < kSectorCount; ++index) {
       ASSERT_EQ(data[index * 512], expected[index]);
+    }
   }
   uint64_t peak_size = 0;
   for (const NodeId node : {3, 4, 5, 6}) {
