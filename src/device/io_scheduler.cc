@@ -33,8 +33,9 @@ constexpr Duration kBackgroundStarvationTime = 500ms;
 // work then gets one command for each of theirs, because writes wait for the log space that it
 // frees.
 constexpr uint32_t kSaturationDeficit = 256;
-// A background request of this age is overdue. Urgent work on its home may be waiting for it.
+// Background work is overdue this long after its IoContext::request_time, or else after its start.
 constexpr Duration kOverdueAge = 30s;
+constexpr Duration kDefaultOverdueAge = 5min;
 
 // After this time without client I/O, background commands fill the device's queue, up to a size.
 constexpr Duration kIdleTime = 10s;
@@ -113,7 +114,9 @@ void IoScheduler::StartOperation(std::unique_ptr<IoOperation> started) {
   IoOperation& operation = *started.release();
   operations_.push_back(operation);
   const TimePoint now = clock_.GetTime();
-  operation.overdue_time = std::min(now, operation.context().request_time) + kOverdueAge;
+  const TimePoint request_time = operation.context().request_time;
+  operation.overdue_time =
+      request_time <= now ? request_time + kOverdueAge : now + kDefaultOverdueAge;
   if (options_.spin.is_ready()) operation.target_time = now + options_.target_read_latency;
   if (operation.kind() != Kind::kDiscard) options_.spin.BeginOperation(operation.context());
   Enqueue(operation, now);

@@ -261,7 +261,8 @@ TEST_F(SaturatedDiskTest, UrgentReclaimGetsHalfOfTheCommands) {
 }
 
 TEST_F(SaturatedDiskTest, BackgroundWorkGetsHalfOfTheCommandsOnceItIsOverdue) {
-  StartScatteredRead(10'000, {2, IoPriority::kBackground});
+  StartScatteredRead(10'000,
+                     {.volume = 2, .request_time = process_.runtime().model_clock.GetTime()});
   for (int count = 0; count < 3; ++count) {
     EXPECT_LT(CountNextCommands(IoPriority::kBackground), 100);
   }

@@ -58,7 +58,8 @@ Task<Result<Payload>> ChecksummedDevice::ReadInBatches(ByteRanges ranges, DataAc
     }
     Result<Payload> part = co_await ReadAtOnce(std::move(batch_ranges), access);
     if (!part) co_return part;
-    data.Append(index < ranges.size() ? CompactPayload(*std::move(part)) : *part);
+    if (index < ranges.size()) *part = CompactPayload(std::move(*part));
+    data.Append(*part);
   }
   co_return data;
 }

@@ -217,8 +217,7 @@ class DiskExtentStore final : public ExtentStore {
     }
     const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
     if (!valid) co_return ForwardError(valid);
-    DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
-    access.context.request_time = model_clock_.GetTime();
+    const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
     const bool is_reserved = home.stage == LocalHome::Stage::kReserved;
     Result<Payload> data;
     if (!is_reserved) {

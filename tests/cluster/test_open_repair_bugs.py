@@ -1,11 +1,11 @@
-"""Expected failures of journal/bug-lost-home-pins-logs.md."""
+"""Expected failure of journal/bug-failed-replacement-pins-logs.md."""
 
 import signal
 
 import nbd
 import pytest
 
-from harness.cluster import MIB
+from harness.cluster import KIB, MIB
 from harness.waiting import wait_until
 
 SETTINGS = {
@@ -13,7 +13,7 @@ SETTINGS = {
     "disk.log_capacity": "8M",
     # The copy of the volume then takes much longer than the writes.
     "disk.transfer_mib_per_second": 5,
-    "manager.request_timeout_seconds": 300,
+    "manager.request_timeout_seconds": 120,
     "controller.reset_delay_seconds": 100000,
 }
 VOLUME_SIZE = 16384 * MIB
@@ -24,27 +24,24 @@ class WriteRefusedError(Exception):
 
 
 def write_more_than_the_logs_hold(connection):
-    for offset in range(0, VOLUME_SIZE, VOLUME_SIZE // 48 // MIB * MIB)[:48]:
-        connection.pwrite(b"x" * MIB, offset)
+    # A longer write could exceed the reserve of a log, and would then wait instead of failing.
+    for offset in range(0, VOLUME_SIZE, VOLUME_SIZE // 512):
+        connection.pwrite(b"x" * (64 * KIB), offset)
 
 
-@pytest.mark.xfail(strict=True, raises=WriteRefusedError, reason="lost-home-pins-logs")
-@pytest.mark.parametrize("cause", ["snapshot", "failed_replacement"])
-def test_writes_continue_during_a_long_repair(start_cluster, cause):
+@pytest.mark.xfail(strict=True, raises=WriteRefusedError, reason="failed-replacement-pins-logs")
+def test_writes_continue_after_the_failure_of_a_replacement(start_cluster):
     cluster = start_cluster(
         nodes=5, disks_per_node=1, policy="offload", time_scale=10, settings=SETTINGS
     )
     wait_until(lambda: cluster.get_status()["feature_level"] >= 3, "replacements are enabled")
     cluster.create_volume("share", VOLUME_SIZE, "--preallocate")
     connection = cluster.connect("share")
-    if cause == "snapshot":
-        cluster.run("snapshot", "create", "share@first")
     volume = cluster.get_volume("share")
     cluster.send_signal(volume["homes"][1], signal.SIGKILL)
-    if cause == "failed_replacement":
-        write_more_than_the_logs_hold(connection)
-        replacement = min(set(cluster.get_volume("share")["homes"]) - set(volume["homes"]))
-        cluster.send_signal(replacement, signal.SIGKILL)
+    write_more_than_the_logs_hold(connection)
+    replacement = min(set(cluster.get_volume("share")["homes"]) - set(volume["homes"]))
+    cluster.send_signal(replacement, signal.SIGKILL)
     try:
         write_more_than_the_logs_hold(connection)
     except nbd.Error as error:
