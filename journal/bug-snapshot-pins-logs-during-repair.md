@@ -8,6 +8,7 @@ writes were refused. None was refused without the snapshot, without the failure,
 **Cause.** A lost home holds back truncation until it is bypassed or its run is copied. With a snapshot no home is
 bypassed, because a catch-up could overwrite units while no home is readable to preserve them from.
 
-**Fix.** Open; none was attempted. The preservation would have to read from a bypassed home and its replacement.
+**Fix.** Open. Without that condition the test and 200 seeds passed, but nothing would then protect the snapshot in such
+a catch-up, so the change was dropped. The preservation would have to read from a bypassed home and its replacement.
 
 **Test.** `tests/simulator/test_repair_with_small_logs.py`; the case with a snapshot is expected to fail.
