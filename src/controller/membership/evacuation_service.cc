@@ -413,6 +413,11 @@ Task<Result<>> EvacuationService::CheckUnlistedData(StorageUnit unit) {
   if (Result<> loaded = co_await store_.LoadSingleton(restore); !loaded) co_return loaded;
   const auto stored = co_await store_.Get<UnlistedDataRecord>(unit.node);
   if (!stored && !HasError(stored, ErrorCode::kNotFound)) co_return ForwardError(stored);
+  const Result<NodeEntry*> node = GetNode(unit);
+  if (stored && node) {
+    const Result<> searched = CheckDisksSearched(stored->record, (*node)->record(), unit);
+    if (!searched) co_return searched;
+  }
   co_return CheckNoUnlistedData(stored ? stored->record : UnlistedDataRecord(),
                                 restore ? restore->generation : 0, unit);
 }
