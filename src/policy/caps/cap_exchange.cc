@@ -1,6 +1,7 @@
 #include "policy/caps/cap_exchange.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "policy/caps/cap_planner.h"
@@ -38,7 +39,45 @@ void TrackWait(const ClusterModel& model, const NodeModel& node, ExchangePlan& r
   model.TrackStartTime(is_awaited, result.waits[node.id].start_time);
 }
 
-// Lists the source and the targets of each copy that a repair or a drain needs.
+// The stored state decides while a new manager has not reported the disk.
+bool AwaitsVerification(const ClusterModel& model, const VolumeReport& report,
+                        const HomeRecord& home) {
+  const BootId boot_id = model.nodes[home.disk.node].unplanned_boot_id;
+  if (home.verified_boot_id >= boot_id || !home.is_readable ||
+      !model.GetDisk(home.disk).is_usable ||
+      std::ranges::binary_search(report.outdated_homes, home.id)) {
+    return false;
+  }
+  const auto disk = std::ranges::find(report.home_disks, home.disk, &HomeDiskReport::disk);
+  return disk == report.home_disks.end() ? home.watermark > Version()
+                                         : disk->verified_boot_id < boot_id;
+}
+
+// Returns the nodes with a home that counts as a copy only once its manager has verified it. The
+// result outlasts the handover that an exchange causes.
+std::set<NodeId> FindUnverifiedNodes(const ClusterModel& model) {
+  std::set<NodeId> nodes;
+  const auto is_verified = [&](const HomeDiskReport& disk) {
+    return disk.verified_boot_id >= model.nodes[disk.disk.node].unplanned_boot_id;
+  };
+  for (const auto& [id, volume] : model.volumes) {
+    const VolumeReport& report = volume.observation->report;
+    const bool is_blocked = report.phase == ManagerPhase::kRecovering &&
+                            (!report.needed_nodes.empty() || !report.lost_streams.empty());
+    if (is_blocked ||
+        (!report.home_disks.empty() && std::ranges::all_of(report.home_disks, is_verified))) {
+      continue;
+    }
+    for (const RunState& run : volume.observation->state.runs) {
+      for (const HomeRecord& home : run.homes) {
+        if (AwaitsVerification(model, report, home)) nodes.insert(home.disk.node);
+      }
+    }
+  }
+  return nodes;
+}
+
+// Lists the nodes of each copy that a repair or a drain needs, and of each verification.
 std::vector<std::vector<NodeId>> ListNeededCopies(const ClusterModel& model) {
   std::vector<std::vector<NodeId>> copies;
   const auto is_lasting = [&](DiskId id) {
@@ -60,6 +99,7 @@ std::vector<std::vector<NodeId>> ListNeededCopies(const ClusterModel& model) {
       }
     }
   }
+  for (const NodeId node : FindUnverifiedNodes(model)) copies.push_back({node});
   return copies;
 }
 

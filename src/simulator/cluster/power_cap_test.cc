@@ -99,6 +99,23 @@ TEST_F(ClusterCapTest, ArchiveReadTakesTheSlotOfABusyServerBeforeItTimesOut) {
   EXPECT_EQ(error_count_, 0);
 }
 
+TEST_F(ClusterCapTest, ServicedServerIsVerifiedUnderAFullCap) {
+  config_.manager.lazy_reclaim_age = 10s;
+  StartCluster(10, {kStandard, kStandard, kStandard});
+  for (const auto& volume : volumes_) clients_.Spawn(ReadPeriodically(*volume, 5s));
+  world_.RunFor(30min);
+  ASSERT_EQ(SetCap(3).obstacle, "");
+  const size_t gear = std::ranges::count(ListPoweredNodes(), GetHomeServer(1, 0).id());
+  for (const NodeAction action : {NodeAction::kStartMaintenance, NodeAction::kEndMaintenance}) {
+    ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(GetHomeServer(1, gear).id(), action)));
+  }
+  world_.RunFor(20s);
+  const VolumeReport& report = GetLeader().observation().volumes.at(1).report;
+  ASSERT_EQ(report.intact_home_count, 1);
+  EXPECT_FALSE(ExceedsMachineCount(3, 30min));
+  EXPECT_EQ(report.intact_home_count, 2);
+}
+
 TEST_F(ClusterCapTest, OneArchiveReadDoesNotStallThousandsOfReads) {
   StartCluster(10, {kStandard, kStandard, kStandard, kArchive});
   world_.RunFor(30min);
