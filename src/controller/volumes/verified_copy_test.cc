@@ -299,5 +299,24 @@ TEST_F(VerifiedCopyTest, MaintenanceThatStartsDuringTheCommitOfABootCancelsIt) {
   EXPECT_FALSE(world.RunUntil([&] { return GetServer(7).is_powered(); }, 1min));
 }
 
+TEST_F(VerifiedCopyTest, ConsentEndsWithItsCommandOrItsLeader) {
+  GetReport().phase = ManagerPhase::kRecovering;
+  GetReport().lost_streams = {1};
+  const auto has_consent = [&] {
+    world.RunFor(10s);
+    return !PeekRecord<VolumeRecord>(metadata, volume_).record.abandoned_streams.empty();
+  };
+  ASSERT_FALSE(has_consent());
+  bool is_cancelled = false;
+  GetLeader().AcceptVolumeLoss(volume_, [&] { return is_cancelled; });
+  ASSERT_TRUE(has_consent());
+  is_cancelled = true;
+  EXPECT_FALSE(has_consent());
+  GetLeader().AcceptVolumeLoss(volume_);
+  ASSERT_TRUE(has_consent());
+  ReplaceLeader();
+  EXPECT_FALSE(has_consent());
+}
+
 }  // namespace
 }  // namespace spindown

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/election/leader_store.h"
 #include "controller/operations.h"
 #include "controller/state/cluster_state.h"
@@ -31,6 +33,8 @@ class VolumeService {
         creator_(creator) {}
 
   Task<Result<>> Load();
+  // Withdraws each unapplied consent whose `volume accept-loss` has ended, in this term or earlier.
+  void ApplyPlan();
 
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
@@ -41,6 +45,8 @@ class VolumeService {
  private:
   Task<Result<>> AbandonLostCopies(VolumeId id, LossConsent& consent,
                                    const CancellationCheck& is_cancelled);
+  bool HasOrphanedConsent(const VolumeEntry& volume) const;
+  Task<> WithdrawConsent(VolumeId id);
   uint32_t CountCreation();
   Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
 
@@ -55,6 +61,8 @@ class VolumeService {
   DeletedVolumesRecord deleted_volumes_;
   uint32_t burst_creation_count_ = 0;
   TimePoint burst_end_time_;
+  std::multiset<VolumeId> accepting_volumes_;  // Of the running AcceptLoss calls.
+  TaskScope withdrawals_;
 };
 
 }  // namespace spindown

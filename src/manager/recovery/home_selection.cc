@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
+#include <vector>
 
 namespace spindown::manager {
 namespace {
@@ -11,46 +13,95 @@ constexpr Duration kReadTimeout = 5s;
 
 auto RankHome(const Home& home) {
   const DiskStatus& disk = *home.status;
-  return std::tuple(home.is_readable, !disk.is_removed, !home.is_damaged,
+  return std::tuple(home.is_readable && !home.IsOutdated(), !disk.is_removed, !home.is_damaged,
                     !disk.IsLost() || disk.view.may_return, home.watermark, !disk.IsLost(),
                     disk.IsAvailable());
 }
 
-Task<bool> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, const Home& home) {
-  const HomeId home_id = home.id;
+bool HasData(const Home& home) {
+  return home.is_readable || home.replacement || home.bypassed_watermark;
+}
+
+bool NeedsSelection(const Run& run) { return std::ranges::count_if(run.homes(), HasData) > 1; }
+
+// Returns null if `run` needs no selection, or if no home of it can be confirmed.
+const Home* FindNewestHome(const Run& run) {
+  if (!NeedsSelection(run)) return nullptr;
+  const Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);
+  return newest.is_readable && !newest.IsOutdated() && !newest.status->is_removed ? &newest
+                                                                                  : nullptr;
+}
+
+// The right files of an outdated home can return with writes that no other copy has.
+bool AwaitsConsent(const VolumeRecord& record, const Run& run) {
+  return NeedsSelection(run) && std::ranges::any_of(run.homes(), [&](const Home& home) {
+           const auto has_its_writes = [&](const Home& other) {
+             return other.TakesReclaim() && !other.status->is_removed &&
+                    other.watermark >= home.watermark;
+           };
+           return home.IsOutdated() && !home.IsAbandoned(record) &&
+                  std::ranges::none_of(run.homes(), has_its_writes);
+         });
+}
+
+Task<> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, const Home& home,
+                        const Home*& confirmed_home) {
   const auto response =
       co_await volume.CallNode(*home.status, home.status->boot_id,
                                ReadHomeRequest{.home = run.MakeReference(home)}, kReadTimeout);
-  // The first request after a boot times out while the disk spins up.
-  if (!response && !HasError(response, ErrorCode::kTimeout)) {
-    runs.HandleHomeError(run, home_id, response.error());
+  if (response) {
+    confirmed_home = &home;
+  } else if (HasError(response, ErrorCode::kStaleHome)) {
+    runs.MarkOutdated(*run.FindHome(home.id));            // No log has what the other homes lack.
+  } else if (!HasError(response, ErrorCode::kTimeout)) {  // As while the disk spins up.
+    runs.HandleHomeError(run, home.id, response.error());
   }
-  co_return response.has_value();
+}
+
+// Until the recovery starts the repair, no home is added, removed or moved.
+Task<bool> ConfirmNewestHomes(VolumeContext& volume, RunTable& runs) {
+  std::vector<const Home*> confirmed_homes(runs.size());
+  TaskScope confirmations;
+  for (size_t index = 0; index < confirmed_homes.size(); ++index) {
+    if (const Home* const newest = FindNewestHome(runs[index])) {
+      confirmations.Spawn(
+          ConfirmWatermark(volume, runs, runs[index], *newest, confirmed_homes[index]));
+    }
+  }
+  co_await confirmations.Join();
+  co_return std::ranges::equal(runs, confirmed_homes, {}, FindNewestHome);
+}
+
+void InvalidateOtherHomes(RunTable& runs, Run& run) {
+  if (!NeedsSelection(run)) return;
+  const Home* const newest = FindNewestHome(run);
+  for (Home& home : run.homes()) {
+    if (newest == nullptr ? home.IsOutdated() : HasData(home) && &home != newest) {
+      runs.InvalidateHome(run, home);
+    }
+  }
 }
 
 }  // namespace
 
-Task<> KeepNewestHome(VolumeContext& volume, RunTable& runs, Run& run) {
-  const auto has_data = [](const Home& home) {
-    return home.is_readable || home.replacement || home.bypassed_watermark;
-  };
-  ScopedCount wait;
-  while (std::ranges::count_if(run.homes(), has_data) > 1) {
-    Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);
-    if (!newest.is_readable || newest.status->is_removed) co_return;  // So is every other home.
-    const HomeId newest_id = newest.id;
-    if (newest.IsOutdated()) {
-      runs.InvalidateHome(run, newest);
-    } else if (!newest.status->IsAvailable()) {
-      wait = volume.waits().BeginWait(WaitReason::kReadSource, newest.disk);
-    } else if (co_await ConfirmWatermark(volume, runs, run, newest)) {
-      for (Home& home : run.homes()) {
-        if (has_data(home) && home.id != newest_id) runs.InvalidateHome(run, home);
-      }
-      co_return;
+Task<bool> KeepNewestHomes(VolumeContext& volume, RunTable& runs,
+                           std::function<bool()> has_consent) {
+  for (std::vector<ScopedCount> waits; has_consent();) {
+    const std::vector<ScopedCount> previous_waits = std::exchange(waits, {});
+    bool is_ready = true;
+    for (const Run& run : runs) {
+      is_ready &= !AwaitsConsent(volume.record(), run);
+      const Home* const newest = FindNewestHome(run);
+      if (newest == nullptr || newest->status->IsAvailable()) continue;
+      waits.push_back(volume.waits().BeginWait(WaitReason::kReadSource, newest->disk));
+    }
+    if (is_ready && waits.empty() && co_await ConfirmNewestHomes(volume, runs) && has_consent()) {
+      for (Run& run : runs) InvalidateOtherHomes(runs, run);
+      co_return true;
     }
     co_await volume.clock().SleepFor(kRetryDelay);
   }
+  co_return false;
 }
 
 }  // namespace spindown::manager

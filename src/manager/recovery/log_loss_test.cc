@@ -52,6 +52,28 @@ class LogLossTest : public ManagerFixture {
     ASSERT_TRUE(world_.RunUntil([&] { return GetReport().phase == ManagerPhase::kServing; }));
     KillManager();
   }
+  // Only the home on node 2 has the write of 'b'.
+  void AcceptLossWhileTheNewerHomeIsAbsent() {
+    Write(kBlock, 'a');
+    ReclaimEverything();
+    Write(kBlock, 'b');
+    GetView(2).reclaim_mode = ReclaimMode::kEager;
+    world_.RunFor(1min);
+    KillNode(2, NodePowerState::kOff);
+    GetView(2).is_lost = GetView(2).may_return = true;
+    Write(kBlock, 'c');
+    TakeSnapshots();
+    EraseLogsAndFailOver();
+    ExpectLoss();
+    record_.abandoned_streams = GetReport().lost_streams;
+    StoreRecord();
+    world_.RunFor(5min);
+    EXPECT_THAT(GetReport().blocked_reason, HasSubstr("n02"));
+  }
+  void StartNewerHome() {
+    StartNode(2);
+    GetView(2).is_lost = GetView(2).may_return = false;
+  }
 
   std::map<NodeId, VirtualStorage::Snapshot> snapshots_;
 };
@@ -214,21 +236,8 @@ TEST_F(LogLossTest, AppliedConsentDoesNotCoverTheRemainingRecords) {
 }
 
 TEST_F(LogLossTest, AcceptedLossWaitsForANewerHomeThatMayReturn) {
-  Write(kBlock, 'a');
-  ReclaimEverything();
-  Write(kBlock, 'b');
-  GetView(2).reclaim_mode = ReclaimMode::kEager;
-  world_.RunFor(1min);
-  KillNode(2, NodePowerState::kOff);
-  GetView(2).is_lost = GetView(2).may_return = true;
-  EraseLogsAndFailOver();
-  ExpectLoss();
-  record_.abandoned_streams = GetReport().lost_streams;
-  StoreRecord();
-  world_.RunFor(5min);
-  EXPECT_THAT(GetReport().blocked_reason, HasSubstr("n02"));
-  StartNode(2);
-  GetView(2).is_lost = GetView(2).may_return = false;
+  AcceptLossWhileTheNewerHomeIsAbsent();
+  StartNewerHome();
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
@@ -244,6 +253,41 @@ TEST_F(LogLossTest, DestructionOfTheLastLogIsNotRecommended) {
   EXPECT_THAT(GetReport().blocked_reason, HasSubstr("last copy"));
   EXPECT_THAT(GetReport().blocked_reason, testing::Not(HasSubstr("--destroyed")));
   EXPECT_THAT(GetReport().needed_nodes, testing::ElementsAre(3));
+}
+
+TEST_F(LogLossTest, NewerHomeThatReturnsEmptyNeedsItsOwnConsent) {
+  AcceptLossWhileTheNewerHomeIsAbsent();
+  GetStorage(2).EraseAllFiles();
+  StartNewerHome();
+  world_.RunFor(5min);
+  ASSERT_EQ(GetReport().phase, ManagerPhase::kRecovering);
+  record_.abandoned_homes = GetReport().outdated_homes;
+  StoreRecord();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(LogLossTest, WithdrawnConsentKeepsTheNewerHome) {
+  AcceptLossWhileTheNewerHomeIsAbsent();
+  record_.abandoned_streams.clear();
+  StoreRecord();
+  world_.RunFor(5s);
+  GetView(2).may_return = false;
+  world_.RunFor(1min);
+  StartNewerHome();
+  AcceptLoss();
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+}
+
+TEST_F(LogLossTest, LogsThatReturnDuringTheWaitForAHomeAreUsed) {
+  AcceptLossWhileTheNewerHomeIsAbsent();
+  RollBackMembers();
+  StartNewerHome();
+  world_.RunFor(1min);
+  record_.abandoned_streams.clear();
+  StoreRecord();
+  world_.RunFor(1s);
+  AcceptLoss();
+  EXPECT_EQ(Read(kBlock), "cccccccc");
 }
 
 }  // namespace

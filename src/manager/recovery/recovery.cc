@@ -95,28 +95,45 @@ Task<> Recovery::RecoverStreams() {
   }
   co_await tasks.Join();
 
-  if (abandoned_indexes_.empty()) co_return;
-  for (Run& run : runs_) tasks.Spawn(KeepNewestHome(volume_, runs_, run));
-  co_await tasks.Join();
+  const auto has_consent = [this] { return HasConsent(); };
+  while (!accepted_losses_.empty() && !co_await KeepNewestHomes(volume_, runs_, has_consent)) {
+    for (const auto& [stream_id, loss] : std::exchange(accepted_losses_, {})) {
+      Stream* const stream = streams_.FindStream(stream_id);
+      if (stream != nullptr) tasks.Spawn(RecoverStream(*stream));
+    }
+    co_await tasks.Join();
+  }
+  if (accepted_losses_.empty()) co_return;
   // A missing record may belong to a snapshot, or have preserved one of its units.
   runs_.MarkSnapshotsLostBelow(Version::Make(volume_.epoch(), 0));
   runs_.SetSnapshotVersions({});
   // This comes last, because it tells later recoveries that the loss is applied.
-  for (const auto& [stream_id, indexes] : abandoned_indexes_) {
+  for (const auto& [stream_id, loss] : accepted_losses_) {
     Stream* const stream = streams_.FindStream(stream_id);
     if (stream == nullptr) continue;
     stream->end_index = stream->committed_end_index;
-    if (indexes.ranges().size() <= kMaxAbandonedRangeCount) {
-      stream->abandoned_indexes = indexes.ranges();
+    if (loss.missing_indexes.ranges().size() <= kMaxAbandonedRangeCount) {
+      stream->abandoned_indexes = loss.missing_indexes.ranges();
     }
   }
+}
+
+bool Recovery::HasConsent() const {
+  return std::ranges::all_of(accepted_losses_, [&](const auto& entry) {
+    const auto& [stream_id, loss] = entry;
+    const Stream* const stream = streams_.FindStream(stream_id);
+    return stream == nullptr ||
+           (std::ranges::binary_search(volume_.record().abandoned_streams, stream_id) &&
+            std::ranges::equal(stream->disks, loss.member_boot_ids, {}, &DiskStatus::boot_id));
+  });
 }
 
 Task<> Recovery::RecoverStream(Stream& stream) {
   StreamRecovery recovery(volume_, streams_, stream);
   RecoveredStream recovered = co_await recovery.Recover();
   if (recovered.newly_abandoned_indexes) {
-    abandoned_indexes_[stream.id] = *std::move(recovered.newly_abandoned_indexes);
+    accepted_losses_[stream.id] = {*std::move(recovered.newly_abandoned_indexes),
+                                   {stream.disks[0]->boot_id, stream.disks[1]->boot_id}};
     committer_.RaiseLastWriteVersion(Version::Make(volume_.epoch(), 0));
   }
   const auto track_write = [&](Version version, uint64_t offset) {

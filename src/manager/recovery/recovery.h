@@ -38,12 +38,19 @@ class Recovery final : private CommitListener {
  private:
   using Records = std::deque<Redirect>;
 
+  struct AcceptedLoss {
+    RangeSet missing_indexes;
+    std::array<BootId, 2> member_boot_ids;
+  };
+
   void SealStreamsOfInterruptedRecoveries();
   // Returns the memory for the records that are known to be committed, and for their map entries.
   uint64_t ComputeMemorySize() const;
   Task<> ReserveMemory();
   Task<> RecoverStreams();
   Task<> RecoverStream(Stream& stream);
+  // False once the leader has withdrawn a consent, or a member may have returned with other files.
+  bool HasConsent() const;
   bool IsObsolete(const Redirect& record) const;
 
   Task<> RelogTails();
@@ -68,7 +75,7 @@ class Recovery final : private CommitListener {
   std::function<void()> start_reclaim_;
   MemoryCharge charge_;
   bool has_started_reclaim_ = false;
-  std::map<StreamId, RangeSet> abandoned_indexes_;  // Of the losses that this recovery applies.
+  std::map<StreamId, AcceptedLoss> accepted_losses_;  // Not yet applied.
   uint64_t processed_count_ = 0;
   std::map<StreamId, Records> records_;  // Committed and unapplied.
   // The records whose copies have not committed yet. Hedging and interrupted recoveries leave

@@ -48,6 +48,10 @@ struct Home : HomeRecord {
   // True for a readable home whose files are empty or old, but that no other home can replace. It
   // stays listed, because a later boot may find the right files.
   bool IsOutdated() const { return is_readable && outdated_boot_id == status->boot_id; }
+  // True if `volume accept-loss` has given the home up since it was found to be outdated.
+  bool IsAbandoned(const VolumeRecord& record) const {
+    return !has_obsolete_consent && std::ranges::binary_search(record.abandoned_homes, id);
+  }
   // True if the home counts as a copy, provided that its disk is not lost.
   bool IsVerified() const {
     return is_readable && !is_damaged && damaged_ranges.empty() && !IsOutdated() &&

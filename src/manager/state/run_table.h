@@ -86,6 +86,8 @@ class RunTable {
   // since. kStaleHome schedules a rebuild, and kCorrupt a repair of `read_ranges`.
   void HandleHomeError(Run& run, HomeId home_id, const Error& error,
                        std::span<const ByteRange> read_ranges = {});
+  // Records that the disk of the readable `home` has a lower watermark. It stays readable.
+  void MarkOutdated(Home& home);
   void InvalidateHome(Run& run, Home& home);
   // Gives up a replacement or a bypassed home that has lost data, unless the run may depend on it.
   void InvalidateIncompleteHome(Run& run, Home& home);
