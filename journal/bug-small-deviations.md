@@ -1,9 +1,12 @@
 # Small deviations from the documents
 
 - **Found by:** Model testers, on real processes.
-- **Status:** The rows on snapshots are open, and their tests are expected to fail.
+- **Status:** Every row is fixed. The bandwidth test compared real seconds with a limit in model time, at time scale 20. It now
+  runs at time scale 1, with the same bound.
 - **Fixes:** `FLUSH` asks the manager, which costs a round trip and waits during a failover. The API formats the HTTP server's
-  rejections. A route declares that it reads a body; any other rejects a body with a field.
+  rejections. A route declares that it reads a body; any other rejects a body with a field. The requests of a snapshot export
+  name their snapshot, and pass the volume's limiter, which also slows its backups. While a revert lacks space, an expired write
+  is refused, and `FLUSH` is answered.
 
 | Symptom | Cause | Test |
 | --- | --- | --- |

@@ -70,6 +70,7 @@ class SnapshotConnection final : public VolumeConnection {
   Task<Result<typename Request::Response>> CallManager(Request request, Duration timeout) {
     request.record_revision = record_revision_;
     request.version = snapshots_.back().version;
+    request.snapshot_name = snapshots_.back().name;
     const RetryPolicy policy{.first_attempt_timeout = kFirstReadTimeout,
                              .total_timeout = timeout,
                              .is_io_error_final = true};

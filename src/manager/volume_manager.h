@@ -92,6 +92,11 @@ class VolumeManager {
   static ByteRange GetAccessedRange(const GetAllocationRequest& /*request*/) { return {}; }
   template <typename Request>
   Task<> ServeWhenReady(Request request, Reply<typename Request::Response> reply) {
+    if constexpr (std::is_same_v<Request, WriteVolumeRequest>) {
+      if (snapshots_->IsRevertOutOfSpace() && request.age >= volume_.config().request_timeout) {
+        co_return write_path_.Write(std::move(request), std::move(reply), /*must_refuse=*/true);
+      }
+    }
     const uint64_t memory_size = GetMemorySize(request);
     if (!unprepared_charge_.CanAddSize(memory_size)) co_return;  // The gateway retries.
     unprepared_charge_.AddSize(memory_size);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -69,6 +70,8 @@ struct ReadSnapshotRequest {
   ByteRange range;
   bool is_urgent = false;  // A client of a clone waits, so the read has the priority of a client's.
   Duration age{};          // Since the first attempt, in model time.
+  // Set for an export, which the volume's limits apply to. Snapshots can have the same version.
+  std::string snapshot_name;
 };
 
 struct MapSnapshotResponse {
@@ -88,6 +91,7 @@ struct MapSnapshotRequest {
   Version version;
   std::optional<Version> base_version;
   ByteRange range;
+  std::string snapshot_name;  // As in ReadSnapshotRequest.
 };
 
 }  // namespace spindown

@@ -5,7 +5,6 @@ import subprocess
 import time
 
 import nbd
-import pytest
 
 from harness.cluster import KIB, MIB
 from harness.commands import BINARY

@@ -77,8 +77,9 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
     }
     request.epoch = origin_epoch_->epoch;
     const PeerId manager = network.ResolvePeer(origin_epoch_->manager_address);
-    if constexpr (requires { request.age; })
+    if constexpr (requires { request.age; }) {
       request.age = volume_.model_clock().GetTime() - issue_time;
+    }
     RaisePriority(request);
     const auto call = CallPeer(network, manager, request, MakeSilenceTimeout(kFirstReadTimeout));
     while (!call.is_ready() && origin_epoch_->epoch == request.epoch && !RaisePriority(request)) {

@@ -50,6 +50,16 @@ bool HasSpinningHome(const Run& run) {
   });
 }
 
+// `data` has one unit for each of `copies` that is not known to be zeros.
+void AssignData(const VolumeRecord& record, const Payload& data, std::vector<UnitCopy>& copies) {
+  PayloadCursor cursor(data);
+  for (UnitCopy& copy : copies) {
+    if (copy.contents == SlotContents::kZeros) continue;
+    copy.data = cursor.Take(record.snapshot_unit_size);
+    if (!record.is_preallocated && copy.data.IsAllZeros()) copy.contents = SlotContents::kZeros;
+  }
+}
+
 }  // namespace
 
 std::optional<WaitReason> Preserver::AdmitWrite(ByteRange range, bool is_trim) {
@@ -337,8 +347,9 @@ Task<> Preserver::SweepRun(Run& run) {
     }
     wait.reset();
     if (status) {
-      const std::shared_ptr<Sweep> sweep = *next;
-      std::rotate(next, std::next(next), queue.end());
+      const std::shared_ptr<Sweep> sweep = std::move(*next);
+      queue.erase(next);
+      queue.push_back(sweep);
       status = co_await AdvanceSweep(*sweep);
     }
     if (status) {
@@ -404,7 +415,6 @@ bool Preserver::HasLogSpace(const Sweep& sweep) const {
 }
 
 Task<Result<>> Preserver::PreserveUnits(std::vector<UnitVersion> units, const Sweep& sweep) {
-  const uint64_t unit_size = store_.layout().unit_size();
   std::vector<UnitCopy> copies;
   std::vector<VersionedRange> ranges;
   for (const UnitVersion unit : units) {
@@ -434,14 +444,7 @@ Task<Result<>> Preserver::PreserveUnits(std::vector<UnitVersion> units, const Sw
   const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots,
                             data ? data->size() : 0);
   if (data) {
-    PayloadCursor cursor(*data);
-    for (UnitCopy& copy : copies) {
-      if (copy.contents == SlotContents::kZeros) continue;
-      copy.data = cursor.Take(unit_size);
-      if (!volume_.record().is_preallocated && copy.data.IsAllZeros()) {
-        copy.contents = SlotContents::kZeros;
-      }
-    }
+    AssignData(volume_.record(), *data, copies);
   } else {
     copies.front().contents = SlotContents::kLost;
   }

@@ -9,6 +9,7 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMaxGrowthTime = 1min;  // Of the snapshot store, if the cluster has space.
 constexpr Duration kAdmissionInterval = 20ms;
 constexpr uint64_t kMaxConcurrentRangeCount = 8;
 // A window without changes does not suspend, and the event loop must serve heartbeats.
@@ -31,6 +32,11 @@ void Reverter::SetIntent(std::optional<RevertIntent> intent) {
     committer_.set_fenced_revert_id(intent->id);
   }
   if (intent_ && task_.empty()) task_.Spawn(RunLoop());
+}
+
+bool Reverter::IsOutOfSpace() const {
+  return space_wait_time_ && volume_.model_clock().GetTime() - *space_wait_time_ >=
+                                 std::min(kMaxGrowthTime, volume_.config().request_timeout);
 }
 
 Task<> Reverter::RunLoop() {
@@ -83,7 +89,8 @@ Task<Result<>> Reverter::RevertVolume(RevertIntent intent) {
 
 Task<Result<>> Reverter::RevertRange(Version version, ByteRange range) {
   // Every client of the volume waits for the revert.
-  const Result<Payload> data = co_await reader_.Read(version, range, /*is_urgent=*/true);
+  const Result<Payload> data =
+      co_await reader_.Read({.version = version, .range = range, .is_urgent = true});
   if (!data && (!HasError(data, ErrorCode::kIoError) || !runs_.HasSnapshot(version))) {
     co_return ForwardError(data);
   }
@@ -96,8 +103,12 @@ Task<Result<>> Reverter::RevertRange(Version version, ByteRange range) {
   co_await io_.AwaitLowPressure(kFullThreshold);
   for (ScopedCount wait; const auto reason = preserver_.AdmitWrite(range, /*is_trim=*/false);) {
     wait = volume_.waits().BeginWait(*reason);
+    if (reason == WaitReason::kSnapshotSpace && !space_wait_time_) {
+      space_wait_time_ = volume_.model_clock().GetTime();
+    }
     co_await volume_.clock().SleepFor(kAdmissionInterval);
   }
+  space_wait_time_.reset();
   if (data) {
     co_await io_.QueueWrite(range, data->IsAllZeros() ? Payload() : *data);
     co_return {};

@@ -29,6 +29,8 @@ class Reverter {
   bool HasLostSnapshot() const {
     return intent_ && intent_->id != completed_id_ && !runs_.HasSnapshot(intent_->version);
   }
+  // True if the revert has made no progress for a long time, because snapshot space is lacking.
+  bool IsOutOfSpace() const;
   uint64_t completed_id() const { return completed_id_; }
 
   // Requires a recovered volume.
@@ -49,6 +51,7 @@ class Reverter {
   SnapshotReader& reader_;
   std::optional<RevertIntent> intent_;
   uint64_t completed_id_ = 0;
+  std::optional<TimePoint> space_wait_time_;  // Model time.
   TaskScope task_;
 };
 

@@ -197,8 +197,9 @@ class SlotTableModel {
   void ReloadTable() {
     table_ = MakeTable(ListVersions());
     for (uint64_t index = 0; index < kUnitCount; ++index) {
-      for (const uint64_t version : logged_versions_[index])
+      for (const uint64_t version : logged_versions_[index]) {
         table_.AddWrite(GetRange(index), {version});
+      }
     }
     for (const auto& [first_slot, sector] : sectors_) table_.LoadEntries(first_slot, sector);
   }

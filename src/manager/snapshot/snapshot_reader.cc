@@ -25,8 +25,11 @@ Payload InsertZeros(ByteRange range, const Payload& data, std::span<const ByteRa
 
 }  // namespace
 
-Result<> SnapshotReader::CheckSnapshot(Version version) const {
-  if (runs_.HasSnapshot(version)) return {};
+Result<> SnapshotReader::CheckSnapshot(Version version, const std::string& name) const {
+  if (runs_.HasSnapshot(version) &&
+      (name.empty() || volume_.record().FindSnapshot(name) != nullptr)) {
+    return {};
+  }
   return MakeError(ErrorCode::kIoError, "the snapshot of volume {} is deleted or lost",
                    volume_.record().name);
 }
@@ -62,9 +65,11 @@ Result<SnapshotReader::Plan> SnapshotReader::PlanRead(Version version, ByteRange
   return plan;
 }
 
-Task<Result<Payload>> SnapshotReader::Read(Version version, ByteRange range, bool is_urgent,
-                                           Duration age) {
-  const TimePoint issue_time = volume_.model_clock().GetTime() - age;
+Task<Result<Payload>> SnapshotReader::Read(ReadSnapshotRequest request) {
+  const Version version = request.version;
+  const ByteRange range = request.range;
+  const bool is_urgent = request.is_urgent;
+  const TimePoint issue_time = volume_.model_clock().GetTime() - request.age;
   if (const Result<> loaded = co_await store_.LoadTable(); !loaded) co_return ForwardError(loaded);
   const TimePoint queue_deadline = volume_.clock().GetTime() + kMaxQueueTime;
   const Semaphore::Permit permit = co_await Semaphore::Awaiter(
@@ -72,6 +77,13 @@ Task<Result<Payload>> SnapshotReader::Read(Version version, ByteRange range, boo
   if (!is_urgent && volume_.clock().GetTime() > queue_deadline) {
     co_return MakeError(ErrorCode::kTimeout,
                         "the snapshot read at offset={} has queued for too long", range.offset);
+  }
+  if (const Result<> listed = CheckSnapshot(version, request.snapshot_name); !listed) {
+    co_return ForwardError(listed);
+  }
+  if (!request.snapshot_name.empty() && !limiter_.TryAdmit(range.length)) {
+    const Semaphore::Permit turn = co_await limiter_turn_.Acquire();
+    co_await limiter_.Admit(range.length);
   }
   Semaphore::Permit node_permit;
   MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots);

@@ -5,6 +5,7 @@
 #include "manager/read/read_barrier.h"
 #include "manager/snapshot/background_io.h"
 #include "manager/snapshot/snapshot_store.h"
+#include "rpc/snapshot_messages.h"
 
 namespace spindown::manager {
 
@@ -13,13 +14,18 @@ namespace spindown::manager {
 class SnapshotReader {
  public:
   SnapshotReader(VolumeContext& volume, const RunTable& runs, ReadBarrier& barrier,
-                 BackgroundIo& io, SnapshotStore& store)
-      : volume_(volume), runs_(runs), barrier_(barrier), io_(io), store_(store) {}
+                 BackgroundIo& io, SnapshotStore& store, VolumeLimiter& limiter)
+      : volume_(volume),
+        runs_(runs),
+        barrier_(barrier),
+        io_(io),
+        store_(store),
+        limiter_(limiter) {}
 
-  Result<> CheckSnapshot(Version version) const;
-  // See ReadSnapshotRequest for `is_urgent` and `age`. Fails with kTimeout after a long time in the
-  // queue, unless `is_urgent`.
-  Task<Result<Payload>> Read(Version version, ByteRange range, bool is_urgent, Duration age = {});
+  // An empty `name` matches every snapshot.
+  Result<> CheckSnapshot(Version version, const std::string& name = {}) const;
+  // Fails with kTimeout after a long time in the queue, unless the request is urgent.
+  Task<Result<Payload>> Read(ReadSnapshotRequest request);
   // See SlotTable::FindChanges. `version` may be kLatestVersion.
   Task<Result<std::vector<ByteRange>>> FindChanges(ByteRange range, Version base_version,
                                                    Version version);
@@ -39,6 +45,8 @@ class SnapshotReader {
   ReadBarrier& barrier_;
   BackgroundIo& io_;
   SnapshotStore& store_;
+  VolumeLimiter& limiter_;
+  Semaphore limiter_turn_{1};  // The volume's clients wait for at most one snapshot read.
   Semaphore read_bytes_{16 * kMiB};
   Semaphore urgent_read_bytes_{4 * kMiB};
 };

@@ -51,6 +51,7 @@ VolumeSnapshots::VolumeSnapshots(VolumeCopies& copies, const WritePressure& pres
       io_(copies, pressure, append_queue, write_path),
       store_(volume_, runs_, committer, io_),
       preserver_(volume_, runs_, pressure, io_, store_),
+      reader_(volume_, runs_, barrier, io_, store_, write_path.limiter()),
       cuts_(volume_, runs_, committer, append_queue, write_path, [this] { ApplyVersions(); }),
       reverter_(volume_, runs_, committer, write_path, io_, preserver_, reader_),
       committer_(committer) {
@@ -162,9 +163,7 @@ Task<Result<EmptyResponse>> VolumeSnapshots::Serve(BeginCutRequest request) {
 
 Task<Result<ReadVolumeResponse>> VolumeSnapshots::Serve(ReadSnapshotRequest request) {
   const Result<> valid = volume_.ValidateRange(request.range, kMaxVolumeRequestSize);
-  Result<Payload> data =
-      valid ? co_await reader_.Read(request.version, request.range, request.is_urgent, request.age)
-            : ForwardError(valid);
+  Result<Payload> data = valid ? co_await reader_.Read(request) : ForwardError(valid);
   if (data) co_return ReadVolumeResponse{*std::move(data)};
   // Only a later manager may know the snapshot.
   co_await barrier_.Pass();
@@ -174,7 +173,7 @@ Task<Result<ReadVolumeResponse>> VolumeSnapshots::Serve(ReadSnapshotRequest requ
 Task<Result<MapSnapshotResponse>> VolumeSnapshots::Serve(MapSnapshotRequest request) {
   co_await barrier_.Pass();
   Result<> valid = volume_.ValidateRange(request.range, MapSnapshotRequest::kMaxLength);
-  if (valid) valid = reader_.CheckSnapshot(request.version);
+  if (valid) valid = reader_.CheckSnapshot(request.version, request.snapshot_name);
   if (!valid) co_return ForwardError(valid);
   if (!request.base_version) {
     // The allocation map only grows while the volume has a snapshot.

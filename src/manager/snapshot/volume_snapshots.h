@@ -30,8 +30,11 @@ class VolumeSnapshots {
   bool IsCloning() const { return clone_ && clone_->GetRemainingSize() > 0; }
   // False if a client's request for `range` must wait for a revert or for the copy of a clone.
   bool IsRangeReady(ByteRange range) const {
+    // A flush or block status has no range. The allocation map covers the snapshot too.
+    if (range.length == 0 && reverter_.IsOutOfSpace()) return true;
     return !reverter_.IsActive() && (!clone_ || clone_->IsCopied(range));
   }
+  bool IsRevertOutOfSpace() const { return reverter_.IsOutOfSpace(); }
   // Works towards IsRangeReady(range). Fails with kUnavailable if the request should be resent
   // instead, and with kIoError while a loss blocks the revert or the copy.
   Task<Result<>> PrepareRange(ByteRange range);
@@ -58,7 +61,7 @@ class VolumeSnapshots {
   BackgroundIo io_;
   SnapshotStore store_;
   Preserver preserver_;
-  SnapshotReader reader_{volume_, runs_, barrier_, io_, store_};
+  SnapshotReader reader_;
   CutTable cuts_;
   Reverter reverter_;
   StateCommitter& committer_;
