@@ -157,10 +157,12 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   }
   if (now < disk.slow_until) return SourceRank::kSlow;
   if (is_log) return SourceRank::kSpinningLog;
-  if (priority_ != IoPriority::kClientRead) {
-    return disk.AllowsBackgroundIo() ? SourceRank::kSpinningHome : SourceRank::kIdleHome;
-  }
-  return disk.view.is_read_preferred ? SourceRank::kPreferredHome : SourceRank::kSpinningHome;
+  const bool is_client_read = priority_ == IoPriority::kClientRead;
+  if (!is_client_read && !disk.AllowsBackgroundIo()) return SourceRank::kIdleHome;
+  const Home* const home = source.run->FindHome(source.home);
+  if (home != nullptr && home->is_damaged) return SourceRank::kDamagedHome;
+  return is_client_read && disk.view.is_read_preferred ? SourceRank::kPreferredHome
+                                                       : SourceRank::kSpinningHome;
 }
 
 }  // namespace spindown::manager

@@ -38,6 +38,7 @@ struct ReplacementSource {
 enum class SourceRank : uint8_t {
   kPreferredHome,
   kSpinningHome,
+  kDamagedHome,  // It spins, but a read may fail its checksum and need another source.
   kSpinningLog,
   kIdleHome,  // It spins, but a background read would keep it from spinning down.
   kSlow,

@@ -26,6 +26,11 @@ std::vector<HomeId> ListReadableHomes(const Run& run) {
   return ids;
 }
 
+bool IsReachableSource(const Home& home, TimePoint now) {
+  return home.is_readable && !home.IsOutdated() && home.status->IsAvailable() &&
+         now >= home.status->unreachable_until;
+}
+
 std::unexpected<Error> MakeInvalidatedError(HomeId home_id) {
   return MakeError(ErrorCode::kConflict, "home {} is no longer a replacement", home_id);
 }
@@ -115,6 +120,7 @@ Task<Result<ValidRanges>> HomeWriter::ListValidRanges(ByteRange window) {
     co_return MakeError(ErrorCode::kUnsupportedVersion,
                         "unit_size={} does not divide disk.extent_size", response->unit_size);
   }
+  unit_size_ = response->unit_size;
   ValidRanges valid{RangeSet(response->written_ranges), RangeSet(response->written_ranges),
                     response->unit_size};
   for (const ByteRange range : RangeSet(replacement->zeroed_ranges).FindPresent(window)) {
@@ -182,11 +188,7 @@ Task<std::vector<ByteRange>> HomeWriter::ListWrittenRanges(ByteRange range) {
   }
   for (const HomeId source_id : source_ids) {
     const Home* const source = run_.FindHome(source_id);
-    if (source == nullptr || !source->is_readable || source->IsOutdated() ||
-        !source->status->IsAvailable() ||
-        volume_.clock().GetTime() < source->status->unreachable_until) {
-      continue;
-    }
+    if (source == nullptr || !IsReachableSource(*source, volume_.clock().GetTime())) continue;
     DiskStatus& disk = *source->status;
     const ListHomeDataRequest request{.home = run_.MakeReference(*source), .range = range};
     const auto call = volume_.CallNode(disk, disk.boot_id, request, GetTimeout());
@@ -208,11 +210,14 @@ CallTimeout HomeWriter::GetTimeout() const {
 Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark) {
   const Result<> sent = co_await SendBatch(std::move(batch), new_watermark);
   if (!sent) co_return sent;
-  co_return co_await AwaitResponse();
+  const Result<> written = co_await AwaitResponse();
+  has_failed_write_ = !written;
+  co_return written;
 }
 
 Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
-                                       std::span<const ByteRange> zero_ranges) {
+                                       std::span<const ByteRange> zero_ranges,
+                                       bool may_omit_units) {
   const BatchLimits limits = volume_.host().GetTuning(disk_).background_batch;
   HomeBatch batch(limits);
   batch.zero_ranges_.assign(zero_ranges.begin(), zero_ranges.end());
@@ -222,6 +227,7 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
       const ByteRange part = GetAlignedPrefix(MakeRange(offset, range.end()), limits.data_size);
       offset = part.end();
       batch.AddRange(part);
+      batch.may_omit_units_ = may_omit_units;
       if (!batch.IsFull()) continue;
       const Result<> sent = co_await WriteBatch(std::exchange(batch, HomeBatch(limits)));
       if (!sent) co_return sent;
@@ -232,6 +238,15 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
 }
 
 Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
+  if (const std::optional<ByteRange> omitted = omitted_range_) {
+    const Result<> written = co_await WriteLastBatch(HomeBatch(), {});
+    if (!written) co_return written;
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "offset={} length={} is damaged, and its other copies are unreachable until "
+        "their node or disk returns or is removed with --destroyed",
+        omitted->offset, omitted->length);
+  }
   // A retry of the request in flight must not complete the home.
   if (call_) {
     if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
@@ -279,6 +294,11 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
       pieces.insert(pieces.end(), zero_fill.begin(), zero_fill.end());
       co_return pieces;
     }
+    if (batch.may_omit_units_ && HasError(read, ErrorCode::kUnavailable) &&
+        co_await OmitDamagedUnits(batch)) {
+      suspected_range.reset();
+      continue;
+    }
     const std::optional<ByteRange> lost_range = reader.newly_lost_range();
     if (!lost_range) co_return ForwardError(read);
     // A loss is final, and one checksum failure can also be due to a concurrent repair.
@@ -288,21 +308,50 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
         const auto status = co_await copies_.preserver->PreserveRange(run_, *lost_range, priority_);
         if (!status) co_return ForwardError(status);
       }
-      co_await volume_.clock().SleepFor(kLossConfirmationDelay);
+      const bool may_have_copy =
+          !ListReadableHomes(run_).empty() || GetUnloggedPrefix(run_, *lost_range) != *lost_range;
+      if (may_have_copy) co_await volume_.clock().SleepFor(kLossConfirmationDelay);
+      co_await Yield();
       continue;
     }
-    const std::optional<ByteRange> extended = co_await ExtendLostRange(*lost_range);
+    const std::optional<ByteRange> extended = co_await ExtendLostRange(*lost_range, batch);
     if (!extended || !runs_.MarkLost(*extended)) co_return ForwardError(read);
   }
 }
 
-Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
-  // A replacement may have what the readable homes have lost. Its own copy skips those ranges.
+Task<bool> HomeWriter::OmitDamagedUnits(HomeBatch& batch) {
+  const auto source = std::ranges::find_if(run_.homes(), [&](const Home& home) {
+    return IsReachableSource(home, volume_.clock().GetTime()) && !home.IsVerified();
+  });
+  if (source == run_.homes().end()) co_return false;
+  const FindHomeDamageRequest request{
+      .home = run_.MakeReference(*source), .priority = priority_, .range = batch.GetSpan()};
+  const auto response =
+      co_await volume_.CallNode(*source->status, source->status->boot_id, request, GetTimeout());
+  if (!response) co_return false;
+  RangeSet remaining(batch.data_ranges_);
+  for (const ByteRange damaged : response->damaged_ranges) {
+    for (const ByteRange units : remaining.FindPresent(AlignOutward(damaged, unit_size_))) {
+      remaining.Erase(units);
+      omitted_range_ = omitted_range_.value_or(units);
+    }
+  }
+  co_return std::exchange(batch.data_ranges_, remaining.ranges()) != remaining.ranges();
+}
+
+Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range,
+                                                           const HomeBatch& batch) {
+  ByteRange window = IntersectRanges(run_.range(), {range.offset, kLossSearchSize});
+  // A replacement may have what the readable homes have lost, but not the unlogged parts of its own
+  // batches.
   if (std::ranges::any_of(run_.homes(),
                           [&](const Home& home) { return run_.HoldsTruncatedWrites(home); })) {
-    co_return GetHome().is_readable ? std::nullopt : std::optional(range);
+    if (GetHome().is_readable) co_return std::nullopt;
+    const auto part = std::ranges::find_if(batch.data_ranges_,
+                                           [&](ByteRange other) { return other.Contains(range); });
+    if (replacement_.home != 0 || part == batch.data_ranges_.end()) co_return range;
+    window = IntersectRanges(window, *part);
   }
-  const ByteRange window = IntersectRanges(run_.range(), {range.offset, kLossSearchSize});
   ByteRange extended = GetUnloggedPrefix(run_, window);
   const std::vector<HomeId> home_ids = ListReadableHomes(run_);
   if (extended.length <= range.length || home_ids.empty()) co_return range;

@@ -39,6 +39,7 @@ class HomeBatch {
   std::vector<ByteRange> data_ranges_;
   std::vector<ByteRange> zero_ranges_;
   RangeSet fillable_ranges_;
+  bool may_omit_units_ = false;    // See HomeWriter::WriteRanges.
   std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
   uint64_t data_size_ = 0;
 };
@@ -75,6 +76,8 @@ class HomeWriter {
   BootId boot_id() const { return boot_id_; }
   bool is_replacement() const { return reference_.is_replacement; }
   bool has_failed_write() const { return has_failed_write_; }
+  // The first range that WriteRanges has omitted.
+  std::optional<ByteRange> omitted_range() const { return omitted_range_; }
   void set_priority(IoPriority priority) { priority_ = priority; }
   // Also reads from the home of `replacement`. Requires that all written ranges are valid there.
   void AllowSource(const HomeWriter& replacement) {
@@ -100,9 +103,11 @@ class HomeWriter {
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
   // Like WriteBatch, for any number of batches. Both lists are sorted, and all ranges are disjoint.
+  // With `may_omit_units`, it omits the damaged units of a source whose other copies are
+  // unreachable. That requires `data_ranges` from ValidRanges::FindMissingUnits.
   Task<Result<>> WriteRanges(std::span<const ByteRange> data_ranges,
-                             std::span<const ByteRange> zero_ranges);
-  // Like WriteLastBatch, at the end of a copy.
+                             std::span<const ByteRange> zero_ranges, bool may_omit_units = false);
+  // Like WriteLastBatch, at the end of a copy. Fails with kUnavailable if omitted_range() is set.
   Task<Result<>> CompleteHome(Version new_watermark);
 
  private:
@@ -113,9 +118,11 @@ class HomeWriter {
   Task<Result<std::vector<WritePiece>>> PrepareBatch(HomeBatch& batch,
                                                      std::optional<Version> new_watermark);
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
-  // Extends `range`, which has no intact copy, over the following sectors that have none either.
-  // Returns nothing if the loss of `range` is no longer certain.
-  Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range);
+  // Removes the units that are damaged in a reachable home. Returns false if it finds none.
+  Task<bool> OmitDamagedUnits(HomeBatch& batch);
+  // Extends `range` of `batch`, which has no intact copy, over the following sectors that have none
+  // either. Returns nothing if the loss of `range` is no longer certain.
+  Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range, const HomeBatch& batch);
   void PlanBatch(HomeBatch& batch, RangeReader& reader);
   std::vector<WritePiece> ListZeroFill(const HomeBatch& batch) const;
   void SendRequest(std::vector<WritePiece> pieces);
@@ -135,6 +142,8 @@ class HomeWriter {
   HomeReference reference_;
   IoPriority priority_;
   ReplacementSource replacement_;
+  uint64_t unit_size_ = 0;  // From the last ListValidRanges.
+  std::optional<ByteRange> omitted_range_;
   bool completes_home_ = false;
   bool has_failed_write_ = false;
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kBackgroundReads};

@@ -182,7 +182,7 @@ Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount
     const Semaphore::Permit permit = co_await volume_.host().reclaim_slots.Acquire();
     co_await volume_.host().reclaim_rate.WaitUntilReady();
     const auto home = std::ranges::find_if(run.homes(), is_due);
-    if (home != run.homes().end()) co_await UpdateHome(run, *home);
+    if (home != run.homes().end()) co_await UpdateHome(run, home->id);
   }
   volume_.reclaim_requested().Notify();
 }
@@ -250,27 +250,40 @@ void Reclaimer::AdjustPassSize(const Home& home, uint64_t entry_count, Duration 
   }
 }
 
-Task<> Reclaimer::UpdateHome(Run& run, Home& home) {
+Task<> Reclaimer::UpdateHome(Run& run, HomeId home_id) {
+  // The home stays listed, because this suspends only while the home has a writer.
+  bool has_failed = false;
+  for (const UpdateStep step : {UpdateStep::kRepair, UpdateStep::kPass, UpdateStep::kScan}) {
+    Home& home = *run.FindHome(home_id);
+    if (!home.TakesReclaim() || home.is_reserved || !home.status->IsAvailable()) break;
+    if (!co_await RunUpdateStep(step, run, home)) has_failed = true;
+  }
+  Home& home = *run.FindHome(home_id);
+  if (has_failed) {
+    volume_.RecordProbe("manager.reclaim_failed");
+    home.retry_time = volume_.clock().GetTime() + kRetryDelay;
+  } else {
+    CommitProgress(*home.status);
+  }
+}
+
+Task<Result<>> Reclaimer::RunUpdateStep(UpdateStep step, Run& run, Home& home) {
   HomeWriter writer(copies_, run, home,
                     IsUrgent(run, home) ? IoPriority::kUrgentReclaim : IoPriority::kBackground);
   Result<> result;
-  if (IsRepairDue(home)) {
-    result = co_await RepairReportedRange(volume_, committer_.stored_state(), writer);
-  } else if (IsPassDue(run, home)) {
+  if (step == UpdateStep::kRepair) {
+    result = co_await RepairReportedRanges(volume_, committer_.stored_state(), writer);
+  } else if (step == UpdateStep::kPass && IsPassDue(run, home)) {
     result = co_await RunPass(run, writer);
-  }
-  if (result && !IsRepairDue(writer.GetHome()) && IsScanDue(run, writer.GetHome())) {
+  } else if (step == UpdateStep::kScan && IsScanDue(run, home)) {
     result = co_await ScanNextRange(volume_, run, writer);
   }
-  if (result) {
-    CommitProgress(*writer.GetHome().status);
-  } else if (HasError(result, ErrorCode::kCorrupt) &&
-             runs_.lost_ranges().ranges() != committer_.stored_state().lost_ranges) {
-    co_await committer_.Commit();  // The next repair can then overwrite the lost sectors.
-  } else {
-    volume_.RecordProbe("manager.reclaim_failed");
-    writer.GetHome().retry_time = volume_.clock().GetTime() + kRetryDelay;
+  if (!HasError(result, ErrorCode::kCorrupt) ||
+      runs_.lost_ranges().ranges() == committer_.stored_state().lost_ranges) {
+    co_return result;
   }
+  co_await committer_.Commit();  // The next repair can then overwrite the lost sectors.
+  co_return {};
 }
 
 // When a wake-up or a turn has emptied the backlog, the logs are emptied at once too. That happens

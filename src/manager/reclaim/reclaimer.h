@@ -37,6 +37,7 @@ class Reclaimer {
   Task<Result<>> AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange copied_range);
 
  private:
+  enum class UpdateStep : uint8_t { kRepair, kPass, kScan };
   // A home has all entries below `end_offset` that have a version up to `version`.
   struct WrittenPrefix {
     uint64_t end_offset = 0;
@@ -78,7 +79,9 @@ class Reclaimer {
   // Returns the run whose due home on `disk` lacks the oldest data, or the run count.
   size_t FindOldestDueRun(const DiskStatus* disk) const;
   Version SelectPassVersion(const Run& run, const Home& home) const;
-  Task<> UpdateHome(Run& run, Home& home);
+  // Runs each step that is due, also after a failure of another one, so that none can starve.
+  Task<> UpdateHome(Run& run, HomeId home_id);
+  Task<Result<>> RunUpdateStep(UpdateStep step, Run& run, Home& home);
   Duration GetMaxPassTime(const Home& home) const;
   void AdjustPassSize(const Home& home, uint64_t entry_count, Duration duration);
   std::vector<WrittenPrefix> TakeWrittenPrefixes(const Home& home);

@@ -27,10 +27,12 @@ void HomeBypass::StartDueBypasses() {
 
 bool HomeBypass::IsDue(const Run& run, const Home& home) const {
   const uint64_t max_size = volume_.host().cluster.min_log_capacity() / kMaxPinnedLogDivisor;
+  // Age alone is no reason to make the last intact home of a sector depend on a replacement.
+  const bool is_old = volume_.model_clock().GetTime() - home.pending_since >= kMaxPendingAge &&
+                      run.HasVerifiedHome();
   return run.HasPendingData(home) &&
          (pressure_.IsReclaimForced(run, home) || runs_.backlog().data_size >= max_size ||
-          pressure_.GetBacklogFraction() >= kMaxBacklogFraction ||
-          volume_.model_clock().GetTime() - home.pending_since >= kMaxPendingAge);
+          pressure_.GetBacklogFraction() >= kMaxBacklogFraction || is_old);
 }
 
 const Home* HomeBypass::FindRemainingHome(size_t run_index, HomeId home_id) const {
@@ -54,8 +56,10 @@ const Home* HomeBypass::FindRemainingHome(size_t run_index, HomeId home_id) cons
       std::ranges::none_of(run.homes(), has_later_writes)) {
     return nullptr;
   }
+  // Its damage cannot be repaired without `home`, which stays listed as the source of those
+  // sectors.
   const auto remaining = std::ranges::find_if(run.homes(), [](const Home& other) {
-    return other.IsVerified() && !other.is_leaving && other.status->IsAvailable();
+    return other.HasConfirmedWatermark() && !other.is_leaving && other.status->IsAvailable();
   });
   return remaining == run.homes().end() ? nullptr : &*remaining;
 }

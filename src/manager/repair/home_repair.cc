@@ -10,6 +10,8 @@
 namespace spindown::manager {
 namespace {
 
+constexpr Duration kRepairTimeSlice = 2s;  // Model time.
+
 // A power cut can tear what is rewritten, and no log covers it, so `batch` has no intact sector.
 Task<Result<>> RewriteSectors(VolumeContext& volume, HomeWriter& writer, HomeBatch batch) {
   if (batch.IsEmpty()) co_return {};
@@ -26,16 +28,9 @@ void MarkDamaged(VolumeContext& volume, Home& home) {
   volume.conditions_changed().Notify();
 }
 
-}  // namespace
-
-bool IsRepairDue(const Home& home) {
-  return !home.damaged_ranges.empty() &&
-         (home.status->IsSpinning() || home.status->AllowsBackgroundIo());
-}
-
 Task<Result<>> RepairReportedRange(VolumeContext& volume, const VolumeState& stored_state,
                                    HomeWriter& writer) {
-  const ByteRange range = writer.GetHome().damaged_ranges.back();
+  const ByteRange range = writer.GetHome().damaged_ranges.front();
   HomeBatch batch(volume.host().GetTuning(*writer.GetHome().status).background_batch);
   const Result<> searched = co_await writer.AddDamagedSectors(range, batch);
   if (!searched) co_return searched;
@@ -46,6 +41,23 @@ Task<Result<>> RepairReportedRange(VolumeContext& volume, const VolumeState& sto
   const Result<> written = co_await RewriteSectors(volume, writer, std::move(batch));
   if (!written) writer.GetHome().scanned_size = 0;  // The scan may have passed `range`.
   co_return written;
+}
+
+}  // namespace
+
+bool IsRepairDue(const Home& home) {
+  return !home.damaged_ranges.empty() &&
+         (home.status->IsSpinning() || home.status->AllowsBackgroundIo());
+}
+
+Task<Result<>> RepairReportedRanges(VolumeContext& volume, const VolumeState& stored_state,
+                                    HomeWriter& writer) {
+  const TimePoint deadline = volume.model_clock().GetTime() + kRepairTimeSlice;
+  Result<> status;
+  while (status && IsRepairDue(writer.GetHome()) && volume.model_clock().GetTime() < deadline) {
+    status = co_await RepairReportedRange(volume, stored_state, writer);
+  }
+  co_return status;
 }
 
 Result<> ScheduleScan(VolumeContext& volume, RunTable& runs,

@@ -8,10 +8,10 @@
 namespace spindown::manager {
 
 bool IsRepairDue(const Home& home);
-// Repairs one range that a read has reported, and marks the home as damaged if the report was
-// right. Requires IsRepairDue. Damaged sectors whose loss is in `stored_state` become zeros.
-Task<Result<>> RepairReportedRange(VolumeContext& volume, const VolumeState& stored_state,
-                                   HomeWriter& writer);
+// Repairs the oldest ranges that reads have reported, for a bounded time, and marks the home as
+// damaged if a report was right. Damaged sectors whose loss is in `stored_state` become zeros.
+Task<Result<>> RepairReportedRanges(VolumeContext& volume, const VolumeState& stored_state,
+                                    HomeWriter& writer);
 
 // Marks the home of `report` as damaged. Fails with kUnavailable while it is being copied.
 Result<> ScheduleScan(VolumeContext& volume, RunTable& runs, const ReportHomeDamageRequest& report);

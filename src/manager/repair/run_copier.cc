@@ -27,6 +27,7 @@ Task<Result<>> RunCopier::FillHome(size_t run_index, HomeWriter& writer) {
   // A range that is written later holds only versions above that of this pass, and zeros.
   run.BeginPass(writer.GetHome(), runs_.committed_version(), volume_.model_clock().GetTime());
   writer.GetHome().copied_size = 0;
+  Result<> deferred_status;
   for (uint64_t offset = run.range().offset; offset < run.range().end();) {
     ByteRange window = MakeRange(offset, GetListWindow(run, offset).end());
     Result<> status = co_await CopyWindow(run_index, writer, window);
@@ -35,9 +36,15 @@ Task<Result<>> RunCopier::FillHome(size_t run_index, HomeWriter& writer) {
         (offset == run.range().end() || reclaimer_.IsPassDue(run, writer.GetHome()))) {
       status = co_await reclaimer_.RunPass(run, writer);
       writer.set_priority(IoPriority::kBackground);
+      // A unit without a reachable source must not leave the other units with one copy.
+      if (HasError(status, ErrorCode::kUnavailable) && !writer.has_failed_write()) {
+        deferred_status = status;
+        status = co_await writer.WriteLastBatch(HomeBatch(), {});
+      }
     }
     if (!status) co_return status;
   }
+  if (!deferred_status) co_return deferred_status;
   const Result<> completed = co_await writer.CompleteHome(writer.GetHome().pass_version);
   if (!completed) co_return completed;
   Home& home = writer.GetHome();
@@ -81,7 +88,8 @@ Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange& w
     const ByteRange step = GetAlignedPrefix(MakeRange(offset, all_ranges.end()), kCopyStepSize);
     offset = step.end();
     const RangeSet::Ranges parts = all_ranges.FindPresent(step);
-    Result<> status = co_await writer.WriteRanges({parts.data(), parts.size()}, {});
+    Result<> status = co_await writer.WriteRanges({parts.data(), parts.size()}, {},
+                                                  /*may_omit_units=*/writer.is_replacement());
     if (status && writer.is_replacement()) {
       if (volume_.model_clock().GetTime() < pass_time ||
           !reclaimer_.IsPassDue(run, writer.GetHome())) {

@@ -54,7 +54,11 @@ struct Home : HomeRecord {
   }
   // True if the home counts as a copy, provided that its disk is not lost.
   bool IsVerified() const {
-    return is_readable && !is_damaged && damaged_ranges.empty() && !IsOutdated() &&
+    return HasConfirmedWatermark() && !is_damaged && damaged_ranges.empty();
+  }
+  // True for a readable home that has kept its watermark since its node last may have crashed.
+  bool HasConfirmedWatermark() const {
+    return is_readable && !IsOutdated() &&
            (watermark == Version{} || verified_boot_id >= status->unplanned_boot_id);
   }
 };

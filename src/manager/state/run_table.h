@@ -12,7 +12,10 @@
 
 namespace spindown::manager {
 
+// From this count, no client write may split a lost range.
 inline constexpr size_t kMaxLostRangeCount = 16384;
+// Of MarkLost. It bounds the lost ranges of a VolumeState to about 1 MiB.
+inline constexpr size_t kMaxStoredLostRangeCount = 65536;
 
 // Where the latest contents of a volume are: its runs, and the ranges that are unallocated or lost.
 // It is the source of truth, of which the VolumeState in the metadata store is an earlier snapshot.

@@ -1,0 +1,22 @@
+# A rebuild stops at the limit of lost ranges
+
+**Finder.** A model tester, on real processes of `9bf788d`.
+
+**Symptom.** Every home was empty, and the logs held 18,000 scattered writes. After `volume accept-loss` the rebuild
+stopped at 16,384 lost ranges and pinned the logs. `status` did not name the limit.
+
+**Cause.** Each gap between two logged writes is a lost range. `RunTable::MarkLost` had the same limit as client writes,
+and also refused a range that would merge with another.
+
+**Fix.** Partial. `MarkLost` accepts 65,536 ranges, and any range that touches a lost one. At that limit `status` asks
+for a trim or a write of lost ranges, after which the rebuild resumes. A range without any readable home or log record
+no longer waits 20 ms for its confirmation.
+
+**Cost.** The lost ranges of a volume can take about 1 MiB of each commit of its state.
+
+**Test.** Both tests of `LostRangeLimitTest` failed before the fix, in an earlier form with one run. The tester's script
+passes.
+
+**Still open.** Above 65,536 ranges the rebuild waits for that trim; `tests/faults/test_open_repair_bugs.py` shows it. The state
+is one etcd value, so an unbounded list must be stored elsewhere, which was not attempted. Merging lost ranges across the writes
+between them would lose acknowledged data.
