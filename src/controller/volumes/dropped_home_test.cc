@@ -47,5 +47,14 @@ TEST_F(DroppedHomeTest, HomeThatANewerReportOmitsIsNoCopy) {
   EXPECT_EQ(GetRedundancy(), 1);
 }
 
+TEST_F(DroppedHomeTest, HomeOnADiskThatANewerReportRebuildsIsNoCopy) {
+  VolumeReport& report = observation_.report;
+  const std::vector<HomeRecord>& homes = observation_.state.runs[0].homes;
+  report.home_disks = {{.disk = homes[0].disk}, {.disk = homes[1].disk, .copy_bytes = kMiB}};
+  EXPECT_EQ(GetRedundancy(), 2);
+  ++report.layout_revision;
+  EXPECT_EQ(GetRedundancy(), 1);
+}
+
 }  // namespace
 }  // namespace spindown

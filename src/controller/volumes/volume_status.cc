@@ -191,9 +191,9 @@ bool ReportPredatesLogReset(const ClusterState& cluster, const VolumeEntry& volu
 bool MayBeDropped(const ClusterState& cluster, const VolumeEntry& volume, size_t run_index,
                   const HomeRecord& home) {
   const VolumeReport& report = volume.observation.report;
-  if (report.layout_revision > volume.state_revision &&
-      std::ranges::count(report.home_disks, home.disk, &HomeDiskReport::disk) == 0) {
-    return true;
+  if (report.layout_revision > volume.state_revision) {
+    const auto disk = std::ranges::find(report.home_disks, home.disk, &HomeDiskReport::disk);
+    if (disk == report.home_disks.end() || disk->copy_bytes > 0) return true;
   }
   const auto has_stopped_since_report = [&](DiskId disk) {
     return !CanHoldCopies(cluster, disk) &&
