@@ -13,3 +13,7 @@ for a stop, even if the volume sleeps. A node in maintenance also does not count
 
 **Test.** `CapSelectionTest.LastUsableHomeInMaintenanceStaysPowered` and
 `test_cap_keeps_one_of_two_homes_in_maintenance`.
+
+**Second instance** (`maintenance-clears-last-usable-home`, found by a model tester). Under a cap, `node list` reported
+that a home of a sleeping volume could be stopped, although its partner had failed. `CheckNoDuties` now requires an
+intact home on a node that can boot. The test is `test_maintenance_keeps_a_home_whose_partner_has_failed`.

@@ -12,3 +12,8 @@ answers with a TCP reset [remains a limit](bug-power-limits.md).
 **Cost.** Two system calls for each connection.
 
 **Test.** `test_paused_node_behind_a_firewall_is_not_reset`.
+
+**Second instance** (`dual-stack-name-resets-live-node`, found by a model tester). For a name with two addresses,
+`ConnectTcp` returned the error of the last, which the node had not bound. It now reports a refusal only if every address
+that the local host supports has refused. So a crashed node is not reset while one of its addresses is unreachable. The
+test is `test_refusal_by_an_unbound_address_causes_no_reset`.

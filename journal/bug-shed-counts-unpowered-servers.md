@@ -6,11 +6,16 @@
 
 **Cause.** Every recently failed server counted in the base of the shed.
 
-**Fix.** Failed servers count only if they are the majority. The cap then stores their number, and while their boots
-fail, the plan applies the percentage to the others. The command waits for that, or for the return of a failed server.
+**Fix.** The cap stores how many servers of its base had lost power. Until they return, the plan, the command and its
+dry run apply the percentage to the others. Each return is stored, so that a later failure does not lower the limit.
 
-**Cost.** A shed during a smaller outage sets a lower cap, which stays when the servers return. `CapRecord` has one more
-field, which an older leader may drop.
+**Rejected or failed.** A model tester found two bugs in the first fix. It excluded a minority from the base, so a 10 s
+outage of 3 of 6 servers left a cap of 2, and reads hung (`half-outage-shed-keeps-cluster-off`). It also waited for a
+failed boot, which takes 150 s with a standard BMC (`outage-shed-exceeds-two-minutes`).
 
-**Test.** `CapTest.ShedAfterAPartialOutageCountsThePoweredServers` and
-`ShedWithoutMostServersAppliesToTheOthersUntilPowerReturns`.
+**Cost.** Boots are admitted by the cap of the whole base, so an exchange during the outage can briefly exceed the lower
+limit. After a short outage, some shed servers boot again. `CapRecord` has one more field, which an older leader may drop.
+
+**Test.** `OutageShedTest` covers outages of 0 to 10 of 10 servers, with and without a leader change.
+`CapTest.ShedAfterAPartialOutageCountsThePoweredServers` expected the permanently lower cap. It now expects the same limit
+of the plan, and checks which servers power off.

@@ -1,6 +1,7 @@
 """When the controller resets, boots and powers off servers, and the limits of that."""
 
 import ctypes
+import os
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from harness.standard_bmc import add_standard_server
 from harness.waiting import wait_until
 
 CLONE_NEWNET = 0x40000000
+CLONE_NEWNS = 0x00020000
 OPTIONS = {"disks_per_node": 1, "disk_profile": "passthrough", "policy": "always-on"}
 
 
@@ -69,6 +71,38 @@ def test_cap_keeps_one_of_two_homes_in_maintenance(start_cluster):
     assert cluster.connect("share").pread(512, 0) == b"x" * 512
 
 
+def test_maintenance_keeps_a_home_whose_partner_has_failed(start_cluster):
+    settings = {"manager.lazy_reclaim_age_seconds": 1, "controller.repair_delay_seconds": 90000}
+    cluster = start_cluster(nodes=5, time_scale=30, settings=settings, **OPTIONS)
+    cluster.create_volume("share", "16M")
+    cluster.connect("share").pwrite(b"x" * 512, 0)
+    cluster.wait_for_volume("share", offloaded_bytes=0)
+    first, second = cluster.get_volume("share")["homes"]
+    cluster.run("power", "policy", "offload")
+    cluster.run("power", "cap", "--machines=5")
+    cluster.run("volume", "sleep", "share", exit_code=None)
+    process_id = cluster.get_process_id(second)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        wait_until(lambda: cluster.get_nodes()[second]["power_state"] == "failed", "a node failure")
+        cluster.run("node", "start-maintenance", first)
+        wait_until(
+            lambda: "last powered home" in cluster.get_nodes()[first]["reason"],
+            f"{first} is reported as the last powered home",
+        )
+        with pytest.raises(TimeoutError):
+            wait_until(
+                lambda: "can be stopped" in cluster.get_nodes()[first]["reason"],
+                f"{first} can be stopped",
+                5,
+            )
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(
+        lambda: "can be stopped" in cluster.get_nodes()[first]["reason"], f"{first} can be stopped"
+    )
+
+
 def test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc(start_cluster):
     # The servers are still shutting down when the BMC dies.
     settings = {"node.shutdown_seconds": 100, "node.boot_seconds": 1}
@@ -83,12 +117,9 @@ def test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc(start_clu
     assert not cluster.get_status()["power"]["is_emergency"]
 
 
-@pytest.mark.parametrize(
-    "verdict", ["reject", pytest.param("reject with tcp reset", marks=KNOWN_LIMIT)]
-)
-def test_paused_node_behind_a_firewall_is_not_reset(network_namespace, start_cluster, verdict):
+def check_paused_node_is_not_reset(start_cluster, verdict, node_host="127.0.0.1"):
     cluster = start_cluster(nodes=2, settings={"controller.reset_delay_seconds": 1}, **OPTIONS)
-    with add_standard_server(cluster, "n03") as server:
+    with add_standard_server(cluster, "n03", node_host) as server:
         chain = f"type filter hook input priority 0; tcp dport {server.node_port} {verdict};"
         run_program("nft", f"table inet firewall {{ chain input {{ {chain} }}; }}")
         server.process.send_signal(signal.SIGSTOP)
@@ -104,6 +135,28 @@ def test_paused_node_behind_a_firewall_is_not_reset(network_namespace, start_clu
         run_program("nft", "delete table inet firewall")
         server.kill_node()
         wait_until(lambda: server.reset_types, "the server without a node is reset")
+
+
+@pytest.mark.parametrize(
+    "verdict", ["reject", pytest.param("reject with tcp reset", marks=KNOWN_LIMIT)]
+)
+def test_paused_node_behind_a_firewall_is_not_reset(network_namespace, start_cluster, verdict):
+    check_paused_node_is_not_reset(start_cluster, verdict)
+
+
+def test_refusal_by_an_unbound_address_causes_no_reset(network_namespace, start_cluster, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("::1 localhost\n127.0.0.1 localhost\n")
+
+    def check_in_mount_namespace():
+        assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+        run_program("mount", "--make-rprivate", "/")
+        run_program("mount", "--bind", str(hosts_path), "/etc/hosts")
+        check_paused_node_is_not_reset(start_cluster, "ip6 daddr ::1 reject", "localhost")
+
+    # The mount namespace applies only to the worker thread and its child processes.
+    with ThreadPoolExecutor() as executor:
+        executor.submit(check_in_mount_namespace).result()
 
 
 @KNOWN_LIMIT

@@ -17,7 +17,9 @@ from harness.waiting import wait_until
 class StandardServer(ThreadingHTTPServer):
     """The host is always on. It records every reset, and executes only ForceRestart."""
 
-    def __init__(self, cluster: Cluster, name: str, bmc_port: int, node_port: int) -> None:
+    def __init__(
+        self, cluster: Cluster, name: str, bmc_port: int, node_port: int, node_host: str
+    ) -> None:
         super().__init__(("127.0.0.1", bmc_port), RedfishHandler)
         self.node_port = node_port
         self.system_uuid = str(uuid.uuid4())
@@ -27,7 +29,7 @@ class StandardServer(ThreadingHTTPServer):
         self.command = command_path.read_text().split("\0")[:-1]
         options = {
             "--name": name,
-            "--listen": f"127.0.0.1:{node_port}",
+            "--listen": f"{node_host}:{node_port}",
             "--dir": str(cluster.directory / "nodes" / name),
             "--bmc-url": f"http://127.0.0.1:{bmc_port}/redfish/v1/Systems/{name}",
         }
@@ -68,9 +70,13 @@ class RedfishHandler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def add_standard_server(cluster: Cluster, name: str) -> Iterator[StandardServer]:
+def add_standard_server(
+    cluster: Cluster, name: str, node_host: str = "127.0.0.1"
+) -> Iterator[StandardServer]:
     """Yield a new server of cluster, after its node has joined."""
-    with reserve_ports() as port, StandardServer(cluster, name, port, port + 1) as server:
+    with reserve_ports() as port, StandardServer(
+        cluster, name, port, port + 1, node_host
+    ) as server:
         threading.Thread(target=server.serve_forever).start()
         try:
             wait_until(

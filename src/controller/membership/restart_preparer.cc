@@ -105,7 +105,8 @@ Result<> CheckNoDuties(const LeaderView& view, const NodeEntry& node) {
     const VolumeEntry& volume = view.cluster.volumes().at(id);
     for (const RunState& run : volume.observation.state.runs) {
       const bool has_bootable_home = std::ranges::any_of(run.homes, [&](const HomeRecord& home) {
-        return !view.cluster.nodes().at(home.disk.node).record().is_in_maintenance;
+        const NodeEntry& host = view.cluster.nodes().at(home.disk.node);
+        return IsIntact(view.cluster, home) && !host.IsAbsent() && !host.record().is_in_maintenance;
       });
       if (has_bootable_home && !NeedsPoweredHome(view, volume)) continue;
       if (!HoldsLastRunningHome(view.cluster, volume, run, node.id())) continue;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "controller/power/outage.h"
 #include "controller/volumes/volume_status.h"
 #include "metadata/copy_rule.h"
 #include "rpc/connection_refusal.h"
@@ -104,6 +105,7 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   if (!limits_.cap()) return std::nullopt;
   PowerCap cap = *limits_.cap();
   uint32_t substitute_limit = GetSubstituteLimit();
+  uint32_t unplanned_count = 0;  // Excludes the servers in an outage.
   for (const auto& [id, node] : cluster_.nodes()) {
     if (cap.max_watts && node.is_running() && restarting_nodes_.contains(id)) {
       *cap.max_watts -= meter_.GetReservedBootWatts(node) - meter_.GetReservedWatts(node);
@@ -113,42 +115,53 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
       if (substitute_limit == 0) continue;
       --substitute_limit;
     }
+    if (!MayBeInOutage(node)) ++unplanned_count;
     if (cap.max_machine_count > 0) --*cap.max_machine_count;
     if (cap.max_watts) *cap.max_watts -= meter_.GetReservedBootWatts(node);
   }
   if (const std::optional<OutageShed>& shed = limits_.outage_shed()) {
+    const uint32_t limit = shed->GetMachineLimit(CountUnbootableNodes());
     cap.max_machine_count =
-        std::min(*cap.max_machine_count, shed->GetMachineLimit(CountUnbootableNodes()));
+        std::min(*cap.max_machine_count, limit - std::min(limit, unplanned_count));
   }
   return cap;
 }
 
 // If all BMCs fail, each substitute stops a node that cannot boot again, and saves no power. So
-// beyond a single failure, each one requires a shutdown that has succeeded since the first failure.
+// beyond one trial, each one requires a shutdown that has succeeded since the first failure.
 uint32_t BootSequencer::GetSubstituteLimit() const {
-  uint32_t failure_count = 0;
+  uint32_t inherited_count = 0;  // Failed power-offs of earlier terms.
   TimePoint first_exit_time = TimePoint::max();
   for (const auto& [id, node] : cluster_.nodes()) {
     if (!meter_.HasFailedPowerOff(node)) continue;
-    ++failure_count;
+    if (node.lifecycle.heartbeat_boot_id() == 0) ++inherited_count;
     first_exit_time = std::min(first_exit_time, node.lifecycle.heartbeat_time());
   }
-  if (failure_count <= 1) return failure_count;
-  return std::ranges::count_if(cluster_.nodes(), [&](const auto& entry) {
-    const NodeLifecycle& lifecycle = entry.second.lifecycle;
-    return entry.second.WasConfirmedOff() && lifecycle.heartbeat_boot_id() != 0 &&
-           lifecycle.heartbeat_time() >= first_exit_time - environment_.GetShutdownTimeout();
-  });
+  if (first_exit_time == TimePoint::max()) return 0;
+
+  uint32_t success_count = 0;
+  uint32_t trial_count = 0;  // The last shutdown of an earlier term may have succeeded.
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (!node.WasConfirmedOff()) continue;
+    if (node.lifecycle.heartbeat_boot_id() == 0) {
+      trial_count = 1;
+    } else if (node.lifecycle.heartbeat_time() >=
+               first_exit_time - environment_.GetShutdownTimeout()) {
+      ++success_count;
+    }
+  }
+  // The substitutes of earlier terms remain: their slots are occupied, so no boot could use them.
+  const PowerCap& cap = *limits_.cap();
+  const uint32_t powered_count = cluster_.CountPoweredNodes();
+  const uint32_t allowed_count =
+      std::min<uint32_t>(powered_count, cap.max_machine_count.value_or(powered_count));
+  const uint32_t excess_count = cap.Allows(allowed_count, meter_.GetClusterWatts())
+                                    ? std::min(inherited_count, powered_count - allowed_count)
+                                    : inherited_count;
+  return std::max(inherited_count - excess_count + trial_count, 1U) + success_count;
 }
 
-// One failed boot shows that the outage continues, so all failed servers count from then on.
-uint32_t BootSequencer::CountUnbootableNodes() const {
-  const auto has_failed_boot = [](const auto& entry) { return entry.second.failed_boot_count > 0; };
-  if (std::ranges::none_of(backoffs_, has_failed_boot)) return 0;
-  return std::ranges::count_if(cluster_.nodes(), [](const auto& entry) {
-    return entry.second.power_state() == NodePowerState::kFailed;
-  });
-}
+uint32_t BootSequencer::CountUnbootableNodes() const { return CountNodesInOutage(cluster_); }
 
 Task<Result<>> BootSequencer::RestartNode(NodeEntry& node,
                                           std::function<Task<Result<>>()> confirm_restart) {

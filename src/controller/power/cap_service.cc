@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "controller/power/outage.h"
 #include "controller/power/power_off_sequencer.h"
 
 namespace spindown {
@@ -98,12 +99,13 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
 }
 
 // Includes the servers that are off only because of an emergency or a failure. Otherwise a shed
-// during a power outage would hold the cluster at 0 machines after it. Failed servers count only
-// if they are the majority. After a smaller failure the shed applies to the remaining servers.
+// during a power outage would hold the cluster at 0 machines after it. OutageShed excludes the
+// failed servers until they return. A minority whose repair delay has expired is not expected to.
 ShedBase CountShedBase(const LeaderView& view) {
   const bool includes_planned_nodes = view.limits.IsAffectedByShutdown(view.environment.GetTime());
   uint32_t base_count = 0;
   uint32_t failed_count = 0;
+  bool has_recent_failure = false;
   for (const auto& [id, node] : view.cluster.nodes()) {
     const NodeRecord& record = node.record();
     if (view.cluster.IsPowered(node) ||
@@ -111,9 +113,11 @@ ShedBase CountShedBase(const LeaderView& view) {
       ++base_count;
     } else if (node.power_state() == NodePowerState::kFailed && !record.is_in_maintenance) {
       ++failed_count;
+      has_recent_failure |=
+          !node.has_repair_delay_passed && record.power_state != NodePowerState::kOff;
     }
   }
-  if (failed_count <= base_count) return {.server_count = base_count};
+  if (!has_recent_failure && failed_count <= base_count) return {.server_count = base_count};
   return {.server_count = base_count + failed_count, .failed_count = failed_count};
 }
 
@@ -121,16 +125,20 @@ ShedBase CountShedBase(const LeaderView& view) {
 bool IsOutageShedPending(const LeaderView& view) {
   const std::optional<OutageShed>& shed = view.limits.outage_shed();
   if (!shed) return false;
-  uint32_t failed_count = 0;
-  uint32_t powered_count = 0;
-  for (const auto& [id, node] : view.cluster.nodes()) {
-    if (node.power_state() == NodePowerState::kFailed) {
-      ++failed_count;
-    } else if (view.cluster.IsPowered(node)) {
-      ++powered_count;
-    }
+  const uint32_t powered_count =
+      std::ranges::count_if(view.cluster.nodes(), [&](const auto& entry) {
+        return view.cluster.IsPowered(entry.second) && !MayBeInOutage(entry.second);
+      });
+  return powered_count > shed->GetMachineLimit(CountNodesInOutage(view.cluster));
+}
+
+std::optional<OutageShed> FindOutageShed(const std::optional<CapRecord>& record) {
+  if (!record || record->shed_failed_count == 0) return std::nullopt;
+  OutageShed shed{.base_count = record->shed_base_count, .failed_count = record->shed_failed_count};
+  for (const SourceCap& cap : record->sources) {
+    shed.shed_percent = std::max(shed.shed_percent, cap.shed_percent.value_or(0));
   }
-  return failed_count >= shed->failed_count && powered_count > shed->GetMachineLimit(failed_count);
+  return shed;
 }
 
 // Returns a powered host whose node has exited and whose BMC accepts no power-off, or null.
@@ -192,7 +200,12 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
                      .powered_before = cluster_.CountPoweredNodes(),
                      .watts_before = meter_.GetClusterWatts()};
   if (request.is_dry_run) {
-    PreviewCap(record.cap, outcome);
+    PowerCap cap = record.cap;
+    if (const std::optional<OutageShed> shed = FindOutageShed(record)) {
+      cap.max_machine_count =
+          std::min(*cap.max_machine_count, shed->GetMachineLimit(CountNodesInOutage(cluster_)));
+    }
+    PreviewCap(cap, outcome);
     co_return outcome;
   }
   if (const Result<> admitted = order_.AdmitRequest(request.origin); !admitted) {
@@ -277,12 +290,7 @@ Task<Result<>> CapService::CommitRecord(std::optional<CapRecord> record, std::st
 void CapService::ApplyRecord(std::optional<CapRecord> record) {
   limits_.SetCap(record ? std::optional(record->cap) : std::nullopt);
   record_ = std::move(record);
-  const ShedBase base = GetShedBase(record_);
-  OutageShed shed{.base_count = base.server_count, .failed_count = base.failed_count};
-  for (const SourceCap& cap : GetSourceCaps()) {
-    shed.shed_percent = std::max(shed.shed_percent, cap.shed_percent.value_or(0));
-  }
-  limits_.SetOutageShed(base.failed_count > 0 ? std::optional(shed) : std::nullopt);
+  limits_.SetOutageShed(FindOutageShed(record_));
   std::erase_if(expiry_times_, [&](const auto& entry) {
     return !record_ || !FindSourceCap(*record_, entry.first);
   });
@@ -385,10 +393,15 @@ Task<> CapService::ExpireCaps() {
       return cap.expiry_time && expiry_times_.at(cap.source) <= clock.GetTime();
     };
     std::vector<SourceCap> sources = GetSourceCaps();
-    if (std::erase_if(sources, has_expired) == 0) continue;
-    const Result<> cleared =
-        co_await CommitRecord(CombineCaps(sources, GetShedBase(record_)), "the cap expired");
-    if (!cleared) spdlog::error("cannot clear the expired cap: {}", cleared.error().message);
+    const bool has_expired_cap = std::erase_if(sources, has_expired) > 0;
+    // The return of a server is stored, so that a later failure does not lower the limit again.
+    ShedBase base = GetShedBase(record_);
+    const uint32_t failed_count = std::min(base.failed_count, CountNodesInOutage(cluster_));
+    if (!has_expired_cap && failed_count == base.failed_count) continue;
+    base.failed_count = failed_count;
+    const std::string reason = has_expired_cap ? "the cap expired" : "servers have regained power";
+    const Result<> updated = co_await CommitRecord(CombineCaps(sources, base), reason);
+    if (!updated) spdlog::error("cannot update the cap ({}): {}", reason, updated.error().message);
   }
 }
 

@@ -299,10 +299,16 @@ TEST_F(CapTest, ShedDuringAnOutageCountsTheServersThatLostPower) {
 }
 
 TEST_F(CapTest, ShedAfterAPartialOutageCountsThePoweredServers) {
+  script.off_nodes_under_cap.clear();
+  script.off_nodes_by_machine_cap = {{4, 3}, {8, 4}, {9, 5}, {10, 6}};
   for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
   world.RunFor(15s);
   ASSERT_TRUE(WaitForPoweredCount(7));
-  EXPECT_EQ(SetCap({.shed_percent = 30, .is_dry_run = true}).cap.max_machine_count, 4);
+  for (const bool is_dry_run : {true, false}) {
+    EXPECT_THAT(SetCap({.shed_percent = 30, .is_dry_run = is_dry_run}).powered_off_nodes,
+                testing::ElementsAre(8, 9, 10));
+  }
+  EXPECT_EQ(GetLeader().observation().cap->max_machine_count, 4);
 }
 
 TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
@@ -327,6 +333,42 @@ TEST_F(CapTest, ShedWithoutMostServersAppliesToTheOthersUntilPowerReturns) {
   EXPECT_EQ(CountPoweredServers(), 7);
   EXPECT_EQ(GetNodeState(3), NodePowerState::kOn);
 }
+
+// The parameters are the number of servers that lose power, and whether the leader changes.
+class OutageShedTest : public CapTest,
+                       public testing::WithParamInterface<std::tuple<uint32_t, bool>> {};
+
+TEST_P(OutageShedTest, PercentageAppliesToTheServersThatHavePower) {
+  const auto [failed_count, should_replace_leader] = GetParam();
+  const uint32_t available_count = kNodeCount - failed_count;
+  const uint32_t expected_limit = std::max(available_count * 7 / 10, 2U);
+  script.off_nodes_under_cap.clear();
+  for (NodeId id = 3; id <= kNodeCount; ++id) script.off_nodes_by_machine_cap[id] = id - 1;
+  for (NodeId id = available_count + 1; id <= kNodeCount; ++id) {
+    GetServer(id).power().SetMainsPower(false);
+  }
+  world.RunFor(15s);
+  const CapOutcome outcome = SetCap({.shed_percent = 30});
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_LT(outcome.elapsed, 30s);
+  if (should_replace_leader) ReplaceLeader();
+  EXPECT_FALSE(ExceedsMachineCount(expected_limit, 5min));
+  EXPECT_EQ(CountPoweredServers(), std::min(available_count, expected_limit));
+
+  for (NodeId id = available_count + 1; id <= kNodeCount; ++id) {
+    GetServer(id).power().SetMainsPower(true);
+  }
+  world.RunFor(15min);
+  EXPECT_EQ(SetCap({.shed_percent = 30}).cap.max_machine_count, 7);
+  EXPECT_EQ(CountPoweredServers(), 7);
+
+  GetServer(7).power().SetMainsPower(false);
+  world.RunFor(5min);
+  EXPECT_EQ(GetLeader().observation().cap->max_machine_count, 7);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllOutageSizes, OutageShedTest,
+                         testing::Combine(testing::Range(0U, 11U), testing::Bool()));
 
 }  // namespace
 }  // namespace spindown

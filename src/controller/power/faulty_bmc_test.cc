@@ -418,5 +418,34 @@ TEST_F(FaultyBmcTest, LateReportOfARestartDoesNotResetAPausedNode) {
   EXPECT_EQ(server_.power_cut_count, 1);  // That of the restart.
 }
 
+// The parameters are the number of failing BMCs, which a cap selects first, and the number of
+// servers that the cap must power off.
+class SubstituteTest : public FaultyBmcTest,
+                       public testing::WithParamInterface<std::tuple<uint32_t, uint32_t>> {};
+
+TEST_P(SubstituteTest, CapIsMetUnlessItsSelectionAndOneTrialFail) {
+  const auto [failing_count, shed_count] = GetParam();
+  ShedInDescendingOrder();
+  for (uint32_t index = 0; index < failing_count; ++index) {
+    failing_nodes_.insert(kNodeCount - index);
+  }
+  const uint32_t machine_count = kNodeCount - shed_count;
+  const bool can_meet_cap = failing_count <= shed_count;
+  const uint32_t running_count = machine_count - (can_meet_cap ? failing_count : 1);
+  EXPECT_EQ(SetMachineCap(machine_count).obstacle.empty(), can_meet_cap);
+  for (const bool should_replace_leader : {false, true}) {
+    SCOPED_TRACE(should_replace_leader);
+    if (should_replace_leader) ReplaceLeader();
+    world.RunFor(10min);
+    EXPECT_EQ(CountPoweredServers(), can_meet_cap ? machine_count : kNodeCount);
+    EXPECT_EQ(CountRunningNodes(), running_count);
+    // With a higher limit, the policy would plan boots that the cap never admits.
+    EXPECT_EQ(GetLeader().observation().cap->max_machine_count, running_count);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFailureCounts, SubstituteTest,
+                         testing::Combine(testing::Range(0U, 11U), testing::Range(1U, 4U)));
+
 }  // namespace
 }  // namespace spindown

@@ -103,6 +103,16 @@ class TcpListener final : public Listener {
   std::string local_address_;
 };
 
+// Orders the errors of a host's addresses. A listener binds only one address, so a refusal proves
+// its absence only if every address that the local host supports has refused.
+int GetErrorPriority(const error_code& error) {
+  if (error == boost::system::errc::address_family_not_supported ||
+      error == boost::system::errc::address_not_available) {
+    return 0;
+  }
+  return error == boost::asio::error::connection_refused ? 1 : 2;
+}
+
 // One attempt to connect, which tries each IP address of the host in turn.
 class Connector {
  public:
@@ -123,8 +133,11 @@ class Connector {
     tcp::resolver::results_type entries;
     std::tie(error, entries) = co_await resolution;
     for (const auto& entry : entries) {
-      error = co_await ConnectToEndpoint(entry.endpoint());
-      if (!error) break;
+      const error_code attempt_error = co_await ConnectToEndpoint(entry.endpoint());
+      if (!attempt_error) co_return attempt_error;
+      if (!error || GetErrorPriority(attempt_error) >= GetErrorPriority(error)) {
+        error = attempt_error;
+      }
     }
     co_return error;
   }
