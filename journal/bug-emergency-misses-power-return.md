@@ -19,3 +19,10 @@ reported off, and is still booting 5 s before the deadline, is forced off, becau
 
 **Test.** `FaultyBmcTest.ReturnOfPower*`, `LaggingOffStateDoesNotCompleteTheEmergencyOfTheNextLeader` and
 `test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc`. `BmcOutage*` guard the opposite errors.
+
+**Open** (`new-leader-forces-off-returning-servers`, found by a model tester). If the servers and their BMCs lose power
+before any node has committed `off`, and the leader then changes, the returning servers are forced off until `power
+restore` or the hold time. `TrackBmcOutage` requires a heartbeat in the current term. Removing that condition was
+rejected by reading: the reset of a failed or restarted node is not stored, so a boot that the previous leader had
+commanded would end the emergency on battery. A fix must store those resets.
+`test_emergency_ends_when_a_failed_server_boots` is expected to fail with a leader change.

@@ -14,3 +14,7 @@ declared unpowered.
 
 **Test.** `FaultyBmcTest.NextLeaderCountsAHostWhoseBmcFellSilentInItsShutdown`. `NextLeaderDoesNotCount*` guards the
 opposite error.
+
+**Second instance** (`emergency-ignores-confirmed-off`, found by a model tester). After a leader change, a complete
+emergency exited with 1 if the BMC of a host that was confirmed as off had fallen silent. `FindPoweredNode` now uses the
+confirmation. The test is `FaultyBmcTest.EmergencyOfTheNextLeaderDoesNotWaitForAHostThatWasConfirmedOff`.

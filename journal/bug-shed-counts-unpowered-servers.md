@@ -19,3 +19,5 @@ limit. After a short outage, some shed servers boot again. `CapRecord` has one m
 **Test.** `OutageShedTest` covers outages of 0 to 10 of 10 servers, with and without a leader change.
 `CapTest.ShedAfterAPartialOutageCountsThePoweredServers` expected the permanently lower cap. It now expects the same limit
 of the plan, and checks which servers power off.
+`FaultyBmcTest.ShedDoesNotCountIneffectivePowerOnsAsPoweredServers` covers a shed while boots of the failed servers are
+pending.

@@ -5,7 +5,7 @@ import re
 import signal
 
 import pytest
-from harness.api import ApiClient
+from harness.api import ApiClient, get_leader_process_name
 from harness.browser import open_browser
 from harness.waiting import wait_until
 from selenium.webdriver import ActionChains
@@ -27,11 +27,6 @@ def browser(cluster, tmp_path):
         driver.find_element("id", "token").send_keys(cluster.get_token("read-only") + "\n")
         wait_until(driver.find_element("id", "energy-report").is_displayed, "the page is complete")
         yield driver
-
-
-def get_leader_process_name(cluster):
-    status = cluster.get_status()
-    return "controller1" if status["leader_url"] < status["standby_urls"][0] else "controller2"
 
 
 def is_stale(browser):

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import pytest
 
+from harness.api import get_leader_process_name
 from harness.commands import run_program
 from harness.standard_bmc import add_standard_server
 from harness.waiting import wait_until
@@ -115,6 +116,28 @@ def test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc(start_clu
     cluster.run("power", "emergency", "--deadline=3", exit_code=1)  # The BMC does not answer.
     cluster.start()
     assert not cluster.get_status()["power"]["is_emergency"]
+
+
+@pytest.mark.parametrize("should_replace_leader", [False, pytest.param(True, marks=KNOWN_LIMIT)])
+def test_emergency_ends_when_a_failed_server_boots(start_cluster, should_replace_leader):
+    cluster = start_cluster(nodes=2, **OPTIONS)
+    with add_standard_server(cluster, "n03") as server:
+        server.is_bmc_available = False
+        server.process.send_signal(signal.SIGSTOP)  # An unpowered host answers no packet.
+        cluster.run("power", "emergency", "--deadline=10", exit_code=1)
+        if should_replace_leader:
+            cluster.kill_process(get_leader_process_name(cluster))
+        wait_until(lambda: cluster.get_nodes()["n03"]["power_state"] == "failed", "n03 has failed")
+        cluster.run("power", "emergency", "--deadline=10", exit_code=1)
+        assert cluster.get_status()["power"]["is_emergency"]
+        server.is_bmc_available = True
+        server.restart_node()
+        try:
+            wait_until(
+                lambda: not cluster.get_status()["power"]["is_emergency"], "the emergency ends", 30
+            )
+        except TimeoutError as error:
+            raise PromiseViolation("the emergency continues after the boot of n03") from error
 
 
 def check_paused_node_is_not_reset(start_cluster, verdict, node_host="127.0.0.1"):

@@ -10,6 +10,11 @@ from harness.cluster import Cluster
 from harness.commands import COMMAND_TIMEOUT_SECONDS
 
 
+def get_leader_process_name(cluster: Cluster) -> str:
+    status = cluster.get_status()
+    return "controller1" if status["leader_url"] < status["standby_urls"][0] else "controller2"
+
+
 @dataclass
 class ApiResponse:
     status: int

@@ -24,6 +24,7 @@ class StandardServer(ThreadingHTTPServer):
         self.node_port = node_port
         self.system_uuid = str(uuid.uuid4())
         self.reset_types: list[str] = []
+        self.is_bmc_available = True
         self.reset_lock = threading.Lock()  # Its holder delays the execution of resets.
         command_path = Path(f"/proc/{cluster.get_process_id('n01')}/cmdline")
         self.command = command_path.read_text().split("\0")[:-1]
@@ -52,7 +53,7 @@ class RedfishHandler(BaseHTTPRequestHandler):
 
     def send_json(self, document: object) -> None:
         body = json.dumps(document).encode()
-        self.send_response(200)
+        self.send_response(200 if self.server.is_bmc_available else 503)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)

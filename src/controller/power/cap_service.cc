@@ -108,7 +108,11 @@ ShedBase CountShedBase(const LeaderView& view) {
   bool has_recent_failure = false;
   for (const auto& [id, node] : view.cluster.nodes()) {
     const NodeRecord& record = node.record();
-    if (view.cluster.IsPowered(node) ||
+    // A BMC can accept a power-on although its server has no power.
+    const bool has_lost_power = node.power_state() == NodePowerState::kFailed &&
+                                !node.is_bmc_silent &&
+                                node.GetBmcPowerState() == BmcPowerState::kOff;
+    if ((view.cluster.IsPowered(node) && !has_lost_power) ||
         (includes_planned_nodes && !record.is_removed && view.planner.ShouldBePowered(id))) {
       ++base_count;
     } else if (node.power_state() == NodePowerState::kFailed && !record.is_in_maintenance) {

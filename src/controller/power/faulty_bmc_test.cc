@@ -21,6 +21,7 @@ class FaultyBmcTest : public ControllerFixture {
     co_return reading;
   }
   Task<Result<>> ResetSystem(std::string bmc_url, ResetType type) override {
+    if (ignoring_nodes_.contains(std::stoi(bmc_url))) co_return {};
     if (failing_nodes_.contains(std::stoi(bmc_url))) {
       co_return MakeError(reset_error_code_, "HTTP error");
     }
@@ -111,7 +112,8 @@ class FaultyBmcTest : public ControllerFixture {
   }
 
   FakeServer& server_ = GetServer(kFaultyNode);
-  std::set<NodeId> failing_nodes_;  // Their resets fail with `reset_error_code_`.
+  std::set<NodeId> failing_nodes_;   // Their resets fail with `reset_error_code_`.
+  std::set<NodeId> ignoring_nodes_;  // Their resets succeed without an effect.
   ErrorCode reset_error_code_ = ErrorCode::kUnavailable;
   Duration power_on_delay_{};
   Duration report_delay_{};
@@ -416,6 +418,32 @@ TEST_F(FaultyBmcTest, LateReportOfARestartDoesNotResetAPausedNode) {
   server_.process().Pause();
   PollStatusUnderCap();
   EXPECT_EQ(server_.power_cut_count, 1);  // That of the restart.
+}
+
+TEST_F(FaultyBmcTest, EmergencyOfTheNextLeaderDoesNotWaitForAHostThatWasConfirmedOff) {
+  ASSERT_EQ(SetMachineCap(9).obstacle, "");
+  world.RunFor(1s);
+  server_.is_bmc_silent = true;
+  ReplaceLeader();
+  ExpectCompleteEmergency(4min);
+}
+
+TEST_F(FaultyBmcTest, ShedDoesNotCountIneffectivePowerOnsAsPoweredServers) {
+  ShedInDescendingOrder();
+  for (NodeId id = 6; id <= kNodeCount; ++id) {
+    ignoring_nodes_.insert(id);
+    GetServer(id).power().SetMainsPower(false);
+  }
+  world.RunFor(config.controller.reset_delay + 30s);
+  ASSERT_TRUE(GetLeader().cluster().nodes().at(kNodeCount).lifecycle.pending_boot());
+  EXPECT_EQ(Await(GetLeader().SetCap({.shed_percent = 30})).value().obstacle, "");
+  EXPECT_EQ(CountPoweredServers(), 3);
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() != 3; }, 10min));
+
+  ignoring_nodes_.clear();
+  for (NodeId id = 6; id <= kNodeCount; ++id) GetServer(id).power().SetMainsPower(true);
+  world.RunFor(15min);
+  EXPECT_EQ(CountRunningNodes(), 7);
 }
 
 // The parameters are the number of failing BMCs, which a cap selects first, and the number of

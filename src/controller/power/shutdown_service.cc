@@ -283,7 +283,8 @@ std::string ShutdownService::FindPoweredNode() const {
     }
     // Its node may have exited in an earlier term, without a shutdown of its host.
     const NodeRecord& record = node.record();
-    if (node.is_bmc_silent && !node.reading && !record.is_removed && !record.is_in_maintenance) {
+    if (node.is_bmc_silent && !node.reading && !node.WasConfirmedOff() && !record.is_removed &&
+        !record.is_in_maintenance) {
       return fmt::format("{} may still be powered: its BMC does not answer", FormatNodeName(id));
     }
   }
