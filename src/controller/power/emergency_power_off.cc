@@ -39,10 +39,14 @@ bool EmergencyPowerOff::DetectPowerReturn() {
       continue;
     }
     if (HasBootedAfterOutage(node)) return true;
+    // The cancellation of a drain sets kOn without a heartbeat.
+    const bool has_rejoined = node.power_state() == NodePowerState::kOn &&
+                              node.lifecycle.heartbeat_boot_id() != 0 &&
+                              node.lifecycle.heartbeat_time() > node.reading_time;
     if (meter_.IsConfirmedOff(node)) {
       unpowered_nodes_.insert(id);
     } else if (unpowered_nodes_.contains(id) &&
-               (node.power_state() == NodePowerState::kOn ||
+               (has_rejoined ||
                 (node.reading && node.reading->power_state != BmcPowerState::kOff))) {
       return true;
     }

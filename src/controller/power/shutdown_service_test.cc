@@ -215,5 +215,25 @@ TEST_F(ShutdownTest, EndOfMaintenanceDoesNotEndAnEmergency) {
   EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
 }
 
+class ShutdownLatencyTest : public ShutdownTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ShutdownLatencyTest, CancelledDrainOfAnUnpoweredNodeDoesNotEndAnEmergency) {
+  script.off_nodes = {7};
+  ASSERT_TRUE(WaitForNodeState(7, NodePowerState::kDraining, 1min));
+  GetServer(7).Crash();
+  ASSERT_TRUE(WaitForNodeState(7, NodePowerState::kFailed, 10s));
+  script.off_nodes.clear();
+  ASSERT_EQ(Await(GetLeader().StartEmergency(2min)).value().obstacle, "");
+  ASSERT_EQ(GetLeader().cluster().nodes().at(7).record().power_state, NodePowerState::kDraining);
+  host_boot_time = kVirtualCalendarOrigin;
+  // The cancellation of the drain races with the detection of the node's failure.
+  metadata.SetFaults({.max_extra_latency = GetParam() * 1ms});
+  ReplaceLeader();
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 2min));
+  EXPECT_TRUE(GetLeader().is_emergency());
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, ShutdownLatencyTest, testing::Range(0, 400, 10));
+
 }  // namespace
 }  // namespace spindown
