@@ -9,6 +9,8 @@
 namespace spindown {
 namespace {
 
+constexpr size_t kGatewayWeight = 2;  // The homes that only reclaim needs have the weight 1.
+
 bool HasWritableLog(const NodeEntry& node) {
   for (uint32_t index = 0; index < node.record().disk_count; ++index) {
     const DiskReport& disk = node.observation.disks[index];
@@ -18,6 +20,26 @@ bool HasWritableLog(const NodeEntry& node) {
     }
   }
   return false;
+}
+
+bool ReachesEveryHome(const LinkTable& links, const VolumeEntry& volume, NodeId node) {
+  const std::set<NodeId>& disconnected = links.GetDisconnectedNodes(node);
+  return std::ranges::all_of(volume.observation.state.runs, [&](const RunState& run) {
+    return std::ranges::none_of(
+        run.homes, [&](const HomeRecord& home) { return disconnected.contains(home.disk.node); });
+  });
+}
+
+// Only a reclaim to every home frees the space for delayed writes. A manager that reaches every
+// home stays, because a handover back would delay the writes again.
+bool NeedsEveryHome(const ClusterState& cluster, const LinkTable& links,
+                    const VolumeEntry& volume) {
+  if (volume.observation.report.are_writes_delayed) return true;
+  if (!cluster.HasRunningManager(volume)) return false;
+  const NodeEntry& manager = cluster.nodes().at(volume.epoch.manager);
+  return !manager.observation.is_partitioned && !manager.record().is_in_maintenance &&
+         !manager.record().is_evacuating && !IsRestartPending(manager.record()) &&
+         ReachesEveryHome(links, volume, manager.id());
 }
 
 }  // namespace
@@ -80,12 +102,14 @@ size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, No
     return gateway.report.unreachable_nodes.contains(node) &&
            gateway.report.volumes.contains(volume.id());
   });
+  count *= kGatewayWeight;
   // Without one of the others, no gateway is served.
-  const size_t weight = gateways_.size() + 1;
+  const size_t weight = kGatewayWeight * (gateways_.size() + 1);
   if (links_.IsMetadataUnreachable(node)) count += weight;
   const std::set<NodeId>& disconnected = links_.GetDisconnectedNodes(node);
   if (disconnected.empty()) return count;
   if (nodes_without_log_pair_.contains(node)) count += weight;
+  if (!ReachesEveryHome(links_, volume, node) && NeedsEveryHome(cluster_, links_, volume)) ++count;
 
   const auto is_disconnected = [&](const auto& copy) {
     return disconnected.contains(copy.disk.node);

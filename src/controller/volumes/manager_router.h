@@ -16,8 +16,8 @@ class ManagerRouter {
   // Returns the node with the fewest unreachable dependencies, preferably `planned_node`, and then
   // the current manager.
   NodeId SelectManager(const VolumeEntry& volume, NodeId planned_node);
-  // Counts what a manager on `node` would need and could not reach: gateways, the metadata store,
-  // a log pair, the homes of a run and the members of a stream.
+  // Returns the weighted count of what a manager on `node` would need and could not reach:
+  // gateways, the metadata store, a log pair, the homes of a run and the members of a stream.
   size_t CountUnreachableDependencies(const VolumeEntry& volume, NodeId node) const;
 
  private:

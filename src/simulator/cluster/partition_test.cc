@@ -134,6 +134,30 @@ TEST_P(LastingPartitionTest, HomesBehindABrokenLinkAreRebuiltBeforeWritesFail) {
   EXPECT_EQ(CountEvents("node_failed"), 0);
 }
 
+TEST_P(LastingPartitionTest, FullBacklogMovesTheManagerToANodeThatReachesEveryHome) {
+  config_.policy.name = "always-on";
+  config_.manager.max_offloaded_size = 256 * kBlockSize;
+  StartSite(GetParam(), {VolumeClass::kStandard}, 10s);
+  const VolumeObservation& volume = GetLeader().observation().volumes.begin()->second;
+  const auto disks = volume.record.runs[0].disks;
+  const NodeId isolated_node = disks[disks[1].node == volume.manager ? 0 : 1].node;
+  NodeId connected_node = GetParam().node_count;
+  while (connected_node == isolated_node || connected_node == volume.manager) --connected_node;
+  for (NodeId node = 1; node <= GetParam().node_count; ++node) {
+    if (node == isolated_node || node == connected_node) continue;
+    world_.fabric().Partition(cluster_->GetServer(node).address(),
+                              cluster_->GetServer(isolated_node).address());
+  }
+  for (uint64_t index = 0; index < 4000; ++index) {
+    const TimePoint start_time = world_.clock().GetTime();
+    ASSERT_TRUE(Await(clients_.front().volume->Write(2 * index * kBlockSize, block_))) << index;
+    ASSERT_LT(ToSeconds(world_.clock().GetTime() - start_time), 10) << index;
+  }
+  EXPECT_EQ(volume.manager, connected_node);
+  EXPECT_LT(CountEvents("manager_failover") + CountEvents("manager_handover"),
+            GetParam().node_count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Small, LastingPartitionTest, testing::Values(SiteSize{6, 3, 1}));
 INSTANTIATE_TEST_SUITE_P(Small, PartitionTest, testing::Values(SiteSize{12, 3, 48}));
 // Each takes minutes. docs/availability.md has the command and the results.
