@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "manager/testing/manager_fixture.h"
@@ -40,6 +42,19 @@ TEST_F(SnapshotStoreTest, TableIsIndexedInTimeSlices) {
   EXPECT_TRUE(world_.RunToCompletion(read));
   EXPECT_EQ(GetTableMemorySize(), table_size);
   EXPECT_LT(max_growth_size, table_size / 16);
+}
+
+// Expected to fail; see journal/bug-snapshot-tables-exceed-memory.md.
+TEST_F(SnapshotStoreTest, LoadStaysWithinTheMemorySize) {
+  const uint64_t table_size = GetTableMemorySize();
+  FailOver();
+  MemoryBudget& memory = GetManagerMemory();
+  const MemoryCharge other_tables(memory, MemoryUse::kSnapshots,
+                                  memory.cache_capacity() - (table_size / 4));
+  ASSERT_LE(memory.peak_size(), memory.total_size());
+  const auto read = Send(ReadSnapshotRequest{.version = kSnapshotVersion, .range = kBlock});
+  world_.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(memory.peak_size(), memory.total_size()), "peak_size");
 }
 
 }  // namespace

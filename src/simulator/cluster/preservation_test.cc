@@ -1,5 +1,6 @@
 // The preservation of old units for snapshots, beside full logs and sleeping homes.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/cluster/snapshot_fixture.h"
@@ -13,7 +14,7 @@ class PreservationTest : public SnapshotTest {
     return Payload::FromBytes(std::string(size, value));
   }
   bool WaitUntil(const std::function<bool()>& condition) {
-    const TimePoint deadline = world_.clock().GetTime() + 20min;
+    const TimePoint deadline = world_.clock().GetTime() + wait_timeout_;
     while (!condition() && world_.clock().GetTime() < deadline) world_.RunFor(5s);
     return condition();
   }
@@ -26,6 +27,8 @@ class PreservationTest : public SnapshotTest {
       });
     });
   }
+
+  Duration wait_timeout_ = 20min;
 };
 
 TEST_F(PreservationTest, WritesToManyUnitsWakeNoHome) {
@@ -153,15 +156,18 @@ class ExcessTest : public PreservationTest, public testing::WithParamInterface<E
       }
     }
   }
+  void WriteAndVerifyVolumes(const ExcessCase& load);
 
+  Duration request_timeout_ = ManagerConfig().request_timeout;
   bool forbids_reclaim_ = false;
 };
 
 // The volumes are written while no reclaim is allowed, and another one fills the logs.
-TEST_P(ExcessTest, LogsRotateUntilAllUnitsArePreserved) {
-  const auto [log_capacity, volume_count, volume_size, write_size, cuts_power] = GetParam();
+void ExcessTest::WriteAndVerifyVolumes(const ExcessCase& load) {
+  const auto [log_capacity, volume_count, volume_size, write_size, cuts_power] = load;
   Config config = MakeSmallConfig(128 * log_capacity);
   config.disk.log_capacity = log_capacity;
+  config.manager.request_timeout = request_timeout_;
   const ByteRange marker{volume_size / 2, 2 * kUnitSize};
   // The zeros of a preallocated volume are preserved like other data.
   std::vector<VolumeSpecification> volumes(volume_count,
@@ -204,12 +210,42 @@ TEST_P(ExcessTest, LogsRotateUntilAllUnitsArePreserved) {
   }
 }
 
+TEST_P(ExcessTest, LogsRotateUntilAllUnitsArePreserved) { WriteAndVerifyVolumes(GetParam()); }
+
 INSTANTIATE_TEST_SUITE_P(Loads, ExcessTest,
                          testing::Values(ExcessCase{16 * kMiB, 12, 2 * kMiB, 16 * kKiB},
                                          ExcessCase{256 * kMiB, 12, 32 * kMiB, 0, true},
                                          ExcessCase{256 * kMiB, 32, 32 * kMiB, 64 * kKiB},
                                          ExcessCase{2 * kGiB, 4, 768 * kMiB, 4 * kKiB},
                                          ExcessCase{2 * kGiB, 4, 768 * kMiB, 16 * kKiB, true}));
+
+// One cluster with short timeouts, because a deadlock is expensive to simulate.
+class OverloadScenario final : public ExcessTest {
+ public:
+  bool EndsInDeadlock(const ExcessCase& load) {
+    request_timeout_ = 1min;
+    wait_timeout_ = 2min;
+    testing::TestPartResultArray failures;
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    WriteAndVerifyVolumes(load);
+    return failures.size() > 0 &&
+           std::string_view(failures.GetTestPartResult(failures.size() - 1).message())
+               .contains("WaitForReclaim()");
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// Expected to fail; see journal/bug-snapshots-deadlock-small-logs.md. Which loads deadlock depends
+// on the order of their appends.
+TEST(OpenExcessBugTest, OverloadedLogsAreReclaimed) {
+  bool has_deadlock = false;
+  for (uint64_t size = 16 * kKiB; size <= 48 * kKiB && !has_deadlock; size += 4 * kKiB) {
+    has_deadlock = OverloadScenario().EndsInDeadlock({16 * kMiB, 32, 2 * kMiB, size});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_deadlock), "has_deadlock");
+}
 
 }  // namespace
 }  // namespace spindown
