@@ -22,4 +22,4 @@ script passes.
 **Still open.** A write to a part of the damaged unit itself stops the replacement's reclaim, because a replacement stores
 only whole units. Its copy continues, but the logs fill until the node returns or is removed with `--destroyed`, or the unit
 is overwritten. Invalid sectors in the replacement are no fix: a catch-up could not tell them from damage, and would keep stale
-data. A fix needs a stored list of the absent sectors, which was not attempted. `tests/faults/test_open_repair_bugs.py` shows it.
+data. A fix needs a stored list of the absent sectors, which was not attempted. `tests/faults/test_open_damage_bugs.py` shows it.

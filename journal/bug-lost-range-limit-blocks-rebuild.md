@@ -17,6 +17,6 @@ no longer waits 20 ms for its confirmation.
 **Test.** Both tests of `LostRangeLimitTest` failed before the fix, in an earlier form with one run. The tester's script
 passes.
 
-**Still open.** Above 65,536 ranges the rebuild waits for that trim; `tests/faults/test_open_repair_bugs.py` shows it. The state
+**Still open.** Above 65,536 ranges the rebuild waits for that trim; `tests/faults/test_open_damage_bugs.py` shows it. The state
 is one etcd value, so an unbounded list must be stored elsewhere, which was not attempted. Merging lost ranges across the writes
 between them would lose acknowledged data.
