@@ -86,6 +86,39 @@ TEST_F(OverloadTest, LongPassIsInterruptedForWaitingWritesAndKeepsItsProgress) {
   }
 }
 
+TEST_F(OverloadTest, UrgentPassDoesNotWaitForTheSlotsOfSlowBackgroundPasses) {
+  constexpr uint32_t kSlowRunCount = 24;  // Their homes take all HostContext::reclaim_slots.
+  constexpr uint64_t kBacklogCount = 4480;
+  config_.node.disk_count = kSlowRunCount + 1;
+  config_.disk.log_capacity = 256 * kMiB;
+  config_.disk.capacity = 512 * kMiB;
+  record_.size = (kSlowRunCount + 1) * kRunSize;
+  record_.runs.clear();
+  for (uint32_t index = 0; index <= kSlowRunCount; ++index) {
+    record_.runs.push_back({{index * kRunSize, kRunSize}, {{1, index}, {2, index}}});
+  }
+  StartCluster();
+  for (uint64_t index = 0; index < kBacklogCount; ++index) {
+    Write({(index % kSlowRunCount * kRunSize) + (index / kSlowRunCount * 32 * kKiB), 16 * kKiB},
+          'a');
+  }
+  FailOver();  // The passes must then read the logs.
+  for (const NodeId node : {3, 4, 5, 6}) SetDiskFault(node, kSlowDisk);
+  for (uint32_t index = 0; index <= kSlowRunCount; ++index) {
+    GetView(1, index).reclaim_mode = GetView(2, index).reclaim_mode = ReclaimMode::kEager;
+  }
+  world_.RunFor(5s);
+  Write({kSlowRunCount * kRunSize, 512}, 'b');
+  const auto is_last_run_reclaimed = [&] {
+    return std::ranges::none_of(GetReport().home_disks, [](const HomeDiskReport& disk) {
+      return disk.disk.index == kSlowRunCount && disk.pending_bytes > 0;
+    });
+  };
+  ASSERT_FALSE(WaitUntil(is_last_run_reclaimed, 20s));
+  config_.manager.max_map_entry_count = kBacklogCount;  // Delays writes.
+  EXPECT_TRUE(WaitUntil(is_last_run_reclaimed, 30s));
+}
+
 TEST_F(OverloadTest, SmallTrimsShareTheirReadsAndJournalRecords) {
   constexpr uint64_t kTrimCount = kRunSize / (16 * kKiB);
   StartCluster();
@@ -264,6 +297,37 @@ TEST_F(OverloadTest, SlowCopyToAReplacementDoesNotDelayItsPasses) {
     std::string expected(offset == 100 * kMiB ? 150 : 0, 'b');
     expected.resize(2048, 'a');
     ASSERT_EQ(Read({offset, kMiB}), expected) << offset;
+  }
+}
+
+TEST_F(OverloadTest, LargeBacklogOfAReplacementIsFreedBeforeWritesTimeOut) {
+  constexpr uint64_t kBacklogCount = 12000;
+  constexpr uint64_t kWriteCount = 15000;
+  constexpr uint64_t kStride = 256 * kKiB;
+  UseOneRun(4 * kGiB);
+  config_.disk.log_capacity = 256 * kMiB;
+  config_.manager.max_map_entry_count = 14000;
+  config_.manager.request_timeout = 5min;
+  StartCluster();
+  KillNode(2);
+  GetView(2).may_return = true;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    if (index == kBacklogCount) {  // The first pass starts before writes are delayed.
+      GetView(1).reclaim_mode = GetView(7).reclaim_mode = ReclaimMode::kEager;
+      SetDiskFault(7, {.access_delay = 50ms});
+      record_.runs[0].disks = {{1, 0}, {7, 0}};
+      StoreRecord();
+      world_.RunFor(1min);
+    }
+    ASSERT_TRUE(Call(MakeWrite({index * kStride, 512}, 'a'))) << index;
+  }
+  SetDiskFault(7, {});
+  GetView(2).may_return = false;
+  ASSERT_TRUE(
+      WaitUntil([&] { return HasReadableHomeOn(7) && GetReport().offloaded_bytes == 0; }, 1h));
+  KillNode(1);
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_EQ(Read({index * kStride, 1024}), "a0") << index;
   }
 }
 

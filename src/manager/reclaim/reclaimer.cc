@@ -112,7 +112,8 @@ bool Reclaimer::StartDueWorkers() {
                                     home.status->view.reclaim_mode == ReclaimMode::kEager);
       if (!HasDueWork(run, home)) continue;
       uint32_t& worker_count = worker_counts_[home.disk];
-      if (worker_count < kMaxWorkersPerDisk) {
+      const uint32_t queued_count = IsSpaceNeeded() ? queued_worker_counts_[home.disk] : 0;
+      if (worker_count < kMaxWorkersPerDisk + queued_count) {
         workers_.Spawn(SweepDisk(home.status, IncrementScoped(worker_count)));
       }
     }
@@ -179,7 +180,15 @@ Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount
       return home.status == disk && HasDueWork(run, home);
     };
     if (std::ranges::none_of(run.homes(), is_due)) continue;
-    const Semaphore::Permit permit = co_await volume_.host().reclaim_slots.Acquire();
+    const bool is_urgent = IsSpaceNeeded();
+    Semaphore& slots =
+        is_urgent ? volume_.host().urgent_reclaim_slots : volume_.host().reclaim_slots;
+    ScopedCount queued_count;
+    if (!is_urgent) queued_count = IncrementScoped(queued_worker_counts_[disk->id]);
+    const Semaphore::Permit permit = co_await slots.Acquire();
+    queued_count.reset();
+    // An urgent worker may have replaced this one.
+    if (!is_urgent && worker_counts_[disk->id] > kMaxWorkersPerDisk) break;
     co_await volume_.host().reclaim_rate.WaitUntilReady();
     const auto home = std::ranges::find_if(run.homes(), is_due);
     if (home != run.homes().end()) co_await UpdateHome(run, home->id);
@@ -215,9 +224,12 @@ size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
 }
 
 Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
-  if (!IsSpaceNeeded()) return runs_.committed_version();
+  // The pass of a replacement reads a whole unit for an entry, and cannot be interrupted.
+  if (!IsSpaceNeeded() && !home.replacement) return runs_.committed_version();
   const uint64_t min_size =
-      std::min(kMinPassSize, volume_.host().cluster.min_log_capacity() / kMinPassesPerLog);
+      IsSpaceNeeded()
+          ? std::min(kMinPassSize, volume_.host().cluster.min_log_capacity() / kMinPassesPerLog)
+          : UINT64_MAX;
   const auto limit = max_pass_entry_counts_.find(home.disk);
   const Version version =
       run.FindOldestPart(home, kPartialPassShare, kMinPassEntryCount, min_size,

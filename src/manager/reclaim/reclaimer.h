@@ -104,6 +104,7 @@ class Reclaimer {
   std::map<DiskId, uint64_t> max_pass_entry_counts_;  // Of the disks on which a pass was slow.
   std::map<HomeId, PassProgress> interrupted_passes_;
   std::map<DiskId, uint32_t> worker_counts_;
+  std::map<DiskId, uint32_t> queued_worker_counts_;  // Waiting for HostContext::reclaim_slots.
   TaskScope workers_;
 };
 

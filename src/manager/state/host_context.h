@@ -46,6 +46,8 @@ struct HostContext : ManagerHostOptions {
 
   // These bound the node's concurrent background operations, and thereby their memory.
   Semaphore reclaim_slots{48};
+  // For volumes whose writes wait. On a busy disk, a background pass holds its slot for minutes.
+  Semaphore urgent_reclaim_slots{48};
   Semaphore copy_slots{16};
   Semaphore index_fetch_slots{128};
   const uint64_t snapshot_buffer_size = runtime.memory.total_size() / 64;
