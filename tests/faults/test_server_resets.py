@@ -4,6 +4,7 @@ import ctypes
 import os
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -11,6 +12,7 @@ import pytest
 
 from harness.api import get_leader_process_name
 from harness.commands import run_program
+from harness.faults import pause_processes
 from harness.standard_bmc import add_standard_server
 from harness.waiting import wait_until
 
@@ -138,6 +140,26 @@ def test_emergency_ends_when_a_failed_server_boots(start_cluster, should_replace
             )
         except TimeoutError as error:
             raise PromiseViolation("the emergency continues after the boot of n03") from error
+
+
+# Not strict, because the bug depends on whether etcd executes a renewal that it had queued.
+@pytest.mark.xfail(strict=False, raises=PromiseViolation, reason="unsaved-emergency-is-lost")
+def test_successor_continues_an_emergency_that_began_while_etcd_was_paused(start_cluster):
+    cluster = start_cluster(nodes=3, **OPTIONS)
+    wait_until(lambda: cluster.get_status()["standby_urls"], "a standby runs")
+    leader_name = get_leader_process_name(cluster)
+    with pause_processes(cluster, "etcd1", "etcd2", "etcd3"):
+        cluster.run("power", "emergency", "--deadline=60")
+        time.sleep(3)  # The standby fetches the emergency from the leader.
+        cluster.send_signal(leader_name, signal.SIGSTOP)
+    try:
+        wait_until(
+            lambda: cluster.run("node", "list", exit_code=None).returncode == 0, "a new leader"
+        )
+        if not cluster.get_status()["power"]["is_emergency"]:
+            raise PromiseViolation("the new leader has no emergency")
+    finally:
+        cluster.kill_process(leader_name)
 
 
 def check_paused_node_is_not_reset(start_cluster, verdict, node_host="127.0.0.1"):
