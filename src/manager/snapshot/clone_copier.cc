@@ -17,6 +17,8 @@ constexpr Duration kOverdueInterval = 500ms;
 constexpr uint64_t kScanSizePerTimeSlice = 32 * MapSnapshotRequest::kMaxLength;
 constexpr Duration kTimeSliceGap = 100us;
 constexpr uint64_t kMaxBackgroundCopyCount = 4;
+// Above the fill at which reclaim is urgent. The rest is for the copies that clients wait for.
+constexpr double kMaxBackgroundFill = 0.75;
 constexpr uint64_t kMaxComparisonCount = 16;
 constexpr uint64_t kUnitsPerByte = 8;
 
@@ -126,10 +128,14 @@ Task<> CloneCopier::CopyRange(ByteRange range) {
   awaited_ranges_.erase(awaited);
 }
 
+bool CloneCopier::IsAwaited(ByteRange range) const {
+  return std::ranges::any_of(awaited_ranges_,
+                             [&](ByteRange awaited) { return awaited.Overlaps(range); });
+}
+
 bool CloneCopier::RaisePriority(ReadSnapshotRequest& request) const {
   if (request.is_urgent) return false;
-  request.is_urgent = std::ranges::any_of(
-      awaited_ranges_, [&](ByteRange awaited) { return awaited.Overlaps(request.range); });
+  request.is_urgent = IsAwaited(request.range);
   return request.is_urgent;
 }
 
@@ -158,7 +164,7 @@ Task<> CloneCopier::CopyVolume() {
   while (copied_prefix_size_ < origin_.size) {
     const ByteRange window = GetAlignedPrefix(MakeRange(copied_prefix_size_, origin_.size),
                                               MapSnapshotRequest::kMaxLength);
-    co_await CopyWindow(window, kThrottleThreshold);
+    co_await CopyWindow(window, kMaxBackgroundFill);
     copied_prefix_size_ = window.end();
     if (window.end() % kScanSizePerTimeSlice == 0) co_await volume_.clock().SleepFor(kTimeSliceGap);
   }
@@ -326,6 +332,10 @@ Task<> CloneCopier::CopyUnits(ByteRange range) {
   const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
   const auto response = co_await CallOrigin(ReadSnapshotRequest{.range = range});
   if (response) {
+    // The logs can have filled during the read.
+    while (!IsAwaited(range) && io_.GetLogFillFraction() >= kMaxBackgroundFill) {
+      co_await volume_.clock().SleepFor(kRetryDelay);
+    }
     if (!response->data.IsAllZeros()) co_await io_.QueueWrite(range, response->data);
     co_await io_.AwaitCommits();
   } else if (range.length > unit_size_) {

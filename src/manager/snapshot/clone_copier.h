@@ -55,6 +55,7 @@ class CloneCopier {
   // Retries until the origin's manager answers, or fails with kIoError.
   template <typename Request>
   Task<Result<typename Request::Response>> CallOrigin(Request request);
+  bool IsAwaited(ByteRange range) const;
   // Makes `request` urgent if a client waits for it. Returns true if that is a change.
   bool RaisePriority(ReadSnapshotRequest& request) const;
   static bool RaisePriority(MapSnapshotRequest& /*request*/) { return false; }
