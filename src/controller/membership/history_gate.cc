@@ -19,9 +19,10 @@ std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
   for (const NodeId id : missing_nodes) {
     if (names.size() < kMaxNamedNodeCount) names.push_back(FormatNodeName(id));
   }
-  return fmt::format("nodes that can confirm that etcd was not rolled back: {}{}",
-                     fmt::join(names, ", "),
-                     names.size() < missing_nodes.size() ? " and others" : "");
+  return fmt::format(
+      "nodes that can confirm that etcd was not rolled back: {}{}; start them, end a power cap, or "
+      "remove destroyed ones",
+      fmt::join(names, ", "), names.size() < missing_nodes.size() ? " and others" : "");
 }
 
 }  // namespace

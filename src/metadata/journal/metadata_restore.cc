@@ -43,7 +43,8 @@ MergeOptions AddKnownNodes(MergeOptions options, std::span<const SnapshotFrame> 
   return options;
 }
 
-// True if `backup` is of a store that was restored from an outdated copy of one of the journals.
+// True if `backup` is of a store that was restored from an outdated copy of one of the journals,
+// or without any knowledge of its node.
 bool IsOutdatedRestore(const SnapshotFrame& backup, std::span<const SnapshotFrame> sources) {
   if (backup.source_node != 0) return false;
   const uint64_t generation = backup.snapshot.GetMaxGeneration();
@@ -53,7 +54,8 @@ bool IsOutdatedRestore(const SnapshotFrame& backup, std::span<const SnapshotFram
                                   .is_restore_unconfirmed;
   return std::ranges::any_of(sources, [&](const SnapshotFrame& journal) {
     const auto node = backup.snapshot.FindRecord<NodeRecord>(journal.source_node);
-    return node && backup.snapshot.GetRevision(MakeKey<NodeRecord>(node->id), generation) != 0 &&
+    if (!node) return is_unconfirmed && journal.source_node != 0 && journal.snapshot.HasVolumeKey();
+    return backup.snapshot.GetRevision(MakeKey<NodeRecord>(node->id), generation) != 0 &&
            HasLaterBoot(journal.snapshot, *node) &&
            (is_unconfirmed || journal.snapshot.GetMaxGeneration() < generation);
   });

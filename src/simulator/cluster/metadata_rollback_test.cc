@@ -280,6 +280,17 @@ TEST_F(MetadataRollbackTest, BackupOfAnOutdatedRestoreSupersedesNoJournalOfItsGe
   EXPECT_FALSE(IsVolumeStored(2));
 }
 
+TEST_F(MetadataRollbackTest, BackupOfAnUnconfirmedRestoreSupersedesNoJournalOfAnOmittedNode) {
+  const NodeId manager = cluster_.FindLeader()->observation().volumes.at(1).manager;
+  std::vector<SnapshotFrame> sources = ExportJournals();
+  MetadataSnapshot backup = MergeForRestore(sources, {}).value().snapshot;
+  backup.Erase(MakeKey<NodeRecord>(manager));
+  backup.Merge("key", {.generation = 1, .revision = 2, .value = "old"});
+  sources[manager - 1].snapshot.Merge("key", {.revision = 9, .value = "new"});
+  sources.push_back({.snapshot = backup});
+  EXPECT_EQ(MergeForRestore(sources, {}).value().snapshot.values().at("key").value, "new");
+}
+
 TEST_F(MetadataRollbackTest, RestoreWaitsOnlyForOneBootOfEachNode) {
   RestoreMetadata();
   RestartWithout({7});
