@@ -25,12 +25,12 @@ spindown simulate --workload office-week --racks 3 --seed 301 --start-hour 62 --
 | Scenario | Refused writes before | After | Last refusal after the cap, before | After |
 | --- | --- | --- | --- | --- |
 | The reproduction, with the cap cleared at 1,700 s | 284,025 | 0 | 40 min | None |
-| The reproduction | 488,898 | 80,465 by hour 1.34 | 37 min | At least 30 min |
+| The reproduction | 488,898 | 98,022 | 37 min | 38 min |
 | One volume with 284 writes/s and a bound of 2,000,000; its off home fails under a cap of two machines | 448,286 | 332,394 | 55 min | 11 min |
 
 **Still open.**
 
-- In the reproduction, writes are still refused 30 minutes after the cap. That run was not traced after the fixes. Before
+- In the reproduction, writes are still refused 38 minutes after the cap, and the run ends at 40. It was not traced after the fixes. Before
   them, both affected volumes had most runs on one overloaded disk and a migration from it, whose windows of 256 MiB took
   up to 290 s. Inferred: `Reclaimer::AdvanceNewHome` frees records too late and too rarely. Not tried: calling it from
   half of the backlog bound, or cancelling an optional migration while writes are delayed.
