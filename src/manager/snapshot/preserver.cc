@@ -97,7 +97,11 @@ std::optional<WaitReason> Preserver::AdmitWrite(ByteRange range, bool is_trim) {
 }
 
 double Preserver::GetWaitingTrimSize(ByteRange write_range) const {
-  if (waiting_trim_.reserved_count == 0 || write_range.Overlaps(waiting_trim_.range)) return 0;
+  // A write to any part of one of the trim's units makes reclaim depend on that unit.
+  if (waiting_trim_.reserved_count == 0 ||
+      AlignOutward(write_range, store_.layout().unit_size()).Overlaps(waiting_trim_.range)) {
+    return 0;
+  }
   return GetLogSize(
       std::min(waiting_trim_.reserved_count, store_.table().CountPending(waiting_trim_.range)));
 }

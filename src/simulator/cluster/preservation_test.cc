@@ -73,6 +73,22 @@ TEST_F(PreservationTest, WritePassesOnlyAWaitingTrimOfAnotherRange) {
   EXPECT_TRUE(IsFilled("share@old", kTrimmed, 'a'));
 }
 
+TEST_F(PreservationTest, WriteDoesNotPassAWaitingTrimOfItsUnit) {
+  Config config = MakeSmallConfig(kGiB);
+  config.disk.log_capacity = kMiB;  // Its reserve holds no pending unit.
+  StartCluster(config, {{.name = "share", .size = kMiB}});
+  ASSERT_TRUE(Fill("share", {0, kUnitSize}, 'a'));
+  ASSERT_TRUE(WaitForReclaim());
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  ASSERT_TRUE(Fill("share", {kUnitSize, kSectorSize}, 'b'));
+  const auto connection = Open("share");
+  const uint64_t preserved_count = world_.probes().hit_counts().at("snapshot.unit_preserved");
+  const auto trim = connection->WriteZeros({0, kSectorSize});
+  ASSERT_TRUE(Await(connection->Write(kUnitSize / 2, MakeData(kSectorSize, 'b'))));
+  EXPECT_GT(world_.probes().hit_counts().at("snapshot.unit_preserved"), preserved_count);
+  EXPECT_TRUE(Await(trim));
+}
+
 TEST_F(PreservationTest, RevertLeavesTheReserveToThePreservation) {
   Config config = MakeSmallConfig(kGiB);
   config.disk.log_capacity = 4 * kMiB;
