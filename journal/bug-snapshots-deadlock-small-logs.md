@@ -13,3 +13,8 @@ so together they can need more than the relocation reserves hold.
 for 32 on logs of 256 MiB. A fix needs reservations in the loggers, or a preservation that bypasses the logs.
 
 **Test.** `src/simulator/cluster/preservation_test.cc`: `OverloadedLogsAreReclaimed` is expected to fail.
+
+**Mitigation.** Seed 2529 at `237896e` of the fault simulation ends in this deadlock, after a machine's destruction leaves
+only pairs with full logs. Preservation now waits 5 s at a fill of 90% or more before it uses the last log space, so that
+re-logging and a change of logs come first. That can delay reclaim by 5 s. In a trial build, the seed converged if the wait
+applied from second 20, 30 or 36, but not from second 39. The bug therefore stays open, and the wait has no direct test.

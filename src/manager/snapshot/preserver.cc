@@ -341,6 +341,7 @@ Task<> Preserver::SweepRun(Run& run) {
       const TimePoint retry_time = volume_.clock().GetTime() + kRotationTimeout;
       for (Home& home : run.homes()) home.retry_time = std::max(home.retry_time, retry_time);
     }
+    UpdateReserveTime();
     const auto next = std::ranges::find_if(queue, has_space);
     if (status && next == queue.end()) {
       if (!wait) volume_.conditions_changed().Notify();
@@ -410,11 +411,20 @@ std::vector<UnitVersion> Preserver::SelectUnits(Sweep& sweep) const {
   return units;
 }
 
+// Re-logging can free the dead records behind a log's tail, but only while the reserve has space.
+void Preserver::UpdateReserveTime() {
+  reserve_time_ = io_.GetLogFillFraction() < kThrottleThreshold
+                      ? TimePoint::max()
+                      : std::min(reserve_time_, volume_.clock().GetTime() + kRotationTimeout);
+}
+
 // Only the units that a home waits for may take the last space, and then the relocation reserve.
 bool Preserver::HasLogSpace(const Sweep& sweep) const {
   const double fill_fraction = io_.GetLogFillFraction();
   if (HasExcess()) return fill_fraction < kMaxExcessPreservationFill;
-  if (sweep.is_for_home) return !std::isinf(fill_fraction);
+  if (sweep.is_for_home && volume_.clock().GetTime() >= reserve_time_) {
+    return !std::isinf(fill_fraction);
+  }
   return fill_fraction < (waiting_writer_count_ > 0 ? kThrottleThreshold : kFullThreshold);
 }
 

@@ -96,6 +96,7 @@ class Preserver {
   uint64_t GetBatchSize() const;
   // Returns the next batch of `sweep`, and advances that to the start of the batch.
   std::vector<UnitVersion> SelectUnits(Sweep& sweep) const;
+  void UpdateReserveTime();
   bool HasLogSpace(const Sweep& sweep) const;
   // Both can succeed without effect if log space is lacking.
   Task<Result<>> PreserveUnits(std::vector<UnitVersion> units, const Sweep& sweep);
@@ -116,6 +117,7 @@ class Preserver {
   ScopedCount volume_count_;  // See HostContext::preserving_volume_count.
   TimePoint stall_deadline_;
   TimePoint rotation_deadline_;
+  TimePoint reserve_time_ = TimePoint::max();  // From which a batch may use the last log space.
   TimePoint next_start_time_;
   Semaphore batch_slots_{kMaxBatchCount};  // Of the batches that are being logged.
   WaitQueue progressed_;
