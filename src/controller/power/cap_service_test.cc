@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "controller/testing/controller_fixture.h"
 #include "controller/volumes/volume_status.h"
 
@@ -309,6 +311,31 @@ TEST_F(CapTest, ShedAfterAPartialOutageCountsThePoweredServers) {
                 testing::ElementsAre(8, 9, 10));
   }
   EXPECT_EQ(GetLeader().observation().cap->max_machine_count, 4);
+}
+
+// Expected failures; see the known issues.
+class OpenShedBugTest : public CapTest {
+ protected:
+  void SetUp() override {
+    script.off_nodes_under_cap.clear();
+    script.off_nodes_by_machine_cap = {{4, 3}, {8, 4}, {9, 5}, {10, 6}};
+    for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
+    world.RunFor(15s);
+    SetCap({.shed_percent = 30});
+    ASSERT_FALSE(ExceedsMachineCount(4, 1min));
+  }
+};
+
+TEST_F(OpenShedBugTest, MaintenanceOfDeadServersKeepsTheShed) {
+  for (const NodeId id : {5, 6, 7}) {
+    ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(id, NodeAction::kStartMaintenance)));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ExceedsMachineCount(4, 5min)), "ExceedsMachineCount");
+}
+
+TEST_F(OpenShedBugTest, ExchangeStaysWithinTheShed) {
+  script.off_nodes_by_machine_cap = {{8, 3}, {4, 4}, {9, 5}, {10, 6}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ExceedsMachineCount(4, 5min)), "ExceedsMachineCount");
 }
 
 TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
