@@ -11,3 +11,15 @@ with two `passthrough` disks, `always-on`, a cache of 64 MiB, and one volume of 
 | 4 KiB random writes | 21,100, 18,100, 19,200 | 17,100, 17,100, 21,500 | 0.89 |
 
 All ranges overlap, so a cost of about 10% for small requests is possible, but not established. No fix was measured alone.
+
+The later fixes were measured in the same way, with 3 s for each load. The last row has depth 1.
+
+| Requests/s | `9bf788d` | `4cc1768` | Ratio of medians |
+| --- | --- | --- | --- |
+| 1 MiB sequential writes | 459, 512, 463 | 527, 447, 460 | 0.99 |
+| 1 MiB random reads | 1,829, 1,767, 1,591 | 1,769, 1,647, 1,610 | 0.93 |
+| 4 KiB random reads | 47,400, 40,900, 43,300 | 40,300, 40,100, 44,300 | 0.93 |
+| 4 KiB random writes | 21,400, 18,300, 19,500 | 17,500, 20,100, 20,400 | 1.03 |
+| 4 KiB random writes, each with a `FLUSH` | 2,126, 2,008, 1,971 | 1,691, 1,583, 1,759 | 0.84 |
+
+Only the ranges of the last row do not overlap: `FLUSH` now takes a round trip to the manager.
