@@ -1,23 +1,24 @@
-# An erased replacement or bypassed home blocks the repair
+# An erased replacement or bypassed home blocked the repair
 
 **Finder.** A model tester, on real processes of `fb6a8f3`.
 
-**Symptom.** Home A has bad sectors, home B's node is down, and writes make the manager bypass B.
+**Symptom.** Home A had bad sectors, home B's node was down, and writes made the manager bypass B.
 
-1. The replacement R restarts with an empty disk, and B returns intact. Reads of the damaged units hang although B has
-   them, and writes to other ranges fail with `ENOSPC`. `9bf788d` and `fdb0c9f` read every unit correctly.
-2. B returns with an empty disk. Its catch-up fails repeatedly, and R's copy does not resume. Reads of the damaged units
-   hang, and after a partial write to one, writes fail with `ENOSPC`. On `fdb0c9f`, `accept-loss` resolves this case.
+1. The replacement R restarted with an empty disk, and B returned intact. Reads of the damaged units hung although B had
+   them, and writes to other ranges failed with `ENOSPC`.
+2. B returned with an empty disk. Its catch-up failed repeatedly, R's copy did not resume, and reads of those units hung.
 
-Every node runs, `blocked_reason` is empty, `accept-loss` has no effect, and `--destroyed` is refused for the empty disk.
-This is a regression of `6be9e67`, the fix of `bad-sector-blocks-repair`.
+`blocked_reason` was empty, and `accept-loss` had no effect. This was a regression of `6be9e67`.
 
-**Cause.** The bypass now accepts a damaged remaining home. `RunTable::InvalidateIncompleteHome` needs
-`HasVerifiedHome()`, which A cannot reach without B. `Home::IsOutdated` needs `is_readable`, so neither `accept-loss` nor
-`FindLosses` sees the empty home. `FindHomeToCatchUp` keeps returning B, which blocks `CanStartCopy`.
+**Cause.** Only a readable home could be outdated. An incomplete one was given up only beside a verified home, which A
+could not become without B. Only R's units showed where B was still current. Without any readable home, one start on an
+empty directory gave an incomplete home up without consent.
 
-**Fix.** Open; none was tried. Suggested: record `outdated_boot_id` for bypassed homes too, report both kinds in
-`outdated_homes`, let `InvalidateOutdatedHomes` invalidate them after `accept-loss`, and skip them in `FindHomeToCatchUp`.
-In case 1, that would lose units that B has; avoiding the loss needs a stored list of the units that R lacked.
+**Fix.** Every home with data can be outdated: `status` reports it, it takes no reclaim or catch-up, `--destroyed` does not
+count it, and a verified home or `accept-loss` gives it up. A bypassed home stores its `unchanged_ranges`, serves them
+without a replacement, and stays listed until a home is verified.
 
-**Test.** None. A draft for case 2 was not deterministic: its read hung in 10 of 12 runs.
+**Cost.** The state of a volume with bypassed homes grows by about 512 ranges, and two for each known damaged range. The
+list keeps the longest ranges and those with known damage. A unit outside it is lost if A and R both lose it.
+
+**Test.** The `IncompleteHomeTest` cases with an erased or abandoned home, and `tests/faults/test_incomplete_homes.py`.

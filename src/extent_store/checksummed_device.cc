@@ -78,6 +78,10 @@ Task<Result<Payload>> ChecksummedDevice::ReadAtOnce(ByteRanges ranges, DataAcces
     co_return MakeError(ErrorCode::kCorrupt, "checksum mismatch in the unit at offset={}",
                         failed->index * unit_size);
   }
+  const auto is_written = [](const UnitRead& unit) { return unit.state.is_written; };
+  if (access.is_replacement && !std::ranges::all_of(units, is_written)) {
+    co_return MakeError(ErrorCode::kNotFound, "a unit of the replacement is unwritten");
+  }
 
   Payload data;
   const UnitRead* unit = units.data();

@@ -13,6 +13,7 @@ struct DataAccess {
   // An unwritten unit then costs the same I/O as one that was written with zeros.
   bool is_preallocated = false;
   // A unit of zeros counts as written, and a torn write of a whole unit leaves it unwritten.
+  // A read of an unwritten unit fails with kNotFound.
   bool is_replacement = false;
 };
 

@@ -190,7 +190,9 @@ class DiskExtentStore final : public ExtentStore {
     }
     const Result<LocalHomePtr> opened = disk.OpenHome(request.header, request.home);
     // A home without space has never been written.
-    if (HasError(opened, ErrorCode::kNoSpace)) co_return MakeZeroResponse(request);
+    if (HasError(opened, ErrorCode::kNoSpace) && !request.home.is_replacement) {
+      co_return MakeZeroResponse(request);
+    }
     if (!opened) co_return ForwardError(opened);
     if (request.ranges.empty()) co_return DataResponse();
     co_return co_await ReadRanges(disk, **opened, request);
@@ -217,11 +219,14 @@ class DiskExtentStore final : public ExtentStore {
     }
     const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
     if (!valid) co_return ForwardError(valid);
-    const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
+    const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated,
+                            request.home.is_replacement && home.entry.is_incomplete};
     const bool is_reserved = home.stage == LocalHome::Stage::kReserved;
     Result<Payload> data;
     if (!is_reserved) {
       data = co_await disk.data().Read(std::move(device_ranges), access);
+    } else if (access.is_replacement) {
+      data = MakeError(ErrorCode::kNotFound, "replacement {} has no written unit", home.entry.id);
     } else if (access.is_preallocated) {
       for (ByteRange& range : device_ranges) range = AlignOutward(range, disk.data().GetUnitSize());
       data = co_await disk.device().Read(device_ranges, access.context);
@@ -263,7 +268,8 @@ class DiskExtentStore final : public ExtentStore {
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
     if (!ranges) co_return ForwardError(ranges);
     co_return ListHomeDataResponse{*std::move(ranges),
-                                   disks_[request.home.disk_index]->data().GetUnitSize()};
+                                   disks_[request.home.disk_index]->data().GetUnitSize(),
+                                   /*rejects_unwritten_reads=*/true};
   }
 
   static std::unexpected<Error> MakeDroppedError(const LocalHome& home) {

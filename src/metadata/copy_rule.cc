@@ -143,7 +143,9 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
     };
     const auto is_other_copy = [&](const HomeRecord& home) {
       const auto completes_home = [&](const HomeRecord& other) {
-        return is_other(other.disk) && CompletesBypassedHome(other, home);
+        return is_other(other.disk) && CompletesBypassedHome(other, home) &&
+               (!filter.accepts_incomplete_home ||
+                (filter.accepts_incomplete_home(home) && filter.accepts_incomplete_home(other)));
       };
       if (!is_other(home.disk)) return false;
       if (!home.is_readable) return std::ranges::any_of(run.homes, completes_home);

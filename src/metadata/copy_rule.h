@@ -90,6 +90,8 @@ Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_
 struct CopyFilter {
   std::function<bool(const HomeRecord&)> accepts_readable_home;
   std::function<bool(const StreamRecord&, const StreamMember&)> accepts_member;
+  // For a bypassed home and for its replacement.
+  std::function<bool(const HomeRecord&)> accepts_incomplete_home;
 };
 
 // Returns the fewest copies that any run or stream with a copy on `unit` has elsewhere, on disks

@@ -38,8 +38,8 @@ struct HomeSummary {
   bool operator==(const HomeSummary&) const = default;
 };
 
-// Fails with kCorrupt on a checksum mismatch, and with kNotFound if the home
-// was dropped before the read completed.
+// Fails with kCorrupt on a checksum mismatch. Fails with kNotFound if the home was dropped before
+// the read completed, and for an unwritten unit of an incomplete replacement.
 struct ReadHomeRequest {
   static constexpr Method kMethod = Method::kReadHome;
   using Response = DataResponse;
@@ -71,6 +71,9 @@ struct FindHomeDamageRequest {
 struct ListHomeDataResponse {
   std::vector<ByteRange> written_ranges;  // In offset order.
   uint64_t unit_size = 0;
+  // False from earlier releases, whose ReadHomeRequest returns zeros for such units of a
+  // replacement.
+  bool rejects_unwritten_reads = false;
 };
 
 // Returns the parts of `range` that may hold data. The others read as zeros. It reads no data.

@@ -383,10 +383,10 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
     const auto may_have_records = [&](const StreamRecord& stream, const StreamMember& member) {
       return !HasLostRecords(cluster, volume, stream, member);
     };
-    if (const auto count =
-            CountOtherCopies(state, unit, is_remaining, {may_be_complete, may_have_records})) {
+    if (const auto count = CountOtherCopies(state, unit, is_remaining,
+                                            {may_be_complete, may_have_records, may_be_complete})) {
       const auto working_count =
-          CountOtherCopies(state, unit, is_working, {is_verified, is_verified});
+          CountOtherCopies(state, unit, is_working, {is_verified, is_verified, may_be_complete});
       losses.push_back({volume.record().name, *count, working_count.value_or(0)});
     }
   }

@@ -91,7 +91,14 @@ class RangeReader {
   void HandleError(const SourceRead& read, const Error& error);
 
   Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);
+  Task<Result<>> AwaitSources(SourceRank worst_rank, TimePoint deadline);
   Task<Result<>> ReadDamagedPieces(TimePoint deadline);
+  // Requires that `piece` was planned after the last suspension. It can succeed without data.
+  Task<Result<>> ReadIncompleteHomes(ReadPiece& piece, TimePoint deadline);
+  // True if no bisection of `range` can find a sector in a readable home or a log.
+  bool IsFailureLocated(ByteRange range) const;
+  // Reads each half of `piece`. Once the failure is located, it reports `missing_range` as lost.
+  Task<Result<>> BisectPiece(ReadPiece& piece, ByteRange missing_range, TimePoint deadline);
 
   const VolumeCopies& copies_;
   VolumeContext& volume_;
@@ -105,6 +112,7 @@ class RangeReader {
   std::optional<ByteRange> newly_lost_range_;
   uint32_t failure_count_ = 0;
   bool is_bisection_ = false;
+  bool has_awaited_source_ = false;  // An excluded source may have been repaired meanwhile.
   bool has_read_home_ = false;
   bool has_stalled_ = false;
 };

@@ -8,13 +8,14 @@
 namespace spindown::manager {
 namespace {
 
-void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index) {
+void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index,
+                     Version version = {}) {
   if (source.home != 0 && !plan.empty() && plan.back().source == source &&
       plan.back().data.empty() && plan.back().max_version == kLatestVersion &&
       plan.back().range.end() == range.offset) {
     plan.back().range.length += range.length;
   } else {
-    plan.push_back({.range = range, .source = source, .log_index = log_index});
+    plan.push_back({.range = range, .source = source, .log_index = log_index, .version = version});
   }
 }
 
@@ -98,7 +99,8 @@ void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& pla
     plan.push_back({.range = entry.range(), .data = *std::move(data)});
   } else {
     AppendDiskPiece(plan, entry.range(),
-                    SelectSource(run, entry.version, entry.stream, entry.length), entry.index);
+                    SelectSource(run, entry.version, entry.stream, entry.length), entry.index,
+                    entry.version);
   }
 }
 
@@ -128,12 +130,6 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
       consider_source({.disk = disk, .stream = stream});
     }
   }
-  if (best.disk != nullptr || replacement_.home != 0) return best;
-  for (const Home& home : run.homes()) {
-    if (run.FindReplacement(home) != nullptr) {
-      return {.disk = home.status, .run = &run, .home = home.id, .is_bypassed = true};
-    }
-  }
   return best;
 }
 
@@ -141,7 +137,6 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   if (source.disk == nullptr || source.disk->is_removed) return SourceRank::kDestroyed;
   const DiskStatus& disk = *source.disk;
   if (!disk.IsAvailable()) return RankUnavailableDisk(disk.power_state);
-  if (source.is_bypassed) return SourceRank::kCatchingUp;
   if (replacement_.home != 0 && source.home == replacement_.home &&
       disk.boot_id != replacement_.boot_id) {
     return SourceRank::kFailed;

@@ -25,7 +25,6 @@ struct Source {
   Run* run = nullptr;          // Of a home.
   HomeId home = 0;
   StreamId stream = 0;
-  bool is_bypassed = false;  // The home cannot be read until it has caught up.
   bool operator==(const Source&) const = default;
 };
 
@@ -47,7 +46,6 @@ enum class SourceRank : uint8_t {
   kStandbyHome,
   kUnreachable,
   // The ranks below cannot be read now.
-  kCatchingUp,
   kNodeBooting,
   kNodeOff,
   kFailed,  // The node or the disk. A restart may cure it.
@@ -61,6 +59,7 @@ struct ReadPiece {
   uint64_t log_index = 0;
   Payload data;
   Version max_version = kLatestVersion;  // See PlanRange.
+  Version version;  // Of a piece without a source: that of its entry in the redirect map, or 0.
 };
 
 using ReadPlan = absl::InlinedVector<ReadPiece, 1>;
@@ -72,8 +71,8 @@ class ReadPlanner {
       : copies_(copies), priority_(priority) {}
 
   // Appends pieces that cover `range` in offset order. Unallocated, zeroed and buffered parts get
-  // their data at once. A piece has no source if every copy is destroyed or excluded.
-  // It ignores the records above `max_version`, but a home may have them.
+  // their data at once. A piece has no source if each readable home and log is destroyed or
+  // excluded. It ignores the records above `max_version`, but a home may have them.
   void PlanRange(ByteRange range, ReadPlan& plan, Version max_version = kLatestVersion) const;
   // Likewise for a current entry of `run` that overlaps no lost range.
   void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "manager/read/incomplete_home_reader.h"
 #include "manager/snapshot/preserver.h"
 #include "manager/state/byte_ranges.h"
 
@@ -149,7 +150,10 @@ Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) 
     runs_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
   }
-  for (const ByteRange damaged : response->damaged_ranges) batch.AddRange(damaged);
+  for (const ByteRange damaged : response->damaged_ranges) {
+    batch.AddRange(damaged);
+    runs_.RecordDamage(damaged);
+  }
   co_return {};
 }
 
@@ -294,7 +298,8 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
       pieces.insert(pieces.end(), zero_fill.begin(), zero_fill.end());
       co_return pieces;
     }
-    if (batch.may_omit_units_ && HasError(read, ErrorCode::kUnavailable) &&
+    if (batch.may_omit_units_ &&
+        (HasError(read, ErrorCode::kUnavailable) || run_.HasOutdatedHome()) &&
         co_await OmitDamagedUnits(batch)) {
       suspected_range.reset();
       continue;
@@ -314,7 +319,7 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
       co_await Yield();
       continue;
     }
-    const std::optional<ByteRange> extended = co_await ExtendLostRange(*lost_range, batch);
+    const std::optional<ByteRange> extended = co_await ExtendLostRange(*lost_range);
     if (!extended || !runs_.MarkLost(*extended)) co_return ForwardError(read);
   }
 }
@@ -333,25 +338,15 @@ Task<bool> HomeWriter::OmitDamagedUnits(HomeBatch& batch) {
   for (const ByteRange damaged : response->damaged_ranges) {
     for (const ByteRange units : remaining.FindPresent(AlignOutward(damaged, unit_size_))) {
       remaining.Erase(units);
+      runs_.RecordDamage(units);
       omitted_range_ = omitted_range_.value_or(units);
     }
   }
   co_return std::exchange(batch.data_ranges_, remaining.ranges()) != remaining.ranges();
 }
 
-Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range,
-                                                           const HomeBatch& batch) {
-  ByteRange window = IntersectRanges(run_.range(), {range.offset, kLossSearchSize});
-  // A replacement may have what the readable homes have lost, but not the unlogged parts of its own
-  // batches.
-  if (std::ranges::any_of(run_.homes(),
-                          [&](const Home& home) { return run_.HoldsTruncatedWrites(home); })) {
-    if (GetHome().is_readable) co_return std::nullopt;
-    const auto part = std::ranges::find_if(batch.data_ranges_,
-                                           [&](ByteRange other) { return other.Contains(range); });
-    if (replacement_.home != 0 || part == batch.data_ranges_.end()) co_return range;
-    window = IntersectRanges(window, *part);
-  }
+Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
+  const ByteRange window = IntersectRanges(run_.range(), {range.offset, kLossSearchSize});
   ByteRange extended = GetUnloggedPrefix(run_, window);
   const std::vector<HomeId> home_ids = ListReadableHomes(run_);
   if (extended.length <= range.length || home_ids.empty()) co_return range;
@@ -368,7 +363,11 @@ Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range,
     extended = GetUnloggedPrefix(run_, IntersectRanges(extended, *damaged));
     if (extended.length < range.length) co_return std::nullopt;
   }
-  co_return extended;
+  IncompleteHomeReader reader(copies_, extended, Version{}, priority_);
+  if (!co_await reader.ReadRange() || !reader.missing_ranges().Contains(range)) {
+    co_return std::nullopt;
+  }
+  co_return reader.awaited_disk() != nullptr ? range : reader.missing_ranges().ranges().front();
 }
 
 void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {

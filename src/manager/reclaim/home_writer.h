@@ -120,9 +120,9 @@ class HomeWriter {
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
   // Removes the units that are damaged in a reachable home. Returns false if it finds none.
   Task<bool> OmitDamagedUnits(HomeBatch& batch);
-  // Extends `range` of `batch`, which has no intact copy, over the following sectors that have none
+  // Extends `range`, which has no intact copy, over the following sectors that have none
   // either. Returns nothing if the loss of `range` is no longer certain.
-  Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range, const HomeBatch& batch);
+  Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range);
   void PlanBatch(HomeBatch& batch, RangeReader& reader);
   std::vector<WritePiece> ListZeroFill(const HomeBatch& batch) const;
   void SendRequest(std::vector<WritePiece> pieces);

@@ -18,11 +18,9 @@ auto RankHome(const Home& home) {
                     disk.IsAvailable());
 }
 
-bool HasData(const Home& home) {
-  return home.is_readable || home.replacement || home.bypassed_watermark;
+bool NeedsSelection(const Run& run) {
+  return std::ranges::count_if(run.homes(), &Home::HasData) > 1;
 }
-
-bool NeedsSelection(const Run& run) { return std::ranges::count_if(run.homes(), HasData) > 1; }
 
 // Returns null if `run` needs no selection, or if no home of it can be confirmed.
 const Home* FindNewestHome(const Run& run) {
@@ -37,7 +35,7 @@ bool AwaitsConsent(const VolumeRecord& record, const Run& run) {
   return NeedsSelection(run) && std::ranges::any_of(run.homes(), [&](const Home& home) {
            const auto has_its_writes = [&](const Home& other) {
              return other.TakesReclaim() && !other.status->is_removed &&
-                    other.watermark >= home.watermark;
+                    other.watermark >= home.bypassed_watermark.value_or(home.watermark);
            };
            return home.IsOutdated() && !home.IsAbandoned(record) &&
                   std::ranges::none_of(run.homes(), has_its_writes);
@@ -76,7 +74,9 @@ void InvalidateOtherHomes(RunTable& runs, Run& run) {
   if (!NeedsSelection(run)) return;
   const Home* const newest = FindNewestHome(run);
   for (Home& home : run.homes()) {
-    if (newest == nullptr ? home.IsOutdated() : HasData(home) && &home != newest) {
+    home.unchanged_ranges.clear();  // They can include the ranges of the lost records.
+    if (newest == nullptr ? home.is_readable && home.IsOutdated()
+                          : home.HasData() && &home != newest) {
       runs.InvalidateHome(run, home);
     }
   }

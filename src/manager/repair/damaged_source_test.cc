@@ -37,14 +37,6 @@ class DamagedSourceTest : public ManagerFixture {
     StoreRecord();
   }
 
-  HomeRecord GetStoredHome(NodeId node) {
-    const VolumeState state = GetStoredState();
-    for (const HomeRecord& home : state.runs[0].homes) {
-      if (home.disk.node == node) return home;
-    }
-    return {.is_readable = false};
-  }
-
   bool HasStoredSector(NodeId node, char byte) {
     const SparseContents& contents = GetStorage(node).GetContents("disk00.homes");
     return std::ranges::any_of(contents.ListStoredRanges(), [&](ByteRange range) {

@@ -50,7 +50,7 @@ const Home* HomeBypass::FindRemainingHome(size_t run_index, HomeId home_id) cons
   };
   const auto has_later_writes = [&](const Home& other) {
     return other.replacement && other.replacement->base_watermark <= home->watermark &&
-           other.watermark > home->watermark && other.status->IsAvailable();
+           other.watermark > home->watermark && other.status->IsAvailable() && !other.IsOutdated();
   };
   if (!std::ranges::all_of(volume_.record().runs[run_index].disks, takes_reclaim) ||
       std::ranges::none_of(run.homes(), has_later_writes)) {

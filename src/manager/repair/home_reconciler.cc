@@ -97,15 +97,16 @@ bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) con
 void HomeReconciler::NormalizeHomes(size_t run_index) {
   Run& run = runs_[run_index];
   for (Home& home : run.homes()) {
-    const bool has_data = home.is_readable || home.replacement || home.bypassed_watermark;
-    if (has_data && home.status->is_removed) runs_.InvalidateHome(run, home);
+    if (home.HasData() && home.status->is_removed) runs_.InvalidateHome(run, home);
     // This follows an interrupted catch-up.
     if (home.bypassed_watermark && !home.has_writer) run.BypassHome(home);
   }
   const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    if (home.bypassed_watermark && run.FindReplacement(home) == nullptr) return true;
+    if (home.bypassed_watermark && run.FindReplacement(home) == nullptr) {
+      return home.unchanged_ranges.empty() || run.HasVerifiedHome();
+    }
     if (home.replacement && runs_.IsDesired(run_index, home)) return false;
     // Together these are a copy, and possibly the only one in a second rack.
     if (home.bypassed_watermark || run.HoldsTruncatedWrites(home)) {
@@ -198,7 +199,9 @@ void HomeReconciler::StartCopy(size_t run_index, DiskStatus& target) {
   for (const Home& home : run.homes()) {
     if (home.disk != target.id) continue;
     const Home* const source = run.FindReplacement(home);
-    if (source != nullptr && !source->status->IsLost()) return;  // The home can catch up instead.
+    const bool can_catch_up = source != nullptr && !source->status->IsLost() &&
+                              !source->IsOutdated() && !home.IsOutdated();
+    if (can_catch_up || (home.replacement && home.IsOutdated())) return;
     if (home.replacement) replacement_id = home.id;
   }
   if (replacement_id == 0 && can_use_replacements_.value_or(false) && HasLostHome(run_index)) {

@@ -90,7 +90,8 @@ TEST_F(ReplacementTest, BypassedHomeAndReplacementSurviveTheLossOfTheReadableHom
   RemoveNode(1);
   FailOver();
   GetView(2).may_return = false;
-  const auto read = Send(ReadVolumeRequest{.range = kBlock});
+  EXPECT_EQ(Read(kBlock), "abaaaaaa");  // The replacement has this unit.
+  const auto read = Send(ReadVolumeRequest{.range = {3 * kMiB, 512}});
   world_.RunFor(2min);
   EXPECT_FALSE(read.is_ready());
   EXPECT_TRUE(GetStoredState().lost_ranges.empty());

@@ -119,7 +119,7 @@ const Home* RunCopier::FindHomeToCatchUp(const Run& run) const {
   for (const Home& home : run.homes()) {
     const Home* const replacement = run.FindReplacement(home);
     if (replacement != nullptr && replacement->status->IsAvailable() &&
-        home.status->IsAvailable() &&
+        !replacement->IsOutdated() && home.status->IsAvailable() && !home.IsOutdated() &&
         (!has_source || volume_.clock().GetTime() >= home.retry_time) &&
         run.FindReadableHome(home.disk) == nullptr) {
       return &home;
@@ -149,6 +149,7 @@ Task<Result<>> RunCopier::CatchUpHome(Run& run, HomeId home_id) {
   if (copied) {
     volume_.RecordProbe("manager.home_caught_up");
     home.bypassed_watermark.reset();
+    home.unchanged_ranges.clear();
     home.is_readable = true;
   }
   home.retry_time = volume_.clock().GetTime() + (copied ? 0s : kCatchUpRetryDelay);

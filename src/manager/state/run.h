@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "manager/state/cluster_view.h"
+#include "manager/state/range_set.h"
 #include "manager/state/redirect_map.h"
 #include "manager/state/retained_records.h"
 #include "metadata/schema.h"
@@ -44,10 +45,10 @@ struct Home : HomeRecord {
   // VolumeRecord::abandoned_homes has listed it since before that was found.
   bool has_obsolete_consent = false;
 
-  bool TakesReclaim() const { return replacement || (is_readable && !IsOutdated()); }
-  // True for a readable home whose files are empty or old, but that no other home can replace. It
+  bool TakesReclaim() const { return (replacement || is_readable) && !IsOutdated(); }
+  // True for a home whose files are empty or old, but that no other home can replace. It
   // stays listed, because a later boot may find the right files.
-  bool IsOutdated() const { return is_readable && outdated_boot_id == status->boot_id; }
+  bool IsOutdated() const { return outdated_boot_id == status->boot_id && HasData(); }
   // True if `volume accept-loss` has given the home up since it was found to be outdated.
   bool IsAbandoned(const VolumeRecord& record) const {
     return !has_obsolete_consent && std::ranges::binary_search(record.abandoned_homes, id);
@@ -70,11 +71,18 @@ struct Backlog {
   uint64_t data_size = 0;
 };
 
+// Bounds HomeRecord::unchanged_ranges for the runs of a volume.
+struct UnchangedRangeBudget {
+  size_t count_per_run = 0;
+  // Have failed a checksum in a readable home. Their unchanged ranges are kept in addition.
+  RangeSet damaged_ranges;
+};
+
 // A placement run: its homes, and the committed log records that at least one of them lacks.
 class Run {
  public:
-  Run(ByteRange range, Backlog& backlog, bool is_preallocated)
-      : range_(range), backlog_(backlog), is_preallocated_(is_preallocated) {}
+  Run(ByteRange range, Backlog& backlog, const UnchangedRangeBudget& budget, bool is_preallocated)
+      : range_(range), backlog_(backlog), budget_(budget), is_preallocated_(is_preallocated) {}
 
   ByteRange range() const { return range_; }
   const RedirectMap& redirects() const { return redirects_; }
@@ -105,7 +113,12 @@ class Run {
   bool HoldsTruncatedWrites(const Home& home) const {
     return home.replacement && home.replacement->base_watermark < min_watermark_;
   }
+  // Returns HomeRecord::unchanged_ranges for a readable or bypassed `home`, without the ranges of
+  // its pending data.
+  std::vector<ByteRange> FindUnchangedRanges(const HomeRecord& home) const;
   bool HasVerifiedHome() const;
+  bool HasIncompleteHome() const { return std::ranges::any_of(homes_, &Home::IsIncomplete); }
+  bool HasOutdatedHome() const { return std::ranges::any_of(homes_, &Home::IsOutdated); }
   bool HasPendingData(const Home& home) const { return home.watermark < last_version_; }
   HomeReference MakeReference(const Home& home) const;
 
@@ -159,6 +172,7 @@ class Run {
 
   ByteRange range_;
   Backlog& backlog_;
+  const UnchangedRangeBudget& budget_;
   bool is_preallocated_;
   RedirectMap redirects_;
   absl::InlinedVector<LogLocation, 2> pins_;

@@ -89,10 +89,14 @@ class RunTable {
   // since. kStaleHome schedules a rebuild, and kCorrupt a repair of `read_ranges`.
   void HandleHomeError(Run& run, HomeId home_id, const Error& error,
                        std::span<const ByteRange> read_ranges = {});
-  // Records that the disk of the readable `home` has a lower watermark. It stays readable.
+  // Records that a readable home lacks sectors of `range`, which a bypassed home may have to
+  // supply.
+  void RecordDamage(ByteRange range);
+  // Records that the disk of `home` has a lower watermark. Its HomeRecord keeps its role.
   void MarkOutdated(Home& home);
   void InvalidateHome(Run& run, Home& home);
-  // Gives up a replacement or a bypassed home that has lost data, unless the run may depend on it.
+  // Gives up a replacement or a bypassed home that is too damaged to be written, unless the run may
+  // depend on it.
   void InvalidateIncompleteHome(Run& run, Home& home);
 
  private:
@@ -111,6 +115,7 @@ class RunTable {
   std::deque<Run> runs_;
   Version committed_version_;
   Backlog backlog_{.memory{volume_.host().runtime.memory, MemoryUse::kRedirectMaps}};
+  UnchangedRangeBudget unchanged_range_budget_;
   AllocationMap allocation_;
   RangeSet lost_ranges_;
   RangeSet unapplied_ranges_;

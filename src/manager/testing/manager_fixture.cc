@@ -140,6 +140,14 @@ VolumeState ManagerFixture::GetStoredState() {
   return DecodeRecord<VolumeState>(metadata_.Get(MakeKey<VolumeState>(record_.id))).value().record;
 }
 
+HomeRecord ManagerFixture::GetStoredHome(NodeId node) {
+  const VolumeState state = GetStoredState();
+  for (const HomeRecord& home : state.runs[0].homes) {
+    if (home.disk.node == node) return home;
+  }
+  return {.is_readable = false};
+}
+
 void ManagerFixture::StoreRecord() {
   directive_.record_revision =
       metadata_.Commit({.puts = {{MakeKey<VolumeRecord>(record_.id), EncodeRecord(record_)}}})

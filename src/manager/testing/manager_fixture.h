@@ -60,6 +60,8 @@ class ManagerFixture : public testing::Test {
   VolumeReport GetReport() { return managers_.back()->host->BuildReports().at(0); }
   MemoryBudget& GetManagerMemory() { return managers_.back()->process.runtime().memory; }
   VolumeState GetStoredState();
+  // Returns the first home of the first run on `node`, or an unreadable one with ID 0.
+  HomeRecord GetStoredHome(NodeId node);
   void StoreRecord();
 
   [[nodiscard]] bool WaitUntil(const std::function<bool()>& condition, Duration timeout = 2min);

@@ -1,4 +1,4 @@
-"""An expected failure for journal/bug-loss-ignores-replacement.md."""
+"""Replacements and bypassed homes supply the units that a damaged home lacks."""
 
 import random
 
@@ -16,10 +16,6 @@ SETTINGS = {
     "manager.lazy_reclaim_age_seconds": 1,
     "node.cache_size": 0,
 }
-
-
-class PromiseViolation(Exception):
-    """Distinguishes the expected failure from a failure in a test's setup."""
 
 
 def contains_sector(directory, sector):
@@ -69,17 +65,51 @@ def wait_for_read_reply(cluster, offset, timeout_seconds):
     return connection.aio_command_completed(cookie)
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolation, reason="loss-ignores-replacement")
 def test_unit_that_a_replacement_has_is_not_marked_as_lost(start_cluster):
     cluster, damaged_node, failed_node, replacement_node = start_incomplete_repair(start_cluster)
     offset = len(DATA) - 512
     replace_sectors(get_data_directory(cluster, damaged_node), DATA[offset:], b"?" * 512)
-    try:
-        # The pause orders the scan of the damaged home before the completion of the copy.
-        with pause_processes(cluster, replacement_node):
-            cluster.run("node", "remove", failed_node, "--destroyed")
-            wait_for_read_reply(cluster, offset, 50)
-        assert cluster.connect("data").pread(512, offset) == DATA[offset:]
-    except nbd.Error as error:
-        assert error.errno == "EIO"
-        raise PromiseViolation(f"EIO for a unit that {replacement_node} has intact") from error
+    # The pause orders the scan of the damaged home before the completion of the copy.
+    with pause_processes(cluster, replacement_node):
+        cluster.run("node", "remove", failed_node, "--destroyed")
+        wait_for_read_reply(cluster, offset, 50)
+    assert cluster.connect("data").pread(512, offset) == DATA[offset:]
+
+
+def write_more_than_log_capacity(cluster):
+    connection = cluster.connect("data")
+    for index in range(80):
+        connection.pwrite(b"x" * MIB, (1 + index % 16) * MIB)
+
+
+def erase_homes(cluster, node):
+    for path in get_data_directory(cluster, node).glob("disk*.homes"):
+        path.unlink()
+
+
+def test_bypassed_home_supplies_a_unit_after_its_replacement_is_erased(start_cluster):
+    cluster, _, _, replacement_node = start_incomplete_repair(start_cluster)
+    write_more_than_log_capacity(cluster)
+    cluster.kill_process(replacement_node)
+    erase_homes(cluster, replacement_node)
+    cluster.start()
+    assert cluster.connect("data").pread(len(DATA), 0) == DATA
+    write_more_than_log_capacity(cluster)
+
+
+def test_accept_loss_abandons_an_erased_bypassed_home(start_cluster):
+    cluster, _, failed_node, _ = start_incomplete_repair(start_cluster)
+    write_more_than_log_capacity(cluster)
+    erase_homes(cluster, failed_node)
+    cluster.start()
+    wait_until(
+        lambda: f"{failed_node} is empty" in cluster.get_volume("data")["blocked_reason"],
+        "the erased home is reported",
+    )
+    cluster.connect("data").pwrite(b"y" * 512, 0)
+    cluster.run("volume", "accept-loss", "data", "--allow-stale-reads")
+    write_more_than_log_capacity(cluster)
+    connection = cluster.connect("data")
+    assert connection.pread(512, 0) == b"y" * 512
+    with pytest.raises(nbd.Error, match="EIO"):
+        connection.pread(512, 512)

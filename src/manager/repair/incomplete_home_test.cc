@@ -1,0 +1,177 @@
+#include "base/byte_ranges.h"
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t kUnitSize = 64 * kKiB;
+constexpr ByteRange kDamagedUnit{kUnitSize, kUnitSize};     // Filled with 'b'.
+constexpr ByteRange kCopiedUnit{3 * kUnitSize, kUnitSize};  // Filled with 'c'.
+
+// The readable home on node 1 lacks kDamagedUnit, and node 2 has failed. The replacement on node 7
+// has copied all other units.
+class IncompleteHomeTest : public ManagerFixture {
+ protected:
+  void SetUp() override {
+    record_.size = kRunSize;
+    record_.runs.resize(1);
+    StartCluster();
+    for (const uint64_t offset : {uint64_t{0}, kMiB}) Write({offset, kMiB}, 'a');
+    Write(kDamagedUnit, 'b');
+    Write(kCopiedUnit, 'c');
+    ReclaimEverything();
+    CorruptSector(1, 'b');
+    KillNode(2);
+    GetView(1).reclaim_mode = ReclaimMode::kEager;
+    SetSecondHome(7);
+    ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.home_copy_failed") >= 6; }, 5min));
+  }
+
+  void SetSecondHome(NodeId node) {
+    GetView(node).reclaim_mode = ReclaimMode::kEager;
+    record_.runs[0].disks[1] = {node, 0};
+    StoreRecord();
+  }
+
+  void WriteMoreThanLogCapacity(char byte) {
+    for (uint64_t size = 0; size < 4 * config_.disk.log_capacity; size += kMiB) {
+      ASSERT_TRUE(Call(MakeWrite({(2 * kMiB) + (size % (5 * kMiB)), kMiB}, byte)));
+    }
+    ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+    world_.RunFor(config_.manager.commit_interval + 1s);
+  }
+
+  void RestartWithEmptyDisk(NodeId node) {
+    KillNode(node);
+    GetStorage(node).EraseAllFiles();
+    StartNode(node);
+  }
+
+  void AcceptLoss(NodeId node) {
+    ASSERT_TRUE(WaitUntil([&] { return !GetReport().outdated_homes.empty(); }));
+    EXPECT_THAT(GetReport().outdated_homes, ElementsAre(GetStoredHome(node).id));
+    EXPECT_THAT(GetReport().blocked_reason, HasSubstr("accept-loss"));
+    record_.abandoned_homes = GetReport().outdated_homes;
+    StoreRecord();
+  }
+
+  // Afterwards only the home on `node` serves reads.
+  void WaitForRepair(NodeId node) {
+    ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(node).is_readable; }, 10min));
+    for (const NodeId other : {1, 2, 7}) {
+      if (other != node) KillNode(other);
+    }
+  }
+
+  std::string ReadSector(uint64_t offset) { return Read({offset, kSectorSize}); }
+};
+
+TEST_F(IncompleteHomeTest, ScanReadsDamagedUnitsFromTheReplacement) {
+  CorruptSector(1, 'c');
+  RemoveNode(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_THAT(GetStoredState().lost_ranges, ElementsAre(kDamagedUnit));
+  EXPECT_EQ(ReadSector(kCopiedUnit.offset), "c");
+}
+
+TEST_F(IncompleteHomeTest, LostRangeEndsAtAnAdjacentUnitOfTheReplacement) {
+  CorruptSector(1, 'a', kUnitSize / kSectorSize);
+  RemoveNode(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_THAT(GetStoredState().lost_ranges, ElementsAre(kDamagedUnit));
+}
+
+TEST_F(IncompleteHomeTest, UnreachableReplacementPreventsALoss) {
+  CorruptSector(1, 'c');
+  KillNode(7);
+  RemoveNode(2);
+  const auto read = Send(ReadVolumeRequest{.range = kCopiedUnit});
+  world_.RunFor(2min);
+  EXPECT_THAT(GetStoredState().lost_ranges, IsEmpty());
+  StartNode(7);
+  const auto response = world_.RunToCompletion(read);
+  ASSERT_TRUE(response);
+  EXPECT_EQ(response->data.ToString(), std::string(kUnitSize, 'c'));
+}
+
+TEST_F(IncompleteHomeTest, SecondReplacementReadsDamagedUnitsFromTheFirst) {
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  CorruptSector(1, 'c');
+  SetSecondHome(6);
+  RemoveNode(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(6));
+  EXPECT_THAT(GetStoredState().lost_ranges, ElementsAre(kDamagedUnit));
+  EXPECT_EQ(ReadSector(kCopiedUnit.offset), "c");
+}
+
+TEST_F(IncompleteHomeTest, RebuildWithoutAReadableHomeReadsTheReplacement) {
+  Write({kMiB, kMiB}, 0);
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  Write({kMiB, kSectorSize}, 'f');
+  for (const NodeId node : {1, 2}) RemoveNode(node);
+  record_.runs[0].disks[0] = {7, 0};
+  SetSecondHome(6);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(6));
+  EXPECT_THAT(GetStoredState().lost_ranges, ElementsAre(kDamagedUnit));
+  EXPECT_EQ(ReadSector(kCopiedUnit.offset) + Read({kMiB, 1024}) + ReadSector(2 * kMiB), "cf0e");
+}
+
+TEST_F(IncompleteHomeTest, BypassedHomeSuppliesUnchangedUnitsAfterItsReplacementIsErased) {
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  RestartWithEmptyDisk(7);
+  FailOver();
+  StartNode(2);
+  ASSERT_EQ(ReadSector(kDamagedUnit.offset), "b");
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('f'));
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_THAT(GetStoredState().lost_ranges, IsEmpty());
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "bf");
+}
+
+TEST_F(IncompleteHomeTest, AbandonedReplacementLosesOnlyTheChangedUnits) {
+  Write(kCopiedUnit, 'd');
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  CorruptSector(1, 'd');
+  RestartWithEmptyDisk(7);
+  ASSERT_NO_FATAL_FAILURE(AcceptLoss(7));
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('f'));
+  FailOver();
+  StartNode(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_THAT(GetStoredState().lost_ranges, ElementsAre(kCopiedUnit));
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset), "b");
+}
+
+TEST_F(IncompleteHomeTest, ErasedBypassedHomeIsReportedAndCanBeAbandoned) {
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  RestartWithEmptyDisk(2);
+  Write({kDamagedUnit.offset, kSectorSize}, 'f');
+  world_.RunFor(5min);
+  EXPECT_THAT(GetStoredState().lost_ranges, IsEmpty());
+  ASSERT_NO_FATAL_FAILURE(AcceptLoss(2));
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('g'));
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_THAT(GetStoredState().lost_ranges,
+              ElementsAre(MakeRange(kDamagedUnit.offset + kSectorSize, kDamagedUnit.end())));
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset), "f");
+}
+
+TEST_F(IncompleteHomeTest, BypassedHomeCatchesUpOnceItsFilesReturn) {
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  const VirtualStorage::Snapshot snapshot = GetStorage(2).TakeSnapshot();
+  RemoveNode(1);
+  RestartWithEmptyDisk(2);
+  world_.RunFor(5min);
+  KillNode(2);
+  GetStorage(2).RestoreSnapshot(snapshot);
+  StartNode(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "be");
+}
+
+}  // namespace
+}  // namespace spindown::manager
