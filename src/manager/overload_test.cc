@@ -15,6 +15,32 @@ class OverloadTest : public ManagerFixture {
     record_.runs = {{{0, size}, {{1, 0}, {2, 0}}}};
   }
 
+  void UseOneRunPerDisk(uint32_t run_count) {
+    config_.node.disk_count = run_count;
+    config_.disk.log_capacity = 256 * kMiB;
+    config_.disk.capacity = 512 * kMiB;
+    record_.size = run_count * kRunSize;
+    record_.runs.clear();
+    for (uint32_t index = 0; index < run_count; ++index) {
+      record_.runs.push_back({{index * kRunSize, kRunSize}, {{1, index}, {2, index}}});
+    }
+  }
+
+  // Requires UseOneRunPerDisk.
+  bool IsRunReclaimed(uint32_t run_index) {
+    return std::ranges::none_of(GetReport().home_disks, [&](const HomeDiskReport& disk) {
+      return disk.disk.index == run_index && disk.pending_bytes > 0;
+    });
+  }
+
+  void WriteBacklogToSlowLogs(uint32_t run_count, uint64_t write_count) {
+    for (uint64_t index = 0; index < write_count; ++index) {
+      Write({(index % run_count * kRunSize) + (index / run_count * 32 * kKiB), 16 * kKiB}, 'a');
+    }
+    FailOver();  // The passes must then read the logs.
+    for (const NodeId node : {3, 4, 5, 6}) SetDiskFault(node, kSlowDisk);
+  }
+
   void FillHomes(uint64_t size) {
     for (uint64_t offset = 0; offset < size; offset += kMiB) {
       Write({offset, kMiB}, 'a');
@@ -89,34 +115,33 @@ TEST_F(OverloadTest, LongPassIsInterruptedForWaitingWritesAndKeepsItsProgress) {
 TEST_F(OverloadTest, UrgentPassDoesNotWaitForTheSlotsOfSlowBackgroundPasses) {
   constexpr uint32_t kSlowRunCount = 24;  // Their homes take all HostContext::reclaim_slots.
   constexpr uint64_t kBacklogCount = 4480;
-  config_.node.disk_count = kSlowRunCount + 1;
-  config_.disk.log_capacity = 256 * kMiB;
-  config_.disk.capacity = 512 * kMiB;
-  record_.size = (kSlowRunCount + 1) * kRunSize;
-  record_.runs.clear();
-  for (uint32_t index = 0; index <= kSlowRunCount; ++index) {
-    record_.runs.push_back({{index * kRunSize, kRunSize}, {{1, index}, {2, index}}});
-  }
+  UseOneRunPerDisk(kSlowRunCount + 1);
   StartCluster();
-  for (uint64_t index = 0; index < kBacklogCount; ++index) {
-    Write({(index % kSlowRunCount * kRunSize) + (index / kSlowRunCount * 32 * kKiB), 16 * kKiB},
-          'a');
-  }
-  FailOver();  // The passes must then read the logs.
-  for (const NodeId node : {3, 4, 5, 6}) SetDiskFault(node, kSlowDisk);
+  WriteBacklogToSlowLogs(kSlowRunCount, kBacklogCount);
   for (uint32_t index = 0; index <= kSlowRunCount; ++index) {
     GetView(1, index).reclaim_mode = GetView(2, index).reclaim_mode = ReclaimMode::kEager;
   }
   world_.RunFor(5s);
   Write({kSlowRunCount * kRunSize, 512}, 'b');
-  const auto is_last_run_reclaimed = [&] {
-    return std::ranges::none_of(GetReport().home_disks, [](const HomeDiskReport& disk) {
-      return disk.disk.index == kSlowRunCount && disk.pending_bytes > 0;
-    });
-  };
+  const auto is_last_run_reclaimed = [&] { return IsRunReclaimed(kSlowRunCount); };
   ASSERT_FALSE(WaitUntil(is_last_run_reclaimed, 20s));
   config_.manager.max_map_entry_count = kBacklogCount;  // Delays writes.
   EXPECT_TRUE(WaitUntil(is_last_run_reclaimed, 30s));
+}
+
+TEST_F(OverloadTest, PassWithTheOldestDataPrecedesTheOtherUrgentPasses) {
+  constexpr uint32_t kSlowRunCount = 60;  // Their homes outnumber the slots for urgent passes.
+  constexpr uint64_t kBacklogCount = 600;
+  UseOneRunPerDisk(kSlowRunCount + 1);
+  StartCluster();
+  Write({kSlowRunCount * kRunSize, 512}, 0);
+  WriteBacklogToSlowLogs(kSlowRunCount, kBacklogCount);
+  config_.manager.max_map_entry_count = kBacklogCount;  // Delays writes.
+  GetView(1).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_FALSE(IsRunReclaimed(kSlowRunCount));
+  ASSERT_TRUE(WaitUntil([&] { return IsRunReclaimed(kSlowRunCount); }, 1h));
+  const auto has_pending_data = [](const HomeDiskReport& disk) { return disk.pending_bytes > 0; };
+  EXPECT_GT(std::ranges::count_if(GetReport().home_disks, has_pending_data), kSlowRunCount);
 }
 
 TEST_F(OverloadTest, SmallTrimsShareTheirReadsAndJournalRecords) {

@@ -3,8 +3,6 @@
 import csv
 import random
 
-import pytest
-
 from harness.commands import run_spindown
 
 TIMEOUT_SECONDS = 60
@@ -12,7 +10,6 @@ VOLUME_SIZE = 240 << 30
 WRITE_SIZE = 12288
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-recovery-after-cap")
 def test_no_write_outlasts_its_timeout_after_a_cap(tmp_path):
     generator = random.Random(1)
     with (tmp_path / "trace.csv").open("w") as trace:

@@ -34,7 +34,8 @@ constexpr Duration kMaxSweepTime = 2min;
 constexpr Duration kMinPartialPassTime = 5s;
 constexpr Duration kMaxPartialPassTime = 1min;
 constexpr uint64_t kMinSlowPassEntryCount = 8;
-constexpr int kPassOverrunFactor = 2;  // A pass may take this multiple of its planned time.
+constexpr int kPassOverrunFactor = 2;        // A pass may take this multiple of its planned time.
+constexpr Duration kMaxQueuePenalty = 5min;  // Model time.
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
 // golden ratio spread consecutive volume IDs evenly.
@@ -112,7 +113,8 @@ bool Reclaimer::StartDueWorkers() {
                                     home.status->view.reclaim_mode == ReclaimMode::kEager);
       if (!HasDueWork(run, home)) continue;
       uint32_t& worker_count = worker_counts_[home.disk];
-      const uint32_t queued_count = IsSpaceNeeded() ? queued_worker_counts_[home.disk] : 0;
+      const uint32_t queued_count =
+          pressure_.IsSpaceNeeded() ? queued_worker_counts_[home.disk] : 0;
       if (worker_count < kMaxWorkersPerDisk + queued_count) {
         workers_.Spawn(SweepDisk(home.status, IncrementScoped(worker_count)));
       }
@@ -173,19 +175,20 @@ bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
 
 Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount worker_count) {
   for (size_t index = 0; index < runs_.size(); ++index) {
-    if (IsSpaceNeeded()) index = FindOldestDueRun(disk);
+    if (pressure_.IsSpaceNeeded()) index = FindOldestDueRun(disk);
     if (index == runs_.size()) break;
     Run& run = runs_[index];
     const auto is_due = [&](const Home& home) {
       return home.status == disk && HasDueWork(run, home);
     };
     if (std::ranges::none_of(run.homes(), is_due)) continue;
-    const bool is_urgent = IsSpaceNeeded();
+    const bool is_urgent = pressure_.IsSpaceNeeded();
     Semaphore& slots =
         is_urgent ? volume_.host().urgent_reclaim_slots : volume_.host().reclaim_slots;
     ScopedCount queued_count;
     if (!is_urgent) queued_count = IncrementScoped(queued_worker_counts_[disk->id]);
-    const Semaphore::Permit permit = co_await slots.Acquire();
+    const Semaphore::Permit permit = co_await slots.AcquireInOrder(
+        volume_.model_clock().GetTime() + (is_urgent ? ComputeQueuePenalty(disk) : 0s));
     queued_count.reset();
     // An urgent worker may have replaced this one.
     if (!is_urgent && worker_counts_[disk->id] > kMaxWorkersPerDisk) break;
@@ -194,6 +197,22 @@ Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount
     if (home != run.homes().end()) co_await UpdateHome(run, home->id);
   }
   volume_.reclaim_requested().Notify();
+}
+
+Duration Reclaimer::ComputeQueuePenalty(const DiskStatus* disk) const {
+  std::map<DiskId, Version> oldest_versions;
+  for (const Run& run : runs_) {
+    for (const Home& home : run.homes()) {
+      if (!home.TakesReclaim() || !run.HasPendingData(home)) continue;
+      Version& oldest = oldest_versions.try_emplace(home.disk, home.pending_after).first->second;
+      oldest = std::min(oldest, home.pending_after);
+    }
+  }
+  const auto own = oldest_versions.find(disk->id);
+  if (own == oldest_versions.end()) return {};
+  const int64_t older_count = std::ranges::count_if(
+      oldest_versions, [&](const auto& other) { return other.second < own->second; });
+  return kMaxQueuePenalty * older_count / std::ssize(oldest_versions);
 }
 
 // Once writes are paced, reclaim continues in every mode.
@@ -205,10 +224,6 @@ bool Reclaimer::CanReduceBacklog() const {
              (is_paced && home.TakesReclaim() && home.status->IsAvailable());
     });
   });
-}
-
-bool Reclaimer::IsSpaceNeeded() const {
-  return pressure_.AreWritesDelayed() || pressure_.GetPacingLevel() > 0;
 }
 
 size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
@@ -225,9 +240,9 @@ size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
 
 Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
   // The pass of a replacement reads a whole unit for an entry, and cannot be interrupted.
-  if (!IsSpaceNeeded() && !home.replacement) return runs_.committed_version();
+  if (!pressure_.IsSpaceNeeded() && !home.replacement) return runs_.committed_version();
   const uint64_t min_size =
-      IsSpaceNeeded()
+      pressure_.IsSpaceNeeded()
           ? std::min(kMinPassSize, volume_.host().cluster.min_log_capacity() / kMinPassesPerLog)
           : UINT64_MAX;
   const auto limit = max_pass_entry_counts_.find(home.disk);

@@ -73,9 +73,11 @@ class Reclaimer {
   bool HasDueWork(const Run& run, const Home& home) const;
 
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
+  // Returns by how much later passes may overtake an urgent pass to `disk` in the queue for slots.
+  // It is zero for the disk that lacks the oldest data, because only its passes permit a
+  // truncation.
+  Duration ComputeQueuePenalty(const DiskStatus* disk) const;
   bool CanReduceBacklog() const;
-  // True while writes wait for the log space that reclaim frees.
-  bool IsSpaceNeeded() const;
   // Returns the run whose due home on `disk` lacks the oldest data, or the run count.
   size_t FindOldestDueRun(const DiskStatus* disk) const;
   Version SelectPassVersion(const Run& run, const Home& home) const;

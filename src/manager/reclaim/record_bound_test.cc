@@ -23,6 +23,22 @@ class RecordBoundTest : public ManagerFixture {
     }
     return max_record_count;
   }
+
+  // Writes four times the record bound. The live records take a quarter of the bound.
+  void ExpectNoDelayFromSupersededRecords() {
+    constexpr uint64_t kLiveCount = kMaxRecordCount / 4;
+    constexpr uint64_t kStride = kRunSize / kLiveCount;
+    for (uint64_t index = 0; index < 4 * kMaxRecordCount; ++index) {
+      const bool is_live = index % 3 == 0 && index / 3 < kLiveCount;
+      Write({is_live ? index / 3 * kStride : kRunSize, 16 * kKiB}, 'a');
+      ASSERT_FALSE(GetReport().are_writes_delayed) << index;
+      world_.RunFor(50ms);
+    }
+    FailOver();
+    for (uint64_t index = 0; index < kLiveCount; ++index) {
+      ASSERT_EQ(Read({index * kStride, 17 * kKiB}), std::string(32, 'a') + "00") << index;
+    }
+  }
 };
 
 TEST_F(RecordBoundTest, SupersededRecordsAreTruncatedWithoutIo) {
@@ -40,6 +56,19 @@ TEST_F(RecordBoundTest, OldLiveRecordIsReloggedWithoutWakingAHome) {
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
   EXPECT_EQ(Read({kRunSize, 4 * kKiB}), "rrrrrrrr");
   EXPECT_EQ(GetDisk(1).GetState(), DiskState::kStandby);
+}
+
+TEST_F(RecordBoundTest, SupersededRecordsDelayNoWriteWhileAHomeIsOff) {
+  StartCluster();
+  KillNode(2, NodePowerState::kOff);
+  ExpectNoDelayFromSupersededRecords();
+}
+
+TEST_F(RecordBoundTest, SupersededRecordsDelayNoWriteWhileAHomeIsSlow) {
+  StartCluster();
+  SetDiskFault(2, {.access_delay = 400ms});
+  GetView(1).reclaim_mode = GetView(2).reclaim_mode = ReclaimMode::kLazy;
+  ExpectNoDelayFromSupersededRecords();
 }
 
 TEST_F(RecordBoundTest, ManyOldLiveRecordsAreReclaimed) {

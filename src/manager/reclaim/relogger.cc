@@ -1,7 +1,7 @@
 #include "manager/reclaim/relogger.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
 
 #include "base/payload_cursor.h"
 #include "manager/snapshot/preserver.h"
@@ -22,6 +22,9 @@ constexpr uint64_t kTruncationStepCount = 16;
 // Above this ratio, the older half of each stream is released. That re-logs at most one range for
 // every four records that it frees.
 constexpr uint64_t kMinRecordsPerLiveRange = 8;
+// The ratio near the record bound. It must not be much lower: reclaim takes the oldest versions
+// first, and after re-logging those are no longer the ones that hold back truncation.
+constexpr uint64_t kMinUrgentRecordsPerLiveRange = 3;
 constexpr size_t kMinSweepEntryCount = 1U << 14U;
 constexpr size_t kMaxSweepEntryCount = 1U << 18U;
 constexpr size_t kMaxBatchEntryCount = 1024;
@@ -111,8 +114,10 @@ Relogger::Releases Relogger::PlanReleases() {
       if (copies_.preserver != nullptr) {
         releases[stream_id].rotation_end_index = copies_.preserver->GetRotationEndIndex(stream);
       }
-    } else if (stream.start_index < stream.compaction_end_index) {
-      releases[stream_id] = {stream.compaction_end_index, CanRelog(stream, false), false};
+    } else if (stream.IsCompacting()) {
+      const bool can_relog =
+          CanRelog(stream, false) && (HasManyDeadRecords() || HasSpareLogSpace());
+      releases[stream_id] = {stream.compaction_end_index, can_relog, false};
     }
   }
   forced_reclaim_time_ =
@@ -143,6 +148,17 @@ bool Relogger::HasManyDeadRecords() const {
          runs_.backlog().entry_count * kMinRecordsPerLiveRange < streams_.record_count();
 }
 
+bool Relogger::HasSpareLogSpace() const {
+  const StreamAppender* const target = append_queue_.SelectStream(volume_.clock().GetTime());
+  return target != nullptr && target->fill_fraction() < kRelocationLimit;
+}
+
+bool Relogger::IsCompactionUrgent() const {
+  return pressure_.IsNearRecordBound() &&
+         runs_.backlog().entry_count * kMinUrgentRecordsPerLiveRange < streams_.record_count() &&
+         HasSpareLogSpace();
+}
+
 void Relogger::TruncateDeadRecords() {
   if (!pressure_.HasManyRecords()) return;
   const uint64_t step = volume_.config().max_map_entry_count / kTruncationStepCount;
@@ -159,14 +175,25 @@ void Relogger::TruncateDeadRecords() {
     volume_.RecordProbe("manager.dead_records_truncated");
     committer_.RequestCommit();
   } else if (HasManyDeadRecords()) {
-    for (auto& [stream_id, stream] : streams_) {
-      if (stream.start_index < stream.compaction_end_index) continue;
-      stream.compaction_end_index = std::midpoint(stream.committed_end_index, stream.start_index);
-    }
+    StartCompaction(2);
+  } else if (IsCompactionUrgent() &&
+             std::ranges::none_of(streams_ | std::views::values, &Stream::IsCompacting)) {
+    StartCompaction(kMaxReleaseStepCount);
+  }
+}
+
+void Relogger::StartCompaction(uint64_t divisor) {
+  for (auto& [stream_id, stream] : streams_) {
+    if (stream.IsCompacting()) continue;
+    stream.compaction_end_index =
+        stream.start_index +
+        DivideRoundingUp(stream.committed_end_index - stream.start_index, divisor);
   }
 }
 
 std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
+  // The reclaim to a busy home can be slower than the clients' writes.
+  const bool is_compaction_urgent = IsCompactionUrgent();
   std::vector<Run*> runs_to_relog;
   for (Run& run : runs_) {
     const auto request_reclaim = [&](Version& requested_version) {
@@ -181,7 +208,7 @@ std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
       should_relog |= !run.is_internal() && pin.index < release->second.rotation_end_index;
       if (runs_.CanReclaim(run)) {
         request_reclaim(run.urgent_version);
-        if (!DelaysPowerOff(streams_.GetStream(pin.stream))) continue;
+        if (!is_compaction_urgent && !DelaysPowerOff(streams_.GetStream(pin.stream))) continue;
       } else if (release->second.is_forced) {
         request_reclaim(run.forced_version);
       }

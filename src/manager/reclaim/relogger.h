@@ -53,8 +53,14 @@ class Relogger final : private CommitListener {
   bool CanRelog(const Stream& stream, bool is_evacuation) const;
   bool IsCompactionUseful() const;
   bool HasManyDeadRecords() const;
+  bool HasSpareLogSpace() const;
+  // True if dead records are about to delay writes, and the logs have space for copies of the live
+  // ones.
+  bool IsCompactionUrgent() const;
   // Truncates the records before the first live one of each stream, which needs no disk.
   void TruncateDeadRecords();
+  // Releases the oldest 1/`divisor` of each stream whose previous compaction has ended.
+  void StartCompaction(uint64_t divisor);
   // Requests urgent or forced reclaim, and returns the runs whose records must be re-logged.
   std::vector<Run*> RequestReclaim(const Releases& releases);
   void RequestTruncation(const Releases& releases);

@@ -45,6 +45,7 @@ struct Stream : StreamRecord {
   uint64_t compaction_end_index = 0;
 
   bool IsOpen() const { return !opening_node_revisions && !end_index; }
+  bool IsCompacting() const { return start_index < compaction_end_index; }
   // The stream predates a change of labels, an upgrade, or the return of a second rack.
   bool ViolatesRackConstraint() const {
     return !cluster->CanFormLogPair(members[0].disk.node, members[1].disk.node);

@@ -10,6 +10,7 @@ constexpr uint64_t kCompactionDivisor = 4;
 constexpr double kLogShare = 0.4;
 // Pacing starts at this share fraction, and reaches level 1 at kThrottleThreshold.
 constexpr double kPacingThreshold = 0.65;
+constexpr double kNearRecordBoundThreshold = 0.7;
 
 }  // namespace
 
@@ -75,6 +76,11 @@ void WritePressure::UpdatePacing(bool can_reclaim) {
 
 bool WritePressure::HasManyRecords() const {
   return streams_.record_count() >= volume_.config().max_map_entry_count / kCompactionDivisor;
+}
+
+bool WritePressure::IsNearRecordBound() const {
+  return static_cast<double>(streams_.record_count()) >=
+         kNearRecordBoundThreshold * volume_.config().max_map_entry_count;
 }
 
 }  // namespace spindown::manager

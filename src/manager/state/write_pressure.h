@@ -39,10 +39,14 @@ class WritePressure {
   void UpdatePacing(bool can_reclaim);
   // True if superseded records should be truncated, long before their bound needs a reclaim.
   bool HasManyRecords() const;
+  // True if the untruncated records will soon slow down writes, or already do.
+  bool IsNearRecordBound() const;
   // If true, reclaim overrides the power policy.
   bool AreWritesDelayed() const {
     return is_short_of_log_space_ || GetBacklogFraction() >= kThrottleThreshold;
   }
+  // True while writes are delayed or paced.
+  bool IsSpaceNeeded() const { return AreWritesDelayed() || GetPacingLevel() > 0; }
   // True if `home` must be brought up to date even if that wakes its disk or boots its node.
   bool IsReclaimForced(const Run& run, const Home& home) const {
     return run.HasPendingData(home) && (home.watermark < run.forced_version || AreWritesDelayed());
