@@ -12,11 +12,6 @@ volume, the damaged machine and its boot ID when it starts the command. Each hom
 that same boot. A bypassed home with its replacement must still remain, and no range may be lost. So the only newly accepted
 step is the one that the operator asked for. A command that gives up a loss of a later boot still fails.
 
-**A dropped source (81433243).** The check fired when a bypassed home was removed in favour of its complete replacement, a
-step that does not rely on the erased home. Skipping it for every repair was rejected, because that also skips the ordinary drop
-at the end of a repair. It is now skipped only if the last stored state of the source was bypassed, and both remaining homes are
-readable. Every drop of a readable home is checked as before.
-
 **The reset of a live node (80049083, 81436333).** The serving time added up the boots of one process, so a node that had
 ended its boot and refused every request counted as live. The time now restarts while the node has no request handler, as it
 does for a new process. A paused or partitioned node keeps its handler, and the limit of 1 s is unchanged.
@@ -28,8 +23,11 @@ so for a later volume whose only powered home is on the damaged machine. A later
 
 - **A slow disk that outlasts its cancelled task (1500218099).** Clearing that delay would hide a livelock of the product.
   A disk below the failure threshold must cost only time, so it stays slow.
-- **No range is declared lost (80842789).** Accepting a lost range during a recovery would hide
-  [what remains of that bug](bug-false-loss-during-recovery.md).
+- **No range is declared lost (80842789).** An exemption for provisional marks trusted the product's own flag. The check is
+  that of `d4f34c0`, and [the product defers the mark](bug-false-loss-during-recovery.md).
+- **A dropped source (81433243).** An exemption for a bypassed source hid a bypass that relied on the erased home. The check is
+  that of `d4f34c0`, and the product confirms the remaining home before a bypass. An erasure between that confirmation and its
+  commit could still be reported, although no product can prevent it.
 
 ## Added checks
 
@@ -56,5 +54,9 @@ Delays of 10 to 100 ms caught `cut-without-hold` in none of 300 seeds.
 ## Independent review
 
 A model tester found two of these corrections less strict than argued, and both now have the conditions that it specified.
-The last readable home must also be in `abandoned_homes`, and a consent ends with its command's success or the next damage.
+The last readable home must also be in `abandoned_homes`, and a consent ends with its command or the next damage.
 The operator ends a cap for a later volume only if its home on the damaged machine is in fact defective.
+
+A second review by a model found that the consent of a failed or cancelled command remained. It now ends with the command,
+whatever the result, which required [a fix of the product](bug-failed-accept-loss-gives-up-homes.md). If a leader is killed
+in the milliseconds between storing a consent and its use, the checker reports that too, although the outcome is unknown.

@@ -80,7 +80,7 @@ The final fixes were not replayed on these seeds, whose executions have changed.
 
 ## Open failures
 
-- The cause of 80842789 is only partly fixed: a recovery still stores a lost range that an unapplied record then ends.
-  The metadata checker still rejects that, which happened in one of those 555,000 seeds.
+- A recovery that stalls for a minute can still [store a provisional loss](bug-false-loss-during-recovery.md), which the
+  metadata checker rejects. No seed has shown that yet.
 - Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.
 - `status` can [miss a stream that no report has named](bug-status-counts-missing-copy.md). No seed has shown that yet.

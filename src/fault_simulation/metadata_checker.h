@@ -20,7 +20,7 @@ class MetadataChecker {
  private:
   void CheckEpoch(const EpochRecord& previous, const EpochRecord& current);
   void CheckVolumeState(const VolumeState& previous, const VolumeState& current);
-  // Maintains `erased_homes` and `bypassed_homes` of the context.
+  // Maintains `erased_homes` of the context.
   void RecordHomeStates(VolumeId volume, const RunState& run);
   void CheckRun(const VolumeState& previous_state, size_t run_index, const RunState& run);
   void CheckStream(const VolumeState& previous_state, const StreamRecord& stream);

@@ -1,5 +1,7 @@
 #include "fault_simulation/operator_commands.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <array>
 #include <set>
@@ -100,15 +102,15 @@ Task<> StartEmergency(SimulationContext& context) {
 }
 
 // It may give up only outdated homes of the damaged machine, in its current boot. The consent
-// ends with its success, or with the next change of the storage.
+// ends when the command succeeds, fails or is cancelled, or with the next change of the storage.
 Task<> AcceptLoss(SimulationContext& context) {
   const VolumeRecord volume = DrawVolume(context);
   const auto node = context.GetMetadata<NodeRecord>(context.damaged_node);
-  const LossAcceptance acceptance{volume.id, node.id, node.boot_id};
-  context.loss_acceptances.insert(acceptance);
-  const Result<ApiJson> response = co_await CallApi(
-      context, MakeLossAcceptanceRequest(volume.name, /*allows_stale_reads=*/true));
-  if (response) context.loss_acceptances.erase(acceptance);
+  const TimePoint start_time = context.clock.GetTime();
+  context.loss_acceptances[start_time] = {volume.id, node.id, node.boot_id};
+  const absl::Cleanup end_consent = [&] { context.loss_acceptances.erase(start_time); };
+  co_await SendRequest(context,
+                       MakeLossAcceptanceRequest(volume.name, /*allows_stale_reads=*/true));
 }
 
 Task<> Quiesce(SimulationContext& context) { return SendRequest(context, MakeQuiesceRequest()); }

@@ -102,8 +102,8 @@ struct SimulationContext {
   std::map<NodeId, uint32_t> storage_change_process_ids;
   // Erased with their data, and stored as readable ever since.
   std::set<VolumeHome> erased_homes;
-  std::set<VolumeHome> bypassed_homes;  // In the last VolumeState that listed them.
-  std::set<LossAcceptance> loss_acceptances;
+  // The running commands that started after the last change of the storage, by start time.
+  std::map<TimePoint, LossAcceptance> loss_acceptances;
   // The racks that have ever been allowed to hold all copies of some data. RackChecker maintains
   // it.
   std::set<std::string> relaxed_racks;

@@ -299,6 +299,27 @@ TEST_F(VerifiedCopyTest, MaintenanceThatStartsDuringTheCommitOfABootCancelsIt) {
   EXPECT_FALSE(world.RunUntil([&] { return GetServer(7).is_powered(); }, 1min));
 }
 
+TEST_F(VerifiedCopyTest, ConsentForHomesIsWithdrawnBeforeTheCommandFails) {
+  GetReport().outdated_homes = {2};
+  world.RunFor(2s);
+  EXPECT_TRUE(HasError(Await(GetLeader().AcceptVolumeLoss(volume_)), ErrorCode::kTimeout));
+  ASSERT_EQ(CountEvents("volume_loss_accepted"), 1);
+  EXPECT_TRUE(PeekRecord<VolumeRecord>(metadata, volume_).record.abandoned_homes.empty());
+}
+
+TEST_F(VerifiedCopyTest, NextLeaderWithdrawsTheConsentForHomes) {
+  GetReport().outdated_homes = {2};
+  world.RunFor(2s);
+  GetLeader().AcceptVolumeLoss(volume_);
+  const auto has_consent = [&] {
+    world.RunFor(10s);
+    return !PeekRecord<VolumeRecord>(metadata, volume_).record.abandoned_homes.empty();
+  };
+  ASSERT_TRUE(has_consent());
+  ReplaceLeader();
+  EXPECT_FALSE(has_consent());
+}
+
 TEST_F(VerifiedCopyTest, ConsentEndsWithItsCommandOrItsLeader) {
   GetReport().phase = ManagerPhase::kRecovering;
   GetReport().lost_streams = {1};

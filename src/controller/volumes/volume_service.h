@@ -43,6 +43,7 @@ class VolumeService {
   Task<Result<>> AcceptLoss(VolumeId id, CancellationCheck is_cancelled);
 
  private:
+  Task<Result<>> AbandonUntilServing(VolumeId id, CancellationCheck is_cancelled);
   Task<Result<>> AbandonLostCopies(VolumeId id, LossConsent& consent,
                                    const CancellationCheck& is_cancelled);
   bool HasOrphanedConsent(const VolumeEntry& volume) const;

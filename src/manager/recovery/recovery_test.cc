@@ -12,6 +12,7 @@ class RecoveryTest : public ManagerFixture {
  protected:
   static constexpr uint64_t kRecordCount = 64;
   static constexpr uint64_t kRecordSize = 2 * kKiB;
+  static constexpr ByteRange kDamagedRecord{31 * kRecordSize, kRecordSize};
 
   // The write reaches only the log of node 3, and so does not commit.
   void SendWriteToOneMember(char value) {
@@ -23,17 +24,22 @@ class RecoveryTest : public ManagerFixture {
   }
   // Leaves the volume without a manager.
   void StoreTailInFullLogs() {
-    constexpr VolumeId kOtherVolume = kVolume + 1;
+    StartClusterWithSmallLogs();
+    KillManager();
+    for (const NodeId node : {4, 5, 6, 7}) KillNode(node);
+    AppendTailAndFillLogs(/*first_index=*/0);
+  }
+  void StartClusterWithSmallLogs() {
     config_.disk.log_capacity = 256 * kKiB;
     directive_.log_pairs.pop_back();
     StartCluster();
-    KillManager();
-    for (const NodeId node : {4, 5, 6, 7}) KillNode(node);
-
+  }
+  void AppendTailAndFillLogs(uint64_t first_index) {
+    constexpr VolumeId kOtherVolume = kVolume + 1;
     VirtualProcess client(world_, "client:1");
     const auto append = [&](NodeId node, VolumeId volume, uint64_t index) {
       const LogRecord record{Version::Make(1, index + 1),
-                             {index * kRecordSize, kRecordSize},
+                             {(index - first_index) * kRecordSize, kRecordSize},
                              Payload::FromBytes(std::string(kRecordSize, 'a'))};
       const AppendLogRequest request{
           .header = {.volume = volume, .epoch = 1, .boot_id = 1, .node = node},
@@ -47,12 +53,31 @@ class RecoveryTest : public ManagerFixture {
               CallPeer(network, network.ResolvePeer(GetNodeAddress(node)), request, 1min))
           .has_value();
     };
-    for (uint64_t index = 0; index < kRecordCount; ++index) ASSERT_TRUE(append(3, kVolume, index));
+    for (uint64_t index = first_index; index < kRecordCount; ++index) {
+      ASSERT_TRUE(append(3, kVolume, index));
+    }
     ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kOtherVolume),
                                             EncodeRecord(EpochRecord{kOtherVolume, 1})}}}));
     for (const NodeId node : {1, 2, 3}) {
       for (uint64_t index = 0; append(node, kOtherVolume, index);) ++index;
     }
+  }
+  // Starts a recovery whose reclaim to a replacement needs the whole first checksum unit. The only
+  // home has a damaged sector in kDamagedRecord, which a late record of the tail overwrites.
+  void StartRecoveryWithDamagedSource() {
+    StartClusterWithSmallLogs();
+    Write(kDamagedRecord, 'x');
+    ReclaimEverything();
+    KillManager();
+    for (const NodeId node : {4, 5, 6, 7}) KillNode(node);
+    ASSERT_NO_FATAL_FAILURE(AppendTailAndFillLogs(/*first_index=*/1));
+    CorruptSector(1, 'x');
+    RemoveNode(2);
+    record_.runs[0].disks[1] = {3, 0};
+    StoreRecord();
+    StartManager();
+    ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.read_without_copy") > 0; }));
+    world_.RunFor(10s);
   }
   void StoreLostRange(ByteRange range, bool is_provisional) {
     VolumeState state = GetStoredState();
@@ -262,6 +287,22 @@ TEST_F(RecoveryTest, RecordBeyondTheRestoredSizeIsIgnored) {
   WaitUntilServing();
   ReclaimEverything();
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, RangeOfAnUnappliedRecordIsNotMarkedAsLost) {
+  ASSERT_NO_FATAL_FAILURE(StartRecoveryWithDamagedSource());
+  for (const NodeId node : {5, 6}) StartNode(node);
+  directive_.log_pairs = {{DiskId{5, 0}, DiskId{6, 0}}};
+  EXPECT_EQ(Read(kDamagedRecord), "aaaa");
+  EXPECT_EQ(CountProbeHits("manager.range_lost"), 0);
+}
+
+TEST_F(RecoveryTest, DamagedRangeOfAnUnappliedRecordDoesNotDeadlockFullLogs) {
+  ASSERT_NO_FATAL_FAILURE(StartRecoveryWithDamagedSource());
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().phase == ManagerPhase::kServing; }, 10min));
+  EXPECT_EQ(Read(kDamagedRecord), "aaaa");
+  EXPECT_GT(CountProbeHits("manager.range_lost"), 0);
+  EXPECT_TRUE(GetStoredState().lost_ranges.empty());
 }
 
 TEST_F(RecoveryTest, RangeOfAnUnappliedRecordIsNotReportedAsLost) {

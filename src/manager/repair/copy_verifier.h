@@ -24,6 +24,10 @@ class CopyVerifier {
   // These return true if the check needs no retry.
   Task<bool> VerifyMember(StreamId stream_id, size_t member);
   Task<bool> VerifyWatermark(Run& run, HomeId home_id);
+  // Gives up each outdated home that another home can replace, or that an operator has abandoned.
+  Task<bool> InvalidateOutdatedHomes();
+
+  Task<> AbandonHome(size_t run_index, HomeId home_id);
 
   VolumeContext& volume_;
   RunTable& runs_;

@@ -151,6 +151,22 @@ TEST_F(UnverifiedCopyTest, EarlierConsentDoesNotGiveUpHomes) {
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 
+TEST_F(UnverifiedCopyTest, WithdrawnConsentDoesNotGiveUpHomes) {
+  KillNode(2);
+  const std::array files = {RestartEmpty(1), RestartEmpty(2)};
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().outdated_homes.size() == 2; }));
+  record_.abandoned_homes = GetReport().outdated_homes;
+  StoreRecord();
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return GetReport().record_revision == directive_.record_revision; }));
+  record_.abandoned_homes.clear();
+  StoreRecord();
+  world_.RunFor(5min);
+  RestartOnFiles(1, files[0]);
+  world_.RunFor(1min);
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
 TEST_F(UnverifiedCopyTest, NoStreamOpensOnAnEndedBoot) {
   KillNode(7, NodePowerState::kOn);
   directive_.log_pairs = {{DiskId{3, 0}, DiskId{7, 0}}, {DiskId{1, 0}, DiskId{4, 0}}};

@@ -59,7 +59,8 @@ class RunTable {
   // Sets the ranges of those records.
   void SetUnappliedRanges(std::vector<ByteRange> ranges);
   // Gives up `range`, whose latest version has no intact copy, so that reclaim and repair of the
-  // rest of its run can complete. Returns false if too many ranges are lost.
+  // rest of its run can complete. Returns false if too many ranges are lost, or if a recovery that
+  // makes progress has yet to merge a record within `range`.
   bool MarkLost(ByteRange range);
 
   // Sorted and distinct: the snapshots that are not lost, and the cuts that may become one.
@@ -119,6 +120,7 @@ class RunTable {
   AllocationMap allocation_;
   RangeSet lost_ranges_;
   RangeSet unapplied_ranges_;
+  TimePoint recovery_stall_time_;
   Version loss_version_;
   std::set<DiskId> home_disks_;
   HomeId next_home_id_ = 1;

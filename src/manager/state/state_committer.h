@@ -18,6 +18,9 @@ struct HomeChange {
   HomeId home = 0;
   bool is_listed = false;  // In the snapshots: true for an addition.
   bool is_bypass = false;  // The home is bypassed instead of dropped, which counts as unlisted.
+  // The home is stored without data instead, which counts as unlisted. The transaction compares
+  // the VolumeRecord, which holds the consent.
+  bool is_abandonment = false;
   std::vector<Transaction::Comparison> comparisons;
   std::function<bool()> is_permitted;  // Optional. Evaluated for each snapshot.
 };
