@@ -3,12 +3,19 @@
 **Finder.** A model's design review.
 
 **Symptom.** A volume with a snapshot does not recover while even the recovery reserves of its logs are full. It recovers, with its
-data, once the snapshot is deleted.
+data, once a log has space or the snapshot is deleted.
 
-**Cause.** A recovery that cannot log its tail again frees space by reclaiming the earlier records. `Preserver::PreserveRange` refuses
-that for a run with pending units: a preservation logs new versions, which needs log space and a complete recovery.
+**Cause.** A recovery that cannot log its tail again frees space by reclaiming the earlier records. That needs their units
+preserved, and a logged preservation needs log space and a complete recovery.
 
-**Status.** Open; no fix attempted. It needs a preservation that bypasses the logs. Skipping the preservation would corrupt the snapshot.
+**Fix.** Partial. The recovery preserves [directly](../docs/protocol.md#direct-preservation). It first discards the store's unapplied
+records, because a later recovery could otherwise find an uncommitted table sector that lists a reused slot.
 
-**Test.** `src/manager/snapshot/open_snapshot_bugs_test.cc`: `RecoveryCompletesWithFullLogs` is expected to fail. It fills the reserves
-with appends of another volume.
+**Status.** Open if a sector of the table is among the records that the recovery has not applied, as after a crash directly after a
+logged preservation. That record may have committed, so the homes may have lost its units, and a second preservation would store new
+data. A fix must write those records to the store first; that was not tried.
+
+**Cost.** See `bug-snapshots-deadlock-small-logs.md`.
+
+**Test.** `src/manager/snapshot/direct_writer_test.cc`: `RecoveryCompletesWithFullLogs`. `RecoveryOfATableRecordCompletesWithFullLogs` is
+expected to fail.

@@ -2,19 +2,21 @@
 
 **Finder.** The simulation.
 
-**Symptom.** 32 volumes with snapshots and one without overload four logs of 16 MiB. Writes fail with `ENOSPC`, and the logs are
-not reclaimed within 20 minutes after the load has ended. That depends on the order of the appends: writes of 16 KiB
-deadlocked, and writes of 64 KiB did not.
+**Symptom.** 32 volumes with snapshots and one without overloaded four logs of 16 MiB. Writes failed with `ENOSPC`, and the logs were
+never reclaimed. Seed 2529 of the fault simulation at `237896e` ended in the same deadlock after the destruction of a machine.
 
-**Cause.** A reclaim needs the old units preserved, and a preservation needs log space. Each volume can have a pending unit of 64 KiB,
-so together they can need more than the relocation reserves hold.
+**Cause.** A reclaim needs the old units preserved, and a preservation needed log space. The pending units of all volumes can
+need more than the relocation reserves hold, and re-logging and sent writes use those too.
 
-**Status.** Open. The rotation and the shared reserve of `bug-backup-blocks-offloading.md` suffice for 12 volumes on these logs, and
-for 32 on logs of 256 MiB. A fix needs reservations in the loggers, or a preservation that bypasses the logs.
+**Fix.** From 94% log fill the preservation is [direct](../docs/protocol.md#direct-preservation): it writes the slots to all homes of
+the store, and their entries to the `VolumeState`. A logged batch that every log refuses is cancelled, and repeated that way.
 
-**Test.** `src/simulator/cluster/preservation_test.cc`: `OverloadedLogsAreReclaimed` is expected to fail.
+**Rejected or failed.** A wait of 5 s before the use of the last log space made seed 2529 converge only if it applied early, and is removed.
+A reserve in the loggers cannot be recycled, because the store's records follow the clients' in a stream. If entries went straight
+to the homes, a crash would leave tables that differ, and a later manager could reuse a slot that one of them lists.
 
-**Mitigation.** Seed 2529 at `237896e` of the fault simulation ends in this deadlock, after a machine's destruction leaves
-only pairs with full logs. Preservation now waits 5 s at a fill of 90% or more before it uses the last log space, so that
-re-logging and a change of logs come first. That can delay reclaim by 5 s. In a trial build, the seed converged if the wait
-applied from second 20, 30 or 36, but not from second 39. The bug therefore stays open, and the wait has no direct test.
+**Cost.** Feature level 5, and a new field of the `VolumeState`. Each direct batch of up to 1 MiB takes an etcd commit and a durable
+write to each home in turn. It needs all homes of the store at once, so with full logs it waits for their boot or repair.
+
+**Test.** `src/manager/snapshot/direct_writer_test.cc`, and `Overloads/ExcessTest` in `src/simulator/cluster/preservation_test.cc`, where 3
+of 9 loads fail without the fix. A trial build that reproduces seed 2529 converges if the fix applies from second 20, 30, 36, 38 or 39.

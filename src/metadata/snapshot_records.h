@@ -52,4 +52,12 @@ constexpr uint64_t GetCloneBitmapSize(uint64_t origin_size, uint64_t unit_size) 
   return AlignUp(DivideRoundingUp(origin_size, 8 * unit_size), kSectorSize);
 }
 
+// An entry of a snapshot store's table that is stored in the VolumeState.
+struct UnloggedEntry {
+  uint64_t slot_index = 0;
+  std::string encoded_entry;  // As in a sector of the table.
+
+  auto operator<=>(const UnloggedEntry&) const = default;
+};
+
 }  // namespace spindown

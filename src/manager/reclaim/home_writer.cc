@@ -278,6 +278,7 @@ Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new
 // watermark also passes the retained records, which no pass writes.
 Task<Result<std::vector<WritePiece>>> HomeWriter::PrepareBatch(
     HomeBatch& batch, std::optional<Version> new_watermark) {
+  if (!batch.pieces_.empty()) co_return batch.pieces_;
   Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
   if (!pieces || copies_.preserver == nullptr) co_return pieces;
   const Result<> preserved = co_await copies_.preserver->PreserveRange(

@@ -20,6 +20,8 @@ class HomeBatch {
   // If parts of the added ranges are lost, those within `ranges` are written as zeros. Requires
   // that the loss of `ranges` is stored, so that no manager reads the zeros.
   void AllowZeroFill(RangeSet ranges) { fillable_ranges_ = std::move(ranges); }
+  // For a batch without ranges and entries: it writes `pieces`, which no log or home has.
+  void SetPieces(std::vector<WritePiece> pieces) { pieces_ = std::move(pieces); }
   uint64_t data_size() const { return data_size_; }
   bool IsEmpty() const { return data_ranges_.empty() && zero_ranges_.empty(); }
   bool IsFull() const {
@@ -38,6 +40,7 @@ class HomeBatch {
   BatchLimits limits_;
   std::vector<ByteRange> data_ranges_;
   std::vector<ByteRange> zero_ranges_;
+  std::vector<WritePiece> pieces_;
   RangeSet fillable_ranges_;
   bool may_omit_units_ = false;    // See HomeWriter::WriteRanges.
   std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.

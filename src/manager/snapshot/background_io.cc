@@ -11,10 +11,16 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kMinRefusalTime = 1s;  // Without a commit, before TryLogging fails.
 // Client writes queue behind this much data at most, plus one record of that size.
 constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
 
 uint64_t GetQueuedSize(const Payload& data) { return std::max(data.size(), kSectorSize); }
+
+Task<> RunAndNotify(Task<> task, WaitQueue& completed) {
+  co_await task;
+  completed.NotifyAll();
+}
 
 }  // namespace
 
@@ -134,6 +140,24 @@ Task<> BackgroundIo::QueueWrite(ByteRange range, Payload data, bool may_use_rese
   }
 }
 
+Task<bool> BackgroundIo::TryLogging(Task<> logging) {
+  WaitQueue completed;
+  TaskScope task;
+  task.Spawn(RunAndNotify(std::move(logging), completed));
+  TimePoint commit_time = volume_.clock().GetTime();
+  while (!task.empty()) {
+    if (volume_.clock().GetTime() >= commit_time + kMinRefusalTime &&
+        std::isinf(GetLogFillFraction())) {
+      volume_.RecordProbe("snapshot.logging_cancelled");
+      co_return false;
+    }
+    const Version version = copies_.runs.committed_version();
+    co_await volume_.clock().WaitFor(completed, kPollInterval);
+    if (copies_.runs.committed_version() != version) commit_time = volume_.clock().GetTime();
+  }
+  co_return true;
+}
+
 void BackgroundIo::QueueRecord(ByteRange range, Payload data) {
   uncommitted_size_ += GetQueuedSize(data);
   append_queue_.Append({write_path_.AllocateVersion(), range, std::move(data)},
@@ -142,7 +166,13 @@ void BackgroundIo::QueueRecord(ByteRange range, Payload data) {
 
 void BackgroundIo::HandleCommit(const LogRecord& record, LogLocation location) {
   uncommitted_size_ -= GetQueuedSize(record.data);
-  write_path_.ApplyRecord(record, location);
+  if (record.version > copies_.runs.FindRun(record.range.offset).min_watermark()) {
+    write_path_.ApplyRecord(record, location);
+  } else {
+    volume_.RecordProbe("snapshot.record_discarded");  // By the DirectWriter.
+    copies_.runs.set_committed_version(record.version);
+    volume_.conditions_changed().Notify();  // The rewrite of a lost range must be repeated.
+  }
 }
 
 }  // namespace spindown::manager

@@ -52,6 +52,9 @@ class BackgroundIo final : private CommitListener {
   uint64_t GetMaxRecordSize() const;
   void QueueRecord(ByteRange range, Payload data);
   Task<> AwaitCommits() { return append_queue_.AwaitCommits(); }
+  // Runs `logging`, which waits only in the functions above. Cancels it and returns false if no log
+  // accepts records. Those that it has queued can still commit later.
+  Task<bool> TryLogging(Task<> logging);
   // Completes when the backlog and the best log are below `max_fraction` of their bounds.
   Task<> AwaitLowPressure(double max_fraction);
 

@@ -42,7 +42,7 @@ constexpr double kExcessWakeFill = 0.6;       // Its homes are woken or booted.
 constexpr double kMaxExcessGrowthFill = 0.7;  // The excess must shrink.
 // Only the oldest segments rotate, and writes get kRotationWriteShare of the preservation's rate.
 constexpr double kRotationSpaceFill = 0.8;
-constexpr double kMaxExcessPreservationFill = 0.94;  // The preservation waits for the rotation.
+constexpr double kMaxExcessPreservationFill = 0.94;  // The preservation bypasses the logs.
 
 bool HasSpinningHome(const Run& run) {
   return std::ranges::any_of(run.homes(), [](const Home& home) {
@@ -195,7 +195,15 @@ bool Preserver::MustLeaveRotationSpace() const {
   return io_.GetLogFillFraction() >= kThrottleThreshold || HasLargeBacklog(/*is_internal=*/false);
 }
 
+bool Preserver::ShouldBypassLogs() const {
+  return (volume_.phase() != ManagerPhase::kServing ||
+          io_.GetLogFillFraction() >= kMaxExcessPreservationFill) &&
+         !volume_.directive().should_quiesce && !volume_.waits().HasWait(WaitReason::kMetadata) &&
+         direct_writer_.CheckSupport();
+}
+
 bool Preserver::MustReclaimStoreFirst() const {
+  if (MustBypassLogs()) return !direct_writer_.IsStoreReclaimed();
   return HasExcess() && (pressure_.AreWritesDelayed() || pressure_.GetPacingLevel() > 0 ||
                          HasLargeBacklog(/*is_internal=*/true));
 }
@@ -216,7 +224,7 @@ Task<Result<>> Preserver::PreserveRange(const Run& run, ByteRange range, IoPrior
     return MakeError(ErrorCode::kUnavailable, "offset={} length={} is not preserved yet",
                      range.offset, range.length);
   };
-  if (volume_.phase() != ManagerPhase::kServing) {
+  if (volume_.phase() != ManagerPhase::kServing && !store_.AddAppliedWrites()) {
     if (co_await store_.IsRunPreserved(run)) co_return {};
     co_return make_error();
   }
@@ -235,7 +243,8 @@ Task<Result<>> Preserver::PreserveRange(const Run& run, ByteRange range, IoPrior
     const TimePoint now = volume_.clock().GetTime();
     if (sweep->next_offset != previous_offset) {
       deadline = now + kMaxStallTime;
-    } else if (now >= deadline || (!is_notified && io_.GetLogFillFraction() >= 1)) {
+    } else if (now >= deadline ||
+               (!is_notified && io_.GetLogFillFraction() >= 1 && !MustBypassLogs())) {
       co_return make_error();
     }
   }
@@ -324,24 +333,30 @@ void Preserver::EraseEndedSweeps(SweepQueue& queue) {
   });
 }
 
-Task<> Preserver::SweepRun(Run& run) {
-  SweepQueue& queue = sweep_queues_.at(run.range().offset);
+void Preserver::UpdateRotation(Run& run) {
   const auto is_available = [](const Home& home) {
     return home.is_readable && home.status->IsAvailable();
   };
-  const auto has_space = [&](const std::shared_ptr<Sweep>& sweep) { return HasLogSpace(*sweep); };
+  const TimePoint deadline = volume_.clock().GetTime() + kRotationTimeout;
+  // A rotation is useless while the preservation waits for a server.
+  if (std::ranges::any_of(run.homes(), is_available) ||
+      std::ranges::none_of(run.homes(), &Home::is_readable)) {
+    rotation_deadline_ = deadline;
+  }
+  if (!MustReclaimStoreFirst()) return;
+  for (Home& home : run.homes()) home.retry_time = std::max(home.retry_time, deadline);
+}
+
+Task<> Preserver::SweepRun(Run& run) {
+  SweepQueue& queue = sweep_queues_.at(run.range().offset);
+  const auto has_space = [&](const std::shared_ptr<Sweep>& sweep) {
+    return MustBypassLogs() ? direct_writer_.IsStoreReclaimed() : HasLogSpace(*sweep);
+  };
+  std::vector<ScopedCount> home_waits;
   for (ScopedCount wait; !queue.empty(); EraseEndedSweeps(queue)) {
     Result<> status = co_await store_.LoadTable();
-    // A rotation is useless while the preservation waits for a server.
-    if (std::ranges::any_of(run.homes(), is_available) ||
-        std::ranges::none_of(run.homes(), &Home::is_readable)) {
-      rotation_deadline_ = volume_.clock().GetTime() + kRotationTimeout;
-    }
-    if (MustReclaimStoreFirst()) {
-      const TimePoint retry_time = volume_.clock().GetTime() + kRotationTimeout;
-      for (Home& home : run.homes()) home.retry_time = std::max(home.retry_time, retry_time);
-    }
-    UpdateReserveTime();
+    UpdateRotation(run);
+    home_waits = ShouldBypassLogs() ? direct_writer_.RequestHomes() : std::vector<ScopedCount>();
     const auto next = std::ranges::find_if(queue, has_space);
     if (status && next == queue.end()) {
       if (!wait) volume_.conditions_changed().Notify();
@@ -368,6 +383,7 @@ Task<> Preserver::SweepRun(Run& run) {
 }
 
 Task<Result<>> Preserver::AdvanceSweep(Sweep& sweep) {
+  sweep.is_direct = MustBypassLogs();
   std::vector<UnitVersion> units = SelectUnits(sweep);
   if (units.empty()) co_return {};
   const Result<> status = co_await PreserveUnits(units, sweep);
@@ -387,18 +403,19 @@ uint64_t Preserver::GetMaxLoggingSize() const {
          (HasExcess() ? kExcessBatchLogDivisor : kBatchLogDivisor);
 }
 
-uint64_t Preserver::GetBatchSize() const {
-  return std::max(
-      store_.layout().unit_size(),
-      std::min({kMaxBatchSize, volume_.host().snapshot_buffer_size, GetMaxLoggingSize()}));
+uint64_t Preserver::GetBatchSize(const Sweep& sweep) const {
+  return std::max(store_.layout().unit_size(),
+                  std::min({kMaxBatchSize, volume_.host().snapshot_buffer_size,
+                            sweep.is_direct ? UINT64_MAX : GetMaxLoggingSize()}));
 }
 
 std::vector<UnitVersion> Preserver::SelectUnits(Sweep& sweep) const {
   std::vector<UnitVersion> units;
   if (sweep.IsComplete()) return units;
-  uint64_t free_size = GetBatchSize();
+  uint64_t free_size = GetBatchSize(sweep);
   store_.table().VisitPending(MakeRange(sweep.next_offset, sweep.range.end()), [&](auto unit) {
     if (sweep.is_for_home && !IsOverwritten(unit)) return true;
+    if (sweep.is_direct && unit.version > runs_.committed_version()) return true;
     // An unallocated unit needs only its entry, which in the worst case has its own sector.
     const uint64_t size = IsAllocated(unit) ? store_.layout().unit_size() : kSectorSize;
     if (size > free_size) return false;
@@ -411,20 +428,12 @@ std::vector<UnitVersion> Preserver::SelectUnits(Sweep& sweep) const {
   return units;
 }
 
-// Re-logging can free the dead records behind a log's tail, but only while the reserve has space.
-void Preserver::UpdateReserveTime() {
-  reserve_time_ = io_.GetLogFillFraction() < kThrottleThreshold
-                      ? TimePoint::max()
-                      : std::min(reserve_time_, volume_.clock().GetTime() + kRotationTimeout);
-}
-
 // Only the units that a home waits for may take the last space, and then the relocation reserve.
 bool Preserver::HasLogSpace(const Sweep& sweep) const {
+  if (volume_.phase() != ManagerPhase::kServing) return false;
   const double fill_fraction = io_.GetLogFillFraction();
   if (HasExcess()) return fill_fraction < kMaxExcessPreservationFill;
-  if (sweep.is_for_home && volume_.clock().GetTime() >= reserve_time_) {
-    return !std::isinf(fill_fraction);
-  }
+  if (sweep.is_for_home) return !std::isinf(fill_fraction);
   return fill_fraction < (waiting_writer_count_ > 0 ? kThrottleThreshold : kFullThreshold);
 }
 
@@ -436,8 +445,9 @@ Task<Result<>> Preserver::PreserveUnits(std::vector<UnitVersion> units, const Sw
     if (copies.back().contents == SlotContents::kZeros) continue;
     ranges.push_back({store_.layout().GetUnitRange(unit.unit_index), unit.version});
   }
-  if (std::ranges::max(units, {}, &UnitVersion::version).version > runs_.committed_version()) {
-    co_await io_.AwaitCommits();
+  if (std::ranges::max(units, {}, &UnitVersion::version).version > runs_.committed_version() &&
+      !co_await io_.TryLogging(io_.AwaitCommits())) {
+    co_return {};
   }
   Semaphore::Permit node_permit;
   const Result<Payload> data = co_await io_.ReadWithinBudget(
@@ -467,15 +477,17 @@ Task<Result<>> Preserver::PreserveUnits(std::vector<UnitVersion> units, const Sw
 
 Task<Result<>> Preserver::StoreBatch(std::vector<UnitCopy> copies, const Sweep& sweep) {
   const Semaphore::Permit permit = co_await batch_slots_.Acquire(
-      DivideRoundingUp(kMaxBatchCount * GetBatchSize(), GetMaxLoggingSize()));
-  if (!HasLogSpace(sweep)) co_return {};
+      sweep.is_direct
+          ? kMaxBatchCount
+          : DivideRoundingUp(kMaxBatchCount * GetBatchSize(sweep), GetMaxLoggingSize()));
+  if (!sweep.is_direct && (MustBypassLogs() || !HasLogSpace(sweep))) co_return {};
   if (io_.GetLogFillFraction() < kMaxExcessPreservationFill) {
     stall_deadline_ = volume_.clock().GetTime() + kMaxStallTime;
   }
   const double size = GetLogSize(copies.size());
-  if (!co_await store_.StoreUnits(std::move(copies))) {
-    co_return MakeError(ErrorCode::kNoSpace, "the snapshot store is full");
-  }
+  const Result<> stored = co_await store_.StoreUnits(std::move(copies), sweep.is_direct);
+  if (!stored) co_return stored;
+  if (sweep.is_direct) volume_.RecordProbe("snapshot.unit_preserved_directly");
   if (excess_allowance_) *excess_allowance_ -= size / 2;
   write_credit_size_ =
       std::min<double>(write_credit_size_ + (kRotationWriteShare * size), kMaxBatchSize);

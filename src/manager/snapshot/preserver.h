@@ -19,11 +19,17 @@ namespace spindown::manager {
 // fit into the relocation reserve. If the logged writes have more, the volume has an *excess*. Its
 // preservation then stops before the logs are full, and the logs *rotate*: the Relogger moves the
 // clients' records from the tail to the head, which frees the store's reclaimed records.
+// If the logs fill nevertheless, the preservation is *direct*: it bypasses them.
 class Preserver {
  public:
   Preserver(VolumeContext& volume, RunTable& runs, const WritePressure& pressure, BackgroundIo& io,
-            SnapshotStore& store)
-      : volume_(volume), runs_(runs), pressure_(pressure), io_(io), store_(store) {}
+            DirectWriter& direct_writer, SnapshotStore& store)
+      : volume_(volume),
+        runs_(runs),
+        pressure_(pressure),
+        io_(io),
+        direct_writer_(direct_writer),
+        store_(store) {}
 
   // Reserves the units of a write, or returns why it must wait. The caller then repeats the call.
   // No cut may fall between its success and the last record of the write.
@@ -51,6 +57,7 @@ class Preserver {
     // For PreserveRange: it skips the units that are not overwritten, and ends with that call.
     bool is_for_home = false;
     uint64_t next_offset = range.offset;
+    bool is_direct = false;  // Of its current batch.
 
     bool IsComplete() const { return next_offset >= range.end(); }
   };
@@ -76,6 +83,11 @@ class Preserver {
   bool AdmitExcess(ByteRange range, bool is_trim);
   bool HasLargeBacklog(bool is_internal) const;
   bool MustLeaveRotationSpace() const;
+  // True if the logs are nearly full, or take no new versions because the volume is recovering.
+  bool ShouldBypassLogs() const;
+  // Likewise, if the store's homes permit that. Otherwise the preservation takes the last log
+  // space.
+  bool MustBypassLogs() const { return ShouldBypassLogs() && direct_writer_.AreHomesAvailable(); }
   // True if a pass that needs a preservation must leave its worker and its disk to the store's
   // runs.
   bool MustReclaimStoreFirst() const;
@@ -89,14 +101,15 @@ class Preserver {
   void StartSweep(ByteRange range);
   void QueueSweep(std::shared_ptr<Sweep> sweep);
   static void EraseEndedSweeps(SweepQueue& queue);
+  // Extends the rotation for a sweep of `run`, and defers its passes if MustReclaimStoreFirst().
+  void UpdateRotation(Run& run);
   // Serves the sweeps of `run` round-robin, one batch at a time.
   Task<> SweepRun(Run& run);
   Task<Result<>> AdvanceSweep(Sweep& sweep);
   uint64_t GetMaxLoggingSize() const;  // Of all concurrent batches.
-  uint64_t GetBatchSize() const;
+  uint64_t GetBatchSize(const Sweep& sweep) const;
   // Returns the next batch of `sweep`, and advances that to the start of the batch.
   std::vector<UnitVersion> SelectUnits(Sweep& sweep) const;
-  void UpdateReserveTime();
   bool HasLogSpace(const Sweep& sweep) const;
   // Both can succeed without effect if log space is lacking.
   Task<Result<>> PreserveUnits(std::vector<UnitVersion> units, const Sweep& sweep);
@@ -106,6 +119,7 @@ class Preserver {
   RunTable& runs_;
   const WritePressure& pressure_;
   BackgroundIo& io_;
+  DirectWriter& direct_writer_;
   SnapshotStore& store_;
   std::map<uint64_t, SweepQueue> sweep_queues_;  // By the offset of each run with a SweepRun.
   uint32_t waiting_writer_count_ = 0;            // In PreserveRange.
@@ -117,9 +131,8 @@ class Preserver {
   ScopedCount volume_count_;  // See HostContext::preserving_volume_count.
   TimePoint stall_deadline_;
   TimePoint rotation_deadline_;
-  TimePoint reserve_time_ = TimePoint::max();  // From which a batch may use the last log space.
   TimePoint next_start_time_;
-  Semaphore batch_slots_{kMaxBatchCount};  // Of the batches that are being logged.
+  Semaphore batch_slots_{kMaxBatchCount};  // A direct batch takes all of them.
   WaitQueue progressed_;
   TaskScope sweeps_;
 };

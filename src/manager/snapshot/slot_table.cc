@@ -222,16 +222,22 @@ void SlotTable::SetEntry(uint64_t slot_index, UnitVersion unit, SlotContents con
   entries_[slot_index] = {unit.unit_index, contents, unit.version};
 }
 
+std::string SlotTable::EncodeEntry(UnitVersion unit, SlotContents contents) {
+  const StoredEntry stored{unit.unit_index, contents, unit.version.value};
+  std::string encoded(sizeof(stored), '\0');
+  std::memcpy(encoded.data(), &stored, sizeof(stored));
+  return encoded;
+}
+
 std::string SlotTable::EncodeSector(uint64_t first_slot_index) const {
-  std::string sector(kSectorSize, '\0');
-  if (first_slot_index >= entries_.size()) return sector;
-  const uint64_t count =
-      std::min(StoreLayout::kEntriesPerSector, entries_.size() - first_slot_index);
-  for (uint64_t index = 0; index < count; ++index) {
-    const Entry& entry = entries_[first_slot_index + index];
-    const StoredEntry stored{entry.unit_index, entry.contents, entry.version.value};
-    std::memcpy(&sector[index * sizeof(stored)], &stored, sizeof(stored));
+  std::string sector;
+  const uint64_t end_index =
+      std::min(first_slot_index + StoreLayout::kEntriesPerSector, entries_.size());
+  for (uint64_t index = first_slot_index; index < end_index; ++index) {
+    const Entry& entry = entries_[index];
+    sector += EncodeEntry({entry.unit_index, entry.version}, entry.contents);
   }
+  sector.resize(kSectorSize);
   return sector;
 }
 

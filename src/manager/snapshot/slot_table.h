@@ -87,8 +87,11 @@ class SlotTable {
   // has committed, and IndexSlot once its encoded sector has.
   std::optional<uint64_t> AllocateSlot(uint64_t slot_count);
   void SetEntry(uint64_t slot_index, UnitVersion unit, SlotContents contents);
+  static std::string EncodeEntry(UnitVersion unit, SlotContents contents);
   std::string EncodeSector(uint64_t first_slot_index) const;
   void IndexSlot(uint64_t slot_index);
+  // Undoes AllocateSlot. Requires a slot that is not indexed.
+  void FreeSlot(uint64_t slot_index);
 
   // No slot from this index is in use.
   uint64_t GetEndSlotIndex() const { return entries_.size(); }
@@ -119,7 +122,6 @@ class SlotTable {
   // `entry` is the first one of its unit. Returns the first one of the next unit.
   SlotIndex::iterator EraseUnusedEntries(SlotIndex::iterator entry);
   void MovePendingUnits(Version deleted_version);
-  void FreeSlot(uint64_t slot_index);
 
   uint64_t unit_size_;
   std::vector<Version> versions_;

@@ -15,6 +15,7 @@ constexpr uint64_t kMinCacheDivisor = 8;
 constexpr uint64_t kGuaranteedMemorySize = 128 * kKiB;
 // The event loop serves heartbeats and other volumes between the time slices of work on a table.
 constexpr Duration kTimeSliceGap = 100us;
+constexpr size_t kMaxUnloggedEntryCount = 256;  // Before a direct write, which adds its own.
 
 // A watermark passes a write only after its units are preserved.
 void AddLoggedWrites(const Run& run, const AllocationMap& allocation, SlotTable& table) {
@@ -34,11 +35,13 @@ void AddLoggedWrites(const Run& run, const AllocationMap& allocation, SlotTable&
 }  // namespace
 
 SnapshotStore::SnapshotStore(VolumeContext& volume, RunTable& runs, StateCommitter& committer,
-                             BackgroundIo& io)
+                             BackgroundIo& io, DirectWriter& direct_writer)
     : volume_(volume),
       runs_(runs),
       committer_(committer),
       io_(io),
+      direct_writer_(direct_writer),
+      unlogged_(committer),
       layout_(volume.record().snapshot_unit_size),
       table_(layout_.unit_size()),
       charge_(volume.host().runtime.memory, MemoryUse::kSnapshots) {}
@@ -91,6 +94,16 @@ void SnapshotStore::AddRecoveredWrites() {
   ApplySnapshotVersions();
 }
 
+bool SnapshotStore::AddAppliedWrites() {
+  if (applied_version_ == runs_.committed_version()) return true;
+  for (uint64_t index = 0; index < slot_count_; index += layout_.slots_per_group()) {
+    if (!runs_.unapplied_ranges().FindPresent(GetGroupRange(index)).empty()) return false;
+  }
+  applied_version_ = runs_.committed_version();
+  AddRecoveredWrites();
+  return true;
+}
+
 Task<bool> SnapshotStore::IsRunPreserved(const Run& run) {
   const auto is_current = [&] {
     return recovery_table_ && recovery_table_->committed_version == runs_.committed_version() &&
@@ -120,10 +133,12 @@ Task<bool> SnapshotStore::IsRunPreserved(const Run& run) {
 Task<Result<std::string>> SnapshotStore::ReadGroup(uint64_t first_slot_index) {
   // The read of a buffered or unallocated group does not suspend.
   if (first_slot_index > 0) co_await volume_.clock().SleepFor(kTimeSliceGap);
-  const ByteRange range{layout_.GetEntryOffset(first_slot_index), layout_.unit_size()};
+  const ByteRange range = GetGroupRange(first_slot_index);
   const Result<Payload> entries = co_await io_.Read({{range}}, IoPriority::kUrgentReclaim);
   if (!entries) co_return ForwardError(entries);
-  co_return entries->IsAllZeros() ? std::string() : entries->ToString();
+  std::string group = entries->IsAllZeros() ? std::string() : entries->ToString();
+  unlogged_.ApplyToGroup(layout_, first_slot_index, group);
+  co_return group;
 }
 
 // No slot is allocated before the table counts as loaded, so the stored entries do not change.
@@ -134,7 +149,7 @@ Task<Result<>> SnapshotStore::LoadTable() {
   for (; loaded_slot_count_ < slot_count_; loaded_slot_count_ += layout_.slots_per_group()) {
     const Result<std::string> entries = co_await ReadGroup(loaded_slot_count_);
     if (is_loaded_) co_return {};
-    if (HasError(entries, ErrorCode::kIoError)) {
+    if (HasError(entries, ErrorCode::kIoError) && volume_.phase() == ManagerPhase::kServing) {
       spdlog::error("volume {}: its snapshots are lost: {}", volume_.id(), entries.error().message);
       co_await MarkSnapshotsLost();
     }
@@ -160,7 +175,7 @@ Task<> SnapshotStore::MarkSnapshotsLost() {
 
 bool SnapshotStore::MayHaveLostEntries() const {
   for (uint64_t index = 0; index < slot_count_; index += layout_.slots_per_group()) {
-    const ByteRange range{layout_.GetEntryOffset(index), layout_.unit_size()};
+    const ByteRange range = GetGroupRange(index);
     if (!runs_.lost_ranges().FindPresent(range).empty() ||
         std::ranges::none_of(runs_.FindRun(range.offset).homes(), &Home::is_readable)) {
       return true;
@@ -196,7 +211,7 @@ bool SnapshotStore::ReserveUnits(ByteRange range) {
   return is_reserved;
 }
 
-Task<bool> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies) {
+Task<Result<>> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies, bool is_direct) {
   std::vector<uint64_t> slots;
   while (slots.size() < copies.size()) {
     const std::optional<uint64_t> slot = table_.AllocateSlot(slot_count_);
@@ -204,7 +219,10 @@ Task<bool> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies) {
     slots.push_back(*slot);
   }
   std::vector<WritePiece> pieces;
+  std::vector<UnloggedEntry> entries;
   for (size_t index = 0; index < slots.size(); ++index) {
+    entries.push_back(
+        {slots[index], SlotTable::EncodeEntry(copies[index].unit, copies[index].contents)});
     if (copies[index].contents != SlotContents::kData) continue;
     const uint64_t offset = layout_.GetSlotRange(slots[index]).offset;
     if (pieces.empty() || pieces.back().offset + pieces.back().data.size() != offset) {
@@ -212,20 +230,77 @@ Task<bool> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies) {
     }
     pieces.back().data.Append(copies[index].data);
   }
+  if (const Result<> written = co_await WriteSlots(std::move(pieces), is_direct); !written) {
+    for (const uint64_t slot : slots) table_.FreeSlot(slot);
+    co_return written;
+  }
+  // This commit also stores the watermarks and the allocation of a direct write, so no sector may
+  // have the entries earlier.
+  if (is_direct) co_await unlogged_.AddEntries(entries);
+  for (size_t index = 0; index < slots.size(); ++index) {
+    table_.SetEntry(slots[index], copies[index].unit, copies[index].contents);
+  }
+  if (!is_direct) co_await StoreEntries(std::move(entries));
+  std::ranges::sort(slots);
+  for (const uint64_t slot : slots) table_.IndexSlot(slot);
+  UpdateUsage();
+  if (slots.size() == copies.size()) co_return {};
+  co_return MakeError(ErrorCode::kNoSpace, "the snapshot store is full");
+}
+
+Task<Result<>> SnapshotStore::WriteSlots(std::vector<WritePiece> pieces, bool is_direct) {
+  if (!is_direct) {
+    if (co_await io_.TryLogging(LogSlots(std::move(pieces)))) co_return {};
+    co_return MakeError(ErrorCode::kUnavailable, "no log accepts the snapshot data");
+  }
+  // The next recovery can find a table sector that this one has not, with entries for these slots.
+  if (volume_.phase() != ManagerPhase::kServing && !has_discarded_unapplied_records_) {
+    const Result<> discarded = co_await direct_writer_.DiscardUnappliedRecords();
+    if (!discarded) co_return discarded;
+    co_await committer_.CommitAndReplicate();
+    has_discarded_unapplied_records_ = true;
+  }
+  if (unlogged_.entries().size() >= kMaxUnloggedEntryCount) {
+    if (const Result<> flushed = co_await FlushUnloggedEntries(); !flushed) co_return flushed;
+  }
+  co_return co_await direct_writer_.WritePieces(std::move(pieces));
+}
+
+Task<> SnapshotStore::LogSlots(std::vector<WritePiece> pieces) {
   for (const WritePiece& piece : pieces) {
     co_await io_.QueueWrite({piece.offset, piece.data.size()}, piece.data,
                             /*may_use_reserve=*/true);
   }
   // A recovery can keep any subset of the uncommitted records.
   co_await io_.AwaitCommits();
-  for (size_t index = 0; index < slots.size(); ++index) {
-    table_.SetEntry(slots[index], copies[index].unit, copies[index].contents);
-  }
+}
+
+Task<> SnapshotStore::StoreEntries(std::vector<UnloggedEntry> entries) {
+  // An unlogged entry would override that of a reused slot.
+  const std::vector<UnloggedEntry> unlogged_entries = unlogged_.entries();
+  std::vector<uint64_t> slots;
+  std::ranges::transform(entries, std::back_inserter(slots), &UnloggedEntry::slot_index);
+  std::ranges::transform(unlogged_entries, std::back_inserter(slots), &UnloggedEntry::slot_index);
   std::ranges::sort(slots);
-  co_await WriteEntries(slots);
-  for (const uint64_t slot : slots) table_.IndexSlot(slot);
-  UpdateUsage();
-  co_return slots.size() == copies.size();
+  while (!co_await io_.TryLogging(WriteEntries(slots))) {
+    if (direct_writer_.CheckSupport()) co_return co_await unlogged_.AddEntries(entries);
+  }
+  co_await unlogged_.RemoveEntries(unlogged_entries);
+}
+
+Task<Result<>> SnapshotStore::FlushUnloggedEntries() {
+  std::vector<WritePiece> sectors;
+  for (const UnloggedEntry& entry : unlogged_.entries()) {
+    const uint64_t first_slot_index = AlignDown(entry.slot_index, StoreLayout::kEntriesPerSector);
+    const uint64_t offset = layout_.GetEntryOffset(first_slot_index);
+    if (!sectors.empty() && sectors.back().offset == offset) continue;
+    sectors.push_back({offset, Payload::FromBytes(table_.EncodeSector(first_slot_index))});
+  }
+  const Result<> written = co_await direct_writer_.WritePieces(std::move(sectors));
+  if (!written) co_return written;
+  volume_.RecordProbe("snapshot.unlogged_entries_flushed");
+  co_await unlogged_.RemoveEntries(unlogged_.entries());
+  co_return {};
 }
 
 Task<> SnapshotStore::WriteEntries(const std::vector<uint64_t>& slots) {

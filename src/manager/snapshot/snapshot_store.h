@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "manager/snapshot/background_io.h"
+#include "manager/snapshot/direct_writer.h"
 #include "manager/snapshot/slot_table.h"
+#include "manager/snapshot/unlogged_entries.h"
 #include "manager/state/state_committer.h"
 #include "runtime/memory_budget.h"
 #include "runtime/semaphore.h"
@@ -25,7 +27,8 @@ struct UnitCopy {
 // entries may be preserved already.
 class SnapshotStore {
  public:
-  SnapshotStore(VolumeContext& volume, RunTable& runs, StateCommitter& committer, BackgroundIo& io);
+  SnapshotStore(VolumeContext& volume, RunTable& runs, StateCommitter& committer, BackgroundIo& io,
+                DirectWriter& direct_writer);
 
   const StoreLayout& layout() const { return layout_; }
   const SlotTable& table() const { return table_; }
@@ -37,16 +40,20 @@ class SnapshotStore {
   void ApplySnapshotVersions();
   // Adds the writes in the redirect maps. Call it at the end of the recovery.
   void AddRecoveredWrites();
-  // For a recovery: true if no logged write of `run` needs a unit preserved.
+  // Likewise during the recovery, which then may load the table and store units directly. Returns
+  // false, without effect, while a record of the table is not applied yet.
+  bool AddAppliedWrites();
+  // For that case: true if no logged write of `run` needs a unit preserved.
   Task<bool> IsRunPreserved(const Run& run);
 
-  // If the table is destroyed, this declares all snapshots lost. Requires a recovered volume.
+  // If the table is destroyed, a recovered volume declares all snapshots lost.
   Task<Result<>> LoadTable();
   // Makes the units of a new write pending. Returns false if their slots or memory are lacking.
   bool ReserveUnits(ByteRange range);
-  // Preserves the oldest pending entries of different units. Requires a loaded table. Returns false
-  // if a slot was lacking. It may use the relocation reserve, so the caller awaits log space.
-  Task<bool> StoreUnits(std::vector<UnitCopy> copies);
+  // Preserves the oldest pending entries of different units. Requires a loaded table. Fails with
+  // kNoSpace if a slot was lacking. It may use the relocation reserve, so the caller awaits log
+  // space. With `is_direct` it uses no log, and no other call may run concurrently.
+  Task<Result<>> StoreUnits(std::vector<UnitCopy> copies, bool is_direct);
 
   // True if a later load of the table could fail because of a loss that has already happened.
   bool MayHaveLostEntries() const;
@@ -69,8 +76,17 @@ class SnapshotStore {
   Task<Result<std::string>> ReadGroup(uint64_t first_slot_index);
   Task<> MarkSnapshotsLost();
   Task<> CollectGarbage();
+  ByteRange GetGroupRange(uint64_t first_slot_index) const {
+    return {layout_.GetEntryOffset(first_slot_index), layout_.unit_size()};
+  }
+  Task<Result<>> WriteSlots(std::vector<WritePiece> pieces, bool is_direct);
+  Task<> LogSlots(std::vector<WritePiece> pieces);
+  // Logs the table sectors of `entries` and of the unlogged ones, or else adds `entries` to those.
+  Task<> StoreEntries(std::vector<UnloggedEntry> entries);
   // Logs the table sectors of the sorted `slots`.
   Task<> WriteEntries(const std::vector<uint64_t>& slots);
+  // Writes the sectors of the unlogged entries directly to the homes, and removes those entries.
+  Task<Result<>> FlushUnloggedEntries();
   uint64_t CountUsedSlots() const { return runs_.preserved_unit_count() + table_.pending_count(); }
   void UpdateUsage();
 
@@ -78,9 +94,13 @@ class SnapshotStore {
   RunTable& runs_;
   StateCommitter& committer_;
   BackgroundIo& io_;
+  DirectWriter& direct_writer_;
+  UnloggedEntries unlogged_;
   StoreLayout layout_;
   SlotTable table_;
   std::shared_ptr<RecoveryTable> recovery_table_;
+  std::optional<Version> applied_version_;  // Of the last successful call of AddAppliedWrites.
+  bool has_discarded_unapplied_records_ = false;
   MemoryCharge charge_;
   Semaphore load_mutex_{1};
   bool is_loaded_ = false;

@@ -59,6 +59,7 @@ class VolumeSnapshots {
   std::optional<RevertIntent> revert_intent_;
   MemoryCharge waiting_charge_;  // Of the requests in PrepareRange.
   BackgroundIo io_;
+  DirectWriter direct_writer_;
   SnapshotStore store_;
   Preserver preserver_;
   SnapshotReader reader_;

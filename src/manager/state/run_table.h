@@ -49,6 +49,8 @@ class RunTable {
   void MergeRecord(const Redirect& entry, TimePoint model_time);
   // Likewise for the successor of committed_version().
   void ApplyNextRecord(const Redirect& entry);
+  // Applies a write only to the allocation map and the lost ranges.
+  void MarkWritten(const Redirect& entry);
 
   const AllocationMap& allocation() const { return allocation_; }
   const Backlog& backlog() const { return backlog_; }
@@ -58,6 +60,7 @@ class RunTable {
   bool IsLossProvisional() const;
   // Sets the ranges of those records.
   void SetUnappliedRanges(std::vector<ByteRange> ranges);
+  const RangeSet& unapplied_ranges() const { return unapplied_ranges_; }
   // Gives up `range`, whose latest version has no intact copy, so that reclaim and repair of the
   // rest of its run can complete. Returns false if too many ranges are lost, or if a recovery that
   // makes progress has yet to merge a record within `range`.
@@ -108,7 +111,6 @@ class RunTable {
   };
 
   const RunLookupEntry& LookUpRun(uint64_t offset) const;
-  void MarkWritten(const Redirect& entry);
 
   VolumeContext& volume_;
   std::vector<RunLookupEntry> run_lookup_;  // In offset order.

@@ -50,6 +50,10 @@ class StateCommitter {
   void set_fenced_revert_id(uint64_t id) { fenced_revert_id_ = id; }
   Version decided_version() const { return decided_version_; }
   void set_decided_version(Version version) { decided_version_ = version; }
+  const std::vector<UnloggedEntry>& unlogged_entries() const { return unlogged_entries_; }
+  void set_unlogged_entries(std::vector<UnloggedEntry> entries) {
+    unlogged_entries_ = std::move(entries);
+  }
   // After recovery, an upper bound on the versions of the client writes of all epochs.
   Version last_write_version() const { return last_write_version_; }
   void RaiseLastWriteVersion(Version version) {
@@ -64,6 +68,8 @@ class StateCommitter {
   // Completes when a snapshot taken after this call is stored. Each stream that was opening is then
   // open, or was erased because the transaction conflicted.
   Task<> Commit();
+  // Like Commit, but completes only once a second node has journaled the state.
+  Task<> CommitAndReplicate();
   // Like Commit, for a home that the run holds throughout the call. Returns true if the stored
   // state lists the home. Otherwise the caller must remove it from the run before it suspends.
   Task<bool> CommitHomeChange(HomeChange change);
@@ -107,6 +113,7 @@ class StateCommitter {
   uint64_t fenced_revert_id_ = 0;
   Version decided_version_;
   Version last_write_version_;
+  std::vector<UnloggedEntry> unlogged_entries_;
   VolumeState stored_state_;
   Revision state_revision_ = 0;
   Revision epoch_revision_ = 0;

@@ -55,6 +55,8 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
       return "writes wait until old data is preserved for a snapshot";
     case WaitReason::kSnapshotLogSpace:
       return "snapshot data waits for log space";
+    case WaitReason::kStoreHome:
+      return fmt::format("snapshot data waits for disk {} of {}, which is off", disk.index, node);
     case WaitReason::kCloneOrigin:
       return "the clone waits for its snapshot or its bitmap";
     case WaitReason::kLostRevertSnapshot:
@@ -90,7 +92,7 @@ void WaitRegistry::AddToReport(VolumeReport& report) const {
       report.blocked_reason += DescribeWait(reason, disk);
     }
     if (reason == WaitReason::kReadSource || reason == WaitReason::kLogNode ||
-        reason == WaitReason::kLastLog) {
+        reason == WaitReason::kLastLog || reason == WaitReason::kStoreHome) {
       report.needed_nodes.push_back(disk.node);
     }
     if (reason == WaitReason::kReadSource || reason == WaitReason::kSpinUp) {

@@ -37,6 +37,7 @@ enum class WaitReason : uint8_t {
   kSnapshotSpace,
   kPreservation,
   kSnapshotLogSpace,
+  kStoreHome,  // A direct preservation waits for the node of a disk.
   kCloneOrigin,
   kLostRevertSnapshot,
 };

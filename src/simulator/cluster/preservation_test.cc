@@ -1,6 +1,5 @@
 // The preservation of old units for snapshots, beside full logs and sleeping homes.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/cluster/snapshot_fixture.h"
@@ -154,6 +153,7 @@ struct ExcessCase {
   uint64_t volume_size = 0;
   uint64_t write_size = 0;  // For each unit. 0 trims the volume.
   bool cuts_power = false;
+  bool has_short_timeouts = false;
 };
 
 class ExcessTest : public PreservationTest, public testing::WithParamInterface<ExcessCase> {
@@ -174,16 +174,19 @@ class ExcessTest : public PreservationTest, public testing::WithParamInterface<E
   }
   void WriteAndVerifyVolumes(const ExcessCase& load);
 
-  Duration request_timeout_ = ManagerConfig().request_timeout;
   bool forbids_reclaim_ = false;
 };
 
 // The volumes are written while no reclaim is allowed, and another one fills the logs.
 void ExcessTest::WriteAndVerifyVolumes(const ExcessCase& load) {
-  const auto [log_capacity, volume_count, volume_size, write_size, cuts_power] = load;
+  const auto [log_capacity, volume_count, volume_size, write_size, cuts_power, has_short_timeouts] =
+      load;
   Config config = MakeSmallConfig(128 * log_capacity);
   config.disk.log_capacity = log_capacity;
-  config.manager.request_timeout = request_timeout_;
+  if (has_short_timeouts) {
+    config.manager.request_timeout = 1min;
+    wait_timeout_ = 2min;
+  }
   const ByteRange marker{volume_size / 2, 2 * kUnitSize};
   // The zeros of a preallocated volume are preserved like other data.
   std::vector<VolumeSpecification> volumes(volume_count,
@@ -235,33 +238,20 @@ INSTANTIATE_TEST_SUITE_P(Loads, ExcessTest,
                                          ExcessCase{2 * kGiB, 4, 768 * kMiB, 4 * kKiB},
                                          ExcessCase{2 * kGiB, 4, 768 * kMiB, 16 * kKiB, true}));
 
-// One cluster with short timeouts, because a deadlock is expensive to simulate.
-class OverloadScenario final : public ExcessTest {
- public:
-  bool EndsInDeadlock(const ExcessCase& load) {
-    request_timeout_ = 1min;
-    wait_timeout_ = 2min;
-    testing::TestPartResultArray failures;
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    WriteAndVerifyVolumes(load);
-    return failures.size() > 0 &&
-           std::string_view(failures.GetTestPartResult(failures.size() - 1).message())
-               .contains("WaitForReclaim()");
+// The pending units of these volumes exceed the relocation reserves.
+std::vector<ExcessCase> ListOverloads() {
+  std::vector<ExcessCase> loads;
+  for (uint64_t write_size = 16 * kKiB; write_size <= 48 * kKiB; write_size += 4 * kKiB) {
+    loads.push_back({.log_capacity = 16 * kMiB,
+                     .volume_count = 32,
+                     .volume_size = 2 * kMiB,
+                     .write_size = write_size,
+                     .has_short_timeouts = true});
   }
-
- private:
-  void TestBody() override {}
-};
-
-// Expected to fail; see journal/bug-snapshots-deadlock-small-logs.md. Which loads deadlock depends
-// on the order of their appends.
-TEST(OpenExcessBugTest, OverloadedLogsAreReclaimed) {
-  bool has_deadlock = false;
-  for (uint64_t size = 16 * kKiB; size <= 48 * kKiB && !has_deadlock; size += 4 * kKiB) {
-    has_deadlock = OverloadScenario().EndsInDeadlock({16 * kMiB, 32, 2 * kMiB, size});
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_deadlock), "has_deadlock");
+  return loads;
 }
+
+INSTANTIATE_TEST_SUITE_P(Overloads, ExcessTest, testing::ValuesIn(ListOverloads()));
 
 }  // namespace
 }  // namespace spindown

@@ -1,0 +1,236 @@
+// The preservation of units while no log accepts a record.
+
+#include <gtest/gtest-spi.h>
+
+#include "manager/testing/manager_fixture.h"
+#include "metadata/feature_level.h"
+#include "metadata/records.h"
+#include "rpc/log_messages.h"
+#include "rpc/snapshot_messages.h"
+
+namespace spindown::manager {
+namespace {
+
+// The volume's homes are on the nodes 1 and 2, its logs on 3 and 4, and its store on 5 and 6.
+class DirectWriterTest : public ManagerFixture {
+ protected:
+  static constexpr uint64_t kUnitSize = 16 * kKiB;
+  static constexpr uint64_t kUnitCount = kRunSize / kUnitSize;
+
+  DirectWriterTest() {
+    config_.disk.capacity = kGiB;
+    config_.disk.log_capacity = 128 * kMiB;
+    // Without release requests, the first refused record is one of the preservation.
+    config_.logger.release_fill_fraction = 2;
+    record_.size = kRunSize;
+    record_.runs[1] = {{kSnapshotStoreOffset, kRunSize / 2}, {{5, 0}, {6, 0}}};
+    record_.runs.push_back({{record_.runs[1].range.end(), 2 * kRunSize}, {{5, 0}, {6, 0}}});
+    record_.snapshot_unit_size = kUnitSize;
+    directive_.log_pairs.pop_back();
+    StartCluster();
+    for (uint64_t index = 0; index < kUnitCount; ++index) {
+      Write({index * kUnitSize, kSectorSize}, GetOldByte(index));
+    }
+    ReclaimEverything();
+    SetSnapshot(Version::Make(directive_.epoch, kUnitCount));
+    for (const NodeId node : {1, 2, 5, 6, 7}) FillLog(node);
+  }
+
+  static char GetOldByte(uint64_t unit_index) { return static_cast<char>('a' + (unit_index % 26)); }
+
+  void SetSnapshot(Version version) {
+    record_.snapshots = {{.name = "old", .version = version, .size = record_.size}};
+    StoreRecord();
+    world_.RunFor(1s);
+  }
+
+  template <typename Request>
+  auto CallAsOtherVolume(NodeId node, Request request) {
+    request.header = {.volume = 2, .epoch = 1, .boot_id = 1, .node = node};
+    request.stream = 1;
+    Network& network = other_manager_.network();
+    return world_.RunToCompletion(
+        CallPeer(network, network.ResolvePeer(GetNodeAddress(node)), std::move(request), 1min));
+  }
+
+  // Appends like the recovery of another volume, until the log of `node` refuses a sector.
+  void FillLog(NodeId node) {
+    AppendLogRequest request{.append_class = AppendClass::kRecovery};
+    for (uint64_t size = 256 * kKiB; size >= kSectorSize;) {
+      request.records = {
+          {Version::Make(1, request.first_index + 1), {0, size}, Payload::FromZeros(size)}};
+      if (const auto response = CallAsOtherVolume(node, request)) {
+        ++request.first_index;
+      } else {
+        ASSERT_TRUE(HasError(response, ErrorCode::kNoSpace)) << response.error().message;
+        size /= 2;
+      }
+    }
+  }
+
+  void OverwriteUnitsWhileHomesAreOff() {
+    for (const NodeId node : {1, 2}) KillNode(node, NodePowerState::kOff);
+    for (uint64_t index = 0; index < kUnitCount; ++index) {
+      Write({index * kUnitSize, kSectorSize}, 'N');
+    }
+  }
+
+  void OverwriteUnitsAndFillLogs() {
+    OverwriteUnitsWhileHomesAreOff();
+    for (const NodeId node : {3, 4}) FillLog(node);
+    for (const NodeId node : {1, 2}) StartNode(node);
+    for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+  }
+
+  // The recovery finds one copy of the last record, so it must log it again.
+  void FailOverWithFullLogs() {
+    KillManager();
+    for (const NodeId node : {3, 4}) FillLog(node);
+    KillNode(4);
+    StartManager();
+    world_.RunFor(1s);
+    StartNode(4);
+  }
+
+  void FreeLogs() {
+    for (const NodeId node : {3, 4}) {
+      ASSERT_TRUE(CallAsOtherVolume(
+          node, TruncateLogRequest{.start_index = TruncateLogRequest::kRemoveStream}));
+    }
+  }
+
+  bool WaitForReclaim() {
+    return WaitUntil([&] { return IsServing() && GetReport().offloaded_bytes == 0; });
+  }
+  bool IsServing() { return GetReport().phase == ManagerPhase::kServing; }
+
+  void ExpectSnapshot(const std::function<char(uint64_t)>& get_byte = GetOldByte) {
+    for (uint64_t index = 0; index < kUnitCount; ++index) {
+      const auto response = Call(ReadSnapshotRequest{.version = record_.snapshots[0].version,
+                                                     .range = {index * kUnitSize, kSectorSize}});
+      ASSERT_TRUE(response) << response.error().message;
+      ASSERT_EQ(response->data.ToString().front(), get_byte(index)) << "index=" << index;
+    }
+  }
+
+ private:
+  VirtualProcess other_manager_{world_, "other-manager:1"};
+};
+
+TEST_F(DirectWriterTest, ReclaimNeedsNoLogSpace) {
+  OverwriteUnitsAndFillLogs();
+  ASSERT_TRUE(WaitForReclaim()) << GetReport().blocked_reason;
+  EXPECT_GT(CountProbeHits("snapshot.logging_cancelled"), 0);
+  for (const VolumeState state = GetStoredState(); const HomeRecord& home : state.runs[1].homes) {
+    EXPECT_GT(home.watermark, state.decided_version);
+  }
+  EXPECT_THAT(GetStoredState().unlogged_entries.size(),
+              testing::AllOf(testing::Gt(0), testing::Lt(kUnitCount)));
+  KillNode(5);
+  ExpectSnapshot();
+  StartNode(5);
+  KillNode(6);
+  FailOver();
+  ExpectSnapshot();
+}
+
+TEST_F(DirectWriterTest, ReusedSlotsOverrideCancelledRecordsAndUnloggedEntries) {
+  OverwriteUnitsAndFillLogs();
+  ASSERT_TRUE(WaitForReclaim());
+  FreeLogs();
+  SetSnapshot(Version::Make(directive_.epoch, 2 * kUnitCount));
+  Write({0, kRunSize}, 0);
+  EXPECT_GT(CountProbeHits("snapshot.record_discarded"), 0);
+  for (const NodeId node : {5, 6}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitForReclaim());
+  EXPECT_TRUE(GetStoredState().unlogged_entries.empty());
+  FailOver();
+  ExpectSnapshot([](uint64_t /*unit_index*/) { return 'N'; });
+}
+
+TEST_F(DirectWriterTest, SnapshotSurvivesCrashesDuringDirectWrites) {
+  OverwriteUnitsAndFillLogs();
+  int crash_count = 0;
+  for (; GetReport().offloaded_bytes > 0; ++crash_count) {
+    const uint64_t hit_count = CountProbeHits("snapshot.unit_preserved_directly");
+    ASSERT_TRUE(WaitUntil([&] {
+      return CountProbeHits("snapshot.unit_preserved_directly") > hit_count ||
+             GetReport().offloaded_bytes == 0;
+    })) << GetReport().blocked_reason;
+    world_.RunFor(crash_count * 17ms);
+    KillManager();
+    for (const NodeId node : {5, 6}) KillNode(node);
+    for (const NodeId node : {5, 6}) StartNode(node);
+    StartManager();
+    WaitUntilServing();
+  }
+  EXPECT_GT(crash_count, 3);
+  ExpectSnapshot();
+}
+
+TEST_F(DirectWriterTest, StoreHomeThatIsOffIsRequested) {
+  KillNode(6, NodePowerState::kOff);
+  OverwriteUnitsAndFillLogs();
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().needed_nodes == std::vector<NodeId>{6}; }));
+  StartNode(6);
+  ASSERT_TRUE(WaitForReclaim());
+  KillNode(5);
+  ExpectSnapshot();
+}
+
+TEST_F(DirectWriterTest, DestroyedStoreHomeIsReplacedBetweenDirectWrites) {
+  OverwriteUnitsAndFillLogs();
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("snapshot.unit_preserved_directly") > 0; }));
+  RemoveNode(6);
+  for (const size_t index : {1, 2}) record_.runs[index].disks[1] = {7, 0};
+  StoreRecord();
+  GetView(7).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitForReclaim()) << GetReport().blocked_reason;
+  KillNode(5);
+  FailOver();
+  ExpectSnapshot();
+}
+
+TEST_F(DirectWriterTest, EarlierFeatureLevelWaitsForLogSpace) {
+  ASSERT_TRUE(metadata_.Commit(
+      {.puts = {{MakeKey<FeatureLevelRecord>(""), EncodeRecord(FeatureLevelRecord{4})}}}));
+  OverwriteUnitsAndFillLogs();
+  for (const NodeId node : {5, 6}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+  EXPECT_FALSE(WaitForReclaim());
+  FreeLogs();
+  ASSERT_TRUE(WaitForReclaim());
+  EXPECT_EQ(CountProbeHits("snapshot.unit_preserved_directly"), 0);
+  ExpectSnapshot();
+}
+
+TEST_F(DirectWriterTest, RecoveryCompletesWithFullLogs) {
+  OverwriteUnitsWhileHomesAreOff();
+  // The reclaim of these records frees whole segments.
+  for (int index = 0; index < 512; ++index) Write({0, 32 * kKiB}, 'N');
+  FailOverWithFullLogs();
+  for (const NodeId node : {1, 2}) StartNode(node);
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(); })) << GetReport().blocked_reason;
+  EXPECT_GT(CountProbeHits("manager.recovery_reclaimed"), 0);
+  EXPECT_EQ(Read({kRunSize - kUnitSize, 2 * kSectorSize}), "N0");
+  FailOver();
+  ExpectSnapshot();
+}
+
+// Expected to fail; see journal/bug-recovery-cannot-preserve-units.md.
+TEST_F(DirectWriterTest, RecoveryOfATableRecordCompletesWithFullLogs) {
+  OverwriteUnitsWhileHomesAreOff();
+  for (int index = 0; index < 512; ++index) Write({0, 32 * kKiB}, 'N');
+  for (const NodeId node : {1, 2}) StartNode(node);
+  for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+  while (CountProbeHits("snapshot.unit_preserved") == 0) world_.RunFor(100us);
+  FailOverWithFullLogs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(WaitUntil([&] { return IsServing(); })), "IsServing");
+
+  record_.snapshots.clear();
+  StoreRecord();
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(); })) << GetReport().blocked_reason;
+  EXPECT_EQ(Read({kRunSize - kUnitSize, 2 * kSectorSize}), "N0");
+}
+
+}  // namespace
+}  // namespace spindown::manager
