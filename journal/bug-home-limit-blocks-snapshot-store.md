@@ -8,9 +8,10 @@ then waits 600 s and fails with `ENOSPC`, although over half of the bytes are fr
 
 This is a regression of `9e5d056`. `9bf788d` passes with the same commands, but has a worse failure at about 580 homes.
 
-**Cause.** From the code: creations, resizes, snapshot stores and repairs share `GetMaxHomeCount`. Bytes have a reserve,
-but home slots have none. Repairs are probably affected too; that was not run.
+**Cause.** Creations, resizes, snapshot stores and repairs shared `GetMaxHomeCount`.
 
-**Fix.** Open; none was tried. Suggested: refuse creations and resizes at a lower count, such as 7/8 of the limit.
+**Fix.** Creations and resizes leave 1/8 of that count to internal runs, repairs and moves.
 
-**Test.** None. A draft with these steps got `ENOSPC` in 6 of 6 runs, but took 68 to 91 s.
+**Cost.** They are refused that much earlier. Stores and moves can still use up the rest.
+
+**Test.** `src/policy/placement/placement_test.cc`: `VolumesLeaveHomesToSnapshotStores`.

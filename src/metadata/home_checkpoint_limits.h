@@ -39,4 +39,9 @@ inline uint64_t GetMaxHomeCount(uint64_t home_capacity) {
   return GetHomeListCapacity(home_capacity) / entry.GetMaxEncodedSize();
 }
 
+// The part of GetMaxHomeCount that creations and resizes leave to snapshot stores and repairs.
+inline uint64_t GetReservedHomeCount(uint64_t home_capacity) {
+  return GetMaxHomeCount(home_capacity) / 8;
+}
+
 }  // namespace spindown

@@ -25,7 +25,10 @@ struct FreeSpace {
         const bool is_absent = node.record().off_state.is_lost ||
                                (node.record().is_in_maintenance && !node.is_running());
         if (is_absent || !IsInService(node, index)) continue;
-        if (node.occupancy[index].home_count >= GetMaxHomeCount(capacity)) continue;
+        if (node.occupancy[index].home_count + GetReservedHomeCount(capacity) >=
+            GetMaxHomeCount(capacity)) {
+          continue;
+        }
         const uint64_t used_size =
             node.occupancy[index].placed_bytes + node.observation.GetUnlistedBytes(index);
         size += (capacity - std::min(capacity, used_size)) / run_size * run_size;

@@ -33,7 +33,8 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
                        .min_size = std::min(range.length, AlignUp(range.length / 8, extent_size)),
                        .remaining_size = volume.size - range.offset,
                        .other_homes = std::span(run.disks).first(gear),
-                       .is_internal = run.is_internal()};
+                       .is_internal = run.is_internal(),
+                       .may_use_reserved_homes = run.is_internal()};
   };
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     const HomeRequest request = build_request(gear);

@@ -216,10 +216,23 @@ TEST_F(PlacementTest, VolumeIsRefusedOnceTheHomeListsAreFull) {
   StartCluster(2, 1);
   const RunPlacer place_runs = policy_->MakeRunPlacer(cluster_);
   VolumeRecord record{.id = 1, .size = kMiB};
-  for (; record.id <= GetMaxHomeCount(kHomeCapacity); ++record.id) ASSERT_TRUE(place_runs(record));
+  const uint64_t max_count = GetMaxHomeCount(kHomeCapacity) - GetReservedHomeCount(kHomeCapacity);
+  for (; record.id <= max_count; ++record.id) ASSERT_TRUE(place_runs(record));
   const auto runs = place_runs(record);
   ASSERT_TRUE(HasError(runs, ErrorCode::kNoSpace));
   EXPECT_TRUE(runs.error().message.contains("count of homes"));
+}
+
+TEST_F(PlacementTest, VolumesLeaveHomesToSnapshotStores) {
+  StartCluster(2, 1);
+  const RunPlacer place_runs = policy_->MakeRunPlacer(cluster_);
+  VolumeRecord record{.id = 1, .size = kMiB};
+  while (place_runs(record)) ++record.id;
+  record.runs = {{{kSnapshotStoreOffset, 0}, {{1, 0}, {2, 0}}}};
+  record.size += kSnapshotStoreOffset;
+  ASSERT_TRUE(place_runs(record));
+  while (place_runs(record)) ++record.id;
+  EXPECT_EQ(record.id, GetMaxHomeCount(kHomeCapacity));
 }
 
 }  // namespace

@@ -33,7 +33,8 @@ SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
       const uint64_t capacity = accepts_homes ? observed.record.home_capacity : 0;
       const uint64_t unlisted_bytes = std::min(capacity, observed.GetUnlistedBytes(disk.id.index));
       node.disks.push_back({accepts_homes, capacity - unlisted_bytes,
-                            GetMaxHomeCount(observed.record.home_capacity)});
+                            GetMaxHomeCount(observed.record.home_capacity),
+                            GetReservedHomeCount(observed.record.home_capacity)});
       node.capacity += node.disks.back().free_size;
     }
     const FailureDomain domain =
@@ -140,8 +141,8 @@ void SpaceMap::AddHomes(DiskId disk, uint64_t home_count) {
   NodeSpace& node = nodes_[disk.node];
   DiskSpace& space = node.disks[disk.index];
   space.free_home_count -= std::min(space.free_home_count, home_count);
+  has_full_home_list_ |= space.free_home_count <= space.reserved_home_count;
   if (space.free_home_count > 0) return;
-  has_full_home_list_ = true;
   racks_[node.rack_index].free_size -= std::exchange(space.free_size, 0);
 }
 
@@ -159,7 +160,10 @@ size_t SpaceMap::GetStripeWidth(const HomeRequest& request) const {
 }
 
 SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request) const {
-  if (disk.free_size < request.min_size) return Fit::kFull;
+  if (disk.free_size < request.min_size ||
+      (!request.may_use_reserved_homes && disk.free_home_count <= disk.reserved_home_count)) {
+    return Fit::kFull;
+  }
   if (disk.free_size < request.min_size + max_run_size_) return Fit::kUsesHeadroom;
   if (request.is_internal) return Fit::kGood;
   // A stripe of second homes must not attract the volume's first homes.

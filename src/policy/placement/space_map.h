@@ -24,6 +24,7 @@ struct HomeRequest {
   uint64_t remaining_size = 0;          // Of this run and the volume's further new runs.
   std::span<const DiskId> other_homes;  // Of the same run.
   bool is_internal = false;             // No client reads the run, so it crowds no disk.
+  bool may_use_reserved_homes = true;   // See GetReservedHomeCount.
 };
 
 // The space of all disks during one placement decision. It fills servers one after another, each
@@ -38,6 +39,7 @@ class SpaceMap {
   // The largest run. Each disk keeps this much free for moves, while the cluster has other space.
   uint64_t max_run_size() const { return max_run_size_; }
   bool AcceptsHomes(DiskId disk) const { return nodes_[disk.node].disks[disk.index].accepts_homes; }
+  // True if a disk has at most its reserved homes left.
   bool has_full_home_list() const { return has_full_home_list_; }
   // 0 for a disk that accepts no homes, or whose home list is full.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
@@ -55,6 +57,7 @@ class SpaceMap {
     bool accepts_homes = false;
     uint64_t free_size = 0;
     uint64_t free_home_count = 0;
+    uint64_t reserved_home_count = 0;
     std::map<VolumeId, uint64_t> volume_sizes;
     uint64_t first_gear_size = 0;
     uint64_t small_volume_size = 0;
