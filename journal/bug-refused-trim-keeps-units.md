@@ -2,12 +2,14 @@
 
 **Finder.** A model's design review.
 
-**Symptom.** A trim that waited for homes that were off, and failed with `ENOSPC`, still takes snapshot space for its whole range.
+**Symptom.** A trim that waited for homes that were off, and failed with `ENOSPC`, still took snapshot space for its whole range.
 
-**Cause.** `Preserver::AdmitWrite` makes the units pending before the trim waits for them, and `WritePath::RefuseUnsentWrites` does not
-undo that. They are preserved later, and the dirty bitmap lists them.
+**Cause.** `Preserver::AdmitWrite` makes the units pending before the trim waits for them, and `WritePath::RefuseUnsentWrites` did not
+undo that. They were preserved later, and the dirty bitmap listed them.
 
-**Status.** Open; no fix attempted. The table does not record which write made a unit pending. Erasing the unit of an uncommitted
-write would corrupt the snapshot.
+**Fix.** A refusal releases the pending units of its range that have neither a committed nor a sent write. A write that still waits
+reserves its units again at its next admission. The release waits for the end of a revert.
 
-**Test.** `src/manager/snapshot/open_snapshot_bugs_test.cc`: `RefusedTrimTakesNoSnapshotSpace` is expected to fail.
+**Cost.** Units that were preserved while the trim waited keep their slots.
+
+**Test.** `src/manager/snapshot/preserver_test.cc`.

@@ -3,10 +3,14 @@
 **Finder.** A model tester, on real processes, at `237896e` and `fb6a8f3`.
 
 **Symptom.** With logs of 16 MiB, four unfinished clones and a shed, a write had no reply after 720 s of model time, and
-no exchange started. Two of six runs stalled.
+no exchange started.
 
-**Cause.** Not verified: the copy probably waits for log space without setting `are_writes_delayed`.
+**Cause.** A write first waits for the copy of its units, which needs log space. The timeout applied only afterwards, in the
+`WritePath`. In the stalled runs every powered server held records that no other log could take, so none could be exchanged.
 
-**Fix.** None tried; open.
+**Fix.** The wait for the copy ends with `ENOSPC` after `manager.request_timeout_seconds`, whatever delays the copy. The refusal also
+holds for resends. A write that is old on arrival, as after an outage, is refused only once a copy has been awaited for a minute.
 
-**Test.** None.
+**Cost.** Such writes also fail while the origin is unavailable for that long. Under a hard cap the logs can stay full until it ends.
+
+**Test.** `src/manager/snapshot/clone_copier_test.cc`: `WriteFailsWithinItsTimeoutWhileTheCopyStalls`.

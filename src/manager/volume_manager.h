@@ -92,16 +92,23 @@ class VolumeManager {
   static ByteRange GetAccessedRange(const GetAllocationRequest& /*request*/) { return {}; }
   template <typename Request>
   Task<> ServeWhenReady(Request request, Reply<typename Request::Response> reply) {
-    if constexpr (std::is_same_v<Request, WriteVolumeRequest>) {
-      if (snapshots_->IsRevertOutOfSpace() && request.age >= volume_.config().request_timeout) {
+    constexpr bool kIsWrite = std::is_same_v<Request, WriteVolumeRequest>;
+    TimePoint deadline = TimePoint::max();
+    if constexpr (kIsWrite) {
+      deadline = volume_.model_clock().GetTime() + volume_.config().request_timeout - request.age;
+    }
+    const uint64_t memory_size = GetMemorySize(request);
+    Result<> prepared = MakeError(ErrorCode::kUnavailable, "too many requests wait for a copy");
+    if (unprepared_charge_.CanAddSize(memory_size)) {
+      unprepared_charge_.AddSize(memory_size);
+      prepared = co_await snapshots_->PrepareRange(GetAccessedRange(request), deadline);
+      unprepared_charge_.SubtractSize(memory_size);
+    }
+    if constexpr (kIsWrite) {
+      if (HasError(prepared, ErrorCode::kUnavailable) && snapshots_->MustRefuseWrite(deadline)) {
         co_return write_path_.Write(std::move(request), std::move(reply), /*must_refuse=*/true);
       }
     }
-    const uint64_t memory_size = GetMemorySize(request);
-    if (!unprepared_charge_.CanAddSize(memory_size)) co_return;  // The gateway retries.
-    unprepared_charge_.AddSize(memory_size);
-    const Result<> prepared = co_await snapshots_->PrepareRange(GetAccessedRange(request));
-    unprepared_charge_.SubtractSize(memory_size);
     if (prepared) {
       ServeUnlessFenced(std::move(request), std::move(reply));
     } else {

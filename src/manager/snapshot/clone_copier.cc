@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kOverdueInterval = 500ms;
+constexpr Duration kMinStallTime = 1min;  // Model time.
 // A copied window does not suspend, so the event loop serves heartbeats after this much of a scan.
 constexpr uint64_t kScanSizePerTimeSlice = 32 * MapSnapshotRequest::kMaxLength;
 constexpr Duration kTimeSliceGap = 100us;
@@ -113,7 +114,8 @@ Task<> CloneCopier::RefreshOriginRoute() {
 }
 
 Task<> CloneCopier::CopyRange(ByteRange range) {
-  const auto awaited = awaited_ranges_.insert(awaited_ranges_.end(), range);
+  const auto awaited =
+      awaited_ranges_.insert(awaited_ranges_.end(), {range, volume_.model_clock().GetTime()});
   if (range.length <= kMaxVolumeRequestSize) {
     co_await FillRange(range, /*is_zero=*/false);
   } else {  // A trim, which usually covers unallocated space.
@@ -128,9 +130,15 @@ Task<> CloneCopier::CopyRange(ByteRange range) {
   awaited_ranges_.erase(awaited);
 }
 
+bool CloneCopier::IsStalled() const {
+  return !awaited_ranges_.empty() &&
+         volume_.model_clock().GetTime() - awaited_ranges_.front().start_time >=
+             std::min(kMinStallTime, volume_.config().request_timeout);
+}
+
 bool CloneCopier::IsAwaited(ByteRange range) const {
-  return std::ranges::any_of(awaited_ranges_,
-                             [&](ByteRange awaited) { return awaited.Overlaps(range); });
+  return std::ranges::any_of(
+      awaited_ranges_, [&](const AwaitedRange& awaited) { return awaited.range.Overlaps(range); });
 }
 
 bool CloneCopier::RaisePriority(ReadSnapshotRequest& request) const {

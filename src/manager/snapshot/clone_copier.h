@@ -29,10 +29,17 @@ class CloneCopier {
   Task<> CopyRange(ByteRange range);
   // True while the bitmap or the snapshot fails with kRecoverableLossError.
   bool is_blocked_by_loss() const { return blocked_read_count_ > 0; }
+  // True while a call of CopyRange has lasted for a minute, or for a shorter request timeout.
+  bool IsStalled() const;
   // Restores the bitmap from memory, once it is loaded.
   RangeRewrite PlanRewrite(ByteRange lost_range) const;
 
  private:
+  struct AwaitedRange {
+    ByteRange range;
+    TimePoint start_time;  // Model time.
+  };
+
   Task<> CopyVolume();
   Task<> LoadBitmap();
   // Reads from the clone itself. Retries every error except a final loss.
@@ -73,7 +80,7 @@ class CloneCopier {
   MemoryCharge charge_;
   uint64_t copied_prefix_size_ = 0;
   std::list<ByteRange> active_ranges_;
-  std::list<ByteRange> awaited_ranges_;  // By clients.
+  std::list<AwaitedRange> awaited_ranges_;  // By clients, oldest first.
   WaitQueue progressed_;
   uint32_t blocked_read_count_ = 0;
   TimePoint next_refresh_time_;

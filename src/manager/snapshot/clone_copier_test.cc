@@ -34,6 +34,10 @@ class CloneCopierTest : public ManagerFixture {
         [](const MapSnapshotRequest& /*request*/, Reply<MapSnapshotResponse> reply) {
           reply.Send(MapSnapshotResponse{});
         });
+    manager->server.RegisterCallback<ReadSnapshotRequest>(
+        [](const ReadSnapshotRequest& request, Reply<ReadVolumeResponse> reply) {
+          reply.Send(ReadVolumeResponse{Payload::FromZeros(request.range.length)});
+        });
     EXPECT_TRUE(
         metadata_.Commit({.puts = {{MakeKey<EpochRecord>(kOrigin), EncodeRecord(record)}}}));
     return manager;
@@ -63,6 +67,30 @@ TEST_F(CloneCopierTest, CallToAPausedOriginFollowsItsFailover) {
   const uint64_t uncopied_size = GetUncopiedSize();
   const auto origin = StartOriginManager(2);
   EXPECT_TRUE(WaitUntil([&] { return GetUncopiedSize() < uncopied_size; }, 2s));
+}
+
+TEST_F(CloneCopierTest, WriteFailsWithinItsTimeoutWhileTheCopyStalls) {
+  StartCluster();
+  const WriteVolumeRequest request = MakeWrite(kBlock, 'a');
+  const auto write = Send(request);
+  world_.RunFor(config_.manager.request_timeout - 5s);
+  EXPECT_FALSE(write.is_ready());
+  world_.RunFor(10s);
+  ASSERT_TRUE(write.is_ready());
+  EXPECT_TRUE(HasError(world_.RunToCompletion(write), ErrorCode::kNoSpace));
+
+  const auto origin = StartOriginManager(1);
+  EXPECT_TRUE(HasError(Call(request), ErrorCode::kNoSpace));
+  EXPECT_EQ(Read(kBlock), "00000000");
+}
+
+TEST_F(CloneCopierTest, OverdueWriteSucceedsIfTheCopyProgresses) {
+  const auto origin = StartOriginManager(1);
+  StartCluster();
+  WriteVolumeRequest request = MakeWrite({record_.size - kSectorSize, kSectorSize}, 'a');
+  request.age = 2 * config_.manager.request_timeout;
+  EXPECT_TRUE(Call(request));
+  EXPECT_EQ(CountProbeHits("snapshot.clone_copied_on_demand"), 1);
 }
 
 }  // namespace

@@ -96,6 +96,22 @@ std::optional<WaitReason> Preserver::AdmitWrite(ByteRange range, bool is_trim) {
   return WaitReason::kPreservation;
 }
 
+void Preserver::ReleaseUnits(ByteRange range, const RangeSet& sent_ranges) {
+  for (const Version version : runs_.snapshot_versions()) {
+    std::vector<UnitVersion> units;
+    const auto check_unit = [&](UnitVersion unit) {
+      if (!IsOverwritten(unit) &&
+          sent_ranges.FindPresent(store_.layout().GetUnitRange(unit.unit_index)).empty()) {
+        units.push_back(unit);
+      }
+      return true;
+    };
+    store_.table().VisitPending(range, check_unit, version);
+    store_.ReleaseUnits(units);
+  }
+  if (range.Overlaps(waiting_trim_.range)) waiting_trim_ = {};
+}
+
 double Preserver::GetWaitingTrimSize(ByteRange write_range) const {
   // A write to any part of one of the trim's units makes reclaim depend on that unit.
   if (waiting_trim_.reserved_count == 0 ||
@@ -484,6 +500,11 @@ Task<Result<>> Preserver::StoreBatch(std::vector<UnitCopy> copies, const Sweep& 
   if (io_.GetLogFillFraction() < kMaxExcessPreservationFill) {
     stall_deadline_ = volume_.clock().GetTime() + kMaxStallTime;
   }
+  // The unit of a refused write can have been released during the read.
+  std::erase_if(copies, [&](const UnitCopy& copy) {
+    return !store_.table().HasPending(store_.layout().GetUnitRange(copy.unit.unit_index));
+  });
+  if (copies.empty()) co_return {};
   const double size = GetLogSize(copies.size());
   const Result<> stored = co_await store_.StoreUnits(std::move(copies), sweep.is_direct);
   if (!stored) co_return stored;

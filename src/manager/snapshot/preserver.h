@@ -34,6 +34,9 @@ class Preserver {
   // Reserves the units of a write, or returns why it must wait. The caller then repeats the call.
   // No cut may fall between its success and the last record of the write.
   std::optional<WaitReason> AdmitWrite(ByteRange range, bool is_trim);
+  // Undoes AdmitWrite for the units of `range` that no committed write and no write to
+  // `sent_ranges` needs.
+  void ReleaseUnits(ByteRange range, const RangeSet& sent_ranges);
   // Call it after SnapshotStore::AddRecoveredWrites.
   void TrackRecoveredExcess();
   // Returns the index below which the clients' records of `stream` must be re-logged, given that

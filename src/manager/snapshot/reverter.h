@@ -31,6 +31,8 @@ class Reverter {
   }
   // True if the revert has made no progress for a long time, because snapshot space is lacking.
   bool IsOutOfSpace() const;
+  // True while it may write, which can outlast its intent.
+  bool IsRunning() const { return !task_.empty(); }
   uint64_t completed_id() const { return completed_id_; }
 
   // Requires a recovered volume.

@@ -74,6 +74,7 @@ class SlotTable {
   uint64_t CountNewUnits(ByteRange range) const;
   // Without `allocation`, every unit counts as allocated.
   void AddWrite(ByteRange range, Version version, const AllocationMap* allocation = nullptr);
+  void ErasePending(UnitVersion unit) { pending_.EraseUnit(unit); }
 
   // Calls `visit` with the oldest pending entry from `min_version` of each unit in `range`, in
   // index order, until it returns false.

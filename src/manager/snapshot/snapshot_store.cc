@@ -211,6 +211,11 @@ bool SnapshotStore::ReserveUnits(ByteRange range) {
   return is_reserved;
 }
 
+void SnapshotStore::ReleaseUnits(const std::vector<UnitVersion>& units) {
+  for (const UnitVersion unit : units) table_.ErasePending(unit);
+  UpdateUsage();
+}
+
 Task<Result<>> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies, bool is_direct) {
   std::vector<uint64_t> slots;
   while (slots.size() < copies.size()) {

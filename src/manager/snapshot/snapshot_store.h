@@ -50,6 +50,8 @@ class SnapshotStore {
   Task<Result<>> LoadTable();
   // Makes the units of a new write pending. Returns false if their slots or memory are lacking.
   bool ReserveUnits(ByteRange range);
+  // Undoes that. Requires that no write above the version of each unit has a record.
+  void ReleaseUnits(const std::vector<UnitVersion>& units);
   // Preserves the oldest pending entries of different units. Requires a loaded table. Fails with
   // kNoSpace if a slot was lacking. It may use the relocation reserve, so the caller awaits log
   // space. With `is_direct` it uses no log, and no other call may run concurrently.

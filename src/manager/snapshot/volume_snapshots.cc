@@ -11,6 +11,9 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+// The event loop serves heartbeats between the time slices of a release.
+constexpr uint64_t kReleaseSizePerTimeSlice = kGiB;
+constexpr Duration kTimeSliceGap = 100us;
 
 std::unexpected<Error> MakeBusyError(const VolumeContext& volume) {
   return MakeError(ErrorCode::kUnavailable, "volume {} is being reverted or copied",
@@ -60,6 +63,23 @@ VolumeSnapshots::VolumeSnapshots(VolumeCopies& copies, const WritePressure& pres
   write_path.set_admission_check([this](ByteRange range, bool is_trim) {
     return cuts_.is_holding_writes() ? WaitReason::kCut : preserver_.AdmitWrite(range, is_trim);
   });
+  write_path.set_refusal_handler([this, &write_path](ByteRange range) {
+    if (!store_.table().HasPending(range)) return;
+    refused_ranges_.Insert(range);
+    if (release_task_.empty()) release_task_.Spawn(ReleaseRefusedRanges(write_path));
+  });
+}
+
+Task<> VolumeSnapshots::ReleaseRefusedRanges(const WritePath& write_path) {
+  while (!refused_ranges_.ranges().empty()) {
+    co_await volume_.clock().SleepFor(kTimeSliceGap);
+    // A revert suspends between the admission of a write and its records.
+    while (reverter_.IsRunning()) co_await volume_.clock().SleepFor(kRetryDelay);
+    const ByteRange range =
+        GetAlignedPrefix(refused_ranges_.ranges().front(), kReleaseSizePerTimeSlice);
+    refused_ranges_.Erase(range);
+    preserver_.ReleaseUnits(range, write_path.ListSentRanges());
+  }
 }
 
 void VolumeSnapshots::ApplyRecord() {
@@ -124,7 +144,7 @@ SnapshotReport VolumeSnapshots::BuildReport() const {
   return report;
 }
 
-Task<Result<>> VolumeSnapshots::PrepareRange(ByteRange range) {
+Task<Result<>> VolumeSnapshots::PrepareRange(ByteRange range, TimePoint deadline) {
   if (reverter_.HasLostSnapshot() || (clone_ && clone_->is_blocked_by_loss())) {
     co_return MakeLossError(volume_);
   }
@@ -140,7 +160,8 @@ Task<Result<>> VolumeSnapshots::PrepareRange(ByteRange range) {
   task_.Spawn(RunChargedCopy(clone_->CopyRange(range), waiting_charge_, memory_size, promise));
   while (!copied.is_ready()) {
     if (clone_->is_blocked_by_loss()) co_return MakeLossError(volume_);
-    co_await volume_.clock().WaitFor(copied.completed(), kRetryDelay);
+    if (MustRefuseWrite(deadline)) co_return MakeBusyError(volume_);
+    co_await volume_.model_clock().WaitFor(copied.completed(), kRetryDelay);
   }
   co_return {};
 }

@@ -34,10 +34,15 @@ class VolumeSnapshots {
     if (range.length == 0 && reverter_.IsOutOfSpace()) return true;
     return !reverter_.IsActive() && (!clone_ || clone_->IsCopied(range));
   }
-  bool IsRevertOutOfSpace() const { return reverter_.IsOutOfSpace(); }
+  // True from the model time `deadline`, while the revert lacks space or the copy has stalled.
+  bool MustRefuseWrite(TimePoint deadline) const {
+    return volume_.model_clock().GetTime() >= deadline &&
+           (reverter_.IsOutOfSpace() || (clone_ && clone_->IsStalled()));
+  }
   // Works towards IsRangeReady(range). Fails with kUnavailable if the request should be resent
-  // instead, and with kIoError while a loss blocks the revert or the copy.
-  Task<Result<>> PrepareRange(ByteRange range);
+  // instead or if MustRefuseWrite(deadline), and with kIoError while a loss blocks the revert or
+  // the copy.
+  Task<Result<>> PrepareRange(ByteRange range, TimePoint deadline);
 
   Task<Result<EmptyResponse>> Serve(ApplyRecordRequest request);
   Task<Result<EmptyResponse>> Serve(BeginCutRequest request);
@@ -47,6 +52,7 @@ class VolumeSnapshots {
 
  private:
   void ApplyVersions();
+  Task<> ReleaseRefusedRanges(const WritePath& write_path);
   // No client can overwrite the lost ranges of internal runs, so these do.
   Task<> RewriteLostRanges();
   RangeRewrite PlanRewrite(ByteRange lost_range) const;
@@ -67,6 +73,8 @@ class VolumeSnapshots {
   Reverter reverter_;
   StateCommitter& committer_;
   std::optional<CloneCopier> clone_;
+  RangeSet refused_ranges_;  // Of the failed writes whose units may still be pending.
+  TaskScope release_task_;
   TaskScope task_;
 };
 
