@@ -28,13 +28,14 @@ Task<> AvailabilityChecker::CheckVolumesDuringFault() {
   while (!clients.empty() && context_.clock.GetTime() < deadline) {
     co_await context_.clock.SleepFor(1s);
   }
-  co_await context_.cluster.WaitForLeader();
+  const Leader& leader = *co_await context_.cluster.WaitForLeader();
   for (const VolumeId volume : pending_volumes_) {
     context_.world.probes().RecordHit("availability.volume_unreachable");
     for (const auto& [node, boot_id] : initial_boot_ids_) {
       if (!CanServe(node, context_.GetMetadata<VolumeState>(volume))) continue;
-      context_.ReportViolation("availability: volume {} has not served for {} s, but {} could",
-                               volume, GetServiceTimeout() / 1s, FormatNodeName(node));
+      context_.ReportViolation("availability: volume {} has not served for {} s, but {} could [{}]",
+                               volume, GetServiceTimeout() / 1s, FormatNodeName(node),
+                               leader.observation().volumes.at(volume).report.blocked_reason);
     }
   }
   spdlog::info("restore all links");

@@ -152,6 +152,12 @@ void JournalReplicator::JournalKnownNodes(const std::vector<NodeView>& views) {
     if (view.is_removed || known_nodes_.ids.Contains(view.id)) continue;
     known_nodes_.ids.Insert({view.id, view.id});
     has_new_node = true;
+    if (view.rack.empty()) continue;
+    auto members = std::ranges::find(known_nodes_.racks, view.rack, &RackMembers::rack);
+    if (members == known_nodes_.racks.end()) {
+      members = known_nodes_.racks.insert(members, {.rack = view.rack});
+    }
+    members->ids.Insert({view.id, view.id});
   }
   if (!has_new_node) return;
   Revision node_count = 0;  // The set only grows, so its size orders its versions.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/cluster_record.h"
+#include "metadata/journal/metadata_restore.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "metadata/retention_records.h"
 #include "runtime/virtual/virtual_process.h"
@@ -65,6 +67,19 @@ TEST_F(JournalReplicatorTest, CommitReachesTheMembersOfEveryNewStream) {
       manager.store.Commit({.puts = {{MakeKey<VolumeState>(1), EncodeRecord(state)}}})));
   world.RunFor(1s);
   EXPECT_TRUE(peer.store.snapshot().FindRecord<VolumeState>(1));
+}
+
+TEST_F(JournalReplicatorTest, RestoreKeepsTheRackOfANodeThatOnlyAViewNamed) {
+  HeartbeatResponse response;
+  response.changed_nodes = {{.id = 3, .address = "n03:1", .rack = "r1"}};
+  manager.replicator.ApplyResponse(response);
+  world.RunFor(1s);
+  std::vector<SnapshotFrame> sources = {{.snapshot = manager.store.snapshot()}};
+  sources.front().snapshot.ReplaceRecord("", ClusterRecord{.id = 1});
+  const auto restored = MergeForRestore(sources, {.nodes_without_journal = {2, 3}});
+  ASSERT_TRUE(restored) << restored.error().message;
+  EXPECT_EQ(restored->snapshot.FindRecord<NodeRecord>(2).value().rack, "");
+  EXPECT_EQ(restored->snapshot.FindRecord<NodeRecord>(3).value().rack, "r1");
 }
 
 TEST_F(JournalReplicatorTest, ReplicationOfAStateOutlastsTheQueueOfABusyPeer) {

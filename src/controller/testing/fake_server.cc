@@ -100,6 +100,7 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
     if (leader.revision == 0 || fails_tls_handshakes) continue;
     Network& network = process_->network();
     HeartbeatRequest request{id_, boot_id, id_, version, BuildReport()};
+    if (omits_reports) request.report.reset();
     request.restore_generation = restore_generation;
     const auto response = co_await CallPeer(network, network.ResolvePeer(leader.record.address),
                                             std::move(request), 500ms);

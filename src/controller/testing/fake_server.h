@@ -53,6 +53,7 @@ class FakeServer final : public ServerProcess {
   bool should_obey_power_off = true;
   bool fails_tls_handshakes = false;  // Of heartbeats and of requests for them.
   bool omits_loaded_reports = false;  // As managers that have not loaded their volumes.
+  bool omits_reports = false;
   NodeId damaged_home_node = 0;
   bool has_failed_disk = false;
   bool is_unknown_to_peers = false;

@@ -205,6 +205,28 @@ TEST_F(VerifiedCopyTest, NodesThatFailWhileReportsAreMissingMayHoldAStream) {
   EXPECT_EQ(GetRedundancy(), 2);
 }
 
+TEST_F(VerifiedCopyTest, ResumedHeartbeatWithoutAReportRulesOutNoStream) {
+  for (NodeId node = 1; node <= kNodeCount; ++node) {
+    world.fabric().Isolate(GetServer(node).address());
+  }
+  world.RunFor(5s);
+  AddStream(volume_, 3, 4);
+  GetServer(kManager).omits_reports = true;
+  for (const NodeId node : {NodeId{1}, kManager}) {
+    world.fabric().Reconnect(GetServer(node).address());
+  }
+  EXPECT_EQ(GetRedundancy(), 0);
+}
+
+TEST_F(VerifiedCopyTest, DelayedReportDoesNotReplaceANewerOne) {
+  const VolumeReport delayed_report = GetReport();
+  StoreState(GetState());
+  GetReport().stream_copies = {{{DiskId{3, 0}, DiskId{4, 0}}, {1, 1}, /*is_damaged=*/true}};
+  ASSERT_EQ(GetRedundancy(), 1);
+  GetReport() = delayed_report;
+  EXPECT_EQ(GetRedundancy(), 1);
+}
+
 TEST_F(VerifiedCopyTest, ServicedServerThatIsOffCountsOnlyOnceItIsVerified) {
   GetReport().home_disks = {{.disk = GetState().runs[0].homes[1].disk, .verified_boot_id = 1}};
   ASSERT_TRUE(PowerOffNode(2));

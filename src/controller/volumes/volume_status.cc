@@ -144,7 +144,9 @@ bool MayHaveUnreportedStream(const LeaderView& view, const VolumeEntry& volume) 
     return true;
   }
   const Duration silence = view.environment.GetTime() - manager->lifecycle.heartbeat_time();
-  return manager->is_running() && silence > 2 * view.environment.config().node.heartbeat_interval;
+  // The heartbeat that ends a failure need not have a report.
+  return manager->is_running() && (!manager->lifecycle.report_time() ||
+                                   silence > 2 * view.environment.config().node.heartbeat_interval);
 }
 
 // True if a stream that opened on `node` after `report_time` could have no verified member there.

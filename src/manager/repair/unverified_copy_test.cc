@@ -57,6 +57,20 @@ TEST_F(UnverifiedCopyTest, RebuiltHomeCountsOnlyOnceItIsStored) {
   EXPECT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }));
 }
 
+TEST_F(UnverifiedCopyTest, InvalidatedHomeThatIsStoredAsReadableIsNotVerified) {
+  constexpr DiskId kDisk{7, 0};
+  record_.runs[1].disks[1] = kDisk;  // The other home of this run keeps watermark 0.
+  StoreRecord();
+  world_.RunFor(2min);
+  world_.fabric().Partition(GetManagerAddress(directive_.epoch), MemoryMetadataServer::kAddress);
+  RestartEmpty(kDisk.node);
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.stale_home") > 0; }));
+  const VolumeReport report = GetReport();
+  const auto disk = std::ranges::find(report.home_disks, kDisk, &HomeDiskReport::disk);
+  ASSERT_NE(disk, report.home_disks.end());
+  EXPECT_EQ(disk->verified_boot_id, 0);
+}
+
 TEST_F(UnverifiedCopyTest, RestartedLogCountsOnlyOnceTheSealIsStored) {
   Write(kBlock, 'b');
   const StreamCopies stream = GetReport().stream_copies.front();

@@ -6,6 +6,9 @@ namespace spindown::manager {
 namespace {
 
 constexpr uint64_t kCompactionDivisor = 4;
+// Of the logged ranges and bytes of the snapshot store: about one batch of preserved units.
+constexpr uint64_t kMaxExemptCount = 256;
+constexpr uint64_t kMaxExemptSize = kMiB;
 // Of the data that the cluster's logs hold in pairs.
 constexpr double kLogShare = 0.4;
 // Pacing starts at this share fraction, and reaches level 1 at kThrottleThreshold.
@@ -44,12 +47,26 @@ Task<> WritePressure::WatchMapMemory() {
   }
 }
 
-double WritePressure::GetBacklogFraction() const {
+double WritePressure::GetBacklogFraction(uint64_t exempt_count, uint64_t exempt_size) const {
   const ManagerConfig& config = volume_.config();
-  const uint64_t count = std::max(runs_.backlog().entry_count, streams_.record_count());
-  return std::max({runs_.backlog().memory.GetFillFraction(),
-                   static_cast<double>(count) / config.max_map_entry_count,
-                   static_cast<double>(runs_.backlog().data_size) / config.max_offloaded_size});
+  const Backlog& backlog = runs_.backlog();
+  const uint64_t count = std::max(backlog.entry_count, streams_.record_count());
+  return std::max(
+      {backlog.memory.GetFillFraction(),
+       static_cast<double>(count - exempt_count) / config.max_map_entry_count,
+       static_cast<double>(backlog.data_size - exempt_size) / config.max_offloaded_size});
+}
+
+double WritePressure::GetAdmissionFraction() const {
+  if (const double fraction = GetBacklogFraction(); fraction < kThrottleThreshold) return fraction;
+  uint64_t count = 0;
+  uint64_t size = 0;
+  for (const Run& run : runs_) {
+    if (!run.is_internal()) continue;
+    count += run.redirects().entry_count();
+    size += run.redirects().data_size();
+  }
+  return GetBacklogFraction(std::min(count, kMaxExemptCount), std::min(size, kMaxExemptSize));
 }
 
 double WritePressure::GetShareFraction() const {

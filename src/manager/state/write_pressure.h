@@ -29,7 +29,9 @@ class WritePressure {
 
   // The highest ratio to its bound of the map entries, their memory, their data and the untruncated
   // records.
-  double GetBacklogFraction() const;
+  double GetBacklogFraction(uint64_t exempt_count = 0, uint64_t exempt_size = 0) const;
+  // Likewise for a client write, which the units that it has just preserved must not block.
+  double GetAdmissionFraction() const;
   // Likewise, but also for the volume's share of the cluster's logs, which it may exceed.
   double GetShareFraction() const;
   // From 0 to 1 or more: how far a large backlog has grown although reclaim was possible. Writes

@@ -8,6 +8,7 @@
 #include "base/result_macros.h"
 #include "metadata/history_records.h"
 #include "metadata/journal/boot_intent.h"
+#include "metadata/journal/known_nodes.h"
 #include "metadata/schema.h"
 
 namespace spindown {
@@ -70,6 +71,19 @@ Result<Record> FindOwnRecord(std::span<const SnapshotFrame> sources, NodeId node
   return journals.FindRecord<Record>(node);
 }
 
+// Returns the label of a node whose NodeRecord is in no source, or an empty string.
+std::string FindKnownRack(std::span<const SnapshotFrame> sources, NodeId node) {
+  std::set<std::string> racks;
+  for (const SnapshotFrame& source : sources) {
+    const auto known =
+        source.snapshot.FindRecord<KnownNodesRecord>("").value_or(KnownNodesRecord());
+    for (const RackMembers& members : known.racks) {
+      if (members.ids.Contains(node)) racks.insert(members.rack);
+    }
+  }
+  return racks.size() == 1 ? *racks.begin() : std::string();
+}
+
 }  // namespace
 
 Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
@@ -80,7 +94,9 @@ Result<std::set<NodeId>> ReconcileNodes(MetadataSnapshot& merged,
   std::set<NodeId> exempted_nodes;
   std::vector<std::string> missing_names;
   for (const auto [id, bounds] : node_bounds) {
-    NodeRecord node = merged.FindRecord<NodeRecord>(id).value_or(NodeRecord{.id = id});
+    const Result<NodeRecord> merged_record = merged.FindRecord<NodeRecord>(id);
+    NodeRecord node = merged_record.value_or(NodeRecord{.id = id});
+    if (!merged_record) node.rack = FindKnownRack(sources, id);
     node.is_removed |= checkpoint.removed_nodes.Contains(id);
     const Result<NodeRecord> own_record = FindOwnRecord<NodeRecord>(sources, id);
     const auto intent = FindOwnRecord<BootIntentRecord>(sources, id).value_or(BootIntentRecord());
