@@ -53,9 +53,9 @@ class DirectWriterTest : public ManagerFixture {
         CallPeer(network, network.ResolvePeer(GetNodeAddress(node)), std::move(request), 1min));
   }
 
-  // Appends like the recovery of another volume, until the log of `node` refuses a sector.
-  void FillLog(NodeId node) {
-    AppendLogRequest request{.append_class = AppendClass::kRecovery};
+  // Appends for another volume, until the log of `node` refuses a sector of `append_class`.
+  void FillLog(NodeId node, AppendClass append_class = AppendClass::kRecovery) {
+    AppendLogRequest request{.append_class = append_class};
     for (uint64_t size = 256 * kKiB; size >= kSectorSize;) {
       request.records = {
           {Version::Make(1, request.first_index + 1), {0, size}, Payload::FromZeros(size)}};
@@ -68,9 +68,9 @@ class DirectWriterTest : public ManagerFixture {
     }
   }
 
-  void OverwriteUnitsWhileHomesAreOff() {
+  void OverwriteUnitsWhileHomesAreOff(uint64_t unit_count = kUnitCount) {
     for (const NodeId node : {1, 2}) KillNode(node, NodePowerState::kOff);
-    for (uint64_t index = 0; index < kUnitCount; ++index) {
+    for (uint64_t index = 0; index < unit_count; ++index) {
       Write({index * kUnitSize, kSectorSize}, 'N');
     }
   }
@@ -78,6 +78,10 @@ class DirectWriterTest : public ManagerFixture {
   void OverwriteUnitsAndFillLogs() {
     OverwriteUnitsWhileHomesAreOff();
     for (const NodeId node : {3, 4}) FillLog(node);
+    StartReclaim();
+  }
+
+  void StartReclaim() {
     for (const NodeId node : {1, 2}) StartNode(node);
     for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kEager;
   }
@@ -191,6 +195,18 @@ TEST_F(DirectWriterTest, DestroyedStoreHomeIsReplacedBetweenDirectWrites) {
   ExpectSnapshot();
 }
 
+TEST_F(DirectWriterTest, ReserveIsUsedWhileAStoreHomeIsUnresponsive) {
+  OverwriteUnitsWhileHomesAreOff(kUnitCount / 4);
+  for (const NodeId node : {3, 4}) FillLog(node, AppendClass::kClient);
+  GetProcess(6).Pause();
+  StartReclaim();
+  EXPECT_TRUE(WaitUntil([&] {
+    return GetStoredState().runs[0].homes[0].watermark > record_.snapshots[0].version;
+  })) << GetReport().blocked_reason;
+  GetProcess(6).Resume();
+  ExpectSnapshot();
+}
+
 TEST_F(DirectWriterTest, EarlierFeatureLevelWaitsForLogSpace) {
   ASSERT_TRUE(metadata_.Commit(
       {.puts = {{MakeKey<FeatureLevelRecord>(""), EncodeRecord(FeatureLevelRecord{4})}}}));
@@ -220,8 +236,7 @@ TEST_F(DirectWriterTest, RecoveryCompletesWithFullLogs) {
 TEST_F(DirectWriterTest, RecoveryOfATableRecordCompletesWithFullLogs) {
   OverwriteUnitsWhileHomesAreOff();
   for (int index = 0; index < 512; ++index) Write({0, 32 * kKiB}, 'N');
-  for (const NodeId node : {1, 2}) StartNode(node);
-  for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+  StartReclaim();
   while (CountProbeHits("snapshot.unit_preserved") == 0) world_.RunFor(100us);
   FailOverWithFullLogs();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(WaitUntil([&] { return IsServing(); })), "IsServing");

@@ -218,6 +218,11 @@ bool Preserver::ShouldBypassLogs() const {
          direct_writer_.CheckSupport();
 }
 
+bool Preserver::MustBypassLogs() const {
+  return ShouldBypassLogs() && direct_writer_.AreHomesAvailable() &&
+         (volume_.clock().GetTime() < direct_deadline_ || !HasLogSpace({.is_for_home = true}));
+}
+
 bool Preserver::MustReclaimStoreFirst() const {
   if (MustBypassLogs()) return !direct_writer_.IsStoreReclaimed();
   return HasExcess() && (pressure_.AreWritesDelayed() || pressure_.GetPacingLevel() > 0 ||
@@ -349,7 +354,10 @@ void Preserver::EraseEndedSweeps(SweepQueue& queue) {
   });
 }
 
-void Preserver::UpdateRotation(Run& run) {
+void Preserver::UpdateDeadlines(Run& run) {
+  direct_deadline_ = ShouldBypassLogs()
+                         ? std::min(direct_deadline_, volume_.clock().GetTime() + kMaxStallTime)
+                         : TimePoint::max();
   const auto is_available = [](const Home& home) {
     return home.is_readable && home.status->IsAvailable();
   };
@@ -371,7 +379,7 @@ Task<> Preserver::SweepRun(Run& run) {
   std::vector<ScopedCount> home_waits;
   for (ScopedCount wait; !queue.empty(); EraseEndedSweeps(queue)) {
     Result<> status = co_await store_.LoadTable();
-    UpdateRotation(run);
+    UpdateDeadlines(run);
     home_waits = ShouldBypassLogs() ? direct_writer_.RequestHomes() : std::vector<ScopedCount>();
     const auto next = std::ranges::find_if(queue, has_space);
     if (status && next == queue.end()) {
@@ -508,7 +516,10 @@ Task<Result<>> Preserver::StoreBatch(std::vector<UnitCopy> copies, const Sweep& 
   const double size = GetLogSize(copies.size());
   const Result<> stored = co_await store_.StoreUnits(std::move(copies), sweep.is_direct);
   if (!stored) co_return stored;
-  if (sweep.is_direct) volume_.RecordProbe("snapshot.unit_preserved_directly");
+  if (sweep.is_direct) {
+    direct_deadline_ = TimePoint::max();
+    volume_.RecordProbe("snapshot.unit_preserved_directly");
+  }
   if (excess_allowance_) *excess_allowance_ -= size / 2;
   write_credit_size_ =
       std::min<double>(write_credit_size_ + (kRotationWriteShare * size), kMaxBatchSize);

@@ -88,9 +88,9 @@ class Preserver {
   bool MustLeaveRotationSpace() const;
   // True if the logs are nearly full, or take no new versions because the volume is recovering.
   bool ShouldBypassLogs() const;
-  // Likewise, if the store's homes permit that. Otherwise the preservation takes the last log
-  // space.
-  bool MustBypassLogs() const { return ShouldBypassLogs() && direct_writer_.AreHomesAvailable(); }
+  // Likewise, if the store's homes are available and respond. Otherwise the preservation takes the
+  // last log space.
+  bool MustBypassLogs() const;
   // True if a pass that needs a preservation must leave its worker and its disk to the store's
   // runs.
   bool MustReclaimStoreFirst() const;
@@ -104,8 +104,8 @@ class Preserver {
   void StartSweep(ByteRange range);
   void QueueSweep(std::shared_ptr<Sweep> sweep);
   static void EraseEndedSweeps(SweepQueue& queue);
-  // Extends the rotation for a sweep of `run`, and defers its passes if MustReclaimStoreFirst().
-  void UpdateRotation(Run& run);
+  // For a sweep of `run`. It also defers the passes of `run` if MustReclaimStoreFirst().
+  void UpdateDeadlines(Run& run);
   // Serves the sweeps of `run` round-robin, one batch at a time.
   Task<> SweepRun(Run& run);
   Task<Result<>> AdvanceSweep(Sweep& sweep);
@@ -134,6 +134,7 @@ class Preserver {
   ScopedCount volume_count_;  // See HostContext::preserving_volume_count.
   TimePoint stall_deadline_;
   TimePoint rotation_deadline_;
+  TimePoint direct_deadline_ = TimePoint::max();  // For the success of the next direct batch.
   TimePoint next_start_time_;
   Semaphore batch_slots_{kMaxBatchCount};  // A direct batch takes all of them.
   WaitQueue progressed_;
