@@ -9,11 +9,19 @@ racks.
 **Cause.** The cold start waits for nodes that the cap keeps off. An exchange drains a running node, which needs
 managers, and none is assigned before the wait ends.
 
-**Fix.** None; open. `status` now names the cap as a cause. `power restore` ends the wait, and so does
-`controller.allow_majority_cold_start` unless a restore precedes it. The policy should exchange only nodes without
-streams until the history is confirmed, and ignore their managers.
+**Fix.** Each missing node gets room in the cap, first those without log streams. A node without streams that has
+confirmed the history gives up its slot, even if epochs of its earlier boot name it, or it holds the last home of a
+`latency` volume. No such exchange starts while a missing node boots, because that boot may end the wait. The wait itself
+is unchanged.
 
 **Rejected or failed.** Letting a majority serve under a cap was rejected, because that restores the stale reads of row
-B3.
+B3. Exchanging during the boots powered off nodes just before the wait ended.
 
-**Test.** `test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off` is expected to fail.
+**Cost.** A shutdown and a boot for each round of exchanges.
+
+**Open.** If servers with streams occupy every slot, no node can boot without exceeding the cap or powering off a live log
+record, which only a manager can move. `status` names the cap; raising it ends the wait.
+`CappedColdStartTest.RestoreServesUnderACapBelowTheLoggerCount` is expected to fail.
+
+**Test.** `WitnessExchangeTest` and `test_capped_cold_start.py`. The earlier form of its first test timed out during the
+backoff of a failed reset, and left the missing servers powered, so it needed no exchange.

@@ -20,9 +20,11 @@ reported off, and is still booting 5 s before the deadline, is forced off, becau
 **Test.** `FaultyBmcTest.ReturnOfPower*`, `LaggingOffStateDoesNotCompleteTheEmergencyOfTheNextLeader` and
 `test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc`. `BmcOutage*` guard the opposite errors.
 
-**Open** (`new-leader-forces-off-returning-servers`, found by a model tester). If the servers and their BMCs lose power
-before any node has committed `off`, and the leader then changes, the returning servers are forced off until `power
-restore` or the hold time. `TrackBmcOutage` requires a heartbeat in the current term. Removing that condition was
-rejected by reading: the reset of a failed or restarted node is not stored, so a boot that the previous leader had
-commanded would end the emergency on battery. A fix must store those resets.
-`test_emergency_ends_when_a_failed_server_boots` is expected to fail with a leader change.
+**Second instance** (`new-leader-forces-off-returning-servers`, found by a model tester). If the servers and their BMCs
+lost power before any node had committed `off`, and the leader then changed, the returning servers were forced off.
+`TrackBmcOutage` required a heartbeat in the current term, because a boot that the previous leader had commanded must not
+end the emergency. `EmergencyRecord::completed_boots` now lists the nodes without such a boot when the emergency begins.
+Any other node counts once it has been silent in this term for longer than such a boot can take, about 260 s; an earlier
+boot of it cannot be told from one that began before the emergency. The tests are
+`FaultyBmcTest.ReturnOfPowerEndsAnInheritedEmergency*`, `ReturnOfPowerEndsAnEmergencyThatBeganAfterALeaderChange` and
+`test_emergency_ends_when_a_failed_server_boots`.

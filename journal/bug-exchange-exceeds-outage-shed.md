@@ -5,10 +5,14 @@
 **Symptom.** With one of 8 servers dead, a 50% shed left 3 hosts on. An exchange ran 4 for 40 s, and `status` reported a
 cap of 4.
 
-**Cause.** `IsBootAdmitted` checks the stored cap of the whole base, and only the plan applies `OutageShed`.
-`ShedAfterAPartialOutageCountsThePoweredServers` asserted the enforced cap before that commit, and now only the planned
-one.
+**Cause.** `IsBootAdmitted` checked the stored cap of the whole base, and only the plan applied `OutageShed`.
 
-**Fix.** None tried; open. Boots of nodes outside the outage should be admitted by `OutageShed::GetMachineLimit`.
+**Fix.** `PowerMeter::WouldExceedCap` applies the lower limit to every server outside the outage. The command and `status`
+report that limit.
 
-**Test.** `OpenShedBugTest.ExchangeStaysWithinTheShed` is expected to fail.
+**Cost.** Only a power-on shows that a server which stays off has power again, so that is admitted by the cap of the whole
+base. If it succeeds and the limit does not grow by a whole server, one server too many runs until another has powered off.
+The metric and the alert of the cap count those attempts as powered servers, and therefore use the cap of the whole base.
+
+**Test.** `PartialOutageTest.ExchangeStaysWithinTheShed`. `CapTest.ShedAfterAPartialOutageCountsThePoweredServers`
+asserts the reported cap as it did before `cb166ca`, and also that no plan can exceed it.

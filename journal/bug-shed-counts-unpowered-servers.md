@@ -13,11 +13,9 @@ dry run apply the percentage to the others. Each return is stored, so that a lat
 outage of 3 of 6 servers left a cap of 2, and reads hung (`half-outage-shed-keeps-cluster-off`). It also waited for a
 failed boot, which takes 150 s with a standard BMC (`outage-shed-exceeds-two-minutes`).
 
-**Cost.** Boots are admitted by the cap of the whole base, so an exchange during the outage can briefly exceed the lower
-limit. After a short outage, some shed servers boot again. `CapRecord` has one more field, which an older leader may drop.
+**Cost.** After a short outage, some shed servers boot again. `CapRecord` has one more field, which an older leader may
+drop. The fix caused [`exchange-exceeds-outage-shed`](bug-exchange-exceeds-outage-shed.md) and
+[`maintenance-undoes-outage-shed`](bug-maintenance-undoes-outage-shed.md).
 
 **Test.** `OutageShedTest` covers outages of 0 to 10 of 10 servers, with and without a leader change.
-`CapTest.ShedAfterAPartialOutageCountsThePoweredServers` expected the permanently lower cap. It now expects the same limit
-of the plan, and checks which servers power off.
-`FaultyBmcTest.ShedDoesNotCountIneffectivePowerOnsAsPoweredServers` covers a shed while boots of the failed servers are
-pending.
+`CapTest.ShedAfterAPartialOutageCountsThePoweredServers` checks the reported, planned and enforced limits.

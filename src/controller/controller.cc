@@ -46,7 +46,7 @@ Controller::Controller(ControllerOptions options)
   server_.RegisterCallback<ProbeLeaderRequest>([this](auto request, auto reply) {
     if (leader_ == nullptr) return reply.Send(MakeStandbyError());
     leader_->HandleProbe(request);
-    reply.Send(ProbeLeaderResponse{leader_->shutdown().EncodeUnsavedEmergency()});
+    reply.Send(leader_->shutdown().DescribeUnsavedEmergency());
   });
   server_.RegisterCallback<ReportLinksRequest>([this](const auto& request, auto reply) {
     reply.Send(leader() != nullptr ? leader()->HandleLinkReport(request) : MakeStandbyError());

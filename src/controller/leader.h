@@ -69,7 +69,7 @@ class Leader {
 
   // Loads the metadata, waits for the nodes' first reports, and starts the control loop. Fails if
   // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
-  Task<Result<>> Start(WallTime process_start_time, std::string inherited_emergency);
+  Task<Result<>> Start(WallTime process_start_time, ProbeLeaderResponse inherited_emergency);
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   void HandleProbe(const ProbeLeaderRequest& probe) {
     feature_level_.RecordStandby(probe.feature_level);

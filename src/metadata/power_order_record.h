@@ -25,6 +25,8 @@ struct PowerOrderRecord {
     std::vector<std::string> earlier_boot_ids;  // The oldest first.
   };
   std::vector<Sender> senders;  // The least recent first.
+  // Of the limit. It orders the stored limit and a copy that a standby has fetched from the leader.
+  uint64_t version = 0;
 };
 
 }  // namespace spindown

@@ -42,6 +42,8 @@ struct CapRecord {
   std::optional<WallTime> expiry_time;
   std::vector<SourceCap> sources;  // Empty in a record of release 0.1.0.
   uint32_t shed_failed_count = 0;  // The servers of `shed_base_count` that had lost power.
+  // Includes those servers. A leader of an earlier release drops this field.
+  std::vector<NodeId> shed_failed_nodes;
   bool operator==(const CapRecord&) const = default;
 };
 
@@ -74,6 +76,8 @@ struct EmergencyRecord {
   std::vector<std::string> sources;
   // The latest deadline of each source. A source without an entry has `deadline`.
   std::vector<SourceDeadline> source_deadlines;
+  // The boots that had sent a heartbeat before the emergency, and that no reset had followed.
+  std::vector<NodeBoot> completed_boots;
 };
 
 // The policy that was set online. It lapses when the configured policy changes.

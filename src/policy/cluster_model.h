@@ -141,6 +141,7 @@ struct ClusterModel {
   std::optional<PowerCap> cap;
   bool should_reclaim_all = false;
   bool has_broken_links = false;
+  bool needs_witness_slot = false;
   FailureDomainMap domains;
   ClusterDiskCosts disk_costs;
 

@@ -22,6 +22,7 @@ struct NodeObservation {
   bool is_partitioned = false;   // It runs, but is the suspected end of a broken link.
   // Its host stays powered after its node has exited, because the BMC does not accept requests.
   bool is_shutdown_blocked = false;
+  bool is_missing_witness = false;  // No manager starts until enough such nodes have booted once.
 
   bool has_power_control() const { return !record.bmc_url.empty() && !is_bmc_rejected; }
   std::map<uint32_t, uint64_t> unlisted_bytes;  // By disk index: homes that no volume lists.
@@ -57,6 +58,9 @@ struct ClusterObservation {
   // Reclaim every logged record to every home, as at the end of a measurement.
   bool should_reclaim_all = false;
   bool has_broken_links = false;  // Managers may then run on other nodes than the planned ones.
+  // A missing witness needs the slot of a running node in a hard cap. No volume serves until it
+  // gets one, and no log can be drained.
+  bool needs_witness_slot = false;
 };
 
 }  // namespace spindown

@@ -262,6 +262,8 @@ struct RequestHeartbeatRequest {
 struct ProbeLeaderResponse {
   // An encoded EmergencyRecord that the store has not accepted yet. A successor continues it.
   std::string unsaved_emergency;
+  // The PowerOrderRecord::version with which it would be stored. 0 from an earlier release.
+  uint64_t emergency_version = 0;
 };
 
 // From a standby controller. Fails with kNotLeader on another standby.

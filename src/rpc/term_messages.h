@@ -1,13 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "rpc/method.h"
 
 namespace spindown {
 
 struct GetLeaderTermResponse {
-  uint64_t term = 0;  // The highest that the node knows.
+  uint64_t term = 0;        // The highest that the node knows.
+  bool is_relayed = false;  // The node at GetLeaderTermRequest::relay_address has answered.
 };
 
 // From a leader that cannot confirm its term in the metadata store, to a node. A node below feature
@@ -15,6 +17,10 @@ struct GetLeaderTermResponse {
 struct GetLeaderTermRequest {
   static constexpr Method kMethod = Method::kGetLeaderTerm;
   using Response = GetLeaderTermResponse;
+
+  // If set, the node forwards the request to this other node, which the leader cannot reach. An
+  // earlier release ignores it.
+  std::string relay_address;
 };
 
 }  // namespace spindown

@@ -284,6 +284,8 @@ TEST(WireFormatTest, OtherControlMessages) {
   ExpectRequest(51, "0802", ProbeLeaderRequest{.feature_level = 2});
   ExpectRequest(52, "", GetLeaderTermRequest{});
   ExpectDecodesTo("0803", GetLeaderTermResponse{.term = 3});
+  ExpectRequest(52, "0a0161", GetLeaderTermRequest{.relay_address = "a"});
+  ExpectDecodesTo("1001", GetLeaderTermResponse{.is_relayed = true});
 }
 
 }  // namespace

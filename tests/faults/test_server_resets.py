@@ -120,7 +120,7 @@ def test_emergency_ends_when_servers_boot_after_an_outage_of_their_bmc(start_clu
     assert not cluster.get_status()["power"]["is_emergency"]
 
 
-@pytest.mark.parametrize("should_replace_leader", [False, pytest.param(True, marks=KNOWN_LIMIT)])
+@pytest.mark.parametrize("should_replace_leader", [False, True])
 def test_emergency_ends_when_a_failed_server_boots(start_cluster, should_replace_leader):
     cluster = start_cluster(nodes=2, **OPTIONS)
     with add_standard_server(cluster, "n03") as server:
@@ -134,16 +134,11 @@ def test_emergency_ends_when_a_failed_server_boots(start_cluster, should_replace
         assert cluster.get_status()["power"]["is_emergency"]
         server.is_bmc_available = True
         server.restart_node()
-        try:
-            wait_until(
-                lambda: not cluster.get_status()["power"]["is_emergency"], "the emergency ends", 30
-            )
-        except TimeoutError as error:
-            raise PromiseViolation("the emergency continues after the boot of n03") from error
+        wait_until(
+            lambda: not cluster.get_status()["power"]["is_emergency"], "the emergency ends", 30
+        )
 
 
-# Not strict, because the bug depends on whether etcd executes a renewal that it had queued.
-@pytest.mark.xfail(strict=False, raises=PromiseViolation, reason="unsaved-emergency-is-lost")
 def test_successor_continues_an_emergency_that_began_while_etcd_was_paused(start_cluster):
     cluster = start_cluster(nodes=3, **OPTIONS)
     wait_until(lambda: cluster.get_status()["standby_urls"], "a standby runs")
@@ -156,8 +151,7 @@ def test_successor_continues_an_emergency_that_began_while_etcd_was_paused(start
         wait_until(
             lambda: cluster.run("node", "list", exit_code=None).returncode == 0, "a new leader"
         )
-        if not cluster.get_status()["power"]["is_emergency"]:
-            raise PromiseViolation("the new leader has no emergency")
+        assert cluster.get_status()["power"]["is_emergency"]
     finally:
         cluster.kill_process(leader_name)
 
@@ -187,6 +181,26 @@ def check_paused_node_is_not_reset(start_cluster, verdict, node_host="127.0.0.1"
 )
 def test_paused_node_behind_a_firewall_is_not_reset(network_namespace, start_cluster, verdict):
     check_paused_node_is_not_reset(start_cluster, verdict)
+
+
+def test_node_that_a_peer_reaches_through_a_firewall_is_not_reset(network_namespace, start_cluster):
+    cluster = start_cluster(nodes=2, settings={"controller.reset_delay_seconds": 1}, **OPTIONS)
+    with (
+        add_standard_server(cluster, "n03", group_id=1003) as server,
+        add_standard_server(cluster, "n04", group_id=1004) as peer,
+    ):
+        chain = (
+            "type filter hook output priority 0;"
+            f"tcp dport {server.node_port} meta skgid != {peer.group_id} reject with tcp reset;"
+            f"tcp sport != {server.node_port} meta skgid {server.group_id} reject with tcp reset;"
+        )
+        run_program("nft", f"table inet firewall {{ chain output {{ {chain} }}; }}")
+        wait_until(lambda: cluster.get_nodes()["n03"]["power_state"] == "failed", "n03 has failed")
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: server.reset_types, "a reset", 8)
+
+        server.kill_node()
+        wait_until(lambda: server.reset_types, "the server without a node is reset")
 
 
 def test_refusal_by_an_unbound_address_causes_no_reset(network_namespace, start_cluster, tmp_path):

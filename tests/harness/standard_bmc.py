@@ -18,10 +18,17 @@ class StandardServer(ThreadingHTTPServer):
     """The host is always on. It records every reset, and executes only ForceRestart."""
 
     def __init__(
-        self, cluster: Cluster, name: str, bmc_port: int, node_port: int, node_host: str
+        self,
+        cluster: Cluster,
+        name: str,
+        bmc_port: int,
+        node_port: int,
+        node_host: str,
+        group_id: int | None,
     ) -> None:
         super().__init__(("127.0.0.1", bmc_port), RedfishHandler)
         self.node_port = node_port
+        self.group_id = group_id  # Of the node process, for firewall rules.
         self.system_uuid = str(uuid.uuid4())
         self.reset_types: list[str] = []
         self.is_bmc_available = True
@@ -37,7 +44,7 @@ class StandardServer(ThreadingHTTPServer):
         for option, value in options.items():
             self.command[self.command.index(option) + 1] = value
         self.command.append(f"--system-uuid={self.system_uuid}")
-        self.process = subprocess.Popen(self.command)
+        self.process = subprocess.Popen(self.command, group=self.group_id)
 
     def kill_node(self) -> None:
         self.process.kill()
@@ -45,7 +52,7 @@ class StandardServer(ThreadingHTTPServer):
 
     def restart_node(self) -> None:
         self.kill_node()
-        self.process = subprocess.Popen(self.command)
+        self.process = subprocess.Popen(self.command, group=self.group_id)
 
 
 class RedfishHandler(BaseHTTPRequestHandler):
@@ -72,11 +79,11 @@ class RedfishHandler(BaseHTTPRequestHandler):
 
 @contextmanager
 def add_standard_server(
-    cluster: Cluster, name: str, node_host: str = "127.0.0.1"
+    cluster: Cluster, name: str, node_host: str = "127.0.0.1", group_id: int | None = None
 ) -> Iterator[StandardServer]:
     """Yield a new server of cluster, after its node has joined."""
     with reserve_ports() as port, StandardServer(
-        cluster, name, port, port + 1, node_host
+        cluster, name, port, port + 1, node_host, group_id
     ) as server:
         threading.Thread(target=server.serve_forever).start()
         try:

@@ -23,7 +23,7 @@ ApiJson DescribeCap(const CapRecord& record, const Leader& leader) {
   ApiJson sources = ApiJson::array();
   for (const SourceCap& cap : record.sources) sources.push_back(cap.source);
   return {
-      {"max_machines", ToNullable(record.cap.max_machine_count)},
+      {"max_machines", ToNullable(leader.caps().GetEnforcedCap().max_machine_count)},
       {"max_watts", ToNullable(record.cap.max_watts)},
       {"sources", std::move(sources)},
       {"soft", record.cap.is_soft},

@@ -30,7 +30,7 @@ Task<> Election::Campaign() {
   std::optional<Revision> observed_revision;
   std::optional<TimePoint> expiry_time;
   TimePoint previous_read_time = clock.GetTime();
-  inherited_emergency_.clear();
+  inherited_emergency_ = {};
   TaskScope probes;
   probes.Spawn(ProbeLeader());
   for (;; co_await clock.SleepFor(GetPollInterval())) {
@@ -57,7 +57,8 @@ Task<> Election::Campaign() {
 // After a longer gap this process was probably cut off itself, so the renewal counts as new.
 void Election::RecordRenewal(TimePoint previous_read_time) {
   const TimePoint now = runtime_.clock.GetTime();
-  inherited_emergency_.clear();  // The leader can store it, or a restore that ends it.
+  // Without a version, the copy cannot be ordered with a restore that the leader can now store.
+  if (inherited_emergency_.emergency_version == 0) inherited_emergency_ = {};
   const TimePoint renewal_time = now - previous_read_time < timeout_ ? previous_read_time : now;
   leader_activity_time_ = std::max(leader_activity_time_, renewal_time);
 }
@@ -73,7 +74,7 @@ Task<> Election::ProbeLeader() {
     if (!response) continue;
     leader_activity_time_ = runtime_.clock.GetTime();
     if (probed_revision == leader_.revision) {
-      inherited_emergency_ = std::move(response->unsaved_emergency);
+      inherited_emergency_ = *std::move(response);
     }
   }
 }
@@ -134,6 +135,12 @@ Task<> Election::ReadRefusal() {
 
 void Election::SetLeader(Stored<LeaderRecord> leader) {
   if (leader.revision == leader_.revision) return;
+  // The versions of different leaders are not comparable. A claim of this process can be applied
+  // although it has timed out.
+  if (leader.record.term != leader_.record.term + 1 ||
+      leader.record.address != runtime_.network.GetLocalAddress()) {
+    inherited_emergency_ = {};
+  }
   leader_ = std::move(leader);
   const TimePoint now = runtime_.clock.GetTime();
   leader_activity_time_ = now;

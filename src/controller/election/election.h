@@ -4,6 +4,7 @@
 
 #include "metadata/leader_record.h"
 #include "metadata/records.h"
+#include "rpc/control_messages.h"
 #include "runtime/runtime.h"
 
 namespace spindown {
@@ -28,9 +29,9 @@ class Election {
 
   // The latest known leader. Its term is 0 if there is none.
   const Stored<LeaderRecord>& leader() const { return leader_; }
+  // The last response of the previous leader. The store can have a later version of its emergency.
+  const ProbeLeaderResponse& inherited_emergency() const { return inherited_emergency_; }
   // False while the store is unreachable, and after a pause of this process.
-  // ProbeLeaderResponse::unsaved_emergency of the previous term, unless it renewed afterwards.
-  const std::string& inherited_emergency() const { return inherited_emergency_; }
   bool IsRecentlyRenewed() const;
   // For how long IsRecentlyRenewed has been true without interruption.
   Duration GetRenewedDuration() const;
@@ -62,7 +63,7 @@ class Election {
   Revision renewal_count_ = 0;  // Since `position_`.
   std::string refusal_;
   TimePoint renewed_since_;
-  std::string inherited_emergency_;
+  ProbeLeaderResponse inherited_emergency_;
   TimePoint renewal_time_;
   TimePoint leader_activity_time_;  // Of the last observed election, renewal or answer.
   int backoff_factor_ = 1;

@@ -144,6 +144,9 @@ void HistoryGate::CountWitnesses() {
 void HistoryGate::SetMissingNodes(std::vector<NodeId> nodes) {
   if (nodes == missing_nodes_) return;
   missing_nodes_ = std::move(nodes);
+  for (auto& [id, node] : cluster_.observation().nodes) {
+    node.is_missing_witness = std::ranges::count(missing_nodes_, id) > 0;
+  }
   const std::string reason = FormatBlockedReason(missing_nodes_);
   auto& volumes = cluster_.observation().volumes;
   for (auto& [id, volume] : volumes) volume.report.blocked_reason = reason;

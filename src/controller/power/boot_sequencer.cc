@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "controller/membership/indirect_probe.h"
 #include "controller/power/outage.h"
 #include "controller/volumes/volume_status.h"
 #include "metadata/copy_rule.h"
@@ -60,6 +61,18 @@ bool IsAwaitedByRequest(const ClusterState& cluster, NodeId node) {
   });
 }
 
+bool IsBootableWitness(const NodeEntry& node) {
+  return node.observation.is_missing_witness && node.observation.has_power_control() &&
+         !node.record().is_in_maintenance;
+}
+
+// A logger cannot give up its slot in a cap before the cold start ends, so it boots after the
+// witnesses that can. A lower rank boots first.
+int RankWitness(const NodeEntry& node) {
+  if (!node.observation.is_missing_witness) return 2;
+  return node.SumOccupancy().stream_count > 0 ? 1 : 0;
+}
+
 // True if a reset of `node` adds nothing to what `cap` limits. A boot does add watts.
 bool HoldsMachineSlot(const std::optional<PowerCap>& cap, const NodeEntry& node) {
   if (!cap || cap->max_watts) return false;
@@ -104,6 +117,7 @@ void BootSequencer::ApplyPlan() {
 std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
   if (!limits_.cap()) return std::nullopt;
   PowerCap cap = *limits_.cap();
+  const std::optional<OutageShed>& shed = limits_.outage_shed();
   uint32_t substitute_limit = GetSubstituteLimit();
   uint32_t unplanned_count = 0;  // Excludes the servers in an outage.
   for (const auto& [id, node] : cluster_.nodes()) {
@@ -115,16 +129,27 @@ std::optional<PowerCap> BootSequencer::GetPolicyCap() const {
       if (substitute_limit == 0) continue;
       --substitute_limit;
     }
-    if (!MayBeInOutage(node)) ++unplanned_count;
+    if (shed && !IsInOutage(*shed, node)) ++unplanned_count;
     if (cap.max_machine_count > 0) --*cap.max_machine_count;
     if (cap.max_watts) *cap.max_watts -= meter_.GetReservedBootWatts(node);
   }
-  if (const std::optional<OutageShed>& shed = limits_.outage_shed()) {
-    const uint32_t limit = shed->GetMachineLimit(CountUnbootableNodes());
+  if (shed) {
+    const uint32_t limit = GetOutageLimit(*shed, cluster_);
     cap.max_machine_count =
         std::min(*cap.max_machine_count, limit - std::min(limit, unplanned_count));
   }
   return cap;
+}
+
+bool BootSequencer::NeedsWitnessSlot() const {
+  bool needs_slot = false;
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (!IsBootableWitness(node)) continue;
+    if (node.lifecycle.pending_boot()) return false;  // That boot may end the wait.
+    needs_slot = needs_slot || (!cluster_.IsPowered(node) && !IsBootAdmitted(node) &&
+                                (ShouldBoot(node) || HasPriority(node)));
+  }
+  return needs_slot;
 }
 
 // If all BMCs fail, each substitute stops a node that cannot boot again, and saves no power. So
@@ -160,8 +185,6 @@ uint32_t BootSequencer::GetSubstituteLimit() const {
                                     : inherited_count;
   return std::max(inherited_count - excess_count + trial_count, 1U) + success_count;
 }
-
-uint32_t BootSequencer::CountUnbootableNodes() const { return CountNodesInOutage(cluster_); }
 
 Task<Result<>> BootSequencer::RestartNode(NodeEntry& node,
                                           std::function<Task<Result<>>()> confirm_restart) {
@@ -322,7 +345,7 @@ bool BootSequencer::IsFailedNodeNeeded(const NodeEntry& node) const {
        environment_.GetTime() - node.lifecycle.state_change_time() >= kRelogTimeout);
   const bool has_needed_log = node.SumOccupancy().stream_count > 0 &&
                               (awaits_relog || HoldsIrreplaceableLog(cluster_, node.id()));
-  return has_needed_log || IsAwaitedByRequest(cluster_, node.id()) ||
+  return has_needed_log || IsBootableWitness(node) || IsAwaitedByRequest(cluster_, node.id()) ||
          HoldsOnlyCopy(cluster_, node.id());
 }
 
@@ -349,14 +372,17 @@ bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
           environment_.GetShutdownTimeout();
   const bool may_be_running =
       backoffs_.contains(node.id()) && !node.lifecycle.pending_boot() && cluster_.IsPowered(node);
-  return is_shutdown_overdue || may_be_running || HasPriority(node);
+  const bool is_unplanned_witness =
+      IsBootableWitness(node) && ShouldBoot(node) && !planner_.ShouldBePowered(node.id());
+  return is_shutdown_overdue || may_be_running || is_unplanned_witness || HasPriority(node);
 }
 
 // Only an emergency leaves streams on a node that is off.
 bool BootSequencer::ShouldBoot(const NodeEntry& node) const {
   if (node.record().is_in_maintenance) return false;
   return node.power_state() == NodePowerState::kOff && !cluster_.IsPowered(node) &&
-         (planner_.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0);
+         (planner_.ShouldBePowered(node.id()) || node.SumOccupancy().stream_count > 0 ||
+          IsBootableWitness(node));
 }
 
 bool BootSequencer::ShouldReset(const NodeEntry& node) const {
@@ -381,7 +407,10 @@ bool BootSequencer::IsCapExcluding(const NodeEntry& node) const {
   if (!limits_.cap() || planner_.ShouldBePowered(node.id()) || HasPriority(node)) {
     return false;
   }
-  if (node.power_state() != NodePowerState::kFailed) return node.SumOccupancy().stream_count == 0;
+  if (node.power_state() != NodePowerState::kFailed) {
+    return node.SumOccupancy().stream_count == 0 &&
+           !(IsBootableWitness(node) && IsBootAdmitted(node));
+  }
   return meter_.WouldExceedCap(node) ||
          std::ranges::any_of(cluster_.nodes(), [&](const auto& entry) {
            return ShouldBoot(entry.second) && meter_.WouldExceedCap(entry.second);
@@ -403,7 +432,8 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
   if (candidates.empty()) return nullptr;
   const std::set<NodeId> awaited = FindAwaitedNodes(cluster_);
   std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* node) {
-    return std::tuple(!HasPriority(*node), node->power_state() == NodePowerState::kFailed,
+    return std::tuple(limits_.cap() ? RankWitness(*node) : 0, !HasPriority(*node),
+                      node->power_state() == NodePowerState::kFailed,
                       !awaited.contains(node->id()));
   });
   // If the cap refuses the first candidate, it admits only the reset of a powered server.
@@ -455,7 +485,10 @@ Task<> BootSequencer::ResetFailedNode(NodeEntry& node) {
 Task<bool> BootSequencer::IsProcessLost(NodeEntry& node) {
   // A standard BMC can take a minute to answer, and the probe is then the only recent evidence.
   const bool has_standard_bmc = node.has_standard_bmc();
-  if (has_standard_bmc) co_await meter_.ReadNode(node);
+  if (has_standard_bmc) {
+    co_await meter_.ReadNode(node);
+    if (co_await IsReachableByPeers(environment_.network(), cluster_, node)) co_return false;
+  }
   const TimePoint start_time = environment_.GetTime();
   const Result<EmptyResponse> response = co_await prober_.RequestHeartbeat(node);
   if (!has_standard_bmc) co_await meter_.ReadNode(node);

@@ -37,6 +37,8 @@ class BootSequencer {
   // Returns the cap less the share of servers that need power although the policy does not plan
   // them: those of RestartNode, and failed ones that a volume needs or that may still be running.
   std::optional<PowerCap> GetPolicyCap() const;
+  // See ClusterObservation::needs_witness_slot.
+  bool NeedsWitnessSlot() const;
   // Power-cycles `node` once a hard cap has room, and waits until it has rejoined. Fails if it is
   // stopped for maintenance.
   // A graceful restart passes `confirm_restart`, which is called after the wait for the cap.
@@ -48,7 +50,6 @@ class BootSequencer {
  private:
   // Returns how many servers may power off instead of hosts whose power-off has failed.
   uint32_t GetSubstituteLimit() const;
-  uint32_t CountUnbootableNodes() const;
   void SuperviseBoot(NodeEntry& node);
   void SuperviseStoppedNode(NodeEntry& node);
   void FailBoot(NodeEntry& node, const std::string& reason);

@@ -54,14 +54,16 @@ bool IsLowerLimit(const std::optional<T>& limit, const std::optional<T>& other) 
 struct ShedBase {
   uint32_t server_count = 0;
   uint32_t failed_count = 0;  // Of `server_count`.
+  std::vector<NodeId> failed_nodes;
 };
 
 ShedBase GetShedBase(const std::optional<CapRecord>& record) {
-  return record ? ShedBase{record->shed_base_count, record->shed_failed_count} : ShedBase();
+  if (!record) return {};
+  return {record->shed_base_count, record->shed_failed_count, record->shed_failed_nodes};
 }
 
 // Takes the lowest of each limit. The result is hard if any cap is, and expires with the last one.
-std::optional<CapRecord> CombineCaps(std::vector<SourceCap> sources, ShedBase base) {
+std::optional<CapRecord> CombineCaps(std::vector<SourceCap> sources, const ShedBase& base) {
   if (sources.empty()) return std::nullopt;
   CapRecord record{.cap = {.is_soft = true}, .expiry_time = sources.front().expiry_time};
   for (const auto& [source, cap, shed_percent, expiry_time] : sources) {
@@ -74,6 +76,7 @@ std::optional<CapRecord> CombineCaps(std::vector<SourceCap> sources, ShedBase ba
     if (shed_percent) {
       record.shed_base_count = base.server_count;
       record.shed_failed_count = base.failed_count;
+      record.shed_failed_nodes = base.failed_nodes;
     }
     if (IsLowerLimit(record.expiry_time, expiry_time)) record.expiry_time = expiry_time;
   }
@@ -104,7 +107,7 @@ std::vector<VolumeId> FindSleptVolumes(const PowerPlan& before, const PowerPlan&
 ShedBase CountShedBase(const LeaderView& view) {
   const bool includes_planned_nodes = view.limits.IsAffectedByShutdown(view.environment.GetTime());
   uint32_t base_count = 0;
-  uint32_t failed_count = 0;
+  std::vector<NodeId> failed_nodes;
   bool has_recent_failure = false;
   for (const auto& [id, node] : view.cluster.nodes()) {
     const NodeRecord& record = node.record();
@@ -116,33 +119,42 @@ ShedBase CountShedBase(const LeaderView& view) {
         (includes_planned_nodes && !record.is_removed && view.planner.ShouldBePowered(id))) {
       ++base_count;
     } else if (node.power_state() == NodePowerState::kFailed && !record.is_in_maintenance) {
-      ++failed_count;
+      failed_nodes.push_back(id);
       has_recent_failure |=
           !node.has_repair_delay_passed && record.power_state != NodePowerState::kOff;
     }
   }
+  const uint32_t failed_count = failed_nodes.size();
   if (!has_recent_failure && failed_count <= base_count) return {.server_count = base_count};
-  return {.server_count = base_count + failed_count, .failed_count = failed_count};
+  return {base_count + failed_count, failed_count, std::move(failed_nodes)};
 }
 
 // True while a shed during an outage has yet to be applied to the servers that kept their power.
 bool IsOutageShedPending(const LeaderView& view) {
   const std::optional<OutageShed>& shed = view.limits.outage_shed();
-  if (!shed) return false;
-  const uint32_t powered_count =
-      std::ranges::count_if(view.cluster.nodes(), [&](const auto& entry) {
-        return view.cluster.IsPowered(entry.second) && !MayBeInOutage(entry.second);
-      });
-  return powered_count > shed->GetMachineLimit(CountNodesInOutage(view.cluster));
+  return shed &&
+         CountPoweredOutsideOutage(*shed, view.cluster) > GetOutageLimit(*shed, view.cluster);
 }
 
 std::optional<OutageShed> FindOutageShed(const std::optional<CapRecord>& record) {
   if (!record || record->shed_failed_count == 0) return std::nullopt;
-  OutageShed shed{.base_count = record->shed_base_count, .failed_count = record->shed_failed_count};
+  OutageShed shed{.base_count = record->shed_base_count,
+                  .failed_count = record->shed_failed_count,
+                  .failed_nodes = record->shed_failed_nodes};
   for (const SourceCap& cap : record->sources) {
     shed.shed_percent = std::max(shed.shed_percent, cap.shed_percent.value_or(0));
   }
   return shed;
+}
+
+// Lowers the machine limit of `cap`, which includes a shed of `record`, to that of the servers that
+// have power. If no server has, only the limit of the whole base is in force.
+PowerCap ApplyOutageLimit(PowerCap cap, const CapRecord& record, const ClusterState& cluster) {
+  const std::optional<OutageShed> shed = FindOutageShed(record);
+  if (shed && ListNodesInOutage(*shed, cluster).size() < shed->base_count) {
+    cap.max_machine_count = std::min(*cap.max_machine_count, GetOutageLimit(*shed, cluster));
+  }
+  return cap;
 }
 
 // Returns a powered host whose node has exited and whose BMC accepts no power-off, or null.
@@ -180,6 +192,14 @@ Task<Result<>> CapService::Load() {
   if (record && record->sources.empty()) {
     record->sources.push_back({"", record->cap, record->shed_percent, record->expiry_time});
   }
+  // Any node can be one of those that an earlier release has only counted.
+  if (record && record->shed_failed_count > 0 && record->shed_failed_nodes.empty()) {
+    for (const auto& [id, node] : cluster_.nodes()) {
+      if (node.is_running() && !node.record().is_in_maintenance) {
+        record->shed_failed_nodes.push_back(id);
+      }
+    }
+  }
   ApplyRecord(record);
   for (const SourceCap& cap : GetSourceCaps()) {
     if (!cap.expiry_time) continue;
@@ -204,12 +224,8 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
                      .powered_before = cluster_.CountPoweredNodes(),
                      .watts_before = meter_.GetClusterWatts()};
   if (request.is_dry_run) {
-    PowerCap cap = record.cap;
-    if (const std::optional<OutageShed> shed = FindOutageShed(record)) {
-      cap.max_machine_count =
-          std::min(*cap.max_machine_count, shed->GetMachineLimit(CountNodesInOutage(cluster_)));
-    }
-    PreviewCap(cap, outcome);
+    PreviewCap(ApplyOutageLimit(record.cap, record, cluster_), outcome);
+    if (request.shed_percent) outcome.cap = ApplyOutageLimit(outcome.cap, record, cluster_);
     co_return outcome;
   }
   if (const Result<> admitted = order_.AdmitRequest(request.origin); !admitted) {
@@ -224,6 +240,7 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
   }
   permit = {};
   co_await WaitForCap(source, outcome);
+  if (request.shed_percent) outcome.cap = ApplyOutageLimit(outcome.cap, record, cluster_);
   outcome.elapsed = environment_.model_clock().GetTime() - start_time;
   co_return outcome;
 }
@@ -235,6 +252,10 @@ Task<Result<>> CapService::ClearCap(RestoreRequest request) {
   std::erase_if(sources, [&](const SourceCap& cap) { return request.EndsSource(cap.source); });
   co_return co_await CommitRecord(CombineCaps(sources, GetShedBase(record_)),
                                   "restored by request" + DescribeSource(request.origin.source));
+}
+
+PowerCap CapService::GetEnforcedCap() const {
+  return record_ ? ApplyOutageLimit(record_->cap, *record_, cluster_) : PowerCap();
 }
 
 ShedReserve CapService::GetShedReserve() const {
@@ -400,7 +421,10 @@ Task<> CapService::ExpireCaps() {
     const bool has_expired_cap = std::erase_if(sources, has_expired) > 0;
     // The return of a server is stored, so that a later failure does not lower the limit again.
     ShedBase base = GetShedBase(record_);
-    const uint32_t failed_count = std::min(base.failed_count, CountNodesInOutage(cluster_));
+    if (const std::optional<OutageShed>& shed = limits_.outage_shed()) {
+      base.failed_nodes = ListNodesInOutage(*shed, cluster_);
+    }
+    const uint32_t failed_count = std::min<uint32_t>(base.failed_count, base.failed_nodes.size());
     if (!has_expired_cap && failed_count == base.failed_count) continue;
     base.failed_count = failed_count;
     const std::string reason = has_expired_cap ? "the cap expired" : "servers have regained power";

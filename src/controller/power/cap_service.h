@@ -44,6 +44,8 @@ class CapService {
   Task<Result<>> ClearCap(RestoreRequest request);
 
   const std::optional<CapRecord>& record() const { return record_; }
+  // The combined cap, with the lower machine limit of a shed while its outage lasts.
+  PowerCap GetEnforcedCap() const;
   ShedReserve GetShedReserve() const;
   // Why it is unknown whether `cap` is met. Empty unless it limits watts that are not all metered.
   std::string FindMeteringGap(const PowerCap& cap) const;

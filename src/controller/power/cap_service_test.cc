@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <array>
 
 #include "controller/testing/controller_fixture.h"
 #include "controller/volumes/volume_status.h"
@@ -307,36 +307,85 @@ TEST_F(CapTest, ShedAfterAPartialOutageCountsThePoweredServers) {
   world.RunFor(15s);
   ASSERT_TRUE(WaitForPoweredCount(7));
   for (const bool is_dry_run : {true, false}) {
-    EXPECT_THAT(SetCap({.shed_percent = 30, .is_dry_run = is_dry_run}).powered_off_nodes,
-                testing::ElementsAre(8, 9, 10));
+    const CapOutcome outcome = SetCap({.shed_percent = 30, .is_dry_run = is_dry_run});
+    EXPECT_EQ(outcome.cap.max_machine_count, 4);
+    EXPECT_THAT(outcome.powered_off_nodes, testing::ElementsAre(8, 9, 10));
   }
   EXPECT_EQ(GetLeader().observation().cap->max_machine_count, 4);
+  script.off_nodes_by_machine_cap.clear();  // The limit holds whatever the plan says.
+  EXPECT_FALSE(ExceedsMachineCount(4, 5min));
 }
 
-// Expected failures; see the known issues.
-class OpenShedBugTest : public CapTest {
+// A 30% shed while n05 to n07 have no power. The parameter is whether the leader then changes.
+class PartialOutageTest : public CapTest, public testing::WithParamInterface<bool> {
  protected:
+  static constexpr std::array<NodeId, 3> kFailedNodes = {5, 6, 7};
+
   void SetUp() override {
     script.off_nodes_under_cap.clear();
     script.off_nodes_by_machine_cap = {{4, 3}, {8, 4}, {9, 5}, {10, 6}};
-    for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
+    for (const NodeId id : kFailedNodes) GetServer(id).power().SetMainsPower(false);
     world.RunFor(15s);
     SetCap({.shed_percent = 30});
-    ASSERT_FALSE(ExceedsMachineCount(4, 1min));
+    ExpectLimit(4);
+  }
+  void ExpectLimit(uint32_t machine_count) {
+    EXPECT_FALSE(ExceedsMachineCount(machine_count, 1min));
+    if (GetParam()) ReplaceLeader();
+    EXPECT_FALSE(ExceedsMachineCount(machine_count, 5min));
+    EXPECT_EQ(CountPoweredServers(), machine_count);
+    EXPECT_EQ(SetCap({.shed_percent = 30}).cap.max_machine_count, machine_count);
+  }
+  void ApplyToFailedNodes(NodeAction action) {
+    for (const NodeId id : kFailedNodes) {
+      ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(id, action)));
+    }
+  }
+  void RestoreMainsPower() {
+    script.off_nodes_by_machine_cap = {{8, 7}, {9, 8}, {10, 9}};
+    for (const NodeId id : kFailedNodes) GetServer(id).power().SetMainsPower(true);
   }
 };
 
-TEST_F(OpenShedBugTest, MaintenanceOfDeadServersKeepsTheShed) {
-  for (const NodeId id : {5, 6, 7}) {
-    ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(id, NodeAction::kStartMaintenance)));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ExceedsMachineCount(4, 5min)), "ExceedsMachineCount");
+TEST_P(PartialOutageTest, MaintenanceOfDeadServersKeepsTheShedUntilTheyReturn) {
+  ApplyToFailedNodes(NodeAction::kStartMaintenance);
+  ExpectLimit(4);
+  ApplyToFailedNodes(NodeAction::kEndMaintenance);
+  ExpectLimit(4);
+  RestoreMainsPower();
+  ExpectLimit(7);
 }
 
-TEST_F(OpenShedBugTest, ExchangeStaysWithinTheShed) {
-  script.off_nodes_by_machine_cap = {{8, 3}, {4, 4}, {9, 5}, {10, 6}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ExceedsMachineCount(4, 5min)), "ExceedsMachineCount");
+TEST_P(PartialOutageTest, RemovalOfDeadServersKeepsTheShed) {
+  for (const NodeId id : kFailedNodes) ASSERT_TRUE(Await(GetLeader().DeclareDestroyed({id})));
+  ExpectLimit(4);
 }
+
+TEST_P(PartialOutageTest, ExchangeStaysWithinTheShed) {
+  script.off_nodes_by_machine_cap = {{8, 3}, {4, 4}, {9, 5}, {10, 6}};
+  ExpectLimit(4);
+  EXPECT_EQ(GetNodeState(8), NodePowerState::kOn);
+}
+
+TEST_P(PartialOutageTest, LaterFailureDoesNotMaskAReturnOfPower) {
+  GetServer(4).power().SetMainsPower(false);
+  world.RunFor(15s);
+  RestoreMainsPower();
+  world.RunFor(5min);
+  EXPECT_EQ(SetCap({.shed_percent = 30}).cap.max_machine_count, 7);
+}
+
+TEST_P(PartialOutageTest, RecordOfAnEarlierReleaseKeepsTheShedUntilPowerReturns) {
+  CapRecord record = PeekRecord<CapRecord>(metadata, "").record;
+  record.shed_failed_nodes.clear();
+  ASSERT_TRUE(metadata.Commit({.puts = {MakePut("", record)}}));
+  ReplaceLeader();
+  ExpectLimit(4);
+  RestoreMainsPower();
+  ExpectLimit(7);
+}
+
+INSTANTIATE_TEST_SUITE_P(LeaderChanges, PartialOutageTest, testing::Bool());
 
 TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
   for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);

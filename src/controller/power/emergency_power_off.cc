@@ -60,13 +60,20 @@ Task<> EmergencyPowerOff::MonitorBmcs() {
   }
 }
 
+bool EmergencyPowerOff::MayHaveInheritedBoot(const NodeEntry& node) const {
+  const BootId boot_id = node.record().boot_id;
+  return node.lifecycle.heartbeat_boot_id() != boot_id &&
+         !completed_boots_.contains({node.id(), boot_id}) &&
+         environment_.GetTime() - node.lifecycle.state_change_time() <
+             kMaxBmcStateDelay + environment_.GetBootTimeout();
+}
+
 void EmergencyPowerOff::TrackBmcOutage(NodeEntry& node) {
   const TimePoint now = environment_.GetTime();
   const Duration boot_timeout = environment_.GetBootTimeout();
   if (node.lifecycle.pending_boot()) booting_nodes_.insert(node.id());
   if (node.is_running()) booting_nodes_.erase(node.id());
-  const bool has_timed_out =
-      node.lifecycle.IsSilent() && node.lifecycle.heartbeat_boot_id() == node.record().boot_id;
+  const bool has_timed_out = node.lifecycle.IsSilent() && !MayHaveInheritedBoot(node);
   if (!node.is_bmc_silent || booting_nodes_.contains(node.id()) ||
       (!node.IsStoredAsOff() && !has_timed_out)) {
     const auto found = outages_.find(node.id());

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "controller/power/power_meter.h"
 
@@ -16,12 +17,15 @@ class EmergencyPowerOff {
  public:
   // `unpowered_nodes` were confirmed to be off by an earlier leader of this emergency.
   EmergencyPowerOff(const LeaderEnvironment& environment, const LeaderStore& store,
-                    ClusterState& cluster, PowerMeter& meter, std::set<NodeId> unpowered_nodes)
+                    ClusterState& cluster, PowerMeter& meter, std::set<NodeId> unpowered_nodes,
+                    const std::vector<NodeBoot>& completed_boots)
       : environment_(environment),
         store_(store),
         cluster_(cluster),
         meter_(meter),
-        unpowered_nodes_(std::move(unpowered_nodes)) {}
+        unpowered_nodes_(std::move(unpowered_nodes)) {
+    for (const NodeBoot& boot : completed_boots) completed_boots_.emplace(boot.node, boot.boot_id);
+  }
 
   // A further call repeats the requests, and can only bring `deadline` forward.
   void StartRequests(TimePoint deadline);
@@ -39,6 +43,8 @@ class EmergencyPowerOff {
   };
 
   Task<> MonitorBmcs();
+  // True if a boot that began before this term may be in progress.
+  bool MayHaveInheritedBoot(const NodeEntry& node) const;
   void TrackBmcOutage(NodeEntry& node);
   bool HasBootedAfterOutage(const NodeEntry& node) const;
   // Returns the request that `node` needs now, if any.
@@ -54,6 +60,7 @@ class EmergencyPowerOff {
   TimePoint deadline_ = TimePoint::max();
   std::set<NodeId> unpowered_nodes_;
   std::set<NodeId> booting_nodes_;  // Their next boot may have begun before the emergency.
+  std::set<std::pair<NodeId, BootId>> completed_boots_;  // See EmergencyRecord.
   std::map<NodeId, BmcOutage> outages_;
   TaskScope tasks_;
 };

@@ -378,6 +378,46 @@ TEST_F(FaultyBmcTest, ReturnOfPowerEndsAnEmergencyWhoseBatteryRanOutBeforeTheShu
   ExpectResumptionAfterPowerReturn();
 }
 
+TEST_F(FaultyBmcTest, ReturnOfPowerEndsAnInheritedEmergencyWithoutAnyShutdown) {
+  SetMainsPower(false);
+  EXPECT_NE(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
+  ReplaceLeader();
+  world.RunFor(1min);
+  ExpectResumptionAfterPowerReturn();
+}
+
+TEST_F(FaultyBmcTest, ReturnOfPowerEndsAnInheritedEmergencyWhoseDeadlineWasAdvanced) {
+  SetMainsPower(false);
+  GetLeader().StartEmergency(10min);
+  world.RunFor(5s);
+  ReplaceLeader();
+  EXPECT_NE(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
+  world.RunFor(1min);
+  ExpectResumptionAfterPowerReturn();
+}
+
+TEST_F(FaultyBmcTest, ReturnOfPowerEndsAnEmergencyThatBeganAfterALeaderChange) {
+  SetMainsPower(false);
+  ReplaceLeader();
+  EXPECT_NE(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
+  world.RunFor(5min);
+  ExpectResumptionAfterPowerReturn();
+}
+
+TEST_F(FaultyBmcTest, BmcOutageDuringAResetOfThePreviousLeaderDoesNotEndAnEmergency) {
+  GetLeader().ApplyNodeAction(kFaultyNode, NodeAction::kRestart);
+  ASSERT_TRUE(WaitForNodeState(kFaultyNode, kBooting, 10s));
+  server_.is_bmc_silent = true;
+  GetLeader().StartEmergency(20s);
+  world.RunFor(1s);
+  ReplaceLeader();
+  world.RunFor(45s);
+  server_.is_bmc_silent = false;
+  world.RunFor(4min);
+  EXPECT_TRUE(GetLeader().is_emergency());
+  EXPECT_EQ(CountPoweredServers(), 0);
+}
+
 TEST_F(FaultyBmcTest, BmcOutageBeforeTheDeadlineDoesNotDelayAForcedPowerOff) {
   should_hang_in_shutdown_ = true;
   const auto emergency = GetLeader().StartEmergency(5min);

@@ -2,24 +2,41 @@
 
 #include <algorithm>
 #include <ranges>
+#include <vector>
 
 #include "controller/state/cluster_state.h"
 
 namespace spindown {
 
-// True if `node` has failed, or has sent no heartbeat in this term, and its BMC does not report
-// kOn.
-inline bool MayBeInOutage(const NodeEntry& node) {
-  if (node.record().is_in_maintenance) return false;
+// True if `node` had lost power before `shed`, and has not returned. Neither a maintenance nor a
+// removal is a return.
+inline bool IsInOutage(const OutageShed& shed, const NodeEntry& node) {
+  if (!std::ranges::binary_search(shed.failed_nodes, node.id())) return false;
+  if (node.record().is_removed) return true;
   if (node.reading && !node.is_bmc_silent && node.reading->power_state == BmcPowerState::kOn) {
     return false;
   }
-  return node.power_state() == NodePowerState::kFailed ||
+  return node.power_state() == NodePowerState::kFailed || node.IsStoppedForMaintenance() ||
          (node.is_running() && node.lifecycle.heartbeat_boot_id() == 0);
 }
 
-inline uint32_t CountNodesInOutage(const ClusterState& cluster) {
-  return std::ranges::count_if(cluster.nodes() | std::views::values, MayBeInOutage);
+inline std::vector<NodeId> ListNodesInOutage(const OutageShed& shed, const ClusterState& cluster) {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (IsInOutage(shed, node)) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+// Returns how many of the servers outside the outage may be powered.
+inline uint32_t GetOutageLimit(const OutageShed& shed, const ClusterState& cluster) {
+  return shed.GetMachineLimit(ListNodesInOutage(shed, cluster).size());
+}
+
+inline uint32_t CountPoweredOutsideOutage(const OutageShed& shed, const ClusterState& cluster) {
+  return std::ranges::count_if(cluster.nodes() | std::views::values, [&](const NodeEntry& node) {
+    return cluster.IsPowered(node) && !IsInOutage(shed, node);
+  });
 }
 
 }  // namespace spindown

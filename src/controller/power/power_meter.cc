@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "controller/power/bmc_identity.h"
+#include "controller/power/outage.h"
 #include "controller/state/disk_power.h"
 #include "metadata/copy_rule.h"
 #include "policy/caps/peak_power.h"
@@ -252,6 +253,12 @@ double PowerMeter::GetReservedWatts(const NodeEntry& node) const {
 bool PowerMeter::WouldExceedCap(const NodeEntry& node) const {
   const std::optional<PowerCap>& cap = limits_.cap();
   if (!cap) return false;
+  // Only a power-on shows whether a server in the outage has power again, so that is exempt.
+  if (const auto& shed = limits_.outage_shed(); shed && !IsInOutage(*shed, node)) {
+    const uint32_t powered_count =
+        CountPoweredOutsideOutage(*shed, cluster_) + (cluster_.IsPowered(node) ? 0 : 1);
+    if (powered_count > GetOutageLimit(*shed, cluster_)) return true;
+  }
   size_t machine_count = 0;
   double watts = 0;
   for (const auto& [id, other] : cluster_.nodes()) {

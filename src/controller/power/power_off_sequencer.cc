@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/text.h"
 #include "metadata/copy_rule.h"
@@ -115,13 +116,33 @@ std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderView& view, const No
   return groups;
 }
 
+// True if a cold start delays the assignment of managers, and the cap needs a power-off meanwhile.
+bool MustPowerOffInColdStart(const LeaderView& view) {
+  const ClusterObservation& cluster = view.cluster.observation();
+  if (cluster.needs_witness_slot) return true;
+  const std::optional<PowerCap>& cap = view.limits.cap();
+  return cap &&
+         std::ranges::any_of(cluster.nodes | std::views::values,
+                             &NodeObservation::is_missing_witness) &&
+         (cap->max_watts || view.cluster.CountPoweredNodes() > cap->max_machine_count);
+}
+
+bool RunsManager(const ClusterState& cluster, const NodeEntry& node) {
+  return std::ranges::any_of(cluster.volumes() | std::views::values, [&](const auto& volume) {
+    return volume.epoch.manager == node.id() && cluster.HasRunningManager(volume);
+  });
+}
+
 }  // namespace
 
 std::string FindPowerOffObstacle(const LeaderView& view, const NodeEntry& node) {
   const std::string name = FormatNodeName(node.id());
   if (node.record().bmc_url.empty()) return fmt::format("{} has no BMC", name);
   if (node.observation.is_bmc_rejected) return fmt::format("the BMC of {} is rejected", name);
-  if (node.manager_count > 0) return fmt::format("{} manages {} volumes", name, node.manager_count);
+  if (node.manager_count > 0 &&
+      (!MustPowerOffInColdStart(view) || RunsManager(view.cluster, node))) {
+    return fmt::format("{} manages {} volumes", name, node.manager_count);
+  }
   if (const uint32_t count = node.SumOccupancy().stream_count; count > 0) {
     return fmt::format("{} holds {} log streams", name, count);
   }

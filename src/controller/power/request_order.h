@@ -19,6 +19,8 @@ class RequestOrder {
   Task<Result<>> Load();
   // Fails with kConflict if a later request of the same source and host has been admitted.
   Result<> AdmitRequest(const PowerOrigin& origin);
+  uint64_t version() const { return record_.version; }
+  void IncrementVersion() { ++record_.version; }
 
   // Stores the order and `limit` atomically. An unset `limit` is deleted. Calls must not overlap.
   template <typename Record>

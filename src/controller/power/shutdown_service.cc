@@ -27,6 +27,18 @@ std::string EncodeEmergency(const std::optional<EmergencyRecord>& record) {
   return record ? EncodeRecord(*record) : std::string();
 }
 
+std::vector<NodeBoot> ListCompletedBoots(const ClusterState& cluster) {
+  std::vector<NodeBoot> boots;
+  for (const auto& [id, node] : cluster.nodes()) {
+    const NodeLifecycle& lifecycle = node.lifecycle;
+    if (lifecycle.heartbeat_boot_id() == node.record().boot_id && !lifecycle.pending_boot() &&
+        (node.is_running() || lifecycle.IsSilent())) {
+      boots.push_back({id, node.record().boot_id});
+    }
+  }
+  return boots;
+}
+
 }  // namespace
 
 Task<Result<>> ShutdownService::Load() {
@@ -45,14 +57,18 @@ Task<Result<>> ShutdownService::Load() {
   co_return co_await order_.Load();
 }
 
-std::string ShutdownService::EncodeUnsavedEmergency() const {
-  const std::string encoded = EncodeEmergency(emergency_);
-  return encoded == stored_emergency_ ? std::string() : encoded;
+ProbeLeaderResponse ShutdownService::DescribeUnsavedEmergency() const {
+  std::string encoded = EncodeEmergency(emergency_);
+  if (encoded == stored_emergency_) return {};
+  return {std::move(encoded), order_.version()};
 }
 
-void ShutdownService::InheritEmergency(const std::string& encoded_record) {
-  if (encoded_record.empty()) return;
-  const auto inherited = DecodeRecord<EmergencyRecord>({.value = encoded_record, .revision = 1});
+void ShutdownService::InheritEmergency(const ProbeLeaderResponse& copy) {
+  const bool is_outdated =
+      copy.emergency_version != 0 && copy.emergency_version <= order_.version();
+  if (copy.unsaved_emergency.empty() || is_outdated) return;
+  const auto inherited =
+      DecodeRecord<EmergencyRecord>({.value = copy.unsaved_emergency, .revision = 1});
   if (!inherited) return;
   const EmergencyRecord& record = inherited->record;
   if (!emergency_) emergency_ = record;
@@ -145,7 +161,7 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
     events_.RecordEvent("emergency_started", kClusterSubject,
                         fmt::format("the deadline is in {} s{}", ToSeconds(deadline),
                                     DescribeSource(origin.source)));
-    if (!emergency_) emergency_.emplace();
+    if (!emergency_) emergency_ = EmergencyRecord{.completed_boots = ListCompletedBoots(cluster_)};
     emergency_->start_time = now;
     emergency_->deadline = now + deadline;
     emergency_->boots.clear();
@@ -203,7 +219,8 @@ void ShutdownService::SetPhase(ShutdownPhase phase) {
   limits_.SetShutdownPhase(phase);
   power_off_.reset();
   if (limits_.is_powering_off()) {
-    power_off_.emplace(environment_, store_, cluster_, meter_, inherited_off_nodes_);
+    power_off_.emplace(environment_, store_, cluster_, meter_, inherited_off_nodes_,
+                       emergency_->completed_boots);
   }
   cluster_.changed().Set();
 }
@@ -242,6 +259,7 @@ Task<> ShutdownService::HandlePowerReturn(const char* evidence) {
 }
 
 Task<Result<>> ShutdownService::SaveEmergency() {
+  order_.IncrementVersion();  // Before the wait, because an earlier call may still commit.
   const Semaphore::Permit permit = co_await save_mutex_.Acquire();
   std::string encoded = EncodeEmergency(emergency_);
   const Result<Revision> saved = co_await order_.SaveWithLimit(emergency_);

@@ -17,6 +17,7 @@
 #include "controller/state/power_limits.h"
 #include "controller/telemetry/energy_ledger.h"
 #include "controller/telemetry/event_log.h"
+#include "rpc/control_messages.h"
 
 namespace spindown {
 
@@ -41,9 +42,10 @@ class ShutdownService {
         ledger_(ledger) {}
 
   Task<Result<>> Load();
-  // See ProbeLeaderResponse. The string is empty if there is none. Call the second after Load.
-  std::string EncodeUnsavedEmergency() const;
-  void InheritEmergency(const std::string& encoded_record);
+  ProbeLeaderResponse DescribeUnsavedEmergency() const;
+  // Continues the unsaved emergency of the previous leader, unless that has stored the same or a
+  // later version. Call it after Load.
+  void InheritEmergency(const ProbeLeaderResponse& copy);
   // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
   void ResumeEmergency(WallTime process_start_time, WallTime host_boot_time);
   void ApplyPlan();

@@ -48,6 +48,48 @@ TEST_F(ShutdownTest, SuccessorContinuesAnEmergencyThatWasNeverStored) {
   EXPECT_EQ(CountPoweredServers(), 0);
 }
 
+TEST_F(ShutdownTest, QueuedRenewalDoesNotDiscardAnUnsavedEmergency) {
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(5s);
+  RunEmergency();
+  GetLeaderProcess().process.Pause();
+  world.RunFor(1s);
+  metadata.SetFaults({});
+  ASSERT_TRUE(metadata.Commit({.puts = {{kRenewalKey, ""}}}));
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 3min));
+  EXPECT_EQ(GetLeader().store().term(), 2);
+  EXPECT_TRUE(GetLeader().is_emergency());
+}
+
+TEST_F(ShutdownTest, UnknownOutcomeOfAnElectionDoesNotDiscardAnUnsavedEmergency) {
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(5s);
+  RunEmergency();
+  GetLeaderProcess().process.Pause();
+  world.RunFor(1s);
+  metadata.SetFaults({.should_drop_commit_responses = true});
+  ASSERT_TRUE(
+      world.RunUntil([&] { return PeekRecord<LeaderRecord>(metadata, "").record.term == 3; }));
+  metadata.SetFaults({});
+  EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 3min));
+  EXPECT_TRUE(GetLeader().is_emergency());
+}
+
+TEST_F(ShutdownTest, CopyOfAnUnsavedEmergencyDoesNotSupersedeItsRestore) {
+  VirtualProcess& standby =
+      controllers[controllers[0].get() == &GetLeaderProcess() ? 1 : 0]->process;
+  metadata.SetFaults({.is_unavailable = true});
+  world.RunFor(5s);
+  RunEmergency();
+  standby.Pause();
+  metadata.SetFaults({});
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  GetLeaderProcess().process.Pause();
+  standby.Resume();
+  ExpectServing();
+  EXPECT_EQ(GetLeader().store().term(), 2);
+}
+
 TEST_F(ShutdownTest, ShedDuringEmergencyCountsThePlannedServers) {
   RunEmergency();
   const CapOutcome shed = Await(GetLeader().SetCap({.shed_percent = 50})).value();

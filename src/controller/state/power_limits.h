@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <vector>
 
 #include "metadata/power_records.h"
 
@@ -24,6 +25,7 @@ struct OutageShed {
   double shed_percent = 0;
   uint32_t base_count = 0;
   uint32_t failed_count = 0;
+  std::vector<NodeId> failed_nodes;  // Sorted. See CapRecord::shed_failed_nodes.
 
   // Returns how many servers may run while `unpowered_count` servers are still without power.
   uint32_t GetMachineLimit(uint32_t unpowered_count) const {

@@ -134,6 +134,7 @@ CapLoss CapLossEstimator::GetHomeLoss(const NodeModel& node) const {
 CapLoss CapLossEstimator::GetLogLoss(const NodeModel& node, CapLoss home_loss) const {
   if (model_.decisions.homes.nodes[node.id].has_undrainable_streams) return kUndrainableLog;
   if (!node.has_streams) return kNothing;
+  if (model_.needs_witness_slot && node.is_running_or_draining()) return kUndrainableLog;
   const bool is_too_slow = model_.decisions.exchange.excess_start
                                ? !model_.IsWithin(model_.decisions.exchange.excess_start,
                                                   kParameters.caps.max_drain_wait_time)

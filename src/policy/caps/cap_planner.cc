@@ -89,7 +89,9 @@ class CapPlanner {
 
   std::string MeetCap() {
     const PowerCap& cap = *model_.cap;
-    const CapLoss max_loss = cap.is_soft ? CapLoss::kIdleVolume : CapLoss::kSlowDrain;
+    const CapLoss hard_loss =
+        model_.needs_witness_slot ? CapLoss::kLatencyVolume : CapLoss::kSlowDrain;
+    const CapLoss max_loss = cap.is_soft ? CapLoss::kIdleVolume : hard_loss;
     const std::vector<const NodeModel*> candidates = ListCandidates();
     for (uint8_t level = 0; level <= std::to_underlying(max_loss); ++level) {
       for (const NodeModel* node : candidates) {
@@ -161,6 +163,7 @@ class CapPlanner {
   // two machines, since a replacement would take the slot that a recovery needs for its reset.
   // A node in maintenance takes no logs.
   bool IsNeededForLogPair(const NodeModel& node) const {
+    if (model_.needs_witness_slot) return false;
     if (node.is_in_maintenance) return node.has_streams && running_count_ < kMinLoggerCount;
     return use_.machine_count - maintenance_count_ + failed_logger_count_ <= kMinLoggerCount ||
            (use_.machine_count > kMinLoggerCount && planned_racks_.IsNeededForTwoRacks(node)) ||

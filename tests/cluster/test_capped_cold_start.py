@@ -1,0 +1,50 @@
+"""Cold starts that wait for more nodes than a hard cap allows at once."""
+
+import subprocess
+
+import pytest
+
+from harness.commands import BINARY
+from harness.waiting import wait_until
+
+SECTOR_DATA = b"x" * 512
+
+
+@pytest.fixture
+def written_cluster(start_cluster):
+    settings = {"controller.reset_delay_seconds": 1}
+    cluster = start_cluster(
+        nodes=9, disks_per_node=1, policy="always-on", time_scale=60, settings=settings
+    )
+    for index in range(24):
+        cluster.create_volume(f"v{index}", "16M")
+        cluster.connect(f"v{index}").pwrite(SECTOR_DATA, 0)
+    return cluster
+
+
+def wait_for_serving_volume(cluster):
+    wait_until(
+        lambda: any(volume["state"] != "recovering" for volume in cluster.get_status()["volumes"]),
+        "a volume serves",
+        120,
+    )
+    assert cluster.get_status()["power"]["cap"]["max_machines"] == 5
+
+
+def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_cluster):
+    cluster = written_cluster
+    cluster.stop()
+    # These nodes cannot start before the cap is set, like servers with a slow boot.
+    directories = [cluster.directory / "nodes" / f"n0{index}" for index in range(6, 10)]
+    for directory in directories:
+        directory.rename(directory.with_suffix(".saved"))
+        directory.touch()
+    with subprocess.Popen([BINARY, "cluster", "up", "--dir", cluster.directory]) as launcher:
+        wait_until(lambda: cluster.run("status", exit_code=None).returncode == 0, "a leader")
+        cluster.run("power", "cap", "--machines", 5, exit_code=None)
+        launcher.kill()
+    for directory in directories:
+        cluster.run("node", "power-cut", directory.name)  # Otherwise it is reset in its own slot.
+        directory.unlink()
+        directory.with_suffix(".saved").rename(directory)
+    wait_for_serving_volume(cluster)
