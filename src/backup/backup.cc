@@ -21,13 +21,19 @@ namespace {
 
 constexpr Duration kProgressInterval = 5s;
 
+// Each refusal of a cut that is due to one volume names that volume.
+bool MentionsVolume(std::string_view message, std::string_view name) {
+  return message.contains(fmt::format("volume {} ", name)) ||
+         message.contains(fmt::format("volume {}:", name));
+}
+
 class Backup {
  public:
   Backup(ApiClient& api, const BackupOptions& options, std::string snapshot_prefix)
       : api_(api), options_(options), snapshot_prefix_(std::move(snapshot_prefix)) {}
 
   Result<ApiJson> Run() {
-    SPINDOWN_RETURN_IF_ERROR(SelectVolumes());
+    SPINDOWN_RETURN_IF_ERROR(OmitVolumes("is_restoring", true, "its restore is incomplete"));
     SPINDOWN_ASSIGN_OR_RETURN(const bool is_resumed, FindUnfinishedBackup());
     if (!is_resumed) SPINDOWN_RETURN_IF_ERROR(CreateSnapshots());
     fmt::print(stderr, "{} the copy of snapshot {}\n", is_resumed ? "resuming" : "starting",
@@ -52,26 +58,38 @@ class Backup {
   }
 
  private:
-  Result<> SelectVolumes() {
+  // Omits the volumes whose `field` in the API has `value`.
+  Result<> OmitVolumes(const std::string& field, const ApiJson& value, std::string_view reason) {
     SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, api_.Call({.target = "/v1/volumes"}));
     for (const ApiJson& volume : response.at("volumes")) {
       const std::string name = volume.at("name");
-      if (volume.value("is_restoring", false) &&
+      if (volume.value(field, ApiJson()) == value &&
           std::ranges::count(options_.volume_names, name) > 0) {
-        volume_errors_[name] = "got no backup, because its restore is incomplete";
+        volume_errors_.emplace(name, fmt::format("got no backup, because {}", reason));
       }
     }
-    for (const std::string& name : options_.volume_names) {
-      if (!volume_errors_.contains(name)) volumes_.emplace_back(directory_, name);
-    }
+    SelectVolumes();
     return {};
   }
 
-  Result<ApiJson> GetList(const VolumeBackup& volume, const std::string& name) {
-    SPINDOWN_ASSIGN_OR_RETURN(
-        const ApiJson response,
-        api_.Call({.target = GetVolumeTarget(volume.volume_name()) + "/" + name}));
+  void SelectVolumes() {
+    volumes_.clear();
+    for (const std::string& name : options_.volume_names) {
+      if (!volume_errors_.contains(name)) volumes_.emplace_back(directory_, name);
+    }
+  }
+
+  Result<ApiJson> GetList(const std::string& volume_name, const std::string& name) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response,
+                              api_.Call({.target = GetVolumeTarget(volume_name) + "/" + name}));
     return response.at(name);
+  }
+
+  Result<bool> HasUsableSnapshot(const std::string& volume_name) {
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume_name, "snapshots"));
+    return std::ranges::any_of(snapshots, [&](const ApiJson& snapshot) {
+      return snapshot.at("name") == snapshot_name_ && snapshot.at("is_lost") == false;
+    });
   }
 
   std::string FormatUnfinishedBackup() const {
@@ -82,12 +100,9 @@ class Backup {
     const std::string text = ReadFile(unfinished_path_).value_or("");
     snapshot_name_ = text.substr(0, text.find(' '));
     if (text != FormatUnfinishedBackup()) return false;
-    const auto is_usable = [&](const ApiJson& snapshot) {
-      return snapshot.at("name") == snapshot_name_ && snapshot.at("is_lost") == false;
-    };
     for (const VolumeBackup& volume : volumes_) {
-      SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume, "snapshots"));
-      if (std::ranges::none_of(snapshots, is_usable)) return false;
+      SPINDOWN_ASSIGN_OR_RETURN(const bool exists, HasUsableSnapshot(volume.volume_name()));
+      if (!exists) return false;
     }
     return true;
   }
@@ -101,23 +116,47 @@ class Backup {
     std::vector<std::string> names;
     // An omitted volume keeps its position, so that the others stay in their cuts.
     for (size_t count = 0; const std::string& name : options_.volume_names) {
-      if (!volume_errors_.contains(name)) {
-        names.push_back(SnapshotName{name, snapshot_name_}.Format());
-      }
+      names.push_back(name);
       ++count;
       const bool is_cut_end =
           count % kMaxCutVolumeCount == 0 || count == options_.volume_names.size();
-      if (!is_cut_end || names.empty()) continue;
-      SPINDOWN_RETURN_IF_ERROR(api_.Call(MakeSnapshotCreationRequest(std::exchange(names, {}))));
+      if (is_cut_end) SPINDOWN_RETURN_IF_ERROR(CutVolumes(std::exchange(names, {})));
     }
     return WritePrivateFile(unfinished_path_, FormatUnfinishedBackup());
   }
 
+  // Repeats a refused cut without the volume that has caused the refusal.
+  Result<> CutVolumes(std::vector<std::string> volume_names) {
+    for (bool is_retry = false;; is_retry = true) {
+      std::erase_if(volume_names, [&](const auto& name) { return volume_errors_.contains(name); });
+      if (volume_names.empty()) return {};
+      if (is_retry) {
+        // The cut exists if only the confirmation of a manager was missing.
+        SPINDOWN_ASSIGN_OR_RETURN(const bool exists, HasUsableSnapshot(volume_names.front()));
+        if (exists) return {};
+      }
+      std::vector<std::string> names = volume_names;
+      for (std::string& name : names) name = SnapshotName{name, snapshot_name_}.Format();
+      const Result<ApiJson> created = api_.Call(MakeSnapshotCreationRequest(names));
+      if (created) return {};
+      const std::string& message = created.error().message;
+      const auto refused = std::ranges::find_if(
+          volume_names, [&](const std::string& name) { return MentionsVolume(message, name); });
+      if (refused == volume_names.end()) return ForwardError(created);
+      volume_errors_[*refused] = fmt::format("got no backup ({})", message);
+      SelectVolumes();
+      // The controller has waited for a manager, and would wait again for each other such volume.
+      if (message.contains("no serving manager")) {
+        SPINDOWN_RETURN_IF_ERROR(OmitVolumes("state", "recovering", "it has no serving manager"));
+      }
+    }
+  }
+
   Result<> PlanVolume(size_t index) {
     VolumeBackup& volume = volumes_[index];
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume, "snapshots"));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume.volume_name(), "snapshots"));
     SPINDOWN_RETURN_IF_ERROR(volume.Begin(snapshots, snapshot_name_, options_.is_full));
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson runs, GetList(volume, "runs"));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson runs, GetList(volume.volume_name(), "runs"));
     for (const ApiJson& run : runs) {
       const ByteRange range{run.at("offset_bytes"), run.at("size_bytes")};
       if (range.offset >= volume.size()) break;
@@ -199,7 +238,7 @@ class Backup {
   Result<> DeleteOldSnapshots(const VolumeBackup& volume) {
     SPINDOWN_ASSIGN_OR_RETURN(const auto files, ListBackupFiles(directory_ / volume.volume_name()));
     const std::string kept_name = files.empty() ? "" : files.back().snapshot_name;
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume, "snapshots"));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson snapshots, GetList(volume.volume_name(), "snapshots"));
     for (const ApiJson& snapshot : snapshots) {
       const std::string name = snapshot.at("name");
       if (!name.starts_with(snapshot_prefix_) || name == kept_name) continue;

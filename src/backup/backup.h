@@ -18,8 +18,8 @@ struct BackupOptions {
 
 // Snapshots the volumes, adds a file to the chain of each, and deletes the earlier snapshots of
 // this directory. After a failure, a call for the same volumes resumes, unless a snapshot was
-// unreadable: the other volumes then get their files. Prints its progress to standard error, and
-// returns the new files as "backups".
+// refused or unreadable: the other volumes then get their files. Prints its progress to standard
+// error, and returns the new files as "backups".
 Result<ApiJson> CreateBackup(ApiClient& api, const BackupOptions& options);
 
 }  // namespace spindown::backup

@@ -223,6 +223,21 @@ def test_incomplete_restore_is_not_backed_up(cluster, tmp_path):
     assert restore_backup(cluster, "incomplete", tmp_path) == contents
 
 
+def test_refused_snapshot_fails_only_the_backup_of_its_volume(cluster, tmp_path):
+    contents = {name: create_random_volume(cluster, name) for name in ("cut", "cut-1", "cut-10")}
+    for index in range(64):
+        cluster.run("snapshot", "create", f"cut-1@manual{index}")
+    create = ["backup", "create", *contents, "--to", tmp_path]
+    message = cluster.run(*create, exit_code=1).stderr
+    for name in ("cut", "cut-10"):
+        assert restore_backup(cluster, name, tmp_path) == contents[name]
+    assert "volume cut-1 has the maximum of 64 snapshots" in message
+
+    cluster.run("snapshot", "delete", "cut-1@manual0")
+    cluster.run(*create)
+    assert restore_backup(cluster, "cut-1", tmp_path) == contents["cut-1"]
+
+
 def test_qemu_nbd_ends_with_a_killed_backup(cluster, tmp_path):
     contents = create_random_volume(cluster, "killed")
     create = ["backup", "create", "killed", "--to", tmp_path]

@@ -135,7 +135,10 @@ Task<Result<>> SnapshotService::AddStore(VolumeRecord record) {
         SelectSnapshotUnitSize(record, environment_.config().disk.extent_size);
   }
   const uint64_t size = std::max(record.size / kStoreDivisor, std::min(record.size, kMinStoreSize));
-  if (Result<> enlarged = EnlargeStore(record, size); !enlarged) co_return enlarged;
+  if (const Result<> enlarged = EnlargeStore(record, size); !enlarged) {
+    co_return MakeError(enlarged.error().code, "the snapshot store of volume {}: {}", record.name,
+                        enlarged.error().message);
+  }
   co_return co_await WriteRecords({std::move(record)});
 }
 

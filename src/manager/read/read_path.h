@@ -69,8 +69,9 @@ class ReadPath {
   Task<bool> AwaitLimiter(uint64_t size, TimePoint issue_time);
   Task<ReadResult> ServeMiss(ClientRead& read, uint64_t sequential_length);
   Task<ReadResult> ReadWithoutCache(ClientRead& client_read);
-  // Reads `range` with `reader` and caches it. Misses within `range` wait for the result.
-  Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader, TimePoint deadline);
+  // Reads `range` with `reader` and caches it. Misses within `range` wait for the result. It fails
+  // instead of waiting for a node, which those misses may not need.
+  Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader);
   void ExtendPrefetch(Sequence& sequence);
   Task<> Prefetch(ByteRange range);
   // Returns the sequence that `range` continues, as it was before. A new one has `read_size` 0.

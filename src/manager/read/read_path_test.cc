@@ -348,6 +348,38 @@ TEST_F(ReadPathTest, UnitCorruptInEveryHomeFailsWithoutAffectingItsCacheBlock) {
   EXPECT_EQ(Read(kTwoUnits), std::string(128, 'a') + std::string(128, 'b'));
 }
 
+TEST_F(ReadPathTest, ReadDoesNotWaitForTheCopyOfADamagedUnitInItsReadAhead) {
+  config_.node.cache_size = 4 * kMiB;
+  StartWithReclaimedBlock(kTwoUnits);
+  FailOver();
+  CorruptSector(1, 'a', 130);
+  KillNode(2);
+  world_.RunFor(1s);
+  const TimePoint start_time = GetTime();
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+  EXPECT_LT(ToSeconds(GetTime() - start_time), 20);
+}
+
+TEST_F(ReadPathTest, ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved) {
+  record_.size = kRunSize;
+  record_.runs.resize(1);
+  StartWithReclaimedBlock();
+  CorruptSector(1, 'a');
+  KillNode(2);
+  for (const NodeId node : {1, 7}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+  record_.runs[0].disks[1] = {7, 0};
+  StoreRecord();
+  for (uint64_t size = 0; size < 4 * config_.disk.log_capacity; size += kMiB) {
+    Write({kMiB + (size % (5 * kMiB)), kMiB}, 'b');
+  }
+  ASSERT_TRUE(GetStoredHome(2).bypassed_watermark);
+  const auto read = Send(ReadVolumeRequest{.range = kBlock});
+  world_.RunFor(30s);
+  ASSERT_FALSE(read.is_ready());
+  RemoveNode(2);
+  EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kIoError));
+}
+
 TEST_F(ReadPathTest, TwoEmptyHomesGiveAnErrorInsteadOfZeros) {
   StartWithReclaimedBlock();
   for (const NodeId node : {1, 2}) {

@@ -84,7 +84,10 @@ void ReadPlanner::PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) c
     const ByteRange zeros = MakeRange(offset, end_offset);
     plan.push_back({.range = zeros, .data = Payload::FromZeros(zeros.length)});
   };
-  for (const ByteRange allocated : copies_.runs.allocation().FindAllocated(range)) {
+  // The last extent and the last run can extend beyond the volume's end.
+  const ByteRange clipped = copies_.runs.ClipToVolumeSize(range);
+  if (clipped.length == 0) return append_zeros_until(range.end());
+  for (const ByteRange allocated : copies_.runs.allocation().FindAllocated(clipped)) {
     append_zeros_until(allocated.offset);
     AppendDiskPiece(plan, allocated, SelectSource(run, Version{}, 0, allocated.length), 0);
     offset = allocated.end();

@@ -1,5 +1,7 @@
 #include "manager/recovery/recovery.h"
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -12,6 +14,8 @@ namespace {
 // The event loop serves heartbeats and other volumes after this many records.
 constexpr size_t kRecordsPerTimeSlice = 65536;
 constexpr Duration kTimeSliceGap = 100us;
+// A write visits each map entry in its range, so it counts as another record for each such size.
+constexpr uint64_t kDataSizePerRecord = 8 * kKiB;
 // The records of one stripe of the volume are applied together, so that their part of the map stays
 // in the processor's cache.
 constexpr uint64_t kStripeSize = 8 * kMiB;
@@ -220,7 +224,8 @@ Task<> Recovery::ApplyRecords(Version version) {
     charge_.SubtractSize(std::min(bucket.size() * kRecordMemorySize, charge_.size()));
     for (; !bucket.empty(); bucket.pop_front()) {
       runs_.MergeRecord(bucket.front(), model_time);
-      if (IsTimeSliceOver()) co_await volume_.clock().SleepFor(kTimeSliceGap);
+      const uint64_t cost = 1 + (bucket.front().data_size() / kDataSizePerRecord);
+      if (IsTimeSliceOver(cost)) co_await volume_.clock().SleepFor(kTimeSliceGap);
     }
   }
   runs_.set_committed_version(version);
@@ -248,25 +253,39 @@ Task<std::vector<Recovery::Records>> Recovery::TakeRecords(Version version) {
       record_count += stream_records.front().size();
     }
   }
-  // Newest first, so that a superseded record costs only a lookup.
+  // A trim can span any number of entries. In version order, it erases each one that it visits.
+  absl::btree_multimap<Version, Redirect> trims;
+  // Newest first, so that a superseded write costs only a lookup.
   std::vector<Records> buckets(1 + (record_count / kRecordsPerBucket));
   for (Records& records : stream_records) {
     for (; !records.empty(); records.pop_back()) {
       const Redirect& record = records.back();
       if (!IsObsolete(record)) {
-        (record.version <= version ? buckets[record.offset / kStripeSize % buckets.size()]
-                                   : records_[record.stream])
-            .push_back(record);
+        if (record.version > version) {
+          records_[record.stream].push_back(record);
+        } else if (record.is_zero) {
+          trims.emplace(record.version, record);
+        } else {
+          buckets[record.offset / kStripeSize % buckets.size()].push_back(record);
+        }
       }
       if (IsTimeSliceOver()) co_await volume_.clock().SleepFor(kTimeSliceGap);
     }
   }
+  Records& sorted_trims = *buckets.emplace(buckets.begin());
+  for (; !trims.empty(); trims.erase(std::prev(trims.end()))) {
+    sorted_trims.push_front(trims.rbegin()->second);
+    if (IsTimeSliceOver()) co_await volume_.clock().SleepFor(kTimeSliceGap);
+  }
   co_return buckets;
 }
 
-bool Recovery::IsTimeSliceOver() {
+bool Recovery::IsTimeSliceOver(uint64_t cost) {
+  time_slice_cost_ += cost;
+  if (time_slice_cost_ < kRecordsPerTimeSlice) return false;
+  time_slice_cost_ = 0;
   // A reclaim pass must not start from incomplete maps.
-  return ++processed_count_ % kRecordsPerTimeSlice == 0 && !has_started_reclaim_;
+  return !has_started_reclaim_;
 }
 
 }  // namespace spindown::manager

@@ -61,10 +61,11 @@ class Recovery final : private CommitListener {
 
   // Moves the records up to `version` from `records_` to the redirect maps.
   Task<> ApplyRecords(Version version);
-  // Returns them in buckets, each of which changes only a small part of the maps.
+  // Returns them in buckets. The first has the trims, and each other one changes only a small part
+  // of the maps.
   Task<std::vector<Records>> TakeRecords(Version version);
-  // Counts one record of work. If it returns true, the caller must sleep for kTimeSliceGap.
-  bool IsTimeSliceOver();
+  // Counts `cost` records of work. If it returns true, the caller must sleep for kTimeSliceGap.
+  bool IsTimeSliceOver(uint64_t cost = 1);
 
   VolumeContext& volume_;
   RunTable& runs_;
@@ -76,7 +77,7 @@ class Recovery final : private CommitListener {
   MemoryCharge charge_;
   bool has_started_reclaim_ = false;
   std::map<StreamId, AcceptedLoss> accepted_losses_;  // Not yet applied.
-  uint64_t processed_count_ = 0;
+  uint64_t time_slice_cost_ = 0;
   std::map<StreamId, Records> records_;  // Committed and unapplied.
   // The records whose copies have not committed yet. Hedging and interrupted recoveries leave
   // several copies of a record. One committed copy suffices.

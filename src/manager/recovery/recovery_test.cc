@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "manager/testing/manager_fixture.h"
 #include "metadata/records.h"
 #include "rpc/log_messages.h"
@@ -269,6 +271,23 @@ TEST_F(RecoveryTest, LongTailIsReadFromASlowDisk) {
   SetDiskFault(4, {.access_delay = 300ms});
   FailOver();
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(RecoveryTest, CostOfATrimIsIndependentOfTheWritesThatSupersedeIt) {
+  config_.disk.capacity = kGiB;
+  config_.disk.log_capacity = 512 * kMiB;
+  StartCluster();
+  const auto measure_recovery_cpu_time = [&](ByteRange trimmed_range) {
+    for (int count = 0; count < 30000; ++count) Write(trimmed_range, 0);
+    for (uint64_t offset = 0; offset < kRunSize; offset += kKiB) Write({offset, kSectorSize}, 'a');
+    const std::clock_t start_time = std::clock();
+    FailOver();
+    return std::clock() - start_time;
+  };
+  const std::clock_t disjoint_time = measure_recovery_cpu_time({kRunSize, kRunSize});
+  // The second recovery has twice as many records.
+  EXPECT_LT(measure_recovery_cpu_time({0, kRunSize}), 12 * disjoint_time);
+  EXPECT_EQ(Read(kBlock), "a0a0a0a0");
 }
 
 TEST_F(RecoveryTest, RecordBeyondTheRestoredSizeIsIgnored) {

@@ -37,6 +37,8 @@ class RunTable {
   auto& operator[](this auto& self, size_t index) { return self.runs_[index]; }
   size_t size() const { return runs_.size(); }
   bool HasRunAt(uint64_t offset) const;
+  // Removes the client offsets from VolumeRecord::size on. The result can be empty.
+  ByteRange ClipToVolumeSize(ByteRange range) const;
   // Both require an `offset` within a run.
   size_t FindRunIndex(uint64_t offset) const { return LookUpRun(offset).index; }
   Run& FindRun(uint64_t offset) { return *LookUpRun(offset).run; }
