@@ -53,6 +53,10 @@ struct WitnessRecord {
   // of `restored_boots`, because only the node can tell that its exported journal was outdated.
   bool is_restore_unconfirmed = false;
   std::vector<RestoredBoot> restored_boots;
+  // Set while leaders wait for the witnesses. `possible_loggers` were neither off nor in
+  // maintenance when that wait began. A later change of that state says nothing about lost commits.
+  bool has_possible_loggers = false;
+  IdRanges possible_loggers;
 };
 
 // Only in a node's journal, under the key MakeKey<CheckpointRecord>(""): what the node has learned

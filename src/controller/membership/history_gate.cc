@@ -72,13 +72,16 @@ void HistoryGate::Update() {
   if (!is_confirmed_) CountWitnesses();
   if (!is_confirmed_) return;
   SetMissingNodes({});
-  if (!witness_update_.empty() || limits_.is_shutting_down()) return;
+  if (!witness_update_.empty()) return;
   WitnessRecord running;
   for (const auto& [id, node] : cluster_.nodes()) {
     if (node.is_running()) running.nodes.Insert({id, id});
   }
-  if (running.nodes.ranges.empty()) return;
-  if (!witnesses_ || witnesses_->is_restore_unconfirmed ||
+  if (running.nodes.ranges.empty() || limits_.is_shutting_down()) {
+    if (!witnesses_ || !witnesses_->has_possible_loggers) return;
+    running.nodes = witnesses_->nodes;
+  }
+  if (!witnesses_ || witnesses_->is_restore_unconfirmed || witnesses_->has_possible_loggers ||
       witnesses_->nodes.ranges != running.nodes.ranges) {
     witness_update_.Spawn(StoreWitnesses(std::move(running)));
   }
@@ -104,7 +107,24 @@ std::vector<NodeId> HistoryGate::ListUnverifiedJournals() const {
   return nodes;
 }
 
+void HistoryGate::RecordPossibleLoggers() {
+  if (!witnesses_ || witnesses_->is_restore_unconfirmed || witnesses_->has_possible_loggers) return;
+  IdRanges& possible_loggers = witnesses_->possible_loggers;
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (witnesses_->nodes.Contains(id) && IsPossibleLogger(id)) possible_loggers.Insert({id, id});
+  }
+  witnesses_->has_possible_loggers = true;
+  witness_update_.Spawn(StoreWitnesses(*witnesses_));
+}
+
+bool HistoryGate::IsPossibleLogger(NodeId id) const {
+  const NodeRecord& record = cluster_.nodes().at(id).record();
+  return (record.power_state != NodePowerState::kOff && !record.is_in_maintenance) ||
+         (witnesses_ && witnesses_->possible_loggers.Contains(id));
+}
+
 void HistoryGate::CountWitnesses() {
+  RecordPossibleLoggers();
   FailureDomainMap domains;
   for (const auto& [id, node] : cluster_.nodes()) domains.SetNode(node.record());
   size_t confirmed_count = 0;
@@ -119,10 +139,7 @@ void HistoryGate::CountWitnesses() {
     }
   }
   std::vector<NodeId> possible_loggers = missing_nodes;
-  std::erase_if(possible_loggers, [&](NodeId id) {
-    const NodeRecord& record = cluster_.nodes().at(id).record();
-    return record.power_state == NodePowerState::kOff || record.is_in_maintenance;
-  });
+  std::erase_if(possible_loggers, [this](NodeId id) { return !IsPossibleLogger(id); });
   // Any other list includes nodes that had failed long before.
   const bool is_list_from_leader = witnesses_ && !witnesses_->is_restore_unconfirmed;
   const bool allows_majority = !is_list_from_leader || !domains.SpansTwoDomains(possible_loggers) ||

@@ -14,7 +14,7 @@ namespace spindown {
 // its first heartbeat, so a heartbeat is its confirmation.
 //
 // One node that has served under an earlier leader suffices. After a cold start, most witnesses
-// must confirm, or all of them outside one rack. The missing ones that are stored as running must
+// must confirm, or all of them outside one rack. The missing ones that were stored as running must
 // be in one rack, because two in separate racks can have served alone. After a restore, each node
 // whose journal it has used must confirm too.
 class HistoryGate {
@@ -43,6 +43,8 @@ class HistoryGate {
  private:
   Result<> ReportRollback(const RollbackRecord& rollback);
   std::vector<NodeId> ListUnverifiedJournals() const;
+  void RecordPossibleLoggers();
+  bool IsPossibleLogger(NodeId id) const;
   void CountWitnesses();
   void SetMissingNodes(std::vector<NodeId> nodes);
   Task<> StoreWitnesses(WitnessRecord record);

@@ -315,6 +315,25 @@ TEST_F(MetadataRollbackTest, MajorityDoesNotServeARollbackThatOnlyTheAbsentNodes
   ExpectEveryNodeToRefuse();
 }
 
+TEST_F(MetadataRollbackTest, MaintenanceOfAwaitedNodesDoesNotEndTheWaitOfAnyLeader) {
+  old_contents_ = cluster_.metadata().CopyContents();
+  for (const NodeId id : kMajorityNodes) cluster_.GetServer(id).power().SetMainsPower(false);
+  world_.RunFor(1min);
+  CreateThirdVolume();
+  RestartWithout(kMinorityNodes);
+  cluster_.metadata().ReplaceContents(old_contents_);
+  world_.RunFor(1min);
+  for (const NodeId id : kMinorityNodes) {
+    std::ignore = world_.RunToCompletion(
+        cluster_.FindLeader()->ApplyNodeAction(id, NodeAction::kStartMaintenance));
+    ASSERT_TRUE(cluster_.FindLeader()->cluster().nodes().at(id).record().is_in_maintenance);
+  }
+  ASSERT_FALSE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
+  RestartWithout(kMinorityNodes);
+  world_.RunFor(1min);
+  EXPECT_FALSE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
+}
+
 TEST_F(MetadataRollbackTest, SettingLetsAMajorityServe) {
   ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
   RestartWithout({7, 8});
