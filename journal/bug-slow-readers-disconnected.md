@@ -9,6 +9,8 @@ disconnects one too, and `d4f34c0` three. The fix of `progressing-readers-discon
 **Cause.** From the code: `GetProgressSize` counts the bytes that `sendmsg` has accepted. The send buffer grows to 4 MiB,
 and Linux reports the socket as writable only when a third of it is free. The effective minimum is about 1.3 MiB in 5 s.
 
-**Fix.** Open; none was tried. Suggested: subtract `SIOCOUTQ` from the sent size, or set `TCP_NOTSENT_LOWAT`.
+**Fix.** Progress is now the size that the client's host has acknowledged: the sent size minus `SIOCOUTQ`.
 
-**Test.** `test_readers_above_the_minimum_rate_stay_connected` is expected to fail.
+**Cost.** Two `ioctl` calls every 5 s for a connection with a pending transfer.
+
+**Test.** `test_readers_above_the_minimum_rate_stay_connected`.

@@ -286,7 +286,7 @@ class Transmission {
 
   // Counts transferred bytes, and kMinProgressSize for each completed transfer.
   uint64_t GetProgressSize() const {
-    return stream_.GetSentSize() + stream_.GetReceivedSize() +
+    return stream_.GetDeliveredSize() + stream_.GetReceivedSize() +
            (completed_transfer_count_ * kMinProgressSize);
   }
 

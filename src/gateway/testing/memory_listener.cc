@@ -38,6 +38,7 @@ class MemoryStream final : public ByteStream {
     co_return CanSend() ? Result<>() : MakeClosedError();
   }
   uint64_t GetSentSize() const override { return accepted_size_ - GetQueuedSize(); }
+  uint64_t GetDeliveredSize() override { return GetSentSize(); }
   uint64_t GetReceivedSize() const override { return received_size_; }
 
   Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication /*authentication*/) override {

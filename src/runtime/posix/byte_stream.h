@@ -41,6 +41,10 @@ class ByteStream {
   // Both count from the start of the connection, without the overhead of TLS.
   virtual uint64_t GetSentSize() const = 0;
   virtual uint64_t GetReceivedSize() const = 0;
+  // Estimates the part of GetSentSize() that the peer's host has acknowledged. It shows the
+  // progress of a slow peer, for which GetSentSize() grows only in steps of a third of the send
+  // buffer.
+  virtual uint64_t GetDeliveredSize() = 0;
 
   // Both flush, then upgrade the connection to TLS. They fail with kPermissionDenied if the
   // handshake fails or unread plaintext is buffered. ConnectTls requires a server certificate that

@@ -32,6 +32,7 @@ class TcpStream final : public ByteStream, private Timer {
   uint64_t GetQueuedSize() const override { return send_queue_.size(); }
   Task<Result<>> Flush(uint64_t max_queued_size) override;
   uint64_t GetSentSize() const override { return sent_size_; }
+  uint64_t GetDeliveredSize() override;
   uint64_t GetReceivedSize() const override { return received_size_; }
 
   Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication authentication) override;
