@@ -31,11 +31,11 @@ void SelectCongestionControl(int socket) {
 }
 
 // Accepted sockets inherit the options of their listener.
-void ConfigureSocket(int socket) {
+void ConfigureSocket(int socket, Duration keepalive_timeout = kDefaultKeepaliveTimeout) {
   fcntl(socket, F_SETFD, FD_CLOEXEC);
   SelectCongestionControl(socket);
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  EnableKeepalive(socket);
+  EnableKeepalive(socket, keepalive_timeout);
 }
 
 // While it is enabled, ICMP errors are queued, and each one ends an established connection.
@@ -54,14 +54,15 @@ HostPort ToHostPort(const tcp::endpoint& endpoint) {
 class TcpListener final : public Listener {
  public:
   // Throws boost::system::system_error.
-  TcpListener(EventLoop& loop, const HostPort& address, ClientUsers users)
+  TcpListener(EventLoop& loop, const HostPort& address, ClientUsers users,
+              Duration keepalive_timeout)
       : loop_(loop),
         owner_(users == ClientUsers::kAll ? std::nullopt : loop.cluster_owner()),
         acceptor_(loop.io_context(), *tcp::resolver(loop.io_context())
                                           .resolve(address.host, std::to_string(address.port))
                                           .begin()),
         local_address_(FormatHostPort({address.host, acceptor_.local_endpoint().port()})) {
-    ConfigureSocket(acceptor_.native_handle());
+    ConfigureSocket(acceptor_.native_handle(), keepalive_timeout);
     acceptor_.non_blocking(true);
   }
 
@@ -182,19 +183,20 @@ class Connector {
 
 }  // namespace
 
-void EnableKeepalive(int socket) {
+void EnableKeepalive(int socket, Duration timeout) {
+  constexpr std::chrono::duration<int> kProbeInterval = 6s;  // Linux sends at most 127 probes.
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 10);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kProbeInterval.count());
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeInterval.count());
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, static_cast<int>(timeout / kProbeInterval) - 1);
 }
 
 Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view address,
-                                            ClientUsers users) {
+                                            ClientUsers users, Duration keepalive_timeout) {
   const Result<HostPort> local = ParseHostPort(address);
   if (!local) return ForwardError(local);
   try {
-    return std::make_unique<TcpListener>(loop, *local, users);
+    return std::make_unique<TcpListener>(loop, *local, users, keepalive_timeout);
   } catch (const boost::system::system_error& error) {
     return MakeError(ErrorCode::kUnavailable, "cannot listen on {}: {}", address,
                      error.code().message());
