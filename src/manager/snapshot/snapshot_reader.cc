@@ -7,9 +7,14 @@
 namespace spindown::manager {
 namespace {
 
-// A read that has queued for longer is refused, because its client may have disconnected. Otherwise
-// it is resent, and its age puts it at the head of the queue.
-constexpr Duration kMaxQueueTime = 2s;
+// A read that has queued for one to two times this long is refused, because its client may have
+// disconnected. Otherwise it is resent, and its age puts it at the head of the queue.
+constexpr Duration kMinQueueTimeout = 2s;
+
+Task<> AcquirePermit(Semaphore& semaphore, uint64_t size, TimePoint issue_time,
+                     Promise<Semaphore::Permit> acquired) {
+  acquired.SetValue(co_await Semaphore::Awaiter(semaphore, size, issue_time));
+}
 
 // `data` holds the parts of `range` outside of `zero_ranges`.
 Payload InsertZeros(ByteRange range, const Payload& data, std::span<const ByteRange> zero_ranges) {
@@ -71,10 +76,18 @@ Task<Result<Payload>> SnapshotReader::Read(ReadSnapshotRequest request) {
   const bool is_urgent = request.is_urgent;
   const TimePoint issue_time = volume_.model_clock().GetTime() - request.age;
   if (const Result<> loaded = co_await store_.LoadTable(); !loaded) co_return ForwardError(loaded);
-  const TimePoint queue_deadline = volume_.clock().GetTime() + kMaxQueueTime;
-  const Semaphore::Permit permit = co_await Semaphore::Awaiter(
-      is_urgent ? urgent_read_bytes_ : read_bytes_, range.length, issue_time);
-  if (!is_urgent && volume_.clock().GetTime() > queue_deadline) {
+  const Promise<Semaphore::Permit> acquired;
+  const Future<Semaphore::Permit> permit = acquired.GetFuture();
+  TaskScope acquisition;
+  acquisition.Spawn(AcquirePermit(is_urgent ? urgent_read_bytes_ : read_bytes_, range.length,
+                                  issue_time, acquired));
+  if (is_urgent && !permit.is_ready()) co_await permit.completed().Wait();
+  if (!permit.is_ready()) {
+    // With equal timeouts, all old reads could be in their retry delay at every release.
+    const Duration jitter(volume_.host().runtime.random.DrawBelow(kMinQueueTimeout.count()));
+    co_await volume_.clock().WaitFor(permit.completed(), kMinQueueTimeout + jitter);
+  }
+  if (!permit.is_ready()) {
     co_return MakeError(ErrorCode::kTimeout,
                         "the snapshot read at offset={} has queued for too long", range.offset);
   }

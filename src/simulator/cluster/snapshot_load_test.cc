@@ -38,6 +38,9 @@ class SnapshotLoadTest : public SnapshotTest {
   static Task<> ReadRange(VolumeConnection& connection, ByteRange range) {
     EXPECT_TRUE(co_await connection.Read(range));
   }
+  static Task<> ReadRepeatedly(VolumeConnection& connection, int& read_count) {
+    for (;; ++read_count) co_await ReadRange(connection, {0, kMiB});
+  }
   double GetSecondsSince(TimePoint time) { return ToSeconds(world_.clock().GetTime() - time); }
 
   std::unique_ptr<VolumeConnection> busy_connection_;
@@ -65,6 +68,19 @@ TEST_F(SnapshotLoadTest, CancelledReadsDoNotBlockALaterOne) {
   EXPECT_TRUE(IsFilled("share@old", {0, 4 * kKiB}, 'a'));
   EXPECT_LT(GetSecondsSince(start_time), 30);
   EXPECT_TRUE(IsFilled("share@old", {0, 48 * kMiB}, 'a'));  // Its refused parts are resent.
+}
+
+TEST_F(SnapshotLoadTest, NoReadOfALimitedSnapshotStarves) {
+  StartCluster({}, {{.name = "share", .size = kAll.length}});
+  ASSERT_TRUE(Fill("share", {0, kMiB}, 'a'));
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(1, {.bandwidth_limit = 256 * kKiB})));
+  const auto connection = Open("share@old");
+  std::vector<int> read_counts(20);
+  TaskScope reads;
+  for (int& read_count : read_counts) reads.Spawn(ReadRepeatedly(*connection, read_count));
+  Await(Sleep(800s));  // Ten reads each.
+  EXPECT_GE(std::ranges::min(read_counts), 8);
 }
 
 TEST_F(SnapshotLoadTest, TrimOfACloneCopiesOnlyAllocatedUnits) {
