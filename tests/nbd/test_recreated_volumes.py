@@ -22,6 +22,21 @@ def test_fenced_export_name_does_not_open_the_next_volume(shared_cluster):
     assert client.pread(512, 0) == b"n" * 512
 
 
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_forced_deletion_fences_the_name_only_for_a_connected_client(shared_cluster, is_connected):
+    name = "in-use" if is_connected else "unused"
+    uri = shared_cluster.create_volume(name)
+    client = shared_cluster.connect(name)
+    if not is_connected:
+        client.shutdown()
+    shared_cluster.run("volume", "delete", name, "--force")
+
+    assert (shared_cluster.create_volume(name) != uri) == is_connected
+    if is_connected:
+        with pytest.raises(nbd.Error):
+            nbd.NBD().connect_uri(uri)
+
+
 def test_deletion_with_an_earlier_id_keeps_the_next_volume(shared_cluster):
     api = ApiClient(shared_cluster)
     shared_cluster.create_volume("replaced")

@@ -90,8 +90,17 @@ Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
   if (!volume) co_return ForwardError(volume);
   if (Result<> checked = CheckNoSnapshot((*volume)->record()); !checked) co_return checked;
   co_return co_await RunWithoutClients(id, "--force", [&](Transaction::Comparison is_unused) {
-    return volumes_.DeleteVolume(id, std::move(is_unused));
+    return volumes_.DeleteVolume(id, std::move(is_unused), /*is_forced=*/false);
   });
+}
+
+Task<Result<>> ConnectionService::ForceDeleteVolume(VolumeId id) {
+  const auto delete_volume = [&](std::optional<Transaction::Comparison> is_unused) {
+    return volumes_.DeleteVolume(id, std::move(is_unused), /*is_forced=*/true);
+  };
+  const Result<> deleted = co_await RunWithoutClients(id, "", delete_volume);
+  if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
+  co_return co_await delete_volume(std::nullopt);
 }
 
 Task<Result<>> ConnectionService::RunWithoutClients(

@@ -30,6 +30,7 @@ class ConnectionService {
   Task<Result<>> FenceVolume(VolumeId id);
   Task<Result<VolumeConnectionList>> ListConnections(VolumeId id);
   Task<Result<>> DeleteUnusedVolume(VolumeId id);
+  Task<Result<>> ForceDeleteVolume(VolumeId id);
   // Calls `commit` with a condition which proves that no client is connected. Otherwise fails with
   // kConflict and a message that offers `alternative`.
   Task<Result<>> RunWithoutClients(VolumeId id, std::string_view alternative,

@@ -38,8 +38,10 @@ class VolumeService {
 
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
-  // With `is_unused`, it fails with kConflict unless that holds and the volume has no snapshot.
-  Task<Result<>> DeleteVolume(VolumeId id, std::optional<Transaction::Comparison> is_unused);
+  // Fails with kConflict if `is_unused` does not hold or, unless `is_forced`, the volume has a
+  // snapshot. Without `is_unused` it fences the name, because a client can reconnect to it.
+  Task<Result<>> DeleteVolume(VolumeId id, std::optional<Transaction::Comparison> is_unused,
+                              bool is_forced);
   Task<Result<>> AcceptLoss(VolumeId id, CancellationCheck is_cancelled);
 
  private:
