@@ -24,13 +24,14 @@ bool MayHaveSameClient(const ClientConnection& first, const ClientConnection& se
          second.client_name.empty();
 }
 
-void AddSiblings(const ClientConnection& connection, const std::vector<ClientConnection>& entries,
+void AddSiblings(const ClientConnection& connection, uint64_t writer_number,
+                 const std::vector<ClientConnection>& entries,
                  ConnectionRegistry::CommitView& view) {
   // A gateway of an earlier release omits connections without setting `min_omitted_number`.
   if (entries.size() >= ConnectionListRecord::kMaxDetailedCount) view.min_sibling_number = 0;
   for (const ClientConnection& entry : entries) {
-    const bool is_sibling =
-        entry.number != connection.number && MayHaveSameClient(connection, entry);
+    const bool is_sibling = entry.number != connection.number && entry.number >= writer_number &&
+                            MayHaveSameClient(connection, entry);
     if (!is_sibling && !entry.min_omitted_number) continue;
     view.min_sibling_number = std::min(entry.min_omitted_number.value_or(entry.number),
                                        view.min_sibling_number.value_or(UINT64_MAX));
@@ -48,18 +49,20 @@ void MarkOmittedConnections(const std::map<uint64_t, ClientConnection>& connecti
 }  // namespace
 
 ConnectionRegistry::Registration::Registration(ConnectionRegistry& registry, VolumeId volume,
-                                               ClientConnection connection)
+                                               ClientConnection connection, uint64_t writer_number)
     : registry_(registry), volume_(volume), number_(connection.number) {
   connection.gateway_name = registry.gateway_name_;
   connection.gateway_instance_id = registry.instance_id_;
   connection.open_time = registry.runtime_.clock.GetWallTime();
   registry.volumes_[volume].by_number.emplace(number_, std::move(connection));
+  registry.volumes_[volume].writer_numbers.emplace(number_, writer_number);
   registry.RecordChange(volume);
 }
 
 ConnectionRegistry::Registration::~Registration() {
   VolumeConnections& local = registry_.volumes_[volume_];
   local.by_number.erase(number_);
+  local.writer_numbers.erase(number_);
   local.first_views.erase(number_);
   registry_.RecordChange(volume_);
 }
@@ -197,7 +200,8 @@ Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnect
   std::map<uint64_t, CommitView> new_views;
   for (const auto& [number, connection] : local.by_number) {
     if (local.first_views.contains(number)) continue;
-    AddSiblings(connection, stored->record.connections, new_views[number] = view);
+    AddSiblings(connection, local.writer_numbers.at(number), stored->record.connections,
+                new_views[number] = view);
   }
   std::optional<uint64_t> newest_token;
   if (!local.by_number.empty()) newest_token = local.by_number.rbegin()->second.fence_token;

@@ -28,7 +28,9 @@ class ConnectionRegistry {
   // Lists a connection for the lifetime of this object, which must not outlive the registry.
   class Registration {
    public:
-    Registration(ConnectionRegistry& registry, VolumeId volume, ClientConnection connection);
+    // Connections below `writer_number` can no longer write, so they are no siblings.
+    Registration(ConnectionRegistry& registry, VolumeId volume, ClientConnection connection,
+                 uint64_t writer_number);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();
@@ -57,6 +59,7 @@ class ConnectionRegistry {
   // Exists while the volume has a connection or an update in progress.
   struct VolumeConnections {
     std::map<uint64_t, ClientConnection> by_number;
+    std::map<uint64_t, uint64_t> writer_numbers;  // By number: at its handshake.
     uint64_t change_count = 0;
     uint64_t completed_change_count = 0;
     Result<> last_result;

@@ -108,7 +108,8 @@ class SessionClient final : public VolumeClient {
                            opened->connection_number,
                            request.fence_token,
                            opened->record_revision,
-                           opened->handshake_version};
+                           opened->handshake_version,
+                           opened->writer_number};
   }
 
   // One commit replaces the entry of an existing `registration`.
@@ -122,7 +123,8 @@ class SessionClient final : public VolumeClient {
         ClientConnection{.number = opened->connection_number,
                          .fence_token = opened->fence_token,
                          .client_address = std::move(client.address),
-                         .client_name = std::move(client.name)});
+                         .client_name = std::move(client.name)},
+        opened->writer_number);
     const Result<> stored = co_await registration->WaitUntilStored();
     if (!stored) co_return ForwardError(stored);
     co_return opened;

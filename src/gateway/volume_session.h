@@ -30,6 +30,7 @@ struct OpenedVolume {
   uint64_t fence_token = 0;
   Revision record_revision = 0;
   Version handshake_version;
+  uint64_t writer_number = 0;
 };
 
 // The connection holds `registration` until it is closed.

@@ -35,6 +35,8 @@ struct OpenVolumeResponse {
   int64_t record_revision = 0;
   // Below the version of every write that is accepted after `connection_number` was issued.
   Version handshake_version;
+  // No manager accepts a write of a lower number after `connection_number` was issued.
+  uint64_t writer_number = 0;
 };
 
 // Sent for each new client connection. Wakes no disk.

@@ -52,6 +52,31 @@ def test_libnbd_reads_what_qemu_wrote(cluster, alice_certificates):
     assert connection.pread(4 << 20, 0) == b"\7" * (4 << 20)
 
 
+def test_migration_target_writes_despite_an_idle_connection_of_its_host(cluster):
+    cluster.create_volume("migrating")
+    certificates = {}
+    for host in ("source", "target"):
+        cluster.run("volume", "grant", "migrating", host)
+        certificates[host] = cluster.create_client_certificates(host)
+    reader = cluster.connect("migrating", certificates=certificates["target"])
+    source = cluster.connect("migrating", certificates=certificates["source"])
+    source.pwrite(b"a" * 512, 0)
+    target = cluster.connect("migrating", certificates=certificates["target"])
+    source.pwrite(b"b" * 512, 0)
+    target.pwrite(b"c" * 512, 0)
+    assert reader.pread(512, 0) == b"c" * 512
+
+
+def test_client_of_a_deleted_volume_keeps_its_connection_and_gets_eio(cluster):
+    cluster.create_volume("deleted")
+    cluster.run("volume", "grant", "deleted", "erin")
+    client = cluster.connect("deleted", certificates=cluster.create_client_certificates("erin"))
+    cluster.run("volume", "delete", "deleted", "--force")
+    time.sleep(12)  # Includes a check of the grant.
+    with pytest.raises(nbd.Error, match="EIO"):
+        client.pread(512, 0)
+
+
 def test_stress_connects_with_tls(cluster, alice_certificates):
     uri = f"nbds://127.0.0.1:{cluster.base_port}/share?tls-certificates={alice_certificates}"
     report = json.loads(run_spindown("stress", uri, "--overwrite", "--seconds=1", "--json").stdout)

@@ -14,6 +14,7 @@ namespace {
 
 // With one failed metadata read and one call of the manager, a check takes less than 30 s.
 constexpr Duration kGrantCheckInterval = 10s;
+constexpr Duration kGrantRetryInterval = 1s;
 
 std::unexpected<Error> MakeNoGrantError(VolumeId volume) {
   return MakeError(ErrorCode::kNotFound, "the client has no grant for volume {}", volume);
@@ -106,24 +107,41 @@ Task<Result<VolumeId>> ExportDirectory::FindGrantedVolume(std::string name, std:
 }
 
 Task<Result<>> ExportDirectory::CheckGrant(VolumeId volume, ClientIdentity client) {
+  const Result<bool> is_granted = co_await ReadStoredGrant(volume, std::move(client));
+  if (!is_granted) co_return ForwardError(is_granted);
+  co_return *is_granted ? Result<>() : MakeNoGrantError(volume);
+}
+
+Task<Result<bool>> ExportDirectory::ReadStoredGrant(VolumeId volume, ClientIdentity client) {
   const auto stored = co_await GetRecord<VolumeRecord>(metadata_, volume);
   if (!stored) co_return ForwardError(stored);
   record_revisions_[volume] = std::max(record_revisions_[volume], stored->revision);
-  co_return HasGrant(stored->record, client) ? Result<>() : MakeNoGrantError(volume);
+  co_return HasGrant(stored->record, client);
 }
 
-Task<Result<>> ExportDirectory::FailWhenRevoked(VolumeId volume, std::string client) {
-  while (true) {
-    co_await clock_.SleepFor(kGrantCheckInterval);
-    const Result<> granted = co_await CheckGrant(volume, client);
-    if (granted) continue;
-    if (HasError(granted, ErrorCode::kNotFound)) co_return granted;
-    const Result<VolumeGrants> grants = co_await volumes_.GetManagerGrants(volume);
-    // An older record can predate the grant.
-    if (grants && grants->record_revision >= record_revisions_[volume] &&
-        !std::ranges::binary_search(grants->allowed_clients, client)) {
-      co_return MakeNoGrantError(volume);
+Task<Result<bool>> ExportDirectory::ReadManagerGrant(VolumeId volume, std::string client) {
+  const Result<VolumeGrants> grants = co_await volumes_.GetManagerGrants(volume);
+  if (!grants) co_return ForwardError(grants);
+  // An older record can predate the grant.
+  co_return grants->record_revision < record_revisions_[volume] ||
+      std::ranges::binary_search(grants->allowed_clients, client);
+}
+
+Task<Result<>> ExportDirectory::FailWhenRevoked(VolumeId volume, std::string client,
+                                                GrantLease& lease) {
+  for (bool is_confirmed = true;;) {
+    co_await clock_.SleepFor(is_confirmed ? kGrantCheckInterval : kGrantRetryInterval);
+    TimePoint check_time = clock_.GetTime();
+    Result<bool> is_granted = co_await ReadStoredGrant(volume, client);
+    if (!is_granted && !HasError(is_granted, ErrorCode::kNotFound)) {
+      check_time = clock_.GetTime();
+      is_granted = co_await ReadManagerGrant(volume, client);
     }
+    if (is_granted && !*is_granted) co_return MakeNoGrantError(volume);
+    // The requests of a deleted volume must reach their error. After a close, the client would
+    // reconnect and resend them.
+    is_confirmed = is_granted || HasError(is_granted, ErrorCode::kNotFound);
+    if (is_confirmed) lease.RenewFrom(check_time);
   }
 }
 

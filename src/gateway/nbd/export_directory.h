@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/nbd/grant_lease.h"
 #include "gateway/volume_client.h"
 #include "metadata/metadata_store.h"
 
@@ -28,18 +29,22 @@ class ExportDirectory {
                                                              ClientIdentity client,
                                                              std::string client_address);
   // For an open export. Fails with kNotFound once the metadata store shows that `client` has lost
-  // its grant or, while that store is unreachable, once the volume's manager does.
-  Task<Result<>> FailWhenRevoked(VolumeId volume, std::string client);
+  // its grant or, while that store is unreachable, once the volume's manager does. Until then
+  // it renews `lease` whenever one of them answers. A deletion is no revocation.
+  Task<Result<>> FailWhenRevoked(VolumeId volume, std::string client, GrantLease& lease);
 
  private:
   // Fails with kNotFound if the volume is deleted or `client` has no grant.
   Task<Result<>> CheckGrant(VolumeId volume, ClientIdentity client);
+  // Both fail with kNotFound if the volume is deleted.
+  Task<Result<bool>> ReadStoredGrant(VolumeId volume, ClientIdentity client);
+  Task<Result<bool>> ReadManagerGrant(VolumeId volume, std::string client);
   Task<Result<VolumeId>> FindGrantedVolume(std::string name, std::string client);
 
   Clock& clock_;
   MetadataStore& metadata_;
   VolumeClient& volumes_;
-  std::map<VolumeId, Revision> record_revisions_;  // The highest that CheckGrant has read.
+  std::map<VolumeId, Revision> record_revisions_;  // The highest that the store has returned.
 };
 
 }  // namespace spindown::nbd

@@ -50,12 +50,13 @@ class ExportDirectoryTest : public testing::Test, public FakeCluster {
     StartManager();
   }
 
-  Task<> WatchGrant() { std::ignore = co_await exports.FailWhenRevoked(kVolumeId, "alice"); }
+  Task<> WatchGrant() { std::ignore = co_await exports.FailWhenRevoked(kVolumeId, "alice", lease); }
 
   VirtualProcess process{world, "gateway:1"};
   FaultyStore store{metadata, process};
   std::unique_ptr<VolumeClient> client = MakeVolumeClient(process.runtime(), store);
   ExportDirectory exports{world.clock(), store, *client};
+  GrantLease lease{world.clock(), /*is_required=*/true};
 };
 
 TEST_F(ExportDirectoryTest, HandshakeSurvivesTheFailureOfAnyRead) {
@@ -91,6 +92,21 @@ TEST_F(ExportDirectoryTest, WithoutTheMetadataStoreOnlyANewerRecordOfTheManagerR
   applied_grants = StoreGrants({});
   world.RunFor(30s);
   EXPECT_TRUE(scope.empty());
+}
+
+TEST_F(ExportDirectoryTest, LeaseExpiresOnlyWithoutBothTheMetadataStoreAndTheManager) {
+  applied_grants = StoreGrants({"alice"});
+  const auto connection =
+      world.RunToCompletion(exports.OpenExport(kVolumeName, "alice", "client:1")).value();
+  metadata.SetFaults({.is_unavailable = true});
+  TaskScope scope;
+  scope.Spawn(WatchGrant());
+  EXPECT_FALSE(world.RunUntil([&] { return lease.HasExpired(); }, 5min));
+  KillManager();
+  world.RunFor(GrantLease::kDuration);
+  EXPECT_TRUE(lease.HasExpired());
+  metadata.SetFaults({});
+  EXPECT_TRUE(world.RunUntil([&] { return !lease.HasExpired(); }, 15s));
 }
 
 }  // namespace

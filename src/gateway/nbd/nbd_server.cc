@@ -52,15 +52,16 @@ class NbdServer {
     if (!negotiated) co_return ForwardError(negotiated);
 
     const Promise<Result<>> first_result;
+    nbd::GrantLease grant_lease(clock_, negotiated->client.has_value());
     TaskScope scope;
     if (negotiated->client) {
-      scope.Spawn(
-          SetPromise(exports_.FailWhenRevoked(negotiated->volume->volume_id(), *negotiated->client),
-                     first_result));
+      scope.Spawn(SetPromise(exports_.FailWhenRevoked(negotiated->volume->volume_id(),
+                                                      *negotiated->client, grant_lease),
+                             first_result));
     }
-    scope.Spawn(SetPromise(
-        nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_, config_, lease_scope_}),
-        first_result));
+    scope.Spawn(SetPromise(nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_,
+                                                 config_, lease_scope_, grant_lease}),
+                           first_result));
     co_return co_await first_result.GetFuture();
   }
 

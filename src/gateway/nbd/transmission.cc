@@ -218,12 +218,15 @@ class Transmission {
 
   // Sends the reply only on success.
   Task<Result<>> ExecuteRequest(Request request, Payload data, BufferPool::Lease& lease) {
+    GrantLease& grant_lease = options_.grant_lease;
+    if (grant_lease.HasExpired()) co_await grant_lease.WaitForRenewal();
     if (request.type == kCommandRead) {
       const Result<Payload> read =
           co_await (lease ? ReadEvictably(options_.clock, volume_, request.range(),
                                           options_.shared_buffer, lease)
                           : volume_.Read(request.range()));
       if (!read) co_return ForwardError(read);
+      if (grant_lease.HasExpired()) co_await grant_lease.WaitForRenewal();
       replies_.SendData(request, *read);
     } else if (request.type == kCommandBlockStatus) {
       co_return co_await SendBlockStatus(request);

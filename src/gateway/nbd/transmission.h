@@ -2,6 +2,7 @@
 
 #include "base/config/gateway_config.h"
 #include "gateway/nbd/buffer_pool.h"
+#include "gateway/nbd/grant_lease.h"
 #include "gateway/nbd/handshake.h"
 #include "runtime/clock.h"
 
@@ -16,6 +17,8 @@ struct TransmissionOptions {
   const GatewayConfig& config;
   // Holds the leases of the writes that outlive the connection.
   TaskScope& lease_scope;
+  // While it has expired, no request starts and no read returns data.
+  GrantLease& grant_lease;
 };
 
 // Serves requests concurrently. Succeeds once every request before NBD_CMD_DISC is answered, and
