@@ -188,6 +188,30 @@ TEST_F(WritePathTest, ExpiredWritesOfAnOutageSucceedIfTheLogsHaveSpace) {
   for (auto& call : calls) EXPECT_TRUE(world_.RunToCompletion(std::move(call)));
 }
 
+TEST_F(WritePathTest, OutageOfAllLoggersRefusesNoWrite) {
+  config_.manager.request_timeout = 30s;
+  StartCluster();
+  Write(kBlock, 'a');
+  for (NodeId node = 2; node <= kNodeCount; ++node) KillNode(node);
+  world_.RunFor(5s);
+  auto write = Send(MakeWrite(kBlock, 'b'));
+  world_.RunFor(3min);
+  EXPECT_FALSE(write.is_ready());
+  for (NodeId node = 2; node <= kNodeCount; ++node) StartNode(node);
+  EXPECT_TRUE(world_.RunToCompletion(std::move(write)));
+}
+
+TEST_F(WritePathTest, LongQuiescenceRefusesNoWrite) {
+  config_.manager.request_timeout = 30s;
+  StartCluster();
+  directive_.should_quiesce = true;
+  world_.RunFor(1s);
+  auto write = Send(MakeWrite(kBlock, 'a'));
+  world_.RunFor(3min);
+  directive_.should_quiesce = false;
+  EXPECT_TRUE(world_.RunToCompletion(std::move(write)));
+}
+
 TEST_F(WritePathTest, BacklogBoundForcesReclaimToSleepingHomes) {
   config_.manager.max_map_entry_count = 20;
   StartCluster();
