@@ -1,12 +1,11 @@
 # Writes are refused long after a cap has ended
 
-**Status.** Open. Two causes are fixed.
+**Status.** Open for a volume whose load saturates one home disk. Six causes are fixed.
 
-**Finder.** `simulate --workload long-cap --racks 3 --seed 301`, analysed by a model. At `9bf788d` it refused 1,626,745
-writes, and the p99 of reads and writes outside cap windows was about 600 s. It was not rerun with these fixes, so that
-the causes below apply to it is inferred from scaled runs.
+**Finder.** `simulate --workload long-cap --racks 3 --seed 301`, analysed by a model. At `9bf788d` it refused 1,626,745 writes.
+At `9e2bd77`, with fixes 1 and 2, it has no failed read and no refused write, and no write takes 6 s.
 
-**Reproduction.** This takes about ten minutes.
+**Reproduction.** `tests/simulator/test_cap_recovery.py` has one volume, and takes seconds. This takes about ten minutes:
 
 ```sh
 printf '600000000,power_cap_percent,30\n3000000000,power_cap_clear,0\n' >events.csv
@@ -16,31 +15,45 @@ spindown simulate --workload office-week --racks 3 --seed 301 --start-hour 62 --
 
 **Fixed causes.**
 
-1. All volumes of a node shared 48 slots for reclaim passes. After a cap, background passes held theirs for up to 1,200 s
-   on busy disks, and an urgent pass of 8 s ran about once a minute. Volumes whose writes are paced or delayed now have
-   48 slots of their own, and do not count their workers that are queued for the others.
-2. The pass of a replacement cannot be interrupted, and covered its whole backlog as soon as writes were no longer
-   paced. No log was truncated until it ended. It now covers at most 1/32 of the entries, or 2,048 if that is more.
+1. Background passes held all 48 reclaim slots of a node for up to 1,200 s. Volumes whose writes are paced or delayed have 48 more.
+2. The pass of a replacement cannot be interrupted, and covered its whole backlog. It covers at most 1/32 of the entries, or 2,048.
+3. Those further slots were granted in FIFO order. The disk that lacked the oldest data ran passes for 10 to 25 s a minute, and otherwise
+   queued behind slow passes that could free no record. It now comes first.
+4. A volume reached its record bound although most records were superseded. From 70% of the bound, if two in three are, the live
+   ones are re-logged, which needs no home.
+5. Each truncation ended the lack of space for a moment, so expired writes kept waiting at a paced rate: 657 s against a timeout of
+   600 s. That state now ends a minute after the last delayed or paced write. Refusals are batched, so they come up to 1 s late.
+6. Client reads and migrations kept reading the disk whose reclaim the writes waited for. They now prefer another spinning home.
 
-| Scenario | Refused writes before | After | Last refusal after the cap, before | After |
-| --- | --- | --- | --- | --- |
-| The reproduction, with the cap cleared at 1,700 s | 284,025 | 0 | 40 min | None |
-| The reproduction | 488,898 | 98,022 | 37 min | 38 min |
-| One volume with 284 writes/s and a bound of 2,000,000; its off home fails under a cap of two machines | 448,286 | 332,394 | 55 min | 11 min |
+| Scenario | Fixes | Refused writes before | After | Last refusal after the cap, before | After |
+| --- | --- | --- | --- | --- | --- |
+| The reproduction, which ends 40 min after the cap | 1, 2 | 488,898 | 98,022 | 37 min | 38 min |
+| The same | 3, 5 | 98,022 | 49,607 | 38 min | 33 min |
+| One volume, 284 writes/s, the default bound, 8 h under a cap of two machines | 3 to 5 | 246,029 | 0 | 8 min | None |
+| The same, with a bound of 3,000,000 and 5 h | 3 to 5 | 2,051,358 | 1,594,416 | 6 min | 12 min |
+| The test with 400 writes/s, which ends 15 min after the cap | 6 | 106,554 | 80,851 | 15 min | 8 min |
 
-**Still open.**
+**Still open.** In the reproduction, all 16 runs of a new volume have one home on the same disk. It reclaims 100 to 230 entries/s, about
+as many as arrive, so the queue of writes from the cap does not drain. The migration that would relieve the disk has
+background priority, and copied under 6 GiB in an hour. Without a cap, no write is refused. Fix 6 does not help there, because the other
+homes are saturated too: 62,965 writes were refused by 16 minutes after the cap. Not tried: a higher priority for that migration.
 
-- In the reproduction, writes are still refused 38 minutes after the cap, and the run ends at 40. It was not traced after the fixes. Before
-  them, both affected volumes had most runs on one overloaded disk and a migration from it, whose windows of 256 MiB took
-  up to 290 s. Inferred: `Reclaimer::AdvanceNewHome` frees records too late and too rarely. Not tried: calling it from
-  half of the backlog bound, or cancelling an optional migration while writes are delayed.
-- While writes are throttled, one can outlast `manager.request_timeout_seconds`: 660 s against 600 s. Inferred: it waits
-  for one of its connection's 4,096 slots; see `bug-write-outlasts-timeout.md`.
+**Failed attempts.**
 
-**Cost.** A node runs up to 96 passes instead of 48. Their batches still shrink to fit the memory budget. A replacement
-with a large backlog needs more passes, and so more seeks.
+- Re-logging from one superseded record in two refused 63,892 writes by 7 minutes after the cap.
+- Reading the data of urgent passes from the logs instead of the other home made them three times slower.
+- Background priority for the passes to the other homes gained nothing. Eight workers for the saturated disk gained about 20%,
+  and writes were still refused. Both were measured for three minutes only.
 
-**Tests.** `OverloadTest.UrgentPassDoesNotWaitForTheSlotsOfSlowBackgroundPasses` and
-`OverloadTest.LargeBacklogOfAReplacementIsFreedBeforeWritesTimeOut` fail without the fixes.
-`tests/simulator/test_cap_recovery.py` shows the exceeded timeout, and is expected to fail. The late refusals have only
-the reproduction above.
+**Cost.** A node runs up to 96 passes. If the live records alone reach a third of the bound, fix 4 delays the first refusal but
+lengthens the recovery (the fourth row): reclaim takes the oldest versions first, and those are no longer the oldest records.
+While writes are delayed, a volume's reads use one disk less.
+
+**Tests.** Each fails without its fix.
+
+1. `OverloadTest.UrgentPassDoesNotWaitForTheSlotsOfSlowBackgroundPasses`
+2. `OverloadTest.LargeBacklogOfAReplacementIsFreedBeforeWritesTimeOut`
+3. `OverloadTest.PassWithTheOldestDataPrecedesTheOtherUrgentPasses`
+4. `RecordBoundTest.SupersededRecordsDelayNoWriteWhileAHomeIsOff` and `...IsSlow`
+5. `test_no_write_outlasts_its_timeout_after_a_cap`
+6. `test_no_write_is_refused_ten_minutes_after_a_cap[400]`. With 500 writes/s it shows the open case, and is expected to fail.

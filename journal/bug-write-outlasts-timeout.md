@@ -10,6 +10,6 @@ later writes.
 **Fix.** Writes get their slots in the order of their issue times.
 
 **Cost.** With over 4,096 writes outstanding on one connection, a write can still exceed the timeout while it waits for
-a free slot. `long-cap` was not rerun for this change.
+a free slot. `bug-slow-recovery-after-cap.md` has a second cause, and the result of `long-cap`.
 
 **Test.** `VolumeClientTest.WriteThatAwaitedAnOverlappingOnePrecedesLaterWrites`.

@@ -159,6 +159,7 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   if (!is_client_read && !disk.AllowsBackgroundIo()) return SourceRank::kIdleHome;
   const Home* const home = source.run->FindHome(source.home);
   if (home != nullptr && home->is_damaged) return SourceRank::kDamagedHome;
+  if (copies_.runs.bottleneck_disk() == disk.id) return SourceRank::kBottleneckHome;
   return is_client_read && disk.view.is_read_preferred ? SourceRank::kPreferredHome
                                                        : SourceRank::kSpinningHome;
 }

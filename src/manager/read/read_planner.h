@@ -37,7 +37,8 @@ struct ReplacementSource {
 enum class SourceRank : uint8_t {
   kPreferredHome,
   kSpinningHome,
-  kDamagedHome,  // It spins, but a read may fail its checksum and need another source.
+  kBottleneckHome,  // See RunTable::bottleneck_disk.
+  kDamagedHome,     // It spins, but a read may fail its checksum and need another source.
   kSpinningLog,
   kIdleHome,  // It spins, but a background read would keep it from spinning down.
   kSlow,

@@ -80,6 +80,7 @@ Task<> Reclaimer::RunLoop() {
     DropReclaimedBuffers();
     const bool has_large_backlog = pressure_.GetShareFraction() >= kLazyBacklogThreshold;
     pressure_.UpdatePacing(has_large_backlog && CanReduceBacklog());
+    UpdateBottleneckDisk();
     AdvanceLazyVersion();
     const bool needs_polling = StartDueWorkers() || has_large_backlog;
     const bool has_backlog = runs_.backlog().entry_count > 0;
@@ -199,7 +200,7 @@ Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount
   volume_.reclaim_requested().Notify();
 }
 
-Duration Reclaimer::ComputeQueuePenalty(const DiskStatus* disk) const {
+std::map<DiskId, Version> Reclaimer::ListOldestPendingVersions() const {
   std::map<DiskId, Version> oldest_versions;
   for (const Run& run : runs_) {
     for (const Home& home : run.homes()) {
@@ -208,6 +209,20 @@ Duration Reclaimer::ComputeQueuePenalty(const DiskStatus* disk) const {
       oldest = std::min(oldest, home.pending_after);
     }
   }
+  return oldest_versions;
+}
+
+void Reclaimer::UpdateBottleneckDisk() {
+  runs_.set_bottleneck_disk(std::nullopt);
+  if (!pressure_.AreWritesDelayed()) return;
+  const std::map<DiskId, Version> oldest_versions = ListOldestPendingVersions();
+  const auto oldest =
+      std::ranges::min_element(oldest_versions, {}, [](const auto& entry) { return entry.second; });
+  if (oldest != oldest_versions.end()) runs_.set_bottleneck_disk(oldest->first);
+}
+
+Duration Reclaimer::ComputeQueuePenalty(const DiskStatus* disk) const {
+  const std::map<DiskId, Version> oldest_versions = ListOldestPendingVersions();
   const auto own = oldest_versions.find(disk->id);
   if (own == oldest_versions.end()) return {};
   const int64_t older_count = std::ranges::count_if(

@@ -73,6 +73,9 @@ class Reclaimer {
   bool HasDueWork(const Run& run, const Home& home) const;
 
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
+  // Returns the lowest Home::pending_after of each disk that lacks data.
+  std::map<DiskId, Version> ListOldestPendingVersions() const;
+  void UpdateBottleneckDisk();
   // Returns by how much later passes may overtake an urgent pass to `disk` in the queue for slots.
   // It is zero for the disk that lacks the oldest data, because only its passes permit a
   // truncation.

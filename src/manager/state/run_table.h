@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -56,6 +57,9 @@ class RunTable {
 
   const AllocationMap& allocation() const { return allocation_; }
   const Backlog& backlog() const { return backlog_; }
+  // While writes are delayed: the disk whose reclaim they wait for.
+  std::optional<DiskId> bottleneck_disk() const { return bottleneck_disk_; }
+  void set_bottleneck_disk(std::optional<DiskId> disk) { bottleneck_disk_ = disk; }
 
   const RangeSet& lost_ranges() const { return lost_ranges_; }
   // True if records that the recovery has yet to merge overwrite all of the nonempty lost_ranges().
@@ -121,6 +125,7 @@ class RunTable {
   Version committed_version_;
   Backlog backlog_{.memory{volume_.host().runtime.memory, MemoryUse::kRedirectMaps}};
   UnchangedRangeBudget unchanged_range_budget_;
+  std::optional<DiskId> bottleneck_disk_;
   AllocationMap allocation_;
   RangeSet lost_ranges_;
   RangeSet unapplied_ranges_;
