@@ -13,5 +13,5 @@ neither read that source nor reported the piece as lost, and planned it again wi
 
 **Cost.** None.
 
-**Test.** `ReadPathTest.ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved`. The tester's script passes.
-No test needs the sleep, because no known plan repeats without a suspension.
+**Test.** `RemovalDelayTest.ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved` hangs on `9e2bd77`. The tester's
+script passes. No test needs the sleep, because no known plan repeats without a suspension.

@@ -360,7 +360,13 @@ TEST_F(ReadPathTest, ReadDoesNotWaitForTheCopyOfADamagedUnitInItsReadAhead) {
   EXPECT_LT(ToSeconds(GetTime() - start_time), 20);
 }
 
-TEST_F(ReadPathTest, ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved) {
+// The parameter delays the removal, in milliseconds. It decides whether a read or the
+// HomeReconciler, which both poll, resumes first.
+class RemovalDelayTest : public ReadPathTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, RemovalDelayTest, testing::Range(0, 2000, 400));
+
+TEST_P(RemovalDelayTest, ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved) {
   record_.size = kRunSize;
   record_.runs.resize(1);
   StartWithReclaimedBlock();
@@ -373,11 +379,17 @@ TEST_F(ReadPathTest, ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved) {
     Write({kMiB + (size % (5 * kMiB)), kMiB}, 'b');
   }
   ASSERT_TRUE(GetStoredHome(2).bypassed_watermark);
-  const auto read = Send(ReadVolumeRequest{.range = kBlock});
-  world_.RunFor(30s);
-  ASSERT_FALSE(read.is_ready());
+  std::vector<PendingCall<ReadVolumeResponse>> reads;
+  for (int count = 0; count < 100; ++count) {
+    reads.push_back(Send(ReadVolumeRequest{.range = kBlock}));
+    world_.RunFor(330ms);
+  }
+  world_.RunFor(GetParam() * 1ms);
+  ASSERT_FALSE(reads.front().is_ready());
   RemoveNode(2);
-  EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kIoError));
+  for (const auto& read : reads) {
+    EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kIoError));
+  }
 }
 
 TEST_F(ReadPathTest, TwoEmptyHomesGiveAnErrorInsteadOfZeros) {
