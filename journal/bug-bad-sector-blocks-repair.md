@@ -13,13 +13,20 @@ not completed and nothing is marked as lost, so a later attempt copies those uni
 watermark, but accepts damage: the bypassed home stays listed, and reads of those sectors wait for it. Without an
 undamaged home, only the need for log space or memory starts it.
 
-**Cost.** After the bypass, the damaged unit is readable only when both the bypassed home and its replacement run, and
-it is lost if the replacement is destroyed too.
+A write to a part of the damaged unit also stopped the replacement's reclaim, because a replacement stored only whole
+units. The manager now commits the unit's other sectors as `absent_ranges` before it writes the part. Reads and a catch-up
+ignore them, and the copy fills them later.
 
-**Test.** `DamagedSourceTest.Copy*` and `DamagedSourceTest.FailedHomeIsBypassed*` failed before the fix. The tester's
-script passes.
+With two lost homes, the blocked copy also took every step of its run, so the second replacement was never added. Additions now
+come first, and the targets rotate after a failure (`DamagedSourceTest.BlockedCopy*`).
 
-**Still open.** A write to a part of the damaged unit itself stops the replacement's reclaim, because a replacement stores
-only whole units. Its copy continues, but the logs fill until the node returns or is removed with `--destroyed`, or the unit
-is overwritten. Invalid sectors in the replacement are no fix: a catch-up could not tell them from damage, and would keep stale
-data. A fix needs a stored list of the absent sectors, which was not attempted. `tests/faults/test_open_damage_bugs.py` shows it.
+**Rejected.** Invalid sectors in the replacement: a catch-up could not tell them from damage, and would keep stale data.
+
+**Cost.** Feature level 5.
+
+**Still open.** A volume stores absent sectors for about 512 units. A partial write to a further damaged unit
+pins the logs until the node returns or is removed with `--destroyed`; `DamagedHomeReadTest.PartialWrites*` shows it. The
+state is one etcd value, so an unbounded list must be stored elsewhere, which was not attempted.
+
+**Test.** `DamagedSourceTest.Copy*`, `DamagedSourceTest.FailedHomeIsBypassed*`, `IncompleteHomeTest.PartialWrites*` and
+`IncompleteHomeTest.ReadsAndCatchUp*` failed before the fix. `tests/faults/test_incomplete_homes.py` uses real processes.

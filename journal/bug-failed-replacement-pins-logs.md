@@ -1,19 +1,20 @@
-# A replacement home that fails pins the logs
+# A replacement home that failed pinned the logs
 
 **Finder.** A model, in the design of replacement homes.
 
-**Symptom.** After the failures of a home and then of its replacement, writes fail with `ENOSPC` once the logs are full,
-until the run is copied. With logs of 8 MiB, a write of 1 MiB once got no reply instead.
+**Symptom.** After the failures of a home and then of its replacement, writes failed with `ENOSPC` once the logs were full,
+until the run was copied.
 
-**Cause.** No second bypass exists. The bypassed home and the failed replacement are together the second copy of the
+**Cause.** No second bypass existed. The bypassed home and the failed replacement are together the second copy of the
 truncated writes.
 
-**Fix.** Open. The copy to the successor now starts as soon as writes are delayed, and no longer after the repair delay.
+**Fix.** The failed replacement is bypassed too, and stays listed. The bypassed homes and the last replacement count as one
+copy. A read or a copy without another source takes each range from the latest of them that has it.
 
-**Rejected or failed.** Dropping the failed replacement would leave those writes with one copy. A chain of replacements
-needs a catch-up from several homes, which was not built.
+**Rejected.** Dropping the failed replacement would leave those writes with one copy. A catch-up into a replacement could
+make a valid unit unwritten if it tore.
 
-**Cost.** That copy can be unnecessary, if the nodes return.
+**Cost.** Feature level 5. The homes of a chain do not catch up when they return, so the run is copied in full.
 
-**Test.** `test_writes_continue_after_the_failure_of_a_replacement` is expected to fail.
-`OverloadTest.SuccessorOfAFailedReplacementIsFilledOnceWritesWait` covers the early copy.
+**Test.** `ReplacementTest.ReadsUseEachHomeOfAChain*`, `IncompleteHomeTest.ChainOfBypassedHomes*` and
+`test_writes_continue_after_the_failure_of_a_replacement`.

@@ -338,6 +338,12 @@ class DiskExtentStore final : public ExtentStore {
     }
     if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
+    // A copy skips the units of a damaged page, because they are listed as written.
+    if (status && request.completes_home && home.entry.is_incomplete &&
+        home.entry.scrub.damaged_range.length > 0) {
+      status =
+          MakeError(ErrorCode::kConflict, "replacement {} has unreported damage", home.entry.id);
+    }
     if (status && (request.new_watermark || home.stage != LocalHome::Stage::kStored)) {
       status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()),
                                        request.completes_home);

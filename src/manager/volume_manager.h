@@ -165,7 +165,7 @@ class VolumeManager {
   VolumeCache cache_{volume_};
   VolumeMetrics metrics_{volume_.host().config.policy};
   VolumeLimiter limiter_{volume_, metrics_};
-  VolumeCopies copies_{volume_, runs_, streams_, cache_.write_buffer()};
+  VolumeCopies copies_{volume_, runs_, streams_, cache_.write_buffer(), committer_};
 
   StateCommitter committer_{volume_, runs_, streams_, metrics_};
   AppendQueue append_queue_{volume_, streams_, pressure_, committer_};

@@ -21,12 +21,6 @@ std::string_view FindDefect(const RemainingHome& remaining) {
   return {};
 }
 
-// True if `home` is bypassed, and `candidate` has every write that it lacks.
-bool CompletesBypassedHome(const HomeRecord& candidate, const HomeRecord& home) {
-  return home.bypassed_watermark && candidate.replacement &&
-         candidate.replacement->base_watermark <= *home.bypassed_watermark;
-}
-
 }  // namespace
 
 std::string FormatStorageUnit(StorageUnit unit) {
@@ -129,6 +123,10 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
                                          const CopyFilter& filter) {
   const auto is_in_unit = [&](DiskId disk) { return unit.Contains(disk); };
   const auto is_other = [&](DiskId disk) { return !unit.Contains(disk) && is_counted(disk); };
+  const auto is_other_part = [&](const HomeRecord& home) {
+    return is_other(home.disk) &&
+           (!filter.accepts_incomplete_home || filter.accepts_incomplete_home(home));
+  };
   std::optional<uint32_t> min_count;
   const auto add_count = [&](uint32_t count) {
     min_count = std::min(min_count.value_or(count), count);
@@ -136,19 +134,17 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
   for (const RunState& run : state.runs) {
     const auto holds_data_in_unit = [&](const HomeRecord& home) {
       const auto forms_copy = [&](const HomeRecord& other) {
-        return CompletesBypassedHome(other, home) || CompletesBypassedHome(home, other);
+        return FollowsBypassedHome(other, home) || FollowsBypassedHome(home, other);
       };
       return is_in_unit(home.disk) &&
              (home.is_readable || std::ranges::any_of(run.homes, forms_copy));
     };
     const auto is_other_copy = [&](const HomeRecord& home) {
-      const auto completes_home = [&](const HomeRecord& other) {
-        return is_other(other.disk) && CompletesBypassedHome(other, home) &&
-               (!filter.accepts_incomplete_home ||
-                (filter.accepts_incomplete_home(home) && filter.accepts_incomplete_home(other)));
-      };
       if (!is_other(home.disk)) return false;
-      if (!home.is_readable) return std::ranges::any_of(run.homes, completes_home);
+      if (!home.is_readable) {
+        return !home.replacement && is_other_part(home) &&
+               HasLaterWrites(run.homes, home, is_other_part);
+      }
       return !filter.accepts_readable_home || filter.accepts_readable_home(home);
     };
     if (std::ranges::any_of(run.homes, holds_data_in_unit)) {

@@ -109,6 +109,19 @@ TEST(CountOtherCopiesTest, BypassedHomeAndItsReplacementAreOneCopy) {
   EXPECT_EQ(count_copies(1, /*failed_node=*/1), 1);
   EXPECT_EQ(count_copies(1, /*failed_node=*/2), 0);
   EXPECT_EQ(count_copies(1, /*failed_node=*/3), 0);
+
+  homes[2].watermark = {5};
+  homes[2].MarkBypassed();
+  EXPECT_EQ(count_copies(1, /*failed_node=*/1), 0);
+  homes.push_back({.id = 4, .disk = {4, 0}, .is_readable = false, .replacement = Replacement{{5}}});
+  EXPECT_EQ(count_copies(1, /*failed_node=*/1), 1);
+  for (const NodeId node : {2, 3, 4}) {
+    EXPECT_EQ(count_copies(1, /*failed_node=*/node), 0);
+    const auto is_current = [&](const HomeRecord& home) { return home.disk.node != node; };
+    EXPECT_EQ(CountOtherCopies(state, {1}, [](DiskId) { return true; },
+                               {.accepts_incomplete_home = is_current}),
+              0);
+  }
 }
 
 }  // namespace

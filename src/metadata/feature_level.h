@@ -13,6 +13,8 @@ inline constexpr uint32_t kSupportedFeatureLevel = 5;
 // Needed for HomeRecord::replacement and HomeRecord::bypassed_watermark.
 inline constexpr uint32_t kReplacementFeatureLevel = 3;
 inline constexpr uint32_t kVolumeLimitsFeatureLevel = 3;
+// Needed for Replacement::absent_ranges, and for the bypass of a replacement.
+inline constexpr uint32_t kPartialReplacementFeatureLevel = 5;
 // Needed for internal runs, and for the fields of metadata/snapshot_records.h.
 inline constexpr uint32_t kSnapshotFeatureLevel = 3;
 // Needed for VolumeState::unlogged_entries.

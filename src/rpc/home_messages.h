@@ -106,7 +106,8 @@ struct WriteHomeRequest {
   std::vector<WritePiece> pieces;
   std::vector<ByteRange> zero_ranges;
   std::optional<Version> new_watermark;
-  bool completes_home = false;  // Together with `new_watermark`.
+  // Together with `new_watermark`. A replacement gets kConflict until it has reported its damage.
+  bool completes_home = false;
 
   uint64_t GetDataSize() const {
     uint64_t size = 0;

@@ -113,3 +113,12 @@ def test_accept_loss_abandons_an_erased_bypassed_home(start_cluster):
     assert connection.pread(512, 0) == b"y" * 512
     with pytest.raises(nbd.Error, match="EIO"):
         connection.pread(512, 512)
+
+
+def test_partial_write_to_a_damaged_unit_does_not_pin_the_logs(start_cluster):
+    cluster, _, _, _ = start_incomplete_repair(start_cluster)
+    cluster.connect("data").pwrite(b"y" * 512, 512)
+    write_more_than_log_capacity(cluster)
+    cluster.wait_for_volume("data", offloaded_bytes=0)
+    cluster.start()
+    assert cluster.connect("data").pread(len(DATA), 0) == DATA[:512] + b"y" * 512 + DATA[1024:]

@@ -373,9 +373,11 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
   std::vector<VolumeLoss> losses;
   for (const auto& [id, volume] : cluster.volumes()) {
     const VolumeState& state = volume.observation.state;
+    const auto may_be_current = [&](const HomeRecord& home) {
+      return !std::ranges::binary_search(volume.observation.report.outdated_homes, home.id);
+    };
     const auto may_be_complete = [&](const HomeRecord& home) {
-      return !home.is_damaged &&
-             !std::ranges::binary_search(volume.observation.report.outdated_homes, home.id);
+      return !home.is_damaged && may_be_current(home);
     };
     const auto is_verified = [&](const auto&... copy) {
       return IsVerifiedCopy(cluster, volume, copy...);
@@ -384,9 +386,9 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
       return !HasLostRecords(cluster, volume, stream, member);
     };
     if (const auto count = CountOtherCopies(state, unit, is_remaining,
-                                            {may_be_complete, may_have_records, may_be_complete})) {
+                                            {may_be_complete, may_have_records, may_be_current})) {
       const auto working_count =
-          CountOtherCopies(state, unit, is_working, {is_verified, is_verified, may_be_complete});
+          CountOtherCopies(state, unit, is_working, {is_verified, is_verified, may_be_current});
       losses.push_back({volume.record().name, *count, working_count.value_or(0)});
     }
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/payload_cursor.h"
+#include "manager/state/valid_ranges.h"
 
 namespace spindown::manager {
 namespace {
@@ -13,8 +14,9 @@ constexpr Duration kBaseTimeout = 5s;
 constexpr Duration kDiskPollInterval = 1s;
 
 auto GetHomeRole(const Home& home) {
-  return std::tuple(home.id, home.is_readable, home.replacement.has_value(),
-                    home.bypassed_watermark);
+  return std::tuple(
+      home.id, home.is_readable, home.bypassed_watermark,
+      home.replacement ? std::optional(home.replacement->absent_ranges) : std::nullopt);
 }
 
 }  // namespace
@@ -37,11 +39,18 @@ Task<bool> IncompleteHomeReader::ReadRange() {
     return !home.status->is_removed && !home.IsOutdated() &&
            home.bypassed_watermark.value_or(home.watermark) >= version_;
   };
+  std::vector<const Home*> sources;
   for (const Home& home : homes) {
-    if (home.replacement && has_version(home)) co_await ReadReplacement(home);
+    if (home.IsIncomplete() && has_version(home)) sources.push_back(&home);
   }
-  for (const Home& home : homes) {
-    if (home.bypassed_watermark && has_version(home)) co_await ReadBypassedHome(home);
+  // The later homes show where the earlier ones are current.
+  std::ranges::stable_sort(sources, std::greater(), [](const Home* home) {
+    return home->bypassed_watermark.value_or(kLatestVersion);
+  });
+  for (const Home* const home : sources) {
+    RangeSet ranges = FindCurrentRanges(*home);
+    if (home->replacement) ranges = co_await SelectWrittenRanges(*home, std::move(ranges));
+    co_await ReadIntactSectors(*home, std::move(ranges));
   }
   // A replacement pads the lost sectors of a unit with zeros.
   co_return !run_.MayHaveChanged(range_, start_version) &&
@@ -56,43 +65,42 @@ Payload IncompleteHomeReader::TakeData() {
   return data;
 }
 
-Task<> IncompleteHomeReader::ReadReplacement(const Home& home) {
-  if (missing_ranges_.ranges().empty()) co_return;
-  const auto listed = co_await CallHome(home, ListHomeDataRequest{.range = range_});
-  if (HasError(listed, ErrorCode::kNoSpace)) co_return;  // The disk has never created the home.
-  if (!listed || !listed->rejects_unwritten_reads) {
-    awaited_disk_ = home.status;
-    co_return;
+RangeSet IncompleteHomeReader::FindCurrentRanges(const Home& home) const {
+  RangeSet ranges = missing_ranges_;
+  if (home.bypassed_watermark.value_or(kLatestVersion) >= run_.min_watermark()) return ranges;
+  RangeSet unchanged_ranges(home.unchanged_ranges);
+  for (const auto [range, base_watermark] : unchanged_ranges_) {
+    if (base_watermark <= home.bypassed_watermark) unchanged_ranges.Insert(range);
   }
-  const RangeSet written_ranges(listed->written_ranges);
-  const RangeSet zeroed_ranges(home.replacement->zeroed_ranges);
-  for (const ByteRange unwritten : written_ranges.FindAbsent(range_)) {
-    for (const ByteRange zeroed : zeroed_ranges.FindPresent(unwritten)) {
-      for (const ByteRange part : missing_ranges_.FindPresent(zeroed)) {
-        AddPiece(part, Payload::FromZeros(part.length));
-      }
-    }
-    for (const ByteRange part : zeroed_ranges.FindAbsent(unwritten)) {
+  for (const ByteRange range : unchanged_ranges.FindAbsent(range_)) ranges.Erase(range);
+  return ranges;
+}
+
+Task<RangeSet> IncompleteHomeReader::SelectWrittenRanges(const Home& home, RangeSet ranges) {
+  if (ranges.ranges().empty()) co_return ranges;
+  const auto listed = co_await CallHome(home, ListHomeDataRequest{.range = range_});
+  if (!listed || !listed->rejects_unwritten_reads) {
+    // With kNoSpace, the disk has never created the home.
+    if (!HasError(listed, ErrorCode::kNoSpace)) awaited_disk_ = home.status;
+    co_return RangeSet();
+  }
+  const ValidRanges valid(*home.replacement, range_, *listed);
+  for (const ByteRange invalid : valid.ranges.FindAbsent(range_)) {
+    for (const ByteRange part : ranges.FindPresent(invalid)) {
       unchanged_ranges_.push_back({part, home.replacement->base_watermark});
     }
+    ranges.Erase(invalid);
   }
-  co_await ReadIntactSectors(home, written_ranges);
+  for (const ByteRange zeroed : valid.written_ranges.FindAbsent(range_)) {
+    for (const ByteRange part : ranges.FindPresent(zeroed)) {
+      AddPiece(part, Payload::FromZeros(part.length));
+    }
+    ranges.Erase(zeroed);
+  }
+  co_return ranges;
 }
 
-Task<> IncompleteHomeReader::ReadBypassedHome(const Home& home) {
-  RangeSet current_ranges(home.unchanged_ranges);
-  if (version_ > Version{} || home.bypassed_watermark >= run_.min_watermark()) {
-    current_ranges.Insert(range_);
-  }
-  for (const auto [range, base_watermark] : unchanged_ranges_) {
-    if (base_watermark <= home.bypassed_watermark) current_ranges.Insert(range);
-  }
-  co_await ReadIntactSectors(home, current_ranges);
-}
-
-Task<> IncompleteHomeReader::ReadIntactSectors(const Home& home, const RangeSet& current_ranges) {
-  RangeSet ranges = missing_ranges_;
-  for (const ByteRange range : current_ranges.FindAbsent(range_)) ranges.Erase(range);
+Task<> IncompleteHomeReader::ReadIntactSectors(const Home& home, RangeSet ranges) {
   for (bool has_located_damage = false; !ranges.ranges().empty(); has_located_damage = true) {
     const ReadHomeRequest request{.priority = priority_,
                                   .ranges = {ranges.ranges().begin(), ranges.ranges().end()}};

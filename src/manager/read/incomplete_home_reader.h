@@ -11,8 +11,7 @@ namespace spindown::manager {
 // is current in its `unchanged_ranges`, and outside the valid ranges of its replacements.
 class IncompleteHomeReader {
  public:
-  // `version` is that of the entry of the redirect map that contains `range`, or 0 if none
-  // overlaps.
+  // See ReadPiece for `version`.
   IncompleteHomeReader(const VolumeCopies& copies, ByteRange range, Version version,
                        IoPriority priority);
 
@@ -35,10 +34,12 @@ class IncompleteHomeReader {
     Version base_watermark;
   };
 
-  Task<> ReadReplacement(const Home& home);
-  Task<> ReadBypassedHome(const Home& home);
-  // Reads the intact sectors of those `current_ranges` that are missing.
-  Task<> ReadIntactSectors(const Home& home, const RangeSet& current_ranges);
+  // Returns the missing ranges that have had no write since `home` was bypassed, if it is.
+  RangeSet FindCurrentRanges(const Home& home) const;
+  // Returns the `ranges` that the replacement `home` has in written units. Supplies the zeroed
+  // ones, and records the others as unchanged.
+  Task<RangeSet> SelectWrittenRanges(const Home& home, RangeSet ranges);
+  Task<> ReadIntactSectors(const Home& home, RangeSet ranges);
   void AddPiece(ByteRange range, Payload data);
   // Fails with kUnavailable once the disk of `home` is unavailable.
   template <typename Request>

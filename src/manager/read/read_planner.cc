@@ -14,6 +14,7 @@ void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint
       plan.back().data.empty() && plan.back().max_version == kLatestVersion &&
       plan.back().range.end() == range.offset) {
     plan.back().range.length += range.length;
+    plan.back().version = std::max(plan.back().version, version);
   } else {
     plan.push_back({.range = range, .source = source, .log_index = log_index, .version = version});
   }

@@ -9,6 +9,7 @@
 namespace spindown::manager {
 
 class Preserver;
+class StateCommitter;
 
 // The state that locates every copy of a volume's data. The objects must outlive their readers.
 struct VolumeCopies {
@@ -16,6 +17,7 @@ struct VolumeCopies {
   RunTable& runs;
   StreamTable& streams;
   const WriteBuffer& write_buffer;
+  StateCommitter& committer;
   Preserver* preserver = nullptr;  // Set once the volume can have snapshots.
 };
 
@@ -60,7 +62,7 @@ struct ReadPiece {
   uint64_t log_index = 0;
   Payload data;
   Version max_version = kLatestVersion;  // See PlanRange.
-  Version version;  // Of a piece without a source: that of its entry in the redirect map, or 0.
+  Version version;                       // The highest of its entries in the redirect map, or 0.
 };
 
 using ReadPlan = absl::InlinedVector<ReadPiece, 1>;

@@ -6,6 +6,8 @@
 #include "manager/read/incomplete_home_reader.h"
 #include "manager/snapshot/preserver.h"
 #include "manager/state/byte_ranges.h"
+#include "manager/state/state_committer.h"
+#include "metadata/feature_level.h"
 
 namespace spindown::manager {
 namespace {
@@ -18,6 +20,22 @@ constexpr int kMaxAttemptCount = 3;
 constexpr int kMaxRefusalCount = 60;
 constexpr Duration kRefusalDelay = 500ms;  // Model time.
 constexpr uint64_t kLossSearchSize = 4 * kMiB;
+// Bounds the size of the VolumeState. Later writes can split a unit into 64 ranges.
+constexpr size_t kMaxAbsentUnitCount = 512;
+
+size_t CountAbsentUnits(const RunTable& runs, uint64_t unit_size) {
+  size_t count = 0;
+  for (const Run& run : runs) {
+    for (const Home& home : run.homes()) {
+      std::vector<ByteRange> units;
+      for (const ByteRange range : home.FindAbsentRanges(run.range())) {
+        AppendMerged(units, AlignOutward(range, unit_size));
+      }
+      for (const ByteRange range : units) count += range.length / unit_size;
+    }
+  }
+  return count;
+}
 
 std::vector<HomeId> ListReadableHomes(const Run& run) {
   std::vector<HomeId> ids;
@@ -50,17 +68,6 @@ ByteRange GetUnloggedPrefix(const Run& run, ByteRange range) {
 
 ByteRange GetListWindow(const Run& run, uint64_t offset) {
   return IntersectRanges(run.range(), AlignOutward({offset, 1}, ListHomeDataRequest::kMaxLength));
-}
-
-std::vector<ByteRange> ValidRanges::FindMissingUnits(
-    std::span<const ByteRange> needed_ranges) const {
-  std::vector<ByteRange> missing_ranges;
-  for (const ByteRange range : needed_ranges) {
-    for (const ByteRange part : ranges.FindAbsent(AlignOutward(range, unit_size))) {
-      AppendMerged(missing_ranges, part);
-    }
-  }
-  return missing_ranges;
 }
 
 void HomeBatch::AddRange(ByteRange range) {
@@ -122,12 +129,7 @@ Task<Result<ValidRanges>> HomeWriter::ListValidRanges(ByteRange window) {
                         "unit_size={} does not divide disk.extent_size", response->unit_size);
   }
   unit_size_ = response->unit_size;
-  ValidRanges valid{RangeSet(response->written_ranges), RangeSet(response->written_ranges),
-                    response->unit_size};
-  for (const ByteRange range : RangeSet(replacement->zeroed_ranges).FindPresent(window)) {
-    valid.ranges.Insert(range);
-  }
-  co_return valid;
+  co_return ValidRanges(*replacement, window, *response);
 }
 
 Task<Result<uint64_t>> HomeWriter::SkipUnwrittenSpace(uint64_t offset) {
@@ -159,8 +161,9 @@ Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) 
 
 // The redirect map has every version that a readable home lacks.
 Task<std::vector<ByteRange>> HomeWriter::FindRangesToCopy(ByteRange range) {
-  std::vector<ByteRange> needed_ranges;
-  if (runs_.allocation().FindAllocated(range).empty()) co_return needed_ranges;
+  RangeSet needed_ranges;
+  for (const ByteRange absent : GetHome().FindAbsentRanges(range)) needed_ranges.Insert(absent);
+  if (runs_.allocation().FindAllocated(range).empty()) co_return needed_ranges.ranges();
   std::vector<ByteRange> written_ranges = co_await ListWrittenRanges(range);
   run_.redirects().VisitRange(range, [&](const Redirect& entry) {
     if (!entry.is_zero) written_ranges.push_back(IntersectRanges(entry.range(), range));
@@ -172,11 +175,11 @@ Task<std::vector<ByteRange>> HomeWriter::FindRangesToCopy(ByteRange range) {
     if (written.end() <= offset) continue;
     const ByteRange remainder = MakeRange(std::max(offset, written.offset), written.end());
     for (const ByteRange part : runs_.allocation().FindAllocated(remainder)) {
-      AppendMerged(needed_ranges, part);
+      needed_ranges.Insert(part);
     }
     offset = written.end();
   }
-  co_return needed_ranges;
+  co_return needed_ranges.ranges();
 }
 
 void HomeWriter::CountCopiedRange(ByteRange range) {
@@ -221,7 +224,7 @@ Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark
 
 Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
                                        std::span<const ByteRange> zero_ranges,
-                                       bool may_omit_units) {
+                                       DamageHandling damage_handling) {
   const BatchLimits limits = volume_.host().GetTuning(disk_).background_batch;
   HomeBatch batch(limits);
   batch.zero_ranges_.assign(zero_ranges.begin(), zero_ranges.end());
@@ -231,7 +234,7 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
       const ByteRange part = GetAlignedPrefix(MakeRange(offset, range.end()), limits.data_size);
       offset = part.end();
       batch.AddRange(part);
-      batch.may_omit_units_ = may_omit_units;
+      batch.damage_handling_ = damage_handling;
       if (!batch.IsFull()) continue;
       const Result<> sent = co_await WriteBatch(std::exchange(batch, HomeBatch(limits)));
       if (!sent) co_return sent;
@@ -242,6 +245,9 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
 }
 
 Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
+  if (const auto absent = GetHome().FindAbsentRanges(run_.range()); !absent.empty()) {
+    omitted_range_ = absent.front();
+  }
   if (const std::optional<ByteRange> omitted = omitted_range_) {
     const Result<> written = co_await WriteLastBatch(HomeBatch(), {});
     if (!written) co_return written;
@@ -280,11 +286,22 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::PrepareBatch(
     HomeBatch& batch, std::optional<Version> new_watermark) {
   if (!batch.pieces_.empty()) co_return batch.pieces_;
   Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
+  if (pieces && PadsUnstoredLoss(batch)) co_await copies_.committer.Commit();
   if (!pieces || copies_.preserver == nullptr) co_return pieces;
   const Result<> preserved = co_await copies_.preserver->PreserveRange(
       run_, new_watermark > Version{} ? run_.range() : batch.GetSpan(), priority_);
   if (!preserved) co_return ForwardError(preserved);
   co_return pieces;
+}
+
+bool HomeWriter::PadsUnstoredLoss(const HomeBatch& batch) const {
+  const RangeSet::Ranges lost_ranges = runs_.lost_ranges().FindPresent(batch.GetSpan());
+  if (!is_replacement() || lost_ranges.empty()) return false;
+  const RangeSet stored_ranges(copies_.committer.stored_state().lost_ranges);
+  return std::ranges::any_of(lost_ranges, [&](ByteRange range) {
+    return (unit_size_ == 0 || AlignOutward(range, unit_size_) != range) &&
+           !stored_ranges.Contains(range);
+  });
 }
 
 Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
@@ -299,7 +316,7 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
       pieces.insert(pieces.end(), zero_fill.begin(), zero_fill.end());
       co_return pieces;
     }
-    if (batch.may_omit_units_ &&
+    if (batch.damage_handling_ != DamageHandling::kFail &&
         (HasError(read, ErrorCode::kUnavailable) || run_.HasOutdatedHome()) &&
         co_await OmitDamagedUnits(batch)) {
       suspected_range.reset();
@@ -336,14 +353,57 @@ Task<bool> HomeWriter::OmitDamagedUnits(HomeBatch& batch) {
       co_await volume_.CallNode(*source->status, source->status->boot_id, request, GetTimeout());
   if (!response) co_return false;
   RangeSet remaining(batch.data_ranges_);
+  RangeSet omitted;
   for (const ByteRange damaged : response->damaged_ranges) {
     for (const ByteRange units : remaining.FindPresent(AlignOutward(damaged, unit_size_))) {
-      remaining.Erase(units);
+      omitted.Insert(units);
       runs_.RecordDamage(units);
-      omitted_range_ = omitted_range_.value_or(units);
     }
   }
-  co_return std::exchange(batch.data_ranges_, remaining.ranges()) != remaining.ranges();
+  if (batch.damage_handling_ == DamageHandling::kMarkAbsent) {
+    omitted = co_await MarkAbsent(std::move(omitted));
+  }
+  for (const ByteRange range : omitted.ranges()) {
+    remaining.Erase(range);
+    omitted_range_ = omitted_range_.value_or(range);
+  }
+  batch.data_ranges_ = remaining.ranges();
+  co_return !omitted.ranges().empty();
+}
+
+Task<RangeSet> HomeWriter::MarkAbsent(RangeSet ranges) {
+  for (const ByteRange range : std::vector(ranges.ranges())) {
+    run_.redirects().VisitRange(range, [&](const Redirect& entry) {
+      ranges.Erase(entry.range());
+      return true;
+    });
+  }
+  std::optional<Replacement>& replacement = GetHome().replacement;
+  if (!replacement || ranges.ranges().empty() ||
+      volume_.feature_level() < kPartialReplacementFeatureLevel ||
+      CountAbsentUnits(runs_, unit_size_) >= kMaxAbsentUnitCount) {
+    co_return RangeSet();
+  }
+  RangeSet absent_ranges(replacement->absent_ranges);
+  for (const ByteRange range : ranges.ranges()) absent_ranges.Insert(range);
+  replacement->absent_ranges = absent_ranges.ranges();
+  volume_.RecordProbe("manager.absent_sectors_marked");
+  co_await copies_.committer.Commit();  // The disk pads the units with zeros.
+  co_return ranges;
+}
+
+void HomeWriter::RecordFilledRanges() {
+  std::optional<Replacement>& replacement = GetHome().replacement;
+  if (!replacement || replacement->absent_ranges.empty()) return;
+  RangeSet absent_ranges(replacement->absent_ranges);
+  for (const auto* ranges : {&sent_batch_.data_ranges_, &sent_batch_.zero_ranges_}) {
+    for (const ByteRange range : *ranges) {
+      std::ranges::copy(absent_ranges.FindPresent(range), std::back_inserter(filled_ranges_));
+    }
+  }
+  if (!sent_watermark_) return;
+  for (const ByteRange range : std::exchange(filled_ranges_, {})) absent_ranges.Erase(range);
+  replacement->absent_ranges = absent_ranges.ranges();
 }
 
 Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
@@ -423,6 +483,7 @@ Task<Result<>> HomeWriter::AwaitResponse() {
     if (response) {
       call_.reset();
       sent_pieces_.clear();
+      RecordFilledRanges();
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }

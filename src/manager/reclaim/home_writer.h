@@ -5,8 +5,17 @@
 #include <vector>
 
 #include "manager/read/range_reader.h"
+#include "manager/state/valid_ranges.h"
 
 namespace spindown::manager {
+
+// For the damaged sectors of a source whose other copies are unreachable.
+enum class DamageHandling : uint8_t {
+  kFail,
+  kOmitUnits,  // Requires ranges from ValidRanges::FindMissingUnits.
+  // Adds the unlogged ones to Replacement::absent_ranges. Requires that those are not valid.
+  kMarkAbsent,
+};
 
 // The contents of one WriteHomeRequest: either ranges, or entries of the redirect map.
 class HomeBatch {
@@ -42,19 +51,9 @@ class HomeBatch {
   std::vector<ByteRange> zero_ranges_;
   std::vector<WritePiece> pieces_;
   RangeSet fillable_ranges_;
-  bool may_omit_units_ = false;    // See HomeWriter::WriteRanges.
+  DamageHandling damage_handling_ = DamageHandling::kFail;
   std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
   uint64_t data_size_ = 0;
-};
-
-// Of a replacement, within one window.
-struct ValidRanges {
-  RangeSet ranges;
-  RangeSet written_ranges;  // The others are zeroed.
-  uint64_t unit_size = 0;
-
-  // Returns the units of `needed_ranges` that are not valid.
-  std::vector<ByteRange> FindMissingUnits(std::span<const ByteRange> needed_ranges) const;
 };
 
 // Returns the part of `run` around `offset` that one ListHomeDataRequest covers.
@@ -106,11 +105,11 @@ class HomeWriter {
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
   // Like WriteBatch, for any number of batches. Both lists are sorted, and all ranges are disjoint.
-  // With `may_omit_units`, it omits the damaged units of a source whose other copies are
-  // unreachable. That requires `data_ranges` from ValidRanges::FindMissingUnits.
   Task<Result<>> WriteRanges(std::span<const ByteRange> data_ranges,
-                             std::span<const ByteRange> zero_ranges, bool may_omit_units = false);
-  // Like WriteLastBatch, at the end of a copy. Fails with kUnavailable if omitted_range() is set.
+                             std::span<const ByteRange> zero_ranges,
+                             DamageHandling damage_handling = DamageHandling::kFail);
+  // Like WriteLastBatch, at the end of a copy. Fails with kUnavailable if a range is omitted or
+  // absent.
   Task<Result<>> CompleteHome(Version new_watermark);
 
  private:
@@ -120,9 +119,16 @@ class HomeWriter {
   // Reads `batch`, and preserves what it would take from a snapshot.
   Task<Result<std::vector<WritePiece>>> PrepareBatch(HomeBatch& batch,
                                                      std::optional<Version> new_watermark);
+  // True if a replacement would pad a valid unit with zeros for sectors whose loss is not stored.
+  bool PadsUnstoredLoss(const HomeBatch& batch) const;
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
   // Removes the units that are damaged in a reachable home. Returns false if it finds none.
   Task<bool> OmitDamagedUnits(HomeBatch& batch);
+  // Stores the unlogged parts of `ranges` as absent, and returns them. Returns none if too many
+  // are.
+  Task<RangeSet> MarkAbsent(RangeSet ranges);
+  // Called for each acknowledged batch. Its absent ranges become valid once they are durable.
+  void RecordFilledRanges();
   // Extends `range`, which has no intact copy, over the following sectors that have none
   // either. Returns nothing if the loss of `range` is no longer certain.
   Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range);
@@ -147,6 +153,7 @@ class HomeWriter {
   ReplacementSource replacement_;
   uint64_t unit_size_ = 0;  // From the last ListValidRanges.
   std::optional<ByteRange> omitted_range_;
+  std::vector<ByteRange> filled_ranges_;  // Absent and written, but not durable yet.
   bool completes_home_ = false;
   bool has_failed_write_ = false;
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kBackgroundReads};

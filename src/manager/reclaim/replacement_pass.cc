@@ -28,12 +28,16 @@ void VisitPendingEntries(const Run& run, ByteRange range, Version watermark, Ver
   });
 }
 
+bool IsInValidUnit(const ValidRanges& valid, uint64_t offset) {
+  return !valid.ranges.FindPresent(AlignOutward({offset, 1}, valid.unit_size)).empty();
+}
+
 void AddDataRange(ByteRange range, const ValidRanges& valid, PendingRanges& pending) {
   if (range.length == 0) return;
   const ByteRange units = AlignOutward(range, valid.unit_size);
   AppendMerged(pending.data_ranges,
-               MakeRange(valid.ranges.Contains({range.offset, 1}) ? range.offset : units.offset,
-                         valid.ranges.Contains({range.end() - 1, 1}) ? range.end() : units.end()));
+               MakeRange(IsInValidUnit(valid, range.offset) ? range.offset : units.offset,
+                         IsInValidUnit(valid, range.end() - 1) ? range.end() : units.end()));
 }
 
 size_t GetMaxZeroedRangeCount(const VolumeCopies& copies) {
@@ -111,7 +115,8 @@ Task<Result<>> WriteWindow(const VolumeCopies& copies, const Run& run, HomeWrite
       pending = ListPendingRanges(copies, run, writer.GetHome(), window, *valid, zeroed_ranges);
     }
   }
-  co_return co_await writer.WriteRanges(pending.data_ranges, pending.zero_ranges);
+  co_return co_await writer.WriteRanges(pending.data_ranges, pending.zero_ranges,
+                                        DamageHandling::kMarkAbsent);
 }
 
 }  // namespace

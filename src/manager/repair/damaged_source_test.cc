@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/byte_ranges.h"
 #include "manager/state/run_table.h"
 #include "manager/testing/manager_fixture.h"
@@ -90,6 +92,18 @@ TEST_F(DamagedSourceTest, FailedHomeIsBypassedAndSuppliesTheDamagedUnitAfterItsR
   EXPECT_EQ(Read({kUnitSize, 512}) + Read({2 * kMiB, 512}), "be");
 }
 
+TEST_F(DamagedSourceTest, BlockedCopyDoesNotStarveTheSecondReplacement) {
+  FailNodeAfterCorruption();
+  record_.runs[0].disks.push_back({6, 0});
+  GetView(6).reclaim_mode = ReclaimMode::kEager;
+  ReplaceSecondHome();
+  world_.RunFor(5min);
+  for (const NodeId node : {6, 7}) {
+    ASSERT_TRUE(GetStoredHome(node).replacement);
+    EXPECT_TRUE(HasStoredSector(node, 'd'));
+  }
+}
+
 TEST_F(DamagedSourceTest, CopyContinuesAfterAPassThatNeedsTheDamagedUnit) {
   constexpr uint64_t kSecondWindowOffset = ListHomeDataRequest::kMaxLength;
   config_.disk.capacity = kGiB;
@@ -165,6 +179,16 @@ TEST_F(DamagedHomeReadTest, ReadsPreferTheIntactSpinningHome) {
     EXPECT_EQ(Read({offset, 512}), "a");
   }
   EXPECT_EQ(CountProbeHits("manager.corrupt_home"), failure_count);
+}
+
+// An expected failure for journal/bug-bad-sector-blocks-repair.md.
+TEST_F(DamagedHomeReadTest, PartialWritesToAnyNumberOfDamagedUnitsAreReclaimed) {
+  KillNode(2);
+  ReplaceSecondHome();
+  for (uint64_t offset = 0; offset < kDataSize; offset += kUnitSize) Write({offset, 4 * kKiB}, 'b');
+  const bool is_reclaimed = WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 10min);
+  ASSERT_GT(CountProbeHits("manager.absent_sectors_marked"), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reclaimed), "is_reclaimed");
 }
 
 class LostRangeLimitTest : public DamagedSourceTest {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/feature_level.h"
+
 namespace spindown::manager {
 namespace {
 
@@ -40,7 +42,11 @@ const Home* HomeBypass::FindRemainingHome(size_t run_index, HomeId home_id) cons
   // A catch-up can overwrite units while no home is readable to preserve them from.
   if (!run.is_internal() && !runs_.snapshot_versions().empty()) return nullptr;
   const Home* const home = run.FindHome(home_id);
-  if (home == nullptr || !home->is_readable || home->is_leaving || !home->status->IsLost() ||
+  if (home == nullptr || home->bypassed_watermark) return nullptr;
+  const bool is_eligible =
+      home->is_readable || (run.HoldsTruncatedWrites(*home) &&
+                            volume_.feature_level() >= kPartialReplacementFeatureLevel);
+  if (!is_eligible || home->is_leaving || !home->status->IsLost() ||
       runs_.IsDesired(run_index, *home)) {
     return nullptr;
   }
@@ -50,7 +56,7 @@ const Home* HomeBypass::FindRemainingHome(size_t run_index, HomeId home_id) cons
   };
   const auto has_later_writes = [&](const Home& other) {
     return other.replacement && other.replacement->base_watermark <= home->watermark &&
-           other.watermark > home->watermark && other.status->IsAvailable() && !other.IsOutdated();
+           other.watermark > home->watermark && other.status->IsAvailable() && other.TakesReclaim();
   };
   if (!std::ranges::all_of(volume_.record().runs[run_index].disks, takes_reclaim) ||
       std::ranges::none_of(run.homes(), has_later_writes)) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -42,6 +43,12 @@ void RemoveHomes(Run& run, Predicate is_obsolete) {
     const Home& home = run.homes()[index];
     if (!home.has_writer && !home.is_leaving && is_obsolete(home)) run.RemoveHome(home.id);
   }
+}
+
+bool HasReplacementOn(const Run& run, DiskId disk) {
+  return std::ranges::any_of(run.homes(), [&](const Home& home) {
+    return home.disk == disk && home.replacement && !home.bypassed_watermark;
+  });
 }
 
 // Returns null unless exactly one home of `run` can be read now.
@@ -104,7 +111,8 @@ void HomeReconciler::NormalizeHomes(size_t run_index) {
   const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
   // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    if (home.bypassed_watermark && run.FindReplacement(home) == nullptr) {
+    if (home.bypassed_watermark &&
+        !HasLaterWrites(run.homes(), home, std::mem_fn(&Home::HasData))) {
       return home.unchanged_ranges.empty() || run.HasVerifiedHome();
     }
     if (home.replacement && runs_.IsDesired(run_index, home)) return false;
@@ -137,8 +145,8 @@ bool HomeReconciler::AwaitsReturn(size_t run_index) const {
     return false;
   }
   const auto may_return = [&](const Home& home) {
-    return (home.is_readable || home.bypassed_watermark) && home.status->view.may_return &&
-           !runs_.IsDesired(run_index, home);
+    return (home.is_readable || home.bypassed_watermark) && !home.replacement &&
+           home.status->view.may_return && !runs_.IsDesired(run_index, home);
   };
   const auto is_copy = [&](const Home& home) {
     return may_return(home) ||
@@ -154,18 +162,22 @@ Task<> HomeReconciler::ReadFeatureLevel() {
     return std::ranges::any_of(volume_.record().runs[index].disks, is_missing) &&
            HasLostHome(index);
   };
-  if (can_use_replacements_ ||
+  if (volume_.feature_level() >= kPartialReplacementFeatureLevel ||
       std::ranges::none_of(std::views::iota(size_t{0}, runs_.size()), needs_repair)) {
     co_return;
   }
   const auto stored =
       co_await GetRecord<FeatureLevelRecord>(volume_.host().metadata, std::string());
-  if (stored && stored->record.level >= kReplacementFeatureLevel) can_use_replacements_ = true;
+  if (stored) volume_.set_feature_level(stored->record.level);
+  if (volume_.feature_level() >= kReplacementFeatureLevel) {
+    can_use_replacements_ = can_use_replacements_.value_or(true);
+  }
 }
 
 bool HomeReconciler::StartCopies() {
-  // Runs with the fewest copies come first.
-  std::vector<std::tuple<size_t, size_t, DiskId>> missing_homes;
+  // Runs with the fewest copies come first. The targets of a run rotate after a failure, and one
+  // that needs a replacement precedes a copy.
+  std::vector<std::tuple<size_t, size_t, std::pair<bool, bool>, DiskId>> missing_homes;
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
     const Home* const bypassed = copier_.FindHomeToCatchUp(run);
@@ -177,11 +189,14 @@ bool HomeReconciler::StartCopies() {
     for (const DiskId disk : volume_.record().runs[index].disks) {
       if (run.FindReadableHome(disk) != nullptr) continue;
       runs_.AddDesiredDisk(disk);
-      missing_homes.emplace_back(CountReadableCopies(run), index, disk);
+      const auto copy = copy_states_.find(index);
+      const std::pair rank(copy != copy_states_.end() && disk <= copy->second.failed_target,
+                           HasReplacementOn(run, disk));
+      missing_homes.emplace_back(CountReadableCopies(run), index, rank, disk);
     }
   }
   std::ranges::sort(missing_homes);
-  for (const auto& [readable_count, index, disk] : missing_homes) {
+  for (const auto& [readable_count, index, rank, disk] : missing_homes) {
     if (IsRunIdle(index)) StartCopy(index, volume_.host().cluster.GetDisk(disk));
   }
   return !missing_homes.empty();
@@ -197,7 +212,7 @@ void HomeReconciler::StartCopy(size_t run_index, DiskStatus& target) {
   const Run& run = runs_[run_index];
   HomeId replacement_id = 0;
   for (const Home& home : run.homes()) {
-    if (home.disk != target.id) continue;
+    if (home.disk != target.id || home.IsBypassedReplacement()) continue;
     const Home* const source = run.FindReplacement(home);
     const bool can_catch_up = source != nullptr && !source->status->IsLost() &&
                               !source->IsOutdated() && !home.IsOutdated();
@@ -249,7 +264,9 @@ Task<> HomeReconciler::RunStep(size_t run_index, DiskId target, Task<Result<>> s
     spdlog::warn("volume {}: the copy of run {} to disk {} of {} failed: {}", volume_.id(),
                  run_index, target.index, FormatNodeName(target.node), result.error().message);
     const Duration delay = std::clamp(copy.retry_delay * 2, kMinRetryDelay, kMaxRetryDelay);
-    copy = {.retry_delay = delay, .retry_time = volume_.clock().GetTime() + delay};
+    copy = {.retry_delay = delay,
+            .retry_time = volume_.clock().GetTime() + delay,
+            .failed_target = target};
   }
   volume_.conditions_changed().Notify();
 }

@@ -37,6 +37,7 @@ class HomeReconciler {
     bool is_active = false;
     Duration retry_delay{};
     TimePoint retry_time;
+    std::optional<DiskId> failed_target;
   };
 
   // Invalidates the homes of removed nodes, drops the unneeded unreadable ones, and sorts the rest.

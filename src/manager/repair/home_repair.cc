@@ -21,7 +21,7 @@ Task<Result<>> RewriteSectors(VolumeContext& volume, HomeWriter& writer, HomeBat
 }
 
 void MarkDamaged(VolumeContext& volume, Home& home) {
-  if (!home.is_readable || std::exchange(home.is_damaged, true)) return;
+  if (!home.HasData() || std::exchange(home.is_damaged, true)) return;
   spdlog::warn("volume {}: home {} on disk {} of {} has damaged sectors and must be scanned",
                volume.id(), home.id, home.disk.index, FormatNodeName(home.disk.node));
   home.scanned_size = 0;
@@ -66,7 +66,7 @@ Result<> ScheduleScan(VolumeContext& volume, RunTable& runs,
   for (Run& run : runs) {
     Home* const home = run.FindHome(report.home_id);
     if (home == nullptr || !run.range().Contains(report.range)) continue;
-    if (!home->is_readable) {
+    if (!home->HasData()) {
       return MakeError(ErrorCode::kUnavailable, "home {} is incomplete", report.home_id);
     }
     MarkDamaged(volume, *home);
@@ -77,7 +77,7 @@ Result<> ScheduleScan(VolumeContext& volume, RunTable& runs,
 }
 
 bool IsScanDue(const Run& run, const Home& home) {
-  if (!home.is_damaged || !home.status->AllowsBackgroundIo()) return false;
+  if (!home.is_readable || !home.is_damaged || !home.status->AllowsBackgroundIo()) return false;
   const auto is_source = [&](const Home& other) {
     return other.id != home.id && other.is_readable;
   };

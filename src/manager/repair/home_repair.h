@@ -13,7 +13,7 @@ bool IsRepairDue(const Home& home);
 Task<Result<>> RepairReportedRanges(VolumeContext& volume, const VolumeState& stored_state,
                                     HomeWriter& writer);
 
-// Marks the home of `report` as damaged. Fails with kUnavailable while it is being copied.
+// Marks the home of `report` as damaged. Fails with kUnavailable while a migration fills it.
 Result<> ScheduleScan(VolumeContext& volume, RunTable& runs, const ReportHomeDamageRequest& report);
 bool IsScanDue(const Run& run, const Home& home);
 // Repairs the next part of a damaged home, and clears the mark after the last one. Requires

@@ -1,4 +1,7 @@
 #include "base/byte_ranges.h"
+#include "device/disk_profile.h"
+#include "device/superblock.h"
+#include "extent_store/home_geometry.h"
 #include "manager/testing/manager_fixture.h"
 
 namespace spindown::manager {
@@ -17,8 +20,8 @@ constexpr ByteRange kCopiedUnit{3 * kUnitSize, kUnitSize};  // Filled with 'c'.
 class IncompleteHomeTest : public ManagerFixture {
  protected:
   void SetUp() override {
-    record_.size = kRunSize;
-    record_.runs.resize(1);
+    record_.size = 2 * kRunSize;
+    record_.runs = {{{0, record_.size}, {{1, 0}, {2, 0}}}};
     StartCluster();
     for (const uint64_t offset : {uint64_t{0}, kMiB}) Write({offset, kMiB}, 'a');
     Write(kDamagedUnit, 'b');
@@ -39,7 +42,7 @@ class IncompleteHomeTest : public ManagerFixture {
 
   void WriteMoreThanLogCapacity(char byte) {
     for (uint64_t size = 0; size < 4 * config_.disk.log_capacity; size += kMiB) {
-      ASSERT_TRUE(Call(MakeWrite({(2 * kMiB) + (size % (5 * kMiB)), kMiB}, byte)));
+      ASSERT_TRUE(Call(MakeWrite({(2 * kMiB) + (size % (10 * kMiB)), kMiB}, byte)));
     }
     ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
     world_.RunFor(config_.manager.commit_interval + 1s);
@@ -171,6 +174,93 @@ TEST_F(IncompleteHomeTest, BypassedHomeCatchesUpOnceItsFilesReturn) {
   StartNode(2);
   ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
   EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "be");
+}
+
+TEST_F(IncompleteHomeTest, ReplacementWithADamagedTablePageIsNoVerifiedCopy) {
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  // The scrub ends with a checkpoint, which writes the page.
+  const Duration scrub_period = std::exchange(config_.node.scrub_period, 1min);
+  KillNode(7);
+  StartNode(7);
+  GetDisk(7).Wake();
+  world_.RunFor(2min);
+  KillNode(7);
+  config_.node.scrub_period = scrub_period;
+  const HomeGeometry geometry(GetHomeRegionSize(config_.disk), std::nullopt);
+  const HomeLayout layout = geometry.PlanLayout(kUnitSize).value();
+  for (const uint64_t offset : layout.slot_offsets) {
+    GetStorage(7)
+        .GetContents("disk00.homes")
+        .Write(Superblock::kAreaSize + offset, Payload::FromZeros(16 * kKiB));
+  }
+  StartNode(7);
+  world_.RunFor(5min);
+  ASSERT_GT(CountProbeHits("extent_store.damaged_table_page"), 0);
+  StartNode(2);
+  ASSERT_EQ(ReadSector(kDamagedUnit.offset), "b");
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }, 10min));
+  KillNode(1);
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "be");
+}
+
+TEST_F(IncompleteHomeTest, LostSectorsOfAPartlyWrittenUnitDoNotBecomeZerosInAFailover) {
+  Write({kDamagedUnit.offset, kSectorSize}, 'f');
+  metadata_.SetFaults({.is_unavailable = true});
+  RemoveNode(2);
+  world_.RunFor(1min);
+  KillManager();
+  metadata_.SetFaults({});
+  RemoveNode(1);
+  StartManager();
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_THAT(ReadSector(kDamagedUnit.offset + kSectorSize), HasSubstr("destroyed"));
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset), "f");
+}
+
+TEST_F(IncompleteHomeTest, PartialWritesToTheDamagedUnitDoNotPinTheLogs) {
+  for (const uint64_t sector_index : {1, 3}) {
+    Write({kDamagedUnit.offset + (sector_index * kSectorSize), kSectorSize}, 'f');
+    ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+    FailOver();
+  }
+  EXPECT_FALSE(GetStoredHome(7).is_readable);
+  StartNode(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
+  EXPECT_EQ(Read({kDamagedUnit.offset, 5 * kSectorSize}), "bfbfb");
+}
+
+TEST_F(IncompleteHomeTest, ReadsAndCatchUpIgnoreTheAbsentSectorsOfAReplacement) {
+  const ByteRange range{kDamagedUnit.offset, 3 * kSectorSize};
+  Write({range.offset + kSectorSize, kSectorSize}, 'f');
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  RemoveNode(1);
+  FailOver();
+  const auto read = Send(ReadVolumeRequest{.range = range});
+  world_.RunFor(1min);
+  EXPECT_FALSE(read.is_ready());
+  StartNode(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(2));
+  EXPECT_EQ(Read(range), "bfb");
+}
+
+TEST_F(IncompleteHomeTest, ChainOfBypassedHomesSurvivesTheLossOfTheReadableHome) {
+  Write({0, 2 * kSectorSize}, 'f');
+  Write({kCopiedUnit.offset, kSectorSize}, 'f');
+  Write({kMiB, kMiB}, 0);
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  KillNode(7);
+  SetSecondHome(6);
+  Write({kSectorSize, kSectorSize}, 'g');
+  Write({kMiB, kSectorSize}, 'g');
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('h'));
+  RemoveNode(1);
+  FailOver();
+  world_.RunFor(2min);
+  for (const NodeId node : {2, 7}) StartNode(node);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(6));
+  EXPECT_THAT(GetStoredState().lost_ranges, IsEmpty());
+  EXPECT_EQ(Read({0, 3 * kSectorSize}) + ReadSector(kDamagedUnit.offset), "fgab");
+  EXPECT_EQ(Read({kCopiedUnit.offset, 1024}) + Read({(2 * kMiB) - 512, 1024}), "fc0h");
 }
 
 }  // namespace

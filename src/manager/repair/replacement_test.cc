@@ -181,6 +181,67 @@ TEST_F(ReplacementTest, CatchUpSkipsAnOutdatedReplacement) {
   ExpectChanges();
 }
 
+TEST_F(ReplacementTest, CatchUpRepairsAUnitThatACatchUpFromAnotherReplacementHasTorn) {
+  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+  KillManager();
+  VolumeState state = GetStoredState();
+  HomeRecord& replacement = state.runs[0].homes.emplace_back(GetStoredHome(7));
+  replacement.id = state.next_home_id++;
+  replacement.disk = {6, 0};
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
+  KillNode(6);
+  CorruptSector(2, 'a', kUnitSize / kSectorSize);  // Node 7 lacks this unit.
+  GetView(2).reclaim_mode = ReclaimMode::kEager;
+  StartNode(2);
+  StartManager();
+  ASSERT_TRUE(WaitUntil([&] { return IsReadable(2) && GetReport().intact_home_count >= 2; }));
+  for (const NodeId node : {1, 7}) KillNode(node);
+  EXPECT_EQ(Read({kUnitSize, 512}), "a");
+}
+
+TEST_F(ReplacementTest, ReadsUseEachHomeOfAChainOnlyWhereItIsCurrent) {
+  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+  Write({4 * kMiB, 1024}, 'd');
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+  KillNode(7);
+  GetView(7).may_return = true;
+  GetView(6).reclaim_mode = ReclaimMode::kEager;
+  SetSecondHome(6);
+  for (const uint64_t offset : {4 * kMiB, 5 * kMiB, 6 * kMiB}) Write({offset, 512}, 'e');
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+  world_.RunFor(config_.manager.commit_interval + 1s);
+  ASSERT_FALSE(IsReadable(6));
+  KillNode(1);
+  FailOver();
+  for (const NodeId node : {2, 7}) StartNode(node);
+  ExpectChanges();
+  EXPECT_EQ(Read({4 * kMiB, 1536}), "eda");
+}
+
+TEST_F(ReplacementTest, FailoverAfterTheCommitOfASecondBypassCausesNoStaleRead) {
+  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+  config_.manager.max_map_entry_count = 1000;
+  KillNode(7);
+  GetView(6).reclaim_mode = ReclaimMode::kEager;
+  SetSecondHome(6);
+  for (const uint64_t offset : {4 * kMiB, 5 * kMiB, 6 * kMiB}) Write({offset, 512}, 'e');
+  world_.RunFor(5min);
+  metadata_.SetFaults({.should_drop_commit_responses = true});
+  config_.manager.max_map_entry_count = 8;
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).bypassed_watermark.has_value(); }));
+  KillManager();
+  metadata_.SetFaults({});
+  RemoveNode(1);
+  KillNode(6);
+  StartNode(2);
+  StartManager();
+  WaitUntilServing();
+  const auto read = Send(ReadVolumeRequest{.range = {4 * kMiB, 512}});
+  world_.RunFor(1min);
+  StartNode(6);
+  EXPECT_EQ(world_.RunToCompletion(read).value().data.ToString().front(), 'e');
+}
+
 TEST_F(ReplacementTest, AcceptedLogLossKeepsTheBypassedCopyOfAnErasedHome) {
   ASSERT_NO_FATAL_FAILURE(BypassLostHome());
   KillManager();

@@ -19,6 +19,14 @@ std::unexpected<Error> MakeChangedHomesError() {
   return MakeError(ErrorCode::kConflict, "the placement or the homes of the run have changed");
 }
 
+// True if a torn catch-up of the bypassed `home` can resume from another replacement. That one may
+// lack torn units without changes, which only a scan then repairs.
+bool MayChangeReplacement(const Run& run, const Home& home) {
+  const auto is_source = [&](const Home& other) { return FollowsBypassedHome(other, home); };
+  return run.min_watermark() <= home.bypassed_watermark ||
+         std::ranges::count_if(run.homes(), is_source) > 1;
+}
+
 }  // namespace
 
 Task<Result<>> RunCopier::FillHome(size_t run_index, HomeWriter& writer) {
@@ -56,7 +64,9 @@ Task<Result<>> RunCopier::FillHome(size_t run_index, HomeWriter& writer) {
 
 Task<Result<>> RunCopier::FillReplacement(size_t run_index, HomeId home_id) {
   Home* const home = co_await AwaitIdleHome(runs_[run_index], home_id);
-  if (home == nullptr || !home->replacement) co_return MakeChangedHomesError();
+  if (home == nullptr || !home->replacement || home->bypassed_watermark) {
+    co_return MakeChangedHomesError();
+  }
   HomeWriter writer(copies_, runs_[run_index], *home, IoPriority::kBackground);
   co_return co_await FillHome(run_index, writer);
 }
@@ -88,8 +98,9 @@ Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange& w
     const ByteRange step = GetAlignedPrefix(MakeRange(offset, all_ranges.end()), kCopyStepSize);
     offset = step.end();
     const RangeSet::Ranges parts = all_ranges.FindPresent(step);
-    Result<> status = co_await writer.WriteRanges({parts.data(), parts.size()}, {},
-                                                  /*may_omit_units=*/writer.is_replacement());
+    Result<> status = co_await writer.WriteRanges(
+        {parts.data(), parts.size()}, {},
+        writer.is_replacement() ? DamageHandling::kOmitUnits : DamageHandling::kFail);
     if (status && writer.is_replacement()) {
       if (volume_.model_clock().GetTime() < pass_time ||
           !reclaimer_.IsPassDue(run, writer.GetHome())) {
@@ -142,12 +153,18 @@ Task<Result<>> RunCopier::CatchUpHome(Run& run, HomeId home_id) {
   HomeWriter replacement_writer(copies_, run, *replacement, IoPriority::kBackground);
   HomeWriter writer(copies_, run, *run.FindHome(home_id), IoPriority::kBackground);
   writer.AllowSource(replacement_writer);
+  if (MayChangeReplacement(run, writer.GetHome())) {
+    writer.GetHome().is_damaged = true;
+    co_await copies_.committer.Commit();
+    if (!writer.GetHome().bypassed_watermark) co_return MakeChangedHomesError();
+  }
   run.BeginCatchUp(writer.GetHome(), volume_.model_clock().GetTime());
   const Result<> copied = co_await CopyChangedRanges(run, writer, replacement_writer);
   Home& home = writer.GetHome();
   if (!home.bypassed_watermark) co_return MakeChangedHomesError();
   if (copied) {
     volume_.RecordProbe("manager.home_caught_up");
+    home.scanned_size = 0;
     home.bypassed_watermark.reset();
     home.unchanged_ranges.clear();
     home.is_readable = true;

@@ -45,7 +45,12 @@ struct Home : HomeRecord {
   // VolumeRecord::abandoned_homes has listed it since before that was found.
   bool has_obsolete_consent = false;
 
-  bool TakesReclaim() const { return (replacement || is_readable) && !IsOutdated(); }
+  bool TakesReclaim() const { return HasData() && !bypassed_watermark && !IsOutdated(); }
+  RangeSet::Ranges FindAbsentRanges(ByteRange range) const {
+    return replacement ? RangeSet(replacement->absent_ranges).FindPresent(range)
+                       : RangeSet::Ranges();
+  }
+  bool IsBypassedReplacement() const { return replacement && bypassed_watermark; }
   // True for a home whose files are empty or old, but that no other home can replace. It
   // stays listed, because a later boot may find the right files.
   bool IsOutdated() const { return outdated_boot_id == status->boot_id && HasData(); }
@@ -107,13 +112,13 @@ class Run {
   std::span<const Home> homes() const { return homes_; }
   Home* FindHome(HomeId id);
   const Home* FindReadableHome(DiskId disk) const;
-  // Returns a replacement that has every write that `home` lacks, if `home` is bypassed.
+  // Returns a replacement from which `home` can catch up, if `home` is bypassed.
   const Home* FindReplacement(const Home& home) const;
   // True for a replacement that has writes whose log records may be truncated.
   bool HoldsTruncatedWrites(const Home& home) const {
     return home.replacement && home.replacement->base_watermark < min_watermark_;
   }
-  // Returns HomeRecord::unchanged_ranges for a readable or bypassed `home`, without the ranges of
+  // Returns HomeRecord::unchanged_ranges for a `home` with data, without the ranges of
   // its pending data.
   std::vector<ByteRange> FindUnchangedRanges(const HomeRecord& home) const;
   bool HasVerifiedHome() const;

@@ -1,9 +1,6 @@
-"""Expected failure of journal/bug-failed-replacement-pins-logs.md."""
+"""A replacement home that fails is bypassed like the home that it replaces."""
 
 import signal
-
-import nbd
-import pytest
 
 from harness.cluster import KIB, MIB
 from harness.waiting import wait_until
@@ -19,22 +16,17 @@ SETTINGS = {
 VOLUME_SIZE = 16384 * MIB
 
 
-class WriteRefusedError(Exception):
-    """Distinguishes the expected failure from one in a test's setup."""
-
-
 def write_more_than_the_logs_hold(connection):
     # A longer write could exceed the reserve of a log, and would then wait instead of failing.
     for offset in range(0, VOLUME_SIZE, VOLUME_SIZE // 512):
         connection.pwrite(b"x" * (64 * KIB), offset)
 
 
-@pytest.mark.xfail(strict=True, raises=WriteRefusedError, reason="failed-replacement-pins-logs")
 def test_writes_continue_after_the_failure_of_a_replacement(start_cluster):
     cluster = start_cluster(
         nodes=5, disks_per_node=1, policy="offload", time_scale=10, settings=SETTINGS
     )
-    wait_until(lambda: cluster.get_status()["feature_level"] >= 3, "replacements are enabled")
+    wait_until(lambda: cluster.get_status()["feature_level"] >= 5, "the feature level is raised")
     cluster.create_volume("share", VOLUME_SIZE, "--preallocate")
     connection = cluster.connect("share")
     volume = cluster.get_volume("share")
@@ -42,8 +34,4 @@ def test_writes_continue_after_the_failure_of_a_replacement(start_cluster):
     write_more_than_the_logs_hold(connection)
     replacement = min(set(cluster.get_volume("share")["homes"]) - set(volume["homes"]))
     cluster.send_signal(replacement, signal.SIGKILL)
-    try:
-        write_more_than_the_logs_hold(connection)
-    except nbd.Error as error:
-        assert error.errno == "ENOSPC"
-        raise WriteRefusedError from error
+    write_more_than_the_logs_hold(connection)
