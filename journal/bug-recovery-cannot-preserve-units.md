@@ -17,5 +17,5 @@ data. A fix must write those records to the store first; that was not tried.
 
 **Cost.** See `bug-snapshots-deadlock-small-logs.md`.
 
-**Test.** `src/manager/snapshot/direct_writer_test.cc`: `RecoveryCompletesWithFullLogs`. `RecoveryOfATableRecordCompletesWithFullLogs` is
+**Test.** `RecoveryCompletesWithFullLogs` of `FullLogRecoveryTest`, the first case, and of `DirectWriterTest`. `RecoveryOfATableRecordCompletesWithFullLogs` is
 expected to fail.

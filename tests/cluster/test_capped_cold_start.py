@@ -26,12 +26,13 @@ def wait_for_serving_volume(cluster):
     wait_until(
         lambda: any(volume["state"] != "recovering" for volume in cluster.get_status()["volumes"]),
         "a volume serves",
-        120,
+        40,
     )
     assert cluster.get_status()["power"]["cap"]["max_machines"] == 5
 
 
-def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_cluster):
+@pytest.mark.parametrize("is_power_cut", [False, True])
+def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_cluster, is_power_cut):
     cluster = written_cluster
     cluster.stop()
     # These nodes cannot start before the cap is set, like servers with a slow boot.
@@ -44,7 +45,8 @@ def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_clus
         cluster.run("power", "cap", "--machines", 5, exit_code=None)
         launcher.kill()
     for directory in directories:
-        cluster.run("node", "power-cut", directory.name)  # Otherwise it is reset in its own slot.
+        if is_power_cut:  # Otherwise it is reset in its own slot.
+            cluster.run("node", "power-cut", directory.name)
         directory.unlink()
         directory.with_suffix(".saved").rename(directory)
     wait_for_serving_volume(cluster)
