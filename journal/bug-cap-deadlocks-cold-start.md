@@ -24,4 +24,5 @@ record, which only a manager can move. `status` names the cap; raising it ends t
 `CappedColdStartTest.RestoreServesUnderACapBelowTheLoggerCount` is expected to fail.
 
 **Test.** `WitnessExchangeTest` and `test_capped_cold_start.py`. The earlier form of its first test timed out during the
-backoff of a failed reset, and left the missing servers powered, so it needed no exchange.
+backoff of a failed reset, and left the missing servers powered, so it needed no exchange. It now has a reset delay of 1 s, and runs
+with and without a power cut, within the same 40 s. A second model specified that replacement.

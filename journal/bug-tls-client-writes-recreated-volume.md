@@ -17,3 +17,9 @@ of a fenced name has a token in its URI.
 
 **Test.** `test_forced_deletion_fences_the_name_only_for_a_connected_client` and
 `test_client_of_a_deleted_volume_keeps_its_connection_and_gets_eio`.
+
+**Changed fault test.** `TenantVolumes` opened each volume by its bare name, so about 1% of the seeds timed out on a fenced
+one. It now uses the current export name, as a client must. Its checks and timeouts are unchanged.
+
+**Open.** By a model tester's reading, a client that has not reconnected after the restart of its gateway is not listed, so a
+deletion does not fence the name. Fencing every deleted name would close that, but changes the URI of every recreated volume.

@@ -5,6 +5,7 @@
 #include "deployment/api_requests.h"
 #include "fault_simulation/node_commands.h"
 #include "fault_simulation/simulated_session.h"
+#include "metadata/export_name.h"
 #include "metadata/retention_records.h"
 
 namespace spindown::fault_simulation {
@@ -116,7 +117,8 @@ Task<std::optional<std::string>> TenantVolumes::AccessSector(VolumeRecord record
   for (;; co_await context_.clock.SleepFor(kPollInterval)) {
     if (record.id == 0 || FindVolume(record.name).id != record.id) co_return std::nullopt;
     SimulatedGateway gateway(context_.cluster, "tenant-gateway:1");
-    const auto connection = co_await gateway.client->Open(record.name);
+    const ExportName name{record.name, FindVolume(record.name).fence_token};
+    const auto connection = co_await gateway.client->Open(name.Format());
     if (!connection) continue;
     if (data.empty()) {
       const Result<Payload> read = co_await (*connection)->Read({0, kSectorSize});

@@ -1,5 +1,6 @@
 // Snapshot reads, reverts and clones beside other requests.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/cluster/snapshot_fixture.h"
@@ -38,8 +39,9 @@ class SnapshotLoadTest : public SnapshotTest {
   static Task<> ReadRange(VolumeConnection& connection, ByteRange range) {
     EXPECT_TRUE(co_await connection.Read(range));
   }
-  static Task<> ReadRepeatedly(VolumeConnection& connection, int& read_count) {
-    for (;; ++read_count) co_await ReadRange(connection, {0, kMiB});
+  static Task<> ReadRepeatedly(VolumeConnection& connection, int& read_count,
+                               uint64_t length = kMiB) {
+    for (;; ++read_count) co_await ReadRange(connection, {0, length});
   }
   double GetSecondsSince(TimePoint time) { return ToSeconds(world_.clock().GetTime() - time); }
 
@@ -81,6 +83,26 @@ TEST_F(SnapshotLoadTest, NoReadOfALimitedSnapshotStarves) {
   for (int& read_count : read_counts) reads.Spawn(ReadRepeatedly(*connection, read_count));
   Await(Sleep(800s));  // Ten reads each.
   EXPECT_GE(std::ranges::min(read_counts), 8);
+}
+
+// Expected to fail; see journal/bug-large-snapshot-read-starves.md.
+TEST_F(SnapshotLoadTest, LargeReadOfALimitedSnapshotDoesNotStarve) {
+  StartCluster({}, {{.name = "share", .size = kAll.length}});
+  ASSERT_TRUE(Fill("share", {0, kMiB}, 'a'));
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(1, {.bandwidth_limit = 128 * kKiB})));
+  const auto connection = Open("share@old");
+  int small_read_count = 0;
+  int large_read_count = 0;
+  TaskScope reads;
+  for (int index = 0; index < 288; ++index) {
+    reads.Spawn(ReadRepeatedly(*connection, small_read_count, 64 * kKiB));
+  }
+  Await(Sleep(10s));
+  reads.Spawn(ReadRepeatedly(*connection, large_read_count));
+  Await(Sleep(10min));
+  EXPECT_GT(small_read_count, 2 * 288);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(large_read_count, 0), "large_read_count");
 }
 
 TEST_F(SnapshotLoadTest, TrimOfACloneCopiesOnlyAllocatedUnits) {
