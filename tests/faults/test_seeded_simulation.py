@@ -27,6 +27,7 @@ RARE_PROBES = {
     "manager.recovery_dropped_record",
     "manager.stream_abandoned",
     "node.outdated_heartbeat_response",
+    "snapshot.unlogged_entries_flushed",
 }
 
 
