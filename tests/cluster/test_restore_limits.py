@@ -1,5 +1,6 @@
 """The recovery from a loss or rollback of etcd, with faults in two racks."""
 
+import os
 import shutil
 
 import pytest
@@ -101,7 +102,9 @@ def test_etcd_member_on_loopback_does_not_run_with_unlocked_memory(deployment):
     members = "--members=" + ",".join(deployment.etcd_addresses)
     arguments = ("etcd", f"--dir={data_directory}", members, "--bootstrap")
     command = deployment.build_command(HOSTS[0], *arguments)
-    member = deployment.start_process("prlimit", "--memlock=0", *command)
+    # CAP_IPC_LOCK exempts root from RLIMIT_MEMLOCK.
+    prefix = ("setpriv", "--bounding-set=-ipc_lock") if os.geteuid() == 0 else ()
+    member = deployment.start_process(*prefix, "prlimit", "--memlock=0", *command)
     wait_until(
         lambda: member.poll() is not None or any(data_directory.rglob("db")),
         "the member has exited or created its database",

@@ -25,7 +25,14 @@ def test_replacement_of_an_unsearched_disk_does_not_complete(start_cluster, tmp_
     start_with_failed_disk(cluster, tmp_path)
     api, target = ApiClient(cluster), "/v1/nodes/n01/disks/0/replacement"
     assert api.send_request("PUT", target).status == 200
-    assert "disk 0 of n01 failed before the search" in api.send_request("GET", target).text
+
+    def get_status_after_search():
+        # Another node can have listed the volume before n01 has reported its search.
+        text = api.send_request("GET", target).text
+        return None if "n01 must run to search its disks" in text else text
+
+    status_text = wait_until(get_status_after_search, "n01 has reported its search")
+    assert "disk 0 of n01 failed before the search" in status_text
 
 
 @pytest.mark.parametrize("is_destroyed", [False, True])

@@ -1,9 +1,9 @@
-"""Expected failures: each test asserts a promise that an open repair bug in journal/ violates."""
+"""Reclaim ends after damage. Each expected failure names an open repair bug in journal/."""
 
 import pytest
 
 from harness.cluster import KIB, MIB
-from harness.faults import inject_fault
+from harness.faults import get_data_directory, inject_fault, replace_sectors
 from harness.waiting import wait_until
 
 SETTINGS = {
@@ -42,6 +42,18 @@ def wait_for_reclaim(cluster):
         wait_until(lambda: cluster.get_volume("data")["offloaded_bytes"] < MIB, "the reclaim", 20)
     except TimeoutError as error:
         raise ReclaimTimeout from error
+
+
+def test_partial_write_to_a_damaged_unit_is_reclaimed_while_a_node_is_paused(start_cluster):
+    cluster = start_with_volume(start_cluster, MIB, "64M")
+    damaged_node, failed_node = cluster.get_volume("data")["homes"]
+    replace_sectors(get_data_directory(cluster, damaged_node), b"a" * 512, b"?" * 512)
+    with inject_fault(cluster, "pause", failed_node):
+        connection = cluster.connect("data")
+        connection.pwrite(b"c" * 512, 512)
+        connection.pwrite(b"d" * 16 * MIB, MIB)
+        wait_until(lambda: cluster.get_volume("data")["offloaded_bytes"] > MIB, "a new report")
+        wait_for_reclaim(cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=ReclaimTimeout, reason="lost-range-limit-blocks-rebuild")
