@@ -5,7 +5,7 @@
 
 #include "base/result_macros.h"
 #include "deployment/cluster_access.h"
-#include "deployment/etcd_child_process.h"
+#include "deployment/etcd_memory_lock.h"
 #include "deployment/power_commands.h"
 
 namespace spindown {
@@ -60,7 +60,7 @@ Result<> StopCluster(const ClusterDirectory& directory) {
                                StopProcesses(ListNodeProcesses(directory), SIGTERM),
                                StopProcesses(ListEtcdProcesses(directory), SIGKILL)};
   for (size_t index = 0; index < directory.GetEtcdAddresses().size(); ++index) {
-    WaitForMemberChildren(directory.GetEtcdDirectory(index));
+    WaitForEtcdMemoryUnlock(directory.GetEtcdDirectory(index));
   }
   for (const Result<>& outcome : outcomes) SPINDOWN_RETURN_IF_ERROR(outcome);
   return {};

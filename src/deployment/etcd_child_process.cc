@@ -1,6 +1,5 @@
 #include "deployment/etcd_child_process.h"
 
-#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -24,22 +23,6 @@ Result<std::unique_ptr<DetachedProcess>> ForkMemberChild(const std::function<voi
   FileDescriptor descriptor(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
   if (!descriptor.is_valid()) return MakeFileError("open", "a child process of the etcd member");
   return std::make_unique<DetachedProcess>(child, std::move(descriptor));
-}
-
-FileDescriptor LockMemberChildFile(const std::filesystem::path& data_directory, const char* name) {
-  FileDescriptor file(
-      open((data_directory / name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  std::ignore = lockf(file.value(), F_LOCK, 0);
-  return file;
-}
-
-void WaitForMemberChildren(const std::filesystem::path& data_directory) {
-  constexpr Duration kExitTimeout = 5s;
-  for (const char* name : {kMemoryLockName, kProxyLockName}) {
-    if (const auto child = DetachedProcess::Find(data_directory / name)) {
-      child->WaitForExit(kExitTimeout);
-    }
-  }
 }
 
 }  // namespace spindown

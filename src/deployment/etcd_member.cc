@@ -11,7 +11,6 @@
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "deployment/etcd_admission.h"
-#include "deployment/etcd_client_proxy.h"
 #include "deployment/etcd_log.h"
 #include "deployment/etcd_memory_lock.h"
 #include "deployment/etcd_verification.h"
@@ -136,11 +135,7 @@ Result<> ExecuteEtcdMember(const EtcdMemberOptions& options) {
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory));
   SPINDOWN_RETURN_IF_ERROR(StartEtcdMemoryLock(options.data_directory));
   if (!is_new_cluster) SPINDOWN_RETURN_IF_ERROR(AdmitAndVerifyMember(options));
-  std::string client_address = options.listen_address;
-  if (options.member_addresses.size() > 1 && !CheckEtcdMemoryLockLimit()) {
-    SPINDOWN_ASSIGN_OR_RETURN(client_address, StartEtcdClientProxy(options));
-  }
-  return ExecuteEtcd(BuildArguments(options, client_address, is_new_cluster));
+  return ExecuteEtcd(BuildArguments(options, options.listen_address, is_new_cluster));
 }
 
 }  // namespace spindown

@@ -17,8 +17,10 @@ namespace spindown {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kExitTimeout = 5s;
 // Twice etcd's quota, because two mappings overlap while the database grows.
 constexpr uint64_t kRequiredLockSize = 4 * kGiB;
+constexpr const char* kLockFileName = "mlock.lock";
 
 // Follows the growth of the file, and its replacement by a snapshot or a defragmentation.
 [[noreturn]] void LockFileInMemory(const std::filesystem::path& path) {
@@ -59,10 +61,18 @@ Result<> CheckEtcdMemoryLockLimit() {
 
 Result<> StartEtcdMemoryLock(const std::filesystem::path& data_directory) {
   const auto child = ForkMemberChild([&] {
-    const FileDescriptor lock_file = LockMemberChildFile(data_directory, kMemoryLockName);
+    const FileDescriptor lock_file(open((data_directory / kLockFileName).c_str(),
+                                        O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    std::ignore = lockf(lock_file.value(), F_LOCK, 0);  // It only identifies this process.
     LockFileInMemory(GetEtcdDatabasePath(data_directory));
   });
   return child ? Result<>() : ForwardError(child);
+}
+
+void WaitForEtcdMemoryUnlock(const std::filesystem::path& data_directory) {
+  if (const auto child = DetachedProcess::Find(data_directory / kLockFileName)) {
+    child->WaitForExit(kExitTimeout);
+  }
 }
 
 }  // namespace spindown

@@ -15,4 +15,7 @@ Result<> CheckEtcdMemoryLockLimit();
 // itself. The child logs a warning if the database exceeds RLIMIT_MEMLOCK.
 Result<> StartEtcdMemoryLock(const std::filesystem::path& data_directory);
 
+// Blocks until that child of a stopped member has exited, for at most a few seconds.
+void WaitForEtcdMemoryUnlock(const std::filesystem::path& data_directory);
+
 }  // namespace spindown

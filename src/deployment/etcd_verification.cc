@@ -11,11 +11,10 @@
 #include "base/files.h"
 #include "base/result_macros.h"
 #include "deployment/etcd_child_process.h"
-#include "deployment/etcd_database_link.h"
+#include "deployment/etcd_database.h"
 #include "deployment/etcd_peer_client.h"
 #include "deployment/etcd_verdict.h"
 #include "http/http_server.h"
-#include "metadata/etcd/etcd_messages.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/tcp.h"
 
@@ -42,12 +41,19 @@ constexpr const char* kMarkerKey = "/spindown-verification";
 constexpr const char* kStateTarget = "/spindown/database-state";
 constexpr const char* kIndependentBody = "independent";
 
-bool HasWrongChecksum(const json& entry) {
-  std::string key;
-  std::string value;
-  absl::Base64Unescape(entry.value("key", ""), &key);
-  absl::Base64Unescape(entry.value("value", ""), &value);
-  return HasWrongEtcdChecksum(key, value);
+// A hard link to the database exists until it is verified. etcd installs a snapshot by a rename, so
+// the link exposes one, also after a crash. Without a database, an empty file takes its place.
+fs::path GetLinkPath(const fs::path& data_directory) {
+  return GetEtcdDatabasePath(data_directory).replace_filename("unverified");
+}
+
+Result<> LinkDatabase(const fs::path& data_directory) {
+  const fs::path path = GetLinkPath(data_directory);
+  if (link(GetEtcdDatabasePath(data_directory).c_str(), path.c_str()) == 0) return {};
+  if (errno == EEXIST) return {};
+  if (errno != ENOENT) return MakeFileError("create", path);
+  SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(path.parent_path()));
+  return WritePrivateFile(path, "");
 }
 
 class EtcdVerification {
@@ -59,15 +65,6 @@ class EtcdVerification {
         peer_addresses_(options.member_addresses),
         client_(loop, options) {
     std::erase(peer_addresses_, options.address);
-  }
-
-  Result<std::unique_ptr<HttpServer>> StartServer(EventLoop& loop) {
-    return HttpServer::Start(loop,
-                             {.listen_address = options_.listen_address,
-                              .tls = options_.credentials.tls(),
-                              .client_authentication = ClientAuthentication::kMemberCertificate,
-                              .max_connection_count = kMaxConnectionCount},
-                             std::bind_front(&EtcdVerification::HandleRequest, this));
   }
 
   Task<HttpResponse> HandleRequest(HttpRequest request) {
@@ -86,9 +83,9 @@ class EtcdVerification {
     co_return HttpResponse{.status = 503, .body = "the member has not verified its database yet"};
   }
 
-  Task<Result<>> WaitForVerdict(std::function<bool()> has_etcd_exited) {
+  Task<Result<>> WaitForVerdict(const DetachedProcess& child) {
     TimePoint warning_time = clock_.GetTime();
-    for (; !has_etcd_exited(); ++attempt_count_) {
+    for (; !child.HasExited(); ++attempt_count_) {
       const Result<> verified = co_await TryVerify();
       if (verified || HasError(verified, ErrorCode::kCorrupt)) co_return verified;
       if (clock_.GetTime() >= warning_time + kWarningInterval) {
@@ -99,19 +96,6 @@ class EtcdVerification {
     }
     co_return MakeError(ErrorCode::kUnavailable, "etcd exited during the verification of {}",
                         options_.data_directory.string());
-  }
-
-  // Has no effect unless this member is the leader.
-  Task<> TransferLeadership() {
-    for (const std::string& address : peer_addresses_) {
-      if (co_await GetPeerState(address) != EtcdDatabaseState::kVerified) continue;
-      Result<json> status =
-          co_await client_.CallMethod(address, "maintenance/status", json::object());
-      if (!status) continue;
-      const json transfer = {{"targetID", (*status)["header"]["member_id"]}};
-      std::ignore =
-          co_await client_.CallMethod(child_address_, "maintenance/transfer-leadership", transfer);
-    }
   }
 
  private:
@@ -150,7 +134,9 @@ class EtcdVerification {
   }
 
   EtcdDatabaseState GetOwnState() const {
-    const bool is_original = IsEtcdDatabaseLinked(options_.data_directory);
+    std::error_code error;
+    const bool is_original = fs::equivalent(GetEtcdDatabasePath(options_.data_directory),
+                                            GetLinkPath(options_.data_directory), error);
     return is_original ? EtcdDatabaseState::kIndependent : EtcdDatabaseState::kCopied;
   }
 
@@ -210,8 +196,6 @@ class EtcdVerification {
       if (entries != (*peer_page)["kvs"] || has_more != peer_page->value("more", false)) {
         co_return false;
       }
-      // The sender of a snapshot returns the same corrupt record as its receiver.
-      if (std::ranges::any_of(entries, HasWrongChecksum)) co_return false;
       if (!has_more || entries.empty()) co_return true;
       std::string last_key;
       absl::Base64Unescape(entries.back().value("key", ""), &last_key);
@@ -235,33 +219,25 @@ Result<> VerifyEtcdMember(const EtcdMemberOptions& options, const EtcdExecutor& 
   SPINDOWN_ASSIGN_OR_RETURN(auto reservation, ListenTcp(loop, FormatHostPort(child_listener)));
   child_listener.port = ParseHostPort(reservation->GetLocalAddress()).value().port;
   EtcdVerification verification(loop, options, FormatHostPort(child_listener));
-  SPINDOWN_ASSIGN_OR_RETURN(auto server, verification.StartServer(loop));
-  SPINDOWN_RETURN_IF_ERROR(LinkEtcdDatabase(options.data_directory));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      auto server,
+      HttpServer::Start(loop,
+                        {.listen_address = options.listen_address,
+                         .tls = options.credentials.tls(),
+                         .client_authentication = ClientAuthentication::kMemberCertificate,
+                         .max_connection_count = kMaxConnectionCount},
+                        std::bind_front(&EtcdVerification::HandleRequest, &verification)));
+  SPINDOWN_RETURN_IF_ERROR(LinkDatabase(options.data_directory));
   reservation.reset();
   SPINDOWN_ASSIGN_OR_RETURN(const auto child,
                             ForkMemberChild([&] { execute_etcd(FormatHostPort(child_listener)); }));
-  Result<> verified = loop.Run(verification.WaitForVerdict([&] { return child->HasExited(); }));
+  Result<> verified = loop.Run(verification.WaitForVerdict(*child));
   server.reset();
   child->SendSignal(SIGTERM);
   while (!child->WaitForExit(kTerminationTimeout)) child->SendSignal(SIGKILL);
-  const fs::path link_path = GetEtcdDatabaseLinkPath(options.data_directory);
+  const fs::path link_path = GetLinkPath(options.data_directory);
   if (verified && unlink(link_path.c_str()) != 0) return MakeFileError("remove", link_path);
   return verified;
-}
-
-Task<Result<>> VerifyRunningEtcdMember(EventLoop& loop, const EtcdMemberOptions& options,
-                                       std::string etcd_address) {
-  EtcdVerification verification(loop, options, std::move(etcd_address));
-  const auto server = verification.StartServer(loop);
-  if (!server) co_return ForwardError(server);
-  for (;; co_await loop.clock().SleepFor(kWarningInterval)) {
-    const Result<> verified = co_await verification.WaitForVerdict([] { return false; });
-    if (verified) co_return verified;
-    spdlog::error("{}; restart the member that sent the snapshot, and this one once that serves",
-                  verified.error().message);
-    // As the leader, it would send its database to the replacement of that member.
-    co_await verification.TransferLeadership();
-  }
 }
 
 }  // namespace spindown

@@ -4,7 +4,6 @@
 #include <string>
 
 #include "deployment/etcd_member.h"
-#include "runtime/posix/event_loop.h"
 
 namespace spindown {
 
@@ -21,11 +20,5 @@ using EtcdExecutor = std::function<void(const std::string& client_address)>;
 //
 // Fails with kCorrupt if the database is damaged, and with another code if etcd exits.
 Result<> VerifyEtcdMember(const EtcdMemberOptions& options, const EtcdExecutor& execute_etcd);
-
-// Likewise for an etcd that already runs with its client listener at `etcd_address`, and continues
-// to run. It repeats the comparison of a damaged database, and fails only if it cannot bind the
-// client port.
-Task<Result<>> VerifyRunningEtcdMember(EventLoop& loop, const EtcdMemberOptions& options,
-                                       std::string etcd_address);
 
 }  // namespace spindown

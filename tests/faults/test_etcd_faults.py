@@ -2,14 +2,11 @@
 
 import base64
 import json
-import os
 import re
 import shutil
-import signal
 import struct
 import subprocess
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,19 +19,10 @@ from harness.waiting import wait_until
 
 KEY = base64.b64encode(b"key").decode()
 PAGE_SIZE = 4096
-# A leader retains at most 6,000 entries, and sends 512 more messages to a paused member.
-SNAPSHOT_LAG_ENTRY_COUNT = 8000
-# CAP_IPC_LOCK exempts root from RLIMIT_MEMLOCK.
-DROP_CAPABILITY = ("setpriv", "--bounding-set=-ipc_lock", "--inh-caps=-ipc_lock")
-UNLOCKED_PREFIX = (*(DROP_CAPABILITY if os.geteuid() == 0 else ()), "prlimit", "--memlock=1048576")
-without_locked_memory = pytest.mark.parametrize(
-    "members", [UNLOCKED_PREFIX], indirect=True, ids=["unlocked"]
-)
 
 
 class Member:
-    def __init__(self, directory, address, member_addresses, command_prefix=()):
-        self.command_prefix = command_prefix
+    def __init__(self, directory, address, member_addresses):
         self.directory = directory
         self.address = address
         self.member_addresses = member_addresses
@@ -46,7 +34,7 @@ class Member:
         options = [f"--dir={self.directory}", f"--listen={self.address}"]
         options.append("--members=" + ",".join(self.member_addresses))
         with self.log_path.open("w") as log:
-            command = [*self.command_prefix, BINARY, "daemon", "etcd", *options, *arguments]
+            command = [BINARY, "daemon", "etcd", *options, *arguments]
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
 
     def kill(self):
@@ -89,45 +77,26 @@ class Member:
         url = f"http://{self.address}/v3/maintenance/hash"
         urllib.request.urlopen(url, b"{}", timeout=30).close()
 
-    def is_leader(self):
-        url = f"http://{self.address}/v3/maintenance/status"
-        with urllib.request.urlopen(url, b"{}", timeout=30) as response:
-            status = json.load(response)
-        return status.get("leader") == status["header"]["member_id"]
-
-    def commit_empty_entries(self, entry_count):
-        def commit_entry(_):
-            wait_until(lambda: self.call_method("deleterange", key="AA=="), "an entry commits")
-
-        with ThreadPoolExecutor(16) as executor:
-            list(executor.map(commit_entry, range(entry_count)))
-
-    def lose_page_write(self, value, should_kill=True):
-        """Commit value, and revert the page with value to its previous records.
-
-        A member that still runs sees what it would reread from the disk after an eviction.
-        """
+    def lose_page_write(self, value):
+        """Commit value, kill the member, and revert the page with value to its previous records."""
         previous_value = b"old" * 400  # Moves the records to a page of their own.
         self.write_value(previous_value)
         _, previous_page = self.find_page(previous_value)
         self.write_value(value)
         offset, _ = self.find_page(value)
-        if should_kill:
-            self.kill()
+        self.kill()
         with self.database_path.open("r+b") as database:
             database.seek(offset + 8)  # After the page ID.
             database.write(previous_page[8:])
 
 
 @pytest.fixture
-def members(request, tmp_path):
+def members(tmp_path):
     """Three running members that have stored the value b"old"."""
-    command_prefix = getattr(request, "param", ())
     with reserve_ports() as port:
         addresses = [f"127.0.0.1:{port + 2 * index}" for index in range(3)]
         started = [
-            Member(tmp_path / f"etcd{index}", addresses[index], addresses, command_prefix)
-            for index in range(3)
+            Member(tmp_path / f"etcd{index}", addresses[index], addresses) for index in range(3)
         ]
         for member in started:
             member.start("--bootstrap")
@@ -275,76 +244,18 @@ def test_last_independent_database_serves_beside_an_empty_and_a_lagging_member(m
     assert [member.read_value() for member in members] == [b"new"] * 3
 
 
-def pause_follower_until_it_needs_a_snapshot(members):
-    """Return the leader, the paused follower and the other follower."""
-    members[0].write_value(bytes(1024 * 1024))  # The database now exceeds RLIMIT_MEMLOCK.
-    lagging = next(member for member in members if not member.is_leader())
-    lagging.read_value()
-    lagging.process.send_signal(signal.SIGSTOP)
-    running = [member for member in members if member is not lagging]
-    running[0].commit_empty_entries(SNAPSHOT_LAG_ENTRY_COUNT)
-    for _ in range(8):  # Moves the next records off the page of the large value.
-        running[0].write_value(b"pad" * 400)
-    follower, leader = sorted(running, key=Member.is_leader)
-    return leader, lagging, follower
-
-
-@without_locked_memory
-def test_serving_member_does_not_serve_a_damaged_snapshot(members):
-    leader, lagging, intact = pause_follower_until_it_needs_a_snapshot(members)
-    leader.lose_page_write(b"newest", should_kill=False)
-
-    lagging.process.send_signal(signal.SIGCONT)
-
-    def has_detected_damage():
-        response = lagging.call_method("range")
-        assert response is None, base64.b64decode(response["kvs"][0]["value"])[:12]
-        return "is damaged; " in lagging.log_path.read_text()
-
-    wait_until(has_detected_damage, "the lagging member reports the damage")
-    leader.kill()
-    assert intact.read_value() == b"newest"
-
-    for member in (leader, lagging):
-        member.kill()
-        member.start()
-        assert member.read_value() == b"newest"
-
-
-@without_locked_memory
-def test_defragmented_members_serve_without_the_third_member(members):
-    *running, absent = members
-    absent.kill()
-    for member in running:
-        url = f"http://{member.address}/v3/maintenance/defragment"
-        urllib.request.urlopen(url, b"{}", timeout=30).close()
-    assert [member.read_value() for member in running] == [b"old"] * 2
-    assert not any("verifying its database" in member.log_path.read_text() for member in running)
-
-
-@without_locked_memory
-def test_serving_member_serves_an_intact_snapshot_without_the_third_member(members):
-    leader, lagging, absent = pause_follower_until_it_needs_a_snapshot(members)
-    leader.write_value(b"new")
-    absent.kill()
-
-    lagging.process.send_signal(signal.SIGCONT)
-    assert [lagging.read_value(), leader.read_value()] == [b"new"] * 2
-
-
 def test_growing_database_stays_locked_in_memory(members):
     member = members[0]
     member.write_value(bytes(512 * 1024))
     member.commit_database()
 
     def get_locked_size():
-        locked_size = 0
         for path in Path("/proc").glob("[0-9]*/status"):
             with suppress(OSError):
                 status = path.read_text()
                 if f"PPid:\t{member.process.pid}\n" in status:
-                    locked_size += int(re.search(r"VmLck:\s*(\d+)", status)[1]) * 1024
-        return locked_size
+                    return int(re.search(r"VmLck:\s*(\d+)", status)[1]) * 1024
+        return 0
 
     wait_until(
         lambda: get_locked_size() >= member.database_path.stat().st_size, "the database is locked"

@@ -16,6 +16,14 @@ uint64_t DrawSeed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+// The usual soft limit of 1,024 is too low for a controller or a gateway of a large cluster.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 class ProcessEnvironment final : public PosixEnvironment {
  public:
   ProcessEnvironment(EventLoop& loop, const PosixOptions& options)
@@ -46,13 +54,6 @@ class ProcessEnvironment final : public PosixEnvironment {
 };
 
 }  // namespace
-
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 Result<std::unique_ptr<PosixEnvironment>> PosixEnvironment::Create(EventLoop& loop,
                                                                    const PosixOptions& options) {

@@ -23,9 +23,6 @@ struct PosixOptions {
   std::optional<TlsContext> tls;
 };
 
-// The usual soft limit of 1,024 is too low for a controller or a gateway of a large cluster.
-void RaiseDescriptorLimit();
-
 // The Runtime of a real process.
 class PosixEnvironment {
  public:
