@@ -88,11 +88,18 @@ be repeated with that journal. If it starts later, its data is kept as unlisted,
 ## An etcd leader without locked memory can send a damaged page: open on loopback
 
 etcd 3.4 reads a snapshot from its file mapping, and verifies nothing. Beyond loopback a member refuses a low
-`RLIMIT_MEMLOCK` without a flag. These options for loopback were compared by reasoning; none was built:
+`RLIMIT_MEMLOCK` without a flag. A model reproduced the bug on real etcd: pause a follower for 8,000 entries, revert a page
+of the leader's database, and resume the follower, which then serves the old value.
+
+**Failed attempt.** Commit `7aef358`, reverted in the next one, has that test. It puts a proxy before the client port of a member without
+locked memory, which withholds responses until a received snapshot is verified. The damage no longer spread. But one of its
+three tests did not finish, and one run replaced a member seven times. Every unprivileged `cluster up` would have depended on it.
+
+These options were compared by reasoning:
 
 | Option | Assessment |
 | --- | --- |
-| Refuse there too, or stop when `mlock` fails | An unprivileged `cluster up` has 8 MiB, and cannot raise its hard limit. The quick start would fail. |
+| Refuse there too, or stop when `mlock` fails | An unprivileged `cluster up` has 8 MiB, and cannot raise its hard limit. A loaded database reaches 21 MB, so the quick start would fail. |
 | Watch for evicted pages, or for a received snapshot, and verify again | The member serves between two polls, so this only narrows the gap. |
 
 Members on loopback share one machine, so damage to it is already damage to all three.

@@ -21,5 +21,13 @@ of a fenced name has a token in its URI.
 **Changed fault test.** `TenantVolumes` opened each volume by its bare name, so about 1% of the seeds timed out on a fenced
 one. It now uses the current export name, as a client must. Its checks and timeouts are unchanged.
 
-**Open.** By a model tester's reading, a client that has not reconnected after the restart of its gateway is not listed, so a
-deletion does not fence the name. Fencing every deleted name would close that, but changes the URI of every recreated volume.
+**Open.** A client that has not reconnected after the restart of its gateway is not listed, so a deletion does not fence the
+name. `test_client_of_a_restarted_gateway_cannot_open_a_recreated_volume` is expected to fail.
+
+**Failed attempt.** Every deletion fenced the name. That test then passed, and three others failed, among them
+`test_volume_lifecycle`: a program that deletes a volume, creates it and opens it by name, as the released documents
+allow, was refused. The change was undone.
+
+**Rejected.** Fencing only after a connection that ended with its gateway has the same effect on a program whose client exited
+during that outage. The gateway receives the same handshake from that program and from the stale client, so it cannot serve one and
+refuse the other. Only the operator knows, and says so with `volume fence`.
