@@ -29,12 +29,18 @@ void AddSiblings(const ClientConnection& connection, uint64_t writer_number,
                  ConnectionRegistry::CommitView& view) {
   // A gateway of an earlier release omits connections without setting `min_omitted_number`.
   if (entries.size() >= ConnectionListRecord::kMaxDetailedCount) view.min_sibling_number = 0;
+  const auto add_sibling = [&](uint64_t number) {
+    view.min_sibling_number = std::min(number, view.min_sibling_number.value_or(UINT64_MAX));
+  };
   for (const ClientConnection& entry : entries) {
+    // Its gateway can open unlisted connections, of any number that can still write.
+    if (entry.client_name.empty() && entry.gateway_instance_id != connection.gateway_instance_id) {
+      add_sibling(std::max<uint64_t>(writer_number, 1));
+    }
     const bool is_sibling = entry.number != connection.number && entry.number >= writer_number &&
                             MayHaveSameClient(connection, entry);
     if (!is_sibling && !entry.min_omitted_number) continue;
-    view.min_sibling_number = std::min(entry.min_omitted_number.value_or(entry.number),
-                                       view.min_sibling_number.value_or(UINT64_MAX));
+    add_sibling(entry.min_omitted_number.value_or(entry.number));
     view.has_newer_sibling |= entry.number > connection.number;
   }
 }
@@ -204,7 +210,9 @@ Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnect
                 new_views[number] = view);
   }
   std::optional<uint64_t> newest_token;
-  if (!local.by_number.empty()) newest_token = local.by_number.rbegin()->second.fence_token;
+  for (const auto& [number, connection] : local.by_number) {
+    if (connection.client_name.empty()) newest_token = connection.fence_token;
+  }
   if (local.stored_token != newest_token) local.stored_token.reset();
   const std::string key = MakeKey<ConnectionListRecord>(volume);
   transaction.comparisons.push_back({key, stored->revision});

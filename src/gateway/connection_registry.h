@@ -36,7 +36,7 @@ class ConnectionRegistry {
     ~Registration();
 
     // Completes once the connection is stored. While the metadata store is unreachable, another
-    // stored connection of this gateway suffices for a client without a certificate. Fails with
+    // stored connection of this gateway suffices if neither has a certificate. Fails with
     // kNotFound if the volume is deleted.
     Task<Result<>> WaitUntilStored();
     // Requires that WaitUntilStored has succeeded.
@@ -63,7 +63,8 @@ class ConnectionRegistry {
     uint64_t change_count = 0;
     uint64_t completed_change_count = 0;
     Result<> last_result;
-    // The fence token of the newest stored entry, unless an update may have removed it.
+    // The fence token of the newest stored entry without a certificate, unless an update may have
+    // removed it.
     std::optional<uint64_t> stored_token;
     CommitView last_view;                        // Without siblings.
     std::map<uint64_t, CommitView> first_views;  // By number: of the first commit with it.

@@ -231,6 +231,33 @@ TEST_F(ClusterConnectionTest, OmittedWriterIsASiblingAfterTheListHasShrunk) {
   EXPECT_TRUE(HasError(Await(newer->WriteZeros(kFirstSector)), ErrorCode::kDetached));
 }
 
+TEST_F(ClusterConnectionTest, ConnectionOpenedWithoutTheStoreIsASibling) {
+  SimulatedGateway second_gateway(cluster_, "gateway:2");
+  Connect();
+  ASSERT_TRUE(Await(Await(second_gateway.client->Open("share")).value()->WriteZeros(kFirstSector)));
+  world_.RunFor(5s);
+  world_.fabric().Partition("gateway:1", MemoryMetadataServer::kAddress);
+  const auto unlisted = Await(gateway_->client->Open("share")).value();
+  const auto newer = Await(second_gateway.client->Open("share")).value();
+  ASSERT_TRUE(Await(unlisted->WriteZeros(kFirstSector)));
+  EXPECT_TRUE(HasError(Await(newer->WriteZeros(kFirstSector)), ErrorCode::kDetached));
+}
+
+TEST_F(ClusterConnectionTest, EntryWithACertificateRepresentsNoUnlistedConnection) {
+  const auto listed = Await(gateway_->client->OpenForClient("share", {.name = "reader"})).value();
+  world_.fabric().Partition("gateway:1", MemoryMetadataServer::kAddress);
+  const Promise<bool> is_open;
+  TaskScope scope;
+  const auto open_connection = [&]() -> Task<> {
+    is_open.SetValue((co_await gateway_->client->Open("share")).has_value());
+  };
+  scope.Spawn(open_connection());
+  world_.RunFor(5s);
+  EXPECT_FALSE(is_open.GetFuture().is_ready());
+  world_.fabric().HealPartitions();
+  EXPECT_TRUE(Await(is_open.GetFuture()));
+}
+
 TEST_F(ClusterConnectionTest, OnlyAnotherCertificateTakesOverAfterAWriteSinceItsHandshake) {
   for (const std::string name : {"source", "target"}) {
     const auto older = Await(gateway_->client->OpenForClient("share", {.name = "source"})).value();
