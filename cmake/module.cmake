@@ -2,9 +2,10 @@
 # executable <name>_test from its *_test.cc files. main.cc belongs to neither. Subdirectories
 # without a CMakeLists.txt are part of the module.
 #
-#   spindown_add_module(<name> [DEPENDS <target>...] [TEST_DEPENDS <target>...])
+#   spindown_add_module(<name> [DEPENDS <target>...] [TEST_DEPENDS <target>...]
+#                       [TEST_SHARD_COUNT <count>])
 function(spindown_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "TEST_SHARD_COUNT" "DEPENDS;TEST_DEPENDS")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB nested_modules CONFIGURE_DEPENDS */CMakeLists.txt)
   foreach(nested_module IN LISTS nested_modules)
@@ -32,6 +33,15 @@ function(spindown_add_module name)
     target_link_libraries(${name}_test PRIVATE spindown_${name} ${argument_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)
     target_precompile_headers(${name}_test REUSE_FROM test_headers)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    if(argument_TEST_SHARD_COUNT)
+      math(EXPR last_index "${argument_TEST_SHARD_COUNT} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
+        set_property(TEST ${name}_test_${index} PROPERTY ENVIRONMENT GTEST_SHARD_INDEX=${index}
+                     GTEST_TOTAL_SHARDS=${argument_TEST_SHARD_COUNT})
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+    endif()
   endif()
 endfunction()
