@@ -103,6 +103,30 @@ class DirectWriterTest : public ManagerFixture {
     }
   }
 
+  // Preserves the first quarter of the units directly, and then frees the logs.
+  void LeaveUnloggedEntries() {
+    OverwriteUnitsWhileHomesAreOff(kUnitCount / 4);
+    for (const NodeId node : {3, 4}) FillLog(node);
+    StartReclaim();
+    ASSERT_TRUE(WaitForReclaim());
+    FreeLogs();
+    world_.RunFor(1min);
+    ASSERT_FALSE(GetStoredState().unlogged_entries.empty());
+  }
+
+  // Overwrites `range`, and expects its reclaim. The metadata store remains unavailable.
+  void ExpectReclaimWithoutMetadata(ByteRange range) {
+    for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kNone;
+    world_.RunFor(1s);
+    Write({range.offset, kSectorSize}, 'X');  // Opens a stream.
+    metadata_.SetFaults({.is_unavailable = true});
+    for (uint64_t offset = range.offset; offset < range.end(); offset += kUnitSize) {
+      Write({offset, kSectorSize}, 'X');
+    }
+    for (const NodeId node : {1, 2, 5, 6}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+    EXPECT_TRUE(WaitForReclaim()) << GetReport().blocked_reason;
+  }
+
   bool WaitForReclaim() {
     return WaitUntil([&] { return IsServing() && GetReport().offloaded_bytes == 0; });
   }
@@ -150,6 +174,42 @@ TEST_F(DirectWriterTest, ReusedSlotsOverrideCancelledRecordsAndUnloggedEntries) 
   EXPECT_TRUE(GetStoredState().unlogged_entries.empty());
   FailOver();
   ExpectSnapshot([](uint64_t /*unit_index*/) { return 'N'; });
+}
+
+TEST_F(DirectWriterTest, LoggedBatchesAfterADirectOneNeedNoMetadata) {
+  LeaveUnloggedEntries();
+  ExpectReclaimWithoutMetadata({kRunSize / 2, kRunSize / 4});
+  metadata_.SetFaults({});
+  EXPECT_TRUE(WaitUntil([&] { return GetStoredState().unlogged_entries.empty(); }));
+  FailOver();
+  ExpectSnapshot();
+}
+
+TEST_F(DirectWriterTest, SlotIsNotReusedUntilTheRemovalOfItsUnloggedEntryIsStored) {
+  LeaveUnloggedEntries();
+  SetSnapshot(Version::Make(directive_.epoch, kUnitCount + (kUnitCount / 4)));
+  ExpectReclaimWithoutMetadata({0, kRunSize / 2});
+  KillManager();
+  world_.RunFor(10s);
+  metadata_.SetFaults({});
+  ASSERT_FALSE(GetStoredState().unlogged_entries.empty());
+  StartManager();
+  WaitUntilServing();
+  ExpectSnapshot([](uint64_t index) { return index < kUnitCount / 4 ? 'N' : GetOldByte(index); });
+}
+
+TEST_F(DirectWriterTest, DirectBatchFlushesUnloggedEntriesToAllHomes) {
+  OverwriteUnitsAndFillLogs();
+  ASSERT_TRUE(WaitForReclaim());
+  EXPECT_GT(CountProbeHits("snapshot.unlogged_entries_flushed"), 0);
+  EXPECT_LE(GetStoredState().unlogged_entries.size(), kUnitCount / 2);
+  // Each new manager loads the table from a different home.
+  for (const NodeId node : {5, 6}) {
+    KillNode(node);
+    FailOver();
+    ExpectSnapshot();
+    StartNode(node);
+  }
 }
 
 TEST_F(DirectWriterTest, SnapshotSurvivesCrashesDuringDirectWrites) {

@@ -216,13 +216,20 @@ void SnapshotStore::ReleaseUnits(const std::vector<UnitVersion>& units) {
   UpdateUsage();
 }
 
-Task<Result<>> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies, bool is_direct) {
+std::vector<uint64_t> SnapshotStore::AllocateSlots(size_t count, bool is_direct) {
   std::vector<uint64_t> slots;
-  while (slots.size() < copies.size()) {
+  std::vector<uint64_t> skipped_slots;
+  while (slots.size() < count) {
     const std::optional<uint64_t> slot = table_.AllocateSlot(slot_count_);
     if (!slot) break;
-    slots.push_back(*slot);
+    (is_direct || !unlogged_.MayOverrideSlot(*slot) ? slots : skipped_slots).push_back(*slot);
   }
+  for (const uint64_t slot : skipped_slots) table_.FreeSlot(slot);
+  return slots;
+}
+
+Task<Result<>> SnapshotStore::StoreUnits(std::vector<UnitCopy> copies, bool is_direct) {
+  std::vector<uint64_t> slots = AllocateSlots(copies.size(), is_direct);
   std::vector<WritePiece> pieces;
   std::vector<UnloggedEntry> entries;
   for (size_t index = 0; index < slots.size(); ++index) {
@@ -281,7 +288,6 @@ Task<> SnapshotStore::LogSlots(std::vector<WritePiece> pieces) {
 }
 
 Task<> SnapshotStore::StoreEntries(std::vector<UnloggedEntry> entries) {
-  // An unlogged entry would override that of a reused slot.
   const std::vector<UnloggedEntry> unlogged_entries = unlogged_.entries();
   std::vector<uint64_t> slots;
   std::ranges::transform(entries, std::back_inserter(slots), &UnloggedEntry::slot_index);
@@ -290,7 +296,9 @@ Task<> SnapshotStore::StoreEntries(std::vector<UnloggedEntry> entries) {
   while (!co_await io_.TryLogging(WriteEntries(slots))) {
     if (direct_writer_.CheckSupport()) co_return co_await unlogged_.AddEntries(entries);
   }
-  co_await unlogged_.RemoveEntries(unlogged_entries);
+  // The removal needs the metadata store. Until it completes, each of these entries equals the one
+  // in its sector, or belongs to a free slot that AllocateSlots skips.
+  entry_removals_.Spawn(unlogged_.RemoveEntries(unlogged_entries));
 }
 
 Task<Result<>> SnapshotStore::FlushUnloggedEntries() {

@@ -81,9 +81,12 @@ class SnapshotStore {
   ByteRange GetGroupRange(uint64_t first_slot_index) const {
     return {layout_.GetEntryOffset(first_slot_index), layout_.unit_size()};
   }
+  // Returns at most `count` slots. Unless `is_direct`, no unlogged entry can override theirs.
+  std::vector<uint64_t> AllocateSlots(size_t count, bool is_direct);
   Task<Result<>> WriteSlots(std::vector<WritePiece> pieces, bool is_direct);
   Task<> LogSlots(std::vector<WritePiece> pieces);
-  // Logs the table sectors of `entries` and of the unlogged ones, or else adds `entries` to those.
+  // Logs the table sectors of `entries` and of the unlogged ones, and starts the removal of those.
+  // If no log accepts the sectors, adds `entries` to the unlogged ones instead.
   Task<> StoreEntries(std::vector<UnloggedEntry> entries);
   // Logs the table sectors of the sorted `slots`.
   Task<> WriteEntries(const std::vector<uint64_t>& slots);
@@ -111,6 +114,7 @@ class SnapshotStore {
   uint64_t loaded_slot_count_ = 0;   // A load continues here after a failure.
   uint64_t refused_slot_count_ = 0;  // Of the last call of ReserveUnits.
   TaskScope collection_;
+  TaskScope entry_removals_;
 };
 
 }  // namespace spindown::manager

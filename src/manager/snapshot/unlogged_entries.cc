@@ -16,6 +16,11 @@ void UnloggedEntries::ApplyToGroup(const StoreLayout& layout, uint64_t first_slo
   }
 }
 
+bool UnloggedEntries::MayOverrideSlot(uint64_t slot_index) const {
+  return removing_slots_.contains(slot_index) ||
+         std::ranges::binary_search(entries(), slot_index, {}, &UnloggedEntry::slot_index);
+}
+
 Task<> UnloggedEntries::AddEntries(std::vector<UnloggedEntry> added_entries) {
   std::ranges::sort(added_entries);
   std::vector<UnloggedEntry> new_entries;
@@ -25,14 +30,17 @@ Task<> UnloggedEntries::AddEntries(std::vector<UnloggedEntry> added_entries) {
 }
 
 Task<> UnloggedEntries::RemoveEntries(std::vector<UnloggedEntry> removed_entries) {
-  if (removed_entries.empty() && running_commit_count_ == 0) co_return;
+  if (removed_entries.empty()) co_return;
+  for (const UnloggedEntry& entry : removed_entries) removing_slots_.insert(entry.slot_index);
   std::vector<UnloggedEntry> new_entries;
   std::ranges::set_difference(entries(), removed_entries, std::back_inserter(new_entries));
   co_await CommitEntries(std::move(new_entries));
+  for (const UnloggedEntry& entry : removed_entries) {
+    removing_slots_.erase(removing_slots_.find(entry.slot_index));
+  }
 }
 
 Task<> UnloggedEntries::CommitEntries(std::vector<UnloggedEntry> new_entries) {
-  const ScopedCount count = IncrementScoped(running_commit_count_);
   committer_.set_unlogged_entries(std::move(new_entries));
   co_await committer_.CommitAndReplicate();
 }
