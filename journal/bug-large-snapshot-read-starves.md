@@ -1,11 +1,13 @@
-# Small reads of a limited snapshot overtake a large one
+# Small reads of a limited snapshot overtook a large one
 
 **Finder.** A model tester, on real processes.
 
 **Symptom.** With 224 KiB/s and 288 outstanding reads of 64 KiB, a read of 1 MiB had no reply after 170 s. `9e2bd77` shows it too.
 
-**Cause.** From the code: the head of the queue times out too, and smaller reads take the permits that it had accumulated.
+**Cause.** The head of the queue timed out too, and smaller reads took the permits that it had accumulated.
 
-**Fix.** Open; none was tried. Suggested: exempt the head from the timeout.
+**Fix.** Reads queue by age, with the timeout, for a turn. The read that holds the turn waits for its bytes without a timeout.
 
-**Test.** `SnapshotLoadTest.LargeReadOfALimitedSnapshotDoesNotStarve` is expected to fail.
+**Cost.** One more read of a disconnected client can run.
+
+**Test.** `SnapshotLoadTest.LargeReadOfALimitedSnapshotDoesNotStarve` failed before the fix.

@@ -11,9 +11,8 @@ namespace {
 // disconnected. Otherwise it is resent, and its age puts it at the head of the queue.
 constexpr Duration kMinQueueTimeout = 2s;
 
-Task<> AcquirePermit(Semaphore& semaphore, uint64_t size, TimePoint issue_time,
-                     Promise<Semaphore::Permit> acquired) {
-  acquired.SetValue(co_await Semaphore::Awaiter(semaphore, size, issue_time));
+Task<> AcquireTurn(Semaphore& turn, TimePoint issue_time, Promise<Semaphore::Permit> acquired) {
+  acquired.SetValue(co_await turn.AcquireInOrder(issue_time));
 }
 
 // `data` holds the parts of `range` outside of `zero_ranges`.
@@ -70,27 +69,38 @@ Result<SnapshotReader::Plan> SnapshotReader::PlanRead(Version version, ByteRange
   return plan;
 }
 
+// The head of the queue has no timeout, because smaller reads would take the bytes that have become
+// available while it waited.
+Task<Result<Semaphore::Permit>> SnapshotReader::AcquireReadBytes(ByteRange range,
+                                                                 TimePoint issue_time,
+                                                                 bool is_urgent) {
+  if (is_urgent) {
+    co_return co_await Semaphore::Awaiter(urgent_read_bytes_, range.length, issue_time);
+  }
+  const Promise<Semaphore::Permit> acquired;
+  const Future<Semaphore::Permit> turn = acquired.GetFuture();
+  TaskScope acquisition;
+  acquisition.Spawn(AcquireTurn(read_bytes_turn_, issue_time, acquired));
+  if (!turn.is_ready()) {
+    // With equal timeouts, all old reads could be in their retry delay at every release.
+    const Duration jitter(volume_.host().runtime.random.DrawBelow(kMinQueueTimeout.count()));
+    co_await volume_.clock().WaitFor(turn.completed(), kMinQueueTimeout + jitter);
+  }
+  if (!turn.is_ready()) {
+    co_return MakeError(ErrorCode::kTimeout,
+                        "the snapshot read at offset={} has queued for too long", range.offset);
+  }
+  co_return co_await read_bytes_.Acquire(range.length);
+}
+
 Task<Result<Payload>> SnapshotReader::Read(ReadSnapshotRequest request) {
   const Version version = request.version;
   const ByteRange range = request.range;
   const bool is_urgent = request.is_urgent;
   const TimePoint issue_time = volume_.model_clock().GetTime() - request.age;
   if (const Result<> loaded = co_await store_.LoadTable(); !loaded) co_return ForwardError(loaded);
-  const Promise<Semaphore::Permit> acquired;
-  const Future<Semaphore::Permit> permit = acquired.GetFuture();
-  TaskScope acquisition;
-  acquisition.Spawn(AcquirePermit(is_urgent ? urgent_read_bytes_ : read_bytes_, range.length,
-                                  issue_time, acquired));
-  if (is_urgent && !permit.is_ready()) co_await permit.completed().Wait();
-  if (!permit.is_ready()) {
-    // With equal timeouts, all old reads could be in their retry delay at every release.
-    const Duration jitter(volume_.host().runtime.random.DrawBelow(kMinQueueTimeout.count()));
-    co_await volume_.clock().WaitFor(permit.completed(), kMinQueueTimeout + jitter);
-  }
-  if (!permit.is_ready()) {
-    co_return MakeError(ErrorCode::kTimeout,
-                        "the snapshot read at offset={} has queued for too long", range.offset);
-  }
+  const Result<Semaphore::Permit> permit = co_await AcquireReadBytes(range, issue_time, is_urgent);
+  if (!permit) co_return ForwardError(permit);
   if (const Result<> listed = CheckSnapshot(version, request.snapshot_name); !listed) {
     co_return ForwardError(listed);
   }

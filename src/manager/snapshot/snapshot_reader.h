@@ -38,6 +38,8 @@ class SnapshotReader {
     size_t preserved_count = 0;
   };
 
+  Task<Result<Semaphore::Permit>> AcquireReadBytes(ByteRange range, TimePoint issue_time,
+                                                   bool is_urgent);
   Result<Plan> PlanRead(Version version, ByteRange range) const;
 
   VolumeContext& volume_;
@@ -46,7 +48,8 @@ class SnapshotReader {
   BackgroundIo& io_;
   SnapshotStore& store_;
   VolumeLimiter& limiter_;
-  Semaphore limiter_turn_{1};  // The volume's clients wait for at most one snapshot read.
+  Semaphore limiter_turn_{1};     // The volume's clients wait for at most one snapshot read.
+  Semaphore read_bytes_turn_{1};  // Held by the head of the queue for `read_bytes_`.
   Semaphore read_bytes_{16 * kMiB};
   Semaphore urgent_read_bytes_{4 * kMiB};
 };

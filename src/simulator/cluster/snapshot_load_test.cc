@@ -1,6 +1,5 @@
 // Snapshot reads, reverts and clones beside other requests.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/cluster/snapshot_fixture.h"
@@ -85,7 +84,6 @@ TEST_F(SnapshotLoadTest, NoReadOfALimitedSnapshotStarves) {
   EXPECT_GE(std::ranges::min(read_counts), 8);
 }
 
-// Expected to fail; see journal/bug-large-snapshot-read-starves.md.
 TEST_F(SnapshotLoadTest, LargeReadOfALimitedSnapshotDoesNotStarve) {
   StartCluster({}, {{.name = "share", .size = kAll.length}});
   ASSERT_TRUE(Fill("share", {0, kMiB}, 'a'));
@@ -102,7 +100,7 @@ TEST_F(SnapshotLoadTest, LargeReadOfALimitedSnapshotDoesNotStarve) {
   reads.Spawn(ReadRepeatedly(*connection, large_read_count));
   Await(Sleep(10min));
   EXPECT_GT(small_read_count, 2 * 288);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(large_read_count, 0), "large_read_count");
+  EXPECT_GE(large_read_count, 3);  // One pass through the queue takes 152 s.
 }
 
 TEST_F(SnapshotLoadTest, TrimOfACloneCopiesOnlyAllocatedUnits) {
