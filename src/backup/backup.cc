@@ -21,10 +21,14 @@ namespace {
 
 constexpr Duration kProgressInterval = 5s;
 
-// Each refusal of a cut that is due to one volume names that volume.
-bool MentionsVolume(std::string_view message, std::string_view name) {
-  return message.contains(fmt::format("volume {} ", name)) ||
-         message.contains(fmt::format("volume {}:", name));
+// Each refusal of a cut that is due to one volume names it after the first "volume ". A later
+// occurrence can precede a volume ID or any other word. Returns an empty name if there is none.
+std::string_view ParseRefusedVolumeName(std::string_view message) {
+  constexpr std::string_view kPrefix = "volume ";
+  const size_t position = message.find(kPrefix);
+  if (position == std::string_view::npos) return {};
+  message.remove_prefix(position + kPrefix.size());
+  return message.substr(0, message.find_first_of(" :"));
 }
 
 class Backup {
@@ -58,15 +62,18 @@ class Backup {
   }
 
  private:
-  // Omits the volumes whose `field` in the API has `value`.
+  // Omits the volumes that do not exist, and those whose `field` in the API has `value`.
   Result<> OmitVolumes(const std::string& field, const ApiJson& value, std::string_view reason) {
     SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, api_.Call({.target = "/v1/volumes"}));
+    std::set<std::string> missing_names(options_.volume_names.begin(), options_.volume_names.end());
     for (const ApiJson& volume : response.at("volumes")) {
       const std::string name = volume.at("name");
-      if (volume.value(field, ApiJson()) == value &&
-          std::ranges::count(options_.volume_names, name) > 0) {
+      if (missing_names.erase(name) > 0 && volume.value(field, ApiJson()) == value) {
         volume_errors_.emplace(name, fmt::format("got no backup, because {}", reason));
       }
+    }
+    for (const std::string& name : missing_names) {
+      volume_errors_.emplace(name, "got no backup, because it does not exist");
     }
     SelectVolumes();
     return {};
@@ -140,8 +147,7 @@ class Backup {
       const Result<ApiJson> created = api_.Call(MakeSnapshotCreationRequest(names));
       if (created) return {};
       const std::string& message = created.error().message;
-      const auto refused = std::ranges::find_if(
-          volume_names, [&](const std::string& name) { return MentionsVolume(message, name); });
+      const auto refused = std::ranges::find(volume_names, ParseRefusedVolumeName(message));
       if (refused == volume_names.end()) return ForwardError(created);
       volume_errors_[*refused] = fmt::format("got no backup ({})", message);
       SelectVolumes();
@@ -207,14 +213,19 @@ class Backup {
         chunks_by_volume[chunk.volume_index].push_back(chunk.range);
       }
       for (const auto& [index, chunks] : chunks_by_volume) {
-        Result<> copied =
-            volumes_[index].CopyChunks(chunks, options_.certificate_directory, scanned_size_);
+        VolumeBackup& volume = volumes_[index];
+        Result<> copied = volume.CopyChunks(chunks, options_.certificate_directory, scanned_size_);
         if (copied) continue;
-        if (!HasError(copied, ErrorCode::kCorrupt)) return copied;
+        // A gateway without etcd refuses exports too, so a copy that has begun stays resumable.
+        const bool is_refused =
+            HasError(copied, ErrorCode::kNotFound) && !volume.has_opened_export();
+        if (!is_refused && !HasError(copied, ErrorCode::kCorrupt)) return copied;
         const std::scoped_lock error_lock(plan_mutex_);
         volume_errors_.emplace(
-            volumes_[index].volume_name(),
-            fmt::format("has unreadable data and got no backup ({})", copied.error().message));
+            volume.volume_name(),
+            fmt::format("{} and got no backup ({})",
+                        is_refused ? "was refused by the gateway" : "has unreadable data",
+                        copied.error().message));
       }
     }
     return {};

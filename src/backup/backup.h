@@ -17,9 +17,9 @@ struct BackupOptions {
 };
 
 // Snapshots the volumes, adds a file to the chain of each, and deletes the earlier snapshots of
-// this directory. After a failure, a call for the same volumes resumes, unless a snapshot was
-// refused or unreadable: the other volumes then get their files. Prints its progress to standard
-// error, and returns the new files as "backups".
+// this directory. After a failure, a call for the same volumes resumes, unless a volume is
+// missing, its snapshot or export was refused, or its data is unreadable: the other volumes then
+// get their files. Prints its progress to standard error, and returns the new files as "backups".
 Result<ApiJson> CreateBackup(ApiClient& api, const BackupOptions& options);
 
 }  // namespace spindown::backup

@@ -145,7 +145,10 @@ Result<NbdImage> NbdImage::OpenExport(const std::string& uri,
   while (nbd_aio_is_connecting(handle) != 0) {
     // Each address of the host gets a new socket. A read has no timeout: it can wait for a boot.
     EnableKeepalive(nbd_aio_get_fd(handle));
-    SPINDOWN_RETURN_IF_ERROR(image.CheckStatus(nbd_poll(handle, -1)));
+    Result<> polled = image.CheckStatus(nbd_poll(handle, -1));
+    if (polled) continue;
+    if (nbd_get_errno() == ENOENT) polled.error().code = ErrorCode::kNotFound;
+    return ForwardError(polled);
   }
   if (nbd_can_meta_context(handle, context.c_str()) == 1) return image;
   return MakeError(ErrorCode::kIoError, "{} does not offer the context {}", uri, context);

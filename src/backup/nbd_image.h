@@ -18,6 +18,7 @@ namespace spindown::backup {
 class NbdImage {
  public:
   // FindRanges returns the changes since `base_snapshot_name`, or the allocated ranges without one.
+  // Fails with kNotFound if the server refuses the export.
   static Result<NbdImage> OpenExport(const std::string& uri,
                                      const std::string& certificate_directory,
                                      const std::string& base_snapshot_name = {});

@@ -105,6 +105,7 @@ Result<> VolumeBackup::CopyChunks(std::span<const ByteRange> chunks,
                                   std::atomic<uint64_t>& scanned_size) {
   SPINDOWN_ASSIGN_OR_RETURN(const NbdImage source,
                             NbdImage::OpenExport(uri_, certificate_directory, base_.snapshot_name));
+  has_opened_export_ = true;
   SPINDOWN_RETURN_IF_ERROR(AcquireTarget());
   const absl::Cleanup releaser = [this] { ReleaseTarget(); };
   for (const ByteRange chunk : chunks) {

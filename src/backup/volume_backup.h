@@ -22,6 +22,7 @@ class VolumeBackup {
   const std::string& volume_name() const { return volume_name_; }
   uint64_t size() const { return size_; }
   uint64_t copied_size() const { return copied_size_; }
+  bool has_opened_export() const { return has_opened_export_; }
 
   // Creates the partial file, or resumes it. `snapshots` is the API's list for the volume. The
   // backup is incremental if that has the snapshot of the last file, and that file's chain is
@@ -29,6 +30,7 @@ class VolumeBackup {
   Result<> Begin(const ApiJson& snapshots, const std::string& snapshot_name, bool is_full);
   bool HasChunk(ByteRange chunk) const { return is_complete_ || copied_chunks_.contains(chunk); }
   // Copies one chunk after the other, and adds each length to `scanned_size`. Thread-safe.
+  // Fails with kNotFound if the gateway refuses the export, and with kCorrupt for unreadable data.
   Result<> CopyChunks(std::span<const ByteRange> chunks, const std::string& certificate_directory,
                       std::atomic<uint64_t>& scanned_size);
   // Makes the file a part of the chain, and describes it.
@@ -54,6 +56,7 @@ class VolumeBackup {
   uint64_t size_ = 0;
   bool is_complete_ = false;
   std::atomic<uint64_t> copied_size_ = 0;
+  std::atomic<bool> has_opened_export_ = false;
 
   std::mutex mutex_;  // Guards the rest.
   std::set<ByteRange> copied_chunks_;

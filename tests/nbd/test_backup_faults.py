@@ -238,6 +238,22 @@ def test_refused_snapshot_fails_only_the_backup_of_its_volume(cluster, tmp_path)
     assert restore_backup(cluster, "cut-1", tmp_path) == contents["cut-1"]
 
 
+def test_refusal_is_not_attributed_to_a_later_word_of_its_message(cluster, tmp_path):
+    contents = {name: create_random_volume(cluster, name) for name in ("has", "volume")}
+    for index in range(64):
+        cluster.run("snapshot", "create", f"volume@manual{index}")
+    message = cluster.run("backup", "create", *contents, "--to", tmp_path, exit_code=1).stderr
+    assert restore_backup(cluster, "has", tmp_path) == contents["has"]
+    assert "volume volume has the maximum of 64 snapshots" in message
+
+
+def test_missing_volume_fails_only_its_own_backup(cluster, tmp_path):
+    contents = create_random_volume(cluster, "present")
+    result = cluster.run("backup", "create", "absent", "present", "--to", tmp_path, exit_code=1)
+    assert restore_backup(cluster, "present", tmp_path) == contents
+    assert "volume absent got no backup, because it does not exist" in result.stderr
+
+
 def test_qemu_nbd_ends_with_a_killed_backup(cluster, tmp_path):
     contents = create_random_volume(cluster, "killed")
     create = ["backup", "create", "killed", "--to", tmp_path]

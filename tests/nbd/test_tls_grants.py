@@ -157,3 +157,36 @@ def test_snapshot_and_backup_use_the_grants_of_the_volume(cluster, alice_certifi
     cluster.run("backup", "restore", "saved", "--from", tmp_path, tls, "--grant=alice")
     assert cluster.connect("saved", certificates=alice_certificates).pread(512, 0) == b"x" * 512
     cluster.run("volume", "delete", "saved", "--force")
+
+
+def test_volume_without_a_grant_fails_only_its_own_backup(cluster, alice_certificates, tmp_path):
+    tls_option = f"--tls-certificates={alice_certificates}"
+
+    def write_byte(name, byte):
+        connection = cluster.connect(name, certificates=alice_certificates)
+        connection.pwrite(byte * 512, 0)
+        connection.shutdown()
+
+    def read_restored_sector(name, restored_name):
+        options = ["--from", tmp_path, tls_option, "--grant=alice", f"--name={restored_name}"]
+        cluster.run("backup", "restore", name, *options)
+        return cluster.connect(restored_name, certificates=alice_certificates).pread(512, 0)
+
+    create = ["backup", "create", "ungranted", "granted", "--to", tmp_path, tls_option]
+    for name in ("ungranted", "granted"):
+        cluster.create_volume(name, "1M")
+        cluster.run("volume", "grant", name, "alice")
+    cluster.run(*create)
+    write_byte("ungranted", b"u")
+    cluster.run("volume", "revoke", "ungranted", "alice")
+    for byte in (b"a", b"b"):
+        write_byte("granted", byte)
+        message = cluster.run(*create, exit_code=1).stderr
+        assert read_restored_sector("granted", f"granted-{byte.decode()}") == byte * 512
+        assert "volume ungranted was refused by the gateway" in message
+    assert len(list(tmp_path.glob("ungranted/0*.qcow2"))) == 1
+    assert cluster.get_volume("ungranted")["snapshot_count"] == 1
+
+    cluster.run("volume", "grant", "ungranted", "alice")
+    cluster.run(*create)
+    assert read_restored_sector("ungranted", "ungranted-restored") == b"u" * 512
