@@ -22,6 +22,9 @@ constexpr uint64_t kBatchLogDivisor = 64;
 constexpr uint64_t kExcessBatchLogDivisor = 1024;  // The rotation needs the relocation reserve.
 constexpr size_t kMaxCheckedUnitCount = 512;       // Of one call of AdmitWrite.
 constexpr size_t kMaxQueuedSweepCount = 32;        // Of one run.
+// A batch can fill the logs by itself, and they are empty again before its next attempt. A single
+// cancellation can be due to an outage of the loggers instead.
+constexpr uint32_t kMaxCancelledBatchCount = 2;
 
 // Without an excess, the pending units of a volume fit into half of the relocation reserve of one
 // log, and into less as that log fills. The volumes of a node share one such half for each disk.
@@ -213,7 +216,8 @@ bool Preserver::MustLeaveRotationSpace() const {
 
 bool Preserver::ShouldBypassLogs() const {
   return (volume_.phase() != ManagerPhase::kServing ||
-          io_.GetLogFillFraction() >= kMaxExcessPreservationFill) &&
+          io_.GetLogFillFraction() >= kMaxExcessPreservationFill ||
+          cancelled_batch_count_ >= kMaxCancelledBatchCount) &&
          !volume_.directive().should_quiesce && !volume_.waits().HasWait(WaitReason::kMetadata) &&
          direct_writer_.CheckSupport();
 }
@@ -515,7 +519,9 @@ Task<Result<>> Preserver::StoreBatch(std::vector<UnitCopy> copies, const Sweep& 
   if (copies.empty()) co_return {};
   const double size = GetLogSize(copies.size());
   const Result<> stored = co_await store_.StoreUnits(std::move(copies), sweep.is_direct);
+  if (!sweep.is_direct && HasError(stored, ErrorCode::kUnavailable)) ++cancelled_batch_count_;
   if (!stored) co_return stored;
+  cancelled_batch_count_ = 0;
   if (sweep.is_direct) {
     direct_deadline_ = TimePoint::max();
     volume_.RecordProbe("snapshot.unit_preserved_directly");

@@ -86,7 +86,8 @@ class Preserver {
   bool AdmitExcess(ByteRange range, bool is_trim);
   bool HasLargeBacklog(bool is_internal) const;
   bool MustLeaveRotationSpace() const;
-  // True if the logs are nearly full, or take no new versions because the volume is recovering.
+  // True if the logs are nearly full, have refused several batches, or take no new versions because
+  // the volume is recovering.
   bool ShouldBypassLogs() const;
   // Likewise, if the store's homes are available and respond. Otherwise the preservation takes the
   // last log space.
@@ -126,6 +127,7 @@ class Preserver {
   SnapshotStore& store_;
   std::map<uint64_t, SweepQueue> sweep_queues_;  // By the offset of each run with a SweepRun.
   uint32_t waiting_writer_count_ = 0;            // In PreserveRange.
+  uint32_t cancelled_batch_count_ = 0;           // Since the last stored batch.
   // Writes may keep GetExcessSize() at this value. It falls by half of what is preserved, so they
   // continue while an excess shrinks.
   std::optional<double> excess_allowance_;

@@ -42,5 +42,31 @@ TEST_F(PreserverTest, RefusedTrimKeepsTheUnitsOfOtherWrites) {
   EXPECT_TRUE(read.value().data.IsAllZeros());
 }
 
+class SmallLogPreserverTest : public ManagerFixture {};
+
+TEST_F(SmallLogPreserverTest, UnitThatFillsTheLogsIsPreservedDirectly) {
+  constexpr ByteRange kUnit{0, kMaxSnapshotUnitSize};
+  config_.disk.log_capacity = kUnit.length;
+  record_.size = kRunSize;
+  record_.runs[1].range = {kSnapshotStoreOffset, 2 * kRunSize};
+  record_.snapshot_unit_size = kUnit.length;
+  directive_.log_pairs = {{DiskId{1, 0}, DiskId{2, 0}}};
+  StartCluster();
+  for (NodeId node = 3; node <= kNodeCount; ++node) KillNode(node);
+  Write(kUnit, 'a');
+  ReclaimEverything();
+  const Version version = GetStoredHome(1).watermark;
+  record_.snapshots = {{.name = "old", .version = version, .size = record_.size}};
+  StoreRecord();
+  world_.RunFor(1s);
+  for (const NodeId node : {1, 2}) SetDiskFault(node, {.access_delay = 400ms});
+  ASSERT_TRUE(Call(MakeWrite(kBlock, 'b')));
+  EXPECT_GT(CountProbeHits("snapshot.logging_cancelled"), 0);
+  ReclaimEverything();
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
+  const auto read = Call(ReadSnapshotRequest{.version = version, .range = kUnit});
+  EXPECT_EQ(read.value().data.ToString(), std::string(kUnit.length, 'a'));
+}
+
 }  // namespace
 }  // namespace spindown::manager
