@@ -4,11 +4,13 @@
 
 **Symptom.** With two of three nodes down for `manager.request_timeout_seconds`, writes failed with `ENOSPC` although the logs were empty.
 
-**Cause.** `WritePath::IsObstructed` took any period without a commit for a lack of space.
+**Cause.** `WritePath::IsObstructed` took any period without a commit for a lack of space. A model's reading then found a second
+path: a backlog of 90% of its bound, or one such log, counted as persistent pressure, although it only slows writes down.
 
-**Fix.** A wait for a log pair, for the append window or for the end of a quiescence does not start that period. Writes are still refused
-if the logs or the backlog are nearly full, or if a write waited for a snapshot's preservation or cut when the outage began.
+**Fix.** A wait for a log pair, for the append window or for the end of a quiescence does not start that period. The pressure ends once no
+stream has accepted records for 10 s, unless one of them has full logs on running nodes. Writes are still refused if one already waited for
+space, or for a snapshot's preservation or cut, when the outage began.
 
 **Cost.** Such writes wait without a bound, as documented.
 
-**Tests.** `WritePathTest.OutageOfAllLoggersRefusesNoWrite` and `WritePathTest.LongQuiescenceRefusesNoWrite`.
+**Tests.** `WritePathTest.OutageOfAllLoggersRefusesNoWrite`, `...OfAThrottledVolume` and `WritePathTest.LongQuiescenceRefusesNoWrite`.

@@ -10,7 +10,8 @@ namespace spindown::manager {
 
 // Opens and seals the streams of this epoch, so that they match the directive's log pairs. A stream
 // that still works is sealed only once a replacement is open, so that writes continue without the
-// metadata store. If no directed pair works, it opens a stream on a pair of its own choice.
+// metadata store. If no directed pair works, it opens a stream on a pair of its own choice, and
+// another one when that is nearly full.
 // A pair within one rack is opened only if both NodeRecords allow it, and is sealed at once when
 // the views no longer do.
 class StreamReconciler {
@@ -39,7 +40,8 @@ class StreamReconciler {
 
   void SealObsoleteStreams();
   std::vector<LogPair> SelectPairsToOpen();
-  std::optional<LogPair> SelectFallbackPair();
+  // Considers only the logs whose last known fill fraction is below `fill_limit`.
+  std::optional<LogPair> SelectFallbackPair(double fill_limit);
   Task<> OpenStreams(std::vector<LogPair> pairs);
   Task<> ConfirmMembers(LogPair pair, Opening& opening);
 

@@ -134,6 +134,21 @@ TEST_F(WritePathTest, ManagerChoosesAPairIfEveryDirectedPairHasFailed) {
   EXPECT_EQ(GetDisk(1).GetState(), DiskState::kStandby);
 }
 
+TEST_F(WritePathTest, ManagerChoosesAnotherPairIfItsOwnChoiceIsFull) {
+  config_.disk.log_capacity = kMiB;
+  config_.manager.request_timeout = 30s;
+  directive_.log_pairs.pop_back();
+  StartCluster();
+  KillNode(2, NodePowerState::kOff);
+  KillNode(3);
+  // The data exceeds one pair of logs, and the two pairs of the nodes 4 to 7 hold it.
+  for (uint64_t offset = 0; offset < kMiB; offset += 16 * kKiB) {
+    ASSERT_TRUE(Call(MakeWrite({offset, 16 * kKiB}, 'a'))) << "offset=" << offset;
+  }
+  FailOver();
+  EXPECT_EQ(Read({0, kMiB}), std::string(kMiB / kSectorSize, 'a'));
+}
+
 TEST_F(WritePathTest, FullLogsRefuseWritesAndAcceptThemAgainAfterReclaim) {
   config_.disk.log_capacity = kMiB;
   config_.manager.request_timeout = 30s;
@@ -198,6 +213,21 @@ TEST_F(WritePathTest, OutageOfAllLoggersRefusesNoWrite) {
   world_.RunFor(3min);
   EXPECT_FALSE(write.is_ready());
   for (NodeId node = 2; node <= kNodeCount; ++node) StartNode(node);
+  EXPECT_TRUE(world_.RunToCompletion(std::move(write)));
+}
+
+TEST_F(WritePathTest, OutageOfAllLoggersRefusesNoWriteOfAThrottledVolume) {
+  config_.manager.request_timeout = 30s;
+  config_.manager.max_offloaded_size = kMiB;
+  StartCluster();
+  KillNode(2, NodePowerState::kOff);
+  Write({kMiB, 960 * kKiB}, 'a');
+  for (NodeId node = 3; node <= kNodeCount; ++node) KillNode(node);
+  world_.RunFor(5s);
+  auto write = Send(MakeWrite(kBlock, 'b'));
+  world_.RunFor(3min);
+  EXPECT_FALSE(write.is_ready());
+  for (NodeId node = 3; node <= kNodeCount; ++node) StartNode(node);
   EXPECT_TRUE(world_.RunToCompletion(std::move(write)));
 }
 
