@@ -1,6 +1,6 @@
 # Writes are refused long after a cap has ended
 
-**Status.** Open for a volume whose load saturates one home disk. Six causes are fixed.
+**Status.** Open for a volume that keeps writing almost as fast as its homes reclaim. Six causes are fixed.
 
 **Finder.** `simulate --workload long-cap --racks 3 --seed 301`, analysed by a model. At `9bf788d` it refused 1,626,745 writes.
 At `9e2bd77`, with fixes 1 and 2, it has no failed read and no refused write, and no write takes 6 s.
@@ -56,4 +56,5 @@ While writes are delayed, a volume's reads use one disk less.
 3. `OverloadTest.PassWithTheOldestDataPrecedesTheOtherUrgentPasses`
 4. `RecordBoundTest.SupersededRecordsDelayNoWriteWhileAHomeIsOff` and `...IsSlow`
 5. `test_no_write_outlasts_its_timeout_after_a_cap`
-6. `test_no_write_is_refused_ten_minutes_after_a_cap[400]`. With 500 writes/s it shows the open case, and is expected to fail.
+6. `test_no_write_is_refused_ten_minutes_after_a_cap[400]`. With 500 writes/s it is expected to fail: writes are refused
+   until 12 minutes after the cap. Like the reproduction, it drains its queue too slowly, but it has only one volume on six nodes.

@@ -13,7 +13,8 @@ at most one entry for each of its sectors, and counts as one more record of the 
 their order, because it selects the intact copy of a relocated record.
 
 **Cost.** A recovery sorts its trims in a B-tree, in time slices. A recovery that has started reclaim because of full
-logs still merges without yielding.
+logs merges its remaining records without yielding. Those are newer than a record that it must log again, and so than the
+last stored `VolumeState`, which a manager commits within a minute of a write while etcd is available.
 
 **Test.** `RecoveryTest.CostOfATrimIsIndependentOfTheWritesThatSupersedeIt` compares the CPU times of two recoveries.
 Their ratio was 80 before the fix, and the limit is 12. The tester's script passes.
