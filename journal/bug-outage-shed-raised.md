@@ -4,8 +4,11 @@
 
 **Symptom.** One of six hosts was dead, and a shed of 30% left three on. `node restart` of the dead one raised the cap to four.
 
-**Cause.** From the code: `IsInOutage` does not accept `kBooting`, so `ExpireCaps` stores a return of power.
+**Cause.** A standard BMC accepts the power-on, so the node becomes `kBooting`. `IsInOutage` took that state for a return of
+power, and `ExpireCaps` stored it. A leader change had the same effect on a dead server whose record says `kOff`.
 
-**Fix.** Open; none was tried. Suggested: count only a heartbeat, or a BMC that reports `On`, as a return.
+**Fix.** Only a heartbeat, or a BMC that reports `On`, is a return.
 
-**Test.** None; a draft in virtual time did not show it.
+**Cost.** After a leader change, a server that is stored as off stays in the outage until the plan boots it.
+
+**Test.** `PartialOutageTest.RestartOfADeadServerKeepsTheShed` and `CapTest.LeaderChangeIsNoReturnOfADeadServerThatIsStoredAsOff`.

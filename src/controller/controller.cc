@@ -44,9 +44,10 @@ Controller::Controller(ControllerOptions options)
   RegisterHeartbeatHandler<HeartbeatRequest>();
   RegisterHeartbeatHandler<GatewayHeartbeatRequest>();
   server_.RegisterCallback<ProbeLeaderRequest>([this](auto request, auto reply) {
+    // A restarted leader is probed before it has won a term.
+    election_.MergeEmergency(request.inherited_emergency);
     if (leader_ == nullptr) return reply.Send(MakeStandbyError());
-    leader_->HandleProbe(request);
-    reply.Send(leader_->shutdown().DescribeUnsavedEmergency());
+    reply.Send(leader_->HandleProbe(request));
   });
   server_.RegisterCallback<ReportLinksRequest>([this](const auto& request, auto reply) {
     reply.Send(leader() != nullptr ? leader()->HandleLinkReport(request) : MakeStandbyError());
@@ -100,7 +101,7 @@ Task<> Controller::StartLeader(WaitQueue& term_ended) {
     leader_ = std::make_unique<Leader>(options_, election_);
     TaskScope watch;
     watch.Spawn(WatchForSuccessor(term_ended));
-    const Result<> started = co_await leader_->Start(start_time_, election_.inherited_emergency());
+    const Result<> started = co_await leader_->Start(start_time_);
     is_leader_ready_ = started.has_value();
     if (started) co_return co_await watch.Join();
     spdlog::error("cannot load the cluster's metadata: {}", started.error().message);

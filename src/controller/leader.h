@@ -60,6 +60,7 @@ class Leader {
  public:
   Leader(const ControllerOptions& options, const Election& election)
       : environment_(options.runtime, options.config),
+        election_(election),
         bmc_(options.bmc),
         host_boot_time_(options.host_boot_time),
         store_(options.runtime, options.metadata, election),
@@ -68,13 +69,11 @@ class Leader {
         journals_(environment_, options.metadata, cluster_, history_) {}
 
   // Loads the metadata, waits for the nodes' first reports, and starts the control loop. Fails if
-  // the metadata cannot be decoded. Until it succeeds, only heartbeats may be handled.
-  Task<Result<>> Start(WallTime process_start_time, ProbeLeaderResponse inherited_emergency);
+  // the metadata cannot be decoded. Until it succeeds, only heartbeats and probes may be handled.
+  Task<Result<>> Start(WallTime process_start_time);
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
-  void HandleProbe(const ProbeLeaderRequest& probe) {
-    feature_level_.RecordStandby(probe.feature_level);
-    standbys_.RecordProbe(probe.api_url);
-  }
+  // Call Election::MergeEmergency first.
+  ProbeLeaderResponse HandleProbe(const ProbeLeaderRequest& probe);
   void HandleHeartbeat(GatewayHeartbeatRequest request, Reply<EmptyResponse> reply);
   Result<ReportLinksResponse> HandleLinkReport(const ReportLinksRequest& request) {
     return links_.HandleReport(request);
@@ -182,6 +181,7 @@ class Leader {
   Future<Result<T>> StartVolumeOperation(Task<Result<T>> operation);
 
   Task<Result<>> Load();
+  void ResumeEmergency(WallTime process_start_time);
   Task<> RunControlLoop();
   void ApplyPlan();
   Task<Result<>> CollectReports();
@@ -189,6 +189,7 @@ class Leader {
   Task<Result<>> EndPowerLimits(RestoreRequest request);
 
   LeaderEnvironment environment_;
+  const Election& election_;
   BmcClient& bmc_;
   std::optional<WallTime> host_boot_time_;
   LeaderStore store_;
@@ -240,6 +241,7 @@ class Leader {
   NodeService nodes_{environment_, events_, cluster_,     planner_,
                      meter_,       boots_,  evacuations_, restarts_};
   bool is_loaded_ = false;
+  std::optional<WallTime> process_start_time_;  // Set when the control loop starts.
   TaskScope tasks_;
 };
 

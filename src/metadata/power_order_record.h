@@ -26,6 +26,7 @@ struct PowerOrderRecord {
   };
   std::vector<Sender> senders;  // The least recent first.
   // Of the limit. It orders the stored limit and a copy that a standby has fetched from the leader.
+  // A change of the emergency sets the upper 32 bits to at least the term.
   uint64_t version = 0;
 };
 

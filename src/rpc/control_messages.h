@@ -273,6 +273,8 @@ struct ProbeLeaderRequest {
 
   uint32_t feature_level = 1;
   std::string api_url;
+  // The standby's copy, possibly from an earlier term. Empty from an earlier release.
+  ProbeLeaderResponse inherited_emergency;
 };
 
 // From a gateway, for `status` and NBD URIs only. Fails with kNotLeader on a standby controller.

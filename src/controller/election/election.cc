@@ -68,15 +68,19 @@ Task<> Election::ProbeLeader() {
     if (leader_.revision == 0) continue;
     const PeerId peer = runtime_.network.ResolvePeer(leader_.record.address);
     const Revision probed_revision = leader_.revision;
-    auto response = co_await CallPeer(runtime_.network, peer,
-                                      ProbeLeaderRequest{kSupportedFeatureLevel, api_url_},
-                                      GetSilenceTimeout());
+    ProbeLeaderRequest request{kSupportedFeatureLevel, api_url_, inherited_emergency_};
+    auto response =
+        co_await CallPeer(runtime_.network, peer, std::move(request), GetSilenceTimeout());
     if (!response) continue;
     leader_activity_time_ = runtime_.clock.GetTime();
     if (probed_revision == leader_.revision) {
       inherited_emergency_ = *std::move(response);
     }
   }
+}
+
+void Election::MergeEmergency(const ProbeLeaderResponse& copy) {
+  if (copy.emergency_version > inherited_emergency_.emergency_version) inherited_emergency_ = copy;
 }
 
 // Renewals overlap, so that one that times out does not leave the term unconfirmed.
@@ -135,12 +139,11 @@ Task<> Election::ReadRefusal() {
 
 void Election::SetLeader(Stored<LeaderRecord> leader) {
   if (leader.revision == leader_.revision) return;
-  // The versions of different leaders are not comparable. A claim of this process can be applied
-  // although it has timed out.
-  if (leader.record.term != leader_.record.term + 1 ||
-      leader.record.address != runtime_.network.GetLocalAddress()) {
-    inherited_emergency_ = {};
-  }
+  // A claim of this process can be applied although it has timed out.
+  const bool is_own_successor = leader.record.term == leader_.record.term + 1 &&
+                                leader.record.address == runtime_.network.GetLocalAddress();
+  // Without a version, the copy cannot be ordered with the requests of another leader.
+  if (!is_own_successor && inherited_emergency_.emergency_version == 0) inherited_emergency_ = {};
   leader_ = std::move(leader);
   const TimePoint now = runtime_.clock.GetTime();
   leader_activity_time_ = now;

@@ -29,8 +29,11 @@ class Election {
 
   // The latest known leader. Its term is 0 if there is none.
   const Stored<LeaderRecord>& leader() const { return leader_; }
-  // The last response of the previous leader. The store can have a later version of its emergency.
+  // The last response of a leader, or a later copy from another standby. Each probe carries it.
+  // The store can have a later version of the emergency.
   const ProbeLeaderResponse& inherited_emergency() const { return inherited_emergency_; }
+  // Replaces inherited_emergency() if `copy` has a later version.
+  void MergeEmergency(const ProbeLeaderResponse& copy);
   // False while the store is unreachable, and after a pause of this process.
   bool IsRecentlyRenewed() const;
   // For how long IsRecentlyRenewed has been true without interruption.

@@ -361,6 +361,17 @@ TEST_P(PartialOutageTest, RemovalOfDeadServersKeepsTheShed) {
   ExpectLimit(4);
 }
 
+TEST_P(PartialOutageTest, RestartOfADeadServerKeepsTheShed) {
+  for (const NodeId id : kFailedNodes) GetServer(id).power().SetSensors(BmcSensors::kWattsOnly);
+  world.RunFor(1min);
+  const auto restart = GetLeader().ApplyNodeAction(5, NodeAction::kRestart);
+  ASSERT_TRUE(WaitForNodeState(5, NodePowerState::kBooting, 10min));
+  ExpectLimit(4);
+  RestoreMainsPower();
+  world.RunFor(15min);
+  ExpectLimit(7);
+}
+
 TEST_P(PartialOutageTest, ExchangeStaysWithinTheShed) {
   script.off_nodes_by_machine_cap = {{8, 3}, {4, 4}, {9, 5}, {10, 6}};
   ExpectLimit(4);
@@ -386,6 +397,22 @@ TEST_P(PartialOutageTest, RecordOfAnEarlierReleaseKeepsTheShedUntilPowerReturns)
 }
 
 INSTANTIATE_TEST_SUITE_P(LeaderChanges, PartialOutageTest, testing::Bool());
+
+TEST_F(CapTest, LeaderChangeIsNoReturnOfADeadServerThatIsStoredAsOff) {
+  script.off_nodes = {7};
+  ASSERT_TRUE(WaitForPoweredCount(9));
+  script.off_nodes_under_cap.clear();
+  script.off_nodes_by_machine_cap = {{4, 3}, {8, 4}, {9, 5}, {10, 6}};
+  for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
+  script.off_nodes.clear();
+  ASSERT_TRUE(WaitForNodeState(7, NodePowerState::kFailed, 1min));
+  world.RunFor(15s);
+  ASSERT_EQ(SetCap({.shed_percent = 30}).cap.max_machine_count, 4);
+  ASSERT_THAT(GetLeader().caps().record()->shed_failed_nodes, testing::ElementsAre(5, 6, 7));
+  script.off_nodes = {7};
+  ReplaceLeader();
+  EXPECT_FALSE(ExceedsMachineCount(4, 5min));
+}
 
 TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
   for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);

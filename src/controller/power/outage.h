@@ -8,16 +8,17 @@
 
 namespace spindown {
 
-// True if `node` had lost power before `shed`, and has not returned. Neither a maintenance nor a
-// removal is a return.
+// True if `node` had lost power before `shed`, and has not returned. Only a heartbeat, or a BMC
+// that reports kOn, is a return; a maintenance, a removal or an accepted power-on is not.
 inline bool IsInOutage(const OutageShed& shed, const NodeEntry& node) {
   if (!std::ranges::binary_search(shed.failed_nodes, node.id())) return false;
   if (node.record().is_removed) return true;
   if (node.reading && !node.is_bmc_silent && node.reading->power_state == BmcPowerState::kOn) {
     return false;
   }
-  return node.power_state() == NodePowerState::kFailed || node.IsStoppedForMaintenance() ||
-         (node.is_running() && node.lifecycle.heartbeat_boot_id() == 0);
+  return node.power_state() == NodePowerState::kFailed ||
+         node.power_state() == NodePowerState::kBooting || node.IsStoppedForMaintenance() ||
+         node.lifecycle.heartbeat_boot_id() == 0;
 }
 
 inline std::vector<NodeId> ListNodesInOutage(const OutageShed& shed, const ClusterState& cluster) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <utility>
@@ -20,7 +21,8 @@ class RequestOrder {
   // Fails with kConflict if a later request of the same source and host has been admitted.
   Result<> AdmitRequest(const PowerOrigin& origin);
   uint64_t version() const { return record_.version; }
-  void IncrementVersion() { ++record_.version; }
+  // The result also exceeds the versions that earlier terms have not stored.
+  void IncrementVersion() { record_.version = std::max(record_.version, store_.term() << 32U) + 1; }
 
   // Stores the order and `limit` atomically. An unset `limit` is deleted. Calls must not overlap.
   template <typename Record>

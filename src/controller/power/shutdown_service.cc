@@ -63,20 +63,29 @@ ProbeLeaderResponse ShutdownService::DescribeUnsavedEmergency() const {
   return {std::move(encoded), order_.version()};
 }
 
-void ShutdownService::InheritEmergency(const ProbeLeaderResponse& copy) {
+bool ShutdownService::InheritEmergency(const ProbeLeaderResponse& copy) {
   const bool is_outdated =
       copy.emergency_version != 0 && copy.emergency_version <= order_.version();
-  if (copy.unsaved_emergency.empty() || is_outdated) return;
+  if (copy.unsaved_emergency.empty() || is_outdated) return false;
   const auto inherited =
       DecodeRecord<EmergencyRecord>({.value = copy.unsaved_emergency, .revision = 1});
-  if (!inherited) return;
+  if (!inherited) return false;
   const EmergencyRecord& record = inherited->record;
+  const auto is_held = [&](const std::string& source) {
+    return environment_.clock().GetWallTime() <
+           GetSourceDeadline(record, source) + environment_.config().controller.emergency_hold_time;
+  };
+  if (std::ranges::none_of(record.sources, is_held)) return false;
+  // The store can have been restored from a backup that lacks a node.
+  const auto is_known = [&](const NodeBoot& boot) { return cluster_.nodes().contains(boot.node); };
+  if (!std::ranges::all_of(record.boots, is_known)) return false;
   if (!emergency_) emergency_ = record;
   emergency_->deadline = std::min(emergency_->deadline, record.deadline);
   for (const std::string& source : record.sources) {
     AddSource(source, GetSourceDeadline(record, source));
   }
   tasks_.Spawn(SaveState());
+  return true;
 }
 
 void ShutdownService::AddSource(const std::string& source, WallTime deadline) {
@@ -102,9 +111,15 @@ void ShutdownService::ResumeEmergency(WallTime process_start_time, WallTime host
   // A process can also be restarted on battery.
   if (has_restarted_ && host_boot_time > emergency_->start_time) {
     tasks_.Spawn(HandlePowerReturn("the host of the controller has booted"));
-  } else {
-    procedure_.Spawn(RunEmergency());
+    return;
   }
+  // Boots that this leader has commanded before it inherited the emergency are no return of power.
+  has_restarted_ = has_restarted_ && std::ranges::none_of(cluster_.nodes(), [](const auto& entry) {
+                     const std::optional<PendingBoot>& boot = entry.second.lifecycle.pending_boot();
+                     return boot && boot->is_commanded;
+                   });
+  procedure_.CancelAll();
+  procedure_.Spawn(RunEmergency());
 }
 
 bool ShutdownService::HasStartingNode() const {

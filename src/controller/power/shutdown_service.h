@@ -43,9 +43,9 @@ class ShutdownService {
 
   Task<Result<>> Load();
   ProbeLeaderResponse DescribeUnsavedEmergency() const;
-  // Continues the unsaved emergency of the previous leader, unless that has stored the same or a
-  // later version. Call it after Load.
-  void InheritEmergency(const ProbeLeaderResponse& copy);
+  // Adopts the unsaved emergency of an earlier leader. Returns false if the same or a later version
+  // is known, or if its hold time has passed. Call it after Load, and then call ResumeEmergency.
+  bool InheritEmergency(const ProbeLeaderResponse& copy);
   // Continues or ends a loaded emergency. Requires the first heartbeats of the running nodes.
   void ResumeEmergency(WallTime process_start_time, WallTime host_boot_time);
   void ApplyPlan();

@@ -257,6 +257,98 @@ TEST_F(ShutdownTest, EndOfMaintenanceDoesNotEndAnEmergency) {
   EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 5min));
 }
 
+// Only the standby has a copy of the emergency, and it cannot win the next election.
+class EmergencyHandoverTest : public ShutdownTest {
+ protected:
+  void SetUp() override {
+    host_boot_time = kVirtualCalendarOrigin;
+    metadata.SetFaults({.is_unavailable = true});
+    world.RunFor(5s);
+    RunEmergency();
+    ASSERT_TRUE(Await(GetLeader().StartEmergency(2min, {"ups-b"})));
+    world.RunFor(1s);
+  }
+  VirtualProcess& GetStandby() { return controllers.front()->process; }
+  // The standby offers its copy only once it is resumed.
+  void ElectLeaderWithoutCopy() {
+    RestartLeaderProcess();
+    GetStandby().Pause();
+    metadata.SetFaults({});
+    ASSERT_FALSE(GetLeader().is_emergency());
+  }
+  void ExpectEmergency() {
+    EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 3min));
+    EXPECT_THAT(PeekRecord<EmergencyRecord>(metadata, "").record.sources,
+                testing::ElementsAre("", "ups-b"));
+  }
+  void ExpectNoEmergency() {
+    EXPECT_FALSE(world.RunUntil([&] { return GetLeader().limits().is_shutting_down(); }, 1min));
+    ExpectServing();
+  }
+};
+
+TEST_F(EmergencyHandoverTest, RestartedLeaderContinuesTheEmergency) {
+  RestartLeaderProcess();
+  world.RunFor(5s);
+  GetStandby().Pause();
+  metadata.SetFaults({});
+  ExpectEmergency();
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  GetStandby().Resume();
+  ExpectNoEmergency();
+}
+
+TEST_F(EmergencyHandoverTest, NewControllerContinuesTheEmergency) {
+  const ControllerProcess* const leader = &GetLeaderProcess();
+  std::erase_if(controllers, [&](const auto& process) { return process.get() == leader; });
+  GetStandby().Pause();
+  StartController();
+  metadata.SetFaults({.max_extra_latency = 100ms});
+  ASSERT_TRUE(
+      world.RunUntil([&] { return PeekRecord<LeaderRecord>(metadata, "").record.term == 2; }));
+  GetStandby().Resume();
+  ExpectEmergency();
+  EXPECT_EQ(&GetLeaderProcess(), controllers.back().get());
+}
+
+TEST_F(EmergencyHandoverTest, LateCopyAbortsTheBootsOfTheNextLeader) {
+  ElectLeaderWithoutCopy();
+  world.RunFor(10s);
+  ASSERT_GT(CountPoweredServers(), 0);
+  GetStandby().Resume();
+  world.RunFor(3min);
+  ExpectEmergency();
+}
+
+TEST_F(EmergencyHandoverTest, LateCopyDoesNotSupersedeARestoreOfALaterTerm) {
+  ElectLeaderWithoutCopy();
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  GetStandby().Resume();
+  ExpectNoEmergency();
+}
+
+TEST_F(EmergencyHandoverTest, HolderOfAnOutdatedCopyDoesNotContinueItAsTheLeader) {
+  ElectLeaderWithoutCopy();
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  controllers.pop_back();
+  GetStandby().Resume();
+  ExpectNoEmergency();
+}
+
+TEST_F(EmergencyHandoverTest, LateCopyIsIgnoredAfterItsHoldTime) {
+  ElectLeaderWithoutCopy();
+  world.RunFor(2min + config.controller.emergency_hold_time);
+  GetStandby().Resume();
+  ExpectNoEmergency();
+}
+
+TEST_F(EmergencyHandoverTest, BootOfTheHostOfTheLeaderEndsTheEmergencyOfALateCopy) {
+  host_boot_time.reset();
+  ElectLeaderWithoutCopy();
+  GetStandby().Resume();
+  ExpectNoEmergency();
+}
+
 class ShutdownLatencyTest : public ShutdownTest, public testing::WithParamInterface<int> {};
 
 TEST_P(ShutdownLatencyTest, CancelledDrainOfAnUnpoweredNodeDoesNotEndAnEmergency) {

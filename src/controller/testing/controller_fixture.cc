@@ -64,6 +64,13 @@ void ControllerFixture::ReplaceLeader() {
   GetLeaderProcess();
 }
 
+void ControllerFixture::RestartLeaderProcess() {
+  ControllerProcess* const leader = &GetLeaderProcess();
+  const std::string address = leader->process.network().GetLocalAddress();
+  std::erase_if(controllers, [&](const auto& process) { return process.get() == leader; });
+  controllers.push_back(std::make_unique<ControllerProcess>(*this, address));
+}
+
 ControllerFixture::ControllerProcess& ControllerFixture::GetLeaderProcess() {
   const auto is_leading = [&](const std::unique_ptr<ControllerProcess>& process) {
     const Leader* const leader = process->controller.leader();

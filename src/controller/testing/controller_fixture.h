@@ -37,6 +37,8 @@ class ControllerFixture : public testing::Test, public BmcClient {
   void StartController();
   // Kills the leader, starts a new standby, and waits for the next leader.
   void ReplaceLeader();
+  // Kills the leader, and starts a new process with its address.
+  void RestartLeaderProcess();
   // Both wait for a leader of the current term.
   ControllerProcess& GetLeaderProcess();
   Leader& GetLeader() { return *GetLeaderProcess().controller.leader(); }
