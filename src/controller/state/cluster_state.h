@@ -101,7 +101,14 @@ struct VolumeEntry {
   // The report at the end of the previous epoch, to which the current counters are added.
   VolumeReport previous_report;
   std::optional<TimePoint> loaded_report_time;  // Of the last report with a loaded VolumeState.
+  // Valid while the report does not describe the cached VolumeState: the lowest `verified_boot_id`
+  // of each disk in the previous reports, starting with the last one that did.
+  std::map<DiskId, BootId> previous_verified_boot_ids;
 
+  // False if the manager had loaded no VolumeState at `report`, or had stored a newer layout.
+  bool IsStateDescribedBy(const VolumeReport& report) const {
+    return report.layout_revision != 0 && report.layout_revision <= state_revision;
+  }
   // False until the manager of the current epoch has loaded the volume and reported it.
   bool has_loaded_report() const { return observation.report.record_revision != 0; }
   VolumeId id() const { return observation.record.id; }
@@ -149,6 +156,9 @@ class ClusterState {
   // When a node last joined with an emptied or rolled-back log.
   std::optional<TimePoint> log_reset_time() const { return log_reset_time_; }
   void RecordLogReset() { log_reset_time_ = environment_.GetTime(); }
+  // See IsolationDetector.
+  bool is_leader_isolated() const { return is_leader_isolated_; }
+  void set_leader_isolated(bool is_isolated) { is_leader_isolated_ = is_isolated; }
   // Held from deriving a new VolumeRecord until it is committed and applied.
   Semaphore& placement_mutex() { return placement_mutex_; }
 
@@ -187,6 +197,7 @@ class ClusterState {
   Trigger changed_;
   uint64_t home_change_count_ = 0;
   std::optional<TimePoint> log_reset_time_;
+  bool is_leader_isolated_ = false;
   Semaphore placement_mutex_{1};
 };
 

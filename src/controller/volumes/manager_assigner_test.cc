@@ -40,6 +40,27 @@ TEST_F(ManagerAssignerTest, NodeThatNoOtherJournalMentionsBecomesNoManager) {
   EXPECT_TRUE(world.RunUntil([&] { return GetEpoch(volume).manager == 2; }, 2s));
 }
 
+TEST_F(ManagerAssignerTest, ManagerThatReachesOnlyADamagedHomeMoves) {
+  constexpr NodeId kManager = 5;
+  script.preferred_manager = kManager;
+  const VolumeId volume = CreateVolume();
+  const auto report_broken_link = [&] {
+    for (int count = 0; count < 5; ++count) {
+      world.RunFor(1s);
+      EXPECT_TRUE(GetLeader().HandleLinkReport(
+          {.node = kManager, .silent_peers = {{GetServer(1).address(), 1min}}}));
+    }
+  };
+  report_broken_link();
+  ASSERT_EQ(GetEpoch(volume).manager, kManager);
+  VolumeState state = PeekRecord<VolumeState>(metadata, volume).record;
+  state.runs[0].homes[1].is_damaged = true;
+  GetServer(kManager).reports.at(volume).layout_revision = PutRecord(metadata, state);
+  GetServer(kManager).damaged_home_node = 2;
+  report_broken_link();
+  EXPECT_NE(GetEpoch(volume).manager, kManager);
+}
+
 TEST_F(ManagerAssignerTest, HandoversAreRateLimited) {
   config.controller.handovers_per_second = 2;
   for (int index = 0; index < 10; ++index) CreateVolume(fmt::format("v{}", index));

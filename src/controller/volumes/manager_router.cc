@@ -117,7 +117,7 @@ size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, No
   const auto is_run_unreachable = [&](const RunState& run) {
     return std::ranges::any_of(run.homes, is_disconnected) &&
            std::ranges::none_of(run.homes, [&](const HomeRecord& home) {
-             return !is_disconnected(home) && IsIntact(cluster_, home);
+             return !is_disconnected(home) && IsIntact(cluster_, home) && !home.is_damaged;
            });
   };
   const auto is_stream_unreachable = [&](const StreamRecord& stream) {

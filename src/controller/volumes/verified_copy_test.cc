@@ -1,5 +1,7 @@
 // A copy in an unknown state permits no step that relies on it.
 
+#include <gtest/gtest-spi.h>
+
 #include "controller/membership/restart_preparer.h"
 #include "controller/testing/controller_fixture.h"
 #include "controller/volumes/volume_status.h"
@@ -191,8 +193,6 @@ TEST_F(VerifiedCopyTest, SleepOfAVolumeWithoutAManagerEnds) {
 }
 
 TEST_F(VerifiedCopyTest, NodesThatFailWhileReportsAreMissingMayHoldAStream) {
-  CrashNode(kNodeCount);
-  ASSERT_EQ(GetRedundancy(), 2);
   GetServer(kManager).omits_loaded_reports = true;
   EXPECT_EQ(GetRedundancy(), 2);
   AddStream(volume_, 3, 4);
@@ -202,6 +202,62 @@ TEST_F(VerifiedCopyTest, NodesThatFailWhileReportsAreMissingMayHoldAStream) {
   EXPECT_EQ(GetRedundancy(), 0);
   RemoveStreams(volume_);
   GetServer(kManager).omits_loaded_reports = false;
+  EXPECT_EQ(GetRedundancy(), 2);
+}
+
+TEST_F(VerifiedCopyTest, NodeThatFailedBeforeTheLastReportMayHoldAStream) {
+  world.fabric().Isolate(GetServer(3).address());
+  ASSERT_TRUE(WaitForNodeState(3, NodePowerState::kFailed, 5s));
+  ASSERT_EQ(GetRedundancy(), 2);
+  GetServer(kManager).omits_loaded_reports = true;
+  AddStream(volume_, 3, 4);
+  EXPECT_EQ(GetRedundancy(), 1);
+}
+
+TEST_F(VerifiedCopyTest, IsolatedLeaderRulesOutNoStream) {
+  world.fabric().Isolate(std::string(MemoryMetadataServer::kAddress));
+  GetServer(kManager).omits_reports = true;
+  for (const NodeId node : {3, 4, 6, 7, 8, 9}) world.fabric().Isolate(GetServer(node).address());
+  AddStream(volume_, 3, 4);
+  ASSERT_TRUE(world.RunUntil([&] { return CountEvents("leader_isolated") > 0; }, 10s));
+  const LeaderView& view = GetLeader().view();
+  EXPECT_EQ(GetVolumeStatus(view, view.cluster.volumes().at(volume_)).redundancy, 0);
+}
+
+// Expected failure: journal/bug-status-misses-unreported-stream.md.
+TEST_F(VerifiedCopyTest, StreamCountsBeforeItsReportArrives) {
+  GetServer(kManager).omits_reports = true;
+  AddStream(volume_, 3, 4);
+  CrashNode(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRedundancy(), 1), "GetRedundancy");
+  GetServer(kManager).omits_reports = false;
+  GetReport().stream_copies = {{{DiskId{3, 0}, DiskId{4, 0}}, {1, 1}}};
+  EXPECT_EQ(GetRedundancy(), 1);
+}
+
+TEST_F(VerifiedCopyTest, UnloadedReportVerifiesNoHome) {
+  GetReport().home_disks = {{.disk = GetState().runs[0].homes[1].disk, .verified_boot_id = 1}};
+  RestartUnplanned(2);
+  ASSERT_EQ(GetRedundancy(), 1);
+  CrashNode(1);
+  ASSERT_EQ(GetRedundancy(), 0);
+  GetServer(kManager).omits_loaded_reports = true;
+  EXPECT_EQ(GetRedundancy(), 0);
+}
+
+TEST_F(VerifiedCopyTest, ReportOfANewerLayoutVerifiesNoCachedHome) {
+  const VolumeState state = GetState();
+  GetReport().home_disks = {{.disk = state.runs[0].homes[0].disk},
+                            {.disk = state.runs[0].homes[1].disk, .verified_boot_id = 1}};
+  RestartUnplanned(2);
+  ASSERT_EQ(GetRedundancy(), 1);
+  GetReport().home_disks[1].verified_boot_id = 2;
+  StoreState(state);
+  const LeaderView& view = GetLeader().view();
+  const VolumeEntry& volume = view.cluster.volumes().at(volume_);
+  ASSERT_TRUE(world.RunUntil(
+      [&] { return volume.observation.report.layout_revision > volume.state_revision; }, 2s));
+  EXPECT_EQ(GetVolumeStatus(view, volume).redundancy, 1);
   EXPECT_EQ(GetRedundancy(), 2);
 }
 

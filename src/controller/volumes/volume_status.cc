@@ -88,9 +88,16 @@ std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) 
   return report.blocked_reason;
 }
 
-bool AwaitsVerification(const ClusterState& cluster, const VolumeReport& report,
+bool AwaitsVerification(const ClusterState& cluster, const VolumeEntry& volume,
                         const HomeRecord& home) {
+  const VolumeReport& report = volume.observation.report;
   const BootId boot_id = cluster.nodes().at(home.disk.node).record().unplanned_boot_id;
+  // Such a report omits the disk of `home`, or can describe its successor on that disk.
+  if (!volume.IsStateDescribedBy(report)) {
+    const auto& boot_ids = volume.previous_verified_boot_ids;
+    const auto previous = boot_ids.find(home.disk);
+    if (previous != boot_ids.end() && previous->second < boot_id) return true;
+  }
   const auto home_disk = std::ranges::find(report.home_disks, home.disk, &HomeDiskReport::disk);
   if (home_disk != report.home_disks.end()) return home_disk->verified_boot_id < boot_id;
   // The logs hold every write above the stored watermark.
@@ -136,11 +143,12 @@ uint32_t CountLogCopies(const ClusterState& cluster, const VolumeEntry& volume) 
   return count;
 }
 
-// A manager reports each new stream immediately, unless it cannot reach the leader.
+// A manager reports each new stream immediately, unless a link to or from the leader is broken.
 bool MayHaveUnreportedStream(const LeaderView& view, const VolumeEntry& volume) {
   const NodeEntry* const manager = view.cluster.FindNode(volume.epoch.manager);
   if (manager == nullptr) return false;
-  if (!volume.has_loaded_report() || manager->HasCrashed() || manager->record().is_removed) {
+  if (!volume.has_loaded_report() || manager->HasCrashed() || manager->record().is_removed ||
+      view.cluster.is_leader_isolated()) {
     return true;
   }
   const Duration silence = view.environment.GetTime() - manager->lifecycle.heartbeat_time();
@@ -152,10 +160,12 @@ bool MayHaveUnreportedStream(const LeaderView& view, const VolumeEntry& volume) 
 // True if a stream that opened on `node` after `report_time` could have no verified member there.
 bool HasLogFailedSince(const NodeEntry& node, std::optional<TimePoint> report_time) {
   const NodeRecord& record = node.record();
-  if (node.HasCrashed() || record.is_removed) {
+  if (record.is_removed) {
     return node.lifecycle.state_change_time() >= report_time &&
-           (!record.is_removed || node.lifecycle.heartbeat_boot_id() != 0);
+           node.lifecycle.heartbeat_boot_id() != 0;
   }
+  // A manager with an outdated NodeView also uses a node that failed before `report_time`.
+  if (node.HasCrashed()) return true;
   const bool is_unplanned_boot = record.boot_id > 1 && record.unplanned_boot_id == record.boot_id;
   return report_time && (node.disk_failure_time > report_time ||
                          (is_unplanned_boot && node.lifecycle.running_since() > report_time));
@@ -244,8 +254,7 @@ void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume, Volum
     const RunPlacement& desired = record.runs[index];
     absl::InlinedVector<DiskId, 4> copies;
     for (const HomeRecord& home : runs[index].homes) {
-      if (home.is_readable && !home.is_damaged &&
-          !AwaitsVerification(cluster, volume.observation.report, home)) {
+      if (home.is_readable && !home.is_damaged && !AwaitsVerification(cluster, volume, home)) {
         copies.push_back(home.disk);
       }
     }
@@ -274,8 +283,7 @@ bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
 bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume,
                     const HomeRecord& home) {
   return home.is_readable && !home.is_damaged && !home.is_leaving &&
-         CanHoldCopies(cluster, home.disk) &&
-         !AwaitsVerification(cluster, volume.observation.report, home);
+         CanHoldCopies(cluster, home.disk) && !AwaitsVerification(cluster, volume, home);
 }
 
 bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume,
