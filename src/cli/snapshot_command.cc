@@ -58,8 +58,8 @@ Result<> RevertVolume(const SnapshotOptions& options) {
     for (const ApiJson& snapshot : list.at("snapshots")) {
       if (snapshot.at("name") != name.snapshot_name || snapshot.at("is_lost") == false) continue;
       return MakeError(ErrorCode::kIoError,
-                       "snapshot {} was lost, so the revert is incomplete; delete the snapshot to "
-                       "accept the partly reverted volume",
+                       "snapshot {} was lost, so the revert is incomplete; delete the lost "
+                       "snapshots to accept the partly reverted volume",
                        options.name);
     }
     if (volume.at("is_reverting") == true) continue;

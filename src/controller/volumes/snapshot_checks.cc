@@ -78,8 +78,9 @@ Result<> CheckSnapshotUnused(const ClusterState& cluster, const SnapshotEntry& e
   const VolumeRecord& record = entry.volume.record();
   if (record.revert_intent && record.revert_intent->version == entry.snapshot.version &&
       !IsSnapshotLost(entry.volume, entry.snapshot)) {
-    return MakeError(ErrorCode::kConflict, "volume {} is being reverted to snapshot {}",
-                     record.name, entry.snapshot.name);
+    return MakeError(ErrorCode::kConflict,
+                     "volume {} is being reverted to the version of snapshot {}", record.name,
+                     entry.snapshot.name);
   }
   return CheckNoClone(cluster, record, entry.snapshot.version);
 }

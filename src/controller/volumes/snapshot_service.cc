@@ -194,8 +194,10 @@ Task<Result<>> SnapshotService::DeleteSnapshot(SnapshotName name) {
   if (Result<> unused = CheckSnapshotUnused(cluster_, *found); !unused) co_return unused;
   VolumeRecord record = found->volume.record();
   std::erase(record.snapshots, found->snapshot);
-  // This accepts the contents of a volume whose snapshot was lost during the revert.
-  if (record.revert_intent && record.revert_intent->version == found->snapshot.version) {
+  // This accepts the contents of a volume whose snapshot was lost during the revert. The intent has
+  // only a version, which the snapshots between two writes share.
+  if (record.revert_intent && std::ranges::count(record.snapshots, record.revert_intent->version,
+                                                 &Snapshot::version) == 0) {
     record.revert_intent.reset();
   }
   if (Result<> written = co_await WriteRecords({std::move(record)}); !written) co_return written;

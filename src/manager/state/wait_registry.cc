@@ -60,8 +60,8 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
     case WaitReason::kCloneOrigin:
       return "the clone waits for its snapshot or its bitmap";
     case WaitReason::kLostRevertSnapshot:
-      return "reads fail, because the snapshot of an unfinished revert is lost; delete that "
-             "snapshot to accept the partly reverted volume";
+      return "reads fail, because the snapshot of an unfinished revert is lost; delete the "
+             "lost snapshots to accept the partly reverted volume";
     case WaitReason::kMemory:
       return "recovery waits for other volumes to free a part of node.memory_size";
   }

@@ -193,6 +193,23 @@ TEST_F(SnapshotFaultTest, PartlyRevertedVolumeFailsReadsUntilItsLostSnapshotIsDe
   EXPECT_TRUE(IsFilled("share", kLastUnit, 'b'));
 }
 
+TEST_F(SnapshotFaultTest, DeletionOfAnotherSnapshotOfItsVersionAcceptsNoPartialRevert) {
+  ASSERT_TRUE(Fill("share", kAll, 'a'));
+  for (const char* const name : {"share@other", "share@old"}) ASSERT_TRUE(CreateSnapshot(name));
+  ASSERT_EQ(GetStored(kVolume).snapshots[0].version, GetStored(kVolume).snapshots[1].version);
+  ASSERT_TRUE(Fill("share", kAll, 'b'));
+  Await(Sleep(5min));
+  ASSERT_TRUE(Await(GetLeader().StartRevert({"share", "old"})));
+  EXPECT_TRUE(
+      HasError(Await(GetLeader().DeleteSnapshot({"share", "other"})), ErrorCode::kConflict));
+  RestartWithLostRange(kVolume, {kSnapshotStoreOffset, kUnitSize});
+  ASSERT_TRUE(HasReadError("share", kLastUnit));
+  ASSERT_TRUE(Await(GetLeader().DeleteSnapshot({"share", "other"})));
+  EXPECT_TRUE(HasReadError("share", kLastUnit));
+  ASSERT_TRUE(Await(GetLeader().DeleteSnapshot({"share", "old"})));
+  EXPECT_TRUE(IsFilled("share", kLastUnit, 'b'));
+}
+
 TEST_F(SnapshotFaultTest, DeletionKeepsASnapshotThatWasCreatedWhileItWaited) {
   auto connection = Open("share");
   const auto deletion = GetLeader().DeleteVolume(kVolume);
