@@ -1,7 +1,7 @@
 # Limits of power control
 
-**Finder.** A model's reading of the documented limits. Each has an expected failure in
-`tests/faults/test_server_resets.py`. None loses data.
+**Finder.** A model's reading of the documented limits. The first four have an expected failure in
+`tests/faults/test_server_resets.py`, and the others name theirs. None loses data.
 
 | Limit | Attempt | Why it remains |
 | --- | --- | --- |
@@ -9,3 +9,6 @@
 | A silent node is reset behind a firewall that answers with a TCP reset | [ICMP rejections](bug-firewall-resets-live-server.md) no longer count. Up to 8 other nodes relay a probe, and any answer prevents the reset (`test_node_that_a_peer_reaches_through_a_firewall_is_not_reset`); a silent peer adds 1.5 s to each probe | For a node that is paused, or that the firewall hides from its peers too, the segment equals that of a host without the process |
 | The last running home of a volume powers off, and reads wait for a boot | The partner must [answer a heartbeat](partner-confirmation.md) after the verification | It can fail after any such check. Only keeping two homes powered avoids that. A blocked recovery is not awaited beyond 15 s, because it serves no reads and may need the slot |
 | A shed takes over two minutes | A host that hangs in its shutdown under a hard cap now gets `ForceOff` after 90 s instead of 170 s (`FaultyBmcTest.HardCapForcesAHungHostOffWithinTwoMinutes`) | A BMC may execute a command 150 s late, `node.shutdown_seconds` may be longer, and a deep shed must first move log records. Powering off before that would break the promise about needed copies |
+| After its power returns, a server that was dead at a shed boots above the lower limit, until another has powered off (`FaultyBmcTest.PowerOnAfterAReturnOfPowerStaysWithinTheShed`) | The lower limit [applies to every other boot](bug-exchange-exceeds-outage-shed.md) | Only a power-on shows that the server has power. Making room first would stop a working server for each attempt |
+| An emergency misses a return of power in the first 260 s of a term, and lasts until `power restore` or its hold time (`FaultyBmcTest.ReturnOfPowerSoonAfterALeaderChangeEndsAnEmergency`) | [`completed_boots`](bug-emergency-misses-power-return.md) covers the nodes that had sent a heartbeat to the leader that began the emergency | For another node, the previous leader may have commanded the boot. Counting it would boot the cluster on battery |
+| An emergency begins without etcd, and every controller that knows it exits, pauses or is cut off before etcd returns. The next leader boots servers (`EmergencyHandoverTest.LeaderWithoutACopyBootsNoServer`) | A standby [sends its copy](bug-restarted-leader-loses-emergency.md) to any later leader | A controller has no storage of its own, and the new leader cannot tell this case from a power cut |

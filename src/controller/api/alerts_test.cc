@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/api/repair_status.h"
 #include "controller/testing/controller_fixture.h"
 
 namespace spindown {
@@ -35,6 +36,18 @@ TEST_F(AlertsTest, DegradedVolumeNamesWhatItsRepairWaitsFor) {
   EXPECT_THAT(FindAlert("BmcSilent"), Optional(HasSubstr("n02")));
   EXPECT_THAT(FindAlert("VolumeDegraded"),
               Optional(ContainsRegex("share .repair waits up to [0-9]+ s for n02 to return")));
+}
+
+TEST_F(AlertsTest, RepairWaitsForTheEndOfAMaintenance) {
+  const VolumeId volume = CreateVolume();
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kStartMaintenance)));
+  world.RunFor(10s);
+  GetServer(2).Crash();
+  world.RunFor(2 * config.controller.repair_delay);
+  const LeaderView& view = GetLeader().view();
+  const VolumeEntry& entry = view.cluster.volumes().at(volume);
+  EXPECT_THAT(DescribeRepair(view, entry, GetVolumeStatus(view, entry)),
+              HasSubstr("node end-maintenance n02"));
 }
 
 TEST_F(AlertsTest, LossOfTheStandbyControllerIsNoticed) {

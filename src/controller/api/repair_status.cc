@@ -33,6 +33,9 @@ std::string DescribeUnreplacedDisk(const LeaderView& view, const VolumeRecord& v
   for (const RunPlacement& run : volume.runs) {
     for (const DiskId disk : run.disks) {
       const NodeEntry& node = view.cluster.nodes().at(disk.node);
+      if (node.IsStoppedForMaintenance() && !node.record().is_removed) {
+        return fmt::format("waits for `node end-maintenance {}`", FormatNodeName(disk.node));
+      }
       const bool has_node_failed = node.power_state() == NodePowerState::kFailed;
       const Duration remaining = node.lifecycle.state_change_time() + delay - environment.GetTime();
       if (has_node_failed && remaining > 0s) {

@@ -177,6 +177,23 @@ Result<std::vector<Transaction::Comparison>> CheckDestruction(
       FormatStorageUnit(unit), last_copies);
 }
 
+// Returns another node that is stopped for maintenance and shares a run with `unit`, or null. A
+// manager drops a home only after the other homes of its run have confirmed their watermarks.
+const NodeEntry* FindStoppedPartner(const ClusterState& cluster, StorageUnit unit) {
+  const auto is_on_unit = [&](const HomeRecord& home) { return unit.Contains(home.disk); };
+  for (const auto& [id, volume] : cluster.volumes()) {
+    for (const RunState& run : volume.observation.state.runs) {
+      if (std::ranges::none_of(run.homes, is_on_unit)) continue;
+      for (const HomeRecord& home : run.homes) {
+        if (home.disk.node == unit.node || !IsRemaining(cluster, home.disk)) continue;
+        const NodeEntry& node = cluster.nodes().at(home.disk.node);
+        if (node.IsStoppedForMaintenance()) return &node;
+      }
+    }
+  }
+  return nullptr;
+}
+
 std::unexpected<Error> MakeMissingNodeError(NodeId id) {
   return MakeError(ErrorCode::kNotFound, "node {} does not exist", FormatNodeName(id));
 }
@@ -268,6 +285,11 @@ Task<Result<EvacuationProgress>> EvacuationService::GetProgress(EvacuationReques
   } else if (!references.unknown_volume_name.empty()) {
     progress.blocked_reason = fmt::format("volume {} has not finished its creation or resize",
                                           references.unknown_volume_name);
+  } else if (const NodeEntry* const partner = FindStoppedPartner(cluster_, unit)) {
+    progress.blocked_reason = fmt::format(
+        "{0} has other copies of this data, and is stopped for maintenance; the migration can "
+        "wait for `node end-maintenance {0}`",
+        FormatNodeName(partner->id()));
   } else if (references.placement_count > 0) {
     progress.blocked_reason =
         fmt::format("{} homes have no target disk yet", references.placement_count);

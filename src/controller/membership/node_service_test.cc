@@ -118,6 +118,18 @@ TEST_F(NodeServiceTest, UnreportedStreamDelaysTheEndOfADrain) {
   EXPECT_TRUE(Await(GetLeader().GetEvacuationProgress(drain))->is_complete);
 }
 
+TEST_F(NodeServiceTest, DrainNamesAPartnerThatIsStoppedForMaintenance) {
+  const EvacuationRequest drain{.unit = {1}};
+  ASSERT_THAT(GetHomeNodes(), ElementsAre(1, 2));
+  ASSERT_TRUE(ApplyAction(2, NodeAction::kStartMaintenance));
+  world.RunFor(10s);
+  GetServer(2).Crash();
+  ASSERT_TRUE(WaitForNodeState(2, NodePowerState::kFailed, 10s));
+  ASSERT_TRUE(Await(GetLeader().StartEvacuation(drain)));
+  EXPECT_THAT(Await(GetLeader().GetEvacuationProgress(drain))->blocked_reason,
+              testing::HasSubstr("node end-maintenance n02"));
+}
+
 TEST_F(NodeServiceTest, UndrainStopsARemoval) {
   AddStream(volume, 5, 6);
   const auto removal = GetLeader().ApplyNodeAction(5, NodeAction::kRemove);

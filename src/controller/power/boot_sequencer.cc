@@ -447,7 +447,8 @@ Task<> BootSequencer::StartBoots() {
   while (co_await store_.ConfirmTerm() && !limits_.is_shutting_down()) {
     NodeEntry* const node = SelectNextBoot();
     if (node == nullptr) co_return;
-    if (meter_.WouldExceedCap(*node)) {
+    // A hard cap that is not met yet admits only a reset in the server's own slot.
+    if (meter_.WouldExceedCap(*node) && limits_.cap()->is_soft) {
       events_.RecordEvent("cap_exceeded", FormatNodeName(node->id()),
                           "the boot exceeds the soft power cap");
     }

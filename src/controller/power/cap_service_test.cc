@@ -248,6 +248,16 @@ TEST_F(CapTest, SoftCapIsExceededWithEvent) {
   EXPECT_EQ(CountEvents("cap_exceeded"), 1);
 }
 
+TEST_F(CapTest, ResetInItsOwnSlotOfAHardCapIsNoExcessOfASoftCap) {
+  AddStream(CreateVolume(), 3, 4);
+  script.cap_obstacle = "no logger can drain";
+  SetCap({.cap = {.max_machine_count = 6}});
+  GetServer(4).Crash();
+  world.RunFor(3min);
+  ASSERT_EQ(GetServer(4).start_count, 2);
+  EXPECT_EQ(CountEvents("cap_exceeded"), 0);
+}
+
 TEST_F(CapTest, WattCapReservesThePeakPowerOfEachServer) {
   // A server reserves 124 W, and a boot 146 W. The tenth would fit beside nine idle ones of 99 W.
   ASSERT_EQ(SetCap({.cap = {.max_watts = (8 * 124) + 146 + 10}}).powered_after, 7);

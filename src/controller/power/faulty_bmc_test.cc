@@ -1,5 +1,7 @@
 // Caps and emergencies with standard BMCs that report late, act late, or fail.
 
+#include <gtest/gtest-spi.h>
+
 #include "controller/testing/controller_fixture.h"
 
 namespace spindown {
@@ -402,6 +404,37 @@ TEST_F(FaultyBmcTest, ReturnOfPowerEndsAnEmergencyThatBeganAfterALeaderChange) {
   EXPECT_NE(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
   world.RunFor(5min);
   ExpectResumptionAfterPowerReturn();
+}
+
+// An expected failure; see `power-limits` in the known issues.
+TEST_F(FaultyBmcTest, ReturnOfPowerSoonAfterALeaderChangeEndsAnEmergency) {
+  SetMainsPower(false);
+  ReplaceLeader();
+  EXPECT_NE(Await(GetLeader().StartEmergency(30s)).value().obstacle, "");
+  world.RunFor(1min);
+  SetMainsPower(true);
+  world.RunFor(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(GetLeader().is_emergency()), "is_emergency");
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  world.RunFor(10min);
+  EXPECT_EQ(CountRunningNodes(), kNodeCount);
+}
+
+// An expected failure; see `power-limits` in the known issues. A 30% shed leaves 4 of 6 or 7.
+TEST_F(FaultyBmcTest, PowerOnAfterAReturnOfPowerStaysWithinTheShed) {
+  script.off_nodes_under_cap.clear();
+  ignoring_nodes_ = {5, 8, 9, 10};
+  for (const NodeId id : ignoring_nodes_) GetServer(id).power().Reset(ResetType::kForceOff);
+  world.RunFor(4min);
+  script.off_nodes_by_machine_cap = {{6, 5}, {7, 5}};
+  ASSERT_EQ(Await(GetLeader().SetCap({.shed_percent = 30})).value().cap.max_machine_count, 4);
+  const auto exceeds_limit = [&] { return CountPoweredServers() > 4; };
+  ASSERT_FALSE(world.RunUntil(exceeds_limit, 5min));
+  script.off_nodes_by_machine_cap[5] = 5;
+  ignoring_nodes_.erase(5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.RunUntil(exceeds_limit, 30min)), "exceeds_limit");
+  world.RunFor(3min);
+  EXPECT_FALSE(world.RunUntil(exceeds_limit, 5min));
 }
 
 TEST_F(FaultyBmcTest, BmcOutageDuringAResetOfThePreviousLeaderDoesNotEndAnEmergency) {

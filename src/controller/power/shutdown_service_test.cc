@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "controller/testing/controller_fixture.h"
 
 namespace spindown {
@@ -309,6 +311,13 @@ TEST_F(EmergencyHandoverTest, NewControllerContinuesTheEmergency) {
   GetStandby().Resume();
   ExpectEmergency();
   EXPECT_EQ(&GetLeaderProcess(), controllers.back().get());
+}
+
+// An expected failure; see `power-limits` in the known issues.
+TEST_F(EmergencyHandoverTest, LeaderWithoutACopyBootsNoServer) {
+  ElectLeaderWithoutCopy();
+  world.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountPoweredServers(), 0), "CountPoweredServers");
 }
 
 TEST_F(EmergencyHandoverTest, LateCopyAbortsTheBootsOfTheNextLeader) {
