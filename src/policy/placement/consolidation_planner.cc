@@ -26,7 +26,8 @@ bool IsPossible(const ClusterModel& model, const SpaceMap& space, const HomeMove
   const auto other_homes = std::span(run.disks).subspan(1);
   // A log that has come to either disk since the search leaves it again.
   const auto is_available = [&](DiskId disk) {
-    return model.nodes[disk.node].is_running() && space.AcceptsHomes(disk);
+    return model.nodes[disk.node].is_running() && !model.nodes[disk.node].is_in_maintenance &&
+           space.AcceptsHomes(disk);
   };
   return run.disks.front() == move.source && run.disks.size() == record.replica_count &&
          is_available(*move.source) && is_available(*move.target) &&

@@ -55,8 +55,8 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
 }
 
 bool CanCopy(const ClusterModel& model, const SpaceMap& space, DiskId disk) {
-  return model.nodes[disk.node].is_running() && !model.IsNeededForLog(disk) &&
-         space.AcceptsHomes(disk);
+  return model.nodes[disk.node].is_running() && !model.nodes[disk.node].is_in_maintenance &&
+         !model.IsNeededForLog(disk) && space.AcceptsHomes(disk);
 }
 
 bool KeepsSeparation(const ClusterModel& model, std::span<const DiskId> other_homes, DiskId source,

@@ -134,6 +134,35 @@ TEST_F(PlacementTest, EvacuationNeverJoinsReplicasOnOneNode) {
   EXPECT_EQ(ApplyMoves(), 0);
 }
 
+TEST_F(PlacementTest, NodeInMaintenanceIsTheLastChoiceForANewHome) {
+  StartCluster(4, 1);
+  for (const NodeId id : {1, 2}) cluster_.nodes.at(id).record.is_in_maintenance = true;
+  const VolumeId volume = CreateVolume(kGiB);
+  EXPECT_GT(GetHome(volume, 0).node, 2);
+  EXPECT_GT(GetHome(volume, 1).node, 2);
+
+  cluster_.nodes.at(3).record.is_in_maintenance = true;
+  EXPECT_EQ(GetHome(CreateVolume(kGiB), 0).node, 4);
+}
+
+TEST_F(PlacementTest, DrainAvoidsANodeInMaintenance) {
+  StartCluster(4, 1);
+  const VolumeId volume = CreateVolume(kGiB);
+  cluster_.nodes.at(2).record.is_evacuating = true;
+  cluster_.nodes.at(3).record.is_in_maintenance = true;
+  EXPECT_GT(ApplyMoves(), 0);
+  EXPECT_EQ(GetHome(volume, 1).node, 4);
+}
+
+TEST_F(PlacementTest, BusyVolumeIsNotSpreadOverANodeInMaintenance) {
+  StartCluster(4, 6);
+  const VolumeId busy = CreateVolume(500 * kGiB);
+  read_rates_[busy] = 80;
+  RunFor(30min);
+  cluster_.nodes.at(1).record.is_in_maintenance = true;
+  for (const HomeMove& move : policy_->PlanMoves(cluster_, {})) EXPECT_NE(move.target->node, 1);
+}
+
 TEST_F(PlacementTest, BusyVolumeIsSpreadOverFullDisksAndMovesStop) {
   StartCluster(4, 6);
   const VolumeId busy = CreateVolume(500 * kGiB);

@@ -81,7 +81,7 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
                                          absl::FunctionRef<bool(NodeId)> is_eligible) const {
   const NodeId partner = FindPartner(request);
   const std::optional<size_t> required_rack = FindRequiredRack(request);
-  std::optional<std::tuple<bool, bool, bool, Fit, bool, int, uint64_t, LocalityRank,
+  std::optional<std::tuple<bool, bool, bool, bool, Fit, bool, int, uint64_t, LocalityRank,
                            std::pair<double, uint64_t>, NodeId>>
       best;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -91,11 +91,11 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
     }
     const bool shares_rack = !IsSeparate(id, request.other_homes);
     // `always-on` gains nothing from packing, so it spreads the load over the nodes.
-    auto rank =
-        std::tuple(shares_rack, model_.nodes[id].is_rack_down, node.rack_index != required_rack,
-                   Fit::kGood, id != partner, GetRoleMismatch(node, request, partner != 0),
-                   model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0, LocalityRank(),
-                   GetRackRank(node, request), id);
+    auto rank = std::tuple(shares_rack, model_.nodes[id].is_in_maintenance,
+                           model_.nodes[id].is_rack_down, node.rack_index != required_rack,
+                           Fit::kGood, id != partner, GetRoleMismatch(node, request, partner != 0),
+                           model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0,
+                           LocalityRank(), GetRackRank(node, request), id);
     if (best && rank > *best) continue;
     Fit& fit = std::get<Fit>(rank) = Fit::kFull;
     for (const DiskSpace& disk : node.disks) fit = std::min(fit, GetFit(disk, request));

@@ -46,7 +46,8 @@ class SpaceMap {
 
   // True if `node` shares a failure domain with none of `homes`.
   bool IsSeparate(NodeId node, std::span<const DiskId> homes) const;
-  // The disk shares a rack with request.other_homes only if no other rack has space.
+  // The disk shares a rack with request.other_homes only if no other rack has space. Within that
+  // rule, a node in maintenance is the last choice, because it can be stopped at any time.
   std::optional<DiskId> FindDisk(
       const HomeRequest& request,
       absl::FunctionRef<bool(NodeId)> is_eligible = [](NodeId) { return true; }) const;
