@@ -19,6 +19,11 @@ does for a new process. A paused or partitioned node keeps its handler, and the 
 **A blocking cap (80418021).** The operator ended a cap of two machines only for volumes that preceded it. It now also does
 so for a later volume whose only powered home is on the damaged machine. A later volume without any powered home still fails.
 
+**A stuck spin-up (103135610 and 104019652 at `679e0ca`, 103035233 at `9e2bd77`).** The availability checker counted a home or a log on
+a disk of the damaged machine that could never spin up. No other was reachable, so no product could have served. Such a disk no longer
+counts, if the injected fault is a stuck spin-up and the disk is reported as spinning up or failed. Both traces at `679e0ca` first differ
+at the violation. A volume that has another home and two other logs must still serve in the same time.
+
 ## Unchanged on purpose
 
 - **A slow disk that outlasts its cancelled task (1500218099).** Clearing that delay would hide a livelock of the product.
@@ -31,7 +36,7 @@ so for a later volume whose only powered home is on the damaged machine. A later
 
 ## Added checks
 
-**Availability.** The checker of `5c1d3ff` is restored unchanged. It found [another bug](bug-journal-replication-skips-peers.md).
+**Availability.** The checker of `5c1d3ff` is restored, with the one correction above. It found [another bug](bug-journal-replication-skips-peers.md).
 
 **`status`.** It only reads, so it changes no execution. Before the fixes of `status` it failed a third of 300 seeds,
 and afterwards it found [three more cases](bug-status-counts-missing-copy.md). It has two parts, because a scan of the disks also

@@ -130,6 +130,13 @@ bool AvailabilityChecker::CanJoin(NodeId node) {
          CanReach(node, {std::string(MemoryMetadataServer::kAddress)});
 }
 
+// Such a disk completes no request, although it is reported as failed only after its timeout.
+bool AvailabilityChecker::IsSpinUpStuck(DiskId disk) const {
+  const DiskState state = context_.cluster.FindLeader()->cluster().GetDiskState(disk);
+  return (state == DiskState::kSpinningUp || state == DiskState::kFailed) &&
+         context_.cluster.GetServer(disk.node).GetDiskFault(disk.index).is_spin_up_stuck;
+}
+
 bool AvailabilityChecker::HasWritableLog(const NodeRecord& node) const {
   const std::vector<DiskReport>& disks =
       context_.cluster.FindLeader()->observation().nodes.at(node.id).disks;
@@ -137,7 +144,7 @@ bool AvailabilityChecker::HasWritableLog(const NodeRecord& node) const {
     spdlog::info("log {}/{} is {} full", FormatNodeName(node.id), index,
                  disks[index].log_fill_fraction);
     if (AcceptsStreams(node, index) && disks[index].state != DiskState::kFailed &&
-        disks[index].log_fill_fraction < kThrottleThreshold) {
+        !IsSpinUpStuck({node.id, index}) && disks[index].log_fill_fraction < kThrottleThreshold) {
       return true;
     }
   }
@@ -158,7 +165,8 @@ bool AvailabilityChecker::CanServe(NodeId node, const VolumeState& volume) {
   }
   const auto has_home = [&](const RunState& run) {
     return std::ranges::any_of(run.homes, [&](const HomeRecord& home) {
-      return home.is_readable && !home.is_damaged && is_reachable(home.disk.node);
+      return home.is_readable && !home.is_damaged && !IsSpinUpStuck(home.disk) &&
+             is_reachable(home.disk.node);
     });
   };
   const auto has_sufficient_member = [&](const StreamRecord& stream) {
