@@ -91,7 +91,7 @@ class RangeReader {
   void HandleError(const SourceRead& read, const Error& error);
 
   Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);
-  // A chain of bypassed homes never catches up, so it supplies a piece of an unavailable source.
+  // Bypassed homes and their replacements supply one piece of an unavailable source.
   Task<bool> TryReadBypassedChain();
   Task<Result<>> AwaitSources(SourceRank worst_rank, TimePoint deadline);
   Task<Result<>> ReadDamagedPieces(TimePoint deadline);

@@ -109,7 +109,8 @@ HomeWriter::HomeWriter(const VolumeCopies& copies, Run& run, Home& home, IoPrior
       disk_(*home.status),
       boot_id_(disk_.boot_id),
       reference_(run.MakeReference(home)),
-      priority_(priority) {
+      priority_(priority),
+      start_version_(runs_.committed_version()) {
   SPINDOWN_CHECK(!home.has_writer);
   home.has_writer = true;
 }
@@ -245,8 +246,12 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
 }
 
 Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
-  if (const auto absent = GetHome().FindAbsentRanges(run_.range()); !absent.empty()) {
-    omitted_range_ = absent.front();
+  // A retry of the request in flight must not complete the home.
+  if (call_) {
+    if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
+  }
+  for (const ByteRange absent : GetHome().FindAbsentRanges(run_.range())) {
+    if (!copied_ranges_.Contains(absent)) omitted_range_ = omitted_range_.value_or(absent);
   }
   if (const std::optional<ByteRange> omitted = omitted_range_) {
     const Result<> written = co_await WriteLastBatch(HomeBatch(), {});
@@ -256,10 +261,6 @@ Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
         "offset={} length={} is damaged, and its other copies are unreachable until "
         "their node or disk returns or is removed with --destroyed",
         omitted->offset, omitted->length);
-  }
-  // A retry of the request in flight must not complete the home.
-  if (call_) {
-    if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
   }
   completes_home_ = true;
   co_return co_await WriteLastBatch(HomeBatch(), new_watermark);
@@ -347,17 +348,20 @@ Task<bool> HomeWriter::OmitDamagedUnits(HomeBatch& batch) {
     return IsReachableSource(home, volume_.clock().GetTime()) && !home.IsVerified();
   });
   if (source == run_.homes().end()) co_return false;
-  const FindHomeDamageRequest request{
-      .home = run_.MakeReference(*source), .priority = priority_, .range = batch.GetSpan()};
-  const auto response =
-      co_await volume_.CallNode(*source->status, source->status->boot_id, request, GetTimeout());
-  if (!response) co_return false;
+  const HomeReference home = run_.MakeReference(*source);
+  const DiskStatus& disk = *source->status;
   RangeSet remaining(batch.data_ranges_);
   RangeSet omitted;
-  for (const ByteRange damaged : response->damaged_ranges) {
-    for (const ByteRange units : remaining.FindPresent(AlignOutward(damaged, unit_size_))) {
-      omitted.Insert(units);
-      runs_.RecordDamage(units);
+  // The span of a batch can exceed the maximum length of a request.
+  for (const ByteRange range : batch.data_ranges_) {
+    const FindHomeDamageRequest request{.home = home, .priority = priority_, .range = range};
+    const auto response = co_await volume_.CallNode(disk, disk.boot_id, request, GetTimeout());
+    if (!response) co_return false;
+    for (const ByteRange damaged : response->damaged_ranges) {
+      for (const ByteRange units : remaining.FindPresent(AlignOutward(damaged, unit_size_))) {
+        omitted.Insert(units);
+        runs_.RecordDamage(units);
+      }
     }
   }
   if (batch.damage_handling_ == DamageHandling::kMarkAbsent) {
@@ -396,13 +400,20 @@ void HomeWriter::RecordFilledRanges() {
   std::optional<Replacement>& replacement = GetHome().replacement;
   if (!replacement || replacement->absent_ranges.empty()) return;
   RangeSet absent_ranges(replacement->absent_ranges);
+  const bool is_copy = sent_batch_.damage_handling_ == DamageHandling::kOmitUnits;
+  RangeSet& filled_ranges = is_copy ? copied_ranges_ : reclaimed_ranges_;
   for (const auto* ranges : {&sent_batch_.data_ranges_, &sent_batch_.zero_ranges_}) {
     for (const ByteRange range : *ranges) {
-      std::ranges::copy(absent_ranges.FindPresent(range), std::back_inserter(filled_ranges_));
+      for (const ByteRange part : absent_ranges.FindPresent(range)) filled_ranges.Insert(part);
     }
   }
-  if (!sent_watermark_) return;
-  for (const ByteRange range : std::exchange(filled_ranges_, {})) absent_ranges.Erase(range);
+  const auto validate_ranges = [&](RangeSet& ranges) {
+    for (const ByteRange range : ranges.ranges()) absent_ranges.Erase(range);
+    ranges = {};
+  };
+  if (sent_watermark_ > GetHome().watermark) validate_ranges(reclaimed_ranges_);
+  // The disk can have had any watermark up to `start_version_` before the copy.
+  if (sent_watermark_ > start_version_) validate_ranges(copied_ranges_);
   replacement->absent_ranges = absent_ranges.ranges();
 }
 

@@ -127,7 +127,8 @@ class HomeWriter {
   // Stores the unlogged parts of `ranges` as absent, and returns them. Returns none if too many
   // are.
   Task<RangeSet> MarkAbsent(RangeSet ranges);
-  // Called for each acknowledged batch. Its absent ranges become valid once they are durable.
+  // Called for each acknowledged batch. Its absent ranges become valid with a higher watermark or
+  // the completion of the home, because only those reveal a rollback to the padded units.
   void RecordFilledRanges();
   // Extends `range`, which has no intact copy, over the following sectors that have none
   // either. Returns nothing if the loss of `range` is no longer certain.
@@ -150,10 +151,13 @@ class HomeWriter {
   BootId boot_id_;
   HomeReference reference_;
   IoPriority priority_;
+  Version start_version_;
   ReplacementSource replacement_;
   uint64_t unit_size_ = 0;  // From the last ListValidRanges.
   std::optional<ByteRange> omitted_range_;
-  std::vector<ByteRange> filled_ranges_;  // Absent and written, but not durable yet.
+  // Written by a pass or by the copy, but still absent.
+  RangeSet reclaimed_ranges_;
+  RangeSet copied_ranges_;
   bool completes_home_ = false;
   bool has_failed_write_ = false;
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kBackgroundReads};

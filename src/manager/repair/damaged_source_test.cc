@@ -124,6 +124,22 @@ TEST_F(DamagedSourceTest, CopyContinuesAfterAPassThatNeedsTheDamagedUnit) {
   EXPECT_EQ(Read(kBlock), "aeaaaaaa");
 }
 
+TEST_F(DamagedSourceTest, PartialWriteToTheDamagedUnitIsReclaimedWithADistantWrite) {
+  config_.disk.capacity = kGiB;
+  StartWithData(ListHomeDataRequest::kMaxLength, 2 * kMiB);
+  CorruptSector(1, 'a');
+  KillNode(2);
+  Write({512, 512}, 'e');
+  Write({100 * kMiB, 512}, 'f');
+  ReplaceSecondHome();
+  ASSERT_TRUE(WaitUntil([&] { return HasStoredSector(7, 'e'); }, 2min));
+
+  StartNode(2);
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).is_readable; }));
+  for (const NodeId node : {1, 2}) KillNode(node);
+  EXPECT_EQ(Read(kBlock) + Read({100 * kMiB, 512}), "aeaaaaaaf");
+}
+
 TEST_F(DamagedSourceTest, ReplacementWithTruncatedWritesMarksAdjacentSectorsAsLostAtOnce) {
   StartWithData(kRunSize, 2 * kMiB);
   KillNode(2);

@@ -247,8 +247,12 @@ bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) cons
            pressure_.IsReclaimForced(run, home);
   });
   if (!target.AllowsBackgroundIo() && !is_forced) return false;
-  const bool has_source = std::ranges::any_of(
-      run.homes(), [](const Home& home) { return home.is_readable && home.status->IsAvailable(); });
+  const auto is_available = [](const Home& home) { return home.status->IsAvailable(); };
+  const bool has_source = std::ranges::any_of(run.homes(), [&](const Home& home) {
+    return is_available(home) &&
+           (home.is_readable ||
+            (!home.replacement && HasLaterWrites(run.homes(), home, is_available)));
+  });
   // A run without a readable home is rebuilt from what its logs hold.
   return has_source || std::ranges::none_of(run.homes(), &Home::is_readable) ||
          runs_.allocation().FindAllocated(run.range()).empty();

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/byte_ranges.h"
 #include "device/disk_profile.h"
 #include "device/superblock.h"
@@ -261,6 +263,69 @@ TEST_F(IncompleteHomeTest, ChainOfBypassedHomesSurvivesTheLossOfTheReadableHome)
   EXPECT_THAT(GetStoredState().lost_ranges, IsEmpty());
   EXPECT_EQ(Read({0, 3 * kSectorSize}) + ReadSector(kDamagedUnit.offset), "fgab");
   EXPECT_EQ(Read({kCopiedUnit.offset, 1024}) + Read({(2 * kMiB) - 512, 1024}), "fc0h");
+}
+
+TEST_F(IncompleteHomeTest, RollbackOfAReplacementDoesNotMakeFilledSectorsZeros) {
+  // Only node 7 has the second unit, so node 6 stays incomplete until it returns.
+  Write(kCopiedUnit, 'd');
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  CorruptSector(1, 'd');
+  KillNode(7);
+  SetSecondHome(6);
+  Write({kDamagedUnit.offset, kSectorSize}, 'f');
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('g'));
+  world_.RunFor(5min);
+  const VirtualStorage::Snapshot snapshot = GetStorage(6).TakeSnapshot();
+  StartNode(2);
+  world_.RunFor(5min);
+  ASSERT_FALSE(GetStoredHome(6).is_readable);
+  KillNode(6);
+  GetStorage(6).RestoreSnapshot(snapshot);
+  for (const NodeId node : {6, 7}) StartNode(node);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(6));
+  EXPECT_EQ(Read({kDamagedUnit.offset, 2 * kSectorSize}), "fb");
+}
+
+TEST_F(IncompleteHomeTest, ChainOfBypassedHomesIsCopiedWhileTheReadableHomeIsDown) {
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  KillNode(7);
+  SetSecondHome(6);
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('h'));
+  KillNode(1);
+  world_.RunFor(2min);
+  for (const NodeId node : {2, 7}) StartNode(node);
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(6).is_readable; }, 10min));
+  for (const NodeId node : {2, 7}) KillNode(node);
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "bh");
+}
+
+// The readable home is down, and its bypassed partner cannot catch up one unit.
+class DamagedReplacementTest : public IncompleteHomeTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(IncompleteHomeTest::SetUp());
+    Write(kCopiedUnit, 'd');
+    ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+    CorruptSector(7, 'd');
+    KillNode(1);
+    StartNode(2);
+    world_.RunFor(1min);
+  }
+};
+
+TEST_F(DamagedReplacementTest, OnlyReadsOfTheDamagedUnitWait) {
+  const auto read = Send(ReadVolumeRequest{.range = kCopiedUnit});
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "be");
+  world_.RunFor(1min);
+  EXPECT_FALSE(read.is_ready());
+  StartNode(1);
+  EXPECT_EQ(world_.RunToCompletion(read).value().data.ToString(), std::string(kUnitSize, 'd'));
+}
+
+// An expected failure for journal/bug-bad-sector-blocks-catch-up.md.
+TEST_F(DamagedReplacementTest, BypassedHomeCatchesUpTheOtherUnits) {
+  const bool is_readable = WaitUntil([&] { return GetStoredHome(2).is_readable; }, 10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 }  // namespace
