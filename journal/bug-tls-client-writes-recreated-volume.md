@@ -12,11 +12,15 @@ gateway, would have had the same effect, because the old export name opened the 
 the connection, whose requests fail with `EIO`. The export name of a snapshot has no token, so a reader that
 reconnects can still open a later snapshot of the same volume name and snapshot name.
 
-**Cost.** A forced deletion waits up to 2 s for closing connections, or 14 s after the restart of a gateway. The next volume
+**Cost.** A forced deletion waits up to 2 s for closing connections. The next volume
 of a fenced name has a token in its URI.
 
 **Test.** `test_forced_deletion_fences_the_name_only_for_a_connected_client` and
 `test_client_of_a_deleted_volume_keeps_its_connection_and_gets_eio`.
+
+**Second find.** A model tester found at `679e0ca` that a forced deletion directly after the restart of a gateway waited until its client
+was unlisted, and then fenced nothing. It no longer waits for that (`ForcedDeletionFencesTheListedClientOfARestartedGateway`).
+The cleanup of a failed restore tries an unforced deletion first, so that its own connection does not fence the name.
 
 **Changed fault test.** `TenantVolumes` opened each volume by its bare name, so about 1% of the seeds timed out on a fenced
 one. It now uses the current export name, as a client must. Its checks and timeouts are unchanged.

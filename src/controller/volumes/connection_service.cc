@@ -98,14 +98,15 @@ Task<Result<>> ConnectionService::ForceDeleteVolume(VolumeId id) {
   const auto delete_volume = [&](std::optional<Transaction::Comparison> is_unused) {
     return volumes_.DeleteVolume(id, std::move(is_unused), /*is_forced=*/true);
   };
-  const Result<> deleted = co_await RunWithoutClients(id, "", delete_volume);
+  const Result<> deleted =
+      co_await RunWithoutClients(id, "", delete_volume, /*awaits_removal=*/false);
   if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
   co_return co_await delete_volume(std::nullopt);
 }
 
 Task<Result<>> ConnectionService::RunWithoutClients(
     VolumeId id, std::string_view alternative,
-    std::function<Task<Result<>>(Transaction::Comparison)> commit) {
+    std::function<Task<Result<>>(Transaction::Comparison)> commit, bool awaits_removal) {
   std::optional<Revision> compared_revision;
   const TimePoint deadline = environment_.GetTime() + kDisconnectTimeout;
   for (;; co_await environment_.clock().SleepFor(kRetryDelay)) {
@@ -123,7 +124,8 @@ Task<Result<>> ConnectionService::RunWithoutClients(
       }
     } else if (environment_.GetTime() >= deadline) {
       const std::string name = cluster_.FindVolume(id)->record().name;
-      if (environment_.GetTime() < deadline + GatewayRestartRecord::kRemovalDelay &&
+      if (awaits_removal &&
+          environment_.GetTime() < deadline + GatewayRestartRecord::kRemovalDelay &&
           co_await IsRemovalPending(connections.back())) {
         continue;
       }

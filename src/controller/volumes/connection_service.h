@@ -32,9 +32,11 @@ class ConnectionService {
   Task<Result<>> DeleteUnusedVolume(VolumeId id);
   Task<Result<>> ForceDeleteVolume(VolumeId id);
   // Calls `commit` with a condition which proves that no client is connected. Otherwise fails with
-  // kConflict and a message that offers `alternative`.
+  // kConflict and a message that offers `alternative`. With `awaits_removal`, it first waits until
+  // the connections of a restarted gateway are unlisted.
   Task<Result<>> RunWithoutClients(VolumeId id, std::string_view alternative,
-                                   std::function<Task<Result<>>(Transaction::Comparison)> commit);
+                                   std::function<Task<Result<>>(Transaction::Comparison)> commit,
+                                   bool awaits_removal = true);
 
  private:
   Task<Result<uint64_t>> ReplaceFenceToken(VolumeId id);

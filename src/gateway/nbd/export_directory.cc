@@ -115,7 +115,9 @@ Task<Result<>> ExportDirectory::CheckGrant(VolumeId volume, ClientIdentity clien
 Task<Result<bool>> ExportDirectory::ReadStoredGrant(VolumeId volume, ClientIdentity client) {
   const auto stored = co_await GetRecord<VolumeRecord>(metadata_, volume);
   if (!stored) co_return ForwardError(stored);
-  record_revisions_[volume] = std::max(record_revisions_[volume], stored->revision);
+  if (VolumeGrants& newest = stored_grants_[volume]; stored->revision > newest.record_revision) {
+    newest = {stored->revision, stored->record.allowed_clients};
+  }
   co_return HasGrant(stored->record, client);
 }
 
@@ -123,8 +125,9 @@ Task<Result<bool>> ExportDirectory::ReadManagerGrant(VolumeId volume, std::strin
   const Result<VolumeGrants> grants = co_await volumes_.GetManagerGrants(volume);
   if (!grants) co_return ForwardError(grants);
   // An older record can predate the grant.
-  co_return grants->record_revision < record_revisions_[volume] ||
-      std::ranges::binary_search(grants->allowed_clients, client);
+  const VolumeGrants& stored = stored_grants_[volume];
+  const VolumeGrants& newest = grants->record_revision < stored.record_revision ? stored : *grants;
+  co_return std::ranges::binary_search(newest.allowed_clients, client);
 }
 
 Task<Result<>> ExportDirectory::FailWhenRevoked(VolumeId volume, std::string client,

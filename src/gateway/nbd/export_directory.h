@@ -9,6 +9,7 @@
 #include "gateway/nbd/grant_lease.h"
 #include "gateway/volume_client.h"
 #include "metadata/metadata_store.h"
+#include "rpc/connection_messages.h"
 
 namespace spindown::nbd {
 
@@ -44,7 +45,7 @@ class ExportDirectory {
   Clock& clock_;
   MetadataStore& metadata_;
   VolumeClient& volumes_;
-  std::map<VolumeId, Revision> record_revisions_;  // The highest that the store has returned.
+  std::map<VolumeId, VolumeGrants> stored_grants_;  // The newest that the store has returned.
 };
 
 }  // namespace spindown::nbd

@@ -94,6 +94,20 @@ TEST_F(ExportDirectoryTest, WithoutTheMetadataStoreOnlyANewerRecordOfTheManagerR
   EXPECT_TRUE(scope.empty());
 }
 
+TEST_F(ExportDirectoryTest, RecordThatAnotherHandshakeHasReadRevokesDuringAnOutage) {
+  StoreGrants({"alice"});
+  const auto connection =
+      world.RunToCompletion(exports.OpenExport(kVolumeName, "alice", "client:1")).value();
+  applied_grants = StoreGrants({});
+  StoreGrants({"bob"});
+  ASSERT_TRUE(world.RunToCompletion(exports.OpenExport(kVolumeName, "bob", "client:2")));
+  metadata.SetFaults({.is_unavailable = true});
+  TaskScope scope;
+  scope.Spawn(WatchGrant());
+  world.RunFor(30s);
+  EXPECT_TRUE(scope.empty());
+}
+
 TEST_F(ExportDirectoryTest, LeaseExpiresOnlyWithoutBothTheMetadataStoreAndTheManager) {
   applied_grants = StoreGrants({"alice"});
   const auto connection =

@@ -82,6 +82,15 @@ TEST_F(ClusterConnectionTest, ForcedDeletionLeavesNoConnectionList) {
   EXPECT_EQ(cluster_.metadata().Get(MakeKey<ConnectionListRecord>(kVolume)).revision, 0);
 }
 
+TEST_F(ClusterConnectionTest, ForcedDeletionFencesTheListedClientOfARestartedGateway) {
+  Connect();
+  KillGateway();
+  gateway_.emplace(cluster_, "gateway:1");
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
+  CreateVolume();
+  EXPECT_TRUE(HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached));
+}
+
 TEST_F(ClusterConnectionTest, SilentGatewayPreventsDeletionUntilItRestarts) {
   Connect();
   KillGateway();
