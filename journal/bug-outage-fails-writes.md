@@ -8,8 +8,8 @@
 path: a backlog of 90% of its bound, or one such log, counted as persistent pressure, although it only slows writes down.
 
 **Fix.** A wait for a log pair, for the append window or for the end of a quiescence does not start that period. The pressure ends once no
-stream has accepted records for 10 s, unless one of them has full logs on running nodes. Writes are still refused if one already waited for
-space, or for a snapshot's preservation or cut, when the outage began.
+stream has accepted records for 10 s, unless one of them has full logs on running nodes. So does the period without a commit; see
+`bug-outage-fails-snapshot-writes.md`.
 
 **Cost.** Such writes wait without a bound, as documented.
 

@@ -8,9 +8,9 @@ no exchange started.
 **Cause.** A write first waits for the copy of its units, which needs log space. The timeout applied only afterwards, in the
 `WritePath`. In the stalled runs every powered server held records that no other log could take, so none could be exchanged.
 
-**Fix.** The wait for the copy ends with `ENOSPC` after `manager.request_timeout_seconds`, whatever delays the copy. The refusal also
+**Fix.** The wait for the copy ends with `ENOSPC` after `manager.request_timeout_seconds`, while log space is lacking. The refusal also
 holds for resends. A write that is old on arrival, as after an outage, is refused only once a copy has been awaited for a minute.
 
-**Cost.** Such writes also fail while the origin is unavailable for that long. Under a hard cap the logs can stay full until it ends.
+**Cost.** Under a hard cap the logs can stay full until it ends.
 
 **Test.** `src/manager/snapshot/clone_copier_test.cc`: `WriteFailsWithinItsTimeoutWhileTheCopyStalls`.

@@ -101,6 +101,11 @@ double BackgroundIo::GetLogFillFraction() const {
                                                                    : appender->fill_fraction();
 }
 
+bool BackgroundIo::LacksLogSpace() const {
+  return !volume_.directive().should_quiesce && !write_path_.AreLoggersUnavailable() &&
+         std::max(pressure_.GetBacklogFraction(), GetLogFillFraction()) >= kThrottleThreshold;
+}
+
 Task<> BackgroundIo::AwaitLowPressure(double max_fraction) {
   while (true) {
     co_await AwaitRecordSpace();

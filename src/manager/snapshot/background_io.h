@@ -60,6 +60,8 @@ class BackgroundIo final : private CommitListener {
 
   // Of the best log, or infinity if none accepts writes.
   double GetLogFillFraction() const;
+  // True if the logs or the backlog are nearly full. False during an outage or a quiescence.
+  bool LacksLogSpace() const;
 
  private:
   TimePoint GetReadDeadline() const;

@@ -131,7 +131,7 @@ Task<> CloneCopier::CopyRange(ByteRange range) {
 }
 
 bool CloneCopier::IsStalled() const {
-  return !awaited_ranges_.empty() &&
+  return !awaited_ranges_.empty() && io_.LacksLogSpace() &&
          volume_.model_clock().GetTime() - awaited_ranges_.front().start_time >=
              std::min(kMinStallTime, volume_.config().request_timeout);
 }

@@ -29,7 +29,8 @@ class CloneCopier {
   Task<> CopyRange(ByteRange range);
   // True while the bitmap or the snapshot fails with kRecoverableLossError.
   bool is_blocked_by_loss() const { return blocked_read_count_ > 0; }
-  // True while a call of CopyRange has lasted for a minute, or for a shorter request timeout.
+  // True while log space is lacking, and a call of CopyRange has lasted for a minute, or for a
+  // shorter request timeout.
   bool IsStalled() const;
   // Restores the bitmap from memory, once it is loaded.
   RangeRewrite PlanRewrite(ByteRange lost_range) const;

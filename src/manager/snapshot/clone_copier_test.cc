@@ -43,6 +43,26 @@ class CloneCopierTest : public ManagerFixture {
     return manager;
   }
   uint64_t GetUncopiedSize() { return GetReport().snapshots.uncopied_size.value_or(record_.size); }
+
+  void ExpectRefusalWhileHomesAreOff() {
+    constexpr ByteRange kLastBlock{kTiB - kBlock.length, kBlock.length};
+    StartCluster();
+    for (const NodeId node : {1, 2}) KillNode(node, NodePowerState::kOff);
+    const auto origin = StartOriginManager(1);
+    ASSERT_TRUE(WaitUntil([&] { return GetReport().are_writes_delayed; }));
+    world_.RunFor(1min);  // Until the marks of the copy have used up the space.
+    const WriteVolumeRequest request = MakeWrite(kLastBlock, 'a');
+    const auto write = Send(request);
+    world_.RunFor(config_.manager.request_timeout - 5s);
+    EXPECT_FALSE(write.is_ready());
+    world_.RunFor(10s);
+    ASSERT_TRUE(write.is_ready());
+    EXPECT_TRUE(HasError(world_.RunToCompletion(write), ErrorCode::kNoSpace));
+
+    for (const NodeId node : {1, 2}) StartNode(node);
+    EXPECT_TRUE(HasError(Call(request), ErrorCode::kNoSpace));
+    EXPECT_EQ(Read(kLastBlock), "00000000");
+  }
 };
 
 TEST_F(CloneCopierTest, ScanOfCopiedWindowsYieldsToTheEventLoop) {
@@ -70,18 +90,35 @@ TEST_F(CloneCopierTest, CallToAPausedOriginFollowsItsFailover) {
 }
 
 TEST_F(CloneCopierTest, WriteFailsWithinItsTimeoutWhileTheCopyStalls) {
-  StartCluster();
-  const WriteVolumeRequest request = MakeWrite(kBlock, 'a');
-  const auto write = Send(request);
-  world_.RunFor(config_.manager.request_timeout - 5s);
-  EXPECT_FALSE(write.is_ready());
-  world_.RunFor(10s);
-  ASSERT_TRUE(write.is_ready());
-  EXPECT_TRUE(HasError(world_.RunToCompletion(write), ErrorCode::kNoSpace));
+  config_.manager.max_offloaded_size = 256 * kKiB;
+  ExpectRefusalWhileHomesAreOff();
+}
 
+TEST_F(CloneCopierTest, WriteFailsWithinItsTimeoutWhileTheLogsAreFull) {
+  config_.disk.log_capacity = 256 * kKiB;
+  ExpectRefusalWhileHomesAreOff();
+}
+
+TEST_F(CloneCopierTest, OutageOfTheOriginRefusesNoWrite) {
+  StartCluster();
+  const auto write = Send(MakeWrite(kBlock, 'a'));
+  world_.RunFor(2 * config_.manager.request_timeout);
+  EXPECT_FALSE(write.is_ready());
   const auto origin = StartOriginManager(1);
-  EXPECT_TRUE(HasError(Call(request), ErrorCode::kNoSpace));
-  EXPECT_EQ(Read(kBlock), "00000000");
+  EXPECT_TRUE(world_.RunToCompletion(write));
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
+}
+
+TEST_F(CloneCopierTest, OutageOfAllLoggersRefusesNoWrite) {
+  StartCluster();
+  for (NodeId node = 2; node <= kNodeCount; ++node) GetProcess(node).Pause();
+  const auto origin = StartOriginManager(1);
+  const auto write = Send(MakeWrite(kBlock, 'a'));
+  world_.RunFor(2 * config_.manager.request_timeout);
+  EXPECT_FALSE(write.is_ready());
+  for (NodeId node = 2; node <= kNodeCount; ++node) GetProcess(node).Resume();
+  EXPECT_TRUE(world_.RunToCompletion(write));
+  EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }
 
 TEST_F(CloneCopierTest, OverdueWriteSucceedsIfTheCopyProgresses) {

@@ -29,7 +29,13 @@ TEST_F(PreserverTest, RefusedTrimKeepsTheUnitsOfOtherWrites) {
   Write(kBlock, 'a');
   for (const NodeId node : {4, 5, 6, 7}) GetProcess(node).Pause();
   const auto sent_write = Send(MakeWrite({kMaxSnapshotUnitSize, kSectorSize}, 'b'));
-  ASSERT_TRUE(HasError(Call(MakeWrite({0, kRunSize}, 0)), ErrorCode::kNoSpace));
+  const WriteVolumeRequest request = MakeWrite({0, kRunSize}, 0);
+  const auto trim = Send(request);
+  world_.RunFor(config_.manager.request_timeout);
+  ASSERT_EQ(GetReport().snapshots.used_size, kRunSize);
+  const auto attachment =
+      Send(AttachVolumeRequest{.connection_number = request.connection_number + 1});
+  ASSERT_TRUE(HasError(world_.RunToCompletion(trim), ErrorCode::kDetached));
   world_.RunFor(1s);
   ASSERT_FALSE(sent_write.is_ready());
   for (const NodeId node : {4, 5, 6, 7}) GetProcess(node).Resume();
@@ -40,6 +46,17 @@ TEST_F(PreserverTest, RefusedTrimKeepsTheUnitsOfOtherWrites) {
   const auto read =
       Call(ReadSnapshotRequest{.version = {1}, .range = {0, 2 * kMaxSnapshotUnitSize}});
   EXPECT_TRUE(read.value().data.IsAllZeros());
+}
+
+TEST_F(PreserverTest, OutageOfAllLoggersRefusesNoWriteThatAwaitedAPreservation) {
+  Write(kBlock, 'a');
+  const auto trim = Send(MakeWrite({0, kRunSize}, 0));
+  while (CountProbeHits("snapshot.write_awaited_preservation") == 0) world_.RunFor(100us);
+  for (NodeId node = 2; node <= kNodeCount; ++node) GetProcess(node).Pause();
+  world_.RunFor(2 * config_.manager.request_timeout);
+  EXPECT_FALSE(trim.is_ready());
+  for (NodeId node = 2; node <= kNodeCount; ++node) GetProcess(node).Resume();
+  EXPECT_TRUE(world_.RunToCompletion(trim));
 }
 
 class SmallLogPreserverTest : public ManagerFixture {};
