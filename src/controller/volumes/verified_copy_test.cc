@@ -271,6 +271,7 @@ TEST_F(VerifiedCopyTest, ResumedHeartbeatWithoutAReportRulesOutNoStream) {
   for (const NodeId node : {NodeId{1}, kManager}) {
     world.fabric().Reconnect(GetServer(node).address());
   }
+  ASSERT_TRUE(world.RunUntil([&] { return CountEvents("leader_isolation_ended") > 0; }, 1min));
   EXPECT_EQ(GetRedundancy(), 0);
 }
 
