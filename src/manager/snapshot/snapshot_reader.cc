@@ -3,17 +3,12 @@
 #include "base/byte_ranges.h"
 #include "base/payload_cursor.h"
 #include "base/result_macros.h"
+#include "manager/read/queue_timeout.h"
 
 namespace spindown::manager {
 namespace {
 
-// A read that has queued for one to two times this long is refused, because its client may have
-// disconnected. Otherwise it is resent, and its age puts it at the head of the queue.
 constexpr Duration kMinQueueTimeout = 2s;
-
-Task<> AcquireTurn(Semaphore& turn, TimePoint issue_time, Promise<Semaphore::Permit> acquired) {
-  acquired.SetValue(co_await turn.AcquireInOrder(issue_time));
-}
 
 // `data` holds the parts of `range` outside of `zero_ranges`.
 Payload InsertZeros(ByteRange range, const Payload& data, std::span<const ByteRange> zero_ranges) {
@@ -77,16 +72,9 @@ Task<Result<Semaphore::Permit>> SnapshotReader::AcquireReadBytes(ByteRange range
   if (is_urgent) {
     co_return co_await Semaphore::Awaiter(urgent_read_bytes_, range.length, issue_time);
   }
-  const Promise<Semaphore::Permit> acquired;
-  const Future<Semaphore::Permit> turn = acquired.GetFuture();
-  TaskScope acquisition;
-  acquisition.Spawn(AcquireTurn(read_bytes_turn_, issue_time, acquired));
-  if (!turn.is_ready()) {
-    // With equal timeouts, all old reads could be in their retry delay at every release.
-    const Duration jitter(volume_.host().runtime.random.DrawBelow(kMinQueueTimeout.count()));
-    co_await volume_.clock().WaitFor(turn.completed(), kMinQueueTimeout + jitter);
-  }
-  if (!turn.is_ready()) {
+  const std::optional<Semaphore::Permit> turn =
+      co_await AcquireWithTimeout(volume_, read_bytes_turn_, issue_time, kMinQueueTimeout);
+  if (!turn) {
     co_return MakeError(ErrorCode::kTimeout,
                         "the snapshot read at offset={} has queued for too long", range.offset);
   }

@@ -42,6 +42,10 @@ class SnapshotLoadTest : public SnapshotTest {
                                uint64_t length = kMiB) {
     for (;; ++read_count) co_await ReadRange(connection, {0, length});
   }
+  static Task<> WriteRepeatedly(VolumeConnection& connection, uint64_t offset) {
+    const Payload data = Payload::FromBytes(std::string(kMiB, 'w'));
+    while (true) EXPECT_TRUE(co_await connection.Write(offset, data));
+  }
   double GetSecondsSince(TimePoint time) { return ToSeconds(world_.clock().GetTime() - time); }
 
   std::unique_ptr<VolumeConnection> busy_connection_;
@@ -101,6 +105,26 @@ TEST_F(SnapshotLoadTest, LargeReadOfALimitedSnapshotDoesNotStarve) {
   Await(Sleep(10min));
   EXPECT_GT(small_read_count, 2 * 288);
   EXPECT_GE(large_read_count, 3);  // One pass through the queue takes 152 s.
+}
+
+TEST_F(SnapshotLoadTest, NoReadOfALimitedVolumeStarvesBesideWritesAndSnapshotReads) {
+  StartCluster({}, {{.name = "share", .size = kAll.length}});
+  ASSERT_TRUE(Fill("share", {0, kMiB}, 'a'));
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(1, {.bandwidth_limit = 128 * kKiB})));
+  const auto writer = Open("share");
+  const auto reader = Open("share");
+  const auto snapshot = Open("share@old");
+  std::vector<int> read_counts(4);
+  int snapshot_read_count = 0;
+  TaskScope requests;
+  for (int& read_count : read_counts) requests.Spawn(ReadRepeatedly(*reader, read_count));
+  for (const uint64_t offset : {kMiB, 2 * kMiB}) {
+    requests.Spawn(WriteRepeatedly(*writer, offset));
+    requests.Spawn(ReadRepeatedly(*snapshot, snapshot_read_count));
+  }
+  Await(Sleep(960s));  // Ten reads each.
+  EXPECT_GE(std::ranges::min(read_counts), 8);
 }
 
 TEST_F(SnapshotLoadTest, TrimOfACloneCopiesOnlyAllocatedUnits) {
