@@ -66,7 +66,7 @@ Result<> BackUpMetadata(const BackupOptions& options) {
     return MakeError(ErrorCode::kNotFound, "etcd has no keys under --etcd-prefix {}",
                      options.metadata.key_prefix);
   }
-  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(options.output_path, EncodeSnapshotFrame(snapshot)));
+  SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(options.output_path, EncodeSnapshotFile(snapshot)));
   fmt::print("Wrote {} keys to {}\n", snapshot.values().size(), options.output_path);
   return {};
 }
@@ -91,7 +91,7 @@ Result<> ExportJournal(const ExportOptions& options) {
                      options.node_directory);
   }
   SPINDOWN_RETURN_IF_ERROR(WritePrivateFile(
-      options.output_path, EncodeSnapshotFrame(journal.snapshot, journal.source_node)));
+      options.output_path, EncodeSnapshotFile(journal.snapshot, journal.source_node)));
   fmt::print("Wrote the journal of {} to {}\n", FormatNodeName(journal.source_node),
              options.output_path);
   return {};

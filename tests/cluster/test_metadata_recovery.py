@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.cluster import MIB
+from harness.commands import run_spindown
 from harness.metadata import create_unlisted_volume, destroy_etcd
 from harness.waiting import wait_until
 
@@ -61,6 +62,15 @@ def test_outdated_backup_is_brought_up_to_date(start_cluster, tmp_path):
         assert cluster.connect("kept").pread(2 * MIB, 0) == reclaimed_data + logged_data
         assert cluster.connect("reused").pread(MIB, 0) == reused_data
     assert cluster.run_json("volume", "create", "new", "--size=1G")["id"] > last_volume_id
+
+
+def test_backups_and_exports_have_a_magic_that_d4f34c0_refuses(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2)
+    paths = [tmp_path / "backup", tmp_path / "export"]
+    cluster.run("metadata", "backup", paths[0])
+    cluster.stop()
+    run_spindown("metadata", "export", cluster.directory / "nodes/n01", paths[1])
+    assert [path.read_bytes()[:8] for path in paths] == [b"SPNDMET2"] * 2
 
 
 def test_restore_requires_the_journal_of_every_node(start_cluster, tmp_path):

@@ -5,6 +5,7 @@
 #include "base/result_macros.h"
 #include "metadata/cluster_record.h"
 #include "metadata/connection_list.h"
+#include "metadata/feature_level.h"
 #include "metadata/history_records.h"
 #include "metadata/journal/boot_intent.h"
 #include "metadata/journal/discarded_volumes.h"
@@ -108,6 +109,10 @@ Result<RestoredMetadata> MergeForRestore(std::span<const SnapshotFrame> sources,
       merged.Merge(key, is_outdated ? SnapshotValue{.revision = 1, .value = value.value} : value);
     }
   }
+  // Rewriting the records of a later release would drop their new fields.
+  const auto feature_level =
+      merged.FindRecord<FeatureLevelRecord>("").value_or(FeatureLevelRecord());
+  SPINDOWN_RETURN_IF_ERROR(CheckFeatureLevel(feature_level.level, kSupportedFeatureLevel));
   merged.ReplaceRecord("", RestoreRecord{generation + 1, options.history_id});
   SPINDOWN_ASSIGN_OR_RETURN(const auto exempted_nodes,
                             ReconcileNodes(merged, sources, AddKnownNodes(options, sources)));

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/cluster_record.h"
+#include "metadata/feature_level.h"
 #include "metadata/journal/boot_intent.h"
 #include "metadata/journal/discarded_volumes.h"
 #include "metadata/journal/known_nodes.h"
@@ -73,6 +74,11 @@ class MetadataRestoreTest : public testing::Test {
   MemoryMetadataServer server{world};
   MemoryMetadataStore metadata{server, process};
 };
+
+TEST_F(MetadataRestoreTest, RefusesTheFeatureLevelOfALaterRelease) {
+  AddRecord(kBackup, "", FeatureLevelRecord{kSupportedFeatureLevel + 1});
+  EXPECT_TRUE(HasError(Restore(), ErrorCode::kUnsupportedVersion));
+}
 
 TEST_F(MetadataRestoreTest, GenerationTakesPrecedenceOverRevision) {
   AddRecord(kBackup, 1, EpochRecord{.id = 1, .epoch = 1}, 900);

@@ -17,11 +17,15 @@
 namespace spindown {
 namespace {
 
-constexpr std::array<char, 8> kMagic = {'S', 'P', 'N', 'D', 'M', 'E', 'T', 'A'};
+using Magic = std::array<char, 8>;
+
+constexpr Magic kMagic = {'S', 'P', 'N', 'D', 'M', 'E', 'T', 'A'};
+// Rejected by the releases whose restore does not check the feature level.
+constexpr Magic kFileMagic = {'S', 'P', 'N', 'D', 'M', 'E', 'T', '2'};
 
 // Precedes the encoded FrameBody.
 struct FrameHeader {
-  std::array<char, 8> magic;
+  Magic magic;
   boost::endian::little_uint32_t body_size;
   boost::endian::little_uint32_t body_checksum;
 };
@@ -38,6 +42,16 @@ struct FrameBody {
 
 auto GetPrecedence(const SnapshotValue& value) {
   return std::tuple(value.value.empty(), value.generation, value.revision);
+}
+
+std::string EncodeWithMagic(Magic magic, const MetadataSnapshot& snapshot, NodeId source_node) {
+  FrameBody body = {.source_node = source_node};
+  for (const auto& [key, value] : snapshot.values()) body.entries.push_back({key, value});
+  std::string frame = EncodeToString(body);
+  const FrameHeader header = {magic, static_cast<uint32_t>(frame.size()), ComputeCrc32c(frame)};
+  frame.insert(0, reinterpret_cast<const char*>(&header), sizeof(header));
+  frame.resize(AlignUp(frame.size(), kSectorSize));
+  return frame;
 }
 
 }  // namespace
@@ -112,19 +126,19 @@ IdRanges MetadataSnapshot::DropDeletedVolumes() {
 }
 
 std::string EncodeSnapshotFrame(const MetadataSnapshot& snapshot, NodeId source_node) {
-  FrameBody body = {.source_node = source_node};
-  for (const auto& [key, value] : snapshot.values()) body.entries.push_back({key, value});
-  std::string frame = EncodeToString(body);
-  const FrameHeader header = {kMagic, static_cast<uint32_t>(frame.size()), ComputeCrc32c(frame)};
-  frame.insert(0, reinterpret_cast<const char*>(&header), sizeof(header));
-  frame.resize(AlignUp(frame.size(), kSectorSize));
-  return frame;
+  return EncodeWithMagic(kMagic, snapshot, source_node);
+}
+
+std::string EncodeSnapshotFile(const MetadataSnapshot& snapshot, NodeId source_node) {
+  return EncodeWithMagic(kFileMagic, snapshot, source_node);
 }
 
 Result<SnapshotFrame> ConsumeSnapshotFrame(std::string_view& bytes) {
   FrameHeader header{};
   if (bytes.size() >= sizeof(header)) std::memcpy(&header, bytes.data(), sizeof(header));
-  if (header.magic != kMagic) return MakeError(ErrorCode::kCorrupt, "not a metadata snapshot");
+  if (header.magic != kMagic && header.magic != kFileMagic) {
+    return MakeError(ErrorCode::kCorrupt, "not a metadata snapshot");
+  }
   const uint64_t frame_size = AlignUp(sizeof(header) + header.body_size, kSectorSize);
   const std::string_view encoded_body = bytes.substr(sizeof(header), header.body_size);
   if (frame_size > bytes.size() || ComputeCrc32c(encoded_body) != header.body_checksum) {

@@ -93,6 +93,8 @@ struct SnapshotFrame {
 
 // The result is checksummed, and its size is a multiple of the sector size.
 std::string EncodeSnapshotFrame(const MetadataSnapshot& snapshot, NodeId source_node = 0);
+// Returns the frame of a backup or an exported journal.
+std::string EncodeSnapshotFile(const MetadataSnapshot& snapshot, NodeId source_node = 0);
 // Removes one frame from the start of `bytes`. Fails with kCorrupt or kUnsupportedVersion, and then
 // leaves `bytes` unchanged.
 Result<SnapshotFrame> ConsumeSnapshotFrame(std::string_view& bytes);
