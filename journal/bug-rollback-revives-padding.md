@@ -14,5 +14,9 @@ rollback the disk had the same watermark, and listed the unit with its padding a
 
 **Cost.** On a volume without writes, each attempt of the copy fills those sectors again, and needs their source.
 
+**Another instance.** The tester suspected that a restore without the manager's journal forgets absent or lost sectors whose padding is
+on the disk. Those commits now wait for a second journal. `DamagedSourceTest.UnitIsPaddedOnly*` shows it for absent sectors; it was not
+reproduced on real processes. Lost sectors that another commit has just stored are padded without that wait.
+
 **Test.** `IncompleteHomeTest.RollbackOfAReplacementDoesNotMakeFilledSectorsZeros`. The tester's script waited for the
 sectors to become valid, which is the bug; it passes with a fixed wait for the copy instead.

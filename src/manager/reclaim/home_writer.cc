@@ -287,7 +287,7 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::PrepareBatch(
     HomeBatch& batch, std::optional<Version> new_watermark) {
   if (!batch.pieces_.empty()) co_return batch.pieces_;
   Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
-  if (pieces && PadsUnstoredLoss(batch)) co_await copies_.committer.Commit();
+  if (pieces && PadsUnstoredLoss(batch)) co_await copies_.committer.CommitAndReplicate();
   if (!pieces || copies_.preserver == nullptr) co_return pieces;
   const Result<> preserved = co_await copies_.preserver->PreserveRange(
       run_, new_watermark > Version{} ? run_.range() : batch.GetSpan(), priority_);
@@ -392,7 +392,7 @@ Task<RangeSet> HomeWriter::MarkAbsent(RangeSet ranges) {
   for (const ByteRange range : ranges.ranges()) absent_ranges.Insert(range);
   replacement->absent_ranges = absent_ranges.ranges();
   volume_.RecordProbe("manager.absent_sectors_marked");
-  co_await copies_.committer.Commit();  // The disk pads the units with zeros.
+  co_await copies_.committer.CommitAndReplicate();  // The disk pads the units with zeros.
   co_return ranges;
 }
 

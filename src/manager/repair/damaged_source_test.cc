@@ -23,9 +23,9 @@ class DamagedSourceTest : public ManagerFixture {
     }
   }
 
-  // Zeroes the stored sectors of node 1 that are filled with `byte`.
-  void CorruptAllSectors(char byte) {
-    SparseContents& contents = GetStorage(1).GetContents("disk00.homes");
+  // Zeroes the stored sectors of `node` that are filled with `byte`.
+  void CorruptAllSectors(char byte, NodeId node = 1) {
+    SparseContents& contents = GetStorage(node).GetContents("disk00.homes");
     const std::string sector(kSectorSize, byte);
     for (const ByteRange range : contents.ListStoredRanges()) {
       if (!contents.Read(range).ToString().starts_with(sector)) continue;
@@ -138,6 +138,47 @@ TEST_F(DamagedSourceTest, PartialWriteToTheDamagedUnitIsReclaimedWithADistantWri
   ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).is_readable; }));
   for (const NodeId node : {1, 2}) KillNode(node);
   EXPECT_EQ(Read(kBlock) + Read({100 * kMiB, 512}), "aeaaaaaaf");
+}
+
+TEST_F(DamagedSourceTest, UnitIsPaddedOnlyOnceASecondJournalHasItsAbsentSectors) {
+  bool is_journal_available = true;
+  replicate_volume_record_ = [&](VolumeId) -> Task<Result<>> {
+    if (is_journal_available) co_return {};
+    co_return MakeError(ErrorCode::kUnavailable, "no journal");
+  };
+  FailNodeAfterCorruption();
+  ReplaceSecondHome();
+  is_journal_available = false;
+  Write({kUnitSize, kSectorSize}, 'e');
+  world_.RunFor(2min);
+  EXPECT_FALSE(HasStoredSector(7, 'e'));
+  is_journal_available = true;
+  EXPECT_TRUE(WaitUntil([&] { return HasStoredSector(7, 'e'); }, 2min));
+  KillManager();
+}
+
+TEST_F(DamagedSourceTest, WritesToDamagedUnitsDoNotDiscardTheLastCopy) {
+  constexpr ByteRange kDamagedRange{4 * kMiB, 200 * kMiB};
+  config_.disk.capacity = kGiB;
+  StartWithData(ListHomeDataRequest::kMaxLength, kMiB);
+  KillNode(2);
+  GetView(2).may_return = true;
+  ReplaceSecondHome();
+  Write({2 * kMiB, kUnitSize}, 'b');
+  VisitAlignedParts(kDamagedRange, kMiB,
+                    [&](ByteRange part) { ASSERT_TRUE(Call(MakeWrite(part, 'c'))); });
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
+  world_.RunFor(config_.manager.commit_interval + 1s);
+  RemoveNode(1);
+  CorruptAllSectors('c', 7);
+  VisitAlignedParts(kDamagedRange, kUnitSize,
+                    [&](ByteRange unit) { Write({unit.offset, kSectorSize}, 'd'); });
+  world_.RunFor(2min);
+  StartNode(2);
+  world_.RunFor(5min);
+  EXPECT_EQ(Read({0, kSectorSize}) + Read({2 * kMiB, kSectorSize}) +
+                Read({kDamagedRange.offset, kSectorSize}),
+            "abd");
 }
 
 TEST_F(DamagedSourceTest, ReplacementWithTruncatedWritesMarksAdjacentSectorsAsLostAtOnce) {
