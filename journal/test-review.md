@@ -102,3 +102,20 @@ their author's; this review confirmed only that every patch applies at `ff3ab48`
 | The polling tests send a call every 20 us instead of 30 us | Follows the intended change of the threshold from 33 us to 25 us. Every old assertion remains, the case without advice is harder, and the advice is now checked. No test separates the two thresholds. |
 | `05145f2`: the new hedging test pauses another node | Stricter: it first requires that new writes leave the slow pair, and keeps both assertions on the stall. |
 | The manager fixture takes its volume ID from the record | No effect on existing tests. |
+
+## Review of the round's changes, at `679e0ca`
+
+A model that had written none of them compared the fault simulation and the mutations with `d4f34c0`, and the other tests with
+`9e2bd77`. It found nine weakenings. None hid a bug, and each is undone as the reviewer proposed.
+
+| Weakening | Now |
+| --- | --- |
+| The capped cold start used a reset delay of 1 s | A case with the default is back. The earlier limit of 40 s is not met, because the documented backoff takes 60 s; it is 100 s. |
+| The partial write lost its paused node and its 20 s | The earlier test is back. |
+| `RefusedTrimTakesNoSnapshotSpace` waited 1 ms | It does not. |
+| Tenants accepted any fence token | Only after a forced deletion |
+| Any unsearched disk of the damaged machine was declared destroyed | Only after an injected fault |
+| `accept-loss` could give up an intact last home | Only changed storage |
+| A placement on a failed disk was excused under a cap | It is not. |
+| Two cases of a shed acted five minutes later | The earlier cases are back. |
+| No test asserted a rare probe | `ReclaimNeedsNoLogSpace` does. |

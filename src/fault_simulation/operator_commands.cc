@@ -66,12 +66,13 @@ Task<> GrantOrRevokeAccess(SimulationContext& context) {
 Task<> CreateOrDeleteVolume(SimulationContext& context) {
   const VolumeRecord last = context.ListMetadata<VolumeRecord>().back();
   const bool has_flag = context.random.DrawBernoulli(0.5);
-  return SendRequest(context,
-                     last.id > context.scenario.volumes.size() &&
-                             !last.name.starts_with(RevertWorkload::kNamePrefix)
-                         ? MakeVolumeDeletionRequest(last.name, /*is_forced=*/has_flag)
-                         : MakeVolumeCreationRequest("temporary", kResizeStep,
-                                                     {.should_return_immediately = has_flag}));
+  const bool should_delete = last.id > context.scenario.volumes.size() &&
+                             !last.name.starts_with(RevertWorkload::kNamePrefix);
+  if (should_delete && has_flag) context.force_deleted_names.insert(last.name);
+  return SendRequest(
+      context, should_delete ? MakeVolumeDeletionRequest(last.name, /*is_forced=*/has_flag)
+                             : MakeVolumeCreationRequest("temporary", kResizeStep,
+                                                         {.should_return_immediately = has_flag}));
 }
 
 Task<> SetCap(SimulationContext& context) {

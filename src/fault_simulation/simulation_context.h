@@ -53,6 +53,11 @@ struct SimulationContext {
     return cluster.servers()[random.DrawBelow(cluster.servers().size())];
   }
 
+  // True if a fault may have changed the files of `node`.
+  bool HasChangedStorage(NodeId node) const {
+    return IsDamaged(node) && (has_latent_damage || storage_change_process_ids.contains(node));
+  }
+
   // Reads the metadata store without delays or faults.
   template <typename Record>
   std::vector<Record> ListMetadata() {
@@ -104,6 +109,8 @@ struct SimulationContext {
   std::set<VolumeHome> erased_homes;
   // The running commands that started after the last change of the storage, by start time.
   std::map<TimePoint, LossAcceptance> loss_acceptances;
+  std::set<std::string>
+      force_deleted_names;  // Only these names may have been fenced by a deletion.
   // The racks that have ever been allowed to hold all copies of some data. RackChecker maintains
   // it.
   std::set<std::string> relaxed_racks;

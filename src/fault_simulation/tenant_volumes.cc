@@ -23,6 +23,10 @@ Task<> DeclareUnsearchedDisksDestroyed(SimulationContext& context) {
   for (const UnlistedDataRecord& record : context.ListMetadata<UnlistedDataRecord>()) {
     if (!context.IsDamaged(record.id)) continue;
     for (const uint32_t index : record.unsearched_disks) {
+      if (!context.HasChangedStorage(record.id) &&
+          !context.cluster.GetServer(record.id).HasHadDiskFault(index)) {
+        continue;
+      }
       std::ignore = co_await DeclareDestroyed(context, {record.id, index});
     }
   }
@@ -117,7 +121,8 @@ Task<std::optional<std::string>> TenantVolumes::AccessSector(VolumeRecord record
   for (;; co_await context_.clock.SleepFor(kPollInterval)) {
     if (record.id == 0 || FindVolume(record.name).id != record.id) co_return std::nullopt;
     SimulatedGateway gateway(context_.cluster, "tenant-gateway:1");
-    const ExportName name{record.name, FindVolume(record.name).fence_token};
+    const bool may_be_fenced = context_.force_deleted_names.contains(record.name);
+    const ExportName name{record.name, may_be_fenced ? FindVolume(record.name).fence_token : 0};
     const auto connection = co_await gateway.client->Open(name.Format());
     if (!connection) continue;
     if (data.empty()) {

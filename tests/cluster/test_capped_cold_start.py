@@ -11,8 +11,8 @@ SECTOR_DATA = b"x" * 512
 
 
 @pytest.fixture
-def written_cluster(start_cluster):
-    settings = {"controller.reset_delay_seconds": 1}
+def written_cluster(request, start_cluster):
+    settings = getattr(request, "param", {"controller.reset_delay_seconds": 1})
     cluster = start_cluster(
         nodes=9, disks_per_node=1, policy="always-on", time_scale=60, settings=settings
     )
@@ -22,18 +22,16 @@ def written_cluster(start_cluster):
     return cluster
 
 
-def wait_for_serving_volume(cluster):
+def wait_for_serving_volume(cluster, timeout_seconds):
     wait_until(
         lambda: any(volume["state"] != "recovering" for volume in cluster.get_status()["volumes"]),
         "a volume serves",
-        40,
+        timeout_seconds,
     )
     assert cluster.get_status()["power"]["cap"]["max_machines"] == 5
 
 
-@pytest.mark.parametrize("is_power_cut", [False, True])
-def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_cluster, is_power_cut):
-    cluster = written_cluster
+def start_under_cap_without_four_nodes(cluster, is_power_cut):
     cluster.stop()
     # These nodes cannot start before the cap is set, like servers with a slow boot.
     directories = [cluster.directory / "nodes" / f"n0{index}" for index in range(6, 10)]
@@ -49,4 +47,15 @@ def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_clus
             cluster.run("node", "power-cut", directory.name)
         directory.unlink()
         directory.with_suffix(".saved").rename(directory)
-    wait_for_serving_volume(cluster)
+
+
+@pytest.mark.parametrize("is_power_cut", [False, True])
+def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_cluster, is_power_cut):
+    start_under_cap_without_four_nodes(written_cluster, is_power_cut)
+    wait_for_serving_volume(written_cluster, 40)
+
+
+@pytest.mark.parametrize("written_cluster", [{}], indirect=True, ids=["default-settings"])
+def test_cold_start_serves_under_a_cap_after_the_backoff_of_the_resets(written_cluster):
+    start_under_cap_without_four_nodes(written_cluster, is_power_cut=False)
+    wait_for_serving_volume(written_cluster, 100)  # The backoff takes 60 s.

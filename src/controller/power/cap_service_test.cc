@@ -424,6 +424,30 @@ TEST_F(CapTest, LeaderChangeIsNoReturnOfADeadServerThatIsStoredAsOff) {
   EXPECT_FALSE(ExceedsMachineCount(4, 5min));
 }
 
+class RecentShedTest : public CapTest {
+ protected:
+  void SetUp() override {
+    script.off_nodes_under_cap.clear();
+    script.off_nodes_by_machine_cap = {{4, 3}, {8, 4}, {9, 5}, {10, 6}};
+    for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
+    world.RunFor(15s);
+    SetCap({.shed_percent = 30});
+    ASSERT_FALSE(ExceedsMachineCount(4, 1min));
+  }
+};
+
+TEST_F(RecentShedTest, MaintenanceOfDeadServersKeepsTheShed) {
+  for (const NodeId id : {5, 6, 7}) {
+    ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(id, NodeAction::kStartMaintenance)));
+  }
+  EXPECT_FALSE(ExceedsMachineCount(4, 5min));
+}
+
+TEST_F(RecentShedTest, ExchangeStaysWithinTheShed) {
+  script.off_nodes_by_machine_cap = {{8, 3}, {4, 4}, {9, 5}, {10, 6}};
+  EXPECT_FALSE(ExceedsMachineCount(4, 5min));
+}
+
 TEST_F(CapTest, ShedDoesNotCountServersThatFailedLongAgo) {
   for (const NodeId id : {5, 6, 7}) GetServer(id).power().SetMainsPower(false);
   world.RunFor(2 * config.controller.repair_delay);

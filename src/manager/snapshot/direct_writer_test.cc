@@ -149,6 +149,7 @@ TEST_F(DirectWriterTest, ReclaimNeedsNoLogSpace) {
   OverwriteUnitsAndFillLogs();
   ASSERT_TRUE(WaitForReclaim()) << GetReport().blocked_reason;
   EXPECT_GT(CountProbeHits("snapshot.logging_cancelled"), 0);
+  EXPECT_GT(CountProbeHits("snapshot.unlogged_entries_flushed"), 0);
   for (const VolumeState state = GetStoredState(); const HomeRecord& home : state.runs[1].homes) {
     EXPECT_GT(home.watermark, state.decided_version);
   }

@@ -20,7 +20,6 @@ class PreserverTest : public ManagerFixture {
 TEST_F(PreserverTest, RefusedTrimTakesNoSnapshotSpace) {
   for (const NodeId node : {1, 2}) KillNode(node, NodePowerState::kOff);
   ASSERT_TRUE(HasError(Call(MakeWrite({0, kRunSize}, 0)), ErrorCode::kNoSpace));
-  world_.RunFor(1ms);
   EXPECT_EQ(GetReport().snapshots.used_size, 0);
 }
 
