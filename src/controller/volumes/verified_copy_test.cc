@@ -235,6 +235,15 @@ TEST_F(VerifiedCopyTest, StreamCountsBeforeItsReportArrives) {
   EXPECT_EQ(GetRedundancy(), 1);
 }
 
+TEST_F(VerifiedCopyTest, RunThatTheCachedRecordLacksCounts) {
+  CrashNode(3);
+  ASSERT_EQ(GetRedundancy(), 2);
+  VolumeState state = GetState();
+  state.runs.push_back({.homes = {{.id = 3, .disk = {3, 0}}, {.id = 4, .disk = {4, 0}}}});
+  StoreState(state);
+  EXPECT_EQ(GetRedundancy(), 1);
+}
+
 TEST_F(VerifiedCopyTest, UnloadedReportVerifiesNoHome) {
   GetReport().home_disks = {{.disk = GetState().runs[0].homes[1].disk, .verified_boot_id = 1}};
   RestartUnplanned(2);

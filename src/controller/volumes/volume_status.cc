@@ -211,6 +211,7 @@ bool MayBeDropped(const ClusterState& cluster, const VolumeEntry& volume, size_t
     return !CanHoldCopies(cluster, disk) &&
            volume.loaded_report_time <= cluster.nodes().at(disk.node).lifecycle.state_change_time();
   };
+  if (run_index >= volume.record().runs.size()) return false;
   const std::vector<DiskId>& desired_disks = volume.record().runs[run_index].disks;
   return std::ranges::count(desired_disks, home.disk) == 0 &&
          std::ranges::any_of(desired_disks, has_stopped_since_report);
@@ -322,7 +323,12 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
   for (size_t index = 0; index < record.runs.size(); ++index) {
     const RunPlacement& desired = record.runs[index];
     status.home_disks.insert(desired.disks.begin(), desired.disks.end());
-    if (index >= state.runs.size()) continue;
+    if (index < state.runs.size() && !HasConverged(state.runs[index], desired)) {
+      status.is_migrating = true;
+    }
+  }
+  // The cached VolumeRecord can be older than `state`, and lack its last runs.
+  for (size_t index = 0; index < state.runs.size(); ++index) {
     const std::vector<HomeRecord>& homes = state.runs[index].homes;
     for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
     const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
@@ -330,7 +336,6 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
              !MayBeDropped(view.cluster, volume, index, home);
     });
     status.redundancy = std::min(status.redundancy, intact_count);
-    if (!HasConverged(state.runs[index], desired)) status.is_migrating = true;
   }
   // Two members are all the copies of a logged write, also with three replicas.
   const uint32_t log_count =
