@@ -65,3 +65,7 @@ The operator ends a cap for a later volume only if its home on the damaged machi
 A second review by a model found that the consent of a failed or cancelled command remained. It now ends with the command,
 whatever the result, which required [a fix of the product](bug-failed-accept-loss-gives-up-homes.md). If a leader is killed
 in the milliseconds between storing a consent and its use, the checker reports that too, although the outcome is unknown.
+
+At `f53639d` the whole set ran, with seeds in order until one caught the patch. None of 3,000 caught `journal-only-on-manager`, which 18 had
+at `5f38e93`. The requests that wait for a second journal, added since, store their frame on a path that the patch leaves intact.
+Two cases of `JournalReplicatorTest` fail with it, so it now names that module.
