@@ -23,3 +23,14 @@ The later fixes were measured in the same way, with 3 s for each load. The last 
 | 4 KiB random writes, each with a `FLUSH` | 2,126, 2,008, 1,971 | 1,691, 1,583, 1,759 | 0.84 |
 
 Only the ranges of the last row do not overlap: `FLUSH` now takes a round trip to the manager.
+
+All fixes together, measured as in the first table, four times each:
+
+| Requests/s | `d4f34c0` | `731211e` | Ratio of medians |
+| --- | --- | --- | --- |
+| 1 MiB sequential writes | 420, 431, 453, 479 | 444, 488, 418, 386 | 0.98 |
+| 1 MiB random reads | 1,748, 1,356, 1,727, 1,628 | 1,635, 1,527, 1,359, 1,593 | 0.93 |
+| 4 KiB random reads | 43,300, 42,000, 41,200, 38,600 | 42,700, 43,000, 32,500, 37,600 | 0.97 |
+| 4 KiB random writes | 20,000, 18,100, 19,000, 19,100 | 17,800, 20,300, 17,600, 17,100 | 0.93 |
+
+All ranges overlap. A whole run took 8% more CPU time.
