@@ -19,4 +19,4 @@ on the disk. Those commits now wait for a second journal. `DamagedSourceTest.Uni
 reproduced on real processes. Lost sectors that another commit has just stored are padded without that wait.
 
 **Test.** `IncompleteHomeTest.RollbackOfAReplacementDoesNotMakeFilledSectorsZeros`. The tester's script waited for the
-sectors to become valid, which is the bug; it passes with a fixed wait for the copy instead.
+sectors to become valid, which is the bug; a second model replaced that by a wait for the filled data, with which it fails at `679e0ca` and passes now.

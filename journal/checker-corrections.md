@@ -68,4 +68,4 @@ in the milliseconds between storing a consent and its use, the checker reports t
 
 At `f53639d` the whole set ran, with seeds in order until one caught the patch. None of 3,000 caught `journal-only-on-manager`, which 18 had
 at `5f38e93`. The requests that wait for a second journal, added since, store their frame on a path that the patch leaves intact.
-Two cases of `JournalReplicatorTest` fail with it, so it now names that module.
+The patch now removes that path too, and 4 of the first 600 seeds report a broken promise, the first being 360.

@@ -119,3 +119,7 @@ A model that had written none of them compared the fault simulation and the muta
 | A placement on a failed disk was excused under a cap | It is not. |
 | Two cases of a shed acted five minutes later | The earlier cases are back. |
 | No test asserted a rare probe | `ReclaimNeedsNoLogSpace` does. |
+
+Another model checked the remaining tests, and all changes up to `2d536cb`. It accepted the correction for stuck spin-ups, and undid
+four more weakenings: the mutation `journal-only-on-manager`, two sequences of `test_takeover.py` across certificates, a capped cold start
+with default settings that missed the deadlock, and the earlier crash in `NodesThatFailWhileReportsAreMissingMayHoldAStream`.

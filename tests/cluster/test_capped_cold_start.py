@@ -55,7 +55,10 @@ def test_cold_start_serves_under_a_cap_that_keeps_earlier_nodes_off(written_clus
     wait_for_serving_volume(written_cluster, 40)
 
 
+@pytest.mark.parametrize("is_power_cut", [False, True])
 @pytest.mark.parametrize("written_cluster", [{}], indirect=True, ids=["default-settings"])
-def test_cold_start_serves_under_a_cap_after_the_backoff_of_the_resets(written_cluster):
-    start_under_cap_without_four_nodes(written_cluster, is_power_cut=False)
+def test_cold_start_serves_under_a_cap_after_the_backoff_of_the_resets(
+    written_cluster, is_power_cut
+):
+    start_under_cap_without_four_nodes(written_cluster, is_power_cut)
     wait_for_serving_volume(written_cluster, 100)  # The backoff takes 60 s.

@@ -51,6 +51,47 @@ def test_migration_target_writes_after_the_first_write_of_its_source(shared_clus
     assert source.pread(512, 0) == NEW_DATA
 
 
+def start_with_two_clients(start_cluster):
+    """Return a TLS cluster with the volume "share", and the certificates of two common names."""
+    cluster = start_cluster(
+        nodes=4, gateways=2, tls=True, disk_profile="passthrough", policy="always-on"
+    )
+    cluster.create_volume("share")
+    clients = ("source", "target")
+    for client in clients:
+        cluster.run("volume", "grant", "share", client)
+    return cluster, [cluster.create_client_certificates(client) for client in clients]
+
+
+def test_another_client_takes_over_after_a_write_since_its_handshake(start_cluster):
+    cluster, certificates = start_with_two_clients(start_cluster)
+    first = cluster.connect("share", 0, certificates[0])
+    idle = cluster.connect("share", 0, certificates[0])
+    first.pwrite(OLD_DATA, 0)
+    second = cluster.connect("share", 1, certificates[1])
+    assert second.pread(512, 0) == OLD_DATA
+    first.pwrite(OLD_DATA, 0)
+
+    second.pwrite(NEW_DATA, 0)
+
+    with pytest.raises(nbd.Error):
+        first.pwrite(OLD_DATA, 0)
+    with pytest.raises(nbd.Error):
+        idle.pwrite(OLD_DATA, 0)
+    reconnected = cluster.connect("share", 0, certificates[0])
+    assert reconnected.pread(512, 0) == NEW_DATA
+    reconnected.pwrite(OLD_DATA, 0)
+
+
+def test_migration_target_with_its_own_certificate_writes_without_reconnecting(start_cluster):
+    cluster, certificates = start_with_two_clients(start_cluster)
+    source, target = (cluster.connect("share", index, certificates[index]) for index in (0, 1))
+    source.pwrite(OLD_DATA, 0)
+    assert target.pread(512, 0) == OLD_DATA
+    target.pwrite(NEW_DATA, 0)
+    assert target.pread(512, 0) == NEW_DATA
+
+
 def test_delayed_first_write_does_not_replace_a_write_on_an_older_connection(shared_cluster):
     shared_cluster.create_volume("multipath")
     older, newer = (shared_cluster.connect("multipath", index) for index in (0, 1))

@@ -205,6 +205,21 @@ TEST_F(VerifiedCopyTest, NodesThatFailWhileReportsAreMissingMayHoldAStream) {
   EXPECT_EQ(GetRedundancy(), 2);
 }
 
+TEST_F(VerifiedCopyTest, EarlierCrashLowersTheRedundancyOnlyWhileReportsAreMissing) {
+  CrashNode(kNodeCount);
+  ASSERT_EQ(GetRedundancy(), 2);
+  GetServer(kManager).omits_loaded_reports = true;
+  EXPECT_EQ(GetRedundancy(), 1);
+  AddStream(volume_, 3, 4);
+  CrashNode(3);
+  EXPECT_EQ(GetRedundancy(), 0);
+  GetServer(4).has_failed_disk = true;
+  EXPECT_EQ(GetRedundancy(), 0);
+  RemoveStreams(volume_);
+  GetServer(kManager).omits_loaded_reports = false;
+  EXPECT_EQ(GetRedundancy(), 2);
+}
+
 TEST_F(VerifiedCopyTest, NodeThatFailedBeforeTheLastReportMayHoldAStream) {
   world.fabric().Isolate(GetServer(3).address());
   ASSERT_TRUE(WaitForNodeState(3, NodePowerState::kFailed, 5s));
