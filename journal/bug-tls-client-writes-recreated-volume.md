@@ -20,7 +20,8 @@ of a fenced name has a token in its URI.
 
 **Second find.** A model tester found at `679e0ca` that a forced deletion directly after the restart of a gateway waited until its client
 was unlisted, and then fenced nothing. It no longer waits for that (`ForcedDeletionFencesTheListedClientOfARestartedGateway`).
-The cleanup of a failed restore tries an unforced deletion first, so that its own connection does not fence the name.
+The cleanup of a failed restore tries an unforced deletion first, so that its own connection does not fence the name. It looks for other
+clients after that attempt, because a tester saw one connect during it; that order has no test.
 
 **Changed fault test.** `TenantVolumes` opened each volume by its bare name, so about 1% of the seeds timed out on a fenced
 one. It now uses the current export name, as a client must. Its checks and timeouts are unchanged.
