@@ -264,6 +264,8 @@ struct ProbeLeaderResponse {
   std::string unsaved_emergency;
   // The PowerOrderRecord::version with which it would be stored. 0 from an earlier release.
   uint64_t emergency_version = 0;
+  // The encoded PowerOrderRecord of that version. Empty from an earlier release.
+  std::string emergency_order;
 };
 
 // From a standby controller. Fails with kNotLeader on another standby.

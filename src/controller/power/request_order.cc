@@ -46,6 +46,13 @@ Result<> RequestOrder::AdmitRequest(const PowerOrigin& origin) {
   return {};
 }
 
+// A merge could not order two boot IDs of a host, and would refuse every request of its current
+// boot if it took that for the earlier one.
+void RequestOrder::InheritSenders(const std::string& encoded_order) {
+  auto inherited = DecodeRecord<PowerOrderRecord>({.value = encoded_order, .revision = 1});
+  if (inherited) record_.senders = std::move(inherited->record.senders);
+}
+
 std::string DescribeSource(const std::string& source) {
   return source.empty() ? "" : " for " + source;
 }

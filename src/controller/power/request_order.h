@@ -20,6 +20,10 @@ class RequestOrder {
   Task<Result<>> Load();
   // Fails with kConflict if a later request of the same source and host has been admitted.
   Result<> AdmitRequest(const PowerOrigin& origin);
+  // Replaces the senders with those of `encoded_order`, a PowerOrderRecord with a later version.
+  // An empty or invalid `encoded_order` changes nothing.
+  void InheritSenders(const std::string& encoded_order);
+  std::string EncodeOrder() const { return EncodeRecord(record_); }
   uint64_t version() const { return record_.version; }
   // The result also exceeds the versions that earlier terms have not stored.
   void IncrementVersion() { record_.version = std::max(record_.version, store_.term() << 32U) + 1; }

@@ -31,6 +31,63 @@ TEST_F(PowerSourceTest, RestoreThatEndsNothingSupersedesEarlierRequestsAfterAFai
   EXPECT_EQ(CountPoweredServers(), kNodeCount);
 }
 
+// The leader admits an emergency that the store never receives. The parameter selects whether its
+// successor is the standby or its own restarted process.
+class UnsavedOrderTest : public PowerSourceTest, public testing::WithParamInterface<bool> {
+ protected:
+  UnsavedOrderTest() { host_boot_time = kVirtualCalendarOrigin; }
+
+  void StartUnsavedEmergency(PowerOrigin origin) {
+    metadata.SetFaults({.is_unavailable = true});
+    world.RunFor(5s);
+    ASSERT_TRUE(Await(GetLeader().StartEmergency(2min, std::move(origin))));
+    world.RunFor(1s);
+  }
+  void ElectSuccessor() {
+    VirtualProcess& standby = controllers.front()->controller.leader() == nullptr
+                                  ? controllers.front()->process
+                                  : controllers.back()->process;
+    RestartLeaderProcess();
+    world.RunFor(5s);
+    VirtualProcess& loser = GetParam() ? standby : controllers.back()->process;
+    loser.Pause();
+    metadata.SetFaults({});
+    EXPECT_TRUE(GetLeader().is_emergency());
+    loser.Resume();
+  }
+  void ExpectRestoreOrder(PowerOrigin earlier, PowerOrigin later) {
+    EXPECT_FALSE(RestorePower(earlier));
+    ReplaceLeader();
+    EXPECT_FALSE(RestorePower(std::move(earlier)));
+    EXPECT_FALSE(world.RunUntil([&] { return CountPoweredServers() > 0; }, 1min));
+    EXPECT_TRUE(RestorePower(std::move(later)));
+    EXPECT_FALSE(GetLeader().is_emergency());
+  }
+};
+
+TEST_P(UnsavedOrderTest, SuccessorIgnoresAnEarlierRestore) {
+  StartUnsavedEmergency(MakeOrigin("ups", 2));
+  ElectSuccessor();
+  ExpectRestoreOrder(MakeOrigin("ups", 1), MakeOrigin("ups", 3));
+}
+
+TEST_P(UnsavedOrderTest, SuccessorIgnoresARestoreOfAnEarlierBoot) {
+  ASSERT_TRUE(RestorePower(MakeOrigin("ups", 100)));
+  StartUnsavedEmergency(MakeOrigin("ups", 1, "second"));
+  ElectSuccessor();
+  ExpectRestoreOrder(MakeOrigin("ups", 200), MakeOrigin("ups", 2, "second"));
+}
+
+TEST_P(UnsavedOrderTest, SuccessorKnowsARequestThatLeftTheStoredEmergencyUnchanged) {
+  ASSERT_TRUE(Await(GetLeader().StartEmergency(2min, MakeOrigin("ups", 1))));
+  ASSERT_TRUE(Await(GetLeader().StartEmergency(10min, MakeOrigin("ups", 2))));
+  StartUnsavedEmergency(MakeOrigin("ups", 4));
+  ElectSuccessor();
+  ExpectRestoreOrder(MakeOrigin("ups", 3), MakeOrigin("ups", 5));
+}
+
+INSTANTIATE_TEST_SUITE_P(LeaderRestarts, UnsavedOrderTest, testing::Bool());
+
 TEST_F(PowerSourceTest, UnseenBootIdSupersedesTheEarlierOnes) {
   ASSERT_TRUE(RestorePower(MakeOrigin("solar", 100)));
   EXPECT_TRUE(SetCap(MakeOrigin("solar", 1, "second"), {.shed_percent = 30}));

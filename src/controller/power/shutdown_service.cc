@@ -54,13 +54,17 @@ Task<Result<>> ShutdownService::Load() {
     }
   }
   stored_emergency_ = EncodeEmergency(emergency_);
-  co_return co_await order_.Load();
+  loaded = co_await order_.Load();
+  stored_version_ = order_.version();
+  co_return loaded;
 }
 
 ProbeLeaderResponse ShutdownService::DescribeUnsavedEmergency() const {
   std::string encoded = EncodeEmergency(emergency_);
-  if (encoded == stored_emergency_) return {};
-  return {std::move(encoded), order_.version()};
+  // A repeated request can change only the order.
+  const bool is_stored = encoded == stored_emergency_ && order_.version() == stored_version_;
+  if (!emergency_ || is_stored) return {};
+  return {std::move(encoded), order_.version(), order_.EncodeOrder()};
 }
 
 bool ShutdownService::InheritEmergency(const ProbeLeaderResponse& copy) {
@@ -79,6 +83,7 @@ bool ShutdownService::InheritEmergency(const ProbeLeaderResponse& copy) {
   // The store can have been restored from a backup that lacks a node.
   const auto is_known = [&](const NodeBoot& boot) { return cluster_.nodes().contains(boot.node); };
   if (!std::ranges::all_of(record.boots, is_known)) return false;
+  order_.InheritSenders(copy.emergency_order);
   if (!emergency_) emergency_ = record;
   emergency_->deadline = std::min(emergency_->deadline, record.deadline);
   for (const std::string& source : record.sources) {
@@ -277,9 +282,11 @@ Task<Result<>> ShutdownService::SaveEmergency() {
   order_.IncrementVersion();  // Before the wait, because an earlier call may still commit.
   const Semaphore::Permit permit = co_await save_mutex_.Acquire();
   std::string encoded = EncodeEmergency(emergency_);
+  const uint64_t version = order_.version();
   const Result<Revision> saved = co_await order_.SaveWithLimit(emergency_);
   if (!saved) co_return ForwardError(saved);
   stored_emergency_ = std::move(encoded);
+  stored_version_ = version;
   co_return {};
 }
 

@@ -87,6 +87,7 @@ class ShutdownService {
   // EmergencyRecord::source_deadlines on the monotonic clock, which never jumps.
   std::map<std::string, TimePoint> source_deadlines_;
   std::string stored_emergency_;                // Encoded. Empty if the store has none.
+  uint64_t stored_version_ = 0;                 // Of `order_`.
   std::optional<EmergencyPowerOff> power_off_;  // Set in the phase kPoweringOff.
   std::set<NodeId>
       inherited_off_nodes_;  // Confirmed to be off by the last leader of the emergency.
