@@ -78,9 +78,26 @@ The final fixes were not replayed on these seeds, whose executions have changed.
 | 65617763 at `fbfddc2` | Its lost logs are those of the revived volume above. No replay confirms that fix. |
 | 81433243, 80125778, 80748770, 81330478, 1500006531, 80049083, 81436333, 80418021 | [A checker or the simulated operator](checker-corrections.md) |
 
+## Failures from `9e2bd77` to `7488553`
+
+| Commit | Seeds | Cause |
+| --- | --- | --- |
+| `9e2bd77` | 103008054, 103009157 | [`status` counts an invalidated home](bug-status-counts-invalidated-home.md) |
+| | 103011668, 103020837, 103040362 | [`status` trusts an old report](bug-status-trusts-old-report.md) |
+| | 103007850, 103011549, 103013106, 103021917, 103034939 | [A preservation blocks its write](bug-preservation-blocks-its-write.md) |
+| | 103013715, 103040840 | [A restore loses a rack label](bug-restore-loses-rack-label.md) |
+| `679e0ca` | 104004468, 104013612, 104016104, 104031225, 104032149 | [A delayed write replaces its resend](bug-writer-opened-without-etcd-loses-resend.md). With that fix, 104016104 passes but diverges earlier. The others first differ at the delayed write. |
+| | 103119839, 103133150, 104018966 | [`status` forgets an unverified home](bug-status-forgets-unverified-home.md) |
+| | 103084732; 103083460 at `d8d1682` | [`status` misses an unreported stream](bug-status-misses-unreported-stream.md) |
+| | 103132247 | [A manager stays with a damaged home](bug-manager-stays-with-damaged-home.md) |
+| | 104003676 | [A full fallback pair](bug-full-fallback-pair.md) |
+| | 103135610, 104019652 | [The checker counts a disk in a stuck spin-up](checker-corrections.md) |
+| `7488553` | 104045911 | [`status` skips a new run](bug-status-skips-new-run.md) |
+
 ## Open failures
 
 - A recovery that stalls for a minute can still [store a provisional loss](bug-false-loss-during-recovery.md), which the
   metadata checker rejects. No seed has shown that yet.
 - Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.
-- `status` can [miss a stream that no report has named](bug-status-counts-missing-copy.md). No seed has shown that yet.
+- `status` can [miss a stream until its report arrives](bug-status-misses-unreported-stream.md).
+- Failures at `2a4cb28` and `8cc32c7`, and 103046551 at `9e2bd77`, were not replayed with the fixes above. Their messages are of the same kinds.
