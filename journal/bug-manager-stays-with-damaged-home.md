@@ -6,8 +6,12 @@
 
 **Cause.** The selection of a manager counted a run as reachable through a home with damaged sectors.
 
-**Fix.** Such a home does not replace an unreachable one. With that, the trace first differs at the failover, and passes.
+**Failed attempt.** Such a home no longer replaced an unreachable one. The seed passed, but a model tester showed on real processes that one
+bad sector then moved the manager to a node that its gateway could not reach, which stopped the whole volume.
+
+**Fix.** A volume with a damaged home prefers a manager that reaches every home, with less weight than a gateway. The seed was not replayed with this.
 
 **Cost.** One more failover in that case.
 
-**Test.** `ManagerAssignerTest.ManagerThatReachesOnlyADamagedHomeMoves`, which failed without the fix.
+**Test.** `ManagerAssignerTest.ManagerThatReachesOnlyADamagedHomeMoves`, which failed without the fix, and
+`DamagedHomeMovesNoManagerAwayFromItsGateway`, which failed with the first attempt.

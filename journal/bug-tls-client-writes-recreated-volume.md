@@ -20,8 +20,10 @@ of a fenced name has a token in its URI.
 
 **Second find.** A model tester found at `679e0ca` that a forced deletion directly after the restart of a gateway waited until its client
 was unlisted, and then fenced nothing. It no longer waits for that (`ForcedDeletionFencesTheListedClientOfARestartedGateway`).
-The cleanup of a failed restore tries an unforced deletion first, so that its own connection does not fence the name. It looks for other
-clients after that attempt, because a tester saw one connect during it; that order has no test.
+
+**Regression.** The script `stale_restore_deletes_new_volume` deletes an incomplete restore with `--force`, repeats the restore and opens
+the volume by name, which the fence refused. The deletion of an incomplete restore now fences nothing, because that command never
+reconnects (`ForcedDeletionOfAnIncompleteRestoreKeepsTheName`).
 
 **Changed fault test.** `TenantVolumes` opened each volume by its bare name, so about 1% of the seeds timed out on a fenced
 one. It now uses the current export name, as a client must. Its checks and timeouts are unchanged.

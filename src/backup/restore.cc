@@ -55,24 +55,14 @@ class Restore {
   }
 
   Result<> DeleteVolume() {
-    SPINDOWN_RETURN_IF_ERROR(GetVolume());
-    const auto delete_volume = [&](bool is_forced) {
-      ApiRequest request = MakeVolumeDeletionRequest(name_, is_forced);
-      request.target += fmt::format("{}id={}", is_forced ? '&' : '?', id_);
-      return api_.Call(request);
-    };
-    Result<ApiJson> deleted = delete_volume(/*is_forced=*/false);
-    if (HasError(deleted, ErrorCode::kConflict)) {
-      // A gateway that has died still lists the connection of this restore. A forced deletion then
-      // fences the name, so it is the last resort.
-      SPINDOWN_ASSIGN_OR_RETURN(const ApiJson volume, GetVolume());
-      const ApiJson& connections = volume.at("connections");
-      if (volume.at("snapshot_count") == 0 && connections.size() == 1 &&
-          connections.front().at("client_address") == client_address_) {
-        deleted = delete_volume(/*is_forced=*/true);
-      }
-    }
-    if (!deleted) return ForwardError(deleted);
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson volume, GetVolume());
+    // A gateway that has died still lists the connection of this restore.
+    const ApiJson& connections = volume.at("connections");
+    const bool is_forced = volume.at("snapshot_count") == 0 && connections.size() == 1 &&
+                           connections.front().at("client_address") == client_address_;
+    ApiRequest request = MakeVolumeDeletionRequest(name_, is_forced);
+    request.target += fmt::format("{}id={}", is_forced ? '&' : '?', id_);
+    SPINDOWN_RETURN_IF_ERROR(api_.Call(request));
     return {};
   }
 

@@ -40,6 +40,31 @@ TEST_F(ManagerAssignerTest, NodeThatNoOtherJournalMentionsBecomesNoManager) {
   EXPECT_TRUE(world.RunUntil([&] { return GetEpoch(volume).manager == 2; }, 2s));
 }
 
+TEST_F(ManagerAssignerTest, DamagedHomeMovesNoManagerAwayFromItsGateway) {
+  constexpr NodeId kManager = 5;
+  script.preferred_manager = kManager;
+  const VolumeId volume = CreateVolume();
+  ReportLinksRequest gateway_report{.gateway_name = "gateway", .open_volumes = {volume}};
+  for (const auto& [id, node] : GetLeader().observation().nodes) {
+    if (id != kManager) gateway_report.silent_peers.push_back({GetServer(id).address(), 1min});
+  }
+  const auto report_broken_links = [&] {
+    for (int count = 0; count < 5; ++count) {
+      world.RunFor(1s);
+      EXPECT_TRUE(GetLeader().HandleLinkReport(gateway_report));
+      EXPECT_TRUE(GetLeader().HandleLinkReport(
+          {.node = kManager, .silent_peers = {{GetServer(1).address(), 1min}}}));
+    }
+  };
+  report_broken_links();
+  VolumeState state = PeekRecord<VolumeState>(metadata, volume).record;
+  state.runs[0].homes[1].is_damaged = true;
+  GetServer(kManager).reports.at(volume).layout_revision = PutRecord(metadata, state);
+  GetServer(kManager).damaged_home_node = 2;
+  report_broken_links();
+  EXPECT_EQ(GetEpoch(volume).manager, kManager);
+}
+
 TEST_F(ManagerAssignerTest, ManagerThatReachesOnlyADamagedHomeMoves) {
   constexpr NodeId kManager = 5;
   script.preferred_manager = kManager;

@@ -30,11 +30,18 @@ bool ReachesEveryHome(const LinkTable& links, const VolumeEntry& volume, NodeId 
   });
 }
 
-// Only a reclaim to every home frees the space for delayed writes. A manager that reaches every
-// home stays, because a handover back would delay the writes again.
+// Only a reclaim to every home frees the space for delayed writes, and a damaged home needs the
+// others. A manager that reaches every home stays, because a handover back would delay the writes
+// again.
 bool NeedsEveryHome(const ClusterState& cluster, const LinkTable& links,
                     const VolumeEntry& volume) {
-  if (volume.observation.report.are_writes_delayed) return true;
+  const auto has_damaged_home = [](const RunState& run) {
+    return std::ranges::any_of(run.homes, &HomeRecord::is_damaged);
+  };
+  if (volume.observation.report.are_writes_delayed ||
+      std::ranges::any_of(volume.observation.state.runs, has_damaged_home)) {
+    return true;
+  }
   if (!cluster.HasRunningManager(volume)) return false;
   const NodeEntry& manager = cluster.nodes().at(volume.epoch.manager);
   return !manager.observation.is_partitioned && !manager.record().is_in_maintenance &&
@@ -117,7 +124,7 @@ size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, No
   const auto is_run_unreachable = [&](const RunState& run) {
     return std::ranges::any_of(run.homes, is_disconnected) &&
            std::ranges::none_of(run.homes, [&](const HomeRecord& home) {
-             return !is_disconnected(home) && IsIntact(cluster_, home) && !home.is_damaged;
+             return !is_disconnected(home) && IsIntact(cluster_, home);
            });
   };
   const auto is_stream_unreachable = [&](const StreamRecord& stream) {

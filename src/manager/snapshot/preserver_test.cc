@@ -58,6 +58,16 @@ TEST_F(PreserverTest, OutageOfAllLoggersRefusesNoWriteThatAwaitedAPreservation) 
   EXPECT_TRUE(world_.RunToCompletion(trim));
 }
 
+TEST_F(PreserverTest, PauseOfTheManagerRefusesNoWriteThatAwaitedAPreservation) {
+  Write(kBlock, 'a');
+  const auto trim = Send(MakeWrite({0, kRunSize}, 0));
+  while (CountProbeHits("snapshot.write_awaited_preservation") == 0) world_.RunFor(100us);
+  GetManagerProcess().Pause();
+  world_.RunFor(2 * config_.manager.request_timeout);
+  GetManagerProcess().Resume();
+  EXPECT_TRUE(world_.RunToCompletion(trim));
+}
+
 class SmallLogPreserverTest : public ManagerFixture {};
 
 TEST_F(SmallLogPreserverTest, UnitThatFillsTheLogsIsPreservedDirectly) {

@@ -58,6 +58,7 @@ class ManagerFixture : public testing::Test {
   // Kills the manager, starts another one and waits until it serves.
   void FailOver();
   VolumeReport GetReport() { return managers_.back()->host->BuildReports().at(0); }
+  VirtualProcess& GetManagerProcess() { return managers_.back()->process; }
   MemoryBudget& GetManagerMemory() { return managers_.back()->process.runtime().memory; }
   VolumeState GetStoredState();
   // Returns the first home of the first run on `node`, or an unreadable one with ID 0.

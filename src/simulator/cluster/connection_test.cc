@@ -91,6 +91,14 @@ TEST_F(ClusterConnectionTest, ForcedDeletionFencesTheListedClientOfARestartedGat
   EXPECT_TRUE(HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached));
 }
 
+TEST_F(ClusterConnectionTest, ForcedDeletionOfAnIncompleteRestoreKeepsTheName) {
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(kVolume, {.is_restoring = true})));
+  Connect();
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
+  CreateVolume();
+  EXPECT_TRUE(Await(gateway_->client->Open("share")));
+}
+
 TEST_F(ClusterConnectionTest, SilentGatewayPreventsDeletionUntilItRestarts) {
   Connect();
   KillGateway();
