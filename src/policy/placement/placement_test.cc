@@ -1,3 +1,4 @@
+#include "device/disk_profile.h"
 #include "metadata/home_checkpoint_limits.h"
 #include "policy/policy_test_fixture.h"
 
@@ -250,6 +251,15 @@ TEST_F(PlacementTest, VolumeIsRefusedOnceTheHomeListsAreFull) {
   const auto runs = place_runs(record);
   ASSERT_TRUE(HasError(runs, ErrorCode::kNoSpace));
   EXPECT_TRUE(runs.error().message.contains("count of homes"));
+}
+
+TEST_F(PlacementTest, TinyDiskDoesNotExhaustTheHomeListsOfTheOthers) {
+  StartCluster(3, 1);
+  NodeRecord& tiny_node = cluster_.nodes.at(3).record;
+  tiny_node.home_capacity = 512 * kMiB;
+  tiny_node.log_capacity =
+      ResolveDiskProfile(config_.disk).DescribeDevice().capacity - (512 * kMiB);
+  EXPECT_TRUE(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kHomeCapacity / 10 * 9}));
 }
 
 TEST_F(PlacementTest, VolumesLeaveHomesToSnapshotStores) {

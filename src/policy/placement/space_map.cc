@@ -15,14 +15,22 @@ constexpr uint64_t kRunsPerDisk = 32;
 // A manager copies one run at a time to each disk.
 constexpr size_t kRepairStripeWidth = 4;
 
+// A tiny disk must not shorten the runs so far that the other disks reach their count of homes.
+uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& cluster) {
+  uint64_t size = model.disk_costs.min_home_capacity / kRunsPerDisk;
+  for (const auto& [id, observed] : cluster.nodes) {
+    if (observed.record.is_removed) continue;
+    const uint64_t capacity = observed.record.home_capacity;
+    size = std::max(size, capacity / (GetMaxHomeCount(capacity) - GetReservedHomeCount(capacity)));
+  }
+  return AlignUp(size, model.config.disk.extent_size);
+}
+
 }  // namespace
 
 SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
                    std::span<const DiskId> lost_disks)
-    : model_(model),
-      max_run_size_(AlignUp(model.disk_costs.min_home_capacity / kRunsPerDisk,
-                            model.config.disk.extent_size)),
-      nodes_(model.nodes.size()) {
+    : model_(model), max_run_size_(ComputeMaxRunSize(model, cluster)), nodes_(model.nodes.size()) {
   std::map<FailureDomain, size_t> rack_indexes;
   for (const auto& [id, observed] : cluster.nodes) {
     NodeSpace& node = nodes_[id];
