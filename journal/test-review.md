@@ -123,3 +123,7 @@ A model that had written none of them compared the fault simulation and the muta
 Another model checked the remaining tests, and all changes up to `2d536cb`. It accepted the correction for stuck spin-ups, and undid
 four more weakenings: the mutation `journal-only-on-manager`, two sequences of `test_takeover.py` across certificates, a capped cold start
 with default settings that missed the deadlock, and the earlier crash in `NodesThatFailWhileReportsAreMissingMayHoldAStream`.
+
+Two tests failed now and then. `test_replacement_of_an_unsearched_disk_does_not_complete` asserted before n01 had reported its search.
+`test_disk_of_another_node_is_refused_and_unmodified` read a disk that the node could have stopped; a stopped disk gives that `EIO` every
+time, and none after `sg_start`. Their assertions are unchanged.

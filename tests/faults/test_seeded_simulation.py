@@ -56,6 +56,21 @@ def test_seeds_that_have_failed_pass():
         list(executor.map(lambda seed: simulate_seeds(seed, 1), REGRESSION_SEEDS))
 
 
+class AvailabilityViolation(Exception):
+    """Distinguishes the expected failure from another violation."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AvailabilityViolation, reason="snapshot-writes-miss-deadline"
+)
+@pytest.mark.parametrize("seed", [104070325, 104076382])
+def test_volume_with_snapshots_serves_within_a_minute_of_a_partition(seed):
+    result = run_spindown("simulate-faults", f"--seed={seed}", exit_code=None)
+    if f"seed {seed}: availability:" in result.stderr:
+        raise AvailabilityViolation(result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.sanitize
 def test_summary_is_reproducible():
     first, second = simulate_seeds(1, 50), simulate_seeds(1, 50)

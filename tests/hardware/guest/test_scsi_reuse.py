@@ -3,7 +3,7 @@
 import os
 
 from harness.cluster import MIB
-from harness.commands import run_spindown
+from harness.commands import run_program, run_spindown
 from harness.deployment import Deployment
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
@@ -70,6 +70,7 @@ def test_formatted_disk_keeps_no_home_table(devices, tmp_path):  # noqa: F811
 def test_disk_of_another_node_is_refused_and_unmodified(devices, deployment):  # noqa: F811
     cluster = start_cluster(deployment, devices[:2], devices[2:3])
     stop_node(cluster, "n01")
+    run_program("sg_start", "--start", devices[0])  # The node can have stopped this unused disk.
     expected = hash(read_prefix(devices[0], HEADER_SIZE))
     format_disks(devices[3:4])
     process = cluster.start_node("n03", [devices[3], devices[0]])
