@@ -22,8 +22,9 @@ of a fenced name has a token in its URI.
 was unlisted, and then fenced nothing. It no longer waits for that (`ForcedDeletionFencesTheListedClientOfARestartedGateway`).
 
 **Regression.** The script `stale_restore_deletes_new_volume` deletes an incomplete restore with `--force`, repeats the restore and opens
-the volume by name, which the fence refused. The deletion of an incomplete restore now fences nothing, because that command never
-reconnects (`ForcedDeletionOfAnIncompleteRestoreKeepsTheName`).
+the volume by name, which the fence refused. Exempting every incomplete restore was wrong: a model tester attached QEMU to one, which then
+overwrote the next restore. Only the volume's first connection is now exempt, if it is the only one and has written, as that of the restore,
+which never reconnects (`IncompleteRestoreTest`). A client that connects and writes before the restore connects would be mistaken for it.
 
 **Changed fault test.** `TenantVolumes` opened each volume by its bare name, so about 1% of the seeds timed out on a fenced
 one. It now uses the current export name, as a client must. Its checks and timeouts are unchanged.

@@ -101,6 +101,19 @@ Task<Result<>> ConnectionService::ForceDeleteVolume(VolumeId id) {
   const Result<> deleted =
       co_await RunWithoutClients(id, "", delete_volume, /*awaits_removal=*/false);
   if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
+  const auto state = co_await store_.Get<VolumeState>(id);
+  const auto stored = co_await ReadUnfencedConnections(id);
+  if (!stored) co_return ForwardError(stored);
+  // `backup restore` writes through the first connection of its volume, and never reconnects.
+  const uint64_t first_number = Version::Make(1, 1).value;
+  const std::vector<ClientConnection>& connections = stored->record.connections;
+  if (cluster_.FindVolume(id)->record().is_restoring && connections.size() == 1 &&
+      connections.front().number == first_number && state &&
+      state->record.attachment_generation == first_number) {
+    const Result<> deleted_unfenced = co_await delete_volume(
+        Transaction::Comparison{MakeKey<ConnectionListRecord>(id), stored->revision});
+    if (!HasError(deleted_unfenced, ErrorCode::kConflict)) co_return deleted_unfenced;
+  }
   co_return co_await delete_volume(std::nullopt);
 }
 

@@ -1,5 +1,7 @@
 // `status` must not count a home that its manager may have dropped.
 
+#include <gtest/gtest-spi.h>
+
 #include "controller/testing/controller_fixture.h"
 #include "controller/volumes/volume_status.h"
 
@@ -54,6 +56,17 @@ TEST_F(DroppedHomeTest, HomeOnADiskThatANewerReportRebuildsIsNoCopy) {
   EXPECT_EQ(GetRedundancy(), 2);
   ++report.layout_revision;
   EXPECT_EQ(GetRedundancy(), 1);
+}
+
+// Expected failure: journal/bug-status-undercounts-during-drain.md.
+TEST_F(DroppedHomeTest, CopiesOfOtherRunsToItsDisksLeaveAHomeCounted) {
+  VolumeReport& report = observation_.report;
+  const std::vector<HomeRecord>& homes = observation_.state.runs[0].homes;
+  report.home_disks = {{.disk = homes[0].disk, .copy_bytes = kMiB},
+                       {.disk = homes[1].disk, .copy_bytes = kMiB}};
+  ASSERT_EQ(GetRedundancy(), 2);
+  ++report.layout_revision;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(GetRedundancy(), 0), "GetRedundancy");
 }
 
 }  // namespace

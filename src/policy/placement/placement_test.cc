@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "device/disk_profile.h"
 #include "metadata/home_checkpoint_limits.h"
 #include "policy/policy_test_fixture.h"
@@ -260,6 +262,20 @@ TEST_F(PlacementTest, TinyDiskDoesNotExhaustTheHomeListsOfTheOthers) {
   tiny_node.log_capacity =
       ResolveDiskProfile(config_.disk).DescribeDevice().capacity - (512 * kMiB);
   EXPECT_TRUE(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kHomeCapacity / 10 * 9}));
+}
+
+// Expected failure: journal/bug-mixed-disk-sizes.md.
+TEST_F(PlacementTest, RunFitsTheSmallestDisk) {
+  constexpr uint64_t kTinyCapacity = 32 * kMiB;
+  StartCluster(3, 1);
+  NodeRecord& tiny_node = cluster_.nodes.at(3).record;
+  tiny_node.home_capacity = kTinyCapacity;
+  tiny_node.log_capacity =
+      ResolveDiskProfile(config_.disk).DescribeDevice().capacity - kTinyCapacity;
+  const auto runs = policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kGiB}).value();
+  uint64_t run_size = 0;
+  for (const RunPlacement& run : runs) run_size = std::max(run_size, run.range.length);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(run_size, kTinyCapacity), "run_size");
 }
 
 TEST_F(PlacementTest, VolumesLeaveHomesToSnapshotStores) {

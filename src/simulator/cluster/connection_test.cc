@@ -91,12 +91,32 @@ TEST_F(ClusterConnectionTest, ForcedDeletionFencesTheListedClientOfARestartedGat
   EXPECT_TRUE(HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached));
 }
 
-TEST_F(ClusterConnectionTest, ForcedDeletionOfAnIncompleteRestoreKeepsTheName) {
-  ASSERT_TRUE(Await(GetLeader().UpdateVolume(kVolume, {.is_restoring = true})));
+class IncompleteRestoreTest : public ClusterConnectionTest {
+ protected:
+  IncompleteRestoreTest() {
+    EXPECT_TRUE(Await(GetLeader().UpdateVolume(kVolume, {.is_restoring = true})));
+    world_.RunFor(5s);
+    Connect();
+  }
+
+  bool IsNameFencedByForcedDeletion() {
+    EXPECT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
+    CreateVolume();
+    return HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached);
+  }
+};
+
+TEST_F(IncompleteRestoreTest, ConnectionOfTheRestoreCausesNoFence) {
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  EXPECT_FALSE(IsNameFencedByForcedDeletion());
+}
+
+TEST_F(IncompleteRestoreTest, ReaderIsFenced) { EXPECT_TRUE(IsNameFencedByForcedDeletion()); }
+
+TEST_F(IncompleteRestoreTest, LaterWriterIsFenced) {
   Connect();
-  ASSERT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
-  CreateVolume();
-  EXPECT_TRUE(Await(gateway_->client->Open("share")));
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  EXPECT_TRUE(IsNameFencedByForcedDeletion());
 }
 
 TEST_F(ClusterConnectionTest, SilentGatewayPreventsDeletionUntilItRestarts) {
