@@ -1,5 +1,6 @@
 // Fences and the list of connections, with the real controller, nodes and gateways on virtual time.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/export_name.h"
@@ -102,7 +103,9 @@ class IncompleteRestoreTest : public ClusterConnectionTest {
   bool IsNameFencedByForcedDeletion() {
     EXPECT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
     CreateVolume();
-    return HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached);
+    const auto opened = Await(gateway_->client->Open("share"));
+    EXPECT_TRUE(opened || HasError(opened, ErrorCode::kDetached));
+    return !opened;
   }
 };
 
@@ -112,6 +115,17 @@ TEST_F(IncompleteRestoreTest, ConnectionOfTheRestoreCausesNoFence) {
 }
 
 TEST_F(IncompleteRestoreTest, ReaderIsFenced) { EXPECT_TRUE(IsNameFencedByForcedDeletion()); }
+
+// Expected failure: journal/bug-tls-client-writes-recreated-volume.md.
+TEST_F(IncompleteRestoreTest, ClientThatConnectedWithoutTheStoreIsFenced) {
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  world_.fabric().Partition("gateway:1", MemoryMetadataServer::kAddress);
+  const auto unlisted = Await(gateway_->client->Open("share")).value();
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
+  CreateVolume();
+  const bool is_fenced = GetLeader().observation().volumes.at(kVolume + 1).record.fence_token != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fenced), "is_fenced");
+}
 
 TEST_F(IncompleteRestoreTest, LaterWriterIsFenced) {
   Connect();
