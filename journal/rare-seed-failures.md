@@ -80,6 +80,8 @@ The final fixes were not replayed on these seeds, whose executions have changed.
 
 ## Failures from `9e2bd77` to `7488553`
 
+Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
+
 | Commit | Seeds | Cause |
 | --- | --- | --- |
 | `9e2bd77` | 103008054, 103009157 | [`status` counts an invalidated home](bug-status-counts-invalidated-home.md) |
@@ -96,6 +98,7 @@ The final fixes were not replayed on these seeds, whose executions have changed.
 
 ## Open failures
 
+- Four seeds [miss a deadline](bug-seeds-miss-deadlines.md).
 - A recovery that stalls for a minute can still [store a provisional loss](bug-false-loss-during-recovery.md), which the
   metadata checker rejects. No seed has shown that yet.
 - Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.

@@ -56,18 +56,16 @@ def test_seeds_that_have_failed_pass():
         list(executor.map(lambda seed: simulate_seeds(seed, 1), REGRESSION_SEEDS))
 
 
-class AvailabilityViolation(Exception):
+class LivenessViolation(Exception):
     """Distinguishes the expected failure from another violation."""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AvailabilityViolation, reason="snapshot-writes-miss-deadline"
-)
-@pytest.mark.parametrize("seed", [104070325, 104076382])
-def test_volume_with_snapshots_serves_within_a_minute_of_a_partition(seed):
+@pytest.mark.xfail(strict=True, raises=LivenessViolation, reason="seeds-miss-deadlines")
+@pytest.mark.parametrize("seed", [104070325, 104076382, 106023895, 106028817])
+def test_volumes_serve_within_their_deadline(seed):
     result = run_spindown("simulate-faults", f"--seed={seed}", exit_code=None)
-    if f"seed {seed}: availability:" in result.stderr:
-        raise AvailabilityViolation(result.stderr)
+    if re.search(f"seed {seed}: (availability|convergence):", result.stderr):
+        raise LivenessViolation(result.stderr)
     assert result.returncode == 0, result.stderr
 
 
