@@ -9,10 +9,11 @@
 | 104070325 | A partition, with snapshots and logs of 64 KiB. The manager reaches one other node, most of their logs are over 88% full, and writes wait for preservations. |
 | 104076382 | A request timeout of 20 s. Each write waits for a preservation until it is refused, with nearly empty logs. It did so before the partition too. |
 | 106028817 | A partition, in which a recovery stays blocked. One member of a sealed stream has failed, and the other is unreachable. |
+| 106038285 | A partition, in which writes wait for log space. The trace was not read. |
 | 106023895 | After a restore, two witnesses never stay powered on. Their declaration as destroyed had failed, because they had not joined yet. |
 
-**Cause.** Not established. In the second seed the preservations complete in steps of 10 s, which suggests consecutive spin-ups. The last
-two may be faults of the checker and of the simulated operator; neither was changed.
+**Cause.** Not established. In the second seed the preservations complete in steps of 10 s, which suggests consecutive spin-ups. Seeds
+106028817 and 106023895 may be faults of the checker and of the simulated operator; neither was changed.
 
 **Fix.** Open; none was tried.
 

@@ -98,7 +98,7 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 
 ## Open failures
 
-- Four seeds [miss a deadline](bug-seeds-miss-deadlines.md).
+- Several seeds [miss a deadline](bug-seeds-miss-deadlines.md).
 - A recovery that stalls for a minute can still [store a provisional loss](bug-false-loss-during-recovery.md), which the
   metadata checker rejects. No seed has shown that yet.
 - Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.

@@ -61,7 +61,7 @@ class LivenessViolation(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=LivenessViolation, reason="seeds-miss-deadlines")
-@pytest.mark.parametrize("seed", [104070325, 104076382, 106023895, 106028817])
+@pytest.mark.parametrize("seed", [104070325, 104076382, 106023895, 106028817, 106038285])
 def test_volumes_serve_within_their_deadline(seed):
     result = run_spindown("simulate-faults", f"--seed={seed}", exit_code=None)
     if re.search(f"seed {seed}: (availability|convergence):", result.stderr):
