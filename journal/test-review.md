@@ -127,3 +127,5 @@ with default settings that missed the deadlock, and the earlier crash in `NodesT
 Two tests failed now and then. `test_replacement_of_an_unsearched_disk_does_not_complete` asserted before n01 had reported its search.
 `test_disk_of_another_node_is_refused_and_unmodified` read a disk that the node could have stopped; a stopped disk gives that `EIO` every
 time, and none after `sg_start`. Their assertions are unchanged.
+The guest's kernel also panicked once on an `int3`, 3 s into its boot, probably through a race of QEMU's threads with its code patching.
+Such a boot is now repeated, but only if pytest has not started.

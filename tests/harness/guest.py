@@ -15,6 +15,7 @@ from harness.commands import BINARY, REPOSITORY_ROOT, run_program
 KERNEL_METAPACKAGE = "linux-image-6.12-amd64"
 PACKAGE_DIRECTORY = (REPOSITORY_ROOT / "build/guest").resolve()
 BUSYBOX = PACKAGE_DIRECTORY / "bin/busybox"
+MAX_BOOT_COUNT = 3
 GUEST_MARKER = "spindown_test_guest=1"
 BOOT_MODULES = ("virtio_pci", "9pnet_virtio", "9p", "overlay")
 
@@ -82,12 +83,18 @@ def run_tests_in_guest(test_path: Path, work_directory: Path) -> None:
     pytest = shlex.join([sys.executable, "-m", "pytest", "--color=no", "-x", str(test_path)])
     command = f"{pytest}; echo guest_exit_code=$?; {shlex.quote(str(BUSYBOX))} poweroff -f"
     (kernel,) = PACKAGE_DIRECTORY.glob("boot/vmlinuz-*")
-    console = run_program(
+    arguments = [
         *"qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 3G -nodefaults -no-reboot".split(),
         *"-nic none -display none -serial stdio".split(),
         *("-kernel", kernel, "-initrd", build_initramfs(work_directory, command)),
         *("-append", f"console=ttyS0 loglevel=1 panic=-1 mitigations=off {GUEST_MARKER}"),
         *("-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"),
-    ).stdout
-    print(console)
+    ]
+    for _ in range(MAX_BOOT_COUNT):
+        console = run_program(*arguments).stdout
+        print(console)
+        # With several emulated processors, a kernel that patches its code can trap on a stale int3.
+        # Only a boot that ends this way before pytest starts is repeated.
+        if "Oops: int3" not in console or "test session starts" in console:
+            break
     assert "guest_exit_code=0" in console.split()
