@@ -61,10 +61,14 @@ class LivenessViolation(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=LivenessViolation, reason="seeds-miss-deadlines")
-@pytest.mark.parametrize("seed", [104070325, 104076382, 106023895, 106028817, 106038285])
-def test_volumes_serve_within_their_deadline(seed):
+@pytest.mark.parametrize(
+    "seed, message",
+    [(seed, "availability:") for seed in (104070325, 104076382, 106028817, 106038285)]
+    + [(106023895, "convergence: timeout in")],
+)
+def test_volumes_serve_within_their_deadline(seed, message):
     result = run_spindown("simulate-faults", f"--seed={seed}", exit_code=None)
-    if re.search(f"seed {seed}: (availability|convergence):", result.stderr):
+    if f"seed {seed}: {message}" in result.stderr:
         raise LivenessViolation(result.stderr)
     assert result.returncode == 0, result.stderr
 
