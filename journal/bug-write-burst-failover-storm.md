@@ -21,3 +21,6 @@ response, or after 5 s; those two changes have no test.
 `RemoteCallTest.PeerThatOnlyReadsALongSendQueueIsNotSilent`. The tester's script passes. At 100 Mbit/s, with ten times
 the time to drain, it passed in one run of one; `JournalReplicatorTest.ReplicationOfAStateOutlastsTheQueueOfABusyPeer`
 covers that.
+
+**On a starved host.** The script passes at `53fb3e4` with a load average of 45 on 32 cores. With 167, and with 294 at `731211e`, it
+reported broken links and failed managers over. The second of those runs verified all data. The cause was not analysed.
