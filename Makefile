@@ -34,6 +34,8 @@ package: build
 	cd build/release && cpack
 
 docs: build
+	$(INSTALL) analysis
+	$(PYTHON) scripts/check_schema.py --update src/schema.txt
 	build/release/spindown manual commands > docs/cli.md
 	build/release/spindown manual settings > docs/settings.md
 

@@ -5,7 +5,7 @@
 //
 // An aggregate is encoded as its field count followed by its fields in declaration order. A decoder
 // leaves absent trailing fields at their defaults, so a stored struct evolves by appending fields
-// and never by reordering or removing them.
+// and never by reordering them. A deleted field becomes Reserved.
 
 #include <boost/pfr/core.hpp>
 #include <protozero/varint.hpp>
@@ -20,6 +20,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/reserved.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -64,6 +65,10 @@ class Encoder {
   void Write(Duration value) { Write(value.count()); }
   void Write(WallTime value) { Write(value.time_since_epoch()); }
   void Write(const std::string& value);
+  template <typename Former>
+  void Write(Reserved<Former> /*value*/) {
+    Write(Former{});
+  }
 
  private:
   void ReserveSpace(size_t size) {
@@ -109,6 +114,10 @@ class Decoder {
   void Read(Duration& value) { value = Duration(Read<Duration::rep>()); }
   void Read(WallTime& value) { value = WallTime(Read<Duration>()); }
   void Read(std::string& value);
+  template <typename Former>
+  void Read(Reserved<Former>& /*value*/) {
+    Read<Former>();
+  }
 
   template <typename T>
   T Read() {

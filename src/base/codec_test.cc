@@ -58,5 +58,19 @@ TEST(CodecTest, OversizedIntegerOrElementCountIsCorrupt) {
   EXPECT_TRUE(HasError(DecodeFromString<std::vector<int>>(huge_number), ErrorCode::kCorrupt));
 }
 
+TEST(CodecTest, ReservedFieldIsSkipped) {
+  struct Original {
+    std::vector<std::string> names;
+    uint32_t id = 0;
+  };
+  struct Current {
+    Reserved<std::vector<std::string>> names;
+    uint32_t id = 0;
+  };
+  const Current current = DecodeFromString<Current>(EncodeToString(Original{{"a"}, 5})).value();
+  EXPECT_EQ(current.id, 5);
+  EXPECT_EQ(EncodeToString(current), EncodeToString(Original{.id = 5}));
+}
+
 }  // namespace
 }  // namespace spindown

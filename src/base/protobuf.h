@@ -4,7 +4,7 @@
 //
 // A field's number is its position in the struct, from 1. A decoder skips unknown fields and leaves
 // absent ones at their defaults. A struct therefore evolves by appending fields, and never by
-// reordering or removing them or by changing a default.
+// reordering them or by changing a default. A deleted field becomes Reserved.
 
 #include <absl/container/fixed_array.h>
 #include <boost/pfr/core.hpp>
@@ -22,6 +22,7 @@
 
 #include "base/check.h"
 #include "base/payload.h"
+#include "base/reserved.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -105,7 +106,9 @@ class Decoder {
 
   template <typename T>
   void ReadField(protozero::pbf_reader& reader, T& field, size_t& element_count) {
-    if constexpr (Optional<T>) {
+    if constexpr (kIsReserved<T>) {
+      reader.skip();
+    } else if constexpr (Optional<T>) {
       ReadValue(reader, field.emplace());
     } else if constexpr (Repeated<T>) {
       if constexpr (Number<typename T::value_type>) {
@@ -202,7 +205,9 @@ struct ProtobufEncoder {
   template <typename T>
   void WriteField(protozero::pbf_writer& writer, uint32_t number, const T& field,
                   const T& default_value) {
-    if constexpr (protobuf::Optional<T>) {
+    if constexpr (kIsReserved<T>) {
+      return;
+    } else if constexpr (protobuf::Optional<T>) {
       if (field) WriteValue(writer, number, *field);
     } else if constexpr (protobuf::Number<T> || std::same_as<T, std::string>) {
       if (field != default_value) WriteValue(writer, number, field);

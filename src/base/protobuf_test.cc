@@ -81,6 +81,17 @@ TEST(ProtobufTest, FieldsOfANewerReleaseAreSkipped) {
   EXPECT_EQ(decoded.records[1].id, 2);
 }
 
+TEST(ProtobufTest, ReservedFieldIsSkippedAndKeepsTheLaterNumbers) {
+  struct Record {
+    Reserved<uint8_t> id;
+    uint32_t added_field = 7;
+    Reserved<Sample> added_message;
+  };
+  const Record record = DecodeProtobuf<Record>(EncodeProtobuf(NewRecord{1, 8, kSample})).value();
+  EXPECT_EQ(record.added_field, 8);
+  EXPECT_EQ(EncodeProtobuf(record), "\x10\x08");
+}
+
 TEST(ProtobufTest, UnpackedRepeatedNumbersAreAccepted) {
   EXPECT_EQ(DecodeProtobuf<RecordList<int>>("\x08\x01\x08\x02").value().records,
             (std::vector{1, 2}));
