@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(spindown VERSION 0.1.0 LANGUAGES CXX)
+project(spindown VERSION 0.4.0 LANGUAGES CXX)
 
 # g++ 12 destroys aggregate and lambda temporaries of a co_await expression twice.
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
