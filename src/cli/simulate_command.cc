@@ -28,7 +28,9 @@ struct SimulateOptions {
   ConfigOptions config;
   uint32_t node_count = 24;
   std::optional<uint32_t> rack_count;
-  std::string backup_mode = "none";
+  std::optional<uint32_t> volumes_per_server;
+  std::optional<uint32_t> max_queue_depth;
+  std::string backup_mode;  // Empty for that of the workload.
   std::string events_path;
   std::vector<std::string> compared_policies;
   bool should_print_json = false;
@@ -143,17 +145,24 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
     SyntheticOptions synthetic =
         workload.BuildSyntheticOptions(GetScenarioDefaults(workload.workload_name));
     synthetic.node_count = options.node_count;
+    synthetic.volumes_per_server =
+        options.volumes_per_server.value_or(synthetic.volumes_per_server);
     synthetic.disks_per_node = config.node.disk_count;
     synthetic.home_capacity = GetHomeCapacity(config.disk);
     SPINDOWN_ASSIGN_OR_RETURN(scenario,
                               MakeNamedScenario(workload.workload_name, config, synthetic));
+  } else if (options.volumes_per_server) {
+    return MakeError(ErrorCode::kInvalidArgument, "--volumes-per-server excludes --trace");
   } else {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.workload, OpenTraceWorkload(workload.BuildTraceOptions()));
   }
   scenario.workload = workload.ApplyClassOption(std::move(scenario.workload));
   scenario.aging_seed = workload.GetAgingSeed();
+  scenario.max_queue_depth = options.max_queue_depth.value_or(scenario.max_queue_depth);
   scenario.should_keep_logs = options.should_keep_logs;
-  scenario.has_nightly_backups = options.backup_mode == "incremental";
+  if (options.backup_mode == "none") scenario.backup_mode = BackupMode::kNone;
+  if (options.backup_mode == "snapshot") scenario.backup_mode = BackupMode::kSnapshot;
+  if (options.backup_mode == "incremental") scenario.backup_mode = BackupMode::kIncremental;
   if (options.rack_count) {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.racks,
                               MakeEqualRackLabels(options.node_count, *options.rack_count));
@@ -244,10 +253,21 @@ void AddSimulateCommand(Command root) {
                  "to 30 servers.")
       .RequireRange(1, 2000);
   command
+      .AddOption("--volumes-per-server", options.volumes_per_server,
+                 "Divide a synthetic workload among this many unlabelled volumes for each server, "
+                 "with tenants and guests. Default: 50 for the provider workloads.")
+      .RequireRange(1, 1000);
+  command
+      .AddOption("--queue-depth", options.max_queue_depth,
+                 "Most requests in flight on one volume. Default: 16 with --volumes-per-server, "
+                 "else no limit.")
+      .RequireRange(1, 65536);
+  command
       .AddOption("--backup", options.backup_mode,
-                 "Snapshot every volume at 22:00 and read its changed blocks.")
+                 "Snapshot every volume at 22:00; incremental also reads its changed blocks. "
+                 "Default: snapshot for the provider workloads, else none.")
       .SetValueName("MODE")
-      .RequireChoice({"none", "incremental"});
+      .RequireChoice({"none", "snapshot", "incremental"});
   options.config.AddShorthand(command, "--disks-per-node", "node.disk_count");
   options.config.AddShorthand(command, "--disk-profile", "disk.profile");
   options.config.AddShorthand(command, "--policy", "policy.name");

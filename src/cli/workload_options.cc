@@ -63,7 +63,7 @@ TraceOptions WorkloadOptions::BuildTraceOptions() const {
 
 SyntheticOptions WorkloadOptions::BuildSyntheticOptions(SyntheticOptions defaults) const {
   defaults.seed = seed;
-  defaults.load_factor = load_factor;
+  defaults.load_factor *= load_factor;
   defaults.calendar_start = ConvertHours(start_hour).value_or(defaults.calendar_start);
   defaults.duration = ConvertHours(hours).value_or(defaults.duration);
   return defaults;

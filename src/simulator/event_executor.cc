@@ -247,6 +247,7 @@ Task<> EventExecutor::MeasureRecoveryTime() {
   const TimePoint restore_time = clock_.GetTime();
   TaskScope probes;
   for (uint32_t index = 0; index < driver_.volume_count(); ++index) {
+    if (!driver_.IsAttached(index)) continue;
     probes.Spawn(WaitUntilServing(driver_.GetConnection(index), clock_));
   }
   co_await probes.Join();

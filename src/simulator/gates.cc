@@ -13,6 +13,10 @@ constexpr double kMaxDiskCyclesPerDay = 12;
 constexpr double kMaxScrubAgeDays = 30;
 // A wake-up can take a server out of the reserve faster than a replacement boots.
 constexpr double kMinReserveHeldFraction = 0.999;
+constexpr double kMinImportRateFraction = 0.95;
+constexpr double kMinVolumeTargetFraction = 0.99;
+// Below the share of `always-on`, if that misses kMinVolumeTargetFraction.
+constexpr double kVolumeTargetTolerance = 0.01;
 
 }  // namespace
 
@@ -27,8 +31,14 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
         "single_rack_write_count", "refused_write_count", "unsafe_power_off_count"}) {
     require(field, std::equal_to(), 0);
   }
-  for (const char* field : {"late_backup_count", "backup_error_count"}) {
+  for (const char* field : {"late_backup_count", "backup_error_count", "import_error_count"}) {
     if (report.contains(field)) require(field, std::equal_to(), 0);
+  }
+  if (report.contains("import_rate_fraction")) {
+    require("import_rate_fraction", std::greater_equal(), kMinImportRateFraction);
+  }
+  if (report.value("volumes_per_server", 0) > 0) {
+    require("volume_target_fraction", std::greater_equal(), kMinVolumeTargetFraction);
   }
   // Without a window, the latency gates below would hold vacuously.
   require("window_count", std::greater(), 0);
@@ -47,6 +57,18 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
     failed_gates.emplace_back("shed_reserve");
   }
   return failed_gates;
+}
+
+void ApplyBaselineToGates(const nlohmann::ordered_json& baseline, nlohmann::ordered_json& report) {
+  constexpr const char* kField = "volume_target_fraction";
+  const double baseline_fraction = baseline.value(kField, 1.0);
+  if (baseline_fraction >= kMinVolumeTargetFraction ||
+      report.at(kField) < baseline_fraction - kVolumeTargetTolerance) {
+    return;
+  }
+  std::vector<std::string> failed_gates = report.at("failed_gates");
+  std::erase(failed_gates, kField);
+  report["failed_gates"] = failed_gates;
 }
 
 }  // namespace spindown

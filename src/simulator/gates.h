@@ -14,4 +14,8 @@ namespace spindown {
 std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
                                          const Config& config);
 
+// Updates `failed_gates` of `report` for the gate whose limit depends on `baseline`, the report of
+// `always-on` on the same requests.
+void ApplyBaselineToGates(const nlohmann::ordered_json& baseline, nlohmann::ordered_json& report);
+
 }  // namespace spindown

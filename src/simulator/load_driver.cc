@@ -25,14 +25,18 @@ Task<Result<>> LoadDriver::OpenVolumes(const std::vector<WorkloadVolume>& volume
     }
     auto connection = co_await gateways_.back().client->Open(volume.name);
     if (!connection) co_return ForwardError(connection);
-    connections_.push_back(*std::move(connection));
+    volume_ids_.push_back((*connection)->volume_id());
+    connections_.push_back(volume.is_detached ? nullptr : *std::move(connection));
     last_read_times_.push_back(TimePoint::min());
   }
   co_return {};
 }
 
-Task<Result<>> LoadDriver::IssueRequests(Workload& workload) {
+Task<Result<>> LoadDriver::IssueRequests(Workload& workload, uint32_t max_queue_depth) {
   start_time_ = clock_.GetTime();
+  while (queue_slots_.size() < connections_.size()) {
+    queue_slots_.emplace_back(max_queue_depth);
+  }
   while (outstanding_count_ <= kMaxOutstandingCount) {
     const Result<std::span<const WorkloadRequest>> batch = workload.ReadBatch();
     if (!batch) co_return ForwardError(batch);
@@ -85,7 +89,7 @@ std::vector<VolumeId> LoadDriver::ListRecentlyReadVolumes(Duration period) const
   std::vector<VolumeId> volumes;
   for (size_t index = 0; index < connections_.size(); ++index) {
     if (last_read_times_[index] >= clock_.GetTime() - period) {
-      volumes.push_back(connections_[index]->volume_id());
+      volumes.push_back(volume_ids_[index]);
     }
   }
   return volumes;
@@ -107,6 +111,7 @@ void LoadDriver::PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_
 Task<> LoadDriver::MeasureRequest(WorkloadRequest request) {
   ++issued_count_;
   ++outstanding_count_;
+  const Semaphore::Permit slot = co_await queue_slots_[request.volume_index].Acquire();
   bool has_succeeded = false;
   if (request.is_write) {
     has_succeeded = (co_await WriteRange(request.volume_index, request.range)).has_value();

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/semaphore.h"
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/measurement/latency_recorder.h"
 #include "simulator/measurement/read_checker.h"
@@ -15,7 +16,8 @@ namespace spindown {
 
 enum class ReadOutcome : uint8_t { kCorrect, kStale, kFailed };
 
-// The clients of a simulation: gateways on their own hosts, with one connection to each volume.
+// The clients of a simulation: gateways on their own hosts, with one connection to each attached
+// volume.
 class LoadDriver {
  public:
   // The arguments must outlive the driver.
@@ -25,14 +27,19 @@ class LoadDriver {
         checker_(checker),
         recorder_(recorder) {}
 
-  // Connects to `volumes`, whose order defines the volume indexes.
+  // Connects to `volumes`, which get the next volume indexes, and disconnects the detached ones.
+  // Calls must not overlap.
   Task<Result<>> OpenVolumes(const std::vector<WorkloadVolume>& volumes);
+  bool IsAttached(uint32_t volume_index) const { return connections_[volume_index] != nullptr; }
+  // Requires IsAttached(`volume_index`).
   VolumeConnection& GetConnection(uint32_t volume_index) { return *connections_[volume_index]; }
+  const std::vector<VolumeId>& volume_ids() const { return volume_ids_; }  // By volume index.
   uint32_t volume_count() const { return connections_.size(); }
 
-  // Starts and measures each request at its scheduled time from now, whatever is outstanding.
+  // Starts each request at its scheduled time from now, or once its volume has fewer than
+  // `max_queue_depth` in flight, and measures it from its scheduled time.
   // Completes after the last start. Fails with kLimitExceeded if the backlog grows without bound.
-  Task<Result<>> IssueRequests(Workload& workload);
+  Task<Result<>> IssueRequests(Workload& workload, uint32_t max_queue_depth = UINT32_MAX);
   // Fails with kTimeout if the outstanding requests stop completing.
   Task<Result<>> WaitForReplies();
   // Both are checked and not measured.
@@ -60,6 +67,8 @@ class LoadDriver {
   LatencyRecorder& recorder_;
   std::deque<SimulatedGateway> gateways_;
   std::vector<std::unique_ptr<VolumeConnection>> connections_;
+  std::vector<VolumeId> volume_ids_;
+  std::deque<Semaphore> queue_slots_;  // By volume index.
   std::vector<TimePoint> last_read_times_;
   TimePoint start_time_;
   uint64_t issued_count_ = 0;

@@ -32,9 +32,10 @@ class LoadDriverTest : public testing::Test {
     ASSERT_TRUE(world_.RunToCompletion(driver_.OpenVolumes({{.name = "data"}})));
   }
 
-  void RunRequests(const std::vector<WorkloadRequest>& requests) {
+  void RunRequests(const std::vector<WorkloadRequest>& requests,
+                   uint32_t max_queue_depth = UINT32_MAX) {
     FixedWorkload workload(requests);
-    ASSERT_TRUE(world_.RunToCompletion(driver_.IssueRequests(workload)));
+    ASSERT_TRUE(world_.RunToCompletion(driver_.IssueRequests(workload, max_queue_depth)));
     ASSERT_TRUE(world_.RunToCompletion(driver_.WaitForReplies()));
   }
 
@@ -110,6 +111,19 @@ TEST_F(LoadDriverTest, StalledReadDoesNotDelayTheStartOfLaterReads) {
   const LatencyHistogram latencies = recorder_.BuildReport().total.read_latencies;
   EXPECT_NEAR(ToSeconds(latencies.max()), 10, 0.1);
   EXPECT_NEAR(ToSeconds(latencies.GetPercentile(50)), 6, 0.1);
+}
+
+TEST_F(LoadDriverTest, WriteWaitsForQueueSlotAndItsLatencyIncludesTheWait) {
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->SetVolumeSleeping(1, true)));
+  world_.RunFor(1min);
+  RunRequests({{.time = 0s, .range = kBlock},
+               {.time = 1s, .is_write = true, .range = {0, kSectorSize}},
+               {.time = 2s, .range = kBlock},
+               {.time = 4s, .is_write = true, .range = {0, kSectorSize}}},
+              /*max_queue_depth=*/2);
+  const LatencyHistogram latencies = recorder_.BuildReport().total.write_latencies;
+  EXPECT_LT(latencies.GetPercentile(50), 1s);
+  EXPECT_NEAR(ToSeconds(latencies.max()), 6, 0.2);
 }
 
 }  // namespace

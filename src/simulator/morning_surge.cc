@@ -79,7 +79,8 @@ uint64_t ComputeLogCapacity(std::span<const OfficeVolume> volumes,
 PrefillVolumes DrawPrefillVolumes(std::span<const OfficeVolume> volumes, Random& random) {
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < volumes.size(); ++index) {
-    if (!volumes[index].is_archive()) indexes.push_back(index);
+    const OfficeVolume& volume = volumes[index];
+    if (!volume.is_archive() && !volume.description.is_detached) indexes.push_back(index);
   }
   std::ranges::shuffle(indexes, random);
   const auto sleeping_end =

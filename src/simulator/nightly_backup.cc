@@ -34,7 +34,7 @@ Task<> NightlyBackup::RunBackups(Duration duration) {
   }
 }
 
-Task<> NightlyBackup::RunBackup() {
+void NightlyBackup::SampleLowerBounds() {
   sources_.resize(volumes_.size());
   for (uint32_t index = 0; index < volumes_.size(); ++index) {
     for (uint64_t offset = 0; offset < volumes_[index].size; offset += kSampleStride) {
@@ -42,13 +42,21 @@ Task<> NightlyBackup::RunBackup() {
       if (!bounds.IsAllZeros()) sources_[index].lower_bounds[offset] = std::move(bounds);
     }
   }
-  ++backup_count_;
-  co_await CreateSnapshots();
+}
+
+Task<> NightlyBackup::CopySnapshots() {
   co_await OpenSnapshots();
   TaskScope jobs;
   for (uint32_t count = 0; count < backup::kDefaultJobCount; ++count) jobs.Spawn(CopyDisks());
   co_await jobs.Join();
   sources_.clear();
+}
+
+Task<> NightlyBackup::RunBackup() {
+  if (mode_ == BackupMode::kIncremental) SampleLowerBounds();
+  ++backup_count_;
+  co_await CreateSnapshots();
+  if (mode_ == BackupMode::kIncremental) co_await CopySnapshots();
   for (const WorkloadVolume& volume : volumes_) {
     const SnapshotName name{volume.name, FormatSnapshotName(backup_count_ - 1)};
     std::ignore = co_await (co_await cluster_.WaitForLeader())->DeleteSnapshot(name);
@@ -62,9 +70,16 @@ Task<> NightlyBackup::CreateSnapshots() {
     names.push_back({volume.name, FormatSnapshotName(backup_count_)});
     if (names.size() < kMaxCutVolumeCount && &volume != &volumes_.back()) continue;
     const TimePoint start_time = clock_.GetTime();
-    while (!IsFinal(co_await (co_await cluster_.WaitForLeader())->CreateSnapshots(names)) &&
-           clock_.GetTime() < deadline) {
+    Result<> created;
+    while (true) {
+      created = co_await (co_await cluster_.WaitForLeader())->CreateSnapshots(names);
+      if (IsFinal(created) || clock_.GetTime() >= deadline) break;
       co_await clock_.SleepFor(kRetryDelay);
+    }
+    // OpenSnapshots finds the missing snapshots of an incremental backup.
+    if (mode_ == BackupMode::kSnapshot && !created &&
+        !HasError(created, ErrorCode::kAlreadyExists)) {
+      ++error_count_;
     }
     if (backup_count_ > 0) {
       max_cut_duration_ = std::max(max_cut_duration_, clock_.GetTime() - start_time);

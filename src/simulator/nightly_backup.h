@@ -8,18 +8,24 @@
 #include "backup/copy_plan.h"
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/measurement/read_checker.h"
+#include "simulator/scenario.h"
 #include "workload/workload.h"
 
 namespace spindown {
 
 // Does what `backup create` does for all volumes, at 22:00 of each day: snapshots them, reads their
 // changed blocks, and deletes the previous snapshots. It checks what it reads.
+// With BackupMode::kSnapshot, it reads nothing.
 class NightlyBackup {
  public:
   // The arguments must outlive this object.
   NightlyBackup(SimulatedCluster& cluster, const std::vector<WorkloadVolume>& volumes,
-                ReadChecker& checker)
-      : cluster_(cluster), volumes_(volumes), checker_(checker), gateway_(cluster, "backup:1") {}
+                ReadChecker& checker, BackupMode mode)
+      : cluster_(cluster),
+        volumes_(volumes),
+        checker_(checker),
+        mode_(mode),
+        gateway_(cluster, "backup:1") {}
 
   // Takes the snapshots of a full backup that precedes the run, and is not read.
   Task<> PrepareFirstBackup() { return CreateSnapshots(); }
@@ -34,6 +40,8 @@ class NightlyBackup {
   };
 
   Task<> RunBackup();
+  void SampleLowerBounds();
+  Task<> CopySnapshots();
   Task<> CreateSnapshots();
   Task<> OpenSnapshots();
   Task<> CopyDisks();
@@ -43,6 +51,7 @@ class NightlyBackup {
   Clock& clock_ = cluster_.world().clock();
   const std::vector<WorkloadVolume>& volumes_;
   ReadChecker& checker_;
+  BackupMode mode_;
   SimulatedGateway gateway_;
   std::vector<Source> sources_;  // By volume index, during a backup.
   backup::CopyPlan plan_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/text.h"
+#include "simulator/gates.h"
 #include "simulator/report_verdict.h"
 
 namespace spindown {
@@ -45,6 +46,9 @@ constexpr auto kSummaryRows = std::to_array<SummaryRow>({
     {"Windows", "/window_count"},
     {"Violated windows", "/violated_window_count"},
     {"Volumes missing the target, %", "/volume_miss_fraction", 1, 100},
+    {"Often read volumes on target, %", "/volume_target_fraction", 1, 100},
+    {"Reads over 1 s of other volumes", "/rarely_read_volumes/reads_over_1s_count"},
+    {"Imports, % of their rate", "/import_rate_fraction", 1, 100},
     {"Read p99 in cap windows, ms", "/cap_windows/read_p99_ms", 1},
     {"Read p99 in fault windows, ms", "/fault_windows/read_p99_ms", 1},
     {"Longest read in fault windows, ms", "/fault_windows/read_max_ms", 1},
@@ -161,6 +165,7 @@ void AddSavings(std::span<SimulationResult> results) {
     return result.report["policy"] == "always-on";
   });
   if (baseline == results.end() || results.size() == 1) return;
+  for (SimulationResult& result : results) ApplyBaselineToGates(baseline->report, result.report);
   for (const std::string scope : {"disk", "cluster"}) {
     const double baseline_kwh = baseline->report[scope + "_kwh"];
     const double occupied_kwh =

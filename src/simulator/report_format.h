@@ -11,7 +11,8 @@
 
 namespace spindown {
 
-// If one of `results` is of `always-on`, adds `disk_saving` and `cluster_saving` to each report.
+// If one of `results` is of `always-on`, adds `disk_saving` and `cluster_saving` to each report,
+// and calls ApplyBaselineToGates.
 void AddSavings(std::span<SimulationResult> results);
 
 // The first report, with the others under `comparisons`.

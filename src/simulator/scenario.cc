@@ -17,6 +17,10 @@ constexpr Duration kWednesday = 2 * kDay;
 constexpr double kShedPercent = 30;
 constexpr uint32_t kMaxRackSize = 30;
 constexpr uint32_t kMinRackCount = 3;
+constexpr uint32_t kProviderVolumesPerServer = 50;
+constexpr uint32_t kGuestQueueDepth = 16;
+constexpr double kProviderLoadFactor = 1.5;
+constexpr double kImportBytesPerSecondPerServer = 2e6;
 
 // The disturbance lasts until another server can have shut down, booted and spun up.
 void AddFault(Scenario& scenario, Duration time, std::function<void(EventExecutor&)> apply) {
@@ -92,12 +96,23 @@ void BuildRackLoss(Scenario& scenario, const SyntheticOptions& options) {
   AddFault(scenario, shed_time + 20min, &EventExecutor::RemoveDestroyedServers);
 }
 
+void BuildProvider(Scenario& scenario, const SyntheticOptions& /*options*/) {
+  scenario.backup_mode = BackupMode::kSnapshot;
+}
+
+void BuildBulkDay(Scenario& scenario, const SyntheticOptions& options) {
+  BuildProvider(scenario, options);
+  scenario.import_bytes_per_second = kImportBytesPerSecondPerServer * options.node_count;
+}
+
 struct ScenarioDefinition {
   std::string_view name;
   Duration calendar_start;
   Duration duration;
-  // Modifies a scenario that has the requests of `office-week`.
+  // Modifies a scenario that has the requests of `workload_name`.
   void (*build)(Scenario&, const SyntheticOptions&);
+  bool is_provider = false;  // It has a provider's volume count and load.
+  std::string_view workload_name = "office-week";
 };
 
 constexpr auto kDefinitions = std::to_array<ScenarioDefinition>({
@@ -107,6 +122,9 @@ constexpr auto kDefinitions = std::to_array<ScenarioDefinition>({
     {"power-cut", kWednesday + 20h, 10h, BuildPowerCut},
     {"power-cut-unwarned", kWednesday + 20h, 10h, BuildUnwarnedPowerCut},
     {"rack-loss", kWednesday, kDay, BuildRackLoss},
+    {"provider-week", kWednesday, 7 * kDay, BuildProvider, true},
+    {"provider-hard-day", kWednesday, kDay, BuildProvider, true, "busy-tenants"},
+    {"bulk-day", kWednesday, kDay, BuildBulkDay, true},
 });
 
 const ScenarioDefinition* FindDefinition(std::string_view name) {
@@ -125,15 +143,19 @@ std::vector<std::string_view> ListScenarioNames() {
 SyntheticOptions GetScenarioDefaults(std::string_view name) {
   const ScenarioDefinition* definition = FindDefinition(name);
   if (definition == nullptr) return {};
-  return {.calendar_start = definition->calendar_start, .duration = definition->duration};
+  return {.calendar_start = definition->calendar_start,
+          .duration = definition->duration,
+          .load_factor = definition->is_provider ? kProviderLoadFactor : 1,
+          .volumes_per_server = definition->is_provider ? kProviderVolumesPerServer : 0};
 }
 
 Result<Scenario> MakeNamedScenario(std::string_view name, const Config& config,
                                    const SyntheticOptions& options) {
   const ScenarioDefinition* definition = FindDefinition(name);
   Scenario scenario{.config = config, .node_count = options.node_count, .seed = options.seed};
-  SPINDOWN_ASSIGN_OR_RETURN(scenario.workload,
-                            MakeNamedWorkload(definition ? "office-week" : name, options));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      scenario.workload, MakeNamedWorkload(definition ? definition->workload_name : name, options));
+  if (options.volumes_per_server > 0) scenario.max_queue_depth = kGuestQueueDepth;
   if (definition != nullptr) definition->build(scenario, options);
   return scenario;
 }

@@ -44,6 +44,9 @@ class Preparation {
                                  TimePoint start_time) = 0;
 };
 
+// What happens to every volume each night; see NightlyBackup.
+enum class BackupMode : uint8_t { kNone, kSnapshot, kIncremental };
+
 // Everything that determines the result of one simulation.
 struct Scenario {
   Config config;
@@ -57,12 +60,15 @@ struct Scenario {
   bool should_keep_logs = false;
   std::vector<std::string> racks;      // The label of each server. Empty without labels.
   std::optional<uint64_t> aging_seed;  // See PlanVolumeSetup.
-  bool has_nightly_backups = false;
+  // The client of a volume delays a request while this many are in flight.
+  uint32_t max_queue_depth = UINT32_MAX;
+  BackupMode backup_mode = BackupMode::kNone;
+  double import_bytes_per_second = 0;  // See PlanImports.
 };
 
-// The workloads of workload/catalog.h, and those that include caps or faults.
+// The workloads of workload/catalog.h, and those that add caps, faults, snapshots or imports.
 std::vector<std::string_view> ListScenarioNames();
-// Returns options with the default start and duration of the scenario `name`.
+// Returns options with the default start, duration, load and volume count of the scenario `name`.
 SyntheticOptions GetScenarioDefaults(std::string_view name);
 // Fails with kNotFound for an unknown `name`.
 Result<Scenario> MakeNamedScenario(std::string_view name, const Config& config,

@@ -1,5 +1,6 @@
 #include "workload/access_pattern.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace spindown {
@@ -12,6 +13,7 @@ constexpr double kWorkingSetShare = 0.9;
 constexpr double kSequentialShare = 0.5;
 // Each range of the working set moves once in this period, so 10% of them move each day.
 constexpr Duration kRangeLifetime = 240h;
+constexpr uint64_t kMaxJournalSize = 64 * kMiB;
 
 }  // namespace
 
@@ -40,6 +42,14 @@ uint64_t AccessPattern::DrawOffset(Random& random, AccessKind kind, uint64_t len
   }
   run_end = offset + length;
   return offset;
+}
+
+ByteRange AccessPattern::DrawJournalRange(Random& random) {
+  const uint64_t journal_offset = partition_offset_ + (range_count_ / 2 * kRangeSize);
+  const uint64_t journal_size = std::min(kMaxJournalSize, volume_size_ - journal_offset);
+  const uint64_t length = kSectorSize * (1 + random.DrawBelow(kBlockSize / kSectorSize));
+  if (journal_position_ + length > journal_size) journal_position_ = 0;
+  return {journal_offset + std::exchange(journal_position_, journal_position_ + length), length};
 }
 
 uint64_t AccessPattern::DrawWorkingSetRange(Random& random, Duration calendar_time) const {

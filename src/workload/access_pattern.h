@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/identifiers.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "workload/distributions.h"
@@ -25,6 +26,8 @@ class AccessPattern {
 
   // Requires `length` <= 1 MiB.
   uint64_t DrawOffset(Random& random, AccessKind kind, uint64_t length, Duration calendar_time);
+  // Returns the next 1 to 8 sectors of a circular region in the middle of the volume.
+  ByteRange DrawJournalRange(Random& random);
 
  private:
   uint64_t DrawWorkingSetRange(Random& random, Duration calendar_time) const;
@@ -36,6 +39,7 @@ class AccessPattern {
   uint64_t range_count_;
   ZipfDistribution working_set_;
   std::array<uint64_t, kAccessKindCount> run_ends_{};  // Where each kind's last request ended.
+  uint64_t journal_position_ = 0;
 };
 
 }  // namespace spindown

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "workload/busy_tenants.h"
 #include "workload/late_workers.h"
 #include "workload/office_week.h"
 #include "workload/stress_workloads.h"
@@ -23,6 +24,7 @@ constexpr auto kCatalog = std::to_array<CatalogEntry>({
     {"moving-hot-set", MakeMovingHotSetModel},
     {"night-pollers", MakeNightPollersModel},
     {"noisy-tenant", MakeNoisyTenantModel},
+    {"busy-tenants", MakeBusyTenantsModel},
 });
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "workload/distributions.h"
+#include "workload/unlabelled_workload.h"
 
 namespace spindown {
 namespace {
@@ -35,6 +36,13 @@ constexpr double kOffHoursReadLevel = 0.2;
 constexpr double kNightlyJobShare = 0.15;  // Of all volumes.
 constexpr Duration kBurstInterval = 6h;
 constexpr Duration kArchiveBurstInterval = 3 * kDay;
+constexpr std::chrono::minutes kMaxScheduleShift = 45min;
+
+constexpr uint64_t kMaxVolumesPerTenant = 12;
+constexpr double kDetachedShare = 0.1;
+constexpr double kHourlyReaderShare = 0.5;  // Of the attached volumes.
+constexpr Duration kMinJournalInterval = 5s;
+constexpr Duration kMaxJournalInterval = 300s;
 
 Duration DrawMinutes(Random& random, std::chrono::minutes minimum, std::chrono::minutes maximum) {
   return minimum + std::chrono::minutes(random.DrawBelow((maximum - minimum).count() + 1));
@@ -51,6 +59,7 @@ std::vector<OfficeVolume> DrawVolumeKinds(Random& random, size_t volume_count) {
   std::vector<OfficeVolume> volumes(volume_count);
   for (size_t index = 0; index < volume_count; ++index) {
     volumes[index].description.name = fmt::format("{}-{:04}", kinds[index], index);
+    volumes[index].tenant_index = index;
     if (kinds[index] == "archive") volumes[index].description.volume_class = VolumeClass::kArchive;
   }
   return volumes;
@@ -78,6 +87,7 @@ void DrawRates(Random& random, double peak_rate, std::span<OfficeVolume> volumes
   double total_weight = 0;
   for (OfficeVolume& volume : volumes) {
     volume.daytime_rate = DrawLogNormal(random, kRateSigma);
+    if (volume.description.is_detached) volume.daytime_rate = 0;
     if (!volume.is_archive()) total_weight += volume.daytime_rate;
   }
   for (OfficeVolume& volume : volumes) volume.daytime_rate *= peak_rate / total_weight;
@@ -90,8 +100,8 @@ void DrawSchedules(Random& random, std::span<OfficeVolume> volumes) {
       volume.job_start = DrawMinutes(random, 0h, 24h - 1min);
       volume.job_duration = 10min;
     } else {
-      volume.schedule_shift = DrawMinutes(random, -45min, 45min);
-      standard.push_back(&volume);
+      volume.schedule_shift = DrawMinutes(random, -kMaxScheduleShift, kMaxScheduleShift);
+      if (!volume.description.is_detached) standard.push_back(&volume);
     }
   }
 
@@ -114,6 +124,36 @@ void DrawSchedules(Random& random, std::span<OfficeVolume> volumes) {
   }
 }
 
+void DrawGuests(Random& random, std::span<OfficeVolume> volumes) {
+  std::vector<OfficeVolume*> shuffled;
+  for (OfficeVolume& volume : volumes) shuffled.push_back(&volume);
+  std::ranges::shuffle(shuffled, random);
+  const size_t detached_count = GetRoundedShare(volumes.size(), kDetachedShare);
+  const size_t reader_count = GetRoundedShare(volumes.size() - detached_count, kHourlyReaderShare);
+  for (size_t index = 0; index < shuffled.size(); ++index) {
+    if (index < detached_count) {
+      shuffled[index]->description.is_detached = true;
+      continue;
+    }
+    const Duration excess(random.DrawBelow((kMaxJournalInterval - kMinJournalInterval).count()));
+    shuffled[index]->guest = {.journal_interval = kMinJournalInterval + excess,
+                              .reads_hourly = index < detached_count + reader_count};
+  }
+}
+
+// A tenant's volumes are consecutive, and so are created together.
+void DrawTenants(Random& random, std::span<OfficeVolume> volumes) {
+  for (uint32_t tenant_index = 0; !volumes.empty(); ++tenant_index) {
+    const size_t count = std::min(1 + random.DrawBelow(kMaxVolumesPerTenant), volumes.size());
+    const Duration shift = DrawMinutes(random, -kMaxScheduleShift, kMaxScheduleShift);
+    for (OfficeVolume& volume : volumes.first(count)) {
+      volume.tenant_index = tenant_index;
+      volume.schedule_shift = shift;
+    }
+    volumes = volumes.subspan(count);
+  }
+}
+
 // Returns 1 in office hours, 0 in off hours, and a linear transition on the ramps.
 double GetOfficeLevel(Duration calendar_time) {
   const Duration time_of_week = (calendar_time + kWeek) % kWeek;
@@ -128,11 +168,15 @@ double GetOfficeLevel(Duration calendar_time) {
 std::vector<OfficeVolume> DrawOfficeVolumes(const SyntheticOptions& options) {
   Random random(options.seed);
   const size_t disk_count = size_t{options.node_count} * options.disks_per_node;
-  std::vector<OfficeVolume> volumes =
-      DrawVolumeKinds(random, std::max<size_t>(GetRoundedShare(disk_count, kVolumesPerDisk), 1));
+  const bool has_tenants = options.volumes_per_server > 0;
+  const size_t volume_count = has_tenants ? size_t{options.node_count} * options.volumes_per_server
+                                          : GetRoundedShare(disk_count, kVolumesPerDisk);
+  std::vector<OfficeVolume> volumes = DrawVolumeKinds(random, std::max<size_t>(volume_count, 1));
+  if (has_tenants) DrawGuests(random, volumes);
   DrawSizes(random, ComputeTotalSize(options), volumes);
   DrawRates(random, kPeakRatePerDisk * disk_count, volumes);
   DrawSchedules(random, volumes);
+  if (has_tenants) DrawTenants(random, volumes);
   return volumes;
 }
 
@@ -158,9 +202,14 @@ SyntheticModel MakeOfficeModel(const SyntheticOptions& options,
                                OfficeActivityFunction get_activity) {
   std::vector<OfficeVolume> volumes = DrawOfficeVolumes(options);
   SyntheticModel model;
-  for (const OfficeVolume& volume : volumes) model.volumes.push_back(volume.description);
+  for (const OfficeVolume& volume : volumes) {
+    model.volumes.push_back(volume.description);
+    model.guests.push_back(volume.guest);
+  }
+  if (options.volumes_per_server > 0) RemoveClassLabels(model.volumes);
   model.get_activity = [volumes = std::move(volumes), get_activity = std::move(get_activity)](
                            uint32_t index, Duration calendar_time) {
+    if (volumes[index].description.is_detached) return VolumeActivity();
     return get_activity(volumes[index], index, calendar_time);
   };
   return model;

@@ -40,6 +40,53 @@ TEST(OfficeWeekTest, PopulationMatchesTheReference) {
   EXPECT_NEAR(ComputeSum(volumes, get_noon_reads), 0.4 * 90000, 1);
 }
 
+TEST(OfficeWeekTest, ManyVolumesKeepTheBytesAndRatesAndShareTheirTenantsHours) {
+  const auto volumes = DrawOfficeVolumes({.node_count = 600, .volumes_per_server = 50});
+  ASSERT_EQ(volumes.size(), 30000);
+  EXPECT_NEAR(ComputeSum(volumes, [](auto& volume) { return volume.description.size; }), 2.4e15,
+              1e11);
+  const auto get_noon_reads = [](auto& volume) { return GetOfficeActivity(volume, 12h).read_rate; };
+  EXPECT_NEAR(ComputeSum(volumes, get_noon_reads), 0.4 * 90000, 1);
+  EXPECT_EQ(ComputeSum(volumes, [](auto& volume) { return volume.description.is_detached; }), 3000);
+  EXPECT_EQ(ComputeSum(volumes, [](auto& volume) { return volume.guest.reads_hourly; }), 13500);
+  std::map<uint32_t, std::vector<Duration>> shifts;
+  for (const auto& volume : volumes) shifts[volume.tenant_index].push_back(volume.schedule_shift);
+  EXPECT_NEAR(volumes.size() / static_cast<double>(shifts.size()), 6.5, 0.2);
+  for (const auto& [tenant_index, tenant_shifts] : shifts) {
+    ASSERT_LE(tenant_shifts.size(), 12);
+    ASSERT_EQ(std::ranges::min(tenant_shifts), std::ranges::max(tenant_shifts));
+  }
+}
+
+TEST(OfficeWeekTest, GuestsAreActiveAtNightAndDetachedVolumesNever) {
+  const SyntheticOptions options{.node_count = 2,
+                                 .home_capacity = 64 * kMiB,
+                                 .duration = 4h,
+                                 .load_factor = 1e-3,
+                                 .volumes_per_server = 50};
+  const auto volumes = DrawOfficeVolumes(options);
+  for (const std::string_view name : ListWorkloadNames()) {
+    const auto workload = *MakeNamedWorkload(name, options);
+    const auto requests = ReadAllRequests(*workload);
+    EXPECT_TRUE(std::ranges::is_sorted(requests, {}, &WorkloadRequest::time)) << name;
+    std::vector<uint64_t> read_counts(volumes.size());
+    std::vector<uint64_t> write_counts(volumes.size());
+    for (const auto& [time, index, is_write, range] : requests) {
+      ++(is_write ? write_counts : read_counts)[index];
+      ASSERT_LE(range.end(), volumes[index].description.size) << name;
+    }
+    for (size_t index = 0; index < volumes.size(); ++index) {
+      EXPECT_EQ(workload->description().volumes[index].volume_class, VolumeClass::kStandard);
+      if (volumes[index].description.is_detached) {
+        EXPECT_EQ(read_counts[index] + write_counts[index], 0) << name;
+        continue;
+      }
+      EXPECT_GE(write_counts[index], 4h / volumes[index].guest.journal_interval) << name;
+      EXPECT_GE(read_counts[index], volumes[index].guest.reads_hourly ? 3 : 0) << name;
+    }
+  }
+}
+
 TEST(OfficeWeekTest, OneCopyFitsHalfOfSmallDisks) {
   const auto volumes = DrawOfficeVolumes({.node_count = 3, .home_capacity = 60 * kMiB});
   EXPECT_LT(ComputeSum(volumes, [](auto& volume) { return volume.description.size; }),

@@ -20,11 +20,15 @@ Duration DisplaceSchedule(uint64_t seed, Duration calendar_time) {
   return day_start + ((calendar_time + displacement) % 24h);
 }
 
+bool HasOfficeLoad(const OfficeVolume& volume) {
+  return !volume.is_archive() && !volume.description.is_detached;
+}
+
 // Returns the rates of the shares and databases, with those of the quieter half moved to the rest.
 std::vector<double> ConcentrateRates(std::span<const OfficeVolume> volumes) {
   std::vector<double> rates;
   for (const OfficeVolume& volume : volumes) {
-    if (!volume.is_archive()) rates.push_back(volume.daytime_rate);
+    if (HasOfficeLoad(volume)) rates.push_back(volume.daytime_rate);
   }
   std::ranges::sort(rates);
   for (size_t index = 0; index < rates.size() / 2; ++index) {
@@ -69,7 +73,7 @@ SyntheticModel MakeMovingHotSetModel(const SyntheticOptions& options) {
   std::vector<size_t> rate_indexes;
   rate_indexes.reserve(volumes.size());
   for (size_t next_index = 0; const OfficeVolume& volume : volumes) {
-    rate_indexes.push_back(volume.is_archive() ? 0 : next_index++);
+    rate_indexes.push_back(HasOfficeLoad(volume) ? next_index++ : 0);
   }
   return MakeOfficeModel(options, [rates, rate_indexes, seed = options.seed](
                                       OfficeVolume volume, uint32_t index, Duration time) {
@@ -101,8 +105,7 @@ SyntheticModel MakeNoisyTenantModel(const SyntheticOptions& options) {
   constexpr double kWriteRate = 12000;
   const std::vector<OfficeVolume> volumes = DrawOfficeVolumes(options);
   const size_t noisy_index =
-      (std::ranges::find_if_not(volumes, &OfficeVolume::is_archive) - volumes.begin()) %
-      volumes.size();
+      (std::ranges::find_if(volumes, HasOfficeLoad) - volumes.begin()) % volumes.size();
   SyntheticModel model = MakeOfficeModel(
       options, [noisy_index](const OfficeVolume& volume, uint32_t index, Duration time) {
         VolumeActivity activity = GetOfficeActivity(volume, time);

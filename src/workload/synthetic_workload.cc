@@ -10,6 +10,7 @@
 
 #include "workload/access_pattern.h"
 #include "workload/distributions.h"
+#include "workload/guest_schedule.h"
 
 namespace spindown {
 namespace {
@@ -33,10 +34,12 @@ class SyntheticWorkload final : public Workload {
   SyntheticWorkload(SyntheticModel model, const SyntheticOptions& options)
       : description_{.volumes = std::move(model.volumes),
                      .calendar_start = options.calendar_start,
-                     .duration = options.duration},
+                     .duration = options.duration,
+                     .volumes_per_server = options.volumes_per_server},
         get_activity_(std::move(model.get_activity)),
         load_factor_(options.load_factor),
-        random_(MakeKeyedRandom({options.seed})) {
+        random_(MakeKeyedRandom({options.seed})),
+        guests_(std::move(model.guests), options) {
     const size_t volume_count = description_.volumes.size();
     std::vector<uint64_t> partition_offsets(volume_count);
     std::fill_n(partition_offsets.begin(), std::llround(volume_count * kMisalignedVolumeShare),
@@ -53,7 +56,10 @@ class SyntheticWorkload final : public Workload {
   Result<std::span<const WorkloadRequest>> ReadBatch() override {
     batch_.clear();
     while (batch_.size() < kBatchSize) {
-      if (!burst_reads_.empty() && burst_reads_.top().time < arrival_time_) {
+      const Duration burst_time = burst_reads_.empty() ? Duration::max() : burst_reads_.top().time;
+      if (guests_.GetNextTime() < std::min(burst_time, arrival_time_)) {
+        AddGuestRequest(guests_.TakeRequest());
+      } else if (burst_time < arrival_time_) {
         AddRequest(burst_reads_.top().time, burst_reads_.top().volume_index, AccessKind::kColdRead);
         burst_reads_.pop();
       } else if (arrival_time_ < description_.duration) {
@@ -127,10 +133,20 @@ class SyntheticWorkload final : public Workload {
     batch_.push_back({time, volume_index, IsWrite(kind), {offset, length}});
   }
 
+  void AddGuestRequest(const GuestRequest& request) {
+    const uint32_t index = request.volume_index;
+    if (!request.is_journal_write) {
+      AddRequest(request.time, index, AccessKind::kRead);
+      return;
+    }
+    batch_.push_back({request.time, index, true, patterns_[index].DrawJournalRange(random_)});
+  }
+
   WorkloadDescription description_;
   decltype(SyntheticModel::get_activity) get_activity_;
   double load_factor_;
   Random random_;
+  GuestSchedule guests_;
   RequestSizeDistribution read_sizes_{kMeanReadSize};
   RequestSizeDistribution write_sizes_{kMeanWriteSize};
   std::vector<AccessPattern> patterns_;

@@ -21,6 +21,10 @@ struct SyntheticOptions {
   Duration calendar_start = 48h;  // From Monday 00:00.
   Duration duration = 168h;
   double load_factor = 1;  // Multiplies every request rate, but not the frequency of bursts.
+  // Divides the same bytes and rates among this many unlabelled volumes for each server, with
+  // tenants, detached volumes and guests. 0 selects one volume for every three disks, without
+  // those.
+  uint32_t volumes_per_server = 0;
 };
 
 // The mean rates of one volume during one minute, per second. Arrivals are Poisson.
@@ -33,11 +37,18 @@ struct VolumeActivity {
   double burst_rate = 0;      // Bursts of cold reads: 20 on average, within 5 s.
 };
 
+// The background requests of a volume's operating system, at all hours and any load factor.
+struct GuestActivity {
+  Duration journal_interval{};  // Between writes of a few sectors. 0 for none.
+  bool reads_hourly = false;    // A few reads of the working set, every 45 to 75 minutes.
+};
+
 struct SyntheticModel {
   std::vector<WorkloadVolume> volumes;
   // Called for each volume and minute, with the middle of that minute as `calendar_time`, which
   // counts from Monday 00:00 and does not wrap. The generator adds the per-minute variation.
   std::function<VolumeActivity(uint32_t volume_index, Duration calendar_time)> get_activity;
+  std::vector<GuestActivity> guests;  // By volume index, or empty.
 };
 
 std::unique_ptr<Workload> MakeSyntheticWorkload(SyntheticModel model,

@@ -65,8 +65,8 @@ TEST_F(TraceWorkloadTest, MsrFilesAreMergedByTime) {
                                                         WorkloadRequest{1s, 1, true, {512, 512}},
                                                         WorkloadRequest{2s, 0, true, {0, 512}}));
   EXPECT_THAT(description.volumes,
-              ElementsAre(FieldsAre("web_0", 2 * kMiB, VolumeClass::kStandard, false),
-                          FieldsAre("web_1", kMiB, VolumeClass::kStandard, false)));
+              ElementsAre(FieldsAre("web_0", 2 * kMiB, VolumeClass::kStandard, false, false),
+                          FieldsAre("web_1", kMiB, VolumeClass::kStandard, false, false)));
   EXPECT_EQ(description.calendar_start, 72h + 17h);  // Thursday, 22 February 2007, 17:00 UTC.
 }
 
@@ -196,8 +196,8 @@ TEST_F(TraceWorkloadTest, VolumesFileSetsSizesAndClassesAndBoundsTheTrace) {
   const std::string volumes = WriteFile("5,4096,Archive\n0,2097152\n", "volumes.csv");
   EXPECT_EQ(ReadTrace({{WriteFile("0,R,0,512,0\n")}, volumes}).at(0).volume_index, 1);
   EXPECT_THAT(description.volumes,
-              ElementsAre(FieldsAre("device-5", kMiB, VolumeClass::kArchive, false),
-                          FieldsAre("device-0", 2 * kMiB, VolumeClass::kStandard, false)));
+              ElementsAre(FieldsAre("device-5", kMiB, VolumeClass::kArchive, false, false),
+                          FieldsAre("device-0", 2 * kMiB, VolumeClass::kStandard, false, false)));
   EXPECT_THAT(GetError(OpenTraceWorkload({{WriteFile("5,R,4096,512,0\n")}, volumes})),
               HasSubstr("trace.csv:1: the request ends at offset 4608"));
   EXPECT_THAT(GetError(OpenTraceWorkload({{WriteFile("6,R,0,512,0\n")}, volumes})),
@@ -235,7 +235,7 @@ TEST_F(TraceWorkloadTest, HeadersOfVolumeAndEventFilesAreHonoured) {
   ReadTrace({{WriteFile("5,R,0,512,0\n")},
              WriteFile("class,size_gib,device_id\narchive,1.5,5\n", "volumes.csv")});
   EXPECT_THAT(description.volumes,
-              ElementsAre(FieldsAre("device-5", 1536 * kMiB, VolumeClass::kArchive, false)));
+              ElementsAre(FieldsAre("device-5", 1536 * kMiB, VolumeClass::kArchive, false, false)));
   EXPECT_THAT(ReadEventFile(WriteFile("event,argument,time_ms\nkill_node,3,20\n"), 0).value(),
               ElementsAre(FieldsAre(20ms, WorkloadEventKind::kKillNode, 0, 3)));
 }

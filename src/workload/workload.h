@@ -18,6 +18,7 @@ struct WorkloadVolume {
   uint64_t size = 0;  // A multiple of 1 MiB.
   VolumeClass volume_class = VolumeClass::kStandard;
   bool is_noisy = false;  // It saturates itself on purpose, so the others are also measured alone.
+  bool is_detached = false;  // It has no client, and no requests.
 };
 
 struct WorkloadRequest {
@@ -34,6 +35,7 @@ struct WorkloadDescription {
   Duration duration{};        // No request is scheduled later.
   // The start of the run on the clock of the trace and of its event file. 0 without a trace.
   int64_t origin_timestamp_us = 0;
+  uint32_t volumes_per_server = 0;  // See SyntheticOptions.
 };
 
 // A deterministic, open-loop stream of requests.

@@ -28,6 +28,26 @@ def write_rows(path, *rows):
     return path
 
 
+def test_bulk_day_has_many_volumes_a_snapshot_and_an_import():
+    report = run_simulation(
+        "--workload",
+        "bulk-day",
+        "--start-hour",
+        69.98,
+        "--hours",
+        0.04,
+        "--volumes-per-server",
+        5,
+        "--set",
+        "disk.capacity=900G",
+    )
+    assert (report["volume_count"], report["backup_count"], report["backup_bytes"]) == (40, 1, 0)
+    assert report["backup_error_count"] == report["import_error_count"] == 0
+    assert report["imported_bytes"] == pytest.approx(8 * 2e6 * 0.04 * 3600, rel=0.001)
+    assert report["rarely_read_volumes"]["volume_count"] > 0
+    assert "import_rate_fraction" not in report["failed_gates"]
+
+
 @pytest.mark.sanitize
 def test_seed_determines_the_output_and_extra_outputs_do_not(tmp_path):
     command = ("simulate", *SMALL_CLUSTER, *OFFICE_HOUR, "--json")

@@ -82,6 +82,12 @@ Json ConvertToJson(const LatencyReport& report) {
   Json json = ConvertWindowsToJson(report.undisturbed_windows);
   json.update(ConvertCountsToJson(report.total));
   json["volume_miss_fraction"] = report.volume_miss_fraction;
+  json["volume_target_fraction"] = report.volume_target_fraction;
+  const RarelyReadVolumes& rarely_read = report.rarely_read_volumes;
+  json["rarely_read_volumes"] = {{"volume_count", rarely_read.volume_count},
+                                 {"read_count", rarely_read.read_count},
+                                 {"reads_over_1s_count", rarely_read.reads_over_1s_count},
+                                 {"stalled_volume_count", rarely_read.stalled_volume_count}};
   const auto add_if_used = [&](const char* key, const WindowSummary& windows) {
     if (windows.requests.read_latencies.count() + windows.requests.write_latencies.count() > 0) {
       json[key] = ConvertWindowsToJson(windows);
@@ -127,19 +133,35 @@ void LatencyRecorder::RecordRequest(const WorkloadRequest& request, Duration com
   if (request.is_write || window.disturbance != Disturbance::kNone) return;
   ++volume.read_count;
   if (is_slow) ++volume.slow_read_count;
+  if (completion_time - request.time > 1s) ++volume.reads_over_1s_count;
 }
 
 LatencyReport LatencyRecorder::BuildReport() const {
-  const auto miss_count = std::ranges::count_if(volumes_, [&](const VolumeReads& volume) {
-    return MissesTarget(volume.slow_read_count, volume.read_count);
-  });
+  uint64_t miss_count = 0;
+  uint64_t often_read_miss_count = 0;
+  RarelyReadVolumes rarely_read;
+  for (const VolumeReads& volume : volumes_) {
+    const bool misses_target = MissesTarget(volume.slow_read_count, volume.read_count);
+    if (misses_target) ++miss_count;
+    if (volume.read_count >= kMinVolumeReadCount) {
+      if (misses_target) ++often_read_miss_count;
+      continue;
+    }
+    ++rarely_read.volume_count;
+    rarely_read.read_count += volume.read_count;
+    rarely_read.reads_over_1s_count += volume.reads_over_1s_count;
+    if (volume.reads_over_1s_count > 0) ++rarely_read.stalled_volume_count;
+  }
+  const double often_read_count = std::max<double>(volumes_.size() - rarely_read.volume_count, 1);
   return {.total = SummarizeInterval(0s, Duration::max()),
           .undisturbed_windows = SummarizeWindows(Disturbance::kNone),
           .cap_windows = SummarizeWindows(Disturbance::kCap),
           .fault_windows = SummarizeWindows(Disturbance::kFault),
           .quiet_volumes = quiet_volumes_,
           .latency_volumes = latency_volumes_,
-          .volume_miss_fraction = miss_count / std::max<double>(volumes_.size(), 1)};
+          .volume_miss_fraction = miss_count / std::max<double>(volumes_.size(), 1),
+          .volume_target_fraction = (often_read_count - often_read_miss_count) / often_read_count,
+          .rarely_read_volumes = rarely_read};
 }
 
 RequestStatistics LatencyRecorder::SummarizeInterval(Duration start, Duration end) const {

@@ -42,6 +42,14 @@ struct WindowSummary {
   bool is_target_met = true;                                    // By all their reads together.
 };
 
+// The volumes with fewer than kMinVolumeReadCount reads in undisturbed windows.
+struct RarelyReadVolumes {
+  uint64_t volume_count = 0;
+  uint64_t read_count = 0;
+  uint64_t reads_over_1s_count = 0;
+  uint64_t stalled_volume_count = 0;  // Those with a read over 1 s.
+};
+
 struct LatencyReport {
   RequestStatistics total;
   WindowSummary undisturbed_windows;
@@ -52,6 +60,9 @@ struct LatencyReport {
   RequestStatistics latency_volumes;
   // The share of all volumes whose own reads in undisturbed windows miss the target.
   double volume_miss_fraction = 0;
+  // Of the volumes that are not rarely read, the share that meets it. 1 without such volumes.
+  double volume_target_fraction = 1;
+  RarelyReadVolumes rarely_read_volumes;
 };
 
 // Returns the request counts and latency fields of `simulate --json`.
@@ -63,6 +74,7 @@ class LatencyRecorder {
   static constexpr Duration kWindowDuration = 15min;
   // A window with fewer reads joins the next one. A last such window joins the previous one.
   static constexpr uint64_t kMinWindowReadCount = 1000;
+  static constexpr uint64_t kMinVolumeReadCount = 1000;
 
   LatencyRecorder(size_t volume_count, LatencyTarget target)
       : target_(target), volumes_(volume_count) {}
@@ -89,6 +101,7 @@ class LatencyRecorder {
     bool is_latency_class = false;
     uint64_t read_count = 0;
     uint64_t slow_read_count = 0;
+    uint64_t reads_over_1s_count = 0;
   };
 
   Window& GetWindow(Duration time);

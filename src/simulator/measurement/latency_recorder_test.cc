@@ -76,5 +76,19 @@ TEST_F(LatencyRecorderTest, QuietVolumeMissesItsOwnTargetWhileTheClusterHoldsIt)
   EXPECT_EQ(BuildJson()["volume_miss_fraction"], 0.25);
 }
 
+TEST_F(LatencyRecorderTest, OnlyVolumesWithThousandReadsCountTowardTheVolumeTarget) {
+  RecordReads(1000, 0min, 1ms, 0);
+  RecordReads(989, 0min, 1ms, 1);
+  RecordReads(11, 0min, 20ms, 1);
+  RecordReads(979, 0min, 1ms, 2);
+  RecordReads(20, 0min, 10s, 2);
+  const nlohmann::ordered_json json = BuildJson();
+  EXPECT_EQ(json["volume_target_fraction"], 0.5);
+  EXPECT_EQ(json["rarely_read_volumes"], nlohmann::ordered_json({{"volume_count", 2},
+                                                                 {"read_count", 999},
+                                                                 {"reads_over_1s_count", 20},
+                                                                 {"stalled_volume_count", 1}}));
+}
+
 }  // namespace
 }  // namespace spindown
